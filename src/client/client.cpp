@@ -114,7 +114,8 @@ bool Client::take_in() {
 
 void Client::wait_or_time_out(bool to_write) {
   if (!socket_.wait(to_write, timeout_)) {
-    fail(Code::kTimeout, "{} has not answered for {} ms", socket_.address(), timeout_.count());
+    throw ConnectionError(Code::kTimeout, "{} has not answered for {} ms", socket_.address(),
+                          timeout_.count());
   }
 }
 

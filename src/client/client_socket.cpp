@@ -53,7 +53,8 @@ void await(const std::string& address, const ClientOptions& options, const std::
   for (const Instant began = Instant::clock::now(); !glance();) {
     if (options.while_connecting) options.while_connecting();
     if (Instant::clock::now() - began >= options.timeout)
-      fail(Code::kTimeout, "cannot connect to {}: no answer in {} ms", address, options.timeout.count());
+      throw ConnectionError(Code::kTimeout, "cannot connect to {}: no answer in {} ms", address,
+                            options.timeout.count());
   }
 }
 
@@ -63,7 +64,7 @@ std::vector<Tcp::endpoint> look_up(const std::string& address, const ClientOptio
     try {
       if (auto endpoints = lookup.wait(kGlance); !endpoints.empty()) return endpoints;
     } catch (const Error& error) {
-      fail(error.code(), "cannot connect to {}: {}", address, error.what());
+      throw ConnectionError(error.code(), "cannot connect to {}: {}", address, error.what());
     }
     if (options.while_connecting) options.while_connecting();
   }
@@ -93,7 +94,7 @@ BIO* connect_to(const std::string& address, const ClientOptions& options) {
     io.run_for(kGlance);
     return socket.has_value();
   });
-  if (error) fail(Code::kIo, "cannot connect to {}: {}", address, error.message());
+  if (error) throw ConnectionError(Code::kIo, "cannot connect to {}: {}", address, error.message());
   socket->non_blocking(true);
   socket->set_option(Tcp::no_delay(true));
   socket->set_option(Tcp::socket::keep_alive(true));
@@ -152,7 +153,7 @@ void ClientSocket::finish_connecting(const ClientOptions& options) {
   await(address_, options, [this] {
     if (BIO_do_handshake(chain_.get()) > 0) return true;
     if (!BIO_should_retry(chain_.get()))
-      fail(Code::kIo, "cannot connect to {}: {}", address_, handshake_failure(chain_.get()));
+      throw ConnectionError(Code::kIo, "cannot connect to {}: {}", address_, handshake_failure(chain_.get()));
     wait(!BIO_should_read(chain_.get()), kGlance);
     return false;
   });
@@ -162,8 +163,8 @@ void ClientSocket::finish_connecting(const ClientOptions& options) {
 size_t ClientSocket::moved_or_zero(int result, size_t moved) {
   if (result == 1) return moved;
   if (BIO_should_retry(chain_.get())) return 0;
-  fail(Code::kIo, "lost the connection to {}: {}{}{}", address_, failure_reason(), hint_.empty() ? "" : ". ",
-       hint_);
+  throw ConnectionError(Code::kIo, "lost the connection to {}: {}{}{}", address_, failure_reason(),
+                        hint_.empty() ? "" : ". ", hint_);
 }
 
 size_t ClientSocket::write_some(Bytes bytes) {

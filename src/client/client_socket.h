@@ -27,6 +27,14 @@ struct ClientOptions {
   Bytes hint = "Is that its --listen address, and does it need TLS?";
 };
 
+// Tells a connection's failure from an error reply or a local file's, which have the same codes.
+class ConnectionError final : public Error {
+ public:
+  template <class... Args>
+  ConnectionError(Code code, fmt::format_string<Args...> format, Args&&... args)
+      : Error(code, fmt::format(format, std::forward<Args>(args)...)) {}
+};
+
 class ClientSocket {
  public:
   // `address` is host:port. With TLS, the certificate must name the host.

@@ -3,9 +3,9 @@
 
 namespace tidemark::server {
 
-// Closing is how Sentinel's clients learn that their primary is one no longer.
+// Closing is how Sentinel's clients learn that their primary is one no longer. A download is finished first.
 bool Connection::leave_if_demoted() {
-  if (demotions_ == context().node.demotions() || subscribed()) return false;
+  if (demotions_ == context().node.demotions() || subscribed() || holds_resources()) return false;
   close_after_replies();
   return true;
 }

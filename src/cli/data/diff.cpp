@@ -114,6 +114,7 @@ void run_diff(const DiffCommand& command) {
   if (!range.high.empty() && range.high <= range.low) fail(Code::kInvalid, "--end must come after --start");
   LastingClient client(command.remote.address, client_options(command.remote),
                        LastingClient::Connect(connect_to_primary));
+  client.follow_the_primary();
   // By a call, so that the client knows from here on that a switchover is worth waiting for.
   const std::string database = Client::parse_info(client.call({"INFO"}).text)["database_id"];
   const Environment environment = system_environment();

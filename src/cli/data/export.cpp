@@ -146,7 +146,13 @@ void run_export(const ExportCommand& command) {
   if (command.pin < std::chrono::seconds(1) || command.pin > kLongestPin)
     fail(Code::kInvalid, "--pin must be from 1s to 168h");
   if (command.resume && command.output == "-") fail(Code::kInvalid, "--resume needs --output");
-  Exporter(command).run();
+  start_over_until_done(command.remote.address, client_options(command.remote), command.output,
+                        [&](const std::string& address, bool again) {
+                          ExportCommand attempt = command;
+                          attempt.remote.address = address;
+                          attempt.resume = command.resume && !again;
+                          Exporter(attempt).run();
+                        });
 }
 
 }  // namespace tidemark::cli

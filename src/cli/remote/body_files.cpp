@@ -3,6 +3,7 @@
 #include <future>
 
 #include "cli/remote/connect.h"
+#include "cli/remote/members.h"
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
@@ -14,9 +15,10 @@ namespace {
 constexpr unsigned kPiecesInFlight = 8;
 constexpr auto kOutputPatience = std::chrono::milliseconds(200);
 
-void download(const FileCommand& command, std::initializer_list<Bytes> request, std::string_view what) {
+void download_from(const std::string& address, const FileCommand& command,
+                   std::initializer_list<Bytes> request, std::string_view what) {
   OutputFile file(command.file);
-  Client client = connect(command.remote);
+  Client client(address, client_options(command.remote));
   Progress progress(fmt::format("Writing the {}", what));
   const int64_t version = client.call(request).integer;
   std::deque<Reply> arrived;
@@ -43,6 +45,12 @@ void download(const FileCommand& command, std::initializer_list<Bytes> request, 
   file.finish();
   progress.finish(fmt::format("Wrote the {} of version {} to {}", what, version, command.file.string()),
                   file.size());
+}
+
+void download(const FileCommand& command, std::initializer_list<Bytes> request, std::string_view what) {
+  start_over_until_done(
+      command.remote.address, client_options(command.remote), command.file,
+      [&](const std::string& address, bool /*again*/) { download_from(address, command, request, what); });
 }
 
 }  // namespace

@@ -51,7 +51,7 @@ void LastingClient::ask(std::initializer_list<Bytes> words) {
 }
 
 const resp::Reply& LastingClient::answer() {
-  const auto deadline = std::chrono::steady_clock::now() + kLoadingPatience;
+  auto deadline = std::chrono::steady_clock::now() + kLoadingPatience;
   while (true) {
     try {
       const resp::Reply& reply = answer_once();
@@ -60,7 +60,11 @@ const resp::Reply& LastingClient::answer() {
     } catch (const Error& error) {
       // READONLY with no connection comes from a standby that does not know its new primary yet.
       const bool passing = error.code() == Code::kLoading || (error.code() == Code::kReadOnly && !client_);
-      if (!passing || !served_ || std::chrono::steady_clock::now() > deadline) throw;
+      if (!passing || !served_ || std::chrono::steady_clock::now() > deadline) {
+        if (!members_) throw;
+        address_ = members_->primary_after(error);
+        deadline = std::chrono::steady_clock::now() + kLoadingPatience;
+      }
     }
     client_.reset();
     std::this_thread::sleep_for(kLoadingPause);

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "client/client.h"
+#include "cli/remote/members.h"
 
 namespace tidemark::cli {
 
@@ -22,6 +22,8 @@ class LastingClient {
   // request is sent once more on a new one, to the same database. A node that has served and then says
   // LOADING, as in a switchover, is given a while.
   void ask(std::initializer_list<Bytes> words);
+  // From now on such requests also go on with a group's next primary, if the node is lost.
+  void follow_the_primary() { members_.emplace(connection(), options_); }
   // Valid until the next call. An error reply is thrown.
   const resp::Reply& answer();
   const resp::Reply& call(std::initializer_list<Bytes> words) {
@@ -41,6 +43,7 @@ class LastingClient {
   Connect connect_;
   std::optional<Client> client_;
   std::map<std::string, std::string> info_;
+  std::optional<Members> members_;
   std::string request_;
   bool served_ = false;
 };

@@ -92,13 +92,17 @@ std::optional<double> InputFile::fraction() const {
   return static_cast<double>(bytes_read_) / static_cast<double>(size_);
 }
 
+bool OutputFile::is_regular(const Path& path) {
+  return path != "-" && !descriptor_named_by(path) && (!fs::exists(path) || fs::is_regular_file(path));
+}
+
 OutputFile::OutputFile(const Path& path, std::optional<uint64_t> resume_at)
     : path_(path), size_(resume_at.value_or(0)), kept_(resume_at.has_value()) {
   // A file behind a descriptor belongs to whoever opened it, and is written where that left off.
   const std::optional<int> given = path == "-" ? STDOUT_FILENO : descriptor_named_by(path);
   if (given > STDERR_FILENO && !inherited_descriptors().contains(*given))
     fail(Code::kInvalid, "cannot write {}: that descriptor was not passed to this command", path.string());
-  if (given || (fs::exists(path) && !fs::is_regular_file(path))) {
+  if (!is_regular(path)) {
     if (resume_at) fail(Code::kInvalid, "{} is not a plain file: run again without --resume", path.string());
     stream_.reset(given == STDOUT_FILENO ? stdout
                   : given                ? fdopen(dup(*given), "w")

@@ -51,6 +51,7 @@ class OutputFile {
   void keep();
   void finish();
 
+  static bool is_regular(const Path& path);
   [[nodiscard]] bool is_regular() const { return !partial_.empty(); }
   [[nodiscard]] uint64_t size() const { return size_; }
 

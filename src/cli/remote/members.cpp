@@ -1,0 +1,91 @@
+#include "cli/remote/members.h"
+
+#include <boost/json/parse.hpp>
+#include <condition_variable>
+#include <thread>
+
+#include "cli/shell/files.h"
+#include "cli/shell/text.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr std::chrono::milliseconds kPause{50};
+// A failure that keeps coming back is no change of primary.
+constexpr unsigned kMostChanges = 20;
+
+bool is_about_the_member(const Error& error) {
+  return error.code() == Code::kLoading || dynamic_cast<const ConnectionError*>(&error) != nullptr;
+}
+
+bool leads(const std::string& address, ClientOptions options, const std::stop_token& stop) try {
+  const auto check = [&] {
+    if (stop.stop_requested()) fail(Code::kAbandoned, "the search is over");
+  };
+  options.while_connecting = check;
+  // Given by hand, since a frozen member would keep the constructor waiting.
+  const std::string password = std::exchange(options.password, {});
+  Client client(address, options);
+  const auto call = [&](std::initializer_list<Bytes> words) {
+    for (client.send(words); !client.wait_for_reply(kPause);) check();
+    return client.receive();
+  };
+  if (!password.empty()) call({"AUTH", password});
+  auto info = Client::parse_info(call({"INFO"}).text);
+  return info["role"] == "primary" && info["state"] != "loading";
+} catch (const Error&) {
+  return false;
+}
+
+}  // namespace
+
+Members::Members(Client& client, ClientOptions options) : options_(std::move(options)) {
+  const boost::json::value status = boost::json::parse(client.call({"STATUS"}).text);
+  if (const auto* members = status.as_object().if_contains("members")) {
+    for (const auto& member : members->as_array()) addresses_.emplace_back(member.at("address").as_string());
+  }
+}
+
+std::string Members::primary_after(const Error& error) {
+  if (addresses_.empty() || !is_about_the_member(error) || ++changes_ > kMostChanges) throw Error(error);
+  std::mutex mutex;
+  std::condition_variable found;
+  std::string primary;
+  // All at once, since the one that failed may never answer.
+  std::vector<std::jthread> searches;
+  searches.reserve(addresses_.size());
+  for (const std::string& address : addresses_) {
+    searches.emplace_back([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        std::this_thread::sleep_for(kPause);
+        if (!leads(address, options_, stop)) continue;
+        const std::scoped_lock lock(mutex);
+        primary = address;
+        return found.notify_one();
+      }
+    });
+  }
+  std::unique_lock lock(mutex);
+  if (found.wait_for(lock, options_.timeout, [&] { return !primary.empty(); })) return std::string(primary);
+  fail(error.code(), "{}. Its group has had no primary since", error.what());
+}
+
+void start_over_until_done(std::string address, const ClientOptions& options, const Path& output,
+                           const std::function<void(const std::string& address, bool again)>& work) {
+  if (!OutputFile::is_regular(output)) return work(address, false);
+  Members members = [&] {
+    Client client(address, options);
+    return Members(client, options);
+  }();
+  for (bool again = false;; again = true) {
+    try {
+      return work(address, again);
+    } catch (const Error& error) {
+      address = members.primary_after(error);
+      say(fmt::format("{}. Starting again at {}\n", without_controls(error.what()),
+                      without_controls(address)));
+    }
+  }
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,29 @@
+// Lets a long command outlast the member of a group that it began with.
+#pragma once
+
+#include "client/client.h"
+#include "io/disk.h"
+
+namespace tidemark::cli {
+
+class Members {
+ public:
+  // As that node knows them: none, unless it is one.
+  Members(Client& client, ClientOptions options);
+
+  // If `error` may mean that a member has stopped or stepped down, waits for a primary and returns its
+  // address. Otherwise, or if there is none within the options' timeout, throws it.
+  [[nodiscard]] std::string primary_after(const Error& error);
+
+ private:
+  std::vector<std::string> addresses_;
+  ClientOptions options_;
+  unsigned changes_ = 0;
+};
+
+// Does the work at `address`. If it fails as above, does all of it again at the group's primary, unless
+// what has gone to `output` cannot be taken back.
+void start_over_until_done(std::string address, const ClientOptions& options, const Path& output,
+                           const std::function<void(const std::string& address, bool again)>& work);
+
+}  // namespace tidemark::cli
