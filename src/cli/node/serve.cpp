@@ -48,6 +48,17 @@ void reload(Server& server, const Serving& serving) {
   }
 }
 
+// A group's primary does this before it closes its clients. Thousands of them take seconds on a busy machine,
+// in which it would take no commit, and its heartbeats would keep any standby from taking over.
+void give_way(Node& node) {
+  if (!node.status(false).group) return;
+  std::promise<void> switched;
+  const std::future<void> ended = switched.get_future();
+  node.switchover({},
+                  [switched = std::move(switched)](const auto& /*heir*/) mutable { switched.set_value(); });
+  ended.wait();
+}
+
 void serve(
     ServerProcess& process, const Serving& serving, const Token& token, TlsOptions tls,
     const std::function<std::unique_ptr<Node>(Network&)>& open,
@@ -66,6 +77,7 @@ void serve(
   tell_systemd_ready();
   const int signal = process.attend([&] { reload(*server, serving); }, [&] { before_trim(*node); });
   spdlog::info("stopping");
+  give_way(*node);
   server.reset();  // so that nothing is acknowledged after the hand-over
   std::promise<void> handed_over;
   const std::future<void> ended = handed_over.get_future();
