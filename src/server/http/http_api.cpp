@@ -80,6 +80,12 @@ void HttpConnection::authorize(const HttpHead& head) {
         posts ? "this path takes only POST" : "this path takes only GET; write with POST /v1/commit",
         posts ? "Allow: POST\r\n" : "Allow: GET, HEAD\r\n");
   }
+  if (posts && head.has_condition) {
+    fail(
+        Code::kInvalid,
+        "If-Match, If-None-Match, If-Unmodified-Since and Idempotency-Key are not supported; a commit's body "
+        "takes the operations if and ifabsent, and an id");
+  }
   // No form can send this type, and no script of another origin may without asking first.
   if (path == "/v1/commit" &&
       !boost::beast::iequals(Bytes(head.content_type).substr(0, head.content_type.find_first_of("; ")),
@@ -101,6 +107,8 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
     refuse_parameters(head.target);
     post_commit(std::move(body));
   } else if (path == "/v1/pin") {
+    if (!body.empty() && body != "{}")
+      fail(Code::kInvalid, "this path takes no body; write /v1/pin?ttl_ms=N");
     post_pin(head);
   } else if (path == "/v1/status") {
     respond_from_pool(ReadTier::kShort,
@@ -117,8 +125,10 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
   } else if (path == "/healthz") {
     respond({.content_type = kTextType, .body = "ok\n"});
   } else if (path == "/readyz") {
+    refuse_parameters(head.target);
     get_readiness();
   } else if (path == "/primaryz") {
+    refuse_parameters(head.target);
     get_primacy();
   } else if (const auto file = fleet_page_file(path)) {
     respond(*file);

@@ -54,6 +54,7 @@ struct HttpHead {
   std::string fetch_site;
   std::string authorization;
   std::string content_type;
+  bool has_condition = false;  // such as If-Match
 
   [[nodiscard]] Bytes path() const { return Bytes(target).substr(0, target.find('?')); }
 };
