@@ -64,6 +64,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} stopped writing after a disk error. Check the disk, then restart it."
 
+      - alert: TidemarkCertificateExpires
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has under two weeks left on its certificate for {{ $labels.use }}. Renew it, and reload."
+
       - alert: TidemarkDown
         expr: up{job="tidemark"} == 0
         for: 5m

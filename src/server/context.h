@@ -13,6 +13,7 @@
 #include "server/lag_history.h"
 #include "server/passwords.h"
 #include "server/server.h"
+#include "server/tls_certificate.h"
 
 namespace tidemark::server {
 
@@ -22,6 +23,8 @@ struct Context {
   Passwords passwords;
   const std::string http_host;  // as the operator wrote it
   const bool uses_tls;
+  TlsCertificate certificate;
+  const std::filesystem::path etcd_certificate;
   Budget budget;
   std::vector<Counters> counters;  // one for each event loop
   // For what must stay off the event loops: work that may wait for the disk, and work that takes long.
@@ -30,6 +33,7 @@ struct Context {
   LagHistory lag_history;
   ChangeWatch change_watch{node};
   GuessLimit guess_limit{passwords};
+  std::atomic<uint64_t> last_client_id = 0;
   std::atomic<size_t> open_connections = 0;
   std::atomic<size_t> outstanding_commit_bytes = 0;
   std::atomic<size_t> abandoned_commits = 0;  // without a result, and with no client to get it

@@ -56,13 +56,6 @@ ServerLimits fit_to_process(ServerLimits limits) {
   return limits;
 }
 
-TlsContext load_tls(const ServerOptions& options) {
-  if (options.tls_cert.empty() != options.tls_key.empty()) {
-    fail(Code::kInvalid, "TLS needs both --tls-cert and --tls-key");
-  }
-  return options.tls_cert.empty() ? nullptr : load_tls_context(options.tls_cert, options.tls_key);
-}
-
 }  // namespace
 
 class Server::Impl {
@@ -73,11 +66,12 @@ class Server::Impl {
                  .passwords = {options.password, options.read_password},
                  .http_host = std::string(host_of(options.http)),
                  .uses_tls = !options.tls_cert.empty(),
+                 .certificate = {options.tls_cert, options.tls_key},
+                 .etcd_certificate = options.etcd_cert,
                  .budget = Budget(options.limits.max_buffered_bytes),
                  .counters = std::vector<Counters>(network_threads(node.status(false).role, options)),
                  .short_pool = system_scheduler().make_executor("cold reads", kShortPoolThreads),
                  .long_pool = system_scheduler().make_executor("long reads", kLongPoolThreads)},
-        tls_(load_tls(options)),
         resp_(options.listen, context_.passwords.required(),
               [this](Descriptor socket) { accept<RespConnection>(std::move(socket)); }) {
     if (!options.http.empty()) {
@@ -102,24 +96,18 @@ class Server::Impl {
   }
 
   void reload(const ServerOptions& options) {
-    TlsContext tls = load_tls(options);
+    auto certificate = context_.certificate.read_again();
     context_.passwords.replace(options.password, options.read_password, options.password_grace);
-    const std::lock_guard lock(tls_mutex_);
-    tls_ = std::move(tls);
+    context_.certificate.replace(std::move(certificate));
   }
 
   [[nodiscard]] std::string address() const { return resp_.address(); }
   [[nodiscard]] std::string http_address() const { return http_ ? http_->address() : ""; }
 
  private:
-  TlsContext current_tls() {
-    const std::lock_guard lock(tls_mutex_);
-    return tls_;
-  }
-
   template <class Protocol>
   void accept(Descriptor socket) {
-    const TlsContext tls = current_tls();
+    const TlsContext tls = context_.certificate.current().context;
     const size_t open = context_.open_connections;
     const size_t allowed = context_.limits.max_connections;
     if (open >= allowed) warn_of_full_server();
@@ -183,11 +171,10 @@ class Server::Impl {
   const bool takes_commits_ = context_.node.status(false).role != Role::kFollower;
   // Each holds a descriptor until it has read its refusal.
   const size_t most_turned_away_ = std::min(kTurnedAwayAtOnce, open_file_limit() / 32);
-  std::mutex tls_mutex_;
-  TlsContext tls_;
+  // Before the listeners, so that those close first: a caller is then refused at once, and tries elsewhere.
+  std::vector<std::unique_ptr<Loop>> loops_;
   Listener resp_;
   std::optional<Listener> http_;
-  std::vector<std::unique_ptr<Loop>> loops_;
   Loop* first_ = nullptr;  // also accepts
   Instant next_warning_;
   std::optional<GroupWatch> group_watch_;

@@ -33,7 +33,8 @@ struct ServerOptions {
   // PEM files. With them, both addresses speak only TLS.
   std::filesystem::path tls_cert;
   std::filesystem::path tls_key;
-  unsigned network_threads = 0;  // at most; 0 goes by the number of cores
+  std::filesystem::path etcd_cert;  // only for the metric of its expiry
+  unsigned network_threads = 0;     // at most; 0 goes by the number of cores
   ServerLimits limits;
 };
 

@@ -4,21 +4,14 @@
 #include <netinet/in.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include "history/openssl.h"
+
 namespace tidemark::server {
 namespace {
-
-void require_tls(int result, std::string_view what, const std::filesystem::path& file) {
-  if (result == 1) return;
-  const auto error = ERR_get_error();
-  ERR_clear_error();
-  const char* reason = ERR_reason_error_string(error);
-  fail(Code::kInvalid, "cannot use {} as the TLS {}: {}", file.string(), what,
-       ERR_SYSTEM_ERROR(error) || reason == nullptr ? std::generic_category().message(ERR_GET_REASON(error))
-                                                    : reason);
-}
 
 Stream::Moved socket_result(ssize_t result, Stream::Stop if_blocked) {
   if (result > 0) return {static_cast<size_t>(result)};
@@ -26,33 +19,21 @@ Stream::Moved socket_result(ssize_t result, Stream::Stop if_blocked) {
   return {0, errno == EAGAIN || errno == EINTR ? if_blocked : Stream::Stop::kBroken};
 }
 
-}  // namespace
-
-TlsContext load_tls_context(const std::filesystem::path& certificate, const std::filesystem::path& key) {
-  TlsContext context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
-  TIDEMARK_CHECK(context != nullptr);
-  SSL_CTX* tls = context.get();
-  SSL_CTX_set_min_proto_version(tls, TLS1_2_VERSION);
-  // Both protocols frame their own requests, so a cut stream cannot pass for a whole one.
-  SSL_CTX_set_options(tls, SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
-  SSL_CTX_set_mode(
-      tls, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER | SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_session_cache_mode(tls, SSL_SESS_CACHE_OFF);
-  // A server has no terminal to ask for a passphrase at.
-  SSL_CTX_set_default_passwd_cb(tls, [](char*, int, int, void*) { return 0; });
-  require_tls(SSL_CTX_use_certificate_chain_file(tls, certificate.c_str()), "certificate (PEM)", certificate);
-  require_tls(SSL_CTX_use_PrivateKey_file(tls, key.c_str(), SSL_FILETYPE_PEM), "key (PEM, no passphrase)",
-              key);
-  require_tls(SSL_CTX_check_private_key(tls), "key of that certificate", key);
-  return context;
+void report_now_and_then(unsigned long code) {
+  static std::atomic<int64_t> last_minute = -1;
+  const int64_t minute = std::chrono::steady_clock::now().time_since_epoch() / std::chrono::minutes(1);
+  if (last_minute.exchange(minute) != minute)
+    spdlog::error("dropped a client: {}", describe_openssl_error(code));
 }
+
+}  // namespace
 
 void Stream::FreeTls::operator()(ssl_st* tls) const { SSL_free(tls); }
 
 Stream::Stream(Descriptor socket, const TlsContext& tls) : socket_(std::move(socket)) {
   if (!tls) return;
   tls_.reset(SSL_new(tls.get()));
-  if (!tls_ || SSL_set_fd(tls_.get(), fd()) != 1) throw std::bad_alloc();
+  require_openssl(tls_ && SSL_set_fd(tls_.get(), fd()) == 1, "use TLS");
   SSL_set_accept_state(tls_.get());
 }
 
@@ -80,8 +61,10 @@ Stream::Stop Stream::tls_stop() const {
   const int error = SSL_get_error(tls_.get(), 0);
   if (error == SSL_ERROR_WANT_READ) return Stop::kNeedsRead;
   if (error == SSL_ERROR_WANT_WRITE) return Stop::kNeedsWrite;
-  const int reason = ERR_GET_REASON(ERR_peek_error());
-  ERR_clear_error();  // the queue is the thread's, and would be blamed on its next connection
+  // The queue is the thread's, and would be blamed on its next connection.
+  const unsigned long code = take_openssl_error();
+  const int reason = ERR_GET_REASON(code);
+  if (is_own_failure(code)) report_now_and_then(code);
   if (error == SSL_ERROR_ZERO_RETURN) return Stop::kEnded;
   const bool plain_text = reason == SSL_R_WRONG_VERSION_NUMBER || reason == SSL_R_HTTP_REQUEST;
   return plain_text && SSL_get_current_cipher(tls_.get()) == nullptr ? Stop::kNotTls : Stop::kBroken;

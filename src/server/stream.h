@@ -1,7 +1,6 @@
 // A client's non-blocking socket, with or without TLS.
 #pragma once
 
-#include <filesystem>
 #include <memory>
 #include <span>
 
@@ -14,9 +13,6 @@ struct ssl_st;
 namespace tidemark::server {
 
 using TlsContext = std::shared_ptr<ssl_ctx_st>;
-
-// Throws Error(kInvalid) naming the file that cannot be used.
-TlsContext load_tls_context(const std::filesystem::path& certificate, const std::filesystem::path& key);
 
 class Stream {
  public:

@@ -4,6 +4,15 @@ rule_files:
 tests:
   - interval: 1m
     input_series:
+      - { series: 'tidemark_certificate_expiry_timestamp_seconds{instance="bad"}', values: 1000000+0x5 }
+      - { series: 'tidemark_certificate_expiry_timestamp_seconds{instance="good"}', values: 2000000+0x5 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TidemarkCertificateExpires", instance="bad"}', value: 1 }
+  - interval: 1m
+    input_series:
       - { series: 'tidemark_fleet_follower_lag_seconds{instance="bad", follower="away"}', values: 50000+60x70 }
       - { series: 'tidemark_fleet_follower_lag_seconds{instance="bad", follower="slow"}', values: 400+1x70 }
       - { series: 'tidemark_fleet_follower_last_contact_seconds{instance="bad", follower="slow"}', values: 1+0x70 }

@@ -150,6 +150,19 @@ void add_clients(Exposition& out, const Context& context) {
   out.sample("", commits, "_count");
 }
 
+void add_certificates(Exposition& out, Context& context) {
+  if (!context.uses_tls && context.etcd_certificate.empty()) return;
+  out.family("certificate_expiry_timestamp_seconds", "gauge",
+             "When a certificate in use, or its chain, expires.");
+  if (context.uses_tls) out.sample(label("use", "clients"), context.certificate.current().chain.ends);
+  if (context.etcd_certificate.empty()) return;
+  try {
+    out.sample(label("use", "etcd"), CertificateChain::read(context.etcd_certificate).ends);
+  } catch (const Error&) {
+    // No call to etcd can read it either, and group_etcd_up shows that.
+  }
+}
+
 void add_group(Exposition& out, const NodeStatus& node, const GroupStatus& group) {
   const std::string of_group = label("group", group.name);
   const auto figure = [&](Bytes name, Bytes type, uint64_t value, Bytes help) {
@@ -168,7 +181,7 @@ void add_group(Exposition& out, const NodeStatus& node, const GroupStatus& group
   figure("group_alone", "gauge", group.alone ? 1 : 0, "1 on a primary that commits alone after a takeover.");
   if (group.has_coordinator) {
     figure("group_etcd_up", "gauge", group.coordinator_trouble.empty() ? 1 : 0,
-           "1 if etcd answered when last asked.");
+           "1 if etcd took a write when last asked.");
   }
   figure("group_takeovers_total", "counter", group.takeovers, "Times that this member became the primary.");
   out.family("group_seat", "gauge", "1 for each member, by the state of its seat.");
@@ -217,6 +230,7 @@ std::string metrics(Context& context) {
   add_transfers(out, node);
   add_store(out, node);
   add_clients(out, context);
+  add_certificates(out, context);
   if (node.group) add_group(out, node, *node.group);
   // A relay's rows reach the primary too, and would raise every alert once for each hop.
   if (node.role == Role::kPrimary) add_fleet(out, node.fleet);
