@@ -90,6 +90,8 @@ class Network {
                                            std::function<void(std::unique_ptr<Link>)> accepted) = 0;
   // Never throws or waits: a failure, a bad address included, is a `closed` event.
   virtual std::unique_ptr<Link> dial(const std::string& address, Executor& executor) = 0;
+  // Finds that host in the background, so that a later dial needs no name server.
+  virtual void look_up(const std::string& /*address*/) {}
   // Over every link so far.
   [[nodiscard]] virtual WireBytes wire_bytes() const = 0;
 };

@@ -66,6 +66,7 @@ void GroupMember::start() {
 void GroupMember::tick() {
   core_.tick();
   core_.peers.tick();
+  core_.peers.keep_in_reach(core_.log.config());
   fence_.tick();
   ids_.tick();
   if (leader_) leader_->seats().share_revocations(root_.revocations().names());

@@ -53,7 +53,9 @@ bool Peers::is_greeting(const Message& message) {
 void Peers::dial(const std::string& address, Outgoing& out) {
   out = {.link = context_.fleet.network.dial(address, context_.fleet.loop), .dialled = context_.now()};
   out.link->start({.opened =
-                       [&out] {
+                       [this, &out] {
+                         // The answer needs a dial of its own, which may take as long as this one.
+                         if (out.unanswered_since) out.unanswered_since = context_.now() + out.link->age();
                          if (!out.link->peer().is_primary) out.link.reset();
                        },
                    .closed = [&out](const Error& /*why*/) { out.link.reset(); }});
@@ -144,6 +146,12 @@ void Peers::deliver(GroupMessage& message) {
 bool Peers::lost_since(const std::string& address, Instant time) const {
   const auto out = outgoing_.find({address, Route::kMain});
   return out == outgoing_.end() || !out->second.link || out->second.dialled > time;
+}
+
+void Peers::keep_in_reach(const Config& config) {
+  if (context_.now() < next_look_up_) return;
+  next_look_up_ = context_.now() + context_.tuning.coordinator_interval;
+  for (const Contact& member : config.members) context_.fleet.network.look_up(member.fleet_address);
 }
 
 void Peers::tick() {

@@ -23,6 +23,8 @@ class Peers {
   void send(const std::string& address, GroupMessage message, Route route);
   // Takes a link that has sent a greeting, and has not been started.
   void accept(std::unique_ptr<Link> link, const Message& greeting);
+  // Standbys first call each other in a takeover, which must not wait for a name server.
+  void keep_in_reach(const Config& config);
   void tick();
   // Whether the link to that address has failed at or after that time.
   [[nodiscard]] bool lost_since(const std::string& address, Instant time) const;
@@ -53,6 +55,7 @@ class Peers {
   const std::function<void(GroupMessage&)> received_;
   std::map<std::pair<std::string, Route>, Outgoing> outgoing_;
   std::map<uint64_t, Incoming> incoming_;
+  Instant next_look_up_;
   uint64_t next_serial_ = 0;
   Instant other_release_until_;
 };

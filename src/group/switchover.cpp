@@ -47,6 +47,7 @@ void Switchover::choose_successor() {
 
   // Before any commit waits, so that a coordinator that is slow or down costs them nothing.
   successor_->member = *best;
+  hand_over_by_ = now + core_.context.tuning.silence;
   core_.claim_term(*best, [this, wanted = std::weak_ptr(successor_)](const std::expected<Term, Error>& term) {
     if (wanted.expired()) return;
     if (!term) return end(term.error());
@@ -72,7 +73,12 @@ void Switchover::tick() {
     successor_ = std::make_shared<Successor>(Contact(), 0, std::move(successor_->done));
   }
   if (successor_->member.id == 0) return choose_successor();
-  if (!holds_commits() || core_.context.now() < hand_over_by_) return;
+  if (core_.context.now() < hand_over_by_) return;
+  if (!holds_commits()) {
+    // A coordinator that is slow is waited for, but not one that is known to fail.
+    if (std::string why = core_.coordinator_trouble(); !why.empty()) end(Error(Code::kIo, std::move(why)));
+    return;
+  }
   resume_();
   end(Error(Code::kTimeout, "the standby did not catch up in time, so the primary stays"));
 }

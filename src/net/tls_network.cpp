@@ -213,6 +213,12 @@ class TlsNetwork final : public Network {
     return dial_tls_link(dialer_for(address), executor, address);
   }
 
+  void look_up(const std::string& address) override try {
+    if (context_.options.proxy.address.empty()) std::ignore = Lookup(Address::parse(address));
+  } catch (const Error&) {
+    // A dial reports a bad address.
+  }
+
   [[nodiscard]] WireBytes wire_bytes() const override {
     WireBytes bytes{context_.bytes_sent, context_.bytes_received};
     const std::scoped_lock lock(context_.mutex);

@@ -1,10 +1,14 @@
 """The coordinator against real etcd servers."""
 
 import base64
+import http.server
+import json
 import shutil
 import signal
 import ssl
 import subprocess
+import threading
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -36,7 +40,7 @@ def probe():
 
 
 def answered(ask, command):
-    """A busy machine can keep etcd from answering within the coordinator's second."""
+    """A busy machine can keep etcd from answering in time."""
     return wait_until(lambda: "no answer in time" not in (line := ask(command)) and line, command)
 
 
@@ -74,6 +78,45 @@ def test_a_dead_or_frozen_server_is_passed_over(lab, probe):
     others[0].kill()
     said = ask("read")
     assert f"{leader.url}: no answer in time" in said and f"{others[0].url}: cannot connect" in said
+
+
+@pytest.fixture
+def slow_etcd():
+    """A stand-in that takes its time over each request, keeps a list of them, and has no room for a write."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            server.asked.append(self.path.rpartition("/")[2])
+            time.sleep(1.2)
+            status = 429 if self.path.endswith("txn") else 200
+            body = json.dumps({"header": {}, "token": "t", "message": "database space exceeded"}).encode()
+            self.wfile.write(b"HTTP/1.1 %d X\r\nContent-Length: %d\r\n\r\n%b" % (status, len(body), body))
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.asked = []
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def test_nothing_slow_is_given_up_or_sent_twice(probe, slow_etcd):
+    ask = probe("http://%s:%d" % slow_etcd.server_address, user="fleet", password="s3cret")
+    assert "database space exceeded" in ask("swap 0 first")
+    assert ask("read") == "0"
+    assert slow_etcd.asked == ["authenticate", "txn", "range"]
+
+
+def test_a_write_at_no_revision_needs_the_right_and_adds_no_history(lab, probe):
+    etcd = etcd_with_users(lab)
+    post, rehearsal = etcd.servers[0].post, f"swap {2**63 - 1} record"
+    root = post("auth/authenticate", name="root", password="s3cret")["token"]
+    ask = probe(etcd.urls, user="fleet", password="s3cret")
+    assert answered(ask, rehearsal) == "false"
+    assert post("kv/range", root, key=encoded("any"))["header"]["revision"] == "1"
+    keys = {"permType": "READ", "key": encoded("/tidemark/"), "range_end": encoded("/tidemark0")}
+    post("auth/role/grant", root, name="fleet", perm=keys)
+    assert answered(ask, "read") == "0" and "permission denied" in answered(ask, rehearsal)
 
 
 def test_a_server_that_is_no_etcd_is_named(lab, probe):
