@@ -1,4 +1,6 @@
 // Runs and seats: the cases in which a simpler rule would lose commits, or wait for ever.
+#include "group/codec.h"
+#include "group/messages.h"
 #include "sim/group_scenario.h"
 
 namespace tidemark::sim {
@@ -75,6 +77,88 @@ TEST_F(Seats, ASurvivorDoesNotReadmitTheThirdWhileTheSecondMayBeWithItsClone) {
   EXPECT_GT(b.status().label.version, stuck_at + 100);
   region.stop_clone(clone);
   region.network.heal();
+  goes_on();
+}
+
+TEST_F(Seats, AnswersOfRunsThatWereNeverThereTogetherMakeNoFullHouse) {
+  Region& region = begin();
+  Machine& old = *region.primary();
+  const std::vector<Machine*> others = region.standbys();
+  region.converge();
+  std::array<SimDisk, 2> snapshots;
+  for (size_t i = 0; i < others.size(); ++i) snapshots[i].copy_tree(others[i]->disk, "/", "/");
+  region.split({&old}, others);
+  const Version stuck_at = old.status().label.version;
+  old.node()->commit({Commit()}, [](const auto& /*results*/) {});
+  ASSERT_TRUE(take_over(*others.front()));
+  region.resume_clients();
+  for (size_t i = 0; i < others.size(); ++i) {
+    ASSERT_TRUE(region.commits_within(10s));
+    Machine& clone = region.start_clone(*others[i], snapshots[i], {old.name});
+    region.split({&clone}, others);
+    region.await("it takes no entry", [&] { return group_of(clone).synced.version > stuck_at; });
+    region.run_for(1s);
+    region.stop_clone(clone);
+  }
+  EXPECT_EQ(old.status().label.version, stuck_at);
+  region.network.heal();
+  goes_on();
+}
+
+TEST_F(Seats, AVoteCountsOnlyFromTheRunThatAnsweredThePoll) {
+  Region& region = begin_pair();
+  int changed = 0;
+  region.network.set_tamper([&](const auto& /*from*/, const auto& /*to*/, Message piece) {
+    try {
+      auto message = group::decoded<group::GroupMessage>(*piece);
+      if (const auto* vote = std::get_if<group::Vote>(&message.content); vote != nullptr && vote->poll == 0) {
+        message.from.run ^= 2U;
+        piece = std::make_shared<const std::string>(group::encoded(message) + '\1');
+        ++changed;
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
+    }
+    return std::vector{std::move(piece)};
+  });
+  region.restart(*region.primary(), Stop::kKill, 10ms);
+  EXPECT_FALSE(region.commits_within(10s));
+  region.network.set_tamper({});
+  EXPECT_GT(changed, 0);
+  goes_on();
+}
+
+TEST_F(Seats, WithoutEtcdAMajorityElectsOnlyForAnOperator) {
+  Region& region = begin();
+  Machine& heir = *region.standbys().front();
+  region.stop(*region.primary(), Stop::kPowerLoss);
+  EXPECT_FALSE(region.commits_within(20s));
+  EXPECT_TRUE(take_over(heir));
+  EXPECT_EQ(region.primary(), &heir);
+  region.converge();
+}
+
+TEST_F(Seats, ATakeoverThatIsNotNeededChangesNothing) {
+  for (const size_t members : {2, 3}) {
+    settings.members = members;
+    Region& region = begin();
+    Machine& primary = *region.primary();
+    const uint64_t term = group_of(primary).term;
+    EXPECT_FALSE(take_over(*region.standbys().front()));
+    EXPECT_FALSE(take_over(*region.standbys().front(), true));
+    EXPECT_TRUE(take_over(primary));
+    for (const Machine& member : region.members) EXPECT_EQ(group_of(member).term, term);
+    region.converge();
+  }
+}
+
+TEST_F(Seats, OneThatCommitsAloneRemovesNobody) {
+  Region& region = begin_pair();
+  Machine& survivor = *region.standbys().front();
+  Machine& lost = *region.primary();
+  region.stop(lost, Stop::kPowerLoss);
+  ASSERT_TRUE(take_over(survivor));
+  EXPECT_FALSE(await<void>([&](auto done) { survivor.node()->remove_member(lost.name, std::move(done)); }));
+  empty(region, lost);
   goes_on();
 }
 

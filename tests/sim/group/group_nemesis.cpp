@@ -70,10 +70,10 @@ class GroupNemesis {
   // Something is wrong with one member, or all have moved, and then a minority stays down.
   void lose_a_minority() {
     Machine& hurt = victim();
-    const uint64_t fault = random_.below(4);
+    // The survivor of a pair would have nobody to mend it.
+    const uint64_t fault = random_.between(region_.members.size() == 2 ? 2 : 0, 3);
     if (fault == 0) rot_a_page(hurt);
-    // Of a pair, the other may be the one that is lost.
-    if (fault == 1 && region_.members.size() > 2) rot_ids(hurt);
+    if (fault == 1) rot_ids(hurt);
     if (fault == 2) move_all(":7402");
     region_.run_for(20ms + span() / 4);
     std::vector<Machine*> lost;
