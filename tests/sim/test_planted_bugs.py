@@ -16,16 +16,71 @@ BUGS = {
         "log_->resume();",
         "log_->resume(); saved_.state.term = 1; saved_.state.voted_for = 0;",
     ),
-    "a commit is counted from an earlier term": ("leader.cpp", "held >= opening_ ? held : 0", "held"),
+    "a commit is counted from an earlier term": ("leader.cpp", "if (held >= roster_.opening()) ", ""),
     "entries are not synced": ("member_files.cpp", "  sync_with_mark(std::move(records));", ""),
     "the mark is not synced": ("member_files.cpp", "health_.insist([&] { file.sync(); });", ""),
     "a short log gets votes": ("election.cpp", "const bool complete =", "const bool complete = true ||"),
-    "the lease outlasts the promise": ("leader.cpp", "tuning_.silence / 5 * 4", "tuning_.silence * 2"),
+    "the lease outlasts the promise": ("lease.cpp", "tuning.silence / 5 * 4", "tuning.silence * 2"),
     "a copy leaves out the commit IDs": ("copy_in.cpp", "store.adopt_ids(record,", "store.adopt_ids({},"),
+    "a disk has the vote": (
+        "quorum.cpp",
+        "process.memory == Memory::kTrusted",
+        "process.memory >= Memory::kWhole",
+    ),
+    "a run is confirmed in one step": (
+        "quorum.cpp",
+        "(member->seat == Seat::kPending && member->run == process.run)",
+        "true",
+    ),
+    "a full house elects nobody": ("quorum.cpp", "if (house_has(config, word_of(voters)))", "if (false)"),
+    "no seat is marked away": ("seat_keeper.cpp", "if (!next) next = away_step();", ""),
+    "a restarted run goes on alone": ("quorum.cpp", " && counts(*config.find(candidate.id), candidate)", ""),
+    "one of three goes on alone": ("quorum.cpp", "config.present() == 2 && ", ""),
+    "a read after ROLE waits for nobody": ("lease.cpp", "promised > confirmations_.front().after", "true"),
+}
+
+# These need faults in an order that few seeds draw, so each names its scenario first.
+RARE_BUGS = {
+    "old answers make a full house": (
+        "Seats.AnswersOfRunsThatWereNeverThereTogetherMakeNoFullHouse",
+        "roster.cpp",
+        "having(house_from)",
+        "having(house_from == UINT64_MAX ? house_from : 0)",
+    ),
+    "a run votes that was not polled": (
+        "Seats.AVoteCountsOnlyFromTheRunThatAnsweredThePoll",
+        "election.cpp",
+        "polled->second.run != from.run",
+        "false",
+    ),
+    "a majority elects without etcd": (
+        "Seats.WithoutEtcdAMajorityElectsOnlyForAnOperator",
+        "election.cpp",
+        "const bool by_quorum =",
+        "const bool by_quorum = true ||",
+    ),
+    "clones take turns": (
+        "Seats.APrimaryKeepsToTheRunThatStillAnswers",
+        "roster.cpp",
+        "!is_recent(old, old.heard)",
+        "true",
+    ),
+    "there is no trial entry": (
+        "Seats.ASilentOneKeepsItsVoteWhileTheRestCannotSync",
+        "seat_keeper.cpp",
+        "!passes_trial(*next)",
+        "false",
+    ),
+    "one goes on alone before etcd knows": (
+        "FaultTable.EtcdLetsOnlyOne*",
+        "roster.cpp",
+        "alone ? Alone::kOnceRecorded",
+        "alone ? Alone::kYes",
+    ),
 }
 
 
-def build_with(directory, name, right, planted):
+def build_with(directory, program, name, right, planted):
     source = ROOT / "src/group" / name
     text = source.read_text()
     assert text.count(right) == 1
@@ -37,19 +92,31 @@ def build_with(directory, name, right, planted):
     words[words.index("-c") + 1] = directory / name
     run_program(*words, "-w", cwd=BUILD)
 
-    link = run_program("ninja", "-t", "commands", "-s", "simulate", cwd=BUILD)
+    link = run_program("ninja", "-t", "commands", "-s", program, cwd=BUILD)
     words = shlex.split(next(part for part in link.split("&&") if " -o " in part))
     at = words.index("-o")
-    words[at : at + 2] = [directory / "planted.o", "-o", directory / "simulate"]
+    words[at : at + 2] = [directory / "planted.o", "-o", directory / program]
     run_program(*words, cwd=BUILD)
-    return directory / "simulate"
+    return directory / program
 
 
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_found(tmp_path, bug):
-    simulate = build_with(tmp_path, *BUGS[bug])
+    simulate = build_with(tmp_path, "simulate", *BUGS[bug])
     words = [simulate, "group", "--count", "2000", "--jobs", "4", "--max-failures", "1"]
     report = subprocess.run(words, capture_output=True, text=True, timeout=900).stdout
     simulate.unlink()
     print(report)
     assert report.startswith("seed "), report
+
+
+@pytest.mark.parametrize("bug", RARE_BUGS)
+def test_a_rare_planted_bug_is_found(tmp_path, bug):
+    scenario, *change = RARE_BUGS[bug]
+    tests = build_with(tmp_path, "sim_test", *change)
+    report = subprocess.run(
+        [tests, f"--gtest_filter={scenario}"], capture_output=True, text=True, timeout=900
+    ).stdout
+    tests.unlink()
+    print(report)
+    assert "[  FAILED  ]" in report, report
