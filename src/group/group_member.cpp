@@ -236,7 +236,10 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
 }
 
 void GroupMember::take(const Process& from, uint64_t group, const Join& join) {
-  if (core_.log.last() == 0) return founder_.take(from, join);
+  if (core_.log.last() == 0) {
+    if (from.memory != Memory::kNone) joining_.note_lead(from, group);
+    return founder_.take(from, join);
+  }
   if (heard_primary() != nullptr) return;
   const bool seated = from.memory == Memory::kNone ? joining_.seat(from, group, join, leader_.has_value())
                                                    : group == core_.log.state().group;

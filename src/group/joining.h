@@ -12,7 +12,7 @@ class Joining {
 
   // At each tick, while it hears no primary.
   void seek_primary();
-  // A primary has taken this member for another.
+  // One that has a log looks for a member here. A coordinator that was put back may not list it.
   void note_lead(const Process& from, uint64_t group);
   void take(uint64_t group, const Seating& seating);
   // For a caller without a log. Returns whether it has the right group and seat already, and else tells it.
@@ -21,7 +21,7 @@ class Joining {
  private:
   Core& core_;
   Instant next_join_;
-  std::string lead_;  // that primary's address
+  std::string lead_;  // that one's address
   Place seated_by_;
 };
 

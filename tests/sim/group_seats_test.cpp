@@ -297,6 +297,16 @@ TEST_F(Seats, AFullHouseHearsAnEmptiedMemberAndGivesItACopy) {
   }
 }
 
+TEST_F(Seats, AnEmptiedMemberIsFoundAlthoughEtcdHasForgottenTheGroup) {
+  settings.etcd = true;
+  Region& region = begin();
+  for (Machine& member : region.members) region.restart(member, Stop::kPowerLoss, 100ms);
+  region.run_for(50ms);
+  region.coordinator.forget();
+  empty(region, region.members[0]);
+  goes_on();
+}
+
 TEST_F(Seats, TwoSlipsDoNotElectAThirdThatIsBehind) {
   Region& region = begin();
   const std::array slipped{region.primary(), region.standbys().front()};

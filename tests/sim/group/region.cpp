@@ -114,7 +114,9 @@ SnapshotPtr Region::view(Machine& machine) {
   try {
     return machine.node()->replica().view();
   } catch (const Error& error) {
-    expect(error.code() == Code::kLoading, "{} answers {}", machine.name, error.what());
+    // A pair's primary needs no lease, so a follower may be the first to show it that it was replaced.
+    const bool replaced = error.code() == Code::kFenced && group_of(machine).members.size() == 2;
+    expect(error.code() == Code::kLoading || replaced, "{} answers {}", machine.name, error.what());
     return nullptr;
   }
 }
