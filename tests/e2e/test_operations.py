@@ -240,10 +240,11 @@ def test_a_primary_put_back(lab, primary, follower, steps):
     for folder in primary.directory, primary.state_dir:
         shutil.rmtree(folder)
         os.rename(f"{folder}.old", folder)
+    primary.start().wait_state("fenced")
 
     assert "vouch" in follow(lab, steps, {"primary": primary})
     assert primary.contents() == contents
-    follower.wait_version(primary.put({"after": "the restore"}))
+    follower.wait_version(primary.call("COMMIT", "ID", "new", "SINCE", primary.version(), "PUT", "a", "1"))
     assert follower.restore_id() == restore_id
 
 

@@ -133,7 +133,7 @@ def options_of(lab, *command):
     for name in re.findall(r"^  ([a-z-]+) ", text.partition("Subcommands:")[2].partition("\n\n")[0], re.M):
         if name != "bench":
             yield from options_of(lab, *command, name)
-    for names, kind in re.findall(r"^  (-[a-z,-]+)(?: ([A-Z:{]\S*))?", text, re.M):
+    for names, kind in re.findall(r"^  (-[a-z,-]+)(?: (?!Needs:)([A-Z:{]\S*))?", text, re.M):
         yield from ((command, name, kind) for name in names.split(",") if name.startswith("--"))
 
 

@@ -108,6 +108,11 @@ class StoppedNode {
   // After identify().
   [[nodiscard]] Standing standing() const { return witness_->standing(); }
 
+  // A follower that was restored, and has not run since.
+  [[nodiscard]] bool only_seeded() const {
+    return standing().was_follower() && standing().record().just_restored;
+  }
+
   // A primary is not one of its own followers.
   void leave_members() {
     if (standing().state() == Standing::State::kUnknown) return;
@@ -171,7 +176,7 @@ class StoppedNode {
   }
 
   void fill(BackupFile& backup, const Label& label) {
-    // A primary's new data is past a jump, or else empty.
+    // A primary's new data is past a jump, or has all that it has shown, or is empty.
     if (standing().was_follower()) witness_->apply(event::GivingUpData());
     store_.reset();
     environment_.disk.make_directory(options_.directory);
@@ -212,7 +217,8 @@ class StoppedNode {
 
  private:
   [[nodiscard]] bool may_be_old() const {
-    return standing().state() == Standing::State::kUnknown || standing().state() == Standing::State::kCopied;
+    return standing().state() == Standing::State::kUnknown ||
+           standing().state() == Standing::State::kCopied || only_seeded();
   }
 
   // Whether its witness is a primary's and sound, and knows of every jump that is kept.
@@ -374,6 +380,7 @@ JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, 
   }
   JumpPlan plan = stopped.plan();
   plan.fetching = Fetching::kAnyLater;
+  plan.may_be_old = stopped.only_seeded();
   return plan;
 }
 

@@ -241,7 +241,9 @@ class LonePrimary final : public Primary {
   Start follow_decision() {
     const StartDecision decision = decide();
     if (decision.action == Start::kServe) {
-      if (store().refuses_every_since()) take_an_empty_version();
+      // Clients need a version that their SINCE can name.
+      const Skip skip = witness().standing().skip_after(store().current()->version()).value_or(Skip());
+      if (store().refuses_every_since() || skip.forgets_ids) take_an_empty_version();
       show();
     } else if (decision.action == Start::kAsk) {
       withhold(Error(Code::kLoading, decision.reason));
