@@ -19,13 +19,15 @@ bool Lease::shows_every_commit() const {
 
 void Lease::renew(Instant promised) {
   if (!shows_every_commit() || !core_.log.config().has(core_.self.id)) return;
-  if (promised == Instant::max() || is_of_a_pair()) {
-    // Only an operator can replace it.
-    until_ = Instant::max();
+  if (promised == Instant::max()) {
+    until_ = promised;
   } else if (promised != Instant() || until_ == Instant::max()) {
     // The rest of the promise covers clocks that run at different speeds.
     until_ = promised + core_.context.tuning.silence / 5 * 4;
   }
+  core_.engine.be_sure_until(until_);
+  // Only an operator can replace a pair's primary.
+  if (is_of_a_pair()) until_ = Instant::max();
   if (until_ != Instant()) core_.engine.serve_as_primary(until_);
 }
 

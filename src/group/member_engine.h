@@ -41,6 +41,8 @@ class MemberEngine final : public Primary {
 
   // These three are for the fleet's loop. A primary answers reads and feeds followers until its lease ends.
   void serve_as_primary(Instant lease);
+  // No other member can take over before then.
+  void be_sure_until(Instant time) { sure_until_ = time; }
   // Returns false if it has no data, or lacks a version that it has shown.
   bool serve_as_standby();
   void serve_nothing(const std::string& why);
@@ -68,6 +70,7 @@ class MemberEngine final : public Primary {
   }
   bool confront(const SignedHeader& header) override;
   bool stands_by() override { return !leads_ || !showing(); }
+  bool may_be_replaced() override { return !stands_by() && environment().clock.now() >= sure_until_.load(); }
   void stop_asking() override { asking_ = false; }
   Commit rebuild(const Damage& page, Bytes proof) override;
   std::string other_holders(const Damage& page) override { return page_holders_.of(page); }
@@ -109,6 +112,7 @@ class MemberEngine final : public Primary {
   std::atomic<uint64_t> snapshots_applied_ = 0;
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<bool> leads_ = false;
+  std::atomic<Instant> sure_until_;
   std::atomic<bool> in_group_ = false;  // until then the witness's header is of its earlier role
   std::atomic<bool> asking_ = true;     // the roll call is under way
   std::vector<SignedHeader> unjudged_;

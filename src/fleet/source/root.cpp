@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fleet/tree/source_choice.h"
 #include "replica/primary/lost_page.h"
 
 namespace tidemark {
@@ -113,10 +114,24 @@ void Root::vouch(const Challenge& challenge) {
 
 void Root::beat() {
   if (const SealedPtr newest = primary_.newest()) last_position_ = newest->position;
+  const bool cut_off = primary_.may_be_replaced();
+  advise_to_look_elsewhere(cut_off);
   source_.broadcast({.heartbeat = primary_.heartbeat(),
-                     .follow_state = FollowState::kInStep,
+                     .follow_state = cut_off ? FollowState::kCutOff : FollowState::kInStep,
                      .hurry = hand_over_ ? 1U : 0U,
                      .trouble = describe_lost_pages(primary_)});
+}
+
+// A follower leaves a relay that is cut off by itself, but never a primary. It moves only to a source that is
+// in step.
+void Root::advise_to_look_elsewhere(bool cut_off) {
+  if (cut_off && context_.now() < next_advice_) return;
+  advices_ = cut_off ? advices_ + 1 : 0;
+  next_advice_ = context_.now() + pause_after_looks(advices_ / 2, context_.tuning);
+  if (!cut_off) return;
+  for (const FollowerRow& row : source_.roster().rows()) {
+    if (source_.roster().source_of(row.id) == context_.id) source_.deliver(Move{row.id});
+  }
 }
 
 void Root::hand_over(std::move_only_function<void(HandOver::Lacking)> done) {

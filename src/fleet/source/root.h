@@ -39,6 +39,7 @@ class Root final : private Upstream {
   std::optional<Refusal> refusal() override;
   void seek_proof() override;
   void beat();
+  void advise_to_look_elsewhere(bool cut_off);
   void feed(const std::string& address);
   // Ends with the roll call. One that is `alone` expects no follower, and so waits for none.
   void mend_log(bool alone);
@@ -65,6 +66,8 @@ class Root final : private Upstream {
   std::optional<StartMender> start_mender_;
   std::optional<HandOver> hand_over_;
   std::optional<Position> last_position_;
+  unsigned advices_ = 0;  // since it was cut off
+  Instant next_advice_;
 };
 
 }  // namespace tidemark

@@ -56,7 +56,7 @@ std::optional<Heartbeat> Primary::heartbeat() {
       .unix_ms = clock.unix_micros() / 1000};
   // After the clock, and sealed or not, so that no pause can make a follower think itself current.
   const auto current = speaks() ? current_place() : std::nullopt;
-  if (!current) return std::nullopt;
+  if (!current || may_be_replaced()) return std::nullopt;
   beat.newest = current->point();
   beat.sign(key_);
   return beat;

@@ -39,6 +39,9 @@ class Primary : public Replica {
   virtual bool confront(const SignedHeader& header) = 0;
   // Whether it is a group's member that must feed no follower now.
   virtual bool stands_by() { return false; }
+  // Whether it is a pair's primary that serves on, though its standby may have taken over. It then gives no
+  // heartbeat.
+  virtual bool may_be_replaced() { return false; }
   // It serves from now on, unless it is fenced. Call it and confront() from one thread.
   virtual void stop_asking() = 0;
   // Whether it knew followers, and has heard from none of them in this run.
