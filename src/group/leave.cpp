@@ -58,7 +58,7 @@ std::string tie_to_group(const MemberFiles& files) {
   if (!files.doubt().empty()) return files.doubt();
   if (files.state().copying) return "it is in the middle of a copy";
   const Config& config = files.config();
-  if (!config.has(files.state().id)) return "it has no seat";
+  if (!config.has(files.state().seat)) return "it has no seat";
   if (config.members.size() == 1) return {};
   return "its group has other members; start it, and take those out with `tidemark group remove`";
 }
@@ -146,12 +146,20 @@ class SyncedLog {
     Disk& disk = environment_.disk;
     const Path& directory = options_.directory;
     if (disk.exists(directory / kMemberFile)) {
-      if (!tie_to_group_.empty())
-        fail(Code::kReadOnly, "{} stays in its group, since {}", directory.string(), tie_to_group_);
+      const auto refuse = [&](std::string_view why) {
+        fail(Code::kReadOnly, "{} stays in its group, since {}", directory.string(), why);
+      };
+      if (!tie_to_group_.empty()) refuse(tie_to_group_);
       apply(false);
+      Witness witness(*witness_, database_id_of(key.public_key()));
+      const Label label = Store(environment_, directory, store_options()).current()->label();
+      // A single primary would not see the group's fence.
+      if (const StartDecision start = witness.standing().as_member(place_of(label));
+          start.action != Start::kServe)
+        refuse(start.reason);
       keep_what_was_applied(key);
       // It may date from before the founding, and be about a store that a copy has replaced.
-      Witness(*witness_, database_id_of(key.public_key())).apply(event::Published{.log_end = 0});
+      witness.apply(event::Published{.log_end = 0});
       disk.rename(directory / kMemberFile, directory / kDissolvedFile);
       disk.sync_directory(directory);
     }

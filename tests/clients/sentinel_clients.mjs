@@ -42,7 +42,7 @@ const call = library === "ioredis" ? ioredis() : await nodeRedis();
 for await (const key of createInterface({ input: process.stdin })) {
   for (let tries = 1; ; ++tries) {
     try {
-      console.log(await call("COMMIT", "ID", key, "SINCE", 1, "IFABSENT", key, "PUT", key, library));
+      console.log(await call("COMMIT", "ID", key, "SINCE", "1", "IFABSENT", key, "PUT", key, library));
       break;
     } catch (error) {
       if (tries === 100 || error.message.startsWith("CONFLICT")) throw error;

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 import pytest
 import redis
 
-from harness import ROOT, run_program, wait_until
+from harness import ROOT, Lab, run_program, wait_until
 
 PASSWORD = "s3cret"
 
@@ -59,9 +59,10 @@ def node_client(group, library):
 
 
 @pytest.mark.parametrize("library", ["redis-py", "ioredis", "node-redis"])
-def test_a_client_follows_the_primary(lab, library):
+@pytest.mark.parametrize("found", [Lab.group, Lab.pair])
+def test_a_client_follows_the_primary(lab, library, found):
     (lab.directory / "password").write_text(PASSWORD)
-    group = lab.group("--password-file", lab.directory / "password", client_options={"password": PASSWORD})
+    group = found(lab, "--password-file", lab.directory / "password", client_options={"password": PASSWORD})
     with redis_py(group) if library == "redis-py" else node_client(group, library) as commit:
         versions = [commit("first")]
         for fault in "freeze", "switchover", "kill", "freeze":
@@ -73,6 +74,9 @@ def test_a_client_follows_the_primary(lab, library):
             else:
                 old.process.send_signal(signal.SIGSTOP)
                 wait_until(old.is_frozen)
+            if found is Lab.pair and fault != "switchover":
+                (survivor,) = set(group.members) - {old}
+                survivor.call("GROUP", "TAKEOVER")
             versions.append(commit(f"key{len(versions)}"))
             old.process.send_signal(signal.SIGCONT) if old.process else old.start()
             group.wait_whole()

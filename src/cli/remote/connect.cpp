@@ -1,5 +1,7 @@
 #include "cli/remote/connect.h"
 
+#include <thread>
+
 #include "cli/shell/files.h"
 
 namespace tidemark::cli {
@@ -13,12 +15,16 @@ ClientOptions client_options(const Remote& remote) {
 }
 
 Client connect_to_primary(const std::string& address, const ClientOptions& options) {
-  Client client(address, options);
-  auto info = client.info();
-  if (info["role"] != "standby") return client;
-  if (info["group_primary"].empty())
-    fail(Code::kReadOnly, "{} is a standby that hears no primary now; see 'tidemark status'", address);
-  return Client(info["group_primary"], options);
+  using namespace std::chrono_literals;
+  for (const Instant end = Instant::clock::now() + 2s;; std::this_thread::sleep_for(50ms)) {
+    Client client(address, options);
+    auto info = client.info();
+    if (info["role"] != "standby") return client;
+    if (!info["group_primary"].empty()) return Client(info["group_primary"], options);
+    // It hears a new primary a moment before it learns that that one serves.
+    if (info["group_has_majority"] != "1" || Instant::clock::now() > end)
+      fail(Code::kReadOnly, "{} is a standby that hears no primary now; see 'tidemark status'", address);
+  }
 }
 
 Reply call_to_change(Client& client, std::span<const Bytes> words) {

@@ -11,7 +11,7 @@ namespace {
 std::string shortcoming_seen_by(Client member) {
   const auto status = boost::json::parse(member.call({"STATUS"}).text).as_object();
   if (!status.contains("group")) fail(Code::kInvalid, "this node is not a member of a group");
-  if (status.at("group").at("has_majority") != true)
+  if (status.at("group").at("primary") == "")
     return fmt::format("no primary takes commits: {}", Bytes(status.at("state_reason").as_string()));
   for (const auto& row : status.at("members").as_array()) {
     const auto* reachable = row.as_object().if_contains("reachable");
