@@ -87,7 +87,8 @@ struct CopyIn::Work {
   Outcome take(const CopyIds& ids) {
     Store& store = engine.store();
     if (const auto tree = std::exchange(root, std::nullopt)) {
-      engine.finish_copy(*tree, start.position, start.restore_id, first);
+      // A primary that has no quorum yet may not have applied all that this member once showed.
+      engine.finish_copy(*tree, start.position, start.restore_id, first && !start.logs(engine.last_shown()));
       store.forget_ids();
       engine.count_copy(whole);
     }

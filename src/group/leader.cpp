@@ -12,7 +12,7 @@ Leader::Leader(Core& core, IdExchange& ids, Victory victory, const Voters& polle
       ids_(ids),
       log_(core.log),
       tuning_(core.context.tuning),
-      epoch_(core.context.fleet.environment.random.next() | 1U),
+      epoch_(Lineage::plain_id(core.context.fleet.environment.random.next())),
       roster_(core, polled, victory.alone),
       lease_(core, roster_, current_at),
       seats_(core, roster_, [this](Entry entry) { append(std::move(entry)); }),

@@ -19,11 +19,12 @@ void LostIds::give_up_if_no_heir() {
   giving_up_ = std::make_shared<bool>();
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
-      [&store, &applier = core_.engine.applier()] {
+      [&store, &engine = core_.engine] {
+        engine.join_group();
         store.discard_staging();
         store.adopt_ids({}, store.sync()->version() + 1);
         store.checkpoint();
-        applier.measure_ids();
+        engine.applier().measure_ids();
         return true;
       },
       [this, &log, wanted = std::weak_ptr(giving_up_)](const std::expected<bool, Error>& saved) {

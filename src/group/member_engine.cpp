@@ -20,7 +20,7 @@ ReplicaOptions with_directory(Disk& disk, ReplicaOptions options) {
 }  // namespace
 
 MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options,
-                           const PrimaryKey& key, const Contact& self)
+                           const PrimaryKey& key)
     : Primary(environment, scheduler, with_directory(environment.disk, std::move(options)), key),
       files_writer_(scheduler.make_prompt_executor("entries", 1)) {
   Disk& disk = environment.disk;
@@ -34,7 +34,7 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
                            : standing.record().primary || (standing.state() == Standing::State::kUnknown &&
                                                            disk.exists(directory / kKeyFile));
   open_store(!founder);
-  judge_files(self);
+  judge_files();
   files_->begin(founder && judge_founder() && !files_->was_member());
   if (files_->settled()) become_member();
   if (held()) note_data();

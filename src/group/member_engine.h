@@ -17,8 +17,7 @@ class MemberEngine final : public Primary {
   };
 
   // Creates the directory if it is missing. Throws if it cannot be used.
-  MemberEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key,
-               const Contact& self);
+  MemberEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key);
   ~MemberEngine() override { halt(); }
 
   // Before the applier is given any work. Its calls come on any thread.
@@ -60,6 +59,9 @@ class MemberEngine final : public Primary {
   Version found_group();
   void adopt_page_size(uint32_t page_size);
   [[nodiscard]] std::optional<Position> held();
+  [[nodiscard]] Point last_shown() { return witness().standing().record().shown; }
+  // For one that goes on with its own pages, and so may never have finished a copy.
+  void join_group();
   // Makes a copy's staged tree the store's, and saves the records that this abandons.
   void finish_copy(const Ref& root, const Position& target, uint64_t primary_restore_id, bool first);
   void count_copy(bool whole) { ++(whole ? snapshots_applied_ : deltas_applied_); }
@@ -80,7 +82,7 @@ class MemberEngine final : public Primary {
   // In member_engine_start.cpp.
   void open_store(bool replaceable);
   void start_store_over(const Error& damage);
-  void judge_files(const Contact& self);
+  void judge_files();
   [[nodiscard]] bool judge_founder();
   [[nodiscard]] StartDecision decide_as_primary();
   void become_member();

@@ -21,11 +21,6 @@ void remove_stand_in(Disk& disk, const Path& directory) {
   disk.remove(directory / kStandInDirectory);
 }
 
-// A name that was not given is the address, and so changes with it.
-bool is_another_machine(const Contact& was, const Contact& now) {
-  return was.name != was.fleet_address && was.name != now.name && was.fleet_address != now.fleet_address;
-}
-
 }  // namespace
 
 // What a `replaceable` store has lost, the group has. Any other keeps its log as it is.
@@ -77,7 +72,7 @@ void MemberEngine::start_store_over(const Error& damage) {
   files_->distrust(damage.what());
 }
 
-void MemberEngine::judge_files(const Contact& self) {
+void MemberEngine::judge_files() {
   const MemberState& found = files_->state();
   const auto data = held();
   if (data && found.base.index != 0 && data->lineage->latest_jump() > found.base.version)
@@ -88,14 +83,6 @@ void MemberEngine::judge_files(const Contact& self) {
                     "are sure that it "
                     "is the newest, stop this member, remove {} and no other file, and start it",
                     witness().file().path().string()));
-  }
-  if (found.twin) files_->distrust("it is a clone of a member that was running");
-  for (const Contact& was : files_->config().members) {
-    if (was.id != found.id || !is_another_machine(was, self)) continue;
-    files_->distrust(
-        fmt::format("its directory was that of {} at {}, so it may be a clone; change a name and an address "
-                    "one at a time",
-                    was.name, was.fleet_address));
   }
   if (!files_->was_member() || files_->doubt().empty()) return;
   doubt_ = files_->doubt();
@@ -155,6 +142,11 @@ void MemberEngine::become_member() {
     }
   }
   replace_file(disk, key_file, key().text());
+}
+
+void MemberEngine::join_group() {
+  become_member();
+  in_group_ = true;
 }
 
 void MemberEngine::finish_copy(const Ref& root, const Position& target, uint64_t primary_restore_id,

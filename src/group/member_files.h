@@ -24,7 +24,6 @@ struct MemberState {
   bool copying = false;  // the store may lack commit ids, until a copy ends
   Base base;
   // These are saved at the file's end, where earlier releases have less.
-  static constexpr bool twin = false;
   MemberId seat = 0;
   bool partial = false;  // as in Memory
   bool stood = false;    // for primary, in this term

@@ -184,8 +184,7 @@ std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler,
   if (options.name.empty()) options.name = options.advertise;
   if (coordinator == nullptr) options.members = checked_members(options);
   const auto engine = std::make_shared<MemberEngine>(environment, scheduler, replica_options(options),
-                                                     PrimaryKey::parse(options.key),
-                                                     contact_of(options, options.fleet_listen));
+                                                     PrimaryKey::parse(options.key));
   return std::make_unique<MemberNode>(environment, scheduler, std::make_unique<FleetPort>(network),
                                       coordinator, options, engine);
 }
