@@ -45,13 +45,13 @@ def test_an_oversized_value_is_refused_before_it_is_sent(primary):
 
 def test_a_request_may_take_128_mib_on_the_wire(primary):
     def request(size):
-        # No commit may be this large, but CLIENT takes any arguments.
-        words = ["CLIENT", "SETINFO", *[bytes(15 * MIB)] * 8]
+        # No commit may be this large, but CONFIG GET takes any names.
+        words = ["CONFIG", "GET", *[bytes(15 * MIB)] * 8]
         framed = len(encode(*words, bytes(MIB))) - MIB
         return encode(*words, bytes(size - framed))
 
     wire = Wire(primary.address)
-    assert wire.send(request(128 * MIB)).reply() == "OK"
+    assert wire.send(request(128 * MIB)).reply() == []
     assert wire.send(request(128 * MIB + 1)).reply().startswith("ERR the request is too large")
     assert wire.call("PING") == "PONG"
 

@@ -1,16 +1,13 @@
-// The table of RESP commands, and those that stock clients send to connect.
+// The table of RESP commands, and those that are known only to be refused.
 #include <array>
 
 #include "server/numbers.h"
 #include "server/resp/resp_connection.h"
-#include "server/status_report.h"
 
 namespace tidemark::server {
 namespace {
 
 constexpr size_t kAny = SIZE_MAX;
-// Then the connection is closed, which makes guessing slower.
-constexpr unsigned kWrongPasswordsAllowed = 5;
 
 }  // namespace
 
@@ -43,9 +40,9 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
       {"AUTH", "[default] password", 1, 2, kAnyone, kOther, &Self::auth},
       {"SELECT", "0", 1, 1, kReader, kConstant, &Self::select},
       {"QUIT", "", 0, kAny, kAnyone, kSession, &Self::quit},
-      {"CLIENT", "subcommand ...", 1, kAny, kReader, kConstant, &Self::client},
-      {"COMMAND", "", 0, kAny, kReader, kConstant, &Self::describe_nothing},
-      {"CONFIG", "GET name", 0, kAny, kReader, kConstant, &Self::describe_nothing},
+      {"CLIENT", "subcommand ...", 1, kAny, kReader, kOther, &Self::client},
+      {"COMMAND", "", 0, kAny, kReader, kConstant, &Self::command},
+      {"CONFIG", "GET name", 0, kAny, kReader, kConstant, &Self::config},
       {"GET", "", 0, kAny, kReader, kConstant, &Self::refuse_unversioned_read},
       {"MGET", "", 0, kAny, kReader, kConstant, &Self::refuse_unversioned_read},
       {"WATCH", "", 0, kAny, kReader, kConstant, &Self::refuse_watch},
@@ -96,101 +93,12 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
   return *command;
 }
 
-bool RespConnection::log_in(Bytes password) {
-  std::optional<Login> login = check_password(password, [] {});
-  if (!login) return false;
-  if (login->rights == Rights::kNone) {
-    counters().add(Count::kWrongPasswords);
-    if (++wrong_passwords_ == kWrongPasswordsAllowed) close_after_replies();
-    fail(Code::kNoAuth, "wrong password; give the content of the server's password file");
-  }
-  rights_ = login->rights;
-  end_with(std::move(*login));
-  return true;
-}
-
-void RespConnection::auth(Arguments request) {
-  if (log_in(request.back())) resp::put_status(out(), "OK");
-}
-
-void RespConnection::hello(Arguments request) {
-  if (request.size() > 1 && request[1] != "2" && request[1] != "3") {
-    resp::put_error(out(), "NOPROTO", "unsupported protocol version; use 2 or 3");
-    return;
-  }
-  for (size_t i = 2; i < request.size();) {
-    if (is_word(request[i], "AUTH") && i + 2 < request.size()) {
-      if (!log_in(request[i + 2])) return;
-      i += 3;
-    } else if (is_word(request[i], "SETNAME") && i + 1 < request.size()) {
-      i += 2;
-    } else {
-      fail(Code::kInvalid, "syntax error; write HELLO 3 [AUTH default password] [SETNAME name]");
-    }
-  }
-  if (!logged_in())
-    fail(Code::kNoAuth, "Authentication required; send HELLO 3 AUTH default with the password");
-  if (request.size() > 1) protocol_ = request[1] == "3" ? resp::Protocol::kResp3 : resp::Protocol::kResp2;
-
-  std::string& reply = out();
-  const bool primary = context().node.status(false).role == Role::kPrimary;
-  resp::put_map(reply, 7, protocol_);
-  for (const Bytes word :
-       {Bytes("server"), Bytes("tidemark"), Bytes("version"), software_version(), Bytes("proto")}) {
-    resp::put_bulk(reply, word);
-  }
-  resp::put_integer(reply, static_cast<uint64_t>(protocol_));
-  resp::put_bulk(reply, "id");
-  resp::put_integer(reply, 0);
-  for (const Bytes word : {"mode", "standalone", "role", primary ? "master" : "replica", "modules"}) {
-    resp::put_bulk(reply, word);
-  }
-  resp::put_array(reply, 0);
-}
-
-void RespConnection::ping(Arguments request) {
-  if (subscribed() && protocol_ == resp::Protocol::kResp2) {
-    resp::put_request(out(), {"pong", request.size() > 1 ? request[1] : ""});
-  } else if (request.size() == 1) {
-    resp::put_status(out(), "PONG");
-  } else {
-    resp::put_bulk(out(), request[1]);
-  }
-}
-
-void RespConnection::select(Arguments request) {
-  if (to_number(request[1]) != 0) fail(Code::kInvalid, "there is one database; use SELECT 0");
-  resp::put_status(out(), "OK");
-}
-
-void RespConnection::quit(Arguments /*request*/) {
-  resp::put_status(out(), "OK");
-  close_after_replies();
-}
-
-void RespConnection::client(Arguments request) {
-  if (is_word(request[1], "ID")) {
-    resp::put_integer(out(), 0);
-  } else if (is_word(request[1], "GETNAME")) {
-    resp::put_nil(out(), protocol_);
-  } else if (is_word(request[1], "TRACKING") || is_word(request[1], "REPLY")) {
-    // Agreeing would leave the client with a stale cache, or with replies that it does not expect.
-    fail(Code::kInvalid, "CLIENT {} is not supported; turn it off in the client", request[1]);
-  } else {
-    awaits_role_check_ |= is_word(request[1], "SETINFO") && request.back().starts_with("ioredis");
-    resp::put_status(out(), "OK");
-  }
-}
-
-void RespConnection::describe_nothing(Arguments request) {
-  const Bytes subcommand = request.size() > 1 ? request[1] : "";
-  if (is_word(subcommand, "GET") || is_word(subcommand, "DOCS")) {
-    resp::put_map(out(), 0, protocol_);
-  } else if (is_word(request[0], "CONFIG")) {
-    fail(Code::kInvalid, "settings cannot change while the server runs; change its options and restart it");
-  } else {
-    resp::put_array(out(), 0);
-  }
+// redis-cli asks for these, and does without hints.
+void RespConnection::command(Arguments request) {
+  if (request.size() == 1) return resp::put_array(out(), 0);
+  if (!is_word(request[1], "DOCS"))
+    fail(Code::kInvalid, "unknown subcommand {}; the manual lists the commands", shown(request[1]));
+  resp::put_map(out(), 0, protocol_);
 }
 
 // NOLINTBEGIN(readability-convert-member-functions-to-static): the table holds member pointers

@@ -1,6 +1,7 @@
 // A client that speaks RESP. Writes are submitted without waiting for earlier ones, so a pipeline shares
 // fsyncs. Any request that looks at the node first waits for the connection's own commits.
-// resp_connection.cpp holds the data path, resp_commands.cpp the table of commands and the handshake,
+// resp_connection.cpp holds the data path, resp_commands.cpp the table of commands,
+// resp_session.cpp what stock clients send to connect,
 // resp_operator.cpp what operators' tools ask for, and resp_group.cpp what concerns a group.
 #pragma once
 
@@ -71,7 +72,7 @@ class RespConnection final : public Connection {
   void read_at(const SnapshotPtr& snapshot, Arguments request);
   void reply_from_pool(ReadTier tier, std::move_only_function<std::string(Reader&)> work);
   // Returns false if the request must wait.
-  bool log_in(Bytes password);
+  bool log_in(Bytes user, Bytes password);
   void end_download();
   void start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start);
 
@@ -112,7 +113,8 @@ class RespConnection final : public Connection {
   void select(Arguments request);
   void quit(Arguments request);
   void client(Arguments request);
-  void describe_nothing(Arguments request);
+  void command(Arguments request);
+  void config(Arguments request);
   void refuse_unversioned_read(Arguments request);
   void refuse_watch(Arguments request);
   void refuse_http(Arguments request);
@@ -131,6 +133,10 @@ class RespConnection final : public Connection {
   resp::RequestParser parser_;
   resp::Protocol protocol_ = resp::Protocol::kResp2;
   Rights rights_;
+  const uint64_t id_ = ++context().last_client_id;
+  std::string name_;
+  std::string library_;
+  std::string library_version_;
   unsigned wrong_passwords_ = 0;
   bool awaits_role_check_ = false;  // see info()
   bool told_of_lead_ = false;
