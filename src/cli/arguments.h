@@ -16,6 +16,16 @@ inline void check_flag_value(const std::string& name, std::string_view value) {
   if (value.empty() || value == "{}") throw CLI::ValidationError(name, "the value must be true or false");
 }
 
+// Its errors repeat stray words, and one may be user:password@host.
+inline std::string without_logins(std::string message) {
+  for (size_t at = message.rfind('@'); at != std::string::npos && at > 0;) {
+    const size_t begin = message.rfind(' ', at) + 1;
+    if (message.find(':', begin) < at) message.replace(begin, at - begin, "...");
+    at = begin == 0 ? 0 : message.rfind('@', begin - 1);
+  }
+  return message;
+}
+
 // The option that a word such as --name, --name=hq or -o names, or null.
 inline const CLI::Option* option_named_by(const CLI::App& command, const std::string& word) {
   return word.starts_with('-') ? command.get_option_no_throw(word.substr(0, word.find('='))) : nullptr;

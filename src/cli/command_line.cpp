@@ -97,6 +97,13 @@ void add_serving(App& app, Serving& serving, NodeOptions& node) {
   node.store.cache_bytes = default_cache_mb(usable_memory_bytes()) << 20;
   add_megabytes(app, "--cache-mb", node.store.cache_bytes, 1,
                 "Memory for pages; unless given, a third of the machine's or container's, up to 1536");
+  Option* proxy =
+      add_text(app, "--proxy", "ADDR", serving.proxy.address, "An HTTP proxy for every outgoing fleet link");
+  Option* user =
+      add_text(app, "--proxy-user", "NAME", serving.proxy.user, "A user of the proxy")->needs(proxy);
+  user->needs(
+      add_path(app, "--proxy-password-file", "FILE", serving.proxy_password_file, "Holds its password")
+          ->needs(user));
   add_text(app, "--congestion-control", "NAME", serving.congestion_control, "For fleet links, if allowed");
   add_text(app, "--log-level", "LEVEL", serving.log_level, "How much to log")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
@@ -149,7 +156,6 @@ void add_node_commands(App& root) {
                             "each on a second machine before it "
                             "is acknowledged, run a pair: --group NAME --members A,B";
     });
-    add_text(app, "--proxy", "ADDR", command.proxy, "An HTTP proxy for every outgoing fleet link");
     add_time(app, "--seal-interval", command.node.replica.seal_interval,
              "How often followers get a new version; unless given, up to 120ms under a heavy load")
         ->each([&replica = command.node.replica](const std::string& /*time*/) { replica.seal_stretch = {}; });
@@ -167,12 +173,11 @@ void add_node_commands(App& root) {
     add_addresses(app, "--primary", node.primaries,
                   "The primary's fleet address, and those that it may move to")
         ->required();
-    add_path(app, "--token-file", "FILE", command.joining.token_file, "A token from the primary")->required();
+    add_path(app, "--token-file", "FILE", command.token_file, "A token from the primary")->required();
     node.store.replay_pages = kFollowerReplayPages;
     add_serving(app, command.serving, node);
     add_text(app, "--advertise", "ADDR", node.advertise, "Where others reach --fleet-listen");
     add_text(app, "--source", "ADDR", node.source, "Take data only from this fleet address");
-    add_text(app, "--proxy", "ADDR", command.joining.proxy, "An HTTP proxy for every outgoing fleet link");
     add_time(app, "--pace", node.pace, "The least time between steps: more lag for fewer bytes");
     add_rate(app, "--max-rate", node.max_bytes_per_second,
              "The most to receive in a second, such as 500kB or 10Mbit");
@@ -422,6 +427,9 @@ int run_command_line(int argc, const char* const* argv) {
   root.get_formatter()->column_width(34);
   root.set_version_flag("--version", "tidemark " TIDEMARK_VERSION);
   root.require_subcommand(0, 1);
+  root.failure_message([](const App* app, const CLI::Error& error) {
+    return without_logins(CLI::FailureMessage::simple(app, error));
+  });
   add_node_commands(root);
   add_recovery_commands(root);
   add_give_up_command(root);

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "net/proxy.h"
 #include "node/open.h"
 #include "server/server.h"
 
@@ -33,14 +34,10 @@ struct Serving {
   ServerOptions server;
   Path password_file;
   Path read_password_file;
+  Proxy proxy;
+  Path proxy_password_file;
   std::string congestion_control = "bbr";
   std::string log_level = "info";
-};
-
-// How a follower joins the fleet.
-struct Joining {
-  Path token_file;
-  std::string proxy;
 };
 
 // How a primary is one member of a group. Without a `name`, it is alone.
@@ -64,12 +61,11 @@ struct PrimaryCommand {
   Serving serving{.server = {.listen = kPrimaryAddress}};
   NodeOptions node;
   Grouping grouping;
-  std::string proxy;
 };
 
 struct FollowerCommand {
   Serving serving{.server = {.listen = kFollowerAddress}};
-  Joining joining;
+  Path token_file;
   FollowerNodeOptions node;
 };
 

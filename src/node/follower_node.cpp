@@ -79,6 +79,9 @@ std::unique_ptr<Node> open_follower(Environment environment, Scheduler& schedule
     fail(Code::kInvalid, "a follower needs the fleet address of its primary");
   }
   if (options.advertise.size() > kMaxLabelBytes) fail(Code::kInvalid, "the advertised address is too long");
+  // A bad one would be repeated in the log and the status, with any password in it.
+  for (const std::string& address : options.primaries) Address::parse(address);
+  if (!options.source.empty()) Address::parse(options.source);
   if (!options.advertise.empty()) options.advertise = Address::parse(options.advertise).text();
   if (options.name.empty()) options.name = options.directory.filename().string();
   require_no_member(environment.disk, options.directory);

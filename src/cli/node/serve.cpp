@@ -67,6 +67,8 @@ void serve(
   const ServerOptions options = with_passwords(serving);
 
   tls.congestion_control = serving.congestion_control;
+  tls.proxy = serving.proxy;
+  tls.proxy.password = read_password(serving.proxy_password_file);
   const auto network = make_tls_network(token, tls);
   const auto node = open(*network);
   std::optional<Server> server(std::in_place, *node, options);
@@ -110,9 +112,7 @@ Token read_token(const Path& file) {
   }
 }
 
-TlsOptions links_of(const PrimaryCommand& command) {
-  return {.threads = std::clamp(usable_cores() / 2, 1U, 4U), .proxy = command.proxy};
-}
+TlsOptions primarys_links() { return {.threads = std::clamp(usable_cores() / 2, 1U, 4U)}; }
 
 void run_member(const PrimaryCommand& command) {
   MemberNodeOptions options = member_options(command);
@@ -120,7 +120,9 @@ void run_member(const PrimaryCommand& command) {
   const Environment environment = process.environment();
   const PrimaryKey key = PrimaryKey::parse(options.key);
   const auto coordinator = coordinator_of(command.grouping);
-  serve(process, command.serving, key.own_token(), links_of(command), [&](Network& network) {
+  Serving serving = command.serving;
+  serving.server.etcd_cert = command.grouping.etcd_cert;
+  serve(process, serving, key.own_token(), primarys_links(), [&](Network& network) {
     return open_member(environment, system_scheduler(), network, coordinator.get(), options);
   });
 }
@@ -138,7 +140,7 @@ void run_primary(const PrimaryCommand& command) {
     fail(Code::kInvalid, "{} holds no database: create one with 'tidemark init'", options.directory.string());
   }
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
-  serve(process, command.serving, key.own_token(), links_of(command), [&](Network& network) {
+  serve(process, command.serving, key.own_token(), primarys_links(), [&](Network& network) {
     auto node = open_primary(environment, system_scheduler(), network, options);
     // Clients come in after the roll call, so an ordinary restart never answers them LOADING.
     std::promise<void> asked;
@@ -153,13 +155,13 @@ void run_primary(const PrimaryCommand& command) {
 
 void run_follower(const FollowerCommand& command) {
   create_files_as_owner(command.serving.local);
-  const Token token = read_token(command.joining.token_file);
+  const Token token = read_token(command.token_file);
   FollowerNodeOptions options = command.node;
   place_node(options, command.serving.local);
   options.token = token.text();
   ServerProcess process(options.directory);
   serve(
-      process, command.serving, token, {.proxy = command.joining.proxy},
+      process, command.serving, token, {},
       [&](Network& network) {
         return open_follower(process.environment(), system_scheduler(), network, options);
       },
