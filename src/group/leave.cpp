@@ -80,6 +80,8 @@ class SyncedLog {
       if (const auto& config = entry->config) revoked_ = config->revoked;
     }
     tie_to_group_ = tie_to_group(files);
+    awaits_founding_ =
+        files.doubt().empty() && files.state().may_found && base_.index == 0 && !files.state().copying;
     entries_ = files.take_entries();
   }
 
@@ -146,20 +148,7 @@ class SyncedLog {
     Disk& disk = environment_.disk;
     const Path& directory = options_.directory;
     if (disk.exists(directory / kMemberFile)) {
-      const auto refuse = [&](std::string_view why) {
-        fail(Code::kReadOnly, "{} stays in its group, since {}", directory.string(), why);
-      };
-      if (!tie_to_group_.empty()) refuse(tie_to_group_);
-      apply(false);
-      Witness witness(*witness_, database_id_of(key.public_key()));
-      const Label label = Store(environment_, directory, store_options()).current()->label();
-      // A single primary would not see the group's fence.
-      if (const StartDecision start = witness.standing().as_member(place_of(label));
-          start.action != Start::kServe)
-        refuse(start.reason);
-      keep_what_was_applied(key);
-      // It may date from before the founding, and be about a store that a copy has replaced.
-      witness.apply(event::Published{.log_end = 0});
+      if (!awaits_founding_) take_all_of_the_group(key);
       disk.rename(directory / kMemberFile, directory / kDissolvedFile);
       disk.sync_directory(directory);
     }
@@ -169,6 +158,24 @@ class SyncedLog {
   }
 
  private:
+  void take_all_of_the_group(const PrimaryKey& key) {
+    const Path& directory = options_.directory;
+    const auto refuse = [&](std::string_view why) {
+      fail(Code::kReadOnly, "{} stays in its group, since {}", directory.string(), why);
+    };
+    if (!tie_to_group_.empty()) refuse(tie_to_group_);
+    apply(false);
+    Witness witness(*witness_, database_id_of(key.public_key()));
+    const Label label = Store(environment_, directory, store_options()).current()->label();
+    // A single primary would not see the group's fence.
+    if (const StartDecision start = witness.standing().as_member(place_of(label));
+        start.action != Start::kServe)
+      refuse(start.reason);
+    keep_what_was_applied(key);
+    // It may date from before the founding, and be about a store that a copy has replaced.
+    witness.apply(event::Published{.log_end = 0});
+  }
+
   void keep_what_was_applied(const PrimaryKey& key) const {
     Revocations revoked;
     for (const std::string& name : revoked_) revoked.revoke(name, key);
@@ -217,6 +224,7 @@ class SyncedLog {
   Base base_;
   std::vector<EntryPtr> entries_;
   std::string tie_to_group_;
+  bool awaits_founding_ = false;  // so its store is as the single primary left it
   std::string damage_;
   std::vector<EntryPtr> past_damage_;
   std::vector<std::string> revoked_;

@@ -5,7 +5,7 @@
 
 namespace tidemark::group {
 
-// Makes the stopped member that has its group's only seat a single primary. Its
+// Makes the stopped member that has its group's only seat, or has yet to found it, a single primary. Its
 // history goes on without a jump. Throws kReadOnly for any other member. It can be repeated if interrupted.
 void dissolve_group(Environment environment, const ReplicaOptions& options);
 

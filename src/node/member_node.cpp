@@ -116,8 +116,10 @@ class MemberNode final : public ReplicaNode {
     });
   }
   void remove_member(const std::string& name, Done<void> done) override {
-    context().loop.post(
-        [this, name, done = std::move(done)]() mutable { member_.remove(name, std::move(done)); });
+    context().loop.post([this, name, done = std::move(done)]() mutable {
+      forget_followers_that_joined();  // while it can still be told
+      member_.remove(name, std::move(done));
+    });
   }
   void confirm_lead(Done<void> done) override {
     context().loop.post([this, done = std::move(done)]() mutable { member_.confirm_lead(std::move(done)); });

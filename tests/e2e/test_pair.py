@@ -1,5 +1,6 @@
 """A pair as its operator sees it. The procedures of docs/pair.md run as written there, under load."""
 
+import itertools
 import os
 import re
 import shutil
@@ -9,7 +10,7 @@ import subprocess
 import pytest
 import redis
 
-from harness import BINARY, ROOT, records, wait_until
+from harness import BINARY, ROOT, free_address, records, wait_until
 from harness.load import Load
 from harness.procedures import follow, procedures_in, set_options
 from harness.region import Followers, Region
@@ -136,6 +137,7 @@ def test_a_single_primary_moves(lab, region, carry_out, single_primary):
     with Load(region.machines) as load:
         carry_out("Make a single primary a pair")
         lab.run("token", "revoke", "burglar", moved.address)
+        wait_until(lambda: b"ship" in (moved.directory / "fleet").read_bytes(), "the list of followers")
         carry_out("Move a single primary")
         load.goes_on()
         moved.kill()
@@ -272,3 +274,63 @@ def test_a_trial_pair_needs_no_etcd_and_starts_again_with_its_data(lab):
                 run.terminate()
         assert run.returncode == 0
     assert "--members 2" in lab.run("cluster", "trial", "--members", "3", expect=2).stderr
+
+
+def test_a_founding_that_waits_can_be_called_off(lab, primary):
+    primary.put({"a": "1"})
+    primary.stop()
+    pair = lab.pair(size=0)
+    pair.listed = [free_address()]
+    wait_for_it_to_miss(pair.found(primary), pair.listed[0])
+    primary.stop()
+    primary.options = []
+    assert "group dissolve" in lab.refusal_to_start(primary)
+    lab.run("group", "dissolve", primary.directory, "--state-dir", primary.state_dir)
+    assert primary.start().call("COMMIT", "IF", "a", "1", "PUT", "a", "2") == 3
+
+
+def test_a_pair_moves_to_new_addresses_and_then_takes_up_etcd(lab):
+    pair = lab.pair()
+    members = pair.members
+    with Load(members):
+        for member in members:
+            member.kill()
+            member.fleet_address = free_address()
+        pair.members, pair.listed = [], [member.fleet_address for member in members]
+        for member in members:
+            pair.enlist(member)
+        pair.wait_whole()
+
+        group = lab.group(size=0)
+        for member in members:
+            member.stop()
+            lab.run("group", "wait", group.enlist(member).address)
+        members.append(group.join("m3"))
+        group.wait_whole()
+        group.primary().kill()
+
+
+def test_a_survivor_that_trusts_its_disk_needs_no_force(lab):
+    pair = lab.pair("--trust-disk")
+    with Load(pair.members):
+        (standby,) = pair.standbys()
+        for member in pair.members:
+            member.kill()
+        lab.run("takeover", standby.start().address)
+
+
+def test_a_dissolving_that_is_killed_can_be_repeated(lab):
+    pair = lab.pair()
+    last, (other,) = pair.primary(), pair.standbys()
+    lab.run("group", "remove", other.name, last.address)
+    with Load([last]):
+        last.kill()
+        dissolve = [BINARY, "group", "dissolve", last.directory, "--state-dir", last.state_dir]
+        for step in itertools.count(1):
+            killing = ["strace", "-fo/dev/null", f"-einject=/^(rename|unlink):signal=KILL:when={step}"]
+            if (code := subprocess.run([*killing, *dissolve]).returncode) != -signal.SIGKILL:
+                break
+        assert code == 0 and step > 3
+        last.options = []
+        last.start()
+    assert not [*last.state_dir.glob("*.member*"), *last.directory.glob("entries.*")]
