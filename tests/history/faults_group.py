@@ -151,7 +151,10 @@ def bad_standby_link(stage: Stage) -> None:
         stage.note(node, "bad-standby-link")
         _sever(stage, [group.primary], [node])
         time.sleep(_LONG_S)
-        stage.expect_commits("without one standby")
+        if len(group.members) > 2:
+            stage.expect_commits("without one standby")
+        else:
+            stage.expect_serving(group.primary, "P8", "reads without its standby")
         group.network.severed.clear()
 
 
