@@ -1,4 +1,6 @@
 // The commands that work on a stopped node's directory.
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "cli/node/local.h"
@@ -27,6 +29,7 @@ Succeeded succeed(decltype(promote)& procedure, const SuccessionCommand& command
                   SuccessionOptions options, std::string_view advice) {
   if (!command.fleet_listen.empty()) options.listen = Address::parse(command.fleet_listen).text();
   options.peers = command.peers;
+  spdlog::set_level(spdlog::level::warn);  // the fetch would speak as a follower that starts
   NodeOptions node;
   place_node(node, command.local);
   const auto network = make_tls_network(key.own_token());

@@ -100,7 +100,6 @@ std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to)
 bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string>& backup) {
   cluster.note(machine.is_primary ? "restores of a primary" : "restores of a follower", machine.name);
   cluster.auditor.node_restored(machine.name);
-  if (machine.is_primary) machine.clock.wall_error = {};
   const Path file = "/usb/backup";
   const bool done = cluster.excusing(machine, [&] {
     if (backup) {
@@ -121,7 +120,6 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
 
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers) {
   const PrimaryKey& key = Founding::of(cluster.settings.geometry).key;
-  successor.clock.wall_error = {};
   const auto wait_until = [&](const std::function<bool()>& condition) {
     expect(cluster.run_until(condition, 10min), "a promotion never ended:{}", cluster.describe());
   };
