@@ -43,6 +43,19 @@ A copy made under the last seal is told only if every write leaves something tha
 | An extended attribute of the witness, named after the write | Chosen. It is exact after a kill. A tool that removes other attributes, as `rsync -X` does, defeats it. |
 | The same, with a second sync | Added, and it closes the power loss too. In one run each on a busy ext4, a lone client waited 1.1 ms for 0.9. With a rename in its place, a write of the witness took 0.60 ms for 0.25, and 4.0 for 1.6 at the 99th percentile, on a busy ext4. Each commit waits for the file system's journal. |
 
+## A chown is no copy
+
+The seal is now called the canary, since versions are sealed too. Its time of birth failed in two places: an overlay's copy-up gives a new one, and without any the time of change had to do.
+
+| A second sign of the same file | Verdict |
+|---|---|
+| Its inode's number | No. ext4 gives a removed file's number to the next, so `rm` and `cp -a` can bring it back. |
+| Its modification time, or an attribute | No. A copy-up keeps just what `cp -a` does. |
+| **Its file handle** | Chosen. It has the inode's generation, and an overlay wraps the handle of the layer in which the file was made. A file system that gives a new file the handle of a removed one is found out by trying, and gets none. |
+
+A canary with its handle and other times may have been copied over in place. So it passes only if the attribute, or a flag written at a clean stop, shows that
+the witness is the last one written. Making a new canary at every write would close the rest, a crash and a `chown` with neither births nor attributes, for four more syncs a commit. It was not built.
+
 ## What cannot be told
 
 A snapshot of the volume from time t, and a power loss at t, leave the same bytes and the same times. A node that is cut off
@@ -60,7 +73,9 @@ That needs one of the parents to be writable, and to stay.
 | Fenced until `restore` | Safe, but a `chown` would then always need an operator |
 | Go on as before once every follower has called | No. Commits that no follower had would be lost unreported, and their versions used again. |
 | The same, with a jump | No. It would abandon the commits of a follower that joined after the backup, which the old list lacks. |
-| The same, with a new restore id and a skip to the time in microseconds | Chosen. Such a follower keeps its commits and fences the primary. |
+| The same, with a new restore id and a skip to the time in microseconds | Chosen for 0.3.0. Such a follower keeps its commits and fences the primary. |
+
+That was wrong: a clone's call ticked off the follower whose id it had. The first row holds now, with the last one's skip.
 
 ## Lost conflicts
 

@@ -1,7 +1,7 @@
-# A cut-off primary acknowledges doomed commits (K9, open)
+# A cut-off primary acknowledges doomed commits (K9, a limit)
 
 - Found by: the authors of the manual, which admitted it.
 - Showed: it answers a commit with a version that the new history has abandoned.
 - Cause: it hears only silence, as when every follower is at sea.
-- Fix: none without `--sync-followers` or a group, since P7 says that it goes on; see ../proof-of-another-history.md.
-- Test: `tests/faults/promotion/cut_off_primary_acknowledges.py`.
+- Fix: none without a pair or a group, since P7 says that it goes on; see ../proof-of-another-history.md.
+- Test: `tests/faults/promotion/cut_off_primary_acknowledges.py`, which checks what docs/guarantees.md still promises within this limit.

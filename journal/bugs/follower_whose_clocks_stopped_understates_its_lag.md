@@ -15,4 +15,4 @@
 
   The wait also held a client thread, so a `READ` beside 40 clients that polled `INFO` took 604 ms, against 14. An asynchronous wait would end that, and none of the rest.
 - The primary's row for that follower is right, since its own clock dates the reports.
-- Test: `tests/faults/fleet/follower_whose_clocks_stopped_understates_its_lag.py`, which is expected to fail.
+- Test: `tests/faults/fleet/follower_whose_clocks_stopped_understates_its_lag.py`, which checks what docs/guarantees.md still promises within this limit.

@@ -99,6 +99,14 @@ Point Lineage::before_jumps(Point point) const {
   return point;
 }
 
+Version Lineage::past_skips(Version version) const {
+  for (size_t next = 1; next < epochs_.size(); ++next) {
+    const Epoch& epoch = epochs_[next - 1];
+    if (epoch.id == Epoch::kSkipped && epoch.after == version) version = epochs_[next].first;
+  }
+  return version;
+}
+
 void Lineage::encode(std::string& out) const {
   put_varint(out, epochs_.size());
   for (const Epoch& epoch : epochs_) {

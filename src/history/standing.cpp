@@ -19,6 +19,7 @@ Doubt deepened(Doubt doubt) { return needs_voucher(doubt) ? Doubt::kNeedsVoucher
 uint64_t next_restore_id(uint64_t last, Draw draw) {
   // The random part keeps ids apart when the clock and the witness have both gone back.
   constexpr uint64_t kSpread = uint64_t{1} << 24;
+  if (last >= kVersionLimit) fail(Code::kCorrupt, "no restore id can follow {}", last);
   return std::max(last, std::min(draw.unix_micros, kVersionLimit / 2)) + 1 + draw.random % kSpread;
 }
 

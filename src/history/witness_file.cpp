@@ -81,11 +81,13 @@ WitnessFile::WitnessFile(Disk& disk, const Path& state_directory, const Path& di
       original_ = *former;
     } else {
       move_from(former_file);
-      moved_from_ = *former;
       log_->info("{} was moved from {}, and keeps its witness", disk.canonical(directory).string(),
                  former->string());
     }
   }
+  if (const auto noted = record_ && record_->copied ? former_path(disk, directory) : std::nullopt;
+      noted && !left_behind(disk, *noted, directory))
+    moved_from_ = *noted;
   disk.sync_directory(state_directory);
   try {
     // After a command that refuses, the older release must still be able to read its witness.
@@ -217,9 +219,10 @@ void WitnessFile::write_count() try {
              error.what());
 }
 
-// The node runs as well without the note.
+// The node runs as well without the note. A copy keeps the old one until it goes on, since its originals may
+// come back to that place, and must find the count there.
 void WitnessFile::adopt_directory() {
-  if (adopted_.exchange(true)) return;
+  if (adopted_ || read().value_or(WitnessRecord()).copied || adopted_.exchange(true)) return;
   try {
     adopted_ = disk_.exists(directory_);
     if (adopted_) note_path(disk_, directory_);

@@ -66,7 +66,7 @@ class WitnessFile {
   Path directory_;
   Path path_;
   Path original_;
-  Path moved_from_;  // in this run
+  Path moved_from_;  // of a copy
   std::unique_ptr<File> file_;
   std::atomic<bool> adopted_ = false;
   std::atomic<bool> path_owed_ = false;

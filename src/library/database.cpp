@@ -45,17 +45,21 @@ auto with_public_errors(const auto& call) {
   }
 }
 
-// A program whose user has no home that it may write to goes without a witness.
-Path usual_state_directory(const Path& directory) try {
-  Disk& disk = posix_disk();
+// A program whose user has no home that it may write to goes without a witness. Any other failure may pass,
+// and be hiding one.
+Path usual_state_directory(const Path& directory) {
   const Path usual = default_state_directory();
-  if (usual.empty() ||
-      (disk.canonical(usual) / "").string().starts_with((disk.canonical(directory) / "").string()))
-    return {};
-  disk.make_directory(usual);
-  return ::access(usual.c_str(), W_OK) == 0 ? usual : Path();
-} catch (const Error&) {
-  return {};
+  if (usual.empty()) return {};
+  for (Path nearest = "." / usual; ::access(nearest.c_str(), W_OK) != 0; nearest = nearest.parent_path()) {
+    if (errno == EACCES || errno == EPERM || errno == EROFS || errno == ENOTDIR) return {};
+    if (errno == ENOENT && nearest.has_relative_path()) continue;
+    fail(Code::kIo, "cannot look for the witness in {}: {}", usual.string(),
+         std::generic_category().message(errno));
+  }
+  Disk& disk = posix_disk();
+  const bool inside =
+      (disk.canonical(usual) / "").string().starts_with((disk.canonical(directory) / "").string());
+  return inside ? Path() : usual;
 }
 
 // A forked child has none of the store's threads, and shares its files with a parent that may go on.

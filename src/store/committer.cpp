@@ -391,10 +391,11 @@ void Committer::lose_ids_before(Version version) {
   ids_.skip_to(version);
 }
 
-void Committer::assume_history(std::shared_ptr<const std::string> history) {
+void Committer::assume_history(std::shared_ptr<const std::string> history, Version version) {
   const auto lock = tip_.lock();
   Label label = tip_.snapshot()->label();
   label.history = std::move(history);
+  label.version = version;
   advance_label(label, Leap::kSkip);
   tip_.publish(tip_.state());
 }

@@ -28,7 +28,7 @@ class Committer {
   void save_ids_again();
   void lose_ids_before(Version version);
   // As a label in the log would, that kept the version.
-  void assume_history(std::shared_ptr<const std::string> history);
+  void assume_history(std::shared_ptr<const std::string> history, Version version);
   void adopt_ids(Bytes record, Version complete_since);
   void apply_step(Bytes payload, const Build& build);
   void apply_step(Bytes payload, OpenStep& step, const Target& target);

@@ -190,9 +190,9 @@ void Store::replay_on(bool may_cross) {
   if (impl_->recovery) impl_->recovery->replay_on(may_cross);
 }
 
-void Store::assume_history(std::shared_ptr<const std::string> history) {
+void Store::assume_history(std::shared_ptr<const std::string> history, Version version) {
   discard_staging();
-  impl_->committer.assume_history(std::move(history));
+  impl_->committer.assume_history(std::move(history), version);
 }
 
 uint64_t Store::log_end() const { return impl_->log.synced_end(); }

@@ -260,7 +260,7 @@ class Store {
   // It crosses a hole only if it may, since the records beyond name no epoch. The ids in the hole are lost.
   void replay_on(bool may_cross = true);
   // Stands in for a label that the hole held.
-  void assume_history(std::shared_ptr<const std::string> history);
+  void assume_history(std::shared_ptr<const std::string> history, Version version);
   // Gives up whatever has not been replayed.
   void end_replay();
   // How much has ever been logged durably, less what a recovery gave up.
@@ -320,8 +320,10 @@ class Store {
   // `most_bytes`. Call it again and again, since each call goes by the checkpoints so far.
   void keep_old_log(Version version, uint64_t most_bytes);
   // Shows the operations of the commits after `after`, which ended a batch, up to the end of the batch of
-  // `last`. Returns whether the log's files still have them all.
-  bool read_old_commits(Version after, Version last, const std::function<void(const Operation&)>& visit);
+  // `last`. Returns whether the log's files still have them all. `past_skips` gives the last version that has
+  // the same records as another only because no commit had the numbers between.
+  bool read_old_commits(Version after, Version last, const std::function<void(const Operation&)>& visit,
+                        const std::function<Version(Version)>& past_skips = std::identity());
 
   // Checks every page, the tree's structure, and the count of what each segment holds.
   // Writes nothing. No change may run meanwhile.

@@ -80,13 +80,13 @@ void Store::keep_old_log(Version version, uint64_t most_bytes) {
   impl_->log.keep_from(fits ? start : UINT64_MAX);
 }
 
-bool Store::read_old_commits(Version after, Version last,
-                             const std::function<void(const Operation&)>& visit) {
+bool Store::read_old_commits(Version after, Version last, const std::function<void(const Operation&)>& visit,
+                             const std::function<Version(Version)>& past_skips) {
   Version reached = after;
   impl_->log.search(0, [&](LogOffset /*offset*/, Bytes record) {
     const auto span = Committer::span_of(record);
     if (!span || span->label || span->after <= after) return true;
-    if (span->before != reached) return false;
+    if (span->before != past_skips(reached)) return false;
     Committer::read_operations(record, visit);
     reached = span->after;
     return reached < last;

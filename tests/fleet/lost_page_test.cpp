@@ -97,6 +97,16 @@ TEST_F(LostPage, SoIsAPageAboveThem) {
   expect_whole();
 }
 
+TEST_F(LostPage, AndAcrossTheSkipsOfAPrimaryThatRestartedAlone) {
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    const Version before = first.version();
+    restart_keeping(first.options.replica.unshipped_log_bytes);
+    ASSERT_GT(send(put(TestStore::key(990), world.random.bytes(50))).version, before + 1000);
+  }
+  spoil({990});
+  expect_whole();
+}
+
 class LostValue : public LostPage {
  protected:
   void spoil_value(int number) {

@@ -333,6 +333,40 @@ TEST_F(Mend, TheStartOfAnEpochIsMadeAgainFromTheWitness) {
   expect_whole();
 }
 
+TEST_F(Mend, SoIsOneThatSkipped) {
+  ship_stops_here();
+  const Version before = first.version();
+  stop(first);
+  start_primary(first);
+  ASSERT_GT(commit(0, 20), before + 1000);
+  kill();
+  const auto [file, at] = find_in_log(first.disk, "/db", mark(0));
+  first.disk.ruin(file, at - 140);
+  start_primary(first);
+  ASSERT_TRUE(serves()) << first.status().state_reason;
+  start(ship);
+  expect_whole();
+}
+
+TEST_F(Mend, APrimarySkipsOnlyIfNoFollowerHasCalledByItsFirstCommitAndKeepsItsIds) {
+  const Version last = commit(0, 2);
+  ship_stops_here();
+  kill();
+  start_primary(first);
+  ASSERT_TRUE(serves());
+  EXPECT_EQ(send(numbered(2, last + 1)).error.value().code(), Code::kUnknown);
+  EXPECT_EQ(send(numbered(1)).version, last);
+  const Version skipped_to = commit(2, 3);
+  EXPECT_GT(skipped_to, last + 1'000'000);
+
+  kill();
+  start_primary(first);
+  ASSERT_TRUE(serves());
+  join(ship);
+  EXPECT_EQ(commit(3, 4), skipped_to + 1);
+  expect_whole();
+}
+
 class PutBack : public Mend {
  protected:
   PutBack() {
@@ -356,7 +390,7 @@ class PutBack : public Mend {
   Version unshipped = 0;
 };
 
-TEST_F(PutBack, APrimaryWaitsForEveryFollowerAndThenReusesNoVersionOrRestoreId) {
+TEST_F(PutBack, APrimaryWaitsForARestoreAndThenReusesNoVersionOrRestoreId) {
   start(other);
   EXPECT_FALSE(serves());
   stop(first);
@@ -365,6 +399,12 @@ TEST_F(PutBack, APrimaryWaitsForEveryFollowerAndThenReusesNoVersionOrRestoreId) 
   EXPECT_EQ(first.state(), NodeState::kFenced);
 
   start(ship);
+  EXPECT_FALSE(serves());
+  stop(ship);
+  EXPECT_THAT(attempt(restore_primary, first).refusal, testing::HasSubstr(std::to_string(versions[9])));
+  start(ship);
+  ASSERT_EQ(attempt(restore_primary, first).refusal, "");
+  start_primary(first);
   ASSERT_TRUE(serves());
   const uint64_t restore_id = first.status().label.restore_id;
   EXPECT_NE(restore_id, 0);

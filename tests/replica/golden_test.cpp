@@ -259,6 +259,27 @@ TEST_F(Golden, VersionsThatTheWitnessCallsSpentAreSkipped) {
   }
 }
 
+TEST_F(Golden, EveryWitnessKeepsItsMeaning) {
+  const auto open = [&](const Path& saved) {
+    SimDisk disk;
+    const Path path = WitnessFile(disk, "/state", "/db").path();
+    replace_file(disk, path, read_file(system_environment().disk, saved));
+    const WitnessRecord record = WitnessFile(disk, "/state", "/db").read().value();
+    WitnessFile(disk, "/state", "/db").save(record);
+    EXPECT_TRUE(WitnessFile(disk, "/state", "/db").read() == record) << saved;
+    EXPECT_FALSE(record.shown.none()) << saved;
+    return Standing(record.database, record);
+  };
+  for (const Path& release : releases()) {
+    EXPECT_EQ(open(release.parent_path() / "primary.witness").state(), Standing::State::kLeading);
+    EXPECT_EQ(open(release.parent_path() / "follower.witness").state(), Standing::State::kSure);
+  }
+  for (const Path& release : samples_of("")) {
+    EXPECT_EQ(open(release / "../member.witness").state(), Standing::State::kLeading);
+  }
+  EXPECT_TRUE(open(Path(TIDEMARK_GOLDEN) / "0.3.0/told.witness").was_follower());
+}
+
 TEST_F(Golden, ASkipInTheLogIsReplayed) {
   for (const Path& sample : samples_of("skipped")) {
     lay_out(head, sample);

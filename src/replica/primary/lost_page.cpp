@@ -75,8 +75,10 @@ Commit rebuild_lost_page(Store& store, const PublicKey& key, const Lineage& line
   if (!older.signed_by(key) || !lineage.contains(older.point) || older.point.version >= page.birth)
     fail(Code::kCorrupt, "version {} is not an earlier one of this history", older.point.version);
   Records records = read_proven_range(reader.rest(), page.range, older.root_hash, store.geometry());
-  if (!store.read_old_commits(older.point.version, page.birth,
-                              [&](const Operation& operation) { apply(operation, page.range, records); })) {
+  if (!store.read_old_commits(
+          older.point.version, page.birth,
+          [&](const Operation& operation) { apply(operation, page.range, records); },
+          std::bind_front(&Lineage::past_skips, &lineage))) {
     fail(Code::kExpired, "the log no longer has every commit since version {}", older.point.version);
   }
   Commit commit;

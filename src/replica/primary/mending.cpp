@@ -36,9 +36,9 @@ Mending::Mending(Store& store, Witness& witness, const PublicKey& key, const Sto
 MendingStatus Mending::status() const { return {done_, stuck_ && !rebuilder_, done_ ? "" : trouble()}; }
 
 Position Mending::held() const {
-  const Label label = store_.current()->label();
-  const LineagePtr lineage = lineage_in(label);
-  return {{.database = database_id_of(key_), .point = lineage->point_at(label.version)}, lineage};
+  const auto place = place_of(store_.current()->label());
+  TIDEMARK_CHECK(place);
+  return *place;
 }
 
 bool Mending::has_all_known() const { return held().includes(shown_) && held().version() >= furthest_; }
@@ -138,11 +138,20 @@ bool Mending::find_epoch_beyond(const LogGap& gap) {
   const auto has_shown = [&](const Label& label) { return lineage_in(label)->contains(shown_); };
   if (own.lineage->contains(shown_) || std::ranges::any_of(gap.later_labels, has_shown)) return true;
   // The hole held the start of that epoch. With no version in it and no second hole, the start is known.
-  if (!same_directory_ || gap.resumes_after != own.version() || shown_.version <= own.version() ||
+  const Version last = own.version();
+  if (!same_directory_ || gap.resumes_after < last || shown_.version <= last ||
       gap.unbroken_until < shown_.version)
     return false;
-  const Lineage lineage = own.lineage->with({shown_.epoch, own.version(), own.version() + 1});
-  store_.assume_history(StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode());
+  Lineage lineage = own.lineage->with({shown_.epoch, last, last + 1});
+  if (gap.resumes_after > last) {
+    // Only a header of that epoch can show that the versions in the hole were all skipped.
+    if (gap.resumes_after == last + 1 || !witnessed_.header) return false;
+    lineage = own.lineage->with({Epoch::kSkipped, last, last + 1})
+                  .with({shown_.epoch, gap.resumes_after - 1, gap.resumes_after});
+    if (lineage.hash() != witnessed_.header->lineage_hash) return false;
+  }
+  store_.assume_history(StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode(),
+                        gap.resumes_after);
   return true;
 }
 

@@ -45,12 +45,12 @@ wrong = []
 for kind, mount in MOUNTS.items():
     os.mkdir(root := f"{TMP}/{kind}")
     mount(root)
+    tick = 1.1 if kind == "no-births" else 0.02
     node = Node(kind, root).init().primary()
     for end in (node.stop, node.kill):
         put(node, "k", "v")
         end()
-        # Some keep their times in whole seconds.
-        time.sleep(1.1)
+        time.sleep(tick)
         if not CONTROL:
             chores(root)
         if not isinstance(reply := read(node.start(), "k"), list):
@@ -62,13 +62,13 @@ for kind, mount in MOUNTS.items():
         ("anew", copy_out(node.dir, node.state)),
         ("in place", lambda: sh("cp", "-a", f"{root}.backup/.", root)),
     ):
-        time.sleep(1.1)
+        time.sleep(tick)
         put(node.start(), "k", "later")
         node.kill()
         put_back()
         if "was copied" not in node.start().status()["state_reason"]:
             wrong.append(f"{kind} {how}")
         node.stop()
-        assert node.tool("restore")[0] == 0
+        assert node.tool("restore", "--patience", "100ms")[0] == 0
     sh("umount", root)
 finish(not wrong, f"copies that went unnoticed: {wrong}")

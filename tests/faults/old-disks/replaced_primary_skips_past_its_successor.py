@@ -20,6 +20,7 @@ assert heir.reaches(put(old, "k", "kept"), 20)
 old.stop()
 assert promote(heir)[0] == 0
 current = put(heir.primary(), "k", "current")
+heir.stop()
 
 # At an address that its successor does not know.
 old.fleet = free_port()
@@ -31,6 +32,7 @@ ship = Node("ship").follower(old.addr)
 assert ship.reaches(abandoned, 20)
 before = read(ship, "k")
 ship.stop()
+read(heir.start(), "k")
 ship.follower(heir.addr)
 until(lambda: read(ship, "k")[2] == [b"current"], 30)
 after, fate = read(ship, "k"), heir.call("WAITVERSION", abandoned, 0)
