@@ -50,7 +50,8 @@ auto with_public_errors(const auto& call) {
 Path usual_state_directory(const Path& directory) {
   const Path usual = default_state_directory();
   if (usual.empty()) return {};
-  for (Path nearest = "." / usual; ::access(nearest.c_str(), W_OK) != 0; nearest = nearest.parent_path()) {
+  for (Path nearest = "." / usual; ::access((nearest / ".").c_str(), W_OK) != 0;
+       nearest = nearest.parent_path()) {
     if (errno == EACCES || errno == EPERM || errno == EROFS || errno == ENOTDIR) return {};
     if (errno == ENOENT && nearest.has_relative_path()) continue;
     fail(Code::kIo, "cannot look for the witness in {}: {}", usual.string(),

@@ -64,6 +64,16 @@ TEST_F(LostCommits, AProgramWithNoPlaceForAWitnessStillOpens) {
   EXPECT_THROW(put("c", {.state_directory = scratch_ / "state"}), DatabaseError);
 }
 
+TEST_F(LostCommits, APlaceThatCannotBeLookedAtIsNotTakenForNone) {
+  put("a");
+  fs::rename(scratch_ / "state", scratch_ / "aside");
+  fs::create_symlink("state", scratch_ / "state");
+  EXPECT_THROW(put("b"), DatabaseError);
+  fs::remove(scratch_ / "state");
+  fs::rename(scratch_ / "aside", scratch_ / "state");
+  EXPECT_NO_THROW(put("b"));
+}
+
 TEST_F(LostCommits, AFileOfAnotherProgramIsLeftAloneAndItsDirectoryUnchanged) {
   for (const char* name : {"data", "staging", "staging.new", "scrub", "path", "header.0.new"}) {
     fs::create_directory(directory_);
