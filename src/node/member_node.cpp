@@ -141,7 +141,9 @@ class MemberNode final : public ReplicaNode {
     status.role = view.primary ? Role::kPrimary : Role::kStandby;
     status.state = member_state(status, view, context().tuning);
     if (!view.trouble.empty() && status.state != NodeState::kFailed && status.state != NodeState::kNoSpace)
-      status.state_reason = view.trouble;
+      status.state_reason = root_.source().token_gate().shut()
+                                ? fmt::format("{}; {}", view.trouble, kTokenHoldReason)
+                                : view.trouble;
     status.lag_ms = to_millis(view.lag);
     status.last_contact_ms = to_millis(view.silence);
     if (const GroupRow* primary = view.group.primary(); primary != nullptr && !view.primary)

@@ -71,7 +71,8 @@ NodeStatus ReplicaNode::common_status(const Source* source) const {
     status.root_hash = to_hex(bytes_of(newest->position.header.root_hash));
   }
   if (source != nullptr) {
-    if (status.state_reason.empty() && source->token_gate().shut()) status.state_reason = kTokenHoldReason;
+    if (source->token_gate().shut())
+      status.state_reason.append(status.state_reason.empty() ? "" : "; ").append(kTokenHoldReason);
     status.direct_followers = source->counts().followers;
     status.bodies_encoded = source->counts().bodies_encoded;
     status.bodies_copied = source->counts().bodies_copied;

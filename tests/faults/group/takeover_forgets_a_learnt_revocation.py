@@ -36,7 +36,8 @@ depot.follower(group.addrs)
 assert command("switchover", f"127.0.0.1:{primary.port}")[0] == 0
 primary = group.primary()
 assert until(lambda: "revoked" in str(primary.call("TOKEN", "ISSUE", "aurora")), 20)
-assert "token confirm" in primary.status()["state_reason"] and depot.call("VERSION")[0] == 2
+assert "token confirm" in primary.status()["state_reason"]
+assert not depot.reaches(3, 3) and depot.status()["version"] == 2
 assert command("token", "confirm", f"127.0.0.1:{primary.port}")[0] == 0
 assert depot.reaches(primary.call("COMMIT", "PUT", "second", "2"), 20)
 stolen.args = ["follower", "--primary", group.addrs, "--token-file", f"{TMP}/aurora.token"]

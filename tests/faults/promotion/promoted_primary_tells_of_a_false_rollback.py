@@ -1,6 +1,6 @@
 """A depot starts while the primary is down, and catches up from the standby. The primary starts, and is
-killed during its roll call. The standby is promoted without --force. The depot was never rolled back and
-loses no version, so it must keep its restore id.
+killed during its roll call. The standby is promoted. The depot was never rolled back, and must not be told so.
+It keeps its restore id, unless it crosses the jump without having had a voucher.
 
 CONTROL=1 kills the primary after its roll call.
 """
@@ -34,4 +34,9 @@ assert depot.reaches(put(standby.primary(), "cargo", "landed"), 20)
 time.sleep(3)
 after = read(depot, "cargo")
 print(depot.tail(3))
-finish(after[1] == before[1], f"the depot read {before}, and then {after}")
+log = open(depot.log).read()
+crossed_unvouched = not CONTROL and f"reported as restore {after[1]}" in log
+finish(
+    "was rolled back" not in log and (after[1] == before[1] or crossed_unvouched),
+    f"the depot read {before}, and then {after}",
+)
