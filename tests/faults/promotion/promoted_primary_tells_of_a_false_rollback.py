@@ -1,5 +1,5 @@
 """A depot starts while the primary is down, and catches up from the standby. The primary starts, and is
-killed during its roll call. The standby is promoted. The depot was never rolled back, and must not be told so.
+killed in its roll call. The standby is promoted. The depot was never rolled back, and must not be told so.
 It keeps its restore id, unless it crosses the jump without having had a voucher.
 
 CONTROL=1 kills the primary after its roll call.
