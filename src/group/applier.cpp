@@ -60,21 +60,15 @@ void apply_entry(Store& store, const Entry& entry, uint64_t& epoch) {
   store.apply_record(entry.record);
 }
 
-Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, Index applied,
-                 Hooks hooks)
+Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, RoomKeeper& room,
+                 Index applied, Hooks hooks)
     : tuning_(options.tuning),
       batch_edits_(std::max(kLeastBatchEdits, options.store.cache_bytes / kUsualPageBytes / 64)),
       hooks_(std::move(hooks)),
       writer_(scheduler.make_prompt_executor("apply", 1)),
       saver_(scheduler.make_executor("sync", 1)),
-      room_(clock),
-      room_wait_(clock,
-                 [this](RoomWish wish) {
-                   room_.note_stall(wish.last_resort ? wish.bytes : 0);
-                   if (wish.bytes != 0)
-                     hooks_.needs_room(wish.last_resort && room_.own() <= room_.majoritys());
-                   return true;
-                 }),
+      room_(clock, room),
+      room_wait_(clock, std::bind_front(&MemberRoom::ask, &room_)),
       applied_(applied),
       saved_(applied) {}
 
@@ -251,6 +245,7 @@ void Applier::work() {
     lock.unlock();
     return again_after(store.maintain() ? Duration() : kPoll);
   }
+  room_wait_.end();
   summoned_ = false;
   summon();
 }
@@ -272,7 +267,7 @@ void Applier::apply_next(Lock& lock) {
     failure = error;
   }
   measure_ids();
-  if (room_.needs_watching()) room_.measure(hooks_.store());
+  room_.watch(hooks_.store());
   lock.lock();
   apply_trouble_ = failure;
   if (failure) return;
@@ -391,11 +386,14 @@ bool Applier::rehearse(Lock& lock) {
   }
   if (!failure) put_back(batch, commits, tried);
   if (batch.empty()) return !waits;
+  // The entry has their bytes now, and counts in their place against their senders' memory.
+  for (size_t i = 0; i < batch.size(); ++i) batch[i].commit.attach(commits[i].take_receipt());
 
   // Even if it changes nothing, since only a majority can tell that its answers are not stale.
   EntryPtr entry = std::make_shared<const Entry>(term, dry_run.version, std::move(dry_run.record), epoch);
   if (!failure) proposed_.push_back({entry, std::exchange(batch, {}), dry_run.most_bytes});
   lock.unlock();
+  commits.clear();
   if (failure) {
     end(batch, failure);
   } else {

@@ -25,10 +25,10 @@ class Applier {
     std::function<Store&()> store;
     std::function<void(EntryPtr)> propose;
     std::function<void(Index)> published;
-    std::function<void(bool last_resort)> needs_room;  // as CommitPipeline's
   };
 
-  Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, Index applied, Hooks hooks);
+  Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, RoomKeeper& room, Index applied,
+          Hooks hooks);
   void stop();
   // The one thread that changes the store.
   [[nodiscard]] Executor& writer() const { return *writer_; }

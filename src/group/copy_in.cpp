@@ -62,8 +62,7 @@ struct CopyIn::Work {
   void require_room() const {
     const SealedPtr own = engine.newest();
     if (own && start.position.header.most_pages < own->position.header.most_pages) return;
-    if (engine.store().room_bytes() < MemberRoom::kLeftByPut)
-      fail(Code::kNoSpace, "the disk is all but full");
+    if (engine.store().room_bytes() < kLeftOnStandbyByPut) fail(Code::kNoSpace, "the disk is all but full");
   }
 
   Outcome take(const CopyPages& pages) {

@@ -5,11 +5,14 @@
 #include <ranges>
 
 #include "group/codec.h"
+#include "store/room_policy.h"
 
 namespace tidemark::group {
 namespace {
 
 constexpr uint64_t kEntryOverhead = 128;
+// The last file stays, unless it is much too large.
+constexpr uint64_t kLeftInFiles = 3 * kLeastEntryFile;
 
 }  // namespace
 
@@ -80,6 +83,19 @@ void GroupLog::trim(Index applied, uint64_t kept_bytes) {
   drop_up_to(index);
 }
 
+void GroupLog::limit_files(uint64_t bytes) {
+  file_bytes_ = bytes;
+  // Files go only when the state is saved.
+  if (bytes <= kLeastEntryFile && !squeezed_ && files_.entry_bytes() > kLeftInFiles)
+    note([](MemberState&) {});
+}
+
+uint64_t GroupLog::returnable_bytes(Index applied, uint64_t kept_bytes) const {
+  if (squeezed_ && bytes_between(0, applied) <= kept_bytes + kept_bytes / 4) return 0;
+  const uint64_t bytes = files_.entry_bytes();
+  return bytes - std::min(bytes, kept_bytes + bytes_between(applied, last()) + kLeftInFiles);
+}
+
 void GroupLog::drop_up_to(Index index) {
   Base next = base_at(index);
   base_bytes_ = bytes_to(index);
@@ -112,6 +128,7 @@ void GroupLog::write() {
   change->file_bytes = file_bytes_;
   change->first = handed_ + 1;
   while (handed_ < last()) change->entries.push_back(at(++handed_));
+  squeezed_ = change->entries.empty() && (squeezed_ || file_bytes_ <= kLeastEntryFile);
   hand_to_writer(std::move(change), promises_);
 }
 

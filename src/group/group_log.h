@@ -55,7 +55,9 @@ class GroupLog {
   // Lets go of the oldest entries up to `applied`, once there are clearly more than `kept_bytes` of those.
   void trim(Index applied, uint64_t kept_bytes);
   // Entries give their room back only as whole files.
-  void limit_files(uint64_t bytes) { file_bytes_ = bytes; }
+  void limit_files(uint64_t bytes);
+  // About what trim() and the least limit on files would give back of the disk.
+  [[nodiscard]] uint64_t returnable_bytes(Index applied, uint64_t kept_bytes) const;
   // The store has come to hold this. Later entries stay if they follow it.
   void move_to(const Base& base);
 
@@ -80,6 +82,7 @@ class GroupLog {
   std::deque<Index> configs_;  // the entries that have one
   uint64_t base_bytes_ = 0;
   uint64_t file_bytes_ = UINT64_MAX;
+  bool squeezed_ = false;  // its files, and no entry has been written since
 
   bool state_changed_ = false;
   bool entries_dropped_ = false;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/printable.h"
+#include "group/kept_entries.h"
 
 namespace tidemark::group {
 
@@ -82,16 +83,7 @@ void GroupMember::tick() {
   advance();
   if (recorder_) recorder_->tick(leader_ ? &*leader_ : nullptr, heard_primary() != nullptr);
   if (leader_ && serving_) fleet_.tell(leader_->roster());
-  const GroupTuning& tuning = context_.tuning;
-  // Applied entries only spare others a copy, so they get a quarter of the room that is left.
-  const uint64_t room = core_.engine.applier().room().own();
-  // A standby keeps less, so that of equal disks the primary's is the first to be short.
-  const size_t least = std::max(leader_ ? tuning.window_bytes : 0, tuning.piece_bytes);
-  const size_t kept =
-      std::min(leader_ ? leader_->kept_bytes() : tuning.kept_bytes, std::max(room / 4, least));
-  core_.log.limit_files(std::max(room / 16, MemberRoom::kLeftByDelete));
-  if (!core_.log.state().copying)
-    core_.log.trim(std::min(core_.applied(), core_.engine.applier().saved()), kept);
+  trim_entries(core_, leader_ ? &*leader_ : nullptr);
   publish_view();
 }
 

@@ -88,7 +88,7 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .seeks_heir = seeks_heir_,
           .ids = ids_.own(),
           .withholds = room_.withholds_from(to),
-          .room_wanted = room_.holds_up_a_commit(to) ? core_.engine.applier().room().wanted() : 0};
+          .wish = room_.wish_for(to)};
 }
 
 // Or a commit that takes long to send would pass for silence.

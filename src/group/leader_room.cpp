@@ -5,11 +5,6 @@
 namespace tidemark::group {
 namespace {
 
-// An entry lies in two logs and in pages.
-constexpr uint64_t kCopiesOfAnEntry = 3;
-// Small commits make far more bytes of pages, which a standby's room shows only once it has applied them.
-constexpr uint64_t kRoomPerUnappliedByte = 16;
-
 bool adds_data(const Entry& entry) {
   bool adds = false;
   LoggedCommits(entry.record)
@@ -20,6 +15,10 @@ bool adds_data(const Entry& entry) {
 
 }  // namespace
 
+uint64_t LeaderRoom::room_for(const Progress& to, Index index, bool adds) const {
+  return room_for_entry(log_.at(index)->record.size(), log_.bytes_between(to.applied, index - 1), adds);
+}
+
 // A disk that entries have filled can neither apply them nor take a copy.
 bool LeaderRoom::has_room_for(const Progress& to, Index index) const {
   const Entry& entry = *log_.at(index);
@@ -29,10 +28,8 @@ bool LeaderRoom::has_room_for(const Progress& to, Index index) const {
   if (index > core_.committed() && log_.config().has(to.member.id) &&
       (majoritys == UINT64_MAX || to.counted_room >= majoritys))
     return true;
-  const uint64_t bytes = kCopiesOfAnEntry * entry.record.size() +
-                         kRoomPerUnappliedByte * log_.bytes_between(to.applied, index - 1);
-  return to.room >= bytes + MemberRoom::kLeftByPut ||
-         (to.room >= bytes + MemberRoom::kLeftByDelete && !adds_data(entry));
+  return to.room.free >= room_for(to, index, true) ||
+         (to.room.free >= room_for(to, index, false) && !adds_data(entry));
 }
 
 bool LeaderRoom::withholds_from(const Progress& other) const {
@@ -40,9 +37,37 @@ bool LeaderRoom::withholds_from(const Progress& other) const {
          !has_room_for(other, other.next);
 }
 
-bool LeaderRoom::holds_up_a_commit(const Progress& other) const {
-  const MemberRoom& room = core_.engine.applier().room();
-  return room.wanted() != 0 && room.majoritys() < room.own() && other.counted_room == room.majoritys();
+RoomWish LeaderRoom::wish_for(const Progress& other) const {
+  if (withholds_from(other)) return {room_for(other, other.next, true)};
+  const auto asked = wishes_.find(other.member.id);
+  // The commit may have been taken since the last review.
+  const bool stands = asked != wishes_.end() && core_.engine.applier().room().wish().bytes != 0;
+  return stands ? asked->second : RoomWish();
+}
+
+void LeaderRoom::share_wish() {
+  MemberRoom& room = core_.engine.applier().room();
+  const RoomWish wish = room.wish();
+  const bool had_asked = !std::exchange(wishes_, {}).empty();
+  if (wish.bytes == 0) {
+    if (had_asked) core_.engine.ask_for_room({});
+    return room.note_hopeless(false);
+  }
+  std::vector ids{core_.self.id};
+  std::vector offers{core_.engine.room().shares().offer};
+  for (const auto& [id, other] : roster_.others()) {
+    ids.push_back(id);
+    offers.push_back(roster_.hindrance(id) ? RoomOffer{.free = 0} : other.room);
+  }
+  const std::vector<RoomWish> wishes = wishes_for_group(offers, wish, [&](const std::vector<bool>& chosen) {
+    const auto is_chosen = [&](MemberId id) {
+      return std::optional(chosen.at(std::ranges::find(ids, id) - ids.begin()) ? 1 : 0);
+    };
+    return roster_.by_quorum(is_chosen) == 1;
+  });
+  for (size_t i = 0; i < wishes.size(); ++i) wishes_[ids[i]] = wishes[i];
+  room.note_hopeless(wishes.empty());
+  core_.engine.ask_for_room(wishes_[core_.self.id]);
 }
 
 // Commits must fit on a majority. If they would, but for its own disk, it makes way.
@@ -51,11 +76,12 @@ void LeaderRoom::review(bool takes_commits) {
   const auto majority_room = [&](uint64_t own) {
     return roster_.by_quorum([&](MemberId id) -> std::optional<uint64_t> {
       if (id == core_.self.id) return own;
-      return roster_.hindrance(id) ? std::nullopt : std::optional(roster_.others().at(id).room);
+      return roster_.hindrance(id) ? std::nullopt : std::optional(roster_.others().at(id).room.free);
     });
   };
-  for (auto& [id, other] : roster_.others()) other.counted_room = other.room;
+  for (auto& [id, other] : roster_.others()) other.counted_room = other.room.free;
   room.set_majoritys(majority_room(UINT64_MAX).value_or(UINT64_MAX));
+  share_wish();
 
   const Instant now = core_.context.now();
   if (!room.lacks() || switchover_.under_way() || !takes_commits || now < next_move_) return;
@@ -63,7 +89,7 @@ void LeaderRoom::review(bool takes_commits) {
   const auto roomier = [&](uint64_t bytes) { return bytes / 2 > room.own() + MemberRoom::kLittleBytes / 2; };
   if (!roomier(majority_room(0).value_or(0))) return;
   for (const auto& [id, other] : roster_.others()) {
-    if (!roster_.could_succeed(other) || !roomier(other.room)) continue;
+    if (!roster_.could_succeed(other) || !roomier(other.room.free)) continue;
     next_move_ = now + core_.context.tuning.silence;
     return switchover_.begin(other.member.name);
   }
@@ -74,7 +100,7 @@ std::string LeaderRoom::short_of_room() const {
   std::string names;
   if (!room.lacks() || room.own() <= room.majoritys()) return names;
   for (const auto& [id, other] : roster_.others()) {
-    if (log_.config().has(id) && other.room <= room.majoritys())
+    if (log_.config().has(id) && other.room.free <= room.majoritys())
       names += (names.empty() ? "" : ", ") + other.member.name;
   }
   return names;

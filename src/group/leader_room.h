@@ -13,16 +13,20 @@ class LeaderRoom {
   void review(bool takes_commits);
   [[nodiscard]] bool has_room_for(const Progress& to, Index index) const;
   [[nodiscard]] bool withholds_from(const Progress& other) const;
-  [[nodiscard]] bool holds_up_a_commit(const Progress& other) const;
+  [[nodiscard]] RoomWish wish_for(const Progress& other) const;
   // The standbys for want of whose room it refuses commits, or nothing.
   [[nodiscard]] std::string short_of_room() const;
 
  private:
+  [[nodiscard]] uint64_t room_for(const Progress& to, Index index, bool adds) const;
+  void share_wish();
+
   Core& core_;
   const GroupLog& log_;
   Roster& roster_;
   Switchover& switchover_;
   Instant next_move_;
+  std::map<MemberId, RoomWish> wishes_;
 };
 
 }  // namespace tidemark::group

@@ -51,11 +51,10 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
     listener_.published(index);
   };
   applier_ = std::make_unique<Applier>(
-      environment.clock, scheduler, this->options(), files_->state().base.index,
+      environment.clock, scheduler, this->options(), room(), files_->state().base.index,
       Applier::Hooks{.store = [this]() -> Store& { return store(); },
                      .propose = [this](EntryPtr entry) { listener_.propose(std::move(entry)); },
-                     .published = published,
-                     .needs_room = [this](bool stalled) { give_room(stalled); }});
+                     .published = published});
   applier_->admit(false);
   applier_->measure_ids();
   seal();

@@ -29,7 +29,7 @@ class MemberEngine final : public Primary {
   // Not as a standby, since a repair would discard its copy.
   void take_repairs(bool takes) { takes_repairs_ = takes; }
   void note_full(bool full) { full_ = full; }
-  using Replica::give_room;
+  using Replica::ask_for_room;
   using Replica::showing;
   using Replica::store;
 
@@ -99,7 +99,6 @@ class MemberEngine final : public Primary {
   void halt_role() override;
   void prepare_to_stop() override {}
   void save_notes() override { follower_notes().save(); }
-  void review_role(const StoreStats& /*stats*/) override { applier_->room().measure(store()); }
   void add_role_status(NodeStatus& status) override;
 
   PageHolders page_holders_;

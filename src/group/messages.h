@@ -8,6 +8,7 @@
 #include "history/position.h"
 #include "replica/known_fleet.h"
 #include "store/id_reach.h"
+#include "store/room_policy.h"
 #include "transfer/floors.h"
 
 namespace tidemark::group {
@@ -81,12 +82,13 @@ struct Append {
   Index committed = 0;
   bool seeks_heir = false;  // it cannot go on, so the standby should see whether it could claim a term
   std::optional<IdReach> ids;
-  bool withholds = false;    // the next entry, for want of room on the standby
-  uint64_t room_wanted = 0;  // at least, by a commit that waits for room on it
+  bool withholds = false;  // the next entry, for want of room on the standby
+  RoomWish wish;           // of that entry, or of a commit that waits
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
-                    v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.withholds, v.room_wanted);
+                    v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.withholds, v.wish.bytes,
+                    v.wish.last_resort);
   }
 };
 
@@ -97,16 +99,16 @@ struct Appended {
   bool fit = false;               // it could take over
   Version version = 0;            // at `synced`
   Index applied = 0;
-  uint64_t clock = 0;          // the standby's, which means nothing to others
-  bool could_claim = false;    // a term, as it has just made sure
-  std::string trouble;         // why it can sync no entries, or nothing
-  bool no_space = false;       // that is a full disk
-  uint64_t room = UINT64_MAX;  // for entries after `synced`
+  uint64_t clock = 0;        // the standby's, which means nothing to others
+  bool could_claim = false;  // a term, as it has just made sure
+  std::string trouble;       // why it can sync no entries, or nothing
+  bool no_space = false;     // that is a full disk
+  RoomOffer room;            // for entries after `synced`
   std::optional<IdReach> ids;
 
   static auto fields(auto& v) {
     return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied, v.clock, v.could_claim,
-                    v.trouble, v.no_space, v.room, v.ids);
+                    v.trouble, v.no_space, v.room.free, v.room.spare, v.room.held, v.ids);
   }
 };
 

@@ -13,38 +13,21 @@ constexpr std::string_view kGreeting = "\x7fgroup 2";
 constexpr char kMore = 0;
 constexpr char kLast = 1;
 
-std::vector<Message> split(const GroupMessage& message, size_t piece_bytes) {
-  std::vector<Message> pieces;
-  std::string bytes = encoded(message);
-  size_t taken = 0;
-  for (; bytes.size() - taken > piece_bytes; taken += piece_bytes) {
-    std::string piece = bytes.substr(taken, piece_bytes + 1);
-    piece.back() = kMore;
-    pieces.push_back(std::make_shared<const std::string>(std::move(piece)));
-  }
-  if (taken != 0) bytes = bytes.substr(taken);
-  pieces.push_back(std::make_shared<const std::string>(std::move(bytes += kLast)));
-  return pieces;
-}
-
 // Throws Error(kCorrupt).
-GroupMessage join(const std::vector<Message>& pieces, size_t size) {
+GroupMessage join(std::vector<Message> pieces, size_t size) {
   if (pieces.size() == 1) return decoded<GroupMessage>(Bytes(*pieces.front()).substr(0, size - 1));
   std::string bytes;
   bytes.reserve(size);
-  for (const Message& piece : pieces) bytes.append(*piece, 0, piece->size() - 1);
+  for (Message& piece : pieces) {
+    bytes.append(*piece, 0, piece->size() - 1);
+    piece.reset();
+  }
   return decoded<GroupMessage>(bytes);
 }
 
-size_t entry_bytes(const GroupMessage& message) {
-  size_t bytes = 0;
-  if (const auto* append = std::get_if<Append>(&message.content)) {
-    for (const EntryPtr& entry : append->entries) bytes += entry->record.size();
-  }
-  return bytes;
-}
-
 }  // namespace
+
+Peers::Unsent::Unsent(GroupMessage given) : message(std::move(given)), bytes(message) {}
 
 bool Peers::is_greeting(const Message& message) {
   return message->starts_with(kGreeting.substr(0, kGreeting.size() - 1));
@@ -58,6 +41,7 @@ void Peers::dial(const std::string& address, Outgoing& out) {
                          if (out.unanswered_since) out.unanswered_since = context_.now() + out.link->age();
                          if (!out.link->peer().is_primary) out.link.reset();
                        },
+                   .drained = [this, &out] { pump(out); },
                    .closed = [&out](const Error& /*why*/) { out.link.reset(); }});
   out.link->send(std::make_shared<const std::string>(kGreeting));
 }
@@ -69,24 +53,28 @@ void Peers::send(const std::string& address, GroupMessage message, Route route) 
   Outgoing& out = found->second;
   if (added || (!out.link && now >= out.dialled + tuning.heartbeat)) dial(address, out);
   out.used = now;
-  if (!out.link || out.encoding || out.link->unsent_bytes() > 4 * tuning.window_bytes) return;
+  if (!out.link || out.queued_bytes + out.link->unsent_bytes() > 4 * tuning.window_bytes) return;
   if (!out.unanswered_since) out.unanswered_since = now;
+  out.queued_bytes += out.queue.emplace_back(std::move(message)).bytes.size();
+  pump(out);
+}
 
-  if (entry_bytes(message) <= tuning.window_bytes) {
-    for (Message& piece : split(message, tuning.piece_bytes)) out.link->send(std::move(piece));
-    return;
+void Peers::pump(Outgoing& out) const {
+  const GroupTuning& tuning = context_.tuning;
+  while (!out.queue.empty()) {
+    if (out.link->unsent_bytes() > tuning.window_bytes)
+      return out.link->notify_when_drained(tuning.window_bytes / 2);
+    Unsent& next = out.queue.front();
+    const size_t size = std::min(tuning.piece_bytes, next.bytes.size() - next.taken);
+    std::string piece;
+    piece.reserve(size + 1);
+    next.bytes.copy(next.taken, size, piece);
+    next.taken += size;
+    out.queued_bytes -= size;
+    const bool last = next.taken == next.bytes.size();
+    if (last) out.queue.pop_front();
+    out.link->send(std::make_shared<const std::string>(std::move(piece += last ? kLast : kMore)));
   }
-  // Copying the largest commit can take a second, for which the loop would send no heartbeat.
-  out.encoding = true;
-  context_.fleet.offload(
-      context_.fleet.workers,
-      [message = std::move(message), size = tuning.piece_bytes] { return split(message, size); },
-      [this, key = found->first](const std::expected<std::vector<Message>, Error>& pieces) {
-        const auto same = outgoing_.find(key);
-        if (same == outgoing_.end() || !std::exchange(same->second.encoding, false) || !same->second.link)
-          return;
-        for (const Message& piece : pieces.value()) same->second.link->send(piece);
-      });
 }
 
 void Peers::accept(std::unique_ptr<Link> link, const Message& greeting) {
@@ -115,9 +103,9 @@ void Peers::take(uint64_t serial, const Message& piece) {
   if (piece->back() == kMore) return;
 
   const size_t size = std::exchange(in.bytes, 0);
-  const auto decode = [pieces = std::exchange(in.pieces, {}), size]() -> std::optional<GroupMessage> {
+  auto decode = [pieces = std::exchange(in.pieces, {}), size]() mutable -> std::optional<GroupMessage> {
     try {
-      return join(pieces, size);
+      return join(std::move(pieces), size);
     } catch (const Error& error) {
       spdlog::warn("ignored a message from a member: {}", error.what());
       return std::nullopt;
@@ -128,7 +116,7 @@ void Peers::take(uint64_t serial, const Message& piece) {
     return;
   }
   in.link->pause_reading();
-  context_.fleet.offload(context_.fleet.workers, decode, [this, serial](auto message) {
+  context_.fleet.offload(context_.fleet.workers, std::move(decode), [this, serial](auto message) {
     if (const auto same = incoming_.find(serial); same != incoming_.end())
       same->second.link->resume_reading();
     if (message && *message) deliver(**message);

@@ -1,8 +1,10 @@
 // Carries messages between members. Each sends on links that it dials, and hears on those that it accepts.
 #pragma once
 
+#include <list>
 #include <map>
 
+#include "group/codec.h"
 #include "group/context.h"
 #include "group/messages.h"
 
@@ -32,12 +34,21 @@ class Peers {
   [[nodiscard]] bool hears_another_release() const { return context_.now() < other_release_until_; }
 
  private:
+  // It is cut into pieces only as the link takes them, so all links share the one copy of a large commit.
+  struct Unsent {
+    explicit Unsent(GroupMessage given);
+
+    const GroupMessage message;
+    const EncodedParts bytes;
+    size_t taken = 0;
+  };
   struct Outgoing {
     std::unique_ptr<Link> link;  // null after a failure, until the next dial is due
     Instant dialled;
     Instant used;
     std::optional<Instant> unanswered_since;
-    bool encoding = false;  // a long message, which no other may pass
+    std::list<Unsent> queue;
+    size_t queued_bytes = 0;
   };
   struct Incoming {
     std::unique_ptr<Link> link;
@@ -48,6 +59,7 @@ class Peers {
   };
 
   void dial(const std::string& address, Outgoing& out);
+  void pump(Outgoing& out) const;
   void take(uint64_t serial, const Message& piece);
   void deliver(GroupMessage& message);
 

@@ -19,7 +19,7 @@ struct Progress {
   bool could_claim = false;
   std::optional<Error> trouble;  // that keeps it from syncing
   uint64_t clock = 0;
-  uint64_t room = UINT64_MAX;
+  RoomOffer room;
   uint64_t counted_room = UINT64_MAX;  // toward the quorum's
   Version version = 0;
   std::optional<IdReach> ids;

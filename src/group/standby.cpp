@@ -39,8 +39,8 @@ void Standby::take(const Process& from, const Append& append) {
   withheld_since_ =
       append.withholds && !applying ? withheld_since_.value_or(heard_) : std::optional<Instant>();
   review_room();
-  if (append.room_wanted != 0 || core_.starved())
-    core_.engine.give_room(true, std::max(append.room_wanted, kLeftOnStandbyByPut));
+  if (std::exchange(asked_for_room_, append.wish.bytes != 0) || asked_for_room_)
+    core_.engine.ask_for_room({append.wish.bytes, append.wish.last_resort || core_.starved()});
   if (append.alone) core_.note_passed_over();
   refused_.clear();
   out_of_reach_ = false;
@@ -133,9 +133,9 @@ void Standby::answer() {
   if (forked_) trouble = Error(Code::kConflict, std::string(kForked));
   if (!trouble && overfull())
     trouble = core_.unfit().value_or(Error(Code::kLoading, "it has too many entries left to apply"));
-  const uint64_t room = core_.engine.applier().room().own();
+  RoomOffer room = core_.engine.room().shares().offer;
   // Once in the store's log, and once in pages.
-  const uint64_t unapplied = 2 * log.bytes_between(core_.applied(), log.last());
+  room.free -= std::min(room.free, 2 * log.bytes_between(core_.applied(), log.last()));
   core_.send(primary_.fleet_address,
              Appended{.stamp = stamp_,
                       .synced = answered_,
@@ -147,7 +147,7 @@ void Standby::answer() {
                       .could_claim = !core_.registry || answered_at_ < could_claim_until_,
                       .trouble = trouble ? trouble->what() : "",
                       .no_space = trouble && trouble->code() == Code::kNoSpace,
-                      .room = room - std::min(room, unapplied),
+                      .room = room,
                       .ids = ids_.own()});
 }
 
@@ -206,7 +206,7 @@ void Standby::review_room() {
       core_.engine.applier().writer(),
       [&engine = core_.engine] {
         const bool freed = engine.store().free_disk();
-        engine.applier().room().measure(engine.store());
+        engine.room().measure(engine.store());
         return freed;
       },
       [](const std::expected<bool, Error>& /*freed*/) {});
@@ -233,7 +233,7 @@ void Standby::review_copy() {
   }
   // After a copy that did not fit, only much more room is a reason to try again at once.
   const uint64_t room = core_.engine.applier().room().own();
-  if (now < short_of_room_until_ && room / 2 <= room_before_copy_ + MemberRoom::kLeftByPut) return;
+  if (now < short_of_room_until_ && room / 2 <= room_before_copy_ + kLeftOnStandbyByPut) return;
   if (now < next_copy_ || primary_.id == 0 || silence() >= tuning.silence || !may_copy()) return;
   if (!needs_copy() && (now < next_repair_ || core_.engine.damage().empty())) return copy_failure_.clear();
   next_repair_ = now + 4 * tuning.patience;

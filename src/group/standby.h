@@ -79,6 +79,7 @@ class Standby {
   std::optional<CopyIn> copy_;
   Instant next_copy_;
   Instant next_repair_;
+  bool asked_for_room_ = false;
   Instant short_of_room_until_;
   uint64_t room_before_copy_ = 0;
   std::string copy_failure_;

@@ -119,10 +119,6 @@ class Replica {
   void note_publish();
   // As RoomWait::Ask.
   bool ask_for_room(RoomWish wish);
-  // The same for a group's commit, which this store has rehearsed unless `wanted` is given.
-  void give_room(bool last_resort, uint64_t wanted = 0) {
-    ask_for_room({std::max(wanted, store_->room_wanted()), last_resort});
-  }
   void hasten_upkeep() { upkeep_alarm_.ring_within(Duration::zero()); }
   // One call at a time. The listener hears of it if the version is new.
   void set_newest(SealedPtr sealed);

@@ -52,6 +52,8 @@ class Commit {
   void use_old_checksum() { old_checksum_ = true; }
   // It is dropped with the commit, so that its sender can tell when the memory is free.
   void attach(std::shared_ptr<void> receipt) { receipt_ = std::move(receipt); }
+  // For whoever keeps its bytes in another form.
+  std::shared_ptr<void> take_receipt() { return std::move(receipt_); }
 
   [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }
   [[nodiscard]] std::optional<Version> since() const { return since_; }
