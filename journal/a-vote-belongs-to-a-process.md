@@ -17,8 +17,8 @@ since two histories leave the same bytes. That proves only that a member must wa
 | No vote after a restart, until a primary has confirmed the new process | Safe, but a restart of all would never resume. |
 | As that, or all members together | Resumes after a restart of all, but never again once one member is dead. |
 | As that, with dead members marked away | Chosen. [The protocol](../docs/group-protocol.md#a-vote-belongs-to-a-process) has the rules. |
-| As that, and a survivor that never restarted may readmit the one that is away | Failed in a random search of the rules: the silent member and a clone of the survivor are a full house. |
-| As that, changing a seat in one step | Failed there too. |
+| As that, and a survivor that never restarted may readmit the one that is away | Failed in 884 of 40,000 random walks of the rules, and in 51 if only a primary may: the silent member and a clone of the survivor are a full house. |
+| As that, changing a seat in one step | Failed in 755 for confirming, and 195 for marking away. |
 
 The price: with one member dead and not yet away, another's restart stops the group. Nine scenario tests and five fault scripts had relied on just
 that, which shows how ordinary it is. `takeover --force` and `--trust-disk` are the ways out.
@@ -38,7 +38,7 @@ that, which shows how ordinary it is. `takeover --force` and `--trust-disk` are 
 
 ## Wrong guesses
 
-- **A full house may acknowledge commits at once.** It is safe. But a pair whose primary died in the next five round trips then had an unconfirmed survivor, and needed `--force`. Clients now wait for those confirmations.
+- **A full house may acknowledge commits at once.** It is safe. But a pair whose primary died in the next five round trips would have an unconfirmed survivor, and need `--force`. Clients now wait for those confirmations.
 - **A first copy has all that the group has shown.** Not from a primary without a quorum, which has applied nothing since its start. An emptied member took a new restore id in 18 of 400 seeds. The copy now names the versions that are still in the log.
 - **Being in touch with a quorum is enough to replace a member's files.** Two that restarted together both passed, since for 750 ms each one's old run vouched for the other. The quorum must have answered since.
 - **etcd's record keeps two takeovers apart.** Both claimed a term, and both then recorded their entry. The record is now refused to the earlier claim.

@@ -54,6 +54,7 @@ Voters Core::heard_lately() const {
 
 void Core::take_seat(uint64_t group, MemberId seat) {
   if (group == log.state().group && seat == self.id) return;
+  if (group != log.state().group) heard_version_ = 0;
   self.id = seat;
   log.promise([&](MemberState& state) {
     state.group = group;

@@ -72,7 +72,7 @@ std::optional<Victory> Election::judge(const Voters& voters, const Voters& polle
 bool Election::may_stand() const {
   const GroupLog& log = core_.log;
   const Config& config = log.config();
-  if (log.last() == 0 || core_.stored_version() > core_.logged_version()) return false;
+  if (log.last() == 0) return false;
   if (config.is_present(core_.self.id) && !core_.unfit()) return true;
   // The others may lack the entry that marks it away or removes it, and so still need its vote.
   const bool leaving = log.config_index() > core_.committed() && config.has_removed(core_.self.id);
@@ -101,7 +101,7 @@ void Election::ask(uint64_t poll, Term released) {
 }
 
 void Election::claim_if_polled() {
-  if (claiming_ || !judge(willing_, willing_)) return;
+  if (claiming_ || core_.lacks_commits() || !judge(willing_, willing_)) return;
   // Force first hears all who are there.
   if (call_ && call_->mandate == Mandate::kForce && context_.now() - polled_since_ < context_.tuning.silence)
     return;
@@ -171,12 +171,11 @@ void Election::count() {
 
 void Election::take(const Process& from, const VoteRequest& request) {
   GroupLog& log = core_.log;
-  // A store holds only what was committed, even that of a member which has no log.
-  const Version stored = core_.stored_version();
+  const Version committed = core_.committed_version();
   const bool complete =
-      request.end >= std::max(core_.log_end(), core_.recorded()) && request.version >= stored;
+      request.end >= std::max(core_.log_end(), core_.recorded()) && request.version >= committed;
   if (request.poll != 0)
-    return core_.send(from.fleet_address, Vote{from.run, request.poll, complete, stored});
+    return core_.send(from.fleet_address, Vote{from.run, request.poll, complete, committed});
   if (!complete || (log.state().voted_for != 0 && log.state().voted_for != from.run)) return;
   log.promise([&](MemberState& state) { state.voted_for = from.run; });
   vote_to_send_ = {from, log.term()};
@@ -188,7 +187,8 @@ void Election::take_answer_to_poll(const Process& from, const Vote& vote) {
   const Member* member = core_.log.config().find(from.id);
   if (member == nullptr) return;
   if (!vote.granted) {
-    if (call_ && (member->seat != Seat::kAway || vote.stored > core_.logged_version())) ahead_ = from;
+    if (call_ && (member->seat != Seat::kAway || vote.committed_version > core_.logged_version()))
+      ahead_ = from;
     return;
   }
   // A clone does not displace the run that counts.

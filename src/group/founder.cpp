@@ -7,8 +7,7 @@ namespace tidemark::group {
 
 void Founder::heed(const GroupRecord& record) {
   if (record.group == 0 || founding_) return;
-  if (record.group != core_.log.state().group)
-    core_.log.promise([&](MemberState& state) { state.group = record.group; });
+  core_.take_seat(record.group, core_.self.id);
   if (record.group == core_.log.state().id && record.committed == Place()) found({});
 }
 

@@ -85,6 +85,7 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .alone = roster_.alone(),
           .echo = to.clock,
           .committed = core_.decided(),
+          .committed_version = log_.version_at(core_.committed_place().index),
           .seeks_heir = seeks_heir_,
           .ids = ids_.own(),
           .withholds = room_.withholds_from(to),
@@ -112,7 +113,7 @@ Progress* Leader::heed(const Process& from, bool answers) {
 void Leader::admit(const Process& from) {
   const Config& config = log_.config();
   const auto refuse = [&](std::string_view reason) {
-    core_.send(from.fleet_address, JoinRefusal{from.run, std::string(reason)});
+    core_.send(from.fleet_address, JoinRefusal{from.run, std::string(reason), core_.committed_version()});
   };
   if (!config.has(from.id)) {
     if (config.has_removed(from.id))

@@ -37,8 +37,9 @@ struct Seating {
 struct JoinRefusal {
   RunId to = 0;
   std::string reason;
+  Version committed_version = 0;
 
-  static auto fields(auto& v) { return std::tie(v.to, v.reason); }
+  static auto fields(auto& v) { return std::tie(v.to, v.reason, v.committed_version); }
 };
 
 struct VoteRequest {
@@ -54,9 +55,9 @@ struct Vote {
   RunId candidate = 0;
   uint64_t poll = 0;
   bool granted = false;
-  Version stored = 0;  // by the voter
+  Version committed_version = 0;  // as far as the voter knows
 
-  static auto fields(auto& v) { return std::tie(v.candidate, v.poll, v.granted, v.stored); }
+  static auto fields(auto& v) { return std::tie(v.candidate, v.poll, v.granted, v.committed_version); }
 };
 
 // The sender was told to take over, but the receiver holds more.
@@ -80,6 +81,7 @@ struct Append {
   bool alone = false;  // it commits without the others
   uint64_t echo = 0;   // the last Appended::clock that had come from this member, or 0
   Index committed = 0;
+  Version committed_version = 0;
   bool seeks_heir = false;  // it cannot go on, so the standby should see whether it could claim a term
   std::optional<IdReach> ids;
   bool withholds = false;  // the next entry, for want of room on the standby
@@ -87,8 +89,8 @@ struct Append {
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
-                    v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.withholds, v.wish.bytes,
-                    v.wish.last_resort);
+                    v.alone, v.echo, v.committed, v.committed_version, v.seeks_heir, v.ids, v.withholds,
+                    v.wish.bytes, v.wish.last_resort);
   }
 };
 

@@ -50,6 +50,7 @@ void Standby::take(const Process& from, const Append& append) {
     return answer();
   }
   core_.review_memory();
+  core_.note_committed_version(append.committed_version);
   if (const auto date = date_of(append); date && append.serving && append.stamp != 0 && !goal_)
     goal_ = {std::max(append.shown, append.committed), *date};
   if (append.seeks_heir) try_coordinator();

@@ -74,7 +74,7 @@ std::string Takeover::why_not(const Order& order) const {
     return fmt::format("this member cannot take over, since {}", unfit->what());
   if (const std::string trouble = core_.coordinator_trouble(); !trouble.empty())
     return "no member can take over while etcd fails: " + trouble;
-  if (core_.log_end() < core_.recorded()) return "this member lacks commits that the group has made";
+  if (core_.lacks_commits()) return "this member lacks commits that the group has made";
   if (const auto& ahead = election_.ahead())
     return fmt::format("{} holds more than this member; see `tidemark status` there", ahead->name);
   const std::vector<std::string> names = awaited(core_);

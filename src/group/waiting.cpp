@@ -16,6 +16,7 @@ std::vector<std::string> awaited(const Core& core) {
 std::string way_out(const Core& core, const Voters& able) {
   for (const Mandate mandate : {Mandate::kQuorum, Mandate::kForce}) {
     const auto wins = [&](const Process& candidate) {
+      if (candidate.id == core.self.id && core.lacks_commits()) return false;
       return core.log.config().is_present(candidate.id) && candidate.memory != Memory::kNone &&
              judge_votes(core.log.config(), candidate, {mandate, true}, able, able);
     };

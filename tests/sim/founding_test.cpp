@@ -63,6 +63,17 @@ TEST_F(ListedGroup, IsFoundedThroughARestartAtAnyMoment) {
   }
 }
 
+TEST_F(ListedGroup, ItsFounderServesReadsWhileTheFirstCopyLasts) {
+  Region& region = start();
+  Machine& founder = region.members.front();
+  region.hang_disk(region.members.back(), 20s,
+                   [](const DiskOperation& operation) { return operation.path.contains("header"); });
+  region.run_for(10s);
+  EXPECT_EQ(region.primary(), &founder) << region.describe();
+  EXPECT_TRUE(commit_on(founder).error);
+  goes_on();
+}
+
 TEST_F(ListedGroup, IsFoundedAgainAfterARestoreOnceTheOtherIsEmptied) {
   Region& region = begin();
   region.converge();

@@ -93,12 +93,30 @@ TEST_F(Takeover, IsRefusedEvenByForceOnOneThatHasHeardOfAnother) {
   region.network.set_tamper({});
   ASSERT_TRUE(region.run_until([&] { return old.status().state_reason.contains("copying"); }));
   region.stop(heir, Stop::kPowerLoss);
-  EXPECT_THAT(refusal(old, false), HasSubstr("without " + heir.name));
+  EXPECT_THAT(refusal(old, false), HasSubstr("lacks commits"));
   region.restart(old, Stop::kPowerLoss, 10ms);
   region.run_for(1s);
   ASSERT_LT(group_of(old).synced.term, group_of(old).term);
   EXPECT_THAT(refusal(old, true), HasSubstr("even if no disk went back"));
   region.start(heir);
+  goes_on();
+}
+
+// Its log says that it is confirmed, and it never stopped.
+TEST_F(Takeover, IsRefusedOnOneThatHasHeardThatItsCloneWentOn) {
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  Machine& original = *region.standbys().front();
+  region.network.isolate(original.name);
+  Machine& clone = region.start_clone(original, original.disk, {});
+  region.run_for(10s);
+  ASSERT_TRUE(region.commits_within(5s));
+  region.network.heal();
+  region.run_for(5s);
+  region.stop_clone(clone);
+  region.stop(primary, Stop::kPowerLoss);
+  for (const bool force : {false, true}) EXPECT_THAT(refusal(original, force), HasSubstr("lacks commits"));
+  region.start(primary);
   goes_on();
 }
 
