@@ -134,12 +134,6 @@ CommitIds::Pending CommitIds::read(Bytes record, Version up_to) {
   return found;
 }
 
-std::string CommitIds::without_checksums(Bytes record) {
-  if (record.size() % 2 == 0) return std::string(record);
-  return std::string(record.substr(0, kRecordHeadBytes)) +
-         IdWindow::without_checksums(record.substr(kRecordHeadBytes));
-}
-
 std::optional<CommitResult> CommitIds::answer(const Commit& commit, Version tip,
                                               const Pending& pending) const {
   const CommitId& id = commit.id().value();  // NOLINT(bugprone-unchecked-optional-access)

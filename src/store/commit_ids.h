@@ -45,8 +45,6 @@ class CommitIds {
   void remember(const Pending& pending);
   // The outcomes in a saved record, up to that version.
   static Pending read(Bytes record, Version up_to);
-  // A saved record for release 0.2.0, whose checksums differ: it would take each resend for another commit.
-  static std::string without_checksums(Bytes record);
   // Every commit that was sent at this version or a later one is remembered, and no version since is missing
   // from the store's history.
   [[nodiscard]] Version complete_since() const { return std::max(complete_since_, window_.dropped_before()); }

@@ -23,7 +23,7 @@ std::optional<IdOutcome> IdWindow::find(const CommitId& id) const {
     const Slot& slot = slots_[index];
     if (slot.id != id[0] || slot.kind == kGap) continue;
     auto kind = static_cast<IdOutcome::Kind>(slot.kind);
-    // without_checksums() leaves the sum in the slot.
+    // Release 0.3.0 sent a member of 0.2.0 such slots, with the sum left in.
     if (kind == IdOutcome::Kind::kAnyOperations && slot.operations != 0) kind = IdOutcome::Kind::kCommitted;
     return IdOutcome{kind, version_at(index), slot.operations};
   }
@@ -115,17 +115,6 @@ IdWindow::Stored IdWindow::store_next(IdCursor& cursor, size_t slots) const {
     put_fixed(stored.slots, slot);
   }
   return stored;
-}
-
-std::string IdWindow::without_checksums(Bytes stored) {
-  std::string changed;
-  for (ByteReader reader(stored); !reader.done();) {
-    auto slot = reader.fixed<Slot>();
-    if (slot.kind == static_cast<uint32_t>(IdOutcome::Kind::kCommitted))
-      slot.kind = static_cast<uint32_t>(IdOutcome::Kind::kAnyOperations);
-    put_fixed(changed, slot);
-  }
-  return changed;
 }
 
 void IdWindow::push(Slot slot, std::string* stored) {

@@ -57,8 +57,6 @@ class IdWindow {
     Version highest = 0;
   };
   Stored store_next(IdCursor& cursor, size_t slots) const;
-  // Makes stored commits answer for any operations.
-  static std::string without_checksums(Bytes stored);
   void clear();
 
   [[nodiscard]] bool empty() const { return slots_.empty(); }

@@ -225,11 +225,6 @@ class Store {
   SavedIdRecord saved_ids(uint64_t from);
   void forget_ids();
   void adopt_ids(Bytes record, Version complete_since);
-  // The outcomes, up to that version and since the last call, of the commits whose resend would run again if
-  // they were forgotten. The first call gives the last few of the log's replay. Keep calling after it.
-  IdOutcomes take_ids_without_since(Version up_to);
-  // Remembers those that it lacks, which must be of the tip's history. Returns how many.
-  size_t recall_ids(const IdOutcomes& outcomes);
   [[nodiscard]] IdReach id_reach() const;
   // The next record of those in memory, which is empty after the last. Nothing if it needs another call
   // first.

@@ -9,7 +9,7 @@ const client = io ? new Redis(url) : await createClient({ url }).connect();
 client.on("error", (error) => assert.fail(error));
 const call = (...words) => (io ? client.call(...words) : client.sendCommand(words));
 
-const version = await call("COMMIT", "ID", "first", "SINCE", 1, "PUT", "a", "é");
+const version = await call("COMMIT", "ID", "first", "SINCE", "1", "PUT", "a", "é");
 assert.equal(typeof version, "number");
 assert.deepEqual(await call("READ", "a", "absent"), [version, 0, ["é", null]]);
 assert.deepEqual(await call("RANGE", "", ""), [version, 0, ["a", "é"], 0]);

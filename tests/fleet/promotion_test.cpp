@@ -43,6 +43,25 @@ TEST_F(Succession, AStaleHeirFetchesFromAFollowerThatNobodyNamed) {
   EXPECT_EQ(attempt(promote, heir).from, last);
 }
 
+TEST_F(Succession, AStartOnAnOldDiskHidesNoFollowerFromARestore) {
+  run_for(2s);
+  stop(first);
+  SimDisk old;
+  old.copy_tree(first.disk, "/db", "/db");
+  start_primary(first);
+  const Version last = lose_primary_after_feeding(depot);
+  stop(depot);
+  first.disk.copy_tree(old, "/db", "/db");
+  start_primary(first);
+  run_for(2s);
+  stop(first);
+  depot.options.source = "nowhere:7";
+  start(depot);
+  start(heir);
+  const Tried tried = attempt(restore_primary, first);
+  EXPECT_EQ(tried.from, last) << tried.refusal;
+}
+
 TEST_F(Succession, ItFetchesFromAShipThatCanOnlyCall) {
   const Version last = lose_primary_after_feeding(ship);
   ASSERT_EQ(attempt(promote, heir).from, last);

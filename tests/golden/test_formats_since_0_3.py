@@ -53,11 +53,11 @@ def test_a_backup_with_shared_ids_is_restored(lab, primary, release):
         resend(primary, 0, 0)
 
 
-@pytest.mark.parametrize("lost", ["followers", "fleet"])
-def test_either_file_lists_the_followers_and_the_third_goes(primary, lost):
+@pytest.mark.parametrize("lost, listed", [("followers", 2), ("fleet", 1)])
+def test_either_file_lists_its_followers_and_the_third_goes(primary, lost, listed):
     (primary.directory / lost).unlink()
     primary.start().wait_state("serving")
-    assert [row["state"] for row in primary.status()["fleet"]] == ["absent"] * 2
+    assert [row["state"] for row in primary.status()["fleet"]] == ["absent"] * listed
     assert not (primary.directory / "fleet.ids").exists()
 
 

@@ -91,11 +91,13 @@ void Survey::take(Peer& peer, Frame& frame) {
     peer.cut_off = pulse->follow_state == FollowState::kCutOff && !pulse->heartbeat;
   } else if (auto* changes = std::get_if<ListChanges>(&frame)) {
     FollowerList& list = changes->fleet.list;
-    if (list.mark <= list_.mark) return;
-    if (changes->since != 0) {
-      list.followers.merge(list_.followers);
-      list.forgotten.merge(list_.forgotten);
+    // The later list need not be the fuller: a primary that starts on an old disk begins a new edition too.
+    if (list.mark < list_.mark) std::swap(list, list_);
+    for (auto& [id, follower] : list_.followers) {
+      if (!list.forgotten.contains(id) && list.followers.size() < kMostKnownFollowers)
+        list.followers.try_emplace(id, std::move(follower));
     }
+    if (changes->since != 0) list.forgotten.merge(list_.forgotten);
     seek(list_ = std::move(list));
   } else if (const auto* report = std::get_if<Report>(&frame)) {
     // Of itself, and of the furthest that it feeds.
