@@ -150,12 +150,13 @@ void add_node_commands(App& root) {
     command.node.fleet_listen = kFleetAddress;
     add_serving(app, command.serving, command.node);
     // 0 asks for nothing, and the configuration of such a primary stays valid.
-    app.add_option("--sync-followers")->group("")->check([](const std::string& count) {
-      return count == "0" ? ""
-                          : "--sync-followers is gone, since followers no longer confirm commits. To have "
-                            "each on a second machine before it "
-                            "is acknowledged, run a pair: --group NAME --members A,B";
-    });
+    const auto refuse = [](const std::string& count) {
+      if (count == "0") return;
+      fail(Code::kInvalid,
+           "--sync-followers is gone, since followers no longer confirm commits. To have each on a second "
+           "machine before it is acknowledged, run a pair: --group NAME --members A,B");
+    };
+    app.add_option_function<std::string>("--sync-followers", refuse)->group("");
     add_time(app, "--seal-interval", command.node.replica.seal_interval,
              "How often followers get a new version; unless given, up to 120ms under a heavy load")
         ->each([&replica = command.node.replica](const std::string& /*time*/) { replica.seal_stretch = {}; });

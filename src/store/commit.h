@@ -48,8 +48,6 @@ class Commit {
   // A commit with an id needs this: any version seen before it was first sent. It fails with kUnknown if the
   // store may have forgotten it.
   void set_since(Version version) { since_ = version; }
-  // Its conflict, if any, is logged with the checksum by which release 0.2.0 tells a resend.
-  void use_old_checksum() { old_checksum_ = true; }
   // It is dropped with the commit, so that its sender can tell when the memory is free.
   void attach(std::shared_ptr<void> receipt) { receipt_ = std::move(receipt); }
   // For whoever keeps its bytes in another form.
@@ -57,7 +55,6 @@ class Commit {
 
   [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }
   [[nodiscard]] std::optional<Version> since() const { return since_; }
-  [[nodiscard]] bool has_old_checksum() const { return old_checksum_; }
   [[nodiscard]] Bytes encoded() const { return encoded_; }
   [[nodiscard]] size_t count(Operation::Kind kind) const { return counts_[static_cast<size_t>(kind)]; }
   [[nodiscard]] size_t size() const { return std::reduce(counts_.begin(), counts_.end(), size_t{0}); }
@@ -71,7 +68,6 @@ class Commit {
   std::optional<Version> since_;
   size_t payload_bytes_ = 0;
   std::array<uint32_t, 6> counts_{};
-  bool old_checksum_ = false;
   std::shared_ptr<void> receipt_;
 };
 

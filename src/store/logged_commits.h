@@ -24,9 +24,8 @@ inline void note_conflict(const Commit& commit, Version version, std::string& re
                           CommitIds::Pending& ids) {
   const auto& id = commit.id();
   if (!id) return;
-  const LoggedConflict conflict{
-      std::bit_cast<decltype(LoggedConflict::id)>(*id),
-      commit.has_old_checksum() ? crc32c(commit.encoded()) : checksum_of(commit.encoded())};
+  const LoggedConflict conflict{std::bit_cast<decltype(LoggedConflict::id)>(*id),
+                                checksum_of(commit.encoded())};
   put_sized(record, bytes_of(conflict));
   put_sized(record, {});
   ids.add(*id, {IdOutcome::Kind::kConflict, version, conflict.operations});

@@ -139,6 +139,12 @@ def test_a_command_says_so_when_the_address_is_not_for_clients(lab):
         assert "--listen" in lab.run("status", address, expect=1).stderr
 
 
+def test_sync_followers_is_refused_with_what_replaces_it(lab):
+    (lab.directory / "old.toml").write_text("sync-followers = 1\n")
+    for words in ["--sync-followers", "1"], ["--config", "old.toml"]:
+        assert "--group NAME --members A,B" in lab.run("primary", "db", *words, expect=2).stderr
+
+
 def test_a_frozen_node_times_out(lab, primary):
     primary.process.send_signal(signal.SIGSTOP)
     wait_until(primary.is_frozen)

@@ -58,8 +58,8 @@ TEST_F(Succession, AStartOnAnOldDiskHidesNoFollowerFromARestore) {
   depot.options.source = "nowhere:7";
   start(depot);
   start(heir);
-  const Tried tried = attempt(restore_primary, first);
-  EXPECT_EQ(tried.from, last) << tried.refusal;
+  EXPECT_THAT(attempt(restore_primary, first).refusal,
+              HasSubstr(fmt::format("\"depot\" has version {}", last)));
 }
 
 TEST_F(Succession, ItFetchesFromAShipThatCanOnlyCall) {
