@@ -1,5 +1,7 @@
 # One room for all that a store keeps
 
+[A later entry](room-policy.md) puts these rules and those of pins, spools and groups in one place.
+
 **Problem.** Only unsaved pages were counted against the disk. The log had a fixed 128 MiB and the commit IDs 13.6 million slots, so either could
 take the last block, and the checkpoint that would have freed the log then had nowhere to write. Nothing got a node out, not even deleting everything.
 

@@ -60,6 +60,7 @@ std::optional<Index> GroupLog::index_of(Version version) const {
 
 void GroupLog::add(EntryPtr entry) {
   if (entry->config) configs_.push_back(last() + 1);
+  if (entry->record.size() > context_.tuning.kept_bytes / 4) large_.insert(last() + 1);
   const size_t config_bytes = entry->config ? encoded(entry->config).size() : 0;
   const uint64_t bytes = bytes_to(last()) + entry->record.size() + config_bytes + kEntryOverhead;
   entries_.push_back({std::move(entry), bytes});
@@ -77,6 +78,9 @@ void GroupLog::put(Index index, EntryPtr entry) {
 
 void GroupLog::trim(Index applied, uint64_t kept_bytes) {
   applied = std::min(applied, synced_);
+  while (!large_.empty() && *large_.begin() <= std::min(applied, everywhere_)) {
+    if (const Index large = large_.extract(large_.begin()).value(); large > base().index) drop_up_to(large);
+  }
   if (bytes_between(0, applied) <= kept_bytes + kept_bytes / 4) return;
   Index index = base().index;
   while (bytes_between(index, applied) > kept_bytes) ++index;

@@ -1,6 +1,8 @@
 // A member's term, vote and entries. Changes show at once, and reach the disk in order on another thread.
 #pragma once
 
+#include <set>
+
 #include "group/context.h"
 #include "group/member_files.h"
 
@@ -54,6 +56,8 @@ class GroupLog {
   void put(Index index, EntryPtr entry);
   // Lets go of the oldest entries up to `applied`, once there are clearly more than `kept_bytes` of those.
   void trim(Index applied, uint64_t kept_bytes);
+  // It also lets go of a large one that every member has, since that takes memory beside the next.
+  void note_everywhere(Index index) { everywhere_ = index; }
   // Entries give their room back only as whole files.
   void limit_files(uint64_t bytes);
   // About what trim() and the least limit on files would give back of the disk.
@@ -80,6 +84,8 @@ class GroupLog {
   MemberState state_;
   std::deque<Held> entries_;
   std::deque<Index> configs_;  // the entries that have one
+  std::set<Index> large_;
+  Index everywhere_ = 0;
   uint64_t base_bytes_ = 0;
   uint64_t file_bytes_ = UINT64_MAX;
   bool squeezed_ = false;  // its files, and no entry has been written since

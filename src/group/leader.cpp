@@ -88,6 +88,7 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .committed_version = log_.version_at(core_.committed_place().index),
           .seeks_heir = seeks_heir_,
           .ids = ids_.own(),
+          .everywhere = room_.everywhere(),
           .withholds = room_.withholds_from(to),
           .wish = room_.wish_for(to)};
 }

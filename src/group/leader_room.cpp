@@ -95,6 +95,12 @@ void LeaderRoom::review(bool takes_commits) {
   }
 }
 
+Index LeaderRoom::everywhere() const {
+  Index index = log_.synced();
+  for (const auto& [id, other] : roster_.others()) index = std::min(index, other.synced);
+  return index;
+}
+
 std::string LeaderRoom::short_of_room() const {
   const MemberRoom& room = core_.engine.applier().room();
   std::string names;

@@ -14,6 +14,8 @@ class LeaderRoom {
   [[nodiscard]] bool has_room_for(const Progress& to, Index index) const;
   [[nodiscard]] bool withholds_from(const Progress& other) const;
   [[nodiscard]] RoomWish wish_for(const Progress& other) const;
+  // The last entry that every seat has synced.
+  [[nodiscard]] Index everywhere() const;
   // The standbys for want of whose room it refuses commits, or nothing.
   [[nodiscard]] std::string short_of_room() const;
 

@@ -84,13 +84,14 @@ struct Append {
   Version committed_version = 0;
   bool seeks_heir = false;  // it cannot go on, so the standby should see whether it could claim a term
   std::optional<IdReach> ids;
+  Index everywhere = 0;    // synced by every seat
   bool withholds = false;  // the next entry, for want of room on the standby
   RoomWish wish;           // of that entry, or of a commit that waits
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
-                    v.alone, v.echo, v.committed, v.committed_version, v.seeks_heir, v.ids, v.withholds,
-                    v.wish.bytes, v.wish.last_resort);
+                    v.alone, v.echo, v.committed, v.committed_version, v.seeks_heir, v.ids, v.everywhere,
+                    v.withholds, v.wish.bytes, v.wish.last_resort);
   }
 };
 

@@ -45,6 +45,7 @@ void Standby::take(const Process& from, const Append& append) {
   refused_.clear();
   out_of_reach_ = false;
   retry_at_ = put_entries(append);
+  core_.log.note_everywhere(append.everywhere);
   if (forked_) {
     core_.engine.serve_nothing(trouble());
     return answer();
