@@ -9,7 +9,7 @@ import pytest
 from harness import ROOT, free_address, wait_until
 
 COMMANDS = (
-    "init,primary,follower,cluster,status,verify,backup,restore,promote,token issue,token revoke,"
+    "init,primary,follower,cluster,status,verify,compact,backup,restore,promote,token issue,token revoke,"
     "delta ticket,delta make,delta apply,import,export,diff,switchover,group remove"
 ).split(",")
 
