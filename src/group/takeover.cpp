@@ -54,6 +54,8 @@ void Takeover::tick_as_primary(Leader& leader) {
 
 void Takeover::tick_as_standby(const Contact* primary) {
   if (!order_) return;
+  // Or an order that was passed on would outlast the operator's, and trust a disk that has gone back since.
+  if (primary != nullptr && !order_->done) return end({});
   const GroupTuning& tuning = core_.context.tuning;
   const Duration waited = core_.context.now() - order_->given;
   // One that has just lost its quorum asks for promises a little longer.

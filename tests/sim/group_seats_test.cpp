@@ -137,18 +137,23 @@ TEST_F(Seats, WithoutEtcdAMajorityElectsOnlyForAnOperator) {
   region.converge();
 }
 
-TEST_F(Seats, ATakeoverThatIsNotNeededChangesNothing) {
-  for (const size_t members : {2, 3}) {
-    settings.members = members;
-    Region& region = begin();
-    Machine& primary = *region.primary();
-    const uint64_t term = group_of(primary).term;
-    EXPECT_FALSE(take_over(*region.standbys().front()));
-    EXPECT_FALSE(take_over(*region.standbys().front(), true));
-    EXPECT_TRUE(take_over(primary));
-    for (const Machine& member : region.members) EXPECT_EQ(group_of(member).term, term);
-    region.converge();
-  }
+// The chosen one is behind, so it passes the order on, and may do so again as it stands.
+TEST_F(Seats, ForceTrustsTheDisksOnlyOnce) {
+  settings.round_trip = 100ms;
+  Region& region = begin();
+  Machine& old = *region.primary();
+  Machine& chosen = *region.standbys().front();
+  region.stop(chosen, Stop::kKill);
+  region.run_for(1s);
+  region.converge();
+  region.stop(old, Stop::kPowerLoss);
+  region.start(chosen);
+  ASSERT_TRUE(take_over(chosen, true));
+  region.restart(chosen, Stop::kKill, 10ms);
+  region.resume_clients();
+  EXPECT_FALSE(region.commits_within(10s));
+  region.start(old);
+  goes_on();
 }
 
 TEST_F(Seats, OneThatCommitsAloneRemovesNobody) {

@@ -18,7 +18,6 @@ BUGS = {
     ),
     "a commit is counted from an earlier term": ("leader.cpp", "if (held >= roster_.opening()) ", ""),
     "entries are not synced": ("member_files.cpp", "  sync_with_mark(std::move(records));", ""),
-    "the mark is not synced": ("member_files.cpp", "health_.insist([&] { file.sync(); });", ""),
     "a short log gets votes": ("election.cpp", "const bool complete =", "const bool complete = true ||"),
     "the lease outlasts the promise": ("lease.cpp", "tuning.silence / 5 * 4", "tuning.silence * 2"),
     "a copy leaves out the commit IDs": ("copy_in.cpp", "store.adopt_ids(record,", "store.adopt_ids({},"),
@@ -41,6 +40,12 @@ BUGS = {
 
 # These need faults in an order that few seeds draw, so each names its scenario first.
 RARE_BUGS = {
+    "the mark is not synced": (
+        "MemberFiles.*",
+        "member_files.cpp",
+        "health_.insist([&] { file.sync(); });",
+        "",
+    ),
     "old answers make a full house": (
         "Seats.AnswersOfRunsThatWereNeverThereTogetherMakeNoFullHouse",
         "roster.cpp",
@@ -58,6 +63,12 @@ RARE_BUGS = {
         "election.cpp",
         "const bool by_quorum =",
         "const bool by_quorum = true ||",
+    ),
+    "force outlasts its command": (
+        "Seats.ForceTrustsTheDisksOnlyOnce",
+        "takeover.cpp",
+        "primary != nullptr && !order_->done",
+        "false",
     ),
     "clones take turns": (
         "Seats.APrimaryKeepsToTheRunThatStillAnswers",
