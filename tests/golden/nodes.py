@@ -52,7 +52,7 @@ def lay_out(node, release, name=None):
         path.with_suffix("").write_bytes(gzip.decompress(path.read_bytes()))
         path.unlink()
     node.state_dir.mkdir(exist_ok=True)
-    # Over the witness of this build's `init`, or beside its seal, an old one would pass for a copy.
+    # Over the witness of this build's `init`, or beside its canary, an old one would pass for a copy.
     for own in node.state_dir.glob(f"{witness_of(node).name}*"):
         own.unlink()
     for path in release.glob(f"{name}.witness*"):

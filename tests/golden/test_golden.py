@@ -35,6 +35,21 @@ def old_primary(lab, release):
     return lay_out(lab.primary(start=False), release)
 
 
+@pytest.fixture
+def no_followers(old_primary):
+    """With its followers away it would skip versions."""
+    for name in "fleet", "followers":
+        (old_primary.directory / name).unlink(missing_ok=True)
+
+
+def test_a_primary_whose_followers_are_away_skips_ahead_and_remembers_its_ids(old_primary):
+    last = old_primary.start().version()
+    assert old_primary.call("COMMIT", "ID", "new", "SINCE", last, "PUT", "again", "1") > last + 1
+    words = [word for operation in list(stage(2))[5] for word in operation]
+    assert old_primary.call("COMMIT", "ID", "2/5", "SINCE", 1, *words) == last
+
+
+@pytest.mark.usefixtures("no_followers")
 def test_a_primary_replays_its_log_to_the_same_root_and_remembers_its_ids(lab, old_primary, release):
     lab.run_on(old_primary, "verify")
     expect_final_state(old_primary.start(), release)
@@ -99,6 +114,7 @@ def unfinished(lab, release):
     return json.loads((lab.directory / "reached.json").read_text())
 
 
+@pytest.mark.usefixtures("no_followers")
 def test_an_export_goes_on_from_its_note(lab, old_primary, unfinished):
     old_primary.start().put(exported())
     whole = lab.run("export", old_primary.address, "--start", "x/", "--format", "csv", text=False).stdout
@@ -110,6 +126,7 @@ def test_an_export_goes_on_from_its_note(lab, old_primary, unfinished):
     assert f"Exported {len(exported())} records" in done.stderr
 
 
+@pytest.mark.usefixtures("no_followers")
 def test_an_import_goes_on_from_its_note(lab, old_primary, unfinished):
     def resume(expect):
         words = ["import", old_primary.address, "-", "--format", "csv", "--state-dir", ".", "--resume"]

@@ -2,10 +2,11 @@
 successor's versions. A ship follows it there, and then moves to the successor. That one must not be fenced,
 must call the versions abandoned, and must feed the ship. CONTROL=1 leaves out the first promotion.
 """
+import threading
 import time
 
 from faults import CONTROL, promote, put, read
-from rig import Node, finish, free_port, until
+from rig import Client, Node, finish, free_port, until
 
 old = Node("first").init().primary()
 if not CONTROL:
@@ -33,8 +34,24 @@ assert ship.reaches(abandoned, 20)
 before = read(ship, "k")
 ship.stop()
 read(heir.start(), "k")
+made, done = [], threading.Event()
+
+
+def write(client, key):
+    while not done.is_set():
+        made.append(client("COMMIT", "PUT", key, "v"))
+
+
+writers = [threading.Thread(target=write, args=(Client(heir.port), key), daemon=True) for key in "abcd"]
+for writer in writers:
+    writer.start()
+assert until(lambda: made, 20) and (heir.call("VERSION")[0] < abandoned) != CONTROL
 ship.follower(heir.addr)
 until(lambda: read(ship, "k")[2] == [b"current"], 30)
+done.set()
+for writer in writers:
+    writer.join()
+assert all(isinstance(each, int) for each in made) and len({*made, abandoned}) == len(made) + 1
 after, fate = read(ship, "k"), heir.call("WAITVERSION", abandoned, 0)
 assert ship.reaches(put(heir, "k", "later"), 20) and until(lambda: ship.status()["state"] == "in_step", 20)
 finish(
