@@ -23,7 +23,6 @@ struct Kept {
     if (lineage->contains(point)) return point.version > version;
     return !lineage->up_to(followed).abandons(point);
   }
-  [[nodiscard]] Version followed_jump() const { return lineage->latest_jump(followed); }
 };
 
 }  // namespace tidemark

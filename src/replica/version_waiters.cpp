@@ -64,7 +64,7 @@ std::optional<VersionWaiters::Showing> VersionWaiters::answer(Version version, c
     return refusal(
         Code::kAbandoned,
         fmt::format(
-            "a restore, a promotion or a damaged log dropped version {} from history; read again, and "
+            "a restore, a promotion or a primary's restart left version {} out of history; read again, and "
             "repeat any commit that is missing",
             version));
   }
