@@ -322,8 +322,7 @@ Error TlsConnection::explain(const char* action, const ErrorCode& error) {
   }
   const auto code = static_cast<unsigned>(error.value());
   const long verdict = SSL_get_verify_result(stream_.native_handle());
-  if (verdict == X509_V_OK ? is_own_failure(code)
-                           : verdict == X509_V_ERR_OUT_OF_MEM || verdict == X509_V_ERR_UNSPECIFIED)
+  if (is_own_failure(code) || verdict == X509_V_ERR_OUT_OF_MEM || verdict == X509_V_ERR_UNSPECIFIED)
     return {Code::kIo, own_failure(openssl_reason(code))};
   if (ERR_GET_REASON(code) == SSL_R_TLSV1_ALERT_INTERNAL_ERROR)
     return {Code::kIo, "OpenSSL fails on the peer's machine"};

@@ -42,7 +42,7 @@ bool drops_its_issuer(SSL_CTX* next, SSL_CTX* before) {
   X509* own = SSL_CTX_get0_certificate(next);
   const auto sends_issuer = [own](SSL_CTX* context) {
     STACK_OF(X509)* chain = nullptr;
-    SSL_CTX_get0_chain_certs(context, &chain);
+    SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
     for (int i = 0; i < sk_X509_num(chain); ++i) {
       X509* other = sk_X509_value(chain, i);
       if (X509_self_signed(other, 0) != 1 && X509_check_issued(other, own) == X509_V_OK) return true;
@@ -87,8 +87,8 @@ std::string CertificateChain::out_of_date(std::time_t now) const {
 }
 
 TlsCertificate::TlsCertificate(std::filesystem::path certificate, std::filesystem::path key)
-    : certificate_(std::move(certificate)), key_(std::move(key)), current_(load()) {
-  if (current_.context) warn_of(current_.chain);
+    : certificate_(std::move(certificate)), key_(std::move(key)), earlier_(load()) {
+  if (earlier_.context) warn_of(earlier_.chain);
 }
 
 TlsCertificate::Loaded TlsCertificate::load() const {
@@ -138,7 +138,9 @@ void TlsCertificate::replace(Loaded next) {
   if (!next.context) return;
   warn_of(next.chain);
   const TlsContext context = next.context;
+  Loaded before = current();
   std::unique_lock lock(mutex_);
+  earlier_ = std::move(before);
   next_ = std::move(next);
   lock.unlock();
   if (current().context != context) spdlog::warn("the certificate in use stays until then");
@@ -147,9 +149,9 @@ void TlsCertificate::replace(Loaded next) {
 TlsCertificate::Loaded TlsCertificate::current() {
   const std::time_t now = std::time(nullptr);
   const std::scoped_lock lock(mutex_);
-  if (next_ && (now >= next_->chain.begins || !current_.chain.out_of_date(now).empty()))
-    current_ = *std::exchange(next_, std::nullopt);
-  return current_;
+  // Decided anew each time, so that a clock that leaps and comes back changes nothing.
+  return next_ && (now >= next_->chain.begins || !earlier_.chain.out_of_date(now).empty()) ? *next_
+                                                                                           : earlier_;
 }
 
 }  // namespace tidemark::server

@@ -48,8 +48,8 @@ class TlsCertificate {
   const std::filesystem::path certificate_;
   const std::filesystem::path key_;
   std::mutex mutex_;
-  Loaded current_;
-  std::optional<Loaded> next_;
+  Loaded earlier_;
+  std::optional<Loaded> next_;  // of the last reload
 };
 
 }  // namespace tidemark::server
