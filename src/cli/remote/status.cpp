@@ -135,8 +135,7 @@ void print_group(const Json& node) {
                text_of(group.at("synced_entry")), text_of(group.at("synced_version")));
   }
   if (group.at("etcd_trouble") != "")
-    fmt::print("No takeover is possible, since etcd does not answer: {}\n",
-               text_of(group.at("etcd_trouble")));
+    fmt::print("No takeover is possible, since etcd takes no write: {}\n", text_of(group.at("etcd_trouble")));
   Table table{{"MEMBER", "ROLE", "ADDRESS", "SEAT", "SYNCED", "LAST CONTACT"}};
   for (const Json& row : node.at("members").as_array()) {
     table.push_back({text_of(row.at("name")), text_of(row.at("role")), text_of(row.at("address")),

@@ -78,7 +78,7 @@ export function groupNotices(status) {
   if (status?.group?.alone)
     notices.push("The primary commits alone, to one disk. Start the other member again, or replace it.");
   if (status?.group?.etcd_trouble)
-    notices.push(`No takeover is possible, since etcd does not answer: ${status.group.etcd_trouble}`);
+    notices.push(`No takeover is possible, since etcd takes no write: ${status.group.etcd_trouble}`);
   if (status?.role === "standby") notices.push("This is a standby. The primary's page shows the followers.");
   return notices;
 }
