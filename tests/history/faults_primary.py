@@ -15,6 +15,8 @@ from .stage import Stage, copy_directory, roll_back_state
 
 # A relay no longer lists a follower that it has not heard from for this long.
 _FORGOTTEN_AFTER_S = 10.0
+# After this a follower that has started serves unvouched, and then takes a new restore id at a jump.
+_VOUCHER_WAIT_S = 1.0
 
 
 def expect_jump(stage: Stage, least_fork: int, most_fork: int | None = None) -> None:
@@ -80,10 +82,14 @@ def restore_primary(stage: Stage) -> None:
         expect_jump(stage, before, after)
     # Until then, a relay could still lead it down the abandoned branch.
     stage.expect_caught_up(*(other for other in stage.fleet.nodes if other is not laggard))
+    started = time.monotonic()
     stage.fleet.start(laggard)
     stage.expect_caught_up(laggard)
     info = laggard.info()
-    if (info["restore_id"], info["snapshots_applied"]) != (restore_id, "0"):
+    may_have_served_unvouched = time.monotonic() > started + _VOUCHER_WAIT_S
+    if info["snapshots_applied"] != "0" or (
+        info["restore_id"] != restore_id and not may_have_served_unvouched
+    ):
         raise Unexpected("P4", f"{laggard.name} was on the common part, but did not go on by delta")
 
 
