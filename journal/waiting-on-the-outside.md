@@ -29,6 +29,8 @@ and makes no revision, so it can run every 2 s. A real write each time would hav
 | A group by names, with a dead first name server | Not formed in 60 s | Forms, and takes over in 0.9 s with no name server left |
 | Tunnels of 3 s for members, and 12 s for a follower | Not formed in 60 s | The follower is in step after 23 s |
 
+The first three results of 0.3.0 are as the scripts were reported, and were not run again.
+
 Takeovers with etcd's leader killed too, alternately, 12 in each run (`bench takeover --fault kill --with-etcd-leader --rate 500`):
 
 | | Median, ms | Worst, ms |
