@@ -200,7 +200,7 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
                       !standby_ || (standby_->primary_serves() && standby_->primary()->id != from.id));
         } else if constexpr (std::same_as<T, Vote>) {
           enter_term(term);
-          if (standby_) election_.take(from, term, content);
+          election_.take(from, term, content);
         } else if constexpr (std::same_as<T, Appended>) {
           enter_term(term);
           if (leader_ && term == log.term()) leader_->take(from, content);
@@ -234,6 +234,8 @@ void GroupMember::take(const Process& from, uint64_t group, const Join& join) {
     return founder_.take(from, join);
   }
   if (heard_primary() != nullptr) return;
+  // It would take the seat that is about to go, and be removed with it.
+  if (from.memory == Memory::kNone && leader_ && leader_->seats().removes(from.name)) return;
   const bool seated = from.memory == Memory::kNone ? joining_.seat(from, group, join, leader_.has_value())
                                                    : group == core_.log.state().group;
   if (seated && leader_) leader_->admit(from);

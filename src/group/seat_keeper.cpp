@@ -136,6 +136,11 @@ void SeatKeeper::remove(const std::string& name, Done<void> done) {
     return next;
   };
   ask(step, std::move(done));
+  requests_.back().removes = name;
+}
+
+bool SeatKeeper::removes(const std::string& name) const {
+  return std::ranges::count(requests_, name, &Request::removes) != 0;
 }
 
 std::optional<Config> SeatKeeper::revoking_step(std::set<std::string, std::less<>> names) const {

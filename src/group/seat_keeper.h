@@ -22,6 +22,7 @@ class SeatKeeper {
 
   // These end once the change is committed.
   void remove(const std::string& name, Done<void> done);
+  [[nodiscard]] bool removes(const std::string& name) const;
   void revoke(const std::string& name, Done<void> done);
   // Puts in the log those that this member alone has learnt, as from a follower.
   void share_revocations(const std::set<std::string, std::less<>>& names);
@@ -32,7 +33,8 @@ class SeatKeeper {
     std::function<std::optional<Config>()> step;  // nothing once it is carried out; may throw
     Done<void> done;
     Instant deadline;
-    Index index = 0;  // of the config in which it is carried out
+    std::string removes;  // the name
+    Index index = 0;      // of the config in which it is carried out
   };
 
   void ask(std::function<std::optional<Config>()> step, Done<void> done);

@@ -48,6 +48,25 @@ TEST_F(Takeover, EndsOnTheChosenMemberThoughAnotherHoldsMore) {
   }
 }
 
+TEST_F(Takeover, ByForceLetsAPrimaryGoOnWithAStandbyThatHasRestarted) {
+  settings.members = 3;
+  for (const bool etcd : {false, true}) {
+    for (const bool on_primary : {false, true}) {
+      settings.etcd = etcd;
+      Region& region = begin();
+      Machine& primary = *region.primary();
+      const std::vector<Machine*> standbys = region.standbys();
+      region.stop(*standbys.back(), Stop::kPowerLoss);
+      region.restart(*standbys.front(), Stop::kPowerLoss, 10ms);
+      region.run_for(7s);
+      ASSERT_FALSE(group_of(primary).has_majority);
+      EXPECT_TRUE(take_over(on_primary ? primary : *standbys.front(), true)) << region.describe();
+      EXPECT_TRUE(region.commits_within(5s));
+      region.converge();
+    }
+  }
+}
+
 TEST_F(Takeover, NeedsNoForceOnceARestartedPairHasAcknowledgedACommit) {
   settings.round_trip = 100ms;
   for (const size_t restarted : {1, 2}) {

@@ -33,16 +33,18 @@ for release in "TIDEMARK_PREVIOUS", "TIDEMARK_0_3":
     group = Group()
     primary, (first, last) = group.primary(), group.standbys()
     versions = [book(primary, number, "tea") for number in range(20)]
-    if not CONTROL:
+    first.kill()
+    # A member of 0.2.0 may abort when it calls an upgraded one, so there the commits come before that.
+    if not CONTROL and release == "TIDEMARK_0_3":
         upgrade(first)
-        assert until(lambda: "upgrade every member" in first.status().get("state_reason", ""), 20)
+        assert until(lambda: "upgrade every member" in first.status()["state_reason"], 20), first.tail()
     assert primary.call(*CONFLICTING).startswith("CONFLICT")
     versions += [book(primary, number, "tea") for number in range(20, 40)]
     assert all(isinstance(version, int) for version in versions)
     if CONTROL:
         upgrade(*group.members)
     else:
-        upgrade(primary)
+        upgrade(first, primary)
         assert not group.primary(2)
         upgrade(last)
     assert group.whole(), group.describe()
