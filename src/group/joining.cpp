@@ -35,6 +35,12 @@ void Joining::take(uint64_t group, const Seating& seating) {
   core_.take_seat(group, seating.seat);
 }
 
+// If it is only cut off, nothing would tell it that another has had its seat.
+bool Joining::may_still_go_alone(const Member& member) const {
+  return !core_.registry && core_.log.config().present() == 2 && member.seat != Seat::kAway &&
+         !member.passed_over;
+}
+
 bool Joining::seat(const Process& from, uint64_t group, const Join& join, bool leads) {
   const auto refuse = [&](std::string reason) {
     core_.send(from.fleet_address, JoinRefusal{from.run, std::move(reason)});
@@ -49,6 +55,11 @@ bool Joining::seat(const Process& from, uint64_t group, const Join& join, bool l
     const Voters heard = core_.heard_lately();
     if (heard.contains(id) && heard.at(id).fleet_address != from.fleet_address)
       return refuse("another member has its name or its address");
+    if (may_still_go_alone(*namesake) && namesake->fleet_address != from.fleet_address &&
+        std::ranges::count(core_.context.members, from.fleet_address) == 0) {
+      return refuse(fmt::format("{} may still run at {}; to replace it, first run `tidemark takeover` on {}",
+                                namesake->name, namesake->fleet_address, core_.self.name));
+    }
   } else if (config.has_removed(id)) {
     id = core_.context.fleet.environment.random.next() | 1U;
   }

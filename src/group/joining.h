@@ -19,6 +19,8 @@ class Joining {
   [[nodiscard]] bool seat(const Process& from, uint64_t group, const Join& join, bool leads);
 
  private:
+  [[nodiscard]] bool may_still_go_alone(const Member& member) const;
+
   Core& core_;
   Instant next_join_;
   std::string lead_;  // that one's address

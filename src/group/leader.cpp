@@ -97,7 +97,10 @@ Append Leader::append_after(const Progress& to, Index previous) {
 void Leader::beat_past_entries(Progress& to) {
   const Instant now = core_.context.now();
   if (to.probing || to.synced < log_.base().index || now - to.beaten_past < tuning_.heartbeat) return;
-  if (to.next <= to.synced || log_.bytes_between(to.synced, to.next - 1) < tuning_.piece_bytes / 4) return;
+  const uint64_t on_the_way = log_.bytes_between(to.synced, to.next - 1);
+  // On a thin link few bytes are enough.
+  const bool overdue = roster_.reachable(to.member.id) && now - to.heard > 2 * tuning_.heartbeat;
+  if (on_the_way < (overdue ? 1 : tuning_.piece_bytes / 4)) return;
   to.beaten_past = now;
   core_.send(to.member.fleet_address, append_after(to, to.synced), Route::kSide);
 }

@@ -106,7 +106,25 @@ TEST_F(ListedGroup, MembersMoveWithTheirDisksOrWithout) {
       machine->members = {region.members.front().options.advertise, region.members.back().options.advertise};
       region.start(*machine);
     }
+    if (way == "one emptied") {
+      region.run_for(10s);
+      EXPECT_THAT(moving.front()->status().state_reason, HasSubstr("takeover"));
+      EXPECT_TRUE(take_over(region.members.back()));
+    }
     goes_on();
+  }
+}
+
+TEST_F(ListedGroup, CommitsWhatTakesSecondsOnAThinLink) {
+  Region& region = begin();
+  region.converge();
+  Machine& primary = *region.primary();
+  region.network.set_conditions(primary.name, {.bytes_per_second = 32'000, .delay = 50ms});
+  region.run_for(2s);
+  for (const size_t bytes : {20'000, 200'000, 1'000'000}) {
+    Commit commit;
+    commit.put("scan", region.random.bytes(bytes));
+    EXPECT_FALSE(send(primary, commit).error) << bytes << region.describe();
   }
 }
 
