@@ -43,6 +43,11 @@ that, which shows how ordinary it is. `takeover --force` and `--trust-disk` are 
 - **Being in touch with a quorum is enough to replace a member's files.** Two that restarted together both passed, since for 750 ms each one's old run vouched for the other. The quorum must have answered since.
 - **etcd's record keeps two takeovers apart.** Both claimed a term, and both then recorded their entry. The record is now refused to the earlier claim.
 - **A confirmed heir stays confirmed.** A switchover chose the run that had died 50 ms before. It now chooses again, and `counts` is false from when the link to a member breaks.
+- **A confirmed run of a pair has every commit.** Not if it was cut off while a clone, or an empty machine of its name, had its seat. One takeover without force then lost 200 commits. It now refuses
+  once the primary has named a later entry, and a new address gets that seat only after a takeover. A clone of which it never heard remains a limit.
+- **An order is carried out when it is given.** A frozen primary found a takeover in its socket on waking, after the operator had turned to the standby. The command now pings first.
+- **Only entries of 256 KiB can delay a heartbeat.** At 32 kB/s one of 200 kB passed for silence. Heartbeats now take the second link whenever an answer is overdue. They are about 3 kB/s
+  by themselves, so a pair does not work on a link of 1,200 bytes a second, as `--sync-followers` did.
 
 ## Figures
 

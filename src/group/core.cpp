@@ -54,7 +54,7 @@ Voters Core::heard_lately() const {
 
 void Core::take_seat(uint64_t group, MemberId seat) {
   if (group == log.state().group && seat == self.id) return;
-  if (group != log.state().group) heard_version_ = 0;
+  if (group != log.state().group) heard_committed_ = {};
   self.id = seat;
   log.promise([&](MemberState& state) {
     state.group = group;

@@ -63,12 +63,14 @@ class Core {
   [[nodiscard]] Version logged_version() const { return log.version_at(log.last()); }
   // It may lag a little.
   [[nodiscard]] Version stored_version() const;
-  // The last that it knows of, even if it has no log. Every later primary must have it.
-  [[nodiscard]] Version committed_version() const { return std::max(stored_version(), heard_version_); }
-  void note_committed_version(Version version) { heard_version_ = std::max(heard_version_, version); }
-  [[nodiscard]] bool lacks_commits() const {
-    return log_end() < recorded() || logged_version() < committed_version();
+  // The last entry that it has heard to be committed, even if it has no log.
+  [[nodiscard]] Place heard_committed() const { return std::max(recorded(), heard_committed_); }
+  void hear_committed(Place place) { heard_committed_ = std::max(heard_committed_, place); }
+  // Whether a log that ends there, with that version, has every commit that this member knows of.
+  [[nodiscard]] bool is_complete(Place end, Version version) const {
+    return end >= heard_committed() && version >= stored_version();
   }
+  [[nodiscard]] bool lacks_commits() const { return !is_complete(log_end(), logged_version()); }
   [[nodiscard]] Place log_end() const { return {log.term_at(log.last()), log.last()}; }
   // What the coordinator last said that this group had committed.
   [[nodiscard]] Place recorded() const {
@@ -96,7 +98,7 @@ class Core {
   std::map<MemberId, std::pair<Process, Instant>> heard_;
   Index committed_;
   Index decided_ = 0;
-  Version heard_version_ = 0;
+  Place heard_committed_;
   Index handed_;  // to the applier
   Index applied_;
   Instant progressed_;

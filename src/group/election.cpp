@@ -171,11 +171,9 @@ void Election::count() {
 
 void Election::take(const Process& from, const VoteRequest& request) {
   GroupLog& log = core_.log;
-  const Version committed = core_.committed_version();
-  const bool complete =
-      request.end >= std::max(core_.log_end(), core_.recorded()) && request.version >= committed;
+  const bool complete = request.end >= core_.log_end() && core_.is_complete(request.end, request.version);
   if (request.poll != 0)
-    return core_.send(from.fleet_address, Vote{from.run, request.poll, complete, committed});
+    return core_.send(from.fleet_address, Vote{from.run, request.poll, complete, core_.stored_version()});
   if (!complete || (log.state().voted_for != 0 && log.state().voted_for != from.run)) return;
   log.promise([&](MemberState& state) { state.voted_for = from.run; });
   vote_to_send_ = {from, log.term()};
@@ -187,8 +185,7 @@ void Election::take_answer_to_poll(const Process& from, const Vote& vote) {
   const Member* member = core_.log.config().find(from.id);
   if (member == nullptr) return;
   if (!vote.granted) {
-    if (call_ && (member->seat != Seat::kAway || vote.committed_version > core_.logged_version()))
-      ahead_ = from;
+    if (call_ && (member->seat != Seat::kAway || vote.stored > core_.logged_version())) ahead_ = from;
     return;
   }
   // A clone does not displace the run that counts.

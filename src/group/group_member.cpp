@@ -180,7 +180,7 @@ void GroupMember::receive(GroupMessage& message) {
   } else if (const auto* seating = std::get_if<Seating>(&message.content)) {
     if (heard_primary() == nullptr) joining_.take(message.group, *seating);
   } else if (const auto* refusal = std::get_if<JoinRefusal>(&message.content)) {
-    if (same_group) core_.note_committed_version(refusal->committed_version);
+    if (same_group) core_.hear_committed(refusal->committed);
     if (standby_) standby_->take(*refusal);
   } else if (append != nullptr && (!same_group || append->to != core_.self.id)) {
     joining_.note_lead(from, message.group);

@@ -84,8 +84,7 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .serving = !core_.engine.stands_by(),
           .alone = roster_.alone(),
           .echo = to.clock,
-          .committed = core_.decided(),
-          .committed_version = log_.version_at(core_.committed_place().index),
+          .committed = core_.committed_place(),
           .seeks_heir = seeks_heir_,
           .ids = ids_.own(),
           .everywhere = room_.everywhere(),
@@ -117,7 +116,7 @@ Progress* Leader::heed(const Process& from, bool answers) {
 void Leader::admit(const Process& from) {
   const Config& config = log_.config();
   const auto refuse = [&](std::string_view reason) {
-    core_.send(from.fleet_address, JoinRefusal{from.run, std::string(reason), core_.committed_version()});
+    core_.send(from.fleet_address, JoinRefusal{from.run, std::string(reason), core_.committed_place()});
   };
   if (!config.has(from.id)) {
     if (config.has_removed(from.id))

@@ -37,9 +37,9 @@ struct Seating {
 struct JoinRefusal {
   RunId to = 0;
   std::string reason;
-  Version committed_version = 0;
+  Place committed;
 
-  static auto fields(auto& v) { return std::tie(v.to, v.reason, v.committed_version); }
+  static auto fields(auto& v) { return std::tie(v.to, v.reason, v.committed); }
 };
 
 struct VoteRequest {
@@ -55,9 +55,9 @@ struct Vote {
   RunId candidate = 0;
   uint64_t poll = 0;
   bool granted = false;
-  Version committed_version = 0;  // as far as the voter knows
+  Version stored = 0;  // by the voter
 
-  static auto fields(auto& v) { return std::tie(v.candidate, v.poll, v.granted, v.committed_version); }
+  static auto fields(auto& v) { return std::tie(v.candidate, v.poll, v.granted, v.stored); }
 };
 
 // The sender was told to take over, but the receiver holds more.
@@ -80,8 +80,7 @@ struct Append {
   bool serving = false;
   bool alone = false;  // it commits without the others
   uint64_t echo = 0;   // the last Appended::clock that had come from this member, or 0
-  Index committed = 0;
-  Version committed_version = 0;
+  Place committed;
   bool seeks_heir = false;  // it cannot go on, so the standby should see whether it could claim a term
   std::optional<IdReach> ids;
   Index everywhere = 0;    // synced by every seat
@@ -90,8 +89,8 @@ struct Append {
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
-                    v.alone, v.echo, v.committed, v.committed_version, v.seeks_heir, v.ids, v.everywhere,
-                    v.withholds, v.wish.bytes, v.wish.last_resort);
+                    v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.everywhere, v.withholds,
+                    v.wish.bytes, v.wish.last_resort);
   }
 };
 

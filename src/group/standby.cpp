@@ -51,11 +51,11 @@ void Standby::take(const Process& from, const Append& append) {
     return answer();
   }
   core_.review_memory();
-  core_.note_committed_version(append.committed_version);
+  core_.hear_committed(append.committed);
   if (const auto date = date_of(append); date && append.serving && append.stamp != 0 && !goal_)
-    goal_ = {std::max(append.shown, append.committed), *date};
+    goal_ = {std::max(append.shown, append.committed.index), *date};
   if (append.seeks_heir) try_coordinator();
-  core_.note_decided(std::min(append.committed, matched_));
+  core_.note_decided(std::min(append.committed.index, matched_));
   core_.commit(std::min(append.shown, matched_));
   // New entries are answered once they are synced, unless the disk keeps the primary waiting.
   owes_answer_ |= append.entries.empty() || retry_at_ || matched_ <= core_.log.synced() ||

@@ -26,8 +26,8 @@ std::string way_out(const Core& core, const Voters& able) {
     if (mandate == Mandate::kQuorum)
       return fmt::format("bring a member back, or run `tidemark takeover` on {} and no other", where);
     return fmt::format(
-        "bring a member back, or if no running member is a clone or was rolled back, run `tidemark takeover "
-        "--force` on {} and no other",
+        "bring a member back, or if none that is missing has gone on alone, and none that runs is a clone or "
+        "was rolled back, run `tidemark takeover --force` on {} and no other",
         where);
   }
   return "bring a member back, or see 'A majority is gone' in the manual";

@@ -57,6 +57,8 @@ void run_takeover(const TakeoverCommand& command) {
   std::vector<Bytes> words{"GROUP", "TAKEOVER"};
   if (command.force) words.emplace_back("FORCE");
   Client member = connect(command.remote);
+  // A frozen member would find the order on waking, when the operator has long turned to another.
+  member.call({"PING"});
   call_to_change(member, words);
   fmt::print(
       stderr,
