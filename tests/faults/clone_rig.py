@@ -1,44 +1,71 @@
-"""Two machines that were made from one disk image, and are never connected together."""
-import time
+"""Machines that were made from a disk image of a member."""
+import os
 
-from faults import CONTROL, Disk, Link, promote, put, sh
-from rig import Node, finish
+from faults import CONTROL, sh
+from pair_rig import Site
+from pair_stories import lose_the_primary, reunite_standbys
+from rig import BIN, finish, until
 
 
-def clone_answers_for_its_twin(names, promoted="standby", seen_last=0):
-    """The first twin alone confirms a commit, and goes to sea. The primary is lost, the second twin starts,
-    and a node is promoted without --force. When the standby is cut off, the primary has last heard from the
-    twin `seen_last`. With CONTROL=1 the standby is promoted, and the second twin stays off.
+def take_clone(node):
+    """Copies a node's disk block by block. Returns `boot(is_clone, name)`, which runs either in its place."""
+    disk = node.disk
+
+    def boot(is_clone, name):
+        node.stop()
+        if os.path.ismount(disk.root):
+            sh("umount", disk.root)
+        sh("mount", "-o", "loop", disk.image + ".clone" * is_clone, disk.root)
+        node.name = name
+        return node.start()
+
+    node.stop()
+    sh("umount", disk.root)
+    sh("cp", "--sparse=always", disk.image, f"{disk.image}.clone")
+    boot(False, node.name)
+    return boot
+
+
+def copy_beside(site, original, name):
+    """A node that sees copies of a stopped one's directories at the same paths, so both can run."""
+    copy = site.node(name)
+    sh("cp", "-a", original.dir, copy.dir)
+    sh("cp", "-a", original.state, copy.state)
+    mounts = f"mount --bind {copy.dir} {original.dir} && mount --bind {copy.state} {original.state}"
+    copy.program = ["unshare", "-m", "sh", "-c", f'{mounts} && exec "$@"', "sh", BIN]
+    copy.dir, copy.state = original.dir, original.state
+    return copy
+
+
+def twins_take_turns(suffix, before_the_cut=(), after_the_cut=(), clone_confirms=False):
+    """One twin of a standby confirms commits, and goes. The primary is lost, and the other twin starts. This
+    happens in a pair, and in a group of three whose other standby is cut off from those commits.
+
+    The clone's name ends in `suffix`. The two lists say which twin runs in turn before those commits, with
+    True for the clone. With CONTROL=1 the same twin starts again.
     """
-    primary = Node("primary").init().primary("--sync-followers", 1)
-    link = Link(primary)
-    standby = Node("standby").follower(link.addr)
-    disk = Disk("machine", 100)
-    twin = Node(names[0], disk.root)
-    images = [disk.image, f"{disk.image}.clone"]
+    for size in 2, 3:
+        site = Site(size, on_disks=[size])
+        boot, name = take_clone(site.last), site.last.name
+        assert site.whole()
 
-    def boot(number):
-        twin.stop()
-        sh("umount", disk.root)
-        sh("mount", "-o", "loop", images[number], disk.root)
-        twin.name = names[number]
-        return twin.follower(f"{primary.addr},{standby.addr}")
+        def take_turns(turns):
+            for is_clone in turns:
+                boot(is_clone, name + suffix * is_clone)
+                site.goes_on(site.first)
 
-    assert boot(0).reaches(put(primary, "cargo", "none"), 20)
-    time.sleep(2), twin.stop()
-    sh("umount", disk.root), sh("cp", *images), sh("mount", "-o", "loop", disk.image, disk.root)
-    assert boot(seen_last).reaches(put(primary, "cargo", "ordered"), 20)
-    time.sleep(3)
-    link.cut = True
-    boot(0)
-    version = primary.call("COMMIT", "PUT", "cargo", "aboard", timeout=6)
-    twin.stop(), primary.kill()
-    if not CONTROL:
-        boot(1)
-    time.sleep(5)
-    code, said = promote(standby if CONTROL or promoted == "standby" else twin)
-    print(said)
-    finish(
-        code == 6 or (code == 0 and not isinstance(version, int)),
-        f"the commit that only the first twin has got {version}, and promote exits {code}",
-    )
+        take_turns(before_the_cut)
+        assert site.whole()
+        if size == 3:
+            site.wiring.cut(site.standby)
+            if after_the_cut:
+                assert until(lambda: "away" in [row["seat"] for row in site.first.status()["members"]], 30)
+        take_turns(after_the_cut)
+        site.commit(site.first, 20)
+        site.last.kill()
+        reunite_standbys(site)
+        is_clone = clone_confirms == CONTROL
+        boot(is_clone, name + suffix * is_clone)
+        lose_the_primary(site)
+        site.close()
+    finish(True, "no acknowledged commit was lost")

@@ -11,6 +11,7 @@ def own_mounts():
         os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], {**os.environ, "UNSHARED": "1"})
 
 
+import contextlib
 import fcntl
 import queue
 import shutil
@@ -97,6 +98,15 @@ class Disk:
         sh("mkfs.ext4", "-qF", "-m0", self.image)
         sh("mount", "-o", "loop", self.image, self.root)
         atexit.register(lambda: subprocess.run(["umount", "-l", self.root]))
+
+    @contextlib.contextmanager
+    def frozen(self):
+        """Holds up every write."""
+        sh("fsfreeze", "-f", self.root)
+        try:
+            yield
+        finally:
+            sh("fsfreeze", "-u", self.root)
 
     def power_loss(self, node):
         """Drops all that was not synced."""

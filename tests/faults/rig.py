@@ -96,11 +96,12 @@ class Node:
         self.name, self.dir, self.state = name, f"{root}/{name}", f"{root}/{name}.state"
         self.log, self.port, self.fleet, self.proc = f"{TMP}/{name}.log", free_port(), free_port(), None
         self.addr = f"127.0.0.1:{self.fleet}"
+        self.program, self.relays = [], True  # words in place of BIN, and whether it has a fleet port
         NODES.append(self)
 
     def tool(self, command, *args):
         done = subprocess.run(
-            [BIN, command, self.dir, "--state-dir", self.state, *map(str, args)],
+            [*(self.program or [BIN]), command, self.dir, "--state-dir", self.state, *map(str, args)],
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,
@@ -125,7 +126,7 @@ class Node:
         with open(self.log, "ab") as log:
             self.proc = subprocess.Popen(
                 [
-                    BIN,
+                    *(self.program or [BIN]),
                     self.args[0],
                     self.dir,
                     "--state-dir",
@@ -134,8 +135,7 @@ class Node:
                     self.name,
                     "--listen",
                     f"127.0.0.1:{self.port}",
-                    "--fleet-listen",
-                    self.addr,
+                    *["--fleet-listen", self.addr] * self.relays,
                     *map(str, self.args[1:]),
                 ],
                 stdout=log,

@@ -1,4 +1,4 @@
-"""The links between the members of a group, which can be cut or delayed.
+"""The links between the members of a group, which can be cut, delayed, narrowed or reset.
 
 Each member dials through an HTTP proxy of its own, so the addresses stay the real ones, and clients and
 followers are not affected. A cut holds bytes back and closes nothing, as a lost route does.
@@ -17,6 +17,9 @@ class Wiring:
         self._members = {}  # by fleet address
         self._proxies = {}
         self._cuts = set()  # senders, and those who do not hear them; None stands for any member
+        self.rates = {}  # the bytes a second that a member can receive, which its connections share
+        self._busy_until = {}
+        self._sinks = set()
         self._loop = asyncio.new_event_loop()
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
 
@@ -32,8 +35,18 @@ class Wiring:
         """Cuts two members apart, or one from all others, or with no argument every link."""
         self._cuts |= {(sender, receiver)} if one_way else {(sender, receiver), (receiver, sender)}
 
-    def heal(self):
-        self._cuts = set()
+    def heal(self, member=None):
+        """Ends the cuts that name that member, or all."""
+        self._cuts = {cut for cut in self._cuts if member is not None and member not in cut}
+
+    def reset(self):
+        """Ends every connection, and drops what was under way."""
+
+        async def abort():
+            for sink in self._sinks:
+                sink.transport.abort()
+
+        self._run(abort())
 
     def close(self):
         self._run(self._end_tunnels())
@@ -74,17 +87,29 @@ class Wiring:
             await under_way.put((time.monotonic(), b""))
 
         receiving = asyncio.create_task(receive())
+        self._sinks.add(sink)
         try:
             while True:
                 sent, data = await under_way.get()
                 await self._travel(sender, receiver, sent)
                 if not data:
                     break
-                sink.write(data)
-                await sink.drain()
+                await self._deliver(data, sink, receiver)
         finally:
+            self._sinks.discard(sink)
             receiving.cancel()
             sink.close()
+
+    async def _deliver(self, data, sink, receiver):
+        while data:
+            size = len(data)
+            if rate := self.rates.get(receiver):
+                size, now = min(size, rate // 20), time.monotonic()
+                self._busy_until[receiver] = max(now, self._busy_until.get(receiver, 0)) + size / rate
+                await asyncio.sleep(self._busy_until[receiver] - now)
+            sink.write(data[:size])
+            await sink.drain()
+            data = data[size:]
 
     async def _travel(self, sender, receiver, sent):
         if sender is None or receiver is None:

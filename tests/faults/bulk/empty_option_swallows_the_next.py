@@ -1,16 +1,16 @@
-"""`--name=` with an unset shell variable takes the next option as its value, so --sync-followers=1 is dropped
-without a word.
+"""`--name=` with an unset shell variable takes the next option as its value, which is dropped without a word.
 
-The primary is started with `--name= --sync-followers=1` and no follower. It must refuse to start, or
-acknowledge nothing.
-CONTROL=1 gives the name a value.
+The primary is started with `--name= --password-file=FILE`. It must refuse to start, or acknowledge nothing
+without that password. CONTROL=1 gives the name a value.
 """
 import os
 import subprocess
 
-from rig import BIN, Node, finish, until
+from rig import BIN, TMP, Node, finish, until
 
 node = Node("primary").init()
+with open(f"{TMP}/password", "w") as file:
+    file.write("a long secret")
 node.proc = subprocess.Popen(
     [
         BIN,
@@ -20,16 +20,17 @@ node.proc = subprocess.Popen(
         f"--listen=127.0.0.1:{node.port}",
         f"--fleet-listen={node.addr}",
         "--name=hq" if os.environ.get("CONTROL") else "--name=",
-        "--sync-followers=1",
+        "--password-file=password",
     ],
+    cwd=TMP,
     stdout=open(node.log, "ab"),
     stderr=subprocess.STDOUT,
 )
-until(lambda: node.proc.poll() is not None or node.status(), 20)
+until(lambda: node.proc.poll() is not None or not str(node.call("PING")).startswith("DOWN"), 20)
 if node.proc.poll() is not None:
     finish(node.proc.poll() == 2, f"it exits {node.proc.poll()}: {node.tail(1)}")
 reply = node.call("COMMIT", "PUT", "cargo", "aboard", timeout=5)
 finish(
     not isinstance(reply, int),
-    f"the node is named {node.status()['name']!r}; with no follower a commit gets {reply}",
+    f"the node is named {node.status().get('name')!r}; with no password a commit gets {reply}",
 )

@@ -1,23 +1,22 @@
-"""The primary is killed under commits with IDs and no SINCE, and a follower below a relay is promoted. Each
-client's last commits, answered or not, are resent. One that the follower has must get its first version.
+"""A pair's primary is killed under commits with IDs, and the standby takes over. Each client's last commits,
+answered or not, are resent. One that the standby has must get its first version.
 CONTROL=1 restarts the primary instead.
 """
 import itertools
 import threading
 import time
 
-from faults import CONTROL, promote, put, read
-from rig import Client, Node, finish
+from faults import CONTROL
+from group_rig import Pair, takeover
+from rig import Client, finish
 
-p = Node("p").init().primary("--sync-followers", 1)
-relay = Node("relay").follower(p.addr)
-heir = Node("heir").follower(p.addr, "--source", relay.addr)
-assert heir.reaches(put(p, "k", "v"), 20)
+pair = Pair()
+p, standby = pair.members
 sent = {}
 
 
 def commit(name):
-    return ["COMMIT", "ID", name, "IFABSENT", name, "PUT", name, "v"]
+    return ["COMMIT", "ID", name, "SINCE", 1, "IFABSENT", name, "PUT", name, "v"]
 
 
 def write(writer):
@@ -36,12 +35,8 @@ writers = [threading.Thread(target=write, args=[n]) for n in range(16)]
 time.sleep(3)
 p.kill()
 [writer.join() for writer in writers]
-if not CONTROL:
-    promoted = promote(heir)
-    assert promoted[0] == 0, promoted
-primary = p.start() if CONTROL else heir.primary()
-read(primary, "k")
-client = Client(primary.port)
+assert p.start() if CONTROL else takeover(standby)[0] == 0
+client = Client(pair.primary().port)
 again = {name: client(*commit(name)) for name in list(sent)[-2000:]}
 wrong = [
     name for name, reply in again.items() if not isinstance(reply, int) or sent[name] not in (None, reply)

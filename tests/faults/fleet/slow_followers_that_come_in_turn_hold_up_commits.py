@@ -1,15 +1,16 @@
 """Slow followers join one after another while large values are overwritten, so each gets a shareable body of
-its own. Commits under `--sync-followers 1`, with a depot on a fast link, must not wait for the slow links.
+its own. A pair's commits must reach a depot on a fast link, and not wait for the slow links.
 CONTROL=1 has them all join at once.
 """
 import os
 import time
 
-from faults import CONTROL
+from faults import CONTROL, put
+from group_rig import Pair
 from rig import TMP, Node, finish
 
 VALUE, KEYS = int(os.environ.get("VALUE", 8_000_000)), int(os.environ.get("KEYS", 8))
-primary = Node("primary").init().primary("--cache-mb", 64, "--sync-followers", 1)
+primary = Pair().primary()
 depot = Node("depot").follower(primary.addr, "--cache-mb", 64)
 took = []
 
@@ -18,10 +19,10 @@ def commit(count):
     for _ in range(count):
         value = os.urandom(VALUE)
         began = time.time()
-        reply = primary.call("SET", f"k{len(took) % KEYS:05}", value, timeout=20)
+        arrived = depot.reaches(put(primary, f"k{len(took) % KEYS:05}", value), 20)
         took.append(round(time.time() - began, 1))
-        if reply != b"OK":
-            print(reply, primary.status()["state_reason"], "; the depot is", depot.status()["state"])
+        if not arrived:
+            print(primary.status()["state_reason"], "; the depot is", depot.status()["state"])
             return
 
 

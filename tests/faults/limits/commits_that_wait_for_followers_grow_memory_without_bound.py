@@ -1,7 +1,7 @@
-"""A primary has --sync-followers 1, and its follower is down. Clients resend one commit (same ID), give up,
+"""A pair's standby is down. Clients resend one commit (same ID), give up,
 hang up and connect again, as stock clients with a timeout do, only faster: 1,200,000 times in all. Memory
-must stay within its caps, and once too many wait a commit must get the documented TIMEOUT. CONTROL=1 leaves
-the follower running.
+must stay within its caps, and a new commit must get an answer. CONTROL=1 leaves
+the standby running.
 """
 import multiprocessing
 import os
@@ -9,15 +9,16 @@ import socket
 import struct
 import time
 
-from rig import Node, encode, finish
+from group_rig import Pair
+from rig import encode, finish
 
 TRIES, WORKERS = int(os.environ.get("TRIES", 1_200_000)), 3
-primary = Node("primary").init().primary("--sync-followers", 1, "--cache-mb", 16, "--max-buffer-mb", 64)
-follower = Node("follower").follower(primary.addr)
+primary, standby = Pair(options=("--cache-mb", 16, "--max-buffer-mb", 64)).members
 assert isinstance(primary.call("COMMIT", "PUT", "a", "1"), int)
 if not os.environ.get("CONTROL"):
-    follower.kill()
-request, before = encode(["COMMIT", "ID", "booking-7", "PUT", "slot/12", "TW-1"]), primary.rss_mb()
+    standby.kill()
+request = encode(["COMMIT", "ID", "booking-7", "SINCE", 1, "PUT", "slot/12", "TW-1"])
+before = primary.rss_mb()
 
 
 def retry(worker):

@@ -1,5 +1,5 @@
-"""A standby is set up while the only other follower, a ship, is at sea. Without --sync-followers, a planned
-handover needs no absent follower, so `promote` must pass. CONTROL=1 sets the standby up before the ship goes.
+"""A standby is set up while the only other follower, a ship, is at sea. A promotion needs no absent
+follower, so `promote` must pass. CONTROL=1 sets the standby up before the ship goes.
 """
 import time
 

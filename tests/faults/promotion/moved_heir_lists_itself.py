@@ -1,5 +1,5 @@
-"""With --sync-followers 1 the primary is killed. The standby, which is behind the depot, is moved to a new
-disk and promoted with --force. It must not list itself as a follower, and a later handover must pass.
+"""The primary is killed. The standby, which is behind the depot, is moved to a new disk and promoted.
+It must not list itself as a follower, and a later handover must pass.
 
 CONTROL=1 leaves its directories alone.
 """
@@ -9,20 +9,20 @@ import time
 from faults import CONTROL, copy_out, promote, put
 from rig import Node, finish
 
-primary = Node("primary").init().primary("--sync-followers", 1)
+primary = Node("primary").init().primary()
 standby = Node("standby").follower(primary.addr)
 depot = Node("depot").follower(f"{primary.addr},{standby.addr}")
 version = put(primary, "cargo", "aboard")
 assert standby.reaches(version, 20) and depot.reaches(version, 20)
 time.sleep(3)
 standby.stop()
-put(primary, "cargo", "stowed")
+assert depot.reaches(put(primary, "cargo", "stowed"), 20)
 primary.kill()
 if not CONTROL:
     copy_out(standby.dir, standby.state)()
-code, said = promote(standby, "--force")
+code, said = promote(standby)
 assert code == 0, said
-put(standby.primary("--sync-followers", 1), "cargo", "landed")
+put(standby.primary(), "cargo", "landed")
 time.sleep(3)
 rows = [row["name"] for row in json.loads(standby.call("STATUS", "FLEET"))["fleet"]]
 standby.stop()

@@ -1,5 +1,5 @@
-"""A primary with `--sync-followers 1` hangs. Its ships have no fleet address, and settle below a depot. All
-are up and reachable, so `promote` must exit 0. CONTROL=1 has no depot.
+"""A primary hangs. Its ships have no fleet address, and settle below a depot. All
+are up and reachable, so `promote` must exit 0 and miss none. CONTROL=1 has no depot.
 """
 import os
 import signal
@@ -9,7 +9,7 @@ import time
 from faults import CONTROL, put
 from rig import BIN, TMP, Node, finish
 
-primary = Node("primary").init().primary("--sync-followers", 1)
+primary = Node("primary").init().primary()
 standby = Node("standby").follower(primary.addr)
 addresses = f"{primary.addr},{standby.addr}"
 if not CONTROL:
@@ -27,7 +27,10 @@ primary.proc.send_signal(signal.SIGSTOP)
 time.sleep(4)
 standby.stop()
 time.sleep(int(os.environ.get("WAIT", 20)))  # while the operator fetches the key
-code, said = standby.tool("promote", "--key-file", f"{TMP}/primary.key")
+code, said = standby.tool("promote", "--force", "--key-file", f"{TMP}/primary.key")
 print(said)
 told = sum(os.path.exists(f"{ship.dir}/proofs") for ship in ships)
-finish(code == 0, f"promote exited with {code}, and {told} of {len(ships)} ships have saved the jump")
+finish(
+    code == 0 and "no word of" not in said,
+    f"promote exited with {code}, and {told} of {len(ships)} ships have saved the jump",
+)

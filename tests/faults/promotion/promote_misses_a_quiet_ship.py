@@ -1,5 +1,5 @@
 """The primary is killed, and a sound ship with --pace 10m moves to a relay. `promote` on the standby must
-hear of it, and not say that it "has not called".
+hear of it, and not say that there is no word of it.
 
 CONTROL=1 gives the ship no pace.
 """
@@ -9,7 +9,7 @@ import time
 from faults import CONTROL, put
 from rig import BIN, TMP, Node, finish
 
-primary = Node("primary").init().primary("--sync-followers", 1)
+primary = Node("primary").init().primary()
 standby, relay = (Node(name).follower(primary.addr) for name in ("standby", "relay"))
 ship = Node("ship")
 own = ["--state-dir", ship.state, "--name", "ship", "--listen", f"127.0.0.1:{ship.port}"]
@@ -23,6 +23,6 @@ time.sleep(4)
 primary.kill()
 standby.stop()
 time.sleep(3)
-code, said = standby.tool("promote", "--key-file", f"{TMP}/primary.key", "--patience", "60s")
+code, said = standby.tool("promote", "--force", "--key-file", f"{TMP}/primary.key", "--patience", "60s")
 print("the ship's source:", ship.status().get("source"), "the relay:", relay.addr)
-finish(code == 0, f"promote exits {code}: {said[:170]}")
+finish(code == 0 and "no word of" not in said, f"promote exits {code}: {said[:170]}")

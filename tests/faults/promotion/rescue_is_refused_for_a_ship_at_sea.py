@@ -1,5 +1,5 @@
 """The manual's rescue for "a file was replaced" (backup, stop, restore) must pass while a ship is at sea, as
-a restore after any clean stop does without --sync-followers. CONTROL=1 replaces no file.
+a restore after any clean stop does. CONTROL=1 replaces no file.
 """
 import os
 import shutil

@@ -2,7 +2,7 @@
 restored copy.
 
 A backup is restored on a spare machine, as a trial, and a record is put right there. Meanwhile the real
-primary takes 200 commits, which its depot confirms. A backup of the trial copy is then restored on the real
+primary takes 200 commits, which its depot gets. A backup of the trial copy is then restored on the real
 primary without --force. That must exit 6: the primary's witness, its data and the running depot all have
 commits that the backup lacks.
 CONTROL=1 restores the first backup, which lacks the same 200 commits.
@@ -20,7 +20,7 @@ def backup(node, name):
     return subprocess.run([BIN, "backup", f"127.0.0.1:{node.port}", f"{TMP}/{name}"], check=True)
 
 
-primary.primary("--sync-followers", 1)
+primary.primary()
 depot.follower(primary.addr)
 assert isinstance(primary.call("COMMIT", "PUT", "first", "1"), int)
 backup(primary, "first.backup")
@@ -34,6 +34,7 @@ trial.stop()
 
 client = Client(primary.port)
 assert all(isinstance(client("COMMIT", "PUT", f"cargo/{n}", n), int) for n in range(200))
+assert depot.reaches(primary.call("VERSION")[0], 20)
 primary.stop()
 code, said = primary.tool(
     "restore", "--from", f"{TMP}/{'first' if os.environ.get('CONTROL') else 'trial'}.backup"

@@ -1,7 +1,7 @@
 """Without --force, a primary's restore must exit 6 if acknowledged commits may be lost.
 
 The primary crashes and the standby is promoted. It is backed up, acknowledges 100 more commits that a depot
-confirms, and dies. The backup is restored on the first machine, whose witness is from before the promotion
+gets, and dies. The backup is restored on the first machine, whose witness is from before the promotion
 and is taken as proof that no follower is further. CONTROL=1 restores on a machine with no witness.
 """
 import shutil
@@ -11,7 +11,7 @@ import time
 from faults import CONTROL, promote, put, read, sh
 from rig import BIN, TMP, Err, Node, finish
 
-p = Node("p").init().primary("--sync-followers", 1)
+p = Node("p").init().primary()
 standby = Node("standby").follower(p.addr)
 depot = Node("depot")  # as by default, with no --fleet-listen
 depot.proc = subprocess.Popen(
@@ -37,10 +37,11 @@ assert standby.reaches(v, 20) and depot.reaches(v, 20)
 time.sleep(2), p.kill(), time.sleep(4)
 code, out = promote(standby)
 assert code == 0, out
-read(standby.primary("--sync-followers", 1), "k")
+read(standby.primary(), "k")
 put(standby, "k", "backed up")
 sh(BIN, "backup", f"127.0.0.1:{standby.port}", f"{TMP}/backup")
 acked = [put(standby, "k", "new") for _ in range(100)]
+assert depot.reaches(acked[-1], 30)
 standby.kill()
 if CONTROL:
     shutil.rmtree(p.state)

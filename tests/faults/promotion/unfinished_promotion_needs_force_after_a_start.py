@@ -1,4 +1,4 @@
-"""A promotion that a full disk ended cannot be repeated without --force, once the node has been started.
+"""A promotion that a full disk ended cannot be repeated without --abandon, once the node has been started.
 
 `promote` exits 4, and the manual's next line starts the node as a primary all the same. It answers FENCED and
 advises `promote`. With room again, and the only other follower running, `promote` must pass. CONTROL=1 leaves
@@ -25,7 +25,7 @@ def fill_the_disk(left):
         other.truncate(os.fstat(other.fileno()).st_size - left)
 
 
-primary = Node("primary").init().primary("--sync-followers", 1)
+primary = Node("primary").init().primary()
 disk = faults.Disk("disk", 64)
 standby = Node("standby", disk.root)
 standby.state = f"{TMP}/standby.state"
@@ -43,6 +43,6 @@ code, said = faults.promote(standby)
 assert code == 4, said
 os.remove(f"{disk.root}/other")
 if not faults.CONTROL:
-    print(faults.read(standby.primary("--sync-followers", 1), "k0", 2))
+    print(faults.read(standby.primary(), "k0", 2))
 code, said = faults.promote(standby)
 finish(code == 0, f"the second promote exited {code}: {said}")

@@ -1,0 +1,22 @@
+"""Depots run 0.1.0 and 0.3.0. The standby is cut off, and a ship joins. The depots are stopped while commits
+are sent. The primary dies, the depots are back, and the standby must take over with all that was
+acknowledged. CONTROL=1 gives the depots this release.
+"""
+import time
+
+from faults import CONTROL
+from pair_rig import Site, upgrade
+
+site = Site()
+releases = [None] if CONTROL else ["TIDEMARK_OLD", "TIDEMARK_0_3"]
+depots = [site.follower(f"depot{n}", release=release) for n, release in enumerate(releases)]
+site.wiring.cut()
+site.follower("ship")
+time.sleep(3)
+[depot.stop() for depot in depots]
+site.offer(site.first)
+site.first.kill()
+[depot.start() for depot in depots]
+site.take_over(site.standby)
+upgrade(depots[0])
+site.finish()

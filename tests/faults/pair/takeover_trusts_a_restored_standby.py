@@ -1,0 +1,11 @@
+"""Once the primary is lost, the standby is restored from an older backup of the primary."""
+from pair_rig import back_up, restore_member
+from pair_stories import standby_goes_back
+
+
+def prepare(site, node):
+    backup = back_up(site.first)
+    return lambda: restore_member(node, backup)
+
+
+standby_goes_back(prepare)
