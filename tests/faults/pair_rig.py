@@ -158,7 +158,7 @@ class Site(Pair, Ledger):
         return self.links[-1]
 
     def follower(self, name, *sources, disk_mb=0, **how):
-        """Of the members, unless `sources` are given. It returns once it serves, if its release may follow."""
+        """Of the members, unless `sources` are given. Returns once it serves, if its release may follow."""
         node = follow(self.node(name, disk_mb), *(sources or self.members), **how)
         if how.get("release") in (None, "TIDEMARK_0_3"):
             assert node.reaches(1, 30), node.tail()
@@ -166,7 +166,7 @@ class Site(Pair, Ledger):
         return node
 
     def image_of(self, node, *dirs):
-        """Copies those of a node's directories while it is stopped. Returns a function that puts them back."""
+        """Copies those of a node's directories while it is stopped. Returns what puts them back."""
         node.stop()
         put_back = copy_out(*dirs)
         node.start()

@@ -17,7 +17,6 @@ import time
 
 from group_rig import Pair
 from rig import Client, Node, finish
-from wire import send
 
 mode = os.environ.get("MODE", "large")
 clients, commits, size = {"large": (40, 2, 15_000_000), "plain": (1, 20_000, 1000), "ended": (1, 100, 10)}[

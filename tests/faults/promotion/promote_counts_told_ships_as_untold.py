@@ -1,5 +1,5 @@
 """A primary hangs. Its ships have no fleet address, and settle below a depot. All
-are up and reachable, so `promote` must exit 0 and miss none. CONTROL=1 has no depot.
+are up and reachable, so `promote` must exit 0 and tell them all. CONTROL=1 has no depot.
 """
 import os
 import signal
@@ -31,6 +31,6 @@ code, said = standby.tool("promote", "--force", "--key-file", f"{TMP}/primary.ke
 print(said)
 told = sum(os.path.exists(f"{ship.dir}/proofs") for ship in ships)
 finish(
-    code == 0 and "no word of" not in said,
+    code == 0 and told == len(ships),
     f"promote exited with {code}, and {told} of {len(ships)} ships have saved the jump",
 )
