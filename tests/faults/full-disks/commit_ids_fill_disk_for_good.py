@@ -44,14 +44,15 @@ subprocess.run(["fallocate", "-l", str(int((free_mb() - FREE_MB) * 2**20)), f"{d
 
 c = Client(p.start().port, 100)
 head = (
-    b"*4\r\n$6\r\nCOMMIT\r\n%.0a"
+    b"*4\r\n$6\r\nCOMMIT\r\n%.0a%.0a"
     if os.environ.get("CONTROL")
-    else b"*6\r\n$6\r\nCOMMIT\r\n$2\r\nID\r\n$9\r\n%09d\r\n"
+    else b"*8\r\n$6\r\nCOMMIT\r\n$2\r\nID\r\n$9\r\n%09d\r\n$5\r\nSINCE\r\n$16\r\n%016d\r\n"
 )
 form = head + b"$3\r\nPUT\r\n$10\r\nk%08dn\r\n$8\r\n%08d\r\n"
 began, sent, refused = time.time(), 0, 0
 while sent < 3_000_000 and time.time() < began + 100 and refused < 20_000:
-    c.sock.sendall(b"".join([form % (i, i // 40 % KEYS, i) for i in range(sent, sent + 5000)]))
+    since = c("VERSION")[0]
+    c.sock.sendall(b"".join([form % (i, since, i // 40 % KEYS, i) for i in range(sent, sent + 5000)]))
     refused += sum(c.file.readline().startswith(b"-") for _ in range(5000))
     sent += 5000
 
