@@ -47,10 +47,16 @@ bool Suspects::take_snapshot(const Machine& machine) {
   return true;
 }
 
+const SimDisk& Suspects::any_snapshot(const Machine& machine) {
+  if (region_.random.chance(0.8)) return region_.random.pick(snapshots_[machine.name]);
+  region_.note("empty disks in place of a snapshot", machine.name);
+  return empty_;
+}
+
 bool Suspects::roll_back(Machine& machine) {
   if (!snapshots_.contains(machine.name) || !admit(machine)) return false;
   region_.note("rollbacks", machine.name);
-  region_.put_back(machine, region_.random.pick(snapshots_[machine.name]));
+  region_.put_back(machine, any_snapshot(machine));
   return true;
 }
 
@@ -58,8 +64,7 @@ Machine* Suspects::clone(Machine& original, const std::vector<std::string>& fool
   if (clones_.contains(original.name) || !snapshots_.contains(original.name) || !admit(original))
     return nullptr;
   accuse(original).outdone = true;
-  const SimDisk& snapshot = region_.random.pick(snapshots_[original.name]);
-  return clones_[original.name] = &region_.start_clone(original, snapshot, fooled);
+  return clones_[original.name] = &region_.start_clone(original, any_snapshot(original), fooled);
 }
 
 void Suspects::end_clone(Machine& original, bool keep_clone) {

@@ -41,12 +41,15 @@ class Suspects {
   };
 
   Suspect& accuse(const Machine& machine);
+  // Or sometimes an empty disk.
+  const SimDisk& any_snapshot(const Machine& machine);
   void review();
   [[nodiscard]] bool sound(Machine& machine, const Suspect& suspect);
 
   Region& region_;
   std::map<std::string, Suspect> suspects_;
   std::map<std::string, std::deque<SimDisk>> snapshots_;
+  SimDisk empty_;
   std::map<std::string, Machine*> clones_;
   bool resizing_ = true;  // or being founded
   Machine* taking_over_ = nullptr;
