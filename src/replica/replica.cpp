@@ -154,7 +154,7 @@ void Replica::report_no_space(NodeStatus& status, uint64_t needed_bytes) {
 
 SealedPtr Replica::newest() {
   const std::lock_guard lock(mutex_);
-  return refusal_.code() == Code::kFenced ? nullptr : newest_;
+  return !showing() && refusal_.code() == Code::kFenced ? nullptr : newest_;
 }
 
 void Replica::on_sealed(std::function<void(SealedPtr)> listener) {

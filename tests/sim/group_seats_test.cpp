@@ -389,6 +389,27 @@ TEST_F(Seats, TheyAreConfirmedOnDisksThatHaveNoRoomForACommit) {
   }
 }
 
+TEST_F(Seats, AReplacedPrimaryThatAFollowerFencedIsSoundOnceItHasCaughtUp) {
+  settings.followers = 1;
+  Region& region = begin_pair();
+  Machine& old = *region.primary();
+  Machine& heir = *region.standbys().front();
+  Machine& follower = region.followers.front();
+  region.converge();
+  region.split({&old}, {&heir});
+  ASSERT_TRUE(take_over(heir));
+  const Version version = commit_on(heir).version;
+  ASSERT_TRUE(region.run_until([&] { return follower.newest_held() == version; }));
+  region.split({&follower}, {&heir});
+  region.await("it is not fenced", [&] { return old.status().state == NodeState::kFenced; });
+  // So that the commit which ends its fence is also the last thing that it waits for.
+  region.hang_disk(old, 3s, [](const DiskOperation& operation) { return operation.path.contains("/log."); });
+  region.network.heal();
+  become_whole();
+  empty(region, heir);
+  become_whole();
+}
+
 TEST_F(Seats, APairsPrimaryServesAndFeedsWithoutItsStandbyButPromisesNothing) {
   settings.followers = 1;
   Region& region = begin_pair();

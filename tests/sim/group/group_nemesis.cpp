@@ -369,12 +369,15 @@ class GroupNemesis {
     if (primary == nullptr || region_.members.size() == 2 || !region_.whole() || !suspects_.none()) return;
     Machine& machine = *random_.pick(region_.standbys());
     region_.note("removals", machine.name);
-    primary->node()->remove_member(machine.name, [](const auto&) {});
+    const auto answered = std::make_shared<bool>();
+    primary->node()->remove_member(machine.name, [answered](const auto&) { *answered = true; });
     region_.run_for(span() / 10);
     std::ignore = suspects_.admit(machine);
     suspects_.note_removal(machine);
     region_.stop(machine, region_.any_stop());
     wipe(machine);
+    // Before that it would take the seat that is being removed, and be told to empty its directory again.
+    region_.run_until([&] { return *answered; }, 10s);
     region_.restart(machine, Stop::kKill, span());
   }
 
