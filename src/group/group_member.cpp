@@ -249,6 +249,10 @@ void GroupMember::take(const Process& from, Term term, const Append& append) {
   enter_term(term);
   // Only more clones or rollbacks than the group can bear give one term two primaries.
   if (!standby_) return enter_term(term + 1);
+  // One of two cannot give way without a vote on its own disk, so the promise to it must run out.
+  if (append.seeks_heir && takeover_.ordered() && core_.log.config().present() == 2 &&
+      term == core_.log_end().term)
+    return;
   election_.concede();
   if (append.stamp != 0) election_.hear_primary();
   const bool served = standby_->primary_serves();

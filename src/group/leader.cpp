@@ -282,6 +282,19 @@ void Leader::tick() {
   switchover_.tick();
   advance();
   review_refusal();
+  if (undecided_.empty() || undecided_.back().first < log_.last()) undecided_.emplace_back(log_.last(), now);
+  while (!undecided_.empty() && undecided_.front().first <= core_.decided()) undecided_.pop_front();
+}
+
+std::string Leader::laggards() const {
+  constexpr Duration kLongWait = std::chrono::seconds(2);
+  std::string names;
+  if (undecided_.empty() || core_.context.now() - undecided_.front().second < kLongWait) return names;
+  for (const auto& [id, other] : roster_.others()) {
+    if (log_.config().is_present(id) && other.synced < undecided_.front().first)
+      names += (names.empty() ? "" : ", ") + other.member.name;
+  }
+  return names;
 }
 
 std::optional<Error> Leader::no_quorum() const {

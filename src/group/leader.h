@@ -41,6 +41,8 @@ class Leader {
   [[nodiscard]] size_t kept_bytes() const { return copies_.kept_bytes(); }
   // Why it takes no commits, or nothing.
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
+  // The members that keep an entry from being committed for seconds, or nothing.
+  [[nodiscard]] std::string laggards() const;
   // Whether it is unfit, and another member could win a term now and do better.
   [[nodiscard]] bool should_give_way() const;
 
@@ -76,6 +78,7 @@ class Leader {
   DiskWatch disk_watch_{tuning_};
   std::optional<Error> refusal_;
   bool seeks_heir_ = false;
+  std::deque<std::pair<Index, Instant>> undecided_;  // the log's end at some ticks
 };
 
 }  // namespace tidemark::group

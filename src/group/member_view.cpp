@@ -51,6 +51,8 @@ MemberView view_of(const Core& core, const Leader& leader, bool serving) {
     view.trouble = refusal->what();
   } else if (const std::string names = leader.room().short_of_room(); !names.empty()) {
     view.trouble = "commits that add data are refused, for want of room on the disks of " + names;
+  } else if (const std::string slow = leader.laggards(); !slow.empty()) {
+    view.trouble = "commits wait seconds for " + slow + "; check the link and the disk";
   } else if (roster.alone()) {
     view.trouble =
         "this primary commits alone, so its disk has the only copy; start or replace the other member";

@@ -32,6 +32,7 @@ void Standby::take(const Process& from, const Append& append) {
   heard_ = core_.context.now();
   stamp_ = append.stamp;
   primary_serves_ = append.serving;
+  primary_seeks_heir_ = append.seeks_heir;
   primarys_ids_ = append.ids;
   // What it is applying counts against its room only until then.
   const bool applying = core_.applied() < core_.committed() && !core_.engine.applier().trouble() && !copy_ &&
@@ -264,7 +265,10 @@ std::string Standby::trouble() const {
   if (!copy_failure_.empty())
     return "this member cannot copy the primary's data: " + plain_text(copy_failure_);
   if (copy_) return "this member is copying the primary's data";
-  return primary() != nullptr ? "" : why_no_primary();
+  if (primary() == nullptr) return why_no_primary();
+  if (!primary_seeks_heir_ || core_.log.config().present() != 2) return {};
+  return "the primary cannot take commits; see `tidemark status` there, or run `tidemark takeover` on this "
+         "member";
 }
 
 std::string Standby::why_no_primary() const {

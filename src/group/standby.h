@@ -59,6 +59,7 @@ class Standby {
   Instant heard_ = core_.context.now();
   uint64_t stamp_ = 0;
   bool primary_serves_ = false;
+  bool primary_seeks_heir_ = false;
   Index matched_ = 0;
   Index answered_ = 0;
   Instant answered_at_;

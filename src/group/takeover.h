@@ -13,6 +13,7 @@ class Takeover {
 
   // As Node::takeover().
   void begin(bool force, Done<void> done);
+  [[nodiscard]] bool ordered() const { return order_ && order_->done; }
   void take(const Process& from, const StandFor& request);
   // One of the two at each tick. `primary` is the one that a standby hears, or null.
   void tick_as_primary(Leader& leader);
