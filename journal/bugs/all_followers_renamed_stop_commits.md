@@ -4,4 +4,4 @@
 - **Showed:** Nothing was acknowledged, with every follower connected.
 - **Cause:** A regression of [keeping the old name](old_name_counts_though_its_clone_has_the_list.md). Each waited for the other, which the list took for away.
 - **Fix:** One that is itself waiting under a new name is not waited for.
-- **Test:** `tests/faults/promotion/all_followers_renamed_stop_commits.py`.
+- **Test:** `tests/faults/pair/all_members_renamed_stop_commits.py`.

@@ -4,4 +4,4 @@
 - Showed: exit 0, and a commit that only the twin had confirmed was lost.
 - Cause: the list and the survey went by id alone.
 - Fix: they also go by name; see ../who-must-answer.md.
-- Test: `clone_answers_for_its_twin`, `clone_is_promoted_without_its_twin` and `clones_take_turns_unseen_by_the_standby` in `tests/faults/promotion`. All three failed before.
+- Test: `tests/faults/pair/clone_answers_for_its_twin.py`, `tests/faults/pair/clones_take_turns_unseen_by_the_standby.py`.

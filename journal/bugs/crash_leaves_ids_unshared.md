@@ -6,4 +6,4 @@
 - **Fix:** It shares the last 131,072, which is more than the 70,000 that the manual promises.
 - **Cost:** The log does not say which had a `SINCE`, so a crash can now send each follower 2 MB of IDs that it does not need. The list takes up to 5 MB, in the library too.
 - **Left:** By reading, a checkpoint between the last seal and the crash takes its IDs out of the replay.
-- **Test:** `tests/faults/damage/crash_leaves_ids_unshared.py`.
+- **Test:** `tests/faults/damage/resend_after_a_crash_applies_twice.py`. IDs are no longer shared, so its own script is gone.

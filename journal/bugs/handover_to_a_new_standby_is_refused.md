@@ -4,4 +4,4 @@
 - Showed: exit 6, where 0.2.0 passed.
 - Cause: a stopping primary excused absent followers only if an established one stayed.
 - Fix: any one that stays will do. So that its closed list cannot then excuse a ship that confirms after a restart, newcomers establish each other only once all have saved this run's list.
-- Test: `handover_to_a_new_standby_is_refused` and `stopped_primary_restarts_with_sync` in `tests/faults/promotion`.
+- Test: `tests/faults/pair/standby_misses_that_a_pair_was_made.py`, `tests/faults/promotion/handover_to_a_new_standby_is_refused.py`.

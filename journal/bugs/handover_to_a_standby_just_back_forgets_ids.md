@@ -4,4 +4,4 @@
 - **Showed:** After a planned handover 12,268 of 20,000 resends applied twice, though a depot that answered had every ID.
 - **Cause:** [The standby's delta outran its IDs](promotion_forgets_the_ids_of_a_burst.md), and `promote` called only peers that were ahead.
 - **Fix:** If the heir's IDs have a gap, `promote` also calls up to three peers that are level, and then surveys the fleet again. IDs that are missing after its last batch leave no gap, and are not noticed.
-- **Test:** `tests/faults/promotion/handover_to_a_standby_just_back_forgets_ids.py`, and `level_heir_lacks_ids.py` for this cause alone (19,804 applied twice without the fix).
+- **Test:** `tests/faults/pair/takeover_forgets_the_ids_of_a_burst.py`, `tests/faults/pair/handover_to_a_standby_just_back_forgets_ids.py`.

@@ -4,4 +4,4 @@
 - **Showed:** With the other follower at sea, nothing was acknowledged.
 - **Cause:** A regression of [a new id for each copy](told_follower_put_back_confirms_again.md).
 - **Fix:** That was undone.
-- **Test:** `tests/faults/promotion/moved_follower_stops_commits.py`.
+- **Test:** `tests/faults/pair/moved_standby_stops_commits.py`.

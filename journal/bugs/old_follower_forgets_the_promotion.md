@@ -4,4 +4,4 @@
 - Showed: after both restart, the old primary acknowledges a commit under `--sync-followers 1`.
 - Cause: 0.2.0 keeps no word of a jump.
 - Fix: with a synchronous list, `promote` refuses while a listed follower runs an older release. That was first rejected, as leaving a fleet in mid-upgrade with no failover. But the follower can be upgraded during the outage, and `promote` then passes without `--force`. See [older releases in a promotion](../older-releases-in-a-promotion.md).
-- Test: `tests/faults/promotion/old_follower_forgets_the_promotion.py`. It required `promote` to pass beside the old follower. It now upgrades that follower on a refusal, requires `promote` to pass then, and makes the same final check.
+- Test: `tests/faults/pair/old_followers_are_never_told.py`.

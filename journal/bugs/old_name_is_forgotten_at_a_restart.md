@@ -4,4 +4,4 @@
 - **Showed:** With the other follower at sea, commits waited under the old name too.
 - **Cause:** The old name was only in memory.
 - **Fix:** It [stays in the list](old_name_counts_though_its_clone_has_the_list.md).
-- **Test:** `tests/faults/promotion/old_name_is_forgotten_at_a_restart.py`.
+- **Test:** `tests/faults/pair/renamed_standby_stops_commits.py`.

@@ -4,4 +4,4 @@
 - Showed: by reading: the survey cannot see the release of a caller that a relay names. The script uses a clean stop, which is no safer.
 - Cause: the relay named it like any other caller.
 - Fix: with a synchronous list the relay names it without a list, which `promote` refuses. See [older releases in a promotion](../older-releases-in-a-promotion.md).
-- Test: `tests/faults/promotion/old_ship_is_never_told.py`.
+- Test: `tests/faults/pair/old_followers_are_never_told.py`.

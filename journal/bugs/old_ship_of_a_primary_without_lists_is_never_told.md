@@ -4,4 +4,4 @@
 - **Showed:** It exited 0, and the old primary acknowledged an abandoned commit.
 - **Cause:** A relay marks an older caller by leaving out its list, and under 0.1.0 nobody has one.
 - **Fix:** With no list, a caller that only a relay names is a gap, whatever it runs.
-- **Test:** `tests/faults/promotion/old_ship_of_a_primary_without_lists_is_never_told.py`.
+- **Test:** `tests/faults/pair/takeover_in_mid_upgrade.py`.

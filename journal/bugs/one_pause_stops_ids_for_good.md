@@ -5,4 +5,4 @@
 - **Cause:** The pause made the link count as narrow. Only a sample over 256 KiB/s undid that, and a light load never gives one.
 - **Fix:** For IDs, a link counts as narrow only for 20 s after data last queued on it. One that really is narrow queues again. The packing of bodies and the passing of steps judge as before.
 - **Left:** For those 20 s a follower can confirm a version without all its IDs.
-- **Test:** `tests/faults/promotion/one_pause_stops_ids_for_good.py`, `FlowTest.AQueueThatIsLongGoneIsForgotten`.
+- **Test:** `tests/faults/pair/one_pause_stops_ids_for_good.py`.

@@ -4,4 +4,4 @@
 - Showed: exit 0, though a ship called with 200 confirmed commits.
 - Cause: the surveys after the jump only struck callers off.
 - Fix: what each holds is judged too.
-- Test: `tests/faults/promotion/promote_ignores_what_a_late_caller_holds.py`.
+- Test: `tests/faults/pair/takeover_races_the_old_primary.py`.

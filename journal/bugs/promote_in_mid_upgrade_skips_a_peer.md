@@ -4,4 +4,4 @@
 - Showed: exit 0, and the peer came back and abandoned 200 confirmed commits.
 - Cause: a silent address in `--peers` was excused by a list that did not exist.
 - Fix: every address in `--peers` must answer, unless the list has it or it is the primary's.
-- Test: `tests/faults/promotion/promote_in_mid_upgrade_skips_a_peer.py`.
+- Test: `tests/faults/pair/takeover_in_mid_upgrade.py`.

@@ -4,4 +4,4 @@
 - Showed: exit 0, and 200 confirmed commits were lost.
 - Cause: the standby's old list excused a ship that had been away, and the ship had come back.
 - Fix: being away excuses a follower only after a clean stop, at which the primary first makes it a newcomer.
-- Test: `tests/faults/promotion/promote_misses_that_sync_was_turned_on.py`, and `Succession.AfterWhichItConfirmsNothingUntilTheHeirKnowsThatItIsBack`.
+- Test: `tests/faults/pair/standby_misses_that_a_pair_was_made.py`.

@@ -4,4 +4,4 @@
 - Showed: exit 0, and 200 confirmed commits were abandoned.
 - Cause: that of promote_trusts_a_restored_follower.md, which another tester found at the same time.
 - Fix: the same.
-- Test: `tests/faults/promotion/promote_trusts_a_depot_restored_from_a_backup.py`.
+- Test: `tests/faults/pair/takeover_trusts_a_restored_standby.py`.

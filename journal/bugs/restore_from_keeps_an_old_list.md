@@ -4,4 +4,4 @@
 - **Showed:** `promote` exited 0 and abandoned 200 confirmed commits.
 - **Cause:** Only a restore in place disowned an old copy's list of followers.
 - **Fix:** Both do.
-- **Test:** `tests/faults/promotion/restore_from_keeps_an_old_list.py`.
+- **Test:** `tests/faults/pair/restore_from_hides_a_put_back.py`.

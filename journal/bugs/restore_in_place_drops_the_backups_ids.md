@@ -4,4 +4,4 @@
 - **Showed:** After 600,000 later IDs, nearly all of 1,000 resends ran again.
 - **Cause:** The abandoned IDs were newer, and crowded them out.
 - **Fix:** The restore first drops those past the backup's version.
-- **Test:** `tests/faults/damage/restore_in_place_drops_the_backups_ids.py`.
+- **Test:** `tests/faults/damage/resend_after_a_restore_applies_twice.py`. IDs are no longer shared, so its own script is gone.

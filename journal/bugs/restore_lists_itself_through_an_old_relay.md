@@ -4,4 +4,4 @@
 - **Showed:** After a refused `restore`, the primary listed a follower "the next primary", and later promotions were refused for its silence.
 - **Cause:** The survey called under the primary's own id, and a relay of 0.1.0 reports every caller as a follower.
 - **Fix:** A survey that is not a listed follower's uses a reserved id, whose reports the primary drops.
-- **Test:** `tests/faults/promotion/restore_lists_itself_through_an_old_relay.py`.
+- **Test:** none, since relays of 0.1.0 are refused.

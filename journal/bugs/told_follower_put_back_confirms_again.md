@@ -1,4 +1,4 @@
-# A told follower that was put back confirms for the replaced primary (open)
+# A told follower that was put back confirms for the replaced primary
 
 - **Found by:** the tester of the core. The tester of the changes to promotions found the form with `restore`.
 - **Showed:** Version 4 was acknowledged by the old primary, and abandoned.
@@ -8,4 +8,5 @@
   A moved depot stopped commits while a ship was at sea. A moved heir listed itself. `restore` also went around it. It was undone.
 - **Why it stays:** Keeping the id and asking for an introduction would cure the first and the third, but not the second. To the old primary and to the follower,
   a depot that was moved while the others are away looks just like one that was put back while the others follow a new primary. One must wait for the other to be safe.
-- **Tests:** `tests/faults/promotion/told_follower_put_back_confirms_again.py` and `told_follower_put_back_and_restored_confirms_again.py`, expected to fail.
+- **Closed in 0.4.0:** followers confirm nothing, and [a vote belongs to a process](../a-vote-belongs-to-a-process.md).
+- **Tests:** `tests/faults/pair/told_follower_put_back_confirms_again.py`, `tests/faults/pair/told_follower_put_back_and_restored_confirms_again.py`.

@@ -6,5 +6,5 @@
   primary. The start also replaced the list's `synchronous`, and the node's saved name and address.
 - **Fix:** A primary that is fenced as it starts, and has a list, leaves that file alone. It admits no follower, so there is nothing to record. No check
   of `promote` changed: it finds the list that it would have found without the start.
-- **Test:** `tests/faults/promotion/unfinished_promotion_needs_force_after_a_start.py`. `fenced_start_spoils_the_list_for_a_promotion.py` beside it
+- **Test:** `tests/faults/promotion/unfinished_promotion_needs_force_after_a_start.py`, `tests/faults/pair/takeover_on_a_full_disk_needs_force.py`, `tests/faults/promotion/fenced_start_spoils_the_list_for_a_promotion.py`, `tests/faults/pair/standby_is_started_as_a_single_primary.py`.
   shows that `promote` still refuses while the only holder of a commit is silent.

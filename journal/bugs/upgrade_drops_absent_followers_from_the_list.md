@@ -4,4 +4,4 @@
 - Showed: exit 0, and 279 of 300 confirmed commits were abandoned. 0.2.0 did the same.
 - Cause: the notes filled the list only if its file was damaged.
 - Fix: they fill it whenever there is no list.
-- Test: `tests/faults/promotion/upgrade_drops_absent_followers_from_the_list.py`.
+- Test: `tests/faults/pair/upgrade_forgets_what_an_absent_follower_confirmed.py`.

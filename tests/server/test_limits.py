@@ -226,7 +226,8 @@ def test_large_commits_wait_their_turn_for_memory(lab):
 
 @pytest.mark.sanitized
 def test_clients_that_gave_up_waiting_free_their_connections(lab):
-    node = lab.primary("--stall-timeout", "500ms")
+    node, standby = lab.pair("--stall-timeout", "500ms").members
+    standby.kill()
     for request in [encode("WAITVERSION", 1 << 40, 600_000), encode("SET", "a", "1")]:
         wire = Wire(node.address)
         wire.call("PING")

@@ -3,7 +3,7 @@ share a name. That machine, one ship and the primary are lost, and the standby t
 lost. CONTROL=1 gives each a name of its own.
 """
 from faults import CONTROL
-from pair_rig import Site
+from pair_rig import Site, follow
 
 site = Site()
 ashore = site.link(site.first)
@@ -20,4 +20,7 @@ site.stand_in(namesake, site.standby)
 site.offer(site.first, 15)
 second.stop(), namesake.kill(), site.first.kill()
 site.take_over(site.standby)
+for ship in site.followers:
+    ship.stop()
+    follow(ship, *site.members, relays=False)
 site.finish()
