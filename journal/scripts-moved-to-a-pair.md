@@ -12,6 +12,8 @@ the scripts would have thrown away the best list that we have of what goes wrong
 `pair_rig.Site` notes every acknowledged commit. The old scripts mostly ended at a refusal. Most new ones go on: every member comes back, and with no
 operator all must count, take a commit and hold every earlier one, as must the followers. Every `ID` now has `SINCE`.
 
+To see that they can fail, I gave every member `--trust-disk`. All six scripts in which clones take turns then lost 20 or 21 commits.
+
 ## What the move found
 
 | Script | Finding |
@@ -33,6 +35,7 @@ the members' rules must keep followers away from the survivor.
 - A standby that gets a new disk and a new address at once looks like a namesake, so the primary must first be told to take over.
 - Commits are refused soon after the standby falls silent. Before, they waited.
 - `restore` refuses a member's directory. Scripts check that, and for `--from` then empty the directory as an operator would.
+- In known issues 6 to 8 the twins take turns, and that is safe now. If the cut-off original keeps running while its clone confirms, a takeover on it loses those commits. That is a documented limit.
 - Known issues 9 and 10 put a follower back. Done to the member that took over, with the old primary still there, that is the documented limit of a pair.
 
 Known issues 3 and 5 to 10 are marked below. Of the others that the design removes, 15 has `old-disks/moved_primary_never_hears_a_ship_below_a_relay`, 16
