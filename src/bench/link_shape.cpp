@@ -64,8 +64,7 @@ LinkShape parse_link_shape(const std::string& text) {
   if (!good) {
     fail(Code::kInvalid,
          "'{}' is not a link; give fast, ship, lossy-ship, geostationary, or Mbit/ms such as 20/250, and "
-         "then any "
-         "of ,loss:PERCENT ,burst:PERCENT/SECONDS/EVERY ,queue:MS ,jitter:MS/EVERY_MS ,drop:EVERY",
+         "then any of ,loss:PERCENT ,burst:PERCENT/SECONDS/EVERY ,queue:MS ,jitter:MS/EVERY_MS ,drop:EVERY",
          text);
   }
   return shape;

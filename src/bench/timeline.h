@@ -12,15 +12,15 @@ class Timeline {
  public:
   void acknowledge(uint64_t version, double time) {
     const std::lock_guard lock(mutex_);
-    if (marks_.empty() || time > marks_.back().time + kResolution) marks_.push_back({time, 0});
-    marks_.back().version = newest_ = std::max(newest_, version);
+    if (samples_.empty() || time > samples_.back().time + kResolution) samples_.push_back({time, 0});
+    samples_.back().version = newest_ = std::max(newest_, version);
   }
 
   // The newest version acknowledged by `time`.
   [[nodiscard]] uint64_t version_at(double time) const {
     const std::lock_guard lock(mutex_);
-    const auto after = std::ranges::upper_bound(marks_, time, {}, &Mark::time);
-    return after == marks_.begin() ? 0 : std::prev(after)->version;
+    const auto after = std::ranges::upper_bound(samples_, time, {}, &Sample::time);
+    return after == samples_.begin() ? 0 : std::prev(after)->version;
   }
 
   struct Gap {
@@ -31,23 +31,23 @@ class Timeline {
   [[nodiscard]] Gap longest_gap(double from, double to) const {
     const std::lock_guard lock(mutex_);
     Gap longest;
-    auto mark = std::ranges::lower_bound(marks_, from, {}, &Mark::time);
-    for (; mark != marks_.end() && mark->time < to; ++mark) {
-      const double start = mark == marks_.begin() ? from : std::prev(mark)->time;
-      if (mark->time - start > longest.end - longest.start) longest = {start, mark->time};
+    auto sample = std::ranges::lower_bound(samples_, from, {}, &Sample::time);
+    for (; sample != samples_.end() && sample->time < to; ++sample) {
+      const double start = sample == samples_.begin() ? from : std::prev(sample)->time;
+      if (sample->time - start > longest.end - longest.start) longest = {start, sample->time};
     }
     return longest;
   }
 
  private:
   static constexpr double kResolution = 1e-3;
-  struct Mark {
+  struct Sample {
     double time;
     uint64_t version;
   };
 
   mutable std::mutex mutex_;
-  std::deque<Mark> marks_;
+  std::deque<Sample> samples_;
   uint64_t newest_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <utility>
 
+#include "base/attempt.h"
 #include "fleet/network.h"
 #include "fleet/tuning.h"
 #include "replica/replica.h"
@@ -53,15 +54,7 @@ struct FleetContext {
   template <class Work, class Then>
   void offload(Executor& executor, Work work, Then done) const {
     executor.post([&loop = loop, work = std::move(work), done = std::move(done)]() mutable {
-      using Result = std::expected<decltype(work()), Error>;
-      auto result = [&]() -> Result {
-        try {
-          return work();
-        } catch (const Error& error) {
-          return std::unexpected(error);
-        }
-      }();
-      loop.post([result = std::move(result), done = std::move(done)]() mutable { done(std::move(result)); });
+      loop.post([result = attempt(work), done = std::move(done)]() mutable { done(std::move(result)); });
     });
   }
 

@@ -45,8 +45,7 @@ std::string openssl_reason(unsigned long code) {
 std::string own_failure(Bytes reason) {
   return fmt::format(
       "OpenSSL fails on this machine ({}): check its configuration, in openssl.cnf or $OPENSSL_CONF, and "
-      "that "
-      "memory is free",
+      "that memory is free",
       reason);
 }
 

@@ -84,15 +84,14 @@ void FollowerProgress::encode(std::string& out) const {
 
 FollowerProgress FollowerProgress::decode(ByteReader& reader) {
   const Bytes start = reader.rest();
-  expect_format(reader, kMessageFormat, "a follower's standing");
+  expect_format(reader, kMessageFormat, "a follower's progress");
   const FollowerProgress progress{.follower_id = reader.fixed<uint64_t>(),
                                   .held = reader.fixed<Point>(),
                                   .restore_id = reader.fixed<uint64_t>(),
                                   .vouched = reader.fixed<uint8_t>() != 0};
-  // It is not signed, and a relay's bad memory must not release acknowledgements or poison the primary's
-  // note.
+  // It is not signed, and a relay's bad memory must not poison the primary's note.
   const uint32_t checksum = crc32c(start.substr(0, start.size() - reader.rest().size()));
-  if (reader.fixed<uint32_t>() != checksum) fail(Code::kCorrupt, "a follower's standing is garbled");
+  if (reader.fixed<uint32_t>() != checksum) fail(Code::kCorrupt, "a follower's progress is garbled");
   return progress;
 }
 

@@ -87,8 +87,7 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
   if (lost && !options.accept_loss) {
     fail(Code::kCorrupt,
          "{} may have lost commits after version {}: {}. Put the right files back, or go on without those "
-         "commits "
-         "with DatabaseOptions::accept_loss or `tidemark restore --accept-damage{}`",
+         "commits with DatabaseOptions::accept_loss or `tidemark restore --accept-damage{}`",
          directory_.string(), held, cause,
          witness_ ? " --state-dir " + options.state_directory.string() : "");
   }

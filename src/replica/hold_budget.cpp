@@ -64,11 +64,11 @@ SnapshotPtr HoldBudget::pinned(Version version, Duration renewal, std::optional<
 
 std::shared_ptr<void> HoldBudget::hold(Version version, Task let_go, bool transfer) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(hold_budget_, [](const auto& hold) { return hold.second.let_go.expired(); });
+  std::erase_if(holds_, [](const auto& hold) { return hold.second.let_go.expired(); });
   // A pin can last a week, and a backup must not wait for that.
-  if (!transfer && !hold_budget_.empty()) require_room();
+  if (!transfer && !holds_.empty()) require_room();
   auto token = std::make_shared<Task>(std::move(let_go));
-  hold_budget_.emplace(version, Hold{token, clock_.now() + (transfer ? kBrief : Duration()), transfer});
+  holds_.emplace(version, Hold{token, clock_.now() + (transfer ? kBrief : Duration()), transfer});
   return token;
 }
 
@@ -115,7 +115,7 @@ void HoldBudget::review(const StoreStats& stats, const BytesByVersion& held_disk
   {
     const std::lock_guard lock(mutex_);
     std::erase_if(pins_, [now = clock_.now()](const auto& pin) { return pin.second.has_ended(now); });
-    std::erase_if(hold_budget_, [](const auto& hold) { return hold.second.let_go.expired(); });
+    std::erase_if(holds_, [](const auto& hold) { return hold.second.let_go.expired(); });
     std::erase_if(mended_copies_, [](const auto& copy) { return copy.first.expired(); });
     const size_t holders = versions_held();
     const uint64_t disk_bytes = holders_part(held_disk);
@@ -157,7 +157,7 @@ std::vector<HeldSpan> HoldBudget::own(std::vector<HeldSpan> spans) {
   const std::lock_guard lock(mutex_);
   const std::map<Version, Version> lent = lent_versions();
   const auto is_held = [&](Version version) {
-    return pins_.contains(version) || hold_budget_.contains(version) || lent.contains(version);
+    return pins_.contains(version) || holds_.contains(version) || lent.contains(version);
   };
   std::erase_if(spans, [&](const HeldSpan& span) { return !is_held(span.oldest) || !is_held(span.newest); });
   for (HeldSpan& span : spans) {
@@ -173,15 +173,15 @@ bool HoldBudget::give_back(uint64_t bytes, const std::vector<HeldSpan>& spans) {
     const std::lock_guard lock(mutex_);
     std::vector<Version> promised;
     for (const auto& [version, pin] : pins_) promised.push_back(version);
-    for (const auto& [version, hold] : hold_budget_) {
+    for (const auto& [version, hold] : holds_) {
       if (!hold.transfer) promised.push_back(version);
     }
     std::ranges::sort(promised);
     const std::optional<HeldSpan> run = holds_to_end(spans, promised, bytes);
     if (!run) return false;
     pins_.erase(pins_.lower_bound(run->oldest), pins_.upper_bound(run->newest));
-    const auto end = hold_budget_.upper_bound(run->newest);
-    for (auto hold = hold_budget_.lower_bound(run->oldest); hold != end;) end_hold(hold++, ended);
+    const auto end = holds_.upper_bound(run->newest);
+    for (auto hold = holds_.lower_bound(run->oldest); hold != end;) end_hold(hold++, ended);
     spdlog::warn(
         "a change needs the {} MiB of disk that versions {} to {} keep; ended their pins, backups or "
         "transfers early",
@@ -192,7 +192,7 @@ bool HoldBudget::give_back(uint64_t bytes, const std::vector<HeldSpan>& spans) {
 }
 
 void HoldBudget::end_hold(std::multimap<Version, Hold>::iterator hold, Ended& ended) {
-  if (auto let_go = hold_budget_.extract(hold).mapped().let_go.lock()) ended.push_back(std::move(let_go));
+  if (auto let_go = holds_.extract(hold).mapped().let_go.lock()) ended.push_back(std::move(let_go));
 }
 
 size_t HoldBudget::end_oldest(size_t count, bool promised_too, Ended& ended) {
@@ -201,7 +201,7 @@ size_t HoldBudget::end_oldest(size_t count, bool promised_too, Ended& ended) {
     if (oldest_is_pin()) {
       pins_.erase(pins_.begin());
     } else {
-      end_hold(hold_budget_.begin(), ended);
+      end_hold(holds_.begin(), ended);
     }
   }
   return done;
@@ -212,17 +212,17 @@ size_t HoldBudget::end_transfers(Ended& ended) {
   const std::vector<Version> versions = versions_of_transfers();
   size_t done = 0;
   for (size_t i = 0; i + 1 < versions.size() && i <= versions.size() / 8; ++i) {
-    for (; hold_budget_.contains(versions[i]); ++done) end_hold(hold_budget_.find(versions[i]), ended);
+    for (; holds_.contains(versions[i]); ++done) end_hold(holds_.find(versions[i]), ended);
   }
   return done;
 }
 
 std::vector<Version> HoldBudget::versions_of_transfers() const {
   std::set<Version> versions;
-  for (const auto& [version, hold] : hold_budget_) {
+  for (const auto& [version, hold] : holds_) {
     if (hold.counts_from <= clock_.now() && !pins_.contains(version)) versions.insert(version);
   }
-  for (const auto& [version, hold] : hold_budget_) {
+  for (const auto& [version, hold] : holds_) {
     if (!hold.transfer) versions.erase(version);
   }
   return {versions.begin(), versions.end()};
@@ -232,7 +232,7 @@ std::vector<Version> HoldBudget::versions_of_transfers() const {
 size_t HoldBudget::versions_held() const {
   size_t versions = pins_.size();
   std::optional<Version> counted;
-  for (const auto& [version, hold] : hold_budget_) {
+  for (const auto& [version, hold] : holds_) {
     if (hold.counts_from > clock_.now() || pins_.contains(version)) continue;
     if (std::exchange(counted, version) != version) ++versions;
   }
@@ -240,12 +240,10 @@ size_t HoldBudget::versions_held() const {
 }
 
 bool HoldBudget::oldest_is_pin() const {
-  return hold_budget_.empty() || (!pins_.empty() && pins_.begin()->first <= hold_budget_.begin()->first);
+  return holds_.empty() || (!pins_.empty() && pins_.begin()->first <= holds_.begin()->first);
 }
 
-bool HoldBudget::oldest_is_transfer() const {
-  return !oldest_is_pin() && hold_budget_.begin()->second.transfer;
-}
+bool HoldBudget::oldest_is_transfer() const { return !oldest_is_pin() && holds_.begin()->second.transfer; }
 
 void HoldBudget::require_room() const {
   if (refusing_ || pins_.size() >= kMostPins) {
@@ -269,8 +267,7 @@ uint64_t HoldBudget::holders_part(const BytesByVersion& held_disk) const {
   auto pin = pins_.begin();
   for (const auto& [version, bytes] : held_disk) {
     while (pin != pins_.end() && pin->first < version) ++pin;
-    if ((pin != pins_.end() && pin->first == version) || hold_budget_.contains(version) ||
-        lent.contains(version))
+    if ((pin != pins_.end() && pin->first == version) || holds_.contains(version) || lent.contains(version))
       total += bytes;
   }
   return total;

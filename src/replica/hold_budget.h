@@ -75,7 +75,7 @@ class HoldBudget {
   const ReplicaOptions& options_;
   std::mutex mutex_;
   std::map<Version, Pin> pins_;
-  std::multimap<Version, Hold> hold_budget_;
+  std::multimap<Version, Hold> holds_;
   std::vector<std::pair<std::weak_ptr<const Snapshot>, uint64_t>> mended_copies_;  // with their bytes
   uint64_t disk_left_ = 0;  // of their share, since the last review
   bool refusing_ = false;

@@ -48,7 +48,7 @@ struct KnownFollower {
 
 struct FollowerList {
   ListMark mark;
-  Version as_of = 0;                            // the primary's version at the last change
+  Version as_of = 0;                            // the version at the last change; only 0.3.0 reads it
   std::map<uint64_t, KnownFollower> followers;  // by follower id
   std::set<uint64_t> forgotten;                 // by an operator or a promotion, before this edition
 

@@ -49,6 +49,10 @@ Label label_for(const PublicKey& key, const Position& position, uint64_t restore
           .history = StoredHistory{key, position.lineage, position.header}.encode()};
 }
 
+LineagePtr lineage_in(const Label& label) {
+  return StoredHistory::of(label).value_or(StoredHistory()).lineage;
+}
+
 std::optional<Position> place_of(const Label& label) {
   const auto history = StoredHistory::of(label);
   if (!history) return std::nullopt;

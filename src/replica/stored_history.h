@@ -24,6 +24,8 @@ void require_on_history(const Label& label, Version version);
 
 Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id);
 
+// Null at version 0.
+LineagePtr lineage_in(const Label& label);
 // The label's point and lineage, with nothing else of a header. Nothing at version 0.
 std::optional<Position> place_of(const Label& label);
 

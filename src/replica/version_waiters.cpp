@@ -58,7 +58,7 @@ std::optional<VersionWaiters::Showing> VersionWaiters::answer(Version version, c
   }
   if (history_ != showing->history) {
     history_ = showing->history;
-    lineage_ = StoredHistory::of(*showing).value_or(StoredHistory()).lineage;
+    lineage_ = lineage_in(*showing);
   }
   if (version != 0 && lineage_->point_at(version).none()) {
     return refusal(

@@ -179,8 +179,7 @@ void run_promote(const PromoteCommand& command) {
       "in --peers; or give --abandon to go on without them");
   fmt::print(
       "Promoted {} at version {}. It goes on from version {}. Acknowledged commits may be lost: any later "
-      "ones "
-      "of the old primary are abandoned.\n"
+      "ones of the old primary are abandoned.\n"
       "Start it with 'tidemark primary', on a fleet address that the followers have in --primary.\n",
       command.local.directory.string(), promoted.from, promoted.version);
 }

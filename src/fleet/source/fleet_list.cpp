@@ -8,9 +8,7 @@ namespace {
 // A larger fleet's changes are sent together, or each of a crowd's arrivals would cost a frame on every link.
 constexpr size_t kSmallFleet = 64;
 
-bool keeps_up(const KnownFollower& follower) {
-  return !follower.away && !follower.behind;
-}
+bool keeps_up(const KnownFollower& follower) { return !follower.away && !follower.behind; }
 
 uint64_t current_at(uint64_t unix_ms, uint64_t lag_ms) { return unix_ms - std::min(unix_ms, lag_ms); }
 
@@ -248,15 +246,13 @@ void FleetList::save_if_due() {
       context_.saves,
       [&context = context_, known = known_] {
         write_known_fleet(context.environment.disk, context.directory, known);
-        return true;
       },
-      [this, awaiting = std::exchange(awaiting_save_, {})](const std::expected<bool, Error>& saved) mutable {
+      [this, awaiting = std::exchange(awaiting_save_, {})](const std::expected<void, Error>& saved) mutable {
         saving_ = false;
         unsaved_ |= !saved;
         if (!std::exchange(save_failed_, !saved) && !saved)
           spdlog::warn("cannot save the list of followers yet: {}", saved.error().what());
-        for (Done<void>& done : awaiting)
-          done(saved ? std::expected<void, Error>() : std::unexpected(saved.error()));
+        for (Done<void>& done : awaiting) done(saved);
         save_if_due();
       });
 }

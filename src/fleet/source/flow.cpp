@@ -48,7 +48,7 @@ void Flow::take(const Ack& ack, Instant now) {
     const double sample =
         static_cast<double>(received_ - sample_received_) / to_seconds(now - *sample_start_);
     bytes_per_second_ = std::max(sample, (3 * bytes_per_second_ + sample) / 4);
-    const auto unreceived = std::ranges::upper_bound(unapplied_, received_, {}, &Mark::end);
+    const auto unreceived = std::ranges::upper_bound(unapplied_, received_, {}, &SentFrame::end);
     const bool queued =
         unreceived != unapplied_.end() && now - unreceived->sent > round_trip_ + tuning_.in_step_lag;
     congested_ = (congested_ || queued) && bytes_per_second_ <= kNarrowBytesPerSecond;

@@ -48,7 +48,7 @@ class Flow {
   [[nodiscard]] bool cap_allows(size_t bytes, Duration time) const;
 
  private:
-  struct Mark {
+  struct SentFrame {
     uint64_t end = 0;
     Instant sent;
   };
@@ -61,7 +61,7 @@ class Flow {
   uint64_t sent_ = 0;
   uint64_t received_ = 0;
   uint64_t applied_ = 0;
-  std::deque<Mark> unapplied_;
+  std::deque<SentFrame> unapplied_;
   Instant next_send_;
   double bytes_per_second_ = 0;
   bool congested_ = false;  // data has queued on a narrow link, and none has gone faster since

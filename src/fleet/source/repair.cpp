@@ -153,7 +153,6 @@ void Mender::rebuild() {
       });
 }
 
-// It does not wait for the result, which may itself wait for followers that another page holds up.
 void Mender::write_again(const Damage& page, Commit commit) {
   primary_.commit({std::move(commit)}, [this, page](const std::vector<CommitResult>& results) {
     if (const auto& error = results.front().error) {

@@ -63,14 +63,8 @@ void RevocationFile::save() {
   const size_t names = list_.names().size();
   if (saved_names_ == names || std::exchange(saving_, true)) return;
   context_.offload(
-      context_.saves,
-      [this, list = list_] {
-        saved_.write(list);
-        return true;
-      },
-      [this, names](const std::expected<bool, Error>& saved) {
-        finish_save(names, saved ? std::expected<void, Error>() : std::unexpected(saved.error()));
-      });
+      context_.saves, [this, list = list_] { saved_.write(list); },
+      [this, names](const std::expected<void, Error>& saved) { finish_save(names, saved); });
 }
 
 void RevocationFile::finish_save(size_t names, const std::expected<void, Error>& result) {

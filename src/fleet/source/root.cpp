@@ -41,7 +41,7 @@ void Root::feed(const std::string& address) {
   FleetList& list = source_.fleet_list();
   // Its file is damaged or missing, or the directory is from 0.1.0.
   if (list.known().list.mark.edition == 0) {
-    for (const FollowerNote& note : primary_.notes()) list.recall(note.follower_id, note.name);
+    for (const FollowerNote& note : primary_.follower_notes().all()) list.recall(note.follower_id, note.name);
   }
   list.lead();
   spdlog::info("feeding followers on {}", source_.listen(address));
@@ -69,7 +69,7 @@ void Root::mend_log(bool alone) {
 RollCall::Roll Root::roll() {
   RollCall::Roll roll;
   // A directory from 0.1.0 has only the notes.
-  for (const FollowerNote& note : primary_.notes()) roll[note.follower_id];
+  for (const FollowerNote& note : primary_.follower_notes().all()) roll[note.follower_id];
   const FollowerList& list = source_.fleet_list().known().list;
   for (const uint64_t id : list.forgotten) roll.erase(id);
   for (const auto& [id, follower] : list.followers) roll[id] = follower.address;

@@ -37,7 +37,7 @@ void Root::recall_followers() {
                 .second_hand = true};
   }
   // The notes are saved more often, but have no lag. A directory from 0.1.0 has only them.
-  for (const FollowerNote& note : primary_.notes()) {
+  for (const FollowerNote& note : primary_.follower_notes().all()) {
     if (list.forgotten.contains(note.follower_id)) continue;
     const uint64_t age_ms = age_of(note.unix_ms);
     const FollowerRow noted{
@@ -64,7 +64,7 @@ void Root::forget_follower(std::string_view name_or_id, Done<void> done) {
     if (row.state == NodeState::kAbsent) absent.push_back(row.id);
     connected = connected || row.state != NodeState::kAbsent;
   }
-  // Followers keep one that this primary's list has lost, and a refused promotion gives its id.
+  // An id needs no row, since followers may list one that this primary has dropped.
   if (const auto id = parse_id(name_or_id); id && absent.empty() && !connected) absent.push_back(*id);
   if (absent.size() != 1) {
     const std::string name = printable(name_or_id);

@@ -6,7 +6,6 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kMaxEntries = 16384;
 // A follower that has had advice is left alone, each time for twice as long.
 constexpr unsigned kMostDoublings = 7;
 
@@ -29,7 +28,7 @@ bool Roster::update(const FollowerReport& follower) {
   entry.follower = follower;
   entry.heard = heard;
   entry.changed = true;
-  if (entries_.size() > kMaxEntries) entries_.erase(evictions_.next(entries_, &Entry::heard));
+  if (entries_.size() > kMostKnownFollowers) entries_.erase(evictions_.next(entries_, &Entry::heard));
   return true;
 }
 

@@ -8,7 +8,6 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kMaxRoutes = 16384;
 constexpr size_t kMaxEvidence = 4;
 
 Refusal revoked(const Identity& identity) {
@@ -170,7 +169,7 @@ void Source::handle(Child& child, Question& question) {
     question.challenge.reset();
   }
   if (question.challenge) clones_.see(*question.challenge);
-  if (question.challenge && routes_.size() < kMaxRoutes) {
+  if (question.challenge && routes_.size() < kMostKnownFollowers) {
     routes_[question.challenge->nonce] = {child.serial, context_.now()};
   }
   if (child.link->peer().is_primary) return upstream_.take_from_rival(question);

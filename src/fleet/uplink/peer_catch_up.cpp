@@ -22,13 +22,8 @@ bool is_ahead(const Position& peer, const std::optional<Position>& own) {
 
 // That of a primary which crashed has only a point and a lineage.
 std::optional<Position> held_position(Follower& follower) {
-  if (const SealedPtr newest = follower.newest()) return newest->position;
-  const Label label = follower.status().label;
-  const auto history = StoredHistory::of(label);
-  if (!history) return std::nullopt;
-  return Position{
-      {.database = database_id_of(history->key), .point = history->lineage->point_at(label.version)},
-      history->lineage};
+  const SealedPtr newest = follower.newest();
+  return newest ? newest->position : place_of(follower.status().label);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <deque>
 #include <mutex>
 
+#include "base/attempt.h"
 #include "replica/body_header.h"
 #include "replica/carried/carried.h"
 #include "transfer/body_file.h"
@@ -183,19 +184,15 @@ void start_export(Replica& replica, Executor& workers, BodyFileKind kind, std::s
                         done = std::move(done)](std::expected<SealedPtr, Error> sealed) mutable {
     if (!sealed) return done(std::unexpected(sealed.error()));
     const Sealed& target = **sealed;
-    std::unique_ptr<Download> download;
-    try {
+    done(attempt([&]() -> std::unique_ptr<Download> {
       Want want;
       if (kind == BodyFileKind::kDelta) want = read_ticket(ticket, replica.database_key());
       if (!proves_base(want, target.position)) want = Want();
       const Point base = want.base ? want.base->point() : Point();
-      download = std::make_unique<ExportDownload>(
+      return std::make_unique<ExportDownload>(
           std::make_shared<Export>(replica, workers, target, kind, base, want.floors, revocations),
           target.position.version());
-    } catch (const Error& error) {
-      return done(std::unexpected(error));
-    }
-    done(std::move(download));
+    }));
   });
 }
 

@@ -1,5 +1,6 @@
 // A delta file on its way in. It is kept whole first, so that a slow sender never holds up the network's
 // steps.
+#include "base/attempt.h"
 #include "replica/body_header.h"
 #include "replica/carried/carried.h"
 #include "replica/node_files.h"
@@ -38,13 +39,10 @@ class Import : public std::enable_shared_from_this<Import> {
 
   void write(std::string bytes, Done<void> done) {
     workers_.post([self = shared_from_this(), bytes = std::move(bytes), done = std::move(done)]() mutable {
-      try {
+      done(attempt([&] {
         self->file().write(self->size_, bytes);
         self->size_ += bytes.size();
-      } catch (const Error& error) {
-        return done(std::unexpected(error));
-      }
-      done({});
+      }));
     });
   }
 

@@ -8,9 +8,7 @@ namespace {
 constexpr std::string_view kFile = "proofs";
 constexpr Envelope kEnvelope{"TIDEPROF"};
 
-bool explains(const Position* own, const Point& point) {
-  return own != nullptr && (own->includes(point) || own->lineage->abandons(point));
-}
+bool explains(const Position* own, const Point& point) { return own != nullptr && own->explains(point); }
 
 template <class T>
 void put_optional(std::string& out, const std::optional<T>& record) {

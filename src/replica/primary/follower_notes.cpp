@@ -4,11 +4,12 @@
 
 #include <algorithm>
 
+#include "replica/known_fleet.h"
+
 namespace tidemark {
 namespace {
 
 constexpr Envelope kEnvelope{"TIDEFOLL"};
-constexpr size_t kMostNotes = 16384;
 constexpr size_t kLongestName = 256;
 
 }  // namespace
@@ -26,7 +27,7 @@ FollowerNotes::FollowerNotes(Environment environment, const Path& directory)
 
 void FollowerNotes::note(std::string_view name, const FollowerProgress& progress) {
   const std::lock_guard lock(mutex_);
-  if (notes_.size() >= kMostNotes && !notes_.contains(progress.follower_id)) {
+  if (notes_.size() >= kMostKnownFollowers && !notes_.contains(progress.follower_id)) {
     notes_.erase(evictions_.next(notes_, &FollowerNote::unix_ms));
   }
   FollowerNote& note = notes_[progress.follower_id];
@@ -110,7 +111,7 @@ void FollowerNotes::merge(Bytes encoded) {
   for (ByteReader reader(encoded); !reader.done();) {
     FollowerNote note{reader.fixed<uint64_t>(), std::string(reader.sized()), reader.fixed<Point>(),
                       reader.varint(), reader.varint()};
-    if (notes_.size() >= kMostNotes && !notes_.contains(note.follower_id)) continue;
+    if (notes_.size() >= kMostKnownFollowers && !notes_.contains(note.follower_id)) continue;
     FollowerNote& held = notes_[note.follower_id];
     if (std::tie(note.restore_id, note.shown.version) <= std::tie(held.restore_id, held.shown.version))
       continue;

@@ -7,13 +7,6 @@
 #include "replica/repair_body.h"
 
 namespace tidemark {
-namespace {
-
-LineagePtr lineage_in(const Label& label) {
-  return StoredHistory::of(label).value_or(StoredHistory()).lineage;
-}
-
-}  // namespace
 
 Error MendingStatus::refusal(std::string_view remedy) const {
   if (!stuck) return {Code::kLoading, fmt::format("this primary is mending itself: {}", trouble)};
@@ -206,8 +199,7 @@ void Mending::give_up_tail() {
   finish();
   spdlog::warn(
       "going on from version {}, and no follower that answered has a later one: {}. {} Versions up to {} "
-      "will "
-      "not be used",
+      "will not be used",
       version, gap ? gap->cause : "the log has lost its end",
       gap && gap->torn            ? "A power loss explains that, and then no acknowledged commit is missing."
       : witnessed_.key_stamp != 0 ? "No acknowledged commit is missing; check the disk."

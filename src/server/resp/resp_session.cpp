@@ -121,8 +121,7 @@ void RespConnection::client(Arguments request) {
     // Redis's first words, by which clients know to do without.
     fail(Code::kInvalid,
          "unknown subcommand or wrong arguments for {}; Tidemark has CLIENT ID, INFO, GETNAME, SETNAME name "
-         "and "
-         "SETINFO LIB-NAME|LIB-VER text. Turn any other feature off in the client",
+         "and SETINFO LIB-NAME|LIB-VER text. Turn any other feature off in the client",
          shown(request[1]));
   }
   resp::put_status(out(), "OK");

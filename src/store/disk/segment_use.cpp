@@ -38,18 +38,6 @@ void SegmentUse::add_page(std::span<const uint64_t> chain, Version birth) {
   pages_ += Ref{.where = chain.front()}.copies();
 }
 
-bool SegmentUse::remove_page(std::span<const uint64_t> chain) {
-  bool all = true;
-  for (const uint64_t where : chain) {
-    for (unsigned copy = 0; copy < Ref{.where = where}.copies(); ++copy) {
-      const Extent extent = layout_.extent(where, copy);
-      all &= remove(layout_.segment_at(extent.offset), {extent.size, 1});
-    }
-  }
-  if (all) pages_ -= std::min<uint64_t>(pages_, Ref{.where = chain.front()}.copies());
-  return all;
-}
-
 void SegmentUse::add(const SegmentUse& other) {
   for (Segment segment = 0; segment < other.end(); ++segment) add(segment, other[segment]);
   pages_ += other.pages_;

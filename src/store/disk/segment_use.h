@@ -21,10 +21,10 @@ class SegmentUse {
 
   explicit SegmentUse(Geometry geometry) : layout_(geometry) {}
 
-  // Both take the Ref::where of each record of one page. Removing returns false if they were not all there.
+  // Takes the Ref::where of each record of one page.
   void add_page(std::span<const uint64_t> chain, Version birth);
-  bool remove_page(std::span<const uint64_t> chain);
   void add(const SegmentUse& other);
+  // Returns false if they were not all there.
   bool remove(const SegmentUse& other);
   void set_salt(Segment segment, Salt salt) { entries_.at(segment).salt = salt; }
 

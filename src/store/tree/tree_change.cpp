@@ -28,7 +28,7 @@ void TreeChange::drop(const Ref& ref) {
   }
 }
 
-void TreeChange::summarize(const Ref& root, const Mark& before) {
+void TreeChange::summarize(const Ref& root, const Tally& before) {
   const uint64_t count = dropped_count();
   if (count - before.count < kLeastSubtreePages || exceptions_ != before.exceptions ||
       root.unsaved() != nullptr)

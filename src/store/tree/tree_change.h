@@ -53,16 +53,16 @@ class TreeChange {
   static constexpr uint64_t kLeastSubtreePages = 128;
 
   // What had been dropped, and kept, when a walk came to a page.
-  struct Mark {
+  struct Tally {
     size_t singles;
     size_t subtrees;
     uint64_t count;
     uint64_t exceptions;
   };
-  [[nodiscard]] Mark mark() const {
+  [[nodiscard]] Tally tally() const {
     return {dropped_.singles.size(), dropped_.subtrees.size(), dropped_count(), exceptions_};
   }
-  void summarize(const Ref& root, const Mark& before);
+  void summarize(const Ref& root, const Tally& before);
 
   const PageSource& pages_;
   Generation generation_;
@@ -81,7 +81,7 @@ bool TreeChange::drop_tree(const Ref& ref, const Stays& stays) {
     ++exceptions_;
     return false;
   }
-  const Mark before = mark();
+  const Tally before = tally();
   if (!ref.childless()) {
     PageHandle page;
     try {
