@@ -8,11 +8,6 @@ namespace {
 constexpr std::chrono::seconds kLoadingPatience{10};
 constexpr std::chrono::milliseconds kLoadingPause{50};
 
-// Release 0.1.0 says TIMEOUT before it closes an idle connection.
-bool is_closed(const Error& error) {
-  return error.code() == Code::kIo || Bytes(error.what()).starts_with("TIMEOUT the connection was idle");
-}
-
 }  // namespace
 
 LastingClient::LastingClient(std::string address, ClientOptions options, Connect connect)
@@ -46,7 +41,7 @@ void LastingClient::ask(std::initializer_list<Bytes> words) {
     client_->flush();
   } catch (const Error& error) {
     client_.reset();
-    if (!is_closed(error)) throw;
+    if (error.code() != Code::kIo) throw;
   }
 }
 
@@ -75,7 +70,7 @@ const resp::Reply& LastingClient::answer_once() {
   try {
     if (client_) return receive();
   } catch (const Error& error) {
-    if (!is_closed(error)) throw;
+    if (error.code() != Code::kIo) throw;
   }
   connection().send_encoded(request_);
   return receive();

@@ -37,14 +37,13 @@ std::string transfer_of(const Json& transfer) {
                      transfer.at("permille").to_number<int>() / 10, size_of(transfer.at("bytes_done")));
 }
 
-// A node of 0.1.0 gives none.
 std::string link_of(const Json& node) {
-  const Json* link = node.as_object().if_contains("link");
-  if (link == nullptr || link->at("connections") == 0) return "";
-  const auto connections = link->at("connections").to_number<unsigned>();
-  return fmt::format("{}/s, {}, {}% lost, {}{}", size_of(link->at("bytes_per_second")),
-                     time_of(link->at("round_trip_ms")), link->at("loss_permille").to_number<double>() / 10,
-                     text_of(link->at("congestion_control")),
+  const Json& link = node.at("link");
+  if (link.at("connections") == 0) return "";
+  const auto connections = link.at("connections").to_number<unsigned>();
+  return fmt::format("{}/s, {}, {}% lost, {}{}", size_of(link.at("bytes_per_second")),
+                     time_of(link.at("round_trip_ms")), link.at("loss_permille").to_number<double>() / 10,
+                     text_of(link.at("congestion_control")),
                      connections > 1 ? fmt::format(" x{}", connections) : "");
 }
 
@@ -99,13 +98,12 @@ void print_node(const Json& node) {
       {"disk", fmt::format("{} of data, {} of log, {} free", size_of(node.at("store").at("file_bytes")),
                            size_of(node.at("store").at("log_bytes")), size("free_disk_bytes"))});
   if (node.at("damaged_ranges") != 0) table.push_back({"damaged ranges", text("damaged_ranges")});
-  if (node.as_object().contains("abandoned_file"))
-    table.push_back({"abandoned records", text("abandoned_file")});
+  table.push_back({"abandoned records", text("abandoned_file")});
   std::erase_if(table, [](const auto& row) { return row[1].empty(); });
   print_table(table);
 }
 
-// A member of an earlier release has no seats, and does not say for whom it waits.
+// A member of 0.3.0 has no seats, and does not say for whom it waits.
 std::string condition_of(const boost::json::object& group) {
   if (group.at("has_majority") == true) {
     const Json* alone = group.if_contains("alone");
@@ -129,11 +127,8 @@ void print_group(const Json& node) {
   const Json& group = node.at("group");
   fmt::print("\nGroup {}, term {}: {}\n", text_of(group.at("name")), text_of(node.at("term")),
              condition_of(group.as_object()));
-  // A member of 0.2.0 does not say.
-  if (group.as_object().contains("synced_entry")) {
-    fmt::print("Last synced here: term {}, entry {}, version {}\n", text_of(group.at("synced_term")),
-               text_of(group.at("synced_entry")), text_of(group.at("synced_version")));
-  }
+  fmt::print("Last synced here: term {}, entry {}, version {}\n", text_of(group.at("synced_term")),
+             text_of(group.at("synced_entry")), text_of(group.at("synced_version")));
   if (group.at("etcd_trouble") != "")
     fmt::print("No takeover is possible, since etcd takes no write: {}\n", text_of(group.at("etcd_trouble")));
   Table table{{"MEMBER", "ROLE", "ADDRESS", "SEAT", "SYNCED", "LAST CONTACT"}};
@@ -144,8 +139,7 @@ void print_group(const Json& node) {
     table.back().push_back(row.at("version") == 0 ? "unknown" : text_of(row.at("version")));
     std::string contact = time_of(row.at("last_contact_ms")) + " ago";
     if (row.at("reachable") != true) contact += ": UNREACHABLE";
-    if (const Json* trouble = row.as_object().if_contains("trouble"); trouble != nullptr && *trouble != "")
-      contact += ", since " + text_of(*trouble);
+    if (row.at("trouble") != "") contact += ", since " + text_of(row.at("trouble"));
     table.back().push_back(std::move(contact));
   }
   if (node.at("role") != "primary") table.front().resize(4);
@@ -159,16 +153,14 @@ void print_fleet(const boost::json::array& fleet) {
   Table table{{"FOLLOWER", "STATE", "VERSION", "LAG", "LAST CONTACT", "SOURCE", "TOKEN", "RECEIVED", "LINK",
                "TRANSFER"}};
   for (const Json& row : fleet) {
-    const Json* silent = row.as_object().if_contains("silent");
-    const std::string state = silent != nullptr && *silent == true ? "silent" : text_of(row.at("state"));
+    const std::string state = row.at("silent") == true ? "silent" : text_of(row.at("state"));
     ++counts[state];
     std::string name = text_of(row.at("name"));
     if (namesakes[name] > 1) name += fmt::format(" ({})", text_of(row.at("id")));
     std::string version = text_of(row.at("version"));
     std::string lag = lag_of(row);
     std::string contact = time_of(row.at("last_contact_ms")) + " ago";
-    if (const Json* second = row.as_object().if_contains("second_hand");
-        second != nullptr && *second == true) {
+    if (row.at("second_hand") == true) {
       version = version == "0" ? "unknown" : "at least " + version;
       lag = "at most " + time_of(row.at("lag_ms"));
       contact.insert(0, "at most ");
@@ -192,6 +184,8 @@ void run_status(const StatusCommand& command) {
     return;
   }
   const Json node = boost::json::parse(json);
+  if (const Json& release = node.at("software_version"); release == "0.1.0" || release == "0.2.0")
+    fail(Code::kInvalid, "that node runs release {}; upgrade it, or give --json", text_of(release));
   print_node(node);
   if (node.as_object().contains("group")) print_group(node);
   if (const auto& fleet = node.at("fleet").as_array(); !fleet.empty()) print_fleet(fleet);
