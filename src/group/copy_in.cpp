@@ -68,8 +68,7 @@ struct CopyIn::Work {
   Outcome take(const CopyPages& pages) {
     if (!body) fail(Code::kCorrupt, "pages came out of turn");
     try {
-      body->apply(unpack(pages.chunk), {});
-      for (const std::string& chunk : pages.more) body->apply(unpack(chunk), {});
+      for (const std::string& chunk : pages.chunks) body->apply(unpack(chunk), {});
       // Only to free what it has superseded.
       if (!body->done()) body->save(UINT64_MAX);
     } catch (const LocalDamage& damage) {
@@ -197,9 +196,8 @@ void CopyIn::abandon() {
         work->body.reset();
         // No later copy goes on from it, and it may have filled the disk.
         if (work->staged) work->engine.store().discard_staging();
-        return true;
       },
-      [](const std::expected<bool, Error>& /*discarded*/) {});
+      [](const std::expected<void, Error>& /*discarded*/) {});
   // Until its first copy the store may be replaced, so nothing else uses it.
   if (core_.log.last() != 0 && !core_.log.state().copying) core_.engine.applier().resume(0);
 }

@@ -35,10 +35,9 @@ struct CopyOut::Work {
       encoder.emplace(std::exchange(snapshot, nullptr), std::move(*request.floors),
                       ChunkLimits{.bytes = bytes});
     if (encoder) {
-      const auto packed = [&](Encoder& from) { return pack(next_chunk(from, engine).raw, Effort::kFast); };
-      CopyPages pages{packed(*encoder)};
-      while (!encoder->done() && 1 + pages.more.size() < std::min(request.chunks, kMostCopyChunks))
-        pages.more.push_back(packed(*encoder));
+      CopyPages pages;
+      while (!encoder->done() && pages.chunks.size() < std::min(request.chunks, kMostCopyChunks))
+        pages.chunks.push_back(pack(next_chunk(*encoder, engine).raw, Effort::kFast));
       if (encoder->done()) {
         encoder.reset();
         hold.reset();

@@ -138,12 +138,8 @@ void GroupLog::write() {
 
 void GroupLog::hand_to_writer(std::shared_ptr<MemberFiles::Change> change, uint64_t promises) {
   context_.fleet.offload(
-      writer_,
-      [this, change] {
-        files_.write(*change);
-        return true;
-      },
-      [this, change, promises](const std::expected<bool, Error>& written) {
+      writer_, [this, change] { files_.write(*change); },
+      [this, change, promises](const std::expected<void, Error>& written) {
         if (written) {
           trouble_.clear();
           writing_ = false;

@@ -25,9 +25,8 @@ void LostIds::give_up_if_no_heir() {
         store.adopt_ids({}, store.sync()->version() + 1);
         store.checkpoint();
         engine.applier().measure_ids();
-        return true;
       },
-      [this, &log, wanted = std::weak_ptr(giving_up_)](const std::expected<bool, Error>& saved) {
+      [this, &log, wanted = std::weak_ptr(giving_up_)](const std::expected<void, Error>& saved) {
         if (wanted.expired()) return;
         giving_up_.reset();
         hoped_for_ = core_.context.now();

@@ -113,10 +113,6 @@ void MemberFiles::finish_start() {
   started_ = true;
 }
 
-std::optional<MemberState> MemberFiles::peek(Disk& disk, const Path& directory) {
-  return read_wrapped(disk, directory / kMemberFile, kStateEnvelope).transform(decoded<MemberState>);
-}
-
 void MemberFiles::note_copying(Disk& disk, const Path& directory) {
   auto saved = read_wrapped(disk, directory / kMemberFile, kStateEnvelope).transform(decoded<Saved>);
   if (!saved) return;

@@ -37,8 +37,6 @@ class MemberFiles {
  public:
   // The caller has locked the directory. It only reads, and begin() must come before any write().
   MemberFiles(Environment environment, const Path& directory, const Path& witness, uint64_t segment_bytes);
-  // Whether or not it is old.
-  static std::optional<MemberState> peek(Disk& disk, const Path& directory);
   // Before its store is moved on by other means than entries, which bring no commit ids.
   static void note_copying(Disk& disk, const Path& directory);
   // Removes them all, so that the directory is no member's any more.

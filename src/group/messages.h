@@ -156,10 +156,9 @@ struct CopyStart {
 };
 
 struct CopyPages {
-  std::string chunk;  // packed
-  std::vector<std::string> more;
+  std::vector<std::string> chunks;  // packed
 
-  static auto fields(auto& v) { return std::tie(v.chunk, v.more); }
+  static auto fields(auto& v) { return std::tie(v.chunks); }
 };
 
 struct CopyIds {

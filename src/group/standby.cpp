@@ -11,8 +11,7 @@ namespace {
 
 constexpr std::string_view kForked =
     "it has commits that the primary lacks, as after two takeovers; keep a copy of its directory, and then "
-    "empty "
-    "it";
+    "empty it";
 
 }  // namespace
 
@@ -208,11 +207,10 @@ void Standby::review_room() {
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
       [&engine = core_.engine] {
-        const bool freed = engine.store().free_disk();
+        engine.store().free_disk();
         engine.room().measure(engine.store());
-        return freed;
       },
-      [](const std::expected<bool, Error>& /*freed*/) {});
+      [](const std::expected<void, Error>& /*freed*/) {});
 }
 
 void Standby::review_copy() {
@@ -255,8 +253,7 @@ std::string Standby::trouble() const {
   if (core_.log.last() == 0 && !core_.engine.doubt().empty() && primary() == nullptr) {
     return fmt::format(
         "this member casts no vote toward a majority, and keeps its files until it hears a primary: {}. If "
-        "none "
-        "comes, put that right, or see 'A majority is gone' in the manual",
+        "none comes, put that right, or see 'A majority is gone' in the manual",
         core_.engine.doubt());
   }
   if (forked_) return fmt::format("this member serves nothing, since {}", kForked);
@@ -284,8 +281,7 @@ std::string Standby::why_no_primary() const {
   }
   if (core_.log_end() < core_.recorded()) {
     return "this member hears no primary, and lacks commits that the group has made; bring back a member "
-           "that "
-           "has them, or see 'A majority is gone' in the manual";
+           "that has them, or see 'A majority is gone' in the manual";
   }
   const std::vector<std::string> names = awaited(core_);
   if (names.empty()) return "this member hears no primary that has a majority, and one is being chosen";
