@@ -93,6 +93,16 @@ void SourceFinder::add_listed(size_t most, const std::string& except) {
   }
 }
 
+// A promotion or restore answers with the primary's identity too, and may yet be refused. It sends none of
+// these.
+void SourceFinder::note_frame(const Call& call, const Frame& frame) {
+  if (met_primary_ || !call.link->peer().is_primary) return;
+  const auto* pulse = std::get_if<Pulse>(&frame);
+  const auto* refusal = std::get_if<Refusal>(&frame);
+  met_primary_ = std::holds_alternative<Redirect>(frame) || (pulse != nullptr && pulse->heartbeat) ||
+                 (refusal != nullptr && refusal->code != Code::kLoading);
+}
+
 AddressesLead SourceFinder::addresses_lead() const {
   if (met_primary_) return AddressesLead::kToAPrimary;
   return !tied_ && met_relays_.size() == addresses_.size() ? AddressesLead::kOnlyToRelays
@@ -178,7 +188,6 @@ void SourceFinder::opened(Call& call) {
   if (!client_.trusts(call.link->peer())) {
     return closed(call, Error(Code::kNoAuth, "its token has been revoked"));
   }
-  met_primary_ = met_primary_ || call.link->peer().is_primary;
   if (!call.link->peer().is_primary && std::ranges::find(addresses_, call.address) != addresses_.end())
     met_relays_.insert(call.address);
   for (CallPtr& other : dials_) {
@@ -220,6 +229,7 @@ void SourceFinder::greet(Hello hello) {
 
 void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/) {
   if (const auto* revoked = std::get_if<Revoked>(&frame)) return context_.take_revocations(revoked->list);
+  note_frame(call, frame);
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
     client_.refused(call, *refusal);
     shun(call.address);

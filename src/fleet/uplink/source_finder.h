@@ -44,6 +44,8 @@ class SourceFinder final : private Call::Owner {
   void stop();
   // Keeps away from that relay for a while.
   void shun(const std::string& address, bool only_unready = false);
+  // Pass it each frame of the source that it has found.
+  void note_frame(const Call& call, const Frame& frame);
 
   [[nodiscard]] bool searching() const { return mode_ == Mode::kSearch; }
   // Whether the addresses that it was given lead only to relays, as far as it has seen.

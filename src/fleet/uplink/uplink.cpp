@@ -175,6 +175,7 @@ void Uplink::set_divergence(std::string divergence) {
 void Uplink::received(Call& call, Frame& frame, const Message& message) {
   view_.last_contact = context_.now();
   if (finishing_) return;
+  finder_.note_frame(call, frame);
   std::visit(
       [&]<class T>(T& record) {
         if constexpr (requires { this->handle(record); }) {
