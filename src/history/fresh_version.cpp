@@ -7,8 +7,7 @@
 namespace tidemark {
 namespace {
 
-// A clock outside these is certainly wrong. The second, in 2112, leaves half of all versions.
-constexpr Version kEarliest = 1'704'067'200'000'000;  // the start of 2024
+// A clock past this, in 2112, is certainly wrong. It leaves half of all versions.
 constexpr Version kLatest = kVersionLimit / 2;
 // Two years of 15,000 commits a second.
 constexpr Version kStride = Version{1} << 40;
@@ -17,9 +16,9 @@ constexpr Version kStride = Version{1} << 40;
 
 Version fresh_version(Version known, Clock& clock) {
   const Version now = clock.unix_micros();
-  if (now > std::max(known + 1, kEarliest) && now < kLatest) return now;
+  if (now > std::max(known + 1, kEarliestJump) && now < kLatest) return now;
   // Within its stride the result still grows with the time, and faster than commits make versions.
-  const Version fresh = (std::max(known, kEarliest) / kStride + 2) * kStride + now / 16 % kStride;
+  const Version fresh = (std::max(known, kEarliestJump) / kStride + 2) * kStride + now / 16 % kStride;
   if (fresh >= kVersionLimit - kStride)
     fail(Code::kInvalid, "no versions are left after {}; export the data into a new database", known);
   return fresh;

@@ -1,33 +1,32 @@
 #include "history/lineage.h"
 
 #include <algorithm>
-#include <bit>
+
+#include "history/fresh_version.h"
 
 namespace tidemark {
 namespace {
 
-// A point travels without its lineage, in formats that followers of every release must read. So the id of an
-// epoch that follows a skip says how many versions were skipped since the last jump: after a fixed tag come a
-// shift and a count, which round that number down, and the rest is random. journal/skipping-ahead.md.
-constexpr unsigned kRandomBits = 24;
-constexpr unsigned kCountBits = 14;
-constexpr unsigned kShiftBits = 5;
-constexpr unsigned kLeastShift = 8;
-constexpr unsigned kTagPlace = kRandomBits + kCountBits + kShiftBits;
-constexpr uint64_t kTag = 0x1a5b17;
+// A point travels without its lineage, in formats that followers of every release must read, and after a skip
+// its version no longer tells which jump it follows. So its epoch's id does: a fixed tag, that jump to a
+// quarter of a second, and random bits. journal/skipping-ahead.md.
+constexpr unsigned kRandomBits = 20;
+constexpr unsigned kJumpBits = 35;
+constexpr Version kJumpUnit = kVersionLimit >> kJumpBits;
+constexpr unsigned kTagPlace = kRandomBits + kJumpBits;
+constexpr uint64_t kTag = 0x1a5;
 
 constexpr uint64_t low_bits(uint64_t value, unsigned bits) { return value & ((uint64_t{1} << bits) - 1); }
 
-uint64_t id_after_skipping(Version skipped, uint64_t random) {
-  const unsigned shift = std::max<unsigned>(std::bit_width(skipped), kCountBits + kLeastShift) - kCountBits;
-  const uint64_t rounded = uint64_t{shift - kLeastShift} << kCountBits | skipped >> shift;
-  return kTag << kTagPlace | rounded << kRandomBits | low_bits(random, kRandomBits);
+uint64_t id_naming(Version jump, uint64_t random) {
+  return kTag << kTagPlace | jump / kJumpUnit << kRandomBits | low_bits(random, kRandomBits);
 }
 
-Version skipped_before(uint64_t id) {
-  if (id >> kTagPlace != kTag) return 0;
-  const uint64_t rounded = id >> kRandomBits;
-  return low_bits(rounded, kCountBits) << (low_bits(rounded >> kCountBits, kShiftBits) + kLeastShift);
+bool names_jump_before(uint64_t id, Version jump) {
+  const uint64_t named = low_bits(id >> kRandomBits, kJumpBits);
+  // An earlier release's id can have the tag by chance.
+  const bool possible = named == 0 || named >= kEarliestJump / kJumpUnit;
+  return id >> kTagPlace == kTag && possible && named < jump / kJumpUnit;
 }
 
 bool can_follow(const std::vector<Epoch>& earlier, const Epoch& epoch) {
@@ -53,14 +52,10 @@ Lineage Lineage::with(const Epoch& epoch) const {
 Lineage Lineage::with_run(uint64_t random, Version last, Version spent) const {
   const Lineage before = spent > last ? with({Epoch::kSkipped, last, last + 1}) : up_to(last);
   const Version after = std::max(last, spent);
-  Version skipped = 0;
-  Version end = after;
-  for (auto epoch = before.epochs_.rbegin(); epoch != before.epochs_.rend() && !epoch->jumps(); ++epoch) {
-    if (epoch->id == Epoch::kSkipped) skipped += end - epoch->after;
-    end = epoch->after;
-  }
-  return before.with(
-      {skipped == 0 ? plain_id(random) : id_after_skipping(skipped, random), after, after + 1});
+  const Version jump = before.latest_jump();
+  const bool skipped = std::ranges::any_of(
+      before.epochs_, [&](const Epoch& epoch) { return epoch.id == Epoch::kSkipped && epoch.first > jump; });
+  return before.with({skipped ? id_naming(jump, random) : plain_id(random), after, after + 1});
 }
 
 uint64_t Lineage::plain_id(uint64_t random) {
@@ -82,8 +77,8 @@ bool Lineage::contains(const Point& point) const { return point_at(point.version
 
 bool Lineage::abandons(const Point& point) const {
   if (contains(point)) return false;
-  const Version skipped = skipped_before(point.epoch);
-  return point.version - (skipped < point.version ? skipped : 0) < latest_jump();
+  const Version jump = latest_jump();
+  return point.version < jump || names_jump_before(point.epoch, jump);
 }
 
 Version Lineage::latest_jump(Version up_to) const {

@@ -51,7 +51,7 @@ class Lineage {
   [[nodiscard]] Point point_at(Version version) const;
   [[nodiscard]] bool contains(const Point& point) const;
   // Whether a restore or promotion dropped this version on purpose: it is not on this history, and is
-  // below the latest jump, or would be if its own history had skipped nothing since its last jump.
+  // below the latest jump, or was skipped to from before it.
   [[nodiscard]] bool abandons(const Point& point) const;
   // The version that the latest restore or promotion up to that one jumped to, or 0.
   [[nodiscard]] Version latest_jump(Version up_to = kVersionLimit) const;

@@ -39,7 +39,7 @@ TEST(Lineage, AReplacedPrimaryStaysAbandonedHoweverFarItSkips) {
   const Lineage promoted = kFirst.with({5, 50, kJump});
   const Lineage heir = promoted.with({6, kJump + 10, kJump + kHour});
   const Lineage rival = kFirst.with({6, 40, kJump + kHour});
-  for (const Version count : {2 * kHour, 24 * kHour, 24 * 100 * kHour}) {
+  for (const Version count : {2 * kHour, 24 * kHour, 24 * 100 * kHour, 24 * 10'000 * kHour}) {
     const Version spent = kJump + count;
     const Lineage skipped = promoted.with_run(11, kJump + 10, spent);
     const Lineage again = skipped.with_run(12, spent + 5, 0).with_run(13, spent + 9, spent + count);
@@ -62,6 +62,20 @@ TEST(Lineage, NoSkipMakesAHistoryAbandonItsOwnLostVersions) {
     const Point lost = promoted.with_run(count, 5000, 5000 + count).point_at(5001 + count);
     ASSERT_FALSE(promoted.abandons(lost)) << count;
     ASSERT_NE(Lineage::plain_id(lost.epoch), lost.epoch);
+  }
+}
+
+TEST(Lineage, OfTwoCloseJumpsOnlyTheEarlierIsAbandonedAfterAnySkip) {
+  constexpr Version kSpent = kVersionLimit / 2;
+  for (Version jump = 1'800'000'000'000'000; jump < 1'800'000'001'000'000; jump += 9973) {
+    const Lineage earlier = kFirst.with({5, 50, jump});
+    const Lineage later = kFirst.with({6, 50, jump + 300'000});
+    const auto skipped = [&](const Lineage& lineage) {
+      return lineage.with_run(jump, lineage.latest_jump(), kSpent).point_at(kSpent + 1);
+    };
+    ASSERT_TRUE(later.abandons(skipped(earlier)));
+    ASSERT_FALSE(earlier.abandons(skipped(earlier)));
+    ASSERT_FALSE(earlier.abandons(skipped(later)));
   }
 }
 
