@@ -28,13 +28,16 @@ After a promotion the distance is only as long as that primary has run. One that
 | Compare the two lineages' jumps | Right, but half of the places that ask have only a point: evidence, vouchers, notes and witnesses, in formats that 0.3.0 must read. |
 | The successor jumps again by itself | No. It could so abandon a third primary's commits, on a follower's word. |
 | A hash of the last jump in the epoch's id | No. It fails when the successor never had that jump. |
-| **The number of skipped versions in the epoch's id** | Chosen. One function changes, and the old rule holds for the number that the version would have had. |
+| The number of skipped versions in the epoch's id | Built first. The old rule then holds for the number that the version would have had. But 14 bits round it by one part in 8,000, and the error fences the successor. |
+| Round the skip up to what 14 bits can say | No. After a year's skips, two rollbacks within an hour would land on one version. |
+| **The last jump itself in the epoch's id, to a quarter of a second** | Chosen. It orders jumps, which a hash does not, and its error does not grow with the skip. |
 
-The count has 14 bits and is rounded down, so an error can only fence, and needs an absence 8,000 times as long as the primary's term. Such an id
-keeps 24 random bits, and one older id in two million passes for such a one.
+The count's error was thought to need an absence 8,000 times as long as the primary's term. But wrong clocks make skips huge: the history
+checker fenced a true primary within a minute of its first run with them. The jump takes 35 bits, and the id keeps 20 random ones. About one older id in 50,000 passes for such a one.
 
 I had assumed that a follower could take a snapshot of a lower version. No store does. So the successor skips past an abandoned version when it sees
-one, which also keeps it from reusing that number. A group does not skip: it is not fenced, but such a follower says `diverged` until it is restored.
+one, which also keeps it from reusing that number. A group skips by an entry whose record has no commits, so its format is unchanged and the skip is
+one write. An empty commit followed by a relabel was the first idea, but a crash between the two would have looked like a fork.
 A version that the successor never sees can be given out again, once it has made that many commits.
 
 ## Who counts as reached

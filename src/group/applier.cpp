@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "replica/stored_history.h"
+#include "store/committer.h"
 #include "store/disk/read_count.h"
 #include "store/logged_commits.h"
 
@@ -41,7 +42,8 @@ Error ask_later() {
 void apply_entry(Store& store, const Entry& entry, uint64_t& epoch) {
   if (entry.record.empty()) return;
   const Version first = LoggedCommits(entry.record).first;
-  if (entry.epoch != epoch && entry.version >= first) {
+  const bool skips = LoggedCommits(entry.record).reader.done();
+  if ((entry.epoch != epoch || skips) && entry.version >= first) {
     Label label = store.current()->label();
     if (entry.version > label.version) label = store.sync()->label();
     const auto history = StoredHistory::of(label);
@@ -49,6 +51,16 @@ void apply_entry(Store& store, const Entry& entry, uint64_t& epoch) {
     if (first <= label.version) {
       if (entry.version <= label.version && history->lineage->contains({entry.epoch, entry.version})) return;
       fail(Code::kCorrupt, "its store has another version {} than the group's log", first);
+    }
+    if (skips) {
+      if (first != label.version + 1)
+        fail(Code::kCorrupt, "its store ends at version {}, and the group's log skips from {}", label.version,
+             first);
+      const Lineage lineage = history->lineage->with({Epoch::kSkipped, label.version, first})
+                                  .with({entry.epoch, entry.version - 1, entry.version});
+      label.version = entry.version;
+      label.history = StoredHistory{history->key, std::make_shared<const Lineage>(lineage)}.encode();
+      return store.relabel(label, Leap::kSkip);
     }
     if (history->lineage->epochs().back().id != entry.epoch) {
       const Lineage lineage = history->lineage->with({entry.epoch, label.version, label.version + 1});
@@ -100,6 +112,12 @@ void Applier::submit(std::vector<Commit> commits, CommitDone done) {
   }
   for (size_t place = 0; place < commits.size(); ++place)
     arrived_.push_back({std::move(commits[place]), call, place});
+  summon();
+}
+
+void Applier::skip_past(Version version) {
+  const Lock lock(mutex_);
+  to_skip_ = std::max(to_skip_, version);
   summon();
 }
 
@@ -208,8 +226,9 @@ std::optional<Error> Applier::trouble() {
 }
 
 bool Applier::can_rehearse() const {
-  if (closed_ || paused_ || held_ || !admitted_ || suspended_ || arrived_.empty() || applied_ < opening_)
-    return false;
+  if (closed_ || paused_ || held_ || !admitted_ || suspended_ || applied_ < opening_) return false;
+  if (to_skip_ != 0) return proposed_.empty();
+  if (arrived_.empty()) return false;
   // A batch does not wait for a sync, as on a single primary, since each member gathers entries for its own.
   if (proposed_.size() >= (may_not_fit_ ? 1 : kMostProposals)) return false;
   size_t ahead = 0;
@@ -241,7 +260,8 @@ void Applier::work() {
     if (apply_trouble_) return again_after(tuning_.retry_interval);
   }
   apply_trouble_.reset();
-  if (can_rehearse() && !rehearse(lock)) {
+  if (to_skip_ != 0 && can_rehearse()) propose_skip(lock);
+  if (to_skip_ == 0 && can_rehearse() && !rehearse(lock)) {
     lock.unlock();
     return again_after(store.maintain() ? Duration() : kPoll);
   }
@@ -401,6 +421,21 @@ bool Applier::rehearse(Lock& lock) {
   }
   lock.lock();
   return true;
+}
+
+// With nothing proposed, the current version is the log's last.
+void Applier::propose_skip(Lock& lock) {
+  const Version last = hooks_.store().current()->version();
+  if (last > to_skip_) {
+    to_skip_ = 0;
+    return;
+  }
+  EntryPtr entry = std::make_shared<const Entry>(term_, std::max(to_skip_, last + 1) + 1,
+                                                 Committer::record_of_no_commits(last + 1), epoch_);
+  proposed_.push_back({entry});
+  lock.unlock();
+  hooks_.propose(std::move(entry));
+  lock.lock();
 }
 
 void Applier::end(const Batch& batch, const std::optional<Error>& error) {

@@ -42,6 +42,8 @@ class Applier {
   void expect_ids(bool expected) { expects_ids_ = expected; }
 
   void submit(std::vector<Commit> commits, CommitDone done);
+  // Before its next commits, whenever it takes any.
+  void skip_past(Version version);
   // Takes commits, and proposes them once the entry that opened the term has been applied.
   void open(Term term, uint64_t epoch, Index opening, size_t window_bytes);
   // Takes commits and holds them, until open() or close().
@@ -102,6 +104,7 @@ class Applier {
   void apply_next(Lock& lock);
   // Returns false if the next commit waits for the store to free some room.
   bool rehearse(Lock& lock);
+  void propose_skip(Lock& lock);
   // Those of the batch from `first` on go back to the head of the queue.
   void put_back(Batch& batch, std::vector<Commit>& commits, size_t first);
   void show(Lock& lock);
@@ -133,6 +136,7 @@ class Applier {
   Index opening_ = 0;
   size_t window_bytes_ = 0;
   std::deque<Waiting> arrived_;
+  Version to_skip_ = 0;  // until the store is past it
   bool rehearsing_ = false;
   const std::atomic<uint64_t>* writers_reads_ = nullptr;
   bool may_not_fit_ = false;  // beside the proposals, so the next batch waits for those

@@ -24,7 +24,7 @@ struct Place {
 struct Entry {
   Term term = 0;
   Version version = 0;  // of a store that has applied it
-  std::string record;   // for Store::apply_record, or empty
+  std::string record;   // for Store::apply_record, or empty; one with no commits skips to `version`
   uint64_t epoch = 0;   // of the versions that it makes; random for each term
   std::optional<Config> config;
 

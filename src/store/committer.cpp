@@ -324,6 +324,13 @@ void Committer::read_operations(Bytes record, const std::function<void(const Ope
   LoggedCommits(record).for_each([](Bytes, Bytes) {}, visit);
 }
 
+std::string Committer::record_of_no_commits(Version first) {
+  std::string record(bytes_of(Record::kCommits));
+  put_fixed(record, first);
+  put_fixed(record, uint64_t{0});  // no commit, so no time
+  return record;
+}
+
 bool Committer::pass_over(Bytes record) {
   const Version tip = tip_.snapshot()->version();
   const auto span = span_of(record);

@@ -97,6 +97,12 @@ bool Primary::contradicted_by(const SignedHeader& header) {
   return !explains(header.point) && header.signed_by(database_key());
 }
 
+bool Primary::must_skip_past(const SignedHeader& header) {
+  const auto current = current_place();
+  return current && header.point.version >= current->version() && current->lineage->abandons(header.point) &&
+         header.signed_by(database_key());
+}
+
 void Primary::fence_witness(const event::Any& contradiction) try {
   witness().apply_regardless(contradiction);
 } catch (const Error& error) {

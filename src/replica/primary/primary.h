@@ -80,6 +80,8 @@ class Primary : public Replica {
   bool explains(const Point& point);
   // Whether the header proves that this history has lost commits or was replaced.
   bool contradicted_by(const SignedHeader& header);
+  // Whether a replaced primary has skipped to that version, which this history has yet to pass.
+  bool must_skip_past(const SignedHeader& header);
   // The fence holds whatever the disk does. A failure to save it is logged, and it is saved later.
   void fence_witness(const event::Any& contradiction);
   // The store takes every version since its oldest id for one of this history. So a SINCE that is not, or
