@@ -33,8 +33,15 @@ A marker file would have stayed on the founder of a group, and a switchover woul
 are names in the list of revocations instead, which is already signed, replicated and backed up. They name the jump, or a trial restore that
 dials production would stop the real primary.
 
-It applies when the state directory is lost or copied, the operator does not vouch for the data, and no node that was *dialled* is as far as
-the backup. A caller may be the thief. A dialled node can be stale too: that is the same limit as promoting a stale follower.
+It applies when the state directory is lost or copied, unless the operator vouches for the copy and no later commit disproves that. At first a
+dialled node that was as far as the backup lifted it. That was a follower's word permitting: a revoked relay is just such a node, and cannot know of
+its own revocation. A restore without a jump names the first version that it skips. Holding after every move was weighed too, but the operator
+has only just vouched.
+
+## A ship that turns up after a restore
+
+A second restore cannot fetch from it, even if no client has committed. The primary and its followers are at the skip's empty version by then, and no store
+goes to a lower one. So they need a jump and a snapshot whichever command runs, and `backup` of the ship with `restore --from` already does that with no loss.
 
 ## Gaps in the abandoned file
 

@@ -86,6 +86,7 @@ class MemberNode final : public ReplicaNode {
       return root_.issue(name);
     });
   }
+  Version token_hold() override { return root_.source().token_gate().hold(); }
   void revoke_token(std::string name, Done<void> done) override {
     context().loop.post([this, name = std::move(name), done = std::move(done)]() mutable {
       member_.revoke(name, std::move(done));

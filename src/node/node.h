@@ -46,6 +46,8 @@ class Node {
   virtual void issue_token(std::string name, Done<std::string> done) = 0;
   // Ends once the revocation is durable here. It then spreads, and cuts the links that used such a token.
   virtual void revoke_token(std::string name, Done<void> done) = 0;
+  // The hold that keeps it from feeding followers, or 0: see replica/token_hold.h.
+  virtual Version token_hold() { return 0; }
 
   // Both need a primary, and end once it is durable there. The first takes an absent follower off the fleet's
   // list. The second stops a promoted primary from dialling the one that it replaced.

@@ -32,6 +32,7 @@ class PrimaryNode final : public ReplicaNode {
     once_serving(std::move(done), [this, name = std::move(name)](auto& done) { done(root_.issue(name)); });
   }
 
+  Version token_hold() override { return root_.source().token_gate().hold(); }
   void revoke_token(std::string name, Done<void> done) override {
     once_serving(std::move(done), [this, name = std::move(name)](auto& done) {
       root_.revoke(name);

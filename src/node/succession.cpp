@@ -81,13 +81,12 @@ class Succession {
       fail(Code::kConflict, "commits after version {} may be lost: {}", plan.kept.version, words);
   }
 
-  // An operator who abandons nothing vouches for the directory. A caller may be the very thief.
+  // No node's word can rule that out: it may have been away, or be the very thief. An operator who abandons
+  // nothing vouches for the copy being the newest, which later commits disprove.
   [[nodiscard]] bool may_have_forgotten_revocations() const {
-    const auto knows_as_much = [&](const SurveyedNode& node) {
-      return !node.address.empty() && node.highest_signed >= began_at_;
-    };
-    return last_hold_stands(plan_.revoked) ||
-           (plan_.may_be_old && std::ranges::none_of(findings_.nodes, knows_as_much));
+    const bool vouched_for = plan_.fetching == Fetching::kOwnHistory && !options_.abandon &&
+                             !plan_.has_fetched && plan_.kept.version == began_at_;
+    return last_hold_stands(plan_.revoked) || (plan_.may_be_old && !vouched_for);
   }
 
   [[nodiscard]] Findings ask(Survey::Errand errand) const {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "replica/stored_history.h"
@@ -12,34 +13,41 @@ namespace {
 constexpr std::string_view kStart = ".unconfirmed.";
 
 std::set<Version> all_holds(const Revocations& list) {
-  std::set<Version> jumps;
+  std::set<Version> holds;
   for (const std::string_view name : list.names()) {
-    Version jump = 0;
-    if (name.starts_with(kStart)) std::from_chars(name.begin() + kStart.size(), name.end(), jump);
-    if (jump != 0) jumps.insert(jump);
+    Version hold = 0;
+    if (name.starts_with(kStart)) std::from_chars(name.begin() + kStart.size(), name.end(), hold);
+    if (hold != 0) holds.insert(hold);
   }
-  return jumps;
+  return holds;
 }
 
 }  // namespace
 
-Version jump_of(const Label& label) {
-  const auto history = StoredHistory::of(label);
-  return history ? history->lineage->latest_jump() : 0;
-}
-
-std::string start_of_hold(Version jump) { return fmt::format("{}{}", kStart, jump); }
-std::string end_of_hold(Version jump) { return fmt::format(".confirmed.{}", jump); }
+std::string start_of_hold(Version hold) { return fmt::format("{}{}", kStart, hold); }
+std::string end_of_hold(Version hold) { return fmt::format(".confirmed.{}", hold); }
 
 std::set<Version> standing_holds(const Revocations& list) {
-  std::set<Version> jumps = all_holds(list);
-  std::erase_if(jumps, [&](Version jump) { return list.names().contains(end_of_hold(jump)); });
-  return jumps;
+  std::set<Version> holds = all_holds(list);
+  std::erase_if(holds, [&](Version hold) { return list.names().contains(end_of_hold(hold)); });
+  return holds;
+}
+
+Version hold_on(const Label& label, const std::set<Version>& holds) {
+  const auto history = StoredHistory::of(label);
+  if (!history) return 0;
+  const Lineage& lineage = *history->lineage;
+  const Version jump = lineage.latest_jump();
+  const auto binding = std::ranges::find_if(holds, [&](Version hold) {
+    const bool skipped = hold == label.version + 1 || lineage.point_at(hold).none();
+    return hold == jump || (hold > jump && skipped);
+  });
+  return binding == holds.end() ? 0 : *binding;
 }
 
 bool last_hold_stands(const Revocations& list) {
-  const std::set<Version> jumps = all_holds(list);
-  return !jumps.empty() && !list.names().contains(end_of_hold(*jumps.rbegin()));
+  const std::set<Version> holds = all_holds(list);
+  return !holds.empty() && !list.names().contains(end_of_hold(*holds.rbegin()));
 }
 
 }  // namespace tidemark

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/offline/offline.h"
+#include "replica/token_hold.h"
 
 namespace tidemark::fleet_test {
 
@@ -165,6 +166,13 @@ bool Fleet::all_in_step(Duration limit) {
   return std::ranges::all_of(hosts, [&](const Host& host) {
     return !host.node || &host == primary || in_step(host, end - world.clock.now());
   });
+}
+
+void Fleet::confirm_tokens() {
+  const Version hold = primary->node->token_hold();
+  EXPECT_NE(hold, 0);
+  primary->node->revoke_token(end_of_hold(hold), [](const auto& result) { EXPECT_TRUE(result); });
+  EXPECT_TRUE(within(5s, [&] { return primary->node->token_hold() == 0; }));
 }
 
 void Fleet::expect_all_exact(Duration limit) {

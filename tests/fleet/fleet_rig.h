@@ -75,6 +75,8 @@ class Fleet : public testing::Test {
   [[nodiscard]] bool all_in_step(Duration limit = 10s);
   // Ends the churn, and checks that every running follower gets to the primary's very contents.
   void expect_all_exact(Duration limit = 60s);
+  // Checks that the primary's tokens are on hold, and ends that.
+  void confirm_tokens();
 
   // Shows each frame of that kind to `change`, which may alter it.
   template <class T>

@@ -227,6 +227,7 @@ TEST_F(MachinePutBack, ARestoreTakesADeltaFromAShipThatCalls) {
   EXPECT_LT(bytes, 20'000);
   EXPECT_EQ(tried.unheard, "\"heir\"");
   start_primary(first);
+  confirm_tokens();
   start(heir);
   write();
   expect_all_exact();
@@ -268,6 +269,9 @@ TEST_F(MachinePutBack, WheneverThePowerFailsTheRestoreCanBeRunAgain) {
     first.disk.set_fault_hook({});
     const Tried again = attempt(restore_primary, first, {}, 4s);
     ASSERT_EQ(again.from, last) << operations << again.refusal;
+    start_primary(first);
+    ASSERT_NE(first.node->token_hold(), 0) << operations;
+    lose_power(first);
     if (done) break;
   }
 }

@@ -22,10 +22,11 @@ class TokenGate {
   }
 
   // From any thread. A member's history can change while it runs.
-  [[nodiscard]] bool shut() const {
+  [[nodiscard]] Version hold() const {
     const std::lock_guard lock(mutex_);
-    return !holds_.empty() && holds_.contains(jump_of(replica_.status().label));
+    return holds_.empty() ? 0 : hold_on(replica_.status().label, holds_);
   }
+  [[nodiscard]] bool shut() const { return hold() != 0; }
 
   [[nodiscard]] std::optional<Refusal> refusal() const {
     if (!shut()) return std::nullopt;

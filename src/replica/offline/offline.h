@@ -39,7 +39,7 @@ struct Restored {
 struct Approval {
   Version highest = 0;  // that any node has shown
   Revocations revoked;
-  bool hold_tokens = false;  // if it jumps: see replica/token_hold.h
+  bool hold_tokens = false;  // see replica/token_hold.h
 };
 
 struct RestoreChecks {

@@ -101,7 +101,11 @@ class StoppedNode {
     if (!goes_back || standing().state() == Standing::State::kCopied)
       planned.fetching = Fetching::kOwnHistory;
     if (standing().was_follower()) planned.doubt = "this directory was last a follower's";
+    if (was_member()) planned.doubt = "this directory was last a member's";
     planned.may_be_old = may_be_old();
+    // A crash can leave it ahead too, but not signed.
+    const Point shown = standing().record().shown;
+    planned.has_fetched = signed_ && !shown.none() && held_.version > shown.version;
     return planned;
   }
 
@@ -153,7 +157,8 @@ class StoppedNode {
 
   // Before the data gets that label, so that no interruption leaves a node that serves revoked tokens.
   void save_revocations(Approval approval, const Label& label, const PrimaryKey& key) {
-    if (approval.hold_tokens && skip_to_ == 0) approval.revoked.revoke(start_of_hold(label.version), key);
+    if (approval.hold_tokens && hold_on(label, standing_holds(approval.revoked)) == 0)
+      approval.revoked.revoke(start_of_hold(label.version + (skip_to_ == 0 ? 0 : 1)), key);
     SavedRevocations(environment_.disk, options_, key_).add(approval.revoked);
   }
 
@@ -196,8 +201,7 @@ class StoppedNode {
     witness_->apply(event::Restored{primary, history.lineage->point_at(label.version), label.restore_id,
                                     history.header, skip_to_, environment_.random.next()});
     return {primary, from, label.version, label.restore_id,
-            holds_tokens(SavedRevocations(environment_.disk, options_, key_).read(),
-                         history.lineage->latest_jump())};
+            hold_on(label, standing_holds(SavedRevocations(environment_.disk, options_, key_).read())) != 0};
   }
 
   [[nodiscard]] Position sign(const PrimaryKey& key) const {
@@ -221,10 +225,16 @@ class StoppedNode {
            standing().state() == Standing::State::kCopied || only_seeded();
   }
 
-  // Whether its witness is a primary's and sound, and knows of every jump that is kept.
+  // Its group may have gone on without it.
+  [[nodiscard]] bool was_member() const {
+    return std::ranges::any_of(marks_beside(witness_file_.path()),
+                               [&](const Path& mark) { return environment_.disk.exists(mark); });
+  }
+
+  // Whether its witness is a lone primary's and sound, and knows of every jump that is kept.
   [[nodiscard]] bool led_to(const Kept& kept) const {
     const Standing::State state = standing().state();
-    return (state == Standing::State::kLeading || state == Standing::State::kFenced) &&
+    return (state == Standing::State::kLeading || state == Standing::State::kFenced) && !was_member() &&
            kept.lineage->latest_jump() <= standing().record().shown.version;
   }
 

@@ -146,7 +146,7 @@ void RespConnection::token(Arguments request) {
   } else if (named && is_word(request[1], "REVOKE")) {
     revoke(std::string(request[2]));
   } else if (!named && is_word(request[1], "CONFIRM")) {
-    revoke(end_of_hold(jump_of(node.replica().status().label)));
+    revoke(end_of_hold(node.token_hold()));
   } else {
     fail(Code::kInvalid, "syntax error; write TOKEN ISSUE name, TOKEN REVOKE name or TOKEN CONFIRM");
   }

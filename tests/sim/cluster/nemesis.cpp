@@ -47,6 +47,7 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
     add_some({&Nemesis::damage_what_a_follower_holds, &Nemesis::damage_what_no_follower_holds});
   if (std::ranges::count(plan.faults, &Nemesis::damage_what_no_follower_holds) > 0)
     plan.settings.replica.unshipped_log_share = 1e6;
+  add_some({&Nemesis::copy_the_primary_back});
   return plan;
 }
 

@@ -61,6 +61,7 @@ class Nemesis {
   void carry_a_delta(Machine& machine);
   void use_an_old_disk(Machine& machine);
   void fool_the_primary(const SimDisk& copy);
+  void copy_the_primary_back(Machine& machine);
   void wipe(Machine& machine);
   void restore_a_backup(Machine& machine);
   void replace_primary(Machine& machine);

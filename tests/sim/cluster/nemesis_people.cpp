@@ -152,6 +152,33 @@ void Nemesis::fool_the_primary(const SimDisk& copy) {
   cluster_.writer.resume();
 }
 
+// File by file, at once or after more commits. A restore that has them all must cost the followers nothing.
+void Nemesis::copy_the_primary_back(Machine& /*machine*/) {
+  Machine& primary = cluster_.primary();
+  if (primary.damaged || cluster_.version(primary) == 0) return;
+  take_down(primary);
+  for (const Path& directory : {kDataDirectory, kStateDirectory}) primary.flush(directory);
+  SimDisk copy;
+  copy.copy_tree(primary.disk, "/", "/");
+  if (random_.chance(0.6)) {
+    cluster_.start(primary);
+    cluster_.run_for(draw_span() / 4);
+    cluster_.writer.pause();
+    cluster_.run_for(draw_span());
+    take_down(primary);
+    cluster_.writer.resume();
+  }
+  const Version shown = primary.newest_held();
+  primary.disk.copy_tree(copy, "/", "/");
+  primary.disk.touch_tree("/");
+  if (vouch_for_primary(cluster_).value_or(0) < shown) {
+    rescue_primary();
+  } else {
+    cluster_.start(primary);
+  }
+  for (int tries = 0; tries < 20 && !confirm_tokens(cluster_); ++tries) cluster_.run_for(1s);
+}
+
 void Nemesis::wipe(Machine& machine) {
   if (machine.is_primary) return;
   take_down(machine);

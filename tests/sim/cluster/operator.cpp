@@ -1,8 +1,7 @@
 #include "sim/cluster/operator.h"
 
-#include <ranges>
-
 #include "replica/offline/offline.h"
+#include "replica/token_hold.h"
 
 namespace tidemark::sim {
 namespace {
@@ -49,15 +48,6 @@ std::optional<std::string> download(Cluster& cluster, Machine& from,
   }
   from.download.reset();
   return file;
-}
-
-// By what was done to the fleet, since the primary's own rows would also excuse an address lost for no
-// reason.
-bool may_lack_address(const Cluster& cluster, const std::string& name) {
-  const auto began_without = cluster.machines | std::views::drop(cluster.settings.relays + 1);
-  const auto happened = [&](const char* fault) { return cluster.tally.contains(fault); };
-  return std::ranges::count(began_without, name, &Machine::name) > 0 ||
-         std::ranges::any_of(std::array{"rotten files", "spells of failed reads", "old disks"}, happened);
 }
 
 }  // namespace
@@ -116,6 +106,38 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
   });
   machine.disk.remove_tree(file.parent_path());
   return done;
+}
+
+std::optional<Version> vouch_for_primary(Cluster& cluster) {
+  Machine& primary = cluster.primary();
+  const auto wait_until = [&](const std::function<bool()>& condition) {
+    expect(cluster.run_until(condition, 10min), "a restore never ended:{}", cluster.describe());
+  };
+  cluster.auditor.node_restored(primary.name);
+  cluster.auditor.log_harmed();
+  std::optional<Version> kept;
+  cluster.excusing(primary, [&] {
+    try {
+      const Succeeded done = restore_primary(primary.start_command(wait_until), primary.options,
+                                             Founding::of(cluster.settings.geometry).key, {});
+      cluster.note(done.fetched ? "restores that fetched" : "restores without force", primary.name);
+      kept = done.from;
+    } catch (const Error& error) {
+      if (error.code() != Code::kConflict) throw;
+      cluster.note("restores that might have lost commits", error.what());
+    }
+  });
+  cluster.stop(primary, Stop::kClean);
+  return kept;
+}
+
+bool confirm_tokens(Cluster& cluster) {
+  Machine& primary = cluster.primary();
+  if (primary.node() == nullptr) return false;
+  const Version hold = primary.node()->token_hold();
+  return hold == 0 || await<void>(cluster, primary, [&](auto done) {
+                        primary.node()->revoke_token(end_of_hold(hold), std::move(done));
+                      }).has_value();
 }
 
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers) {

@@ -13,6 +13,10 @@ std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to)
 
 // Without a backup, accepts what is in the directory. Returns whether it got through.
 bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string>& backup);
+// The primary's, without --force. Returns the version that it keeps, unless it is refused.
+std::optional<Version> vouch_for_primary(Cluster& cluster);
+// Returns false if a fault got in the way.
+bool confirm_tokens(Cluster& cluster);
 // The old primary must be stopped. The successor first catches up from the peers, if any are given.
 // Without `peers`, not even an empty list, nobody is asked and nothing is refused for what others hold.
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers);
