@@ -60,8 +60,10 @@ void Takeover::tick_as_standby(const Contact* primary) {
   const Duration waited = core_.context.now() - order_->given;
   // One that has just lost its quorum asks for promises a little longer.
   if (primary != nullptr && waited > (order_->passed_on ? 2 * tuning.patience : 4 * tuning.silence)) {
-    return refuse(fmt::format("{} is the primary, and answers; use `tidemark switchover`, or stop it first",
-                              primary->name));
+    return refuse(
+        fmt::format("{} is the primary, and answers; use `tidemark switchover`, or if it takes no commits, "
+                    "see `tidemark status` there",
+                    primary->name));
   }
   if (waited > (order_->passed_on ? 2 : 1) * tuning.patience) return refuse(why_not(*order_));
   const auto& ahead = election_.ahead();

@@ -16,8 +16,9 @@ void require_database(Disk& disk, const Path& directory) {
 void require_no_member(Disk& disk, const Path& directory) {
   if (!disk.exists(directory / kMemberFile)) return;
   fail(Code::kInvalid,
-       "{} is a member's of a group, so start it with --group. `tidemark group dissolve` takes out a group's "
-       "last member. If the group's majority is gone for good, `tidemark restore --force` does",
+       "{} is a member's of a group, so start it with --group; `tidemark takeover` then makes it the "
+       "primary. `tidemark group dissolve` takes out a group's last member. If too many are gone for a "
+       "takeover, `tidemark restore --force` does",
        directory.string());
 }
 
