@@ -39,10 +39,28 @@ Takeovers with etcd's leader killed too, alternately, 12 in each run (`bench tak
 | Now | 1,240 and 1,359 | 2,567 and 2,524 |
 
 I had expected those to need the repeats. They do not, probably since a claim reads first, and that read ends when etcd has a new leader.
-A leader that dies between the read and the write should now cost 7 s. That was not seen, and was not provoked.
+A leader that dies between the read and the write is another matter: see below.
 
 **Wrong guesses.** With the last answer remembered I thought takeovers safe from name servers. One took 5.8 s: standbys had never looked
 each other up. They now do so every 2 s. The pile of logins had a second cause, too: a token was dropped at any error, even
 "over quota" or another server's answering first.
 
 **The price.** A frozen etcd shows in status after about 10 s, not 3. A link that needs over 10 s loses its first try.
+
+## Other inputs, tried by someone else
+
+| One run each, each change having its own script | 0.3.0 | The above | Now |
+|---|---|---|---|
+| etcd's leader freezes with both standbys' claims; it has another after 2.7 s | 3.2 s | 9.5 s | 3.2 s |
+| A link returns, after a tunnel that was refused in 9 s | 0.5 s | 6.1 s | 0.5 s |
+| The same, after one that opened in 9 s | 2.8 s | 17.4 s | 1.7 s |
+| A name's first address is frozen: two followers are fed | Never | Never | 3.0 s |
+| The name server denies every name: a takeover, and a follower back | Never | Never | 1.1 s |
+
+My first script for the claim passed, since only one standby's write was lost and the other took over. Repeating every 100 ms again would load
+an etcd that is only slow. Instead a write that is overdue is accompanied by reads, one at a time, whose headers tell of a new leader.
+With one URL there are none, so behind a load balancer that case still costs 7 s.
+
+Racing a name's addresses through the whole handshake was not built: each slow link would pay for several. Preferring the address that worked last
+was not built either, since a replaced primary shakes hands well. A denial is still believed for etcd, commands and a proxy with a login,
+which would send a password to whoever has the old address now.

@@ -26,6 +26,18 @@ inline std::string without_logins(std::string message) {
   return message;
 }
 
+// Of an unknown option it gives only the name, since that may be --password.
+inline std::string failure_message(const CLI::App* app, const CLI::Error& error) {
+  if (dynamic_cast<const CLI::ExtrasError*>(&error) != nullptr) {
+    for (const std::string& word : app->remaining(true)) {
+      if (word.starts_with('-') && word != "-" && word != "--")
+        return CLI::FailureMessage::simple(
+            app, CLI::ExtrasError({without_logins(word.substr(0, word.find('=')))}));
+    }
+  }
+  return without_logins(CLI::FailureMessage::simple(app, error));
+}
+
 // The option that a word such as --name, --name=hq or -o names, or null.
 inline const CLI::Option* option_named_by(const CLI::App& command, const std::string& word) {
   return word.starts_with('-') ? command.get_option_no_throw(word.substr(0, word.find('='))) : nullptr;

@@ -428,9 +428,7 @@ int run_command_line(int argc, const char* const* argv) {
   root.get_formatter()->column_width(34);
   root.set_version_flag("--version", "tidemark " TIDEMARK_VERSION);
   root.require_subcommand(0, 1);
-  root.failure_message([](const App* app, const CLI::Error& error) {
-    return without_logins(CLI::FailureMessage::simple(app, error));
-  });
+  root.failure_message(failure_message);
   add_node_commands(root);
   add_recovery_commands(root);
   add_give_up_command(root);

@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "history/openssl.h"
+#include "net/address_order.h"
 #include "net/connect_race.h"
 #include "net/lookup.h"
 
@@ -70,9 +71,12 @@ std::vector<Tcp::endpoint> look_up(const std::string& address, const ClientOptio
   }
 }
 
+}  // namespace
+
 // The socket does not block.
-BIO* connect_to(const std::string& address, const ClientOptions& options) {
-  const std::vector<Tcp::endpoint> endpoints = look_up(address, options);
+BIO* ClientSocket::connect(const ClientOptions& options) {
+  std::vector<Tcp::endpoint> endpoints = look_up(address_, options);
+  if (options.order != nullptr) options.order->arrange(endpoints);
   asio::io_context io;
   boost::system::error_code error;
   std::optional<Tcp::socket> socket;
@@ -86,7 +90,7 @@ BIO* connect_to(const std::string& address, const ClientOptions& options) {
   // The kernel tries the first ever more rarely, so it would find out late that a link has come back.
   const auto first = knock();
   std::shared_ptr<ConnectRace> latest;
-  await(address, options, [&, next = Instant::clock::now() + 2 * kKnockAgain]() mutable {
+  await(address_, options, [&, next = Instant::clock::now() + 2 * kKnockAgain]() mutable {
     if (Instant::clock::now() >= next) {
       latest = knock();
       next = Instant::clock::now() + kKnockAgain;
@@ -94,7 +98,12 @@ BIO* connect_to(const std::string& address, const ClientOptions& options) {
     io.run_for(kGlance);
     return socket.has_value();
   });
-  if (error) throw ConnectionError(Code::kIo, "cannot connect to {}: {}", address, error.message());
+  if (error) throw ConnectionError(Code::kIo, "cannot connect to {}: {}", address_, error.message());
+  if (options.order != nullptr) {
+    const Tcp::endpoint winner = socket->remote_endpoint(error);
+    options.order->put_last(winner);
+    restore_address_ = [order = options.order, winner] { order->restore(winner); };
+  }
   socket->non_blocking(true);
   socket->set_option(Tcp::no_delay(true));
   socket->set_option(Tcp::socket::keep_alive(true));
@@ -104,12 +113,10 @@ BIO* connect_to(const std::string& address, const ClientOptions& options) {
   return bio;
 }
 
-}  // namespace
-
 void ClientSocket::FreeChain::operator()(BIO* chain) const { BIO_free_all(chain); }
 
 ClientSocket::ClientSocket(std::string address, const ClientOptions& options)
-    : address_(std::move(address)), chain_(connect_to(address_, options)), hint_(options.hint) {
+    : address_(std::move(address)), chain_(connect(options)), hint_(options.hint) {
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   ERR_clear_error();
@@ -121,6 +128,8 @@ void ClientSocket::start_tls(const ClientOptions& options) {
   require_openssl(context && SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) == 1, "use TLS");
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
   SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
+  // Or OpenSSL would wait for a key's passphrase on standard input.
+  SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return 0; });
   if (options.tls_ca_file.empty()) {
     SSL_CTX_set_default_verify_paths(context.get());
   } else if (SSL_CTX_load_verify_file(context.get(), options.tls_ca_file.c_str()) != 1) {

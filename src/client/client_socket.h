@@ -13,6 +13,8 @@ struct bio_st;
 
 namespace tidemark {
 
+class AddressOrder;
+
 struct ClientOptions {
   std::string password;
   bool tls = false;
@@ -23,6 +25,8 @@ struct ClientOptions {
   std::chrono::milliseconds timeout = std::chrono::seconds(60);
   // If set, it is called often while connecting, and may throw to end that.
   std::function<void()> while_connecting;
+  // If set, an address that takes the connection goes last there, until note_good_answer().
+  AddressOrder* order = nullptr;
   // Added to the error if the server closes the connection without a word.
   Bytes hint = "Is that its --listen address, and does it need TLS?";
 };
@@ -45,6 +49,7 @@ class ClientSocket {
   size_t read_some(std::span<char> into);
   // Waits until there may be input or, if `to_write`, room for output. False if the time ran out.
   bool wait(bool to_write, std::chrono::nanoseconds limit);
+  void note_good_answer() const { restore_address_(); }
 
   [[nodiscard]] const std::string& address() const { return address_; }
   [[nodiscard]] int descriptor() const;
@@ -54,11 +59,13 @@ class ClientSocket {
     void operator()(bio_st* chain) const;
   };
 
+  bio_st* connect(const ClientOptions& options);
   void start_tls(const ClientOptions& options);
   void finish_connecting(const ClientOptions& options);
   size_t moved_or_zero(int result, size_t moved);
 
   std::string address_;
+  std::function<void()> restore_address_ = [] {};
   std::unique_ptr<bio_st, FreeChain> chain_;
   Bytes hint_;  // until the server has answered
 };

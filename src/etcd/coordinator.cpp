@@ -1,6 +1,7 @@
 // A request goes to the server that answered last. Once it has taken twice as long as usual it goes to the
 // next as well, since a takeover must not wait for a server that died with the primary. No server is asked
-// again while it may still answer. The request fails once every server has failed it.
+// again while it may still answer, unless etcd has changed its leader. The request fails once every server
+// has failed it.
 #include "etcd/coordinator.h"
 
 #include <fmt/ranges.h>
@@ -39,6 +40,11 @@ Coordinator::Value value_in(const Json& range) {
   return value;
 }
 
+uint64_t term_in(const Json& reply) {
+  const boost::json::value* term = reply.at("header").as_object().if_contains("raft_term");
+  return term == nullptr ? 0 : std::stoull(term->as_string().c_str());
+}
+
 class EtcdCoordinator final : public Coordinator {
  public:
   EtcdCoordinator(const std::vector<std::string>& urls, const std::string& key, const Access& access)
@@ -68,7 +74,8 @@ class EtcdCoordinator final : public Coordinator {
       const Value found = value_in(reply.at("responses").at(0).at("response_range").as_object());
       return found.revision > revision && found.bytes == bytes;
     };
-    ask<bool>("/v3/kv/txn", std::move(transaction), was_replaced, std::move(done));
+    const auto request = ask<bool>("/v3/kv/txn", std::move(transaction), was_replaced, std::move(done));
+    if (servers_.size() > 1) loop_->post([this, request] { resend_after_election(request, term_); });
   }
 
  private:
@@ -89,13 +96,27 @@ class EtcdCoordinator final : public Coordinator {
   using RequestPtr = std::shared_ptr<Request<T>>;
 
   template <class T>
-  void ask(Bytes path, Json body, std::function<T(const Json&)> decode, Done<T> done) {
+  RequestPtr<T> ask(Bytes path, Json body, std::function<T(const Json&)> decode, Done<T> done) {
     auto request = std::make_shared<Request<T>>(path, std::move(body), std::move(decode), std::move(done));
     loop_->post([this, request] {
       const Duration head_start = std::max(kNextTry, 2 * usual_[request->path]);
       request->due.resize(servers_.size());
       for (size_t turn = 0; turn < servers_.size(); ++turn)
         try_after(head_start * static_cast<int>(turn), request, (last_to_answer_ + turn) % servers_.size());
+    });
+    return request;
+  }
+
+  // A server that passed a write on to a leader that then died holds it for 7 s, long after the election.
+  void resend_after_election(const RequestPtr<bool>& write, uint64_t term) {
+    const Duration pause =
+        std::max({2 * kNextTry, 2 * usual_[write->path], (Instant::clock::now() - write->began) / 8});
+    loop_->post_after(pause, [this, write, term] {
+      if (write->ended) return;
+      read([this, write, term](const std::expected<Value, Error>& /*value*/) {
+        if (term != 0 && term_ > term) try_after({}, write, last_to_answer_);
+        resend_after_election(write, term_);
+      });
     });
   }
 
@@ -116,15 +137,16 @@ class EtcdCoordinator final : public Coordinator {
     tries_->post([this, request, server] {
       const Instant began = Instant::clock::now();
       try {
-        T answer = request->decode(
-            servers_[server].call(request->path, request->body, [&] { return !request->ended; }));
-        loop_->post(
-            [this, request, server, answer = std::move(answer), took = Instant::clock::now() - began] {
-              if (request->ended.exchange(true)) return;
-              last_to_answer_ = server;
-              usual_[request->path] = took;
-              std::exchange(request->done, nullptr)(answer);
-            });
+        const Json reply =
+            servers_[server].call(request->path, request->body, [&] { return !request->ended; });
+        loop_->post([this, request, server, answer = request->decode(reply), term = term_in(reply),
+                     took = Instant::clock::now() - began] {
+          if (request->ended.exchange(true)) return;
+          last_to_answer_ = server;
+          term_ = term;
+          usual_[request->path] = took;
+          std::exchange(request->done, nullptr)(answer);
+        });
       } catch (const std::exception& error) {
         loop_->post(
             [this, request, server, why = std::string(error.what())] { note_failure(request, server, why); });
@@ -150,6 +172,7 @@ class EtcdCoordinator final : public Coordinator {
   const std::string key_;
   std::deque<Gateway> servers_;
   size_t last_to_answer_ = 0;
+  uint64_t term_ = 0;                // etcd's own, in the last answer
   std::map<Bytes, Duration> usual_;  // what the last answer took, by path
   const std::unique_ptr<Executor> loop_ = system_scheduler().make_executor("etcd", 1);
   const std::unique_ptr<Executor> tries_ = system_scheduler().make_executor("etcd calls", kMostTriesAtOnce);
@@ -160,6 +183,9 @@ class EtcdCoordinator final : public Coordinator {
 std::unique_ptr<Coordinator> make_coordinator(const std::vector<std::string>& urls, const std::string& group,
                                               const Access& access) {
   if (urls.empty()) fail(Code::kInvalid, "a group needs the URL of an etcd server");
+  // Before any URL is named in an error, since a comma in a password splits it over two.
+  if (std::ranges::any_of(urls, [](const std::string& url) { return url.contains('@'); }))
+    fail(Code::kInvalid, "an etcd URL may hold no credentials; give --etcd-user and --etcd-password-file");
   return std::make_unique<EtcdCoordinator>(urls, "/tidemark/" + group, access);
 }
 

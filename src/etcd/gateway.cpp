@@ -63,8 +63,6 @@ http::response<http::string_body> exchange(ClientSocket& socket, Bytes message,
 
 Gateway::Gateway(std::string url, const Access& access)
     : url_(std::move(url)), user_(access.user), password_(access.password) {
-  if (url_.contains('@'))
-    fail(Code::kInvalid, "an etcd URL may hold no credentials; give --etcd-user and --etcd-password-file");
   const bool tls = url_.starts_with("https://");
   if (url_.ends_with('/')) url_.pop_back();
   if (tls || url_.starts_with("http://")) address_ = url_.substr(url_.find("//") + 2);
@@ -77,6 +75,7 @@ Gateway::Gateway(std::string url, const Access& access)
                  .tls_ca_file = access.ca_file,
                  .tls_cert_file = access.cert_file,
                  .tls_key_file = access.key_file,
+                 .order = &order_,
                  .hint = "Is that etcd's client URL, and does it need https or a certificate?"};
 }
 
@@ -141,6 +140,7 @@ boost::json::object Gateway::post(Bytes path, const boost::json::object& request
       if (Instant::clock::now() - sent > options.timeout) fail(Code::kTimeout, "no answer in time");
     });
     patience_.note(Instant::clock::now() - sent);
+    if (response.result() == http::status::ok) socket.note_good_answer();
   } catch (const Error& error) {
     if (error.code() == Code::kTimeout) patience_.note(options.timeout);
     throw;

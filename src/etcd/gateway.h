@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "client/client_socket.h"
+#include "net/address_order.h"
 #include "net/patience.h"
 
 namespace tidemark::etcd {
@@ -55,6 +56,7 @@ class Gateway {
   std::string user_;
   std::string password_;
   Patience patience_{kLeastPatience};
+  AddressOrder order_;
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
   Login login_;  // under way or done; under mutex_

@@ -41,9 +41,10 @@ void Dialer::hang_up(const CallerPtr& caller) {
 Dialer::Attempt& Dialer::begin() {
   const auto connection = std::make_shared<TlsConnection>(Tcp::socket(executor_), context_, patience_);
   const uint64_t number = next_number_++;
-  connection->dial(address_, [self = shared_from_this(), number](const std::optional<Error>& failure) {
-    self->ended(number, failure);
-  });
+  connection->dial(address_, order_,
+                   [self = shared_from_this(), number](const std::optional<Error>& failure) {
+                     self->ended(number, failure);
+                   });
   return attempts_.emplace_back(number, connection->began(), connection);
 }
 
@@ -66,11 +67,12 @@ void Dialer::ended(uint64_t number, const std::optional<Error>& failure) {
   const auto connection = found->connection.lock();
   std::list<CallerPtr> callers = std::move(found->callers);
   attempts_.erase(found);
-  if (!failure || failure->code() != Code::kTimeout) usual_ = connection->handshake_time().value_or(usual_);
   if (failure) {
     for (const CallerPtr& caller : callers) caller->failed(*failure);
     return;
   }
+  const Duration before = std::exchange(last_handshake_, connection->handshake_time().value_or(usual_));
+  usual_ = std::min(before, last_handshake_);
   for (Attempt& other : attempts_) {
     other.needless = true;
     if (callers.empty() && !other.callers.empty())

@@ -48,7 +48,10 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   ConnectionContext& context_;
   const std::string address_;
   const std::shared_ptr<Patience> patience_;
-  Duration usual_;                 // what the last attempt took, once it had connected
+  const std::shared_ptr<AddressOrder> order_ = std::make_shared<AddressOrder>();
+  // The shorter of the last two handshakes, since one may have waited out a break in the link.
+  Duration usual_;
+  Duration last_handshake_ = usual_;
   std::vector<Attempt> attempts_;  // oldest first
   uint64_t next_number_ = 0;
 };

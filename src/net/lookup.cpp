@@ -18,12 +18,13 @@ constexpr unsigned kMostAtOnce = 64;
 constexpr size_t kMostNames = 4096;
 
 struct Answer {
-  Hosts hosts;
-  std::string failure;  // if there are none
+  Hosts hosts;  // after a failure, the earlier ones
+  std::string failure;
+  bool denied = false;
   bool prompt = true;
 };
 
-Answer resolve(const std::string& name, const Hosts& earlier) {
+Answer resolve(const std::string& name, const Answer& earlier) {
   const Instant began = Instant::clock::now();
   boost::asio::io_context unused;
   boost::system::error_code error;
@@ -31,10 +32,11 @@ Answer resolve(const std::string& name, const Hosts& earlier) {
   for (const auto& entry :
        ip::tcp::resolver(unused).resolve(name, "0", ip::tcp::resolver::numeric_service, error))
     answer.hosts.push_back(entry.endpoint().address());
+  if (error) answer = earlier;
   if (error == boost::asio::error::host_not_found) {
     answer.failure = "unknown host";
+    answer.denied = true;
   } else if (error) {
-    answer.hosts = earlier;
     answer.failure =
         error == boost::asio::error::host_not_found_try_again ? "no name server answers" : error.message();
   }
@@ -49,7 +51,7 @@ struct Lookup::Question {
     return answer.valid() && answer.wait_until(end) == std::future_status::ready;
   }
 
-  Hosts earlier;
+  Answer earlier;
   Instant earlier_serves_from;
   std::shared_future<Answer> answer;  // none for a numeric address
 };
@@ -64,9 +66,9 @@ class Lookup::Names {
     if (question && !question->answered_by({})) return question;
 
     const Answer last = question ? question->answer.get() : Answer();
-    std::packaged_task<Answer()> task([name, last] { return resolve(name, last.hosts); });
-    question = std::make_shared<Question>(
-        last.hosts, last.prompt ? Instant::clock::now() + kPrompt : Instant(), task.get_future());
+    std::packaged_task<Answer()> task([name, last] { return resolve(name, last); });
+    question = std::make_shared<Question>(last, last.prompt ? Instant::clock::now() + kPrompt : Instant(),
+                                          task.get_future());
     threads_->post(std::move(task));
     return question;
   }
@@ -77,23 +79,28 @@ class Lookup::Names {
   const std::unique_ptr<Executor> threads_ = system_scheduler().make_executor("look-ups", kMostAtOnce);
 };
 
-Lookup::Lookup(const Address& address) : port_(address.port) {
+Lookup::Lookup(const Address& address, Denial denial) : port_(address.port), denial_(denial) {
   // Never destroyed: a look-up cannot be interrupted, and must not hold up the process's end.
   static Names& names = *new Names;
   boost::system::error_code not_numeric;
   const ip::address host = ip::make_address(address.host, not_numeric);
-  question_ = not_numeric ? names.ask(address.host) : std::make_shared<const Question>(Hosts{host});
+  question_ =
+      not_numeric ? names.ask(address.host) : std::make_shared<const Question>(Answer{.hosts = {host}});
 }
 
 std::vector<ip::tcp::endpoint> Lookup::wait(Duration limit) const {
   const Question& question = *question_;
-  const Instant settle_at = question.earlier.empty() ? Instant::max() : question.earlier_serves_from;
+  const auto serves = [&](const Answer& answer) {
+    return !answer.hosts.empty() && (!answer.denied || denial_ == Denial::kDoubted);
+  };
+  const Instant settle_at = serves(question.earlier) ? question.earlier_serves_from : Instant::max();
   const bool answered = question.answered_by(std::min(Instant::clock::now() + limit, settle_at));
   if (!answered && Instant::clock::now() < settle_at) return {};
+  const Answer& answer = answered ? question.answer.get() : question.earlier;
+  if (!serves(answer)) throw Error(Code::kIo, answer.failure);
   std::vector<ip::tcp::endpoint> endpoints;
-  for (const ip::address& host : answered ? question.answer.get().hosts : question.earlier)
-    endpoints.emplace_back(host, port_);
-  if (endpoints.empty()) throw Error(Code::kIo, question.answer.get().failure);
+  endpoints.reserve(answer.hosts.size());
+  for (const ip::address& host : answer.hosts) endpoints.emplace_back(host, port_);
   return endpoints;
 }
 

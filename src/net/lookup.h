@@ -13,7 +13,11 @@ namespace tidemark {
 
 class Lookup {
  public:
-  explicit Lookup(const Address& address);
+  // A name server may deny a name by mistake. Where a wrong address does no harm, the last answer serves then
+  // too.
+  enum class Denial : uint8_t { kBelieved, kDoubted };
+
+  explicit Lookup(const Address& address, Denial denial = Denial::kBelieved);
 
   // Empty if there is no answer within `limit`. Throws Error(kIo) if there will be none.
   [[nodiscard]] std::vector<boost::asio::ip::tcp::endpoint> wait(Duration limit) const;
@@ -24,6 +28,7 @@ class Lookup {
 
   std::shared_ptr<const Question> question_;
   uint16_t port_;
+  Denial denial_;
 };
 
 }  // namespace tidemark

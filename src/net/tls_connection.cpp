@@ -60,17 +60,21 @@ std::shared_ptr<TlsConnection> TlsConnection::dial_beside(std::shared_ptr<Owner>
   auto side = std::make_shared<TlsConnection>(Tcp::socket(stream_.get_executor()), context_, patience_);
   side->set_owner(std::move(owner));
   offer_as_side(side->stream_.native_handle());
-  side->dial(peer_address_, {});
+  side->dial(peer_address_, std::make_shared<AddressOrder>(), {});
   return side;
 }
 
-void TlsConnection::dial(std::string address, HandshakeDone done) {
-  post([address = std::move(address), done = std::move(done)](TlsConnection& self) {
+void TlsConnection::dial(std::string address, std::shared_ptr<AddressOrder> order, HandshakeDone done) {
+  post([address = std::move(address), order = std::move(order), done = std::move(done)](TlsConnection& self) {
     self.handshake_done_ = done;
     const std::string& proxy = self.context_.options.proxy.address;
     try {
       if (!proxy.empty()) self.peer_address_ = Address::parse(address).text();
-      self.connect(Lookup(Address::parse(proxy.empty() ? address : proxy)));
+      // A link proves its peer, but a proxy gets its password first.
+      const bool harmless = self.context_.options.proxy.user.empty();
+      self.connect(Lookup(Address::parse(proxy.empty() ? address : proxy),
+                          harmless ? Lookup::Denial::kDoubted : Lookup::Denial::kBelieved),
+                   order);
     } catch (const Error& error) {
       self.close(Error(Code::kIo, error.what()));
     }
@@ -140,7 +144,7 @@ std::optional<Duration> TlsConnection::handshake_time() const {
   return connected_at_.transform([](Instant since) { return Instant::clock::now() - since; });
 }
 
-void TlsConnection::connect(const Lookup& lookup) {
+void TlsConnection::connect(const Lookup& lookup, const std::shared_ptr<AddressOrder>& order) {
   std::vector<Tcp::endpoint> endpoints;
   const Duration waited = Instant::clock::now() - began_;
   try {
@@ -152,13 +156,16 @@ void TlsConnection::connect(const Lookup& lookup) {
   if (endpoints.empty()) {
     // The look-up may outlive this thread, so it cannot call back.
     deadline_.expires_after(std::clamp<Duration>(waited / 8, 1ms, 50ms));
-    return deadline_.async_wait(then("find the host", [this, lookup] { connect(lookup); }));
+    return deadline_.async_wait(then("find the host", [this, lookup, order] { connect(lookup, order); }));
   }
   close_after(context_.options.handshake_timeout, Error(Code::kTimeout, "no answer in time"));
+  order->arrange(endpoints);
   // It holds no share of this connection, which owns it. The deadline does.
   race_ = ConnectRace::start(executor(), std::move(endpoints),
-                             [this](const ErrorCode& error, Tcp::socket socket) {
+                             [this, order](const ErrorCode& error, Tcp::socket socket) {
                                if (error) return close(explain("connect", error));
+                               ErrorCode already_reset;
+                               order->put_last(socket.remote_endpoint(already_reset));
                                stream_.next_layer() = std::move(socket);
                                connected();
                              });

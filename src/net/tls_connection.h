@@ -7,6 +7,7 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <map>
 
+#include "net/address_order.h"
 #include "net/connect_race.h"
 #include "net/framing.h"
 #include "net/link_meter.h"
@@ -69,7 +70,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
                [self = shared_from_this(), work = std::move(work)]() mutable { work(*self); });
   }
   [[nodiscard]] asio::any_io_executor executor() { return deadline_.get_executor(); }
-  void dial(std::string address, HandshakeDone done);
+  void dial(std::string address, std::shared_ptr<AddressOrder> order, HandshakeDone done);
   void accept(HandshakeDone done);
   void abort(Error reason);
   void wake();
@@ -120,7 +121,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   auto then(const char* action, Next next);
 
   void close_after(Duration limit, Error reason);
-  void connect(const Lookup& lookup);
+  void connect(const Lookup& lookup, const std::shared_ptr<AddressOrder>& order);
   void connected();
   void open_tunnel();
   void shake_hands();

@@ -28,6 +28,8 @@ def test_the_password_goes_to_the_proxy_alone(lab, primary):
         "--proxy http://ship:s3cret@127.0.0.1:1/",
         "--proxy 127.0.0.1:1:ship:s3cret",
         "--proxi=http://ship:s3cret@x@127.0.0.1:1",
+        "--proxy-password s3cret",
+        "--password=s3cret",
         "--proxy-user ship:s3cret",
         "--source ship:s3cret@127.0.0.1:1",
     ],

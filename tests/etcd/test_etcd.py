@@ -138,6 +138,15 @@ def test_both_ends_show_certificates(lab, probe):
     assert "https" in answered(probe(etcd.urls.replace("https", "http")), "read")
 
 
+def test_a_key_with_a_passphrase_is_refused_without_asking_for_it(lab, probe, slow_etcd):
+    cert, key = lab.certificate("etcd")
+    locked = lab.directory / "locked.key"
+    subprocess.run(
+        ["openssl", "pkey", "-in", key, "-aes128", "-passout", "pass:s3cret", "-out", locked], check=True
+    )
+    assert "cannot use" in probe("https://%s:%d" % slow_etcd.server_address, cert, cert, locked)("read")
+
+
 def etcd_with_users(lab, *options):
     etcd = lab.etcd(options=["--bcrypt-cost", "4", *options])
     post = etcd.servers[0].post
