@@ -81,9 +81,9 @@ class MemberNode final : public ReplicaNode {
   }
 
   void issue_token(std::string name, Done<std::string> done) override {
-    on_loop(std::move(done), [this, name = std::move(name)] {
-      if (const auto why = member_.not_primary()) throw Error(*why);
-      return root_.issue(name);
+    context().loop.post([this, name = std::move(name), done = std::move(done)]() mutable {
+      if (const auto why = member_.not_primary()) return done(std::unexpected(*why));
+      done(attempt([&] { return root_.issue(name); }));
     });
   }
   Version token_hold() override { return root_.source().token_gate().hold(); }

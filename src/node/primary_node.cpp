@@ -41,12 +41,8 @@ class PrimaryNode final : public ReplicaNode {
   }
 
   void forget_follower(const std::string& name_or_id, Done<void> done) override {
-    context().loop.post([this, name = name_or_id, done = std::move(done)]() mutable {
-      // One that is mending its log may be waiting for just that follower.
-      if (primary_.mending() != nullptr) return root_.forget_follower(name, std::move(done));
-      once_serving(std::move(done),
-                   [this, name](auto& done) { root_.forget_follower(name, std::move(done)); });
-    });
+    once_serving(std::move(done),
+                 [this, name_or_id](auto& done) { root_.forget_follower(name_or_id, std::move(done)); });
   }
 
   void forget_old_primary(Done<void> done) override {

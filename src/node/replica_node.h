@@ -28,19 +28,6 @@ class ReplicaNode : public Node {
   [[nodiscard]] const FleetContext& context() const { return context_; }
   // The fields that do not depend on the role. `source` may be null.
   [[nodiscard]] NodeStatus common_status(const Source* source) const;
-  // Ends with what `work` returns or throws on the fleet's loop.
-  template <class T, class Work>
-  void on_loop(Done<T> done, Work work) {
-    loop_->post([done = std::move(done), work = std::move(work)]() mutable {
-      done([&]() -> std::expected<T, Error> {
-        try {
-          return work();
-        } catch (const Error& error) {
-          return std::unexpected(error);
-        }
-      }());
-    });
-  }
 
  private:
   const std::shared_ptr<Replica> replica_;

@@ -118,7 +118,7 @@ class StoppedNode {
   }
 
   // A primary is not one of its own followers.
-  void leave_members() {
+  void leave_the_followers() {
     if (standing().state() == Standing::State::kUnknown) return;
     // Notes from an earlier time as the primary would hide how far the list says that followers got.
     if (standing().was_follower()) environment_.disk.remove(options_.directory / FollowerNotes::kFile);
@@ -146,9 +146,7 @@ class StoppedNode {
       return label;
     }
     const Lineage lineage =
-        StoredHistory::of(label)
-            .value_or(StoredHistory())
-            .lineage->with({Lineage::plain_id(environment_.random.next()), label.version, fresh});
+        lineage_in(label)->with({Lineage::plain_id(environment_.random.next()), label.version, fresh});
     return {.version = fresh,
             .commit_time_ms = environment_.clock.unix_micros() / 1000,
             .restore_id = label.restore_id,
@@ -205,9 +203,7 @@ class StoppedNode {
   }
 
   [[nodiscard]] Position sign(const PrimaryKey& key) const {
-    const SnapshotPtr current = store_->current();
-    Position position =
-        position_of(*current, key_, *StoredHistory::of(label()).value_or(StoredHistory()).lineage);
+    Position position = position_of(*store_->current(), key_, *lineage_in(label()));
     position.header.sign(key);
     return position;
   }
@@ -409,7 +405,7 @@ Promoted promote_directory(Environment environment, const ReplicaOptions& option
   // The key comes first, so that no follower can start on a version that no primary has signed.
   replace_file(environment.disk, options.directory / kKeyFile, key.text());
   stopped.relabel(label);
-  stopped.leave_members();
+  stopped.leave_the_followers();
   return {stopped.tell_witness(true, from), stopped.sign(key)};
 }
 

@@ -56,7 +56,6 @@ class Primary : public Replica {
   // Moves the follower's note. Cheap.
   void hear(std::string_view name, const FollowerProgress& progress);
   FollowerNotes& follower_notes() { return notes_; }
-  std::vector<FollowerNote> notes() { return notes_.all(); }
   // For a follower of which it has no note: how far the list of an earlier primary says that it got.
   void inherit_note(uint64_t follower_id, Version shown, uint64_t restore_id);
 
