@@ -62,7 +62,7 @@ void FeedReceiver::stop_taking() {
   expected_.reset();
   lineage_.reset();
   if (std::exchange(body_, nullptr)) events_.body_began(nullptr);
-  chunk_ = {};
+  std::string().swap(chunk_);  // an assignment would keep its memory
   transfer_ = {};
   arrived_.clear();
 }

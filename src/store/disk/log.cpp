@@ -14,8 +14,8 @@ constexpr size_t kMaxPayloadBytes = size_t{1} << 30;
 constexpr uint64_t kGrowthBytes = uint64_t{64} << 10;
 // A write that ended inside a block which the kernel no longer caches would have to read that block first.
 constexpr size_t kBlockBytes = 4096;
-constexpr uint64_t kKeptBufferBytes = 4 * kGrowthBytes;
-constexpr uint64_t kLargestKeptBufferBytes = uint64_t{8} << 20;
+// A larger record takes several writes, so the buffer that stays is small.
+constexpr size_t kBufferBytes = size_t{256} << 10;
 // A thousand keys or more, whose reads keep a disk busy. The pages that a run replaces stay until it ends.
 constexpr size_t kRunBytes = size_t{256} << 10;
 
@@ -23,8 +23,6 @@ constexpr size_t kRunBytes = size_t{256} << 10;
 uint64_t end_of_zeros(uint64_t record_end) {
   return (record_end + sizeof(RecordHeader) + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
 }
-
-bool is_copied(Bytes part) { return part.size() <= kLargestKeptBufferBytes; }
 
 struct Salvaged {
   std::string content;            // with zeros for the blocks that cannot be read
@@ -269,15 +267,9 @@ void Log::begin_segment() {
 
 void Log::append_parts(std::span<const Bytes> payload) {
   size_t bytes = 0;
-  size_t copied = 0;
-  for (const Bytes part : payload) {
-    bytes += part.size();
-    copied += is_copied(part) ? part.size() : 0;
-  }
+  for (const Bytes part : payload) bytes += part.size();
   if (bytes > kMaxPayloadBytes) fail(Code::kInvalid, "more than 1 GiB was given to the log at once");
   if (!file_ || end_ - file_start_ >= segment_bytes_) begin_segment();
-  record_.clear();
-  record_.reserve(copied + 2 * kBlockBytes);  // or the last few bytes would copy it all again
 
   const RecordCoder::Frame frame = coder_.frame(payload, end_, synced_);
   const size_t size = frame.header.size();
@@ -288,9 +280,6 @@ void Log::append_parts(std::span<const Bytes> payload) {
   write_record(payload, frame, end_of_zeros(offset + size + (grows ? growth : 0)));
   if (follows_own_record) require_no_hole_before(offset);
   end_ += size;
-  // A run of large records shares the buffer, but one alone must not leave it large for good.
-  if (record_.capacity() > std::clamp<uint64_t>(4 * size, kKeptBufferBytes, kLargestKeptBufferBytes))
-    std::string().swap(record_);
 }
 
 // A file that was cut short just before a write has its size again, and zeros for the last record's check
@@ -313,14 +302,16 @@ void Log::write_record(std::span<const Bytes> payload, const RecordCoder::Frame&
   };
   try {
     record_.assign(bytes_of(frame.header));
-    for (const Bytes part : payload) {
-      if (is_copied(part)) {
-        record_.append(part);
-        continue;
+    for (Bytes part : payload) {
+      while (!part.empty()) {
+        const size_t full = kBufferBytes - written % kBlockBytes;
+        const Bytes taken = part.substr(0, full - record_.size());
+        record_.append(taken);
+        part.remove_prefix(taken.size());
+        if (record_.size() < full) break;
+        write(record_);
+        record_.clear();
       }
-      write(record_);
-      record_.clear();
-      write(part);
     }
     put_fixed(record_, frame.check_word);
     record_.resize(until - written);

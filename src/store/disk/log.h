@@ -43,7 +43,7 @@ class Log {
 
   // If it throws kNoSpace, the record is not in the log.
   void append(Bytes payload) { append_parts({&payload, 1}); }
-  // One record of them all. A large part is written from where it lies.
+  // One record of them all.
   void append_parts(std::span<const Bytes> payload);
   // Makes durable all that was appended or replayed before the call.
   void sync();
