@@ -50,10 +50,13 @@ std::optional<Config> SeatKeeper::confirming_step() const {
   };
   if (auto next = step_for(core_.self)) return next;
   const bool may_grow = !roster_.alone() && !roster_.awaits_record();
+  // One whose disk is all but full would stop the commits that a takeover has let go on.
+  const uint64_t least_room = std::min(MemberRoom::kLittleBytes, core_.engine.applier().room().own() / 2);
   for (const bool present : {true, false}) {
     for (const auto& [id, other] : roster_.others()) {
       if (config.is_present(id) != present || !roster_.close_behind(other)) continue;
       if (!config.has(id) && !(may_grow && other.fit)) continue;
+      if (roster_.alone() && !other.room.could_have(least_room)) continue;
       if (auto next = step_for(other.member)) return next;
     }
   }
