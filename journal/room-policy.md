@@ -38,6 +38,9 @@ in 60. By my count it needs 74, so with a quarter to reclaim it would sometimes 
 
 The spare figure is an estimate. So a pair's first pin ends only once the other member's spare room has really come back.
 
+**What I missed:** a full pair took a delete of everything, and refused the small put behind it. The standby's offer was hopeless, so it was asked for nothing and had no reason to checkpoint.
+A short standby is now told to checkpoint and clean all the same, and the commit waits while its room rises. A range delete also ends the half second after a refusal in which no put waits.
+
 ## A file system that cannot say
 
 | Option | Verdict |

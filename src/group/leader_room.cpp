@@ -51,6 +51,7 @@ void LeaderRoom::share_wish() {
   const bool had_asked = !std::exchange(wishes_, {}).empty();
   if (wish.bytes == 0) {
     if (had_asked) core_.engine.ask_for_room({});
+    most_room_ = room.majoritys();
     return room.note_hopeless(false);
   }
   std::vector ids{core_.self.id};
@@ -66,8 +67,22 @@ void LeaderRoom::share_wish() {
     return roster_.by_quorum(is_chosen) == 1;
   });
   for (size_t i = 0; i < wishes.size(); ++i) wishes_[ids[i]] = wishes[i];
-  room.note_hopeless(wishes.empty());
+  room.note_hopeless(wishes.empty() && !hurry_short_standbys(wish.bytes));
   core_.engine.ask_for_room(wishes_[core_.self.id]);
+}
+
+// No offer counts what a checkpoint and the cleaner may free, as after a delete.
+bool LeaderRoom::hurry_short_standbys(uint64_t wanted) {
+  constexpr RoomWish kBeyondAnyOffer{UINT64_MAX};
+  const uint64_t room = core_.engine.applier().room().majoritys();
+  bool coming = room > most_room_;
+  most_room_ = std::max(most_room_, room);
+  for (const auto& [id, other] : roster_.others()) {
+    if (roster_.hindrance(id) || other.room.free >= wanted) continue;
+    wishes_[id] = kBeyondAnyOffer;
+    coming |= other.fit && other.applied < other.synced;
+  }
+  return coming;
 }
 
 // Commits must fit on a majority. If they would, but for its own disk, it makes way.

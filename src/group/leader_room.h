@@ -22,6 +22,8 @@ class LeaderRoom {
  private:
   [[nodiscard]] uint64_t room_for(const Progress& to, Index index, bool adds) const;
   void share_wish();
+  // For a commit that nothing can give way to. Returns whether room is coming all the same.
+  bool hurry_short_standbys(uint64_t wanted);
 
   Core& core_;
   const GroupLog& log_;
@@ -29,6 +31,7 @@ class LeaderRoom {
   Switchover& switchover_;
   Instant next_move_;
   std::map<MemberId, RoomWish> wishes_;
+  uint64_t most_room_ = 0;  // that a quorum has had during this wait
 };
 
 }  // namespace tidemark::group

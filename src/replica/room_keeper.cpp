@@ -4,6 +4,7 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kWishLasts = std::chrono::seconds(1);
+constexpr Duration kBetweenHurries = std::chrono::milliseconds(200);
 // A hold that has been ended takes a moment to let its version go.
 constexpr Duration kBetweenEndings = std::chrono::seconds(2);
 // An exact count of what holds keep takes the lock of changes, so it is made only while one waits anyway. A
@@ -64,7 +65,10 @@ void RoomKeeper::review(Store& store, const StoreStats& stats) {
   const bool ended = shares.asked_of_holds != 0 && clock_.now() >= next_ending_ &&
                      holds_.give_back(shares.asked_of_holds, spans);
   if (ended) next_ending_ = clock_.now() + kBetweenEndings;
-  if ((!std::exchange(lacked_, lacks) && lacks) || ended) store.hurry_for_room();
+  if (ended || (lacks && clock_.now() >= next_hurry_)) {
+    next_hurry_ = clock_.now() + kBetweenHurries;
+    store.hurry_for_room();
+  }
 }
 
 RoomShares RoomKeeper::shares() const {

@@ -36,7 +36,7 @@ class RoomKeeper {
   // For review() alone.
   Instant exact_until_;
   Instant next_ending_;
-  bool lacked_ = false;
+  Instant next_hurry_;
 
   mutable std::mutex mutex_;
   RoomFacts facts_;

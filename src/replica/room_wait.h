@@ -44,6 +44,8 @@ class RoomWait {
     const std::optional<Instant>& refused = for_delete ? delete_refused_ : refused_;
     return !refused || clock_.now() - *refused >= kAfterRefusal;
   }
+  // After a change that may free much, an earlier refusal says nothing.
+  void forget_refusals() { refused_ = delete_refused_ = std::nullopt; }
   void end() {
     if (std::exchange(waiting_, false)) ask_({});
   }
