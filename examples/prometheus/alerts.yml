@@ -126,6 +126,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use etcd, so it cannot take over. Its status says why."
 
+      - alert: TidemarkStandbysApart
+        expr: tidemark_group_out_of_reach == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot dial {{ $labels.member }}, so a takeover may fail. Check the way between them."
+
       - alert: TidemarkPrimaryKeepsChanging
         expr: sum by (group) (increase(tidemark_group_takeovers_total[1h])) > 5
         labels: { severity: warning }

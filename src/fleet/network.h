@@ -92,6 +92,8 @@ class Network {
   virtual std::unique_ptr<Link> dial(const std::string& address, Executor& executor) = 0;
   // Finds that host in the background, so that a later dial needs no name server.
   virtual void look_up(const std::string& /*address*/) {}
+  // Tries a handshake in the background, unless one is under way. False if the last one there failed.
+  virtual bool probe(const std::string& /*address*/) { return true; }
   // Over every link so far.
   [[nodiscard]] virtual WireBytes wire_bytes() const = 0;
 };

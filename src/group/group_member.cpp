@@ -67,7 +67,7 @@ void GroupMember::start() {
 void GroupMember::tick() {
   core_.tick();
   core_.peers.tick();
-  core_.peers.keep_in_reach(core_.log.config());
+  core_.peers.keep_in_reach(core_.log.config(), core_.self.id, heard_primary());
   fence_.tick();
   ids_.tick();
   if (leader_) leader_->seats().share_revocations(root_.revocations().names());

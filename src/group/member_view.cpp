@@ -18,7 +18,8 @@ GroupStatus status_of(const Core& core, std::vector<GroupRow> rows, bool has_maj
           .has_majority = has_majority,
           .coordinator_trouble = core.coordinator_trouble(),
           .members = std::move(rows),
-          .synced = last_synced(core.log, core.engine.files())};
+          .synced = last_synced(core.log, core.engine.files()),
+          .out_of_reach = core.peers.out_of_reach()};
 }
 
 std::vector<GroupRow> rows_of(const Core& core, const Standby& standby) {

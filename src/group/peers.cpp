@@ -136,10 +136,17 @@ bool Peers::lost_since(const std::string& address, Instant time) const {
   return out == outgoing_.end() || !out->second.link || out->second.dialled > time;
 }
 
-void Peers::keep_in_reach(const Config& config) {
+void Peers::keep_in_reach(const Config& config, MemberId self, const Contact* primary) {
   if (context_.now() < next_look_up_) return;
   next_look_up_ = context_.now() + context_.tuning.coordinator_interval;
-  for (const Contact& member : config.members) context_.fleet.network.look_up(member.fleet_address);
+  out_of_reach_.clear();
+  for (const Contact& member : config.members) {
+    if (primary == nullptr || member.id == primary->id || member.id == self) {
+      context_.fleet.network.look_up(member.fleet_address);
+    } else if (!context_.fleet.network.probe(member.fleet_address)) {
+      out_of_reach_.push_back(member.name);
+    }
+  }
 }
 
 void Peers::tick() {

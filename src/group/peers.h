@@ -25,8 +25,11 @@ class Peers {
   void send(const std::string& address, GroupMessage message, Route route);
   // Takes a link that has sent a greeting, and has not been started.
   void accept(std::unique_ptr<Link> link, const Message& greeting);
-  // Standbys first call each other in a takeover, which must not wait for a name server.
-  void keep_in_reach(const Config& config);
+  // Standbys first call each other in a takeover, which must not wait for a name server. Nor must it be the
+  // first to find them cut apart, so one that hears a `primary` tries the others.
+  void keep_in_reach(const Config& config, MemberId self, const Contact* primary);
+  // The names of those that it then failed to reach.
+  [[nodiscard]] const std::vector<std::string>& out_of_reach() const { return out_of_reach_; }
   void tick();
   // Whether the link to that address has failed at or after that time.
   [[nodiscard]] bool lost_since(const std::string& address, Instant time) const;
@@ -68,6 +71,7 @@ class Peers {
   std::map<std::pair<std::string, Route>, Outgoing> outgoing_;
   std::map<uint64_t, Incoming> incoming_;
   Instant next_look_up_;
+  std::vector<std::string> out_of_reach_;
   uint64_t next_serial_ = 0;
   Instant other_release_until_;
 };

@@ -38,6 +38,13 @@ void Dialer::hang_up(const CallerPtr& caller) {
   drop_needless();
 }
 
+bool Dialer::probe() {
+  asio::post(executor_, [self = shared_from_this()] {
+    if (self->attempts_.empty()) self->begin();
+  });
+  return !last_failed_;
+}
+
 Dialer::Attempt& Dialer::begin() {
   const auto connection = std::make_shared<TlsConnection>(Tcp::socket(executor_), context_, patience_);
   const uint64_t number = next_number_++;
@@ -67,6 +74,7 @@ void Dialer::ended(uint64_t number, const std::optional<Error>& failure) {
   const auto connection = found->connection.lock();
   std::list<CallerPtr> callers = std::move(found->callers);
   attempts_.erase(found);
+  last_failed_ = failure.has_value();
   if (failure) {
     for (const CallerPtr& caller : callers) caller->failed(*failure);
     return;

@@ -11,7 +11,7 @@
 
 namespace tidemark {
 
-// All but executor() is for the thread of its executor.
+// All but executor() and probe() is for the thread of its executor.
 class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
   // Gets one of these calls, unless it hangs up first.
@@ -28,6 +28,8 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   [[nodiscard]] const asio::any_io_executor& executor() const { return executor_; }
   void call(CallerPtr caller);
   void hang_up(const CallerPtr& caller);
+  // As Network::probe().
+  bool probe();
 
  private:
   struct Attempt {
@@ -54,6 +56,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   Duration last_handshake_ = usual_;
   std::vector<Attempt> attempts_;  // oldest first
   uint64_t next_number_ = 0;
+  std::atomic<bool> last_failed_ = false;
 };
 
 }  // namespace tidemark

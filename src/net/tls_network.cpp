@@ -219,6 +219,8 @@ class TlsNetwork final : public Network {
     // A dial reports a bad address.
   }
 
+  bool probe(const std::string& address) override { return dialer_for(address)->probe(); }
+
   [[nodiscard]] WireBytes wire_bytes() const override {
     WireBytes bytes{context_.bytes_sent, context_.bytes_received};
     const std::scoped_lock lock(context_.mutex);

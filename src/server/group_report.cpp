@@ -32,6 +32,7 @@ void add_group_status(boost::json::object& json, const NodeStatus& node) {
                    {"primary", primary != nullptr ? primary->client_address : ""},
                    {"has_majority", group.has_majority},
                    {"waits_for", boost::json::array(group.waits_for.begin(), group.waits_for.end())},
+                   {"out_of_reach", boost::json::array(group.out_of_reach.begin(), group.out_of_reach.end())},
                    {"alone", group.alone},
                    {"takeovers", group.takeovers},
                    {"synced_term", group.synced.term},

@@ -52,13 +52,37 @@ bool drops_its_issuer(SSL_CTX* next, SSL_CTX* before) {
   return sends_issuer(before) && !sends_issuer(next);
 }
 
+// Whether `other` is good for a name or address that `certificate` lists. Nothing if it lists none.
+std::optional<bool> covers_a_name(X509* other, X509* certificate) {
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::optional<bool> covers;
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()) && covers != true; ++i) {
+    int kind = 0;
+    const void* value = GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), i), &kind);
+    if (kind != GEN_DNS && kind != GEN_IPADD) continue;
+    const unsigned char* name = ASN1_STRING_get0_data(static_cast<const ASN1_STRING*>(value));
+    const size_t size = ASN1_STRING_length(static_cast<const ASN1_STRING*>(value));
+    covers = (kind == GEN_DNS ? X509_check_host(other, reinterpret_cast<const char*>(name), size, 0, nullptr)
+                              : X509_check_ip(other, name, size, 0)) == 1;
+  }
+  return covers;
+}
+
+// Both ways, since either may have a wildcard.
+bool drops_every_name(SSL_CTX* next, SSL_CTX* before) {
+  X509* renewed = SSL_CTX_get0_certificate(next);
+  X509* in_use = SSL_CTX_get0_certificate(before);
+  return covers_a_name(renewed, in_use) == false && covers_a_name(in_use, renewed) != true;
+}
+
 }  // namespace
 
 CertificateChain CertificateChain::read(const std::filesystem::path& file) {
   std::vector<OwnedCertificate> rest = certificates_in(file);
   CertificateChain chain{.ends = std::numeric_limits<std::time_t>::max()};
   const size_t count = rest.size();
-  if ((X509_get_extended_key_usage(rest.front().get()) & XKU_SSL_SERVER) == 0)
+  if (X509_check_purpose(rest.front().get(), X509_PURPOSE_SSL_SERVER, 0) == 0)
     chain.flaw = "is not meant for a server";
   for (auto next = rest.begin(); next != rest.end();) {
     const OwnedCertificate link = std::move(*next);
@@ -129,6 +153,8 @@ TlsCertificate::Loaded TlsCertificate::read_again() {
   if (!next.chain.flaw.empty() && next.chain.flaw != before.chain.flaw) refuse(next.chain.flaw);
   if (drops_its_issuer(next.context.get(), before.context.get()))
     refuse("has a broken chain: add the intermediate certificate, as the one in use has it");
+  if (drops_every_name(next.context.get(), before.context.get()))
+    refuse("has none of the names of the one in use; if that is meant, restart");
   // By a clock that is far ahead both have expired, and the renewal is still the better one.
   if (next.chain.ends < std::min(now, before.chain.ends)) refuse(next.chain.out_of_date(now));
   return next;

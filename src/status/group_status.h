@@ -49,8 +49,9 @@ struct GroupStatus {
   std::string coordinator_trouble;  // empty if etcd answered when it was last asked
   std::vector<GroupRow> members;    // in order of name
   LastSynced synced;
-  std::vector<std::string> waits_for;  // names, or before the founding addresses, while it has no quorum
-  bool alone = false;                  // after a takeover, this primary commits without the others
+  std::vector<std::string> waits_for;     // names, or before the founding addresses, while it has no quorum
+  bool alone = false;                     // after a takeover, this primary commits without the others
+  std::vector<std::string> out_of_reach;  // the other standbys that this one cannot dial
 
   [[nodiscard]] size_t counting() const {
     size_t count = 0;

@@ -63,6 +63,8 @@ tests:
       - { series: 'tidemark_group_alone{group="pair"}', values: 0+0x60 1+0x9 }
       - { series: 'tidemark_group_etcd_up{group="bad"}', values: 0+0x70 }
       - { series: 'tidemark_group_etcd_up{group="good"}', values: 1+0x70 }
+      - { series: 'tidemark_group_out_of_reach{group="bad", member="c"}', values: 1+0x70 }
+      - { series: 'tidemark_group_out_of_reach{group="good", member="c"}', values: _x60 1+0x9 }
       - { series: 'tidemark_group_takeovers_total{group="bad"}', values: 0+1x70 }
       - { series: 'tidemark_group_takeovers_total{group="good"}', values: 0+0x60 1+0x9 }
     promql_expr_test:
@@ -75,4 +77,5 @@ tests:
           - { labels: '{alertname="TidemarkMemberMissing", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkGroupTooSmall", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkEtcdDown", group="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkStandbysApart", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkPrimaryKeepsChanging", group="bad"}', value: 1 }

@@ -16,13 +16,18 @@ ClientOptions client_options(const Remote& remote) {
 
 Client connect_to_primary(const std::string& address, const ClientOptions& options) {
   using namespace std::chrono_literals;
-  for (const Instant end = Instant::clock::now() + 2s;; std::this_thread::sleep_for(50ms)) {
+  // Long enough for a takeover, at whose start a standby still names the primary that has died.
+  for (const Instant end = Instant::clock::now() + 3s;; std::this_thread::sleep_for(50ms)) {
     Client client(address, options);
     auto info = client.info();
     if (info["role"] != "standby") return client;
-    if (!info["group_primary"].empty()) return Client(info["group_primary"], options);
-    // It hears a new primary a moment before it learns that that one serves.
-    if (info["group_has_majority"] != "1" || Instant::clock::now() > end)
+    const bool late = Instant::clock::now() > end;
+    try {
+      if (!info["group_primary"].empty()) return Client(info["group_primary"], options);
+    } catch (const ConnectionError&) {
+      if (late) throw;
+    }
+    if (late)
       fail(Code::kReadOnly, "{} is a standby that hears no primary now; see 'tidemark status'", address);
   }
 }

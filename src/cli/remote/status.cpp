@@ -131,6 +131,10 @@ void print_group(const Json& node) {
              text_of(group.at("synced_entry")), text_of(group.at("synced_version")));
   if (group.at("etcd_trouble") != "")
     fmt::print("No takeover is possible, since etcd takes no write: {}\n", text_of(group.at("etcd_trouble")));
+  if (const Json* names = group.as_object().if_contains("out_of_reach")) {
+    for (const Json& name : names->as_array())
+      fmt::print("A takeover may fail, since this member cannot dial {}\n", text_of(name));
+  }
   Table table{{"MEMBER", "ROLE", "ADDRESS", "SEAT", "SYNCED", "LAST CONTACT"}};
   for (const Json& row : node.at("members").as_array()) {
     table.push_back({text_of(row.at("name")), text_of(row.at("role")), text_of(row.at("address")),

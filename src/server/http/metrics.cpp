@@ -188,9 +188,13 @@ void add_group(Exposition& out, const NodeStatus& node, const GroupStatus& group
   for (const GroupRow& row : group.members) {
     out.sample(fmt::format("{},{}", of_member(row), label("seat", seat_name(row.seat))), 1);
   }
-  out.family("group_waits_for", "gauge", "1 for each member without which no commit is taken.");
-  for (const std::string& name : std::set(group.waits_for.begin(), group.waits_for.end()))
-    out.sample(fmt::format("{},{}", of_group, label("member", name)), 1);
+  const auto mark = [&](Bytes name, const std::vector<std::string>& members, Bytes help) {
+    out.family(name, "gauge", help);
+    for (const std::string& member : std::set(members.begin(), members.end()))
+      out.sample(fmt::format("{},{}", of_group, label("member", member)), 1);
+  };
+  mark("group_waits_for", group.waits_for, "1 for each member without which no commit is taken.");
+  mark("group_out_of_reach", group.out_of_reach, "1 for each other standby that this one cannot dial.");
   if (node.role != Role::kPrimary) return;
   out.family("group_member_ready", "gauge", "1 for a member that counts, can sync and has caught up.");
   for (const GroupRow& row : group.members) out.sample(of_member(row), row.counts && row.reachable ? 1 : 0);
