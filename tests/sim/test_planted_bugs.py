@@ -70,6 +70,12 @@ RARE_BUGS = {
         "primary != nullptr && !order_->done",
         "false",
     ),
+    "an emptied member answers no standby": (
+        "Seats.AnEmptiedMemberIsFoundAlthoughEtcdHasForgottenTheGroup",
+        "group_member.cpp",
+        "joining_.note_lead(from, group)",
+        "{}",
+    ),
     "clones take turns": (
         "Seats.APrimaryKeepsToTheRunThatStillAnswers",
         "roster.cpp",
