@@ -389,7 +389,8 @@ inline lead(a) {
 
 inline confirm_voters(a) {
   for (s : 0 .. SEATS - 1) {
-    next = (m[a].heard[s].holds && state_of(a, s) >= PENDING -> with_seat(next, s, CONFIRMED, m[a].heard[s].from) : next)
+    next = (m[a].heard[s].holds && state_of(a, s) >= PENDING ->
+            with_seat(next, s, CONFIRMED, m[a].heard[s].from) : next)
   }
   skip
 }
@@ -403,7 +404,8 @@ inline confirm_voters(a) {
 
 inline tally(a) {
 #ifdef BUG_ALONE_IS_STORED
-  m[a].alone = last_term(a) == taken_over && state_of(a, seat_of(a)) == CONFIRMED && at_least(config_of(a), CONFIRMED) == 1;
+  m[a].alone = last_term(a) == taken_over && state_of(a, seat_of(a)) == CONFIRMED &&
+               at_least(config_of(a), CONFIRMED) == 1;
 #endif
   weigh(a, 1, false); next = config_of(a);
   if
@@ -543,7 +545,8 @@ inline check() {
        begin_count();
        for (s : 0 .. SEATS - 1) {
          count(at, s, (willing(s, at) || willing_clone(s, at)),
-               (willing(s, at) && counts_in(config_of(at), s, 1) || willing_clone(s, at) && counts_in(config_of(at), s, 2)))
+               (willing(s, at) && counts_in(config_of(at), s, 1) ||
+                willing_clone(s, at) && counts_in(config_of(at), s, 2)))
        }
        /* Whoever could win one more election has every commit. This sees a term further than the search goes. */
        assert(!is_quorum(at) || has_all(at));

@@ -156,6 +156,15 @@ TEST_F(Seats, ForceTrustsTheDisksOnlyOnce) {
   goes_on();
 }
 
+TEST_F(Seats, OneOfThreeNeverGoesOnAlone) {
+  Region& region = begin();
+  Machine& cut_off = *region.standbys().front();
+  region.network.isolate(cut_off.name);
+  for (const bool force : {false, true}) EXPECT_FALSE(take_over(cut_off, force));
+  region.network.heal();
+  goes_on();
+}
+
 TEST_F(Seats, OneThatCommitsAloneRemovesNobody) {
   Region& region = begin_pair();
   Machine& survivor = *region.standbys().front();

@@ -34,7 +34,6 @@ BUGS = {
     "a full house elects nobody": ("quorum.cpp", "if (house_has(config, word_of(voters)))", "if (false)"),
     "no seat is marked away": ("seat_keeper.cpp", "if (!next) next = away_step();", ""),
     "a restarted run goes on alone": ("quorum.cpp", " && counts(*config.find(candidate.id), candidate)", ""),
-    "one of three goes on alone": ("quorum.cpp", "config.present() == 2 && ", ""),
     "a read after ROLE waits for nobody": ("lease.cpp", "promised > confirmations_.front().after", "true"),
 }
 
@@ -75,6 +74,12 @@ RARE_BUGS = {
         "group_member.cpp",
         "joining_.note_lead(from, group)",
         "{}",
+    ),
+    "one of three goes on alone": (
+        "Seats.OneOfThreeNeverGoesOnAlone",
+        "quorum.cpp",
+        "config.present() == 2 && ",
+        "",
     ),
     "clones take turns": (
         "Seats.APrimaryKeepsToTheRunThatStillAnswers",

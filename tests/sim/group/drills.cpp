@@ -146,12 +146,11 @@ Drills::Machines Drills::stop_c() {
 }
 
 void Drills::await_away(const Machines& rest) {
-  region_.await("a silent seat is not marked away", [&] {
-    return std::ranges::all_of(rest, [&](const Machine* machine) {
-      const auto away = std::ranges::count(group_of(*machine).members, Seat::kAway, &GroupRow::seat);
-      return std::cmp_equal(away, region_.members.size() - rest.size());
-    });
-  });
+  const auto knows = [&](const Machine* machine) {
+    const auto away = std::ranges::count(group_of(*machine).members, Seat::kAway, &GroupRow::seat);
+    return std::cmp_equal(away, region_.members.size() - rest.size());
+  };
+  region_.await("a silent seat is not marked away", [&] { return std::ranges::all_of(rest, knows); }, 30s);
   expect_to_go_on(Help::kNone);
 }
 

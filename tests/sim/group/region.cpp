@@ -103,8 +103,8 @@ bool Region::run_until(const std::function<bool()>& done, Duration limit) {
       limit);
 }
 
-void Region::await(std::string_view complaint, const std::function<bool()>& done) {
-  for (const Instant end = clock.now() + 2min; !done(); run_for(200ms)) {
+void Region::await(std::string_view complaint, const std::function<bool()>& done, Duration limit) {
+  for (const Instant end = clock.now() + limit; !done(); run_for(200ms)) {
     if (clock.now() >= end) throw Violation(fmt::format("{}:{}", complaint, describe()));
   }
 }

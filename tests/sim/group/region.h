@@ -34,8 +34,9 @@ class Region {
 
   void run_for(Duration duration);
   bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::minutes(1));
-  // For a condition that is costly to test. Throws the complaint after two minutes.
-  void await(std::string_view complaint, const std::function<bool()>& done);
+  // For a condition that is costly to test. Throws the complaint at the limit.
+  void await(std::string_view complaint, const std::function<bool()>& done,
+             Duration limit = std::chrono::minutes(2));
   // Whether a commit is acknowledged that no member has yet been sent.
   bool commits_within(Duration limit);
   void start(Machine& machine);
