@@ -19,6 +19,7 @@ constexpr size_t kPagesPerCleaning = 256;
 constexpr size_t kPagesRecountedAtOnce = 1024;
 constexpr std::chrono::milliseconds kLongWait(3);
 constexpr std::chrono::seconds kBehindFor(1);
+constexpr std::chrono::seconds kWantedFor(1);
 
 }  // namespace
 
@@ -171,6 +172,24 @@ bool Checkpointer::cleaning_is_due() {
   return cleaner_.step_is_due(changes, due() ? pages / 6 : UINT64_MAX);
 }
 
+void Checkpointer::hurry_for_room(uint64_t bytes) {
+  wanted_bytes_ = bytes;
+  wanted_at_change_ = parts_.tip.changes();
+  wanted_until_ = parts_.environment.clock.now() + kWantedFor;
+  hurry_for_room();
+}
+
+// Snapshots of the same version keep the last pass's victims for a moment. One pass after another would
+// always have that room out on loan.
+bool Checkpointer::waiting_commit_will_fit(uint64_t room) const {
+  if (parts_.tip.changes() != wanted_at_change_ || parts_.environment.clock.now() >= wanted_until_.load())
+    return false;
+  for (const auto& [version, segments] : parts_.tip.lifetimes().held_segments_by_version()) {
+    if (version == parts_.tip.current()->version()) room += segments * parts_.file.layout().segment_bytes();
+  }
+  return room >= wanted_bytes_ + unsaved_bytes();
+}
+
 bool Checkpointer::move_pages() {
   // A pass sees what a page needs only once the tip points to its stored copy.
   const uint64_t held = parts_.tip.lifetimes().held_segments();
@@ -178,7 +197,9 @@ bool Checkpointer::move_pages() {
   const bool freed = held < held_at_review_ && cleaner_.victims().size() == 0;
   if ((review_due_ || room_wanted_ || freed) && !running()) {
     held_at_review_ = held;
-    cleaner_.review(manifest_.used, pass_saved_, parts_.room.measure(), room_wanted_.exchange(false));
+    const uint64_t room = parts_.room.measure();
+    cleaner_.review(manifest_.used, pass_saved_, room, room_wanted_.exchange(false),
+                    waiting_commit_will_fit(room));
     parts_.room.set_waste(cleaner_.waste());
     review_due_ = false;
   }

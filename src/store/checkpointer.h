@@ -68,6 +68,8 @@ class Checkpointer {
   void hurry() { hurried_ = true; }
   // A commit waits for whatever a checkpoint and the cleaner can free.
   void hurry_for_room() { hurried_ = room_wanted_ = spare_wanted_ = true; }
+  // The same for one that needs so much room, and is tried again and again.
+  void hurry_for_room(uint64_t bytes);
   void note_behind();
   [[nodiscard]] bool behind() const { return parts_.environment.clock.now() < behind_until_.load(); }
   [[nodiscard]] bool overdue() const;
@@ -116,6 +118,7 @@ class Checkpointer {
   void recount(Manifest& next, bool hurried);
   void go_on_counting(size_t pages);
   bool move_pages();
+  [[nodiscard]] bool waiting_commit_will_fit(uint64_t room) const;
 
   Parts parts_;
   Manifest manifest_;
@@ -138,6 +141,9 @@ class Checkpointer {
   std::atomic<bool> hurried_ = false;
   std::atomic<bool> room_wanted_ = false;
   std::atomic<bool> spare_wanted_ = false;
+  std::atomic<uint64_t> wanted_bytes_ = 0;
+  std::atomic<uint64_t> wanted_at_change_ = 0;
+  std::atomic<Instant> wanted_until_{};
   std::atomic<Instant> behind_until_{};
   std::atomic<LogOffset> log_start_;
   std::atomic<Version> saved_version_;

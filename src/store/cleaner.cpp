@@ -48,7 +48,8 @@ double ratio(uint64_t bytes, uint64_t other) {
 
 }  // namespace
 
-void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes, bool room_wanted) {
+void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes, bool room_wanted,
+                     bool yields) {
   made_since_review_ = 0;
   victims_.segments.keep_only(used.segments());
   stuck_.keep_only(++reviews_ % kReviewsWhileStuck == 0 ? SegmentSet() : used.segments());
@@ -76,7 +77,7 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   if (room_bytes < waste || (starved && room_wanted))
     fullest_victim_ = std::clamp(ratio(needed, needed + waste), kFullestUrgentVictim, kFullestLastVictim);
   if (urgent_) allowed = std::min(allowed, (waste + (starved || room_wanted ? 0 : room_bytes)) / 2);
-  if (victims_.segments.size() == 0 && waste > allowed && may_gain(waste, room_wanted))
+  if (victims_.segments.size() == 0 && !yields && waste > allowed && may_gain(waste, room_wanted))
     begin_pass(used, candidates, waste, allowed, room_bytes);
 
   // A pass gains only a part of the room, and the checkpoints between two passes must take less than that.

@@ -30,8 +30,8 @@ class Cleaner {
 
   // Call between checkpoints. `pass_saved` says that the header is of a tree from after the last pass. Begins
   // another if there is too much waste, which is less than usual if the disk has little room, or a
-  // commit has wanted more.
-  void review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes, bool room_wanted);
+  // commit has wanted more. It begins none while it `yields` to one that is about to fit.
+  void review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes, bool room_wanted, bool yields);
   [[nodiscard]] bool walking() const { return walking_; }
   // Between two reviews it leaves about `most_pages` for the checkpoints to write.
   bool step_is_due(Changes changes, uint64_t most_pages);

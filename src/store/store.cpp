@@ -90,7 +90,7 @@ std::vector<CommitResult> Store::commit(std::span<const Commit> commits, SpareTh
       commits, impl_->environment.clock.unix_micros() / 1000, threads, edits_per_thread);
   if (impl_->log.end() != logged) impl_->refusing = false;
   if (results.size() == commits.size()) return results;
-  impl_->checkpointer.hurry_for_room();
+  impl_->checkpointer.hurry_for_room(room_wanted());
   if (results.empty())
     fail(Code::kNoSpace,
          "the disk has too little room for this commit; free some, or delete data, then send it again");
@@ -105,7 +105,8 @@ std::vector<CommitResult> Store::refuse(std::span<const Commit> commits, const E
 DryRun Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit) {
   DryRun dry_run =
       impl_->committer.rehearse(commits, ahead, limit, impl_->environment.clock.unix_micros() / 1000);
-  if (ahead.empty() && dry_run.results.size() < commits.size()) impl_->checkpointer.hurry_for_room();
+  if (ahead.empty() && dry_run.results.size() < commits.size())
+    impl_->checkpointer.hurry_for_room(room_wanted());
   return dry_run;
 }
 
@@ -302,6 +303,7 @@ bool Store::make_room() {
 bool Store::free_disk() {
   const std::lock_guard lock(impl_->checkpoint_mutex);
   const uint64_t before = impl_->room.measure();
+  const uint64_t unsaved = impl_->tip.unsaved_pages();
   try {
     while (impl_->take_step()) {
     }
@@ -309,7 +311,7 @@ bool Store::free_disk() {
   } catch (const Error& error) {
     if (error.code() != Code::kNoSpace) throw;
   }
-  return impl_->room.measure() > before;
+  return impl_->room.measure() > before || impl_->tip.unsaved_pages() < unsaved;
 }
 
 void Store::hurry_for_room() { impl_->checkpointer.hurry_for_room(); }

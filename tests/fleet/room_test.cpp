@@ -6,6 +6,9 @@
 namespace tidemark::fleet_test {
 namespace {
 
+// Added to a seed, for the threads of a large machine whatever this one has.
+constexpr uint64_t kManyCores = 1000;
+
 constexpr int kKeys = 12'000;
 
 class AnyMix : public Fleet, public testing::WithParamInterface<uint64_t> {
@@ -32,6 +35,7 @@ class AnyMix : public Fleet, public testing::WithParamInterface<uint64_t> {
   static void use_real_sizes(Host& host) {
     host.options.store = {.cache_bytes = size_t{32} << 20};
     host.options.replica = {};
+    if (GetParam() > kManyCores) host.options.replica = {.edit_threads = 4, .rebuild_threads = 6};
     host.options.replica.scrub_bytes_per_second = 0;
     host.options.fleet = {};
     host.options.fleet.workers = 2;
@@ -93,9 +97,10 @@ class AnyMix : public Fleet, public testing::WithParamInterface<uint64_t> {
     run_for(1s);
   }
 
-  SeededRandom chance{GetParam()};
+  SeededRandom chance{GetParam() % kManyCores};
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, AnyMix, testing::Range<uint64_t>(1, 6));
+INSTANTIATE_TEST_SUITE_P(ManyCores, AnyMix, testing::Values(kManyCores + 4));
 
 TEST_P(AnyMix, IsRefusedNothingWithinTheMargin) {
   leave(first.status().store.used_bytes / 10 + 16'000'000);
