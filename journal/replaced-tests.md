@@ -73,3 +73,70 @@ The tester of the last changes to a group's room read five more.
 | `library_nospace_commit_is_made` | Looser by one commit than the finder's form, which counted any error as a refusal. That commit must now get `kIo`, whose outcome is open. |
 
 The sabotage "absent followers are forgotten" stopped working once `fleet.ids` had names, since the primary then remembered them. It now removes that file too. Nobody else read this change.
+
+## After 0.3.0
+
+A second reader, who had written none of the changes, read the whole difference of `tests` from bd0e122: every deleted script beside
+[its successor](scripts-moved-to-a-pair.md), and every changed test. Deleted C++ files were judged by what they tested, and not read. The reader's own list of the scripts that used `promote` or
+`--sync-followers` has the same 128. No golden file has changed.
+
+### Weaker, and made strict again
+
+Each passes in its strict form. The first two had not been edited at all, so no difference showed them: a new refusal had made their steps do nothing.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `damage/resend_applies_twice` | Its commits had no `SINCE`, so all were refused, and it passed. | They have one. The first answers must be a version and `CONFLICT`. |
+| `bulk/empty_force_option_forces`, with `WHAT=promote` | A running primary now refuses even a forced promotion. | The primary is dead, so only the empty option refuses. |
+| `limits/commits_that_wait_for_followers_grow_memory_without_bound` | A pair refused all 1,200,000 commits, so the cap on those that wait was never reached. | It also floods a primary on a frozen disk, which grows by 36 MB and answers `TIMEOUT`. |
+| `test_clients_that_gave_up_waiting_free_their_connections` | Its commit no longer waited. | Syncs are held up until the connections have gone. |
+| `test_a_client_that_has_shut_its_sending_side_gets_its_commits_replies` | Its times were cut, and nothing showed that a commit waited. | Likewise, with the old times. |
+| `group/cloned_member_loses_commits` | A wrong primary had 1.5 s to appear, where it had 20. | It has 20 again. |
+| `damage/resend_after_a_restore_applies_twice` | It let an abandoned commit run again, against its own text. | It does not. |
+| `group/upgraded_member_confirms_a_reused_id` | Deleted, though IDs that 0.3.0 copied to a member of 0.2.0 are stored data. | It is back, with a last upgrade to this release. |
+
+### Weaker still
+
+The rules for commits do not ask for these.
+
+| Test | What 0.3.0 did | Now |
+|---|---|---|
+| `pair/commits_starve_on_a_link_of_9_kbit` | Confirmed commits over that link | It fails, and is a known issue. |
+| `pair/site_moved_to_new_disks_stays_fenced` | Went on by itself, though a group did not | An operator removes one witness. |
+| `pair/moved_standby_stops_commits` | Took a new disk at a new address by itself | That needs a takeover, which keeps a namesake out. |
+| The group simulator's `replace` | Restarted the emptied member at any time during its removal | It waits for the removal's answer. Sooner, the member can take the seat that is going, and must be emptied again. 400 seeds with 19 removals passed without that wait. |
+| The planted bug "the mark is not synced" | Random seeds found it. | Only a unit test must. |
+| The store simulator's window of IDs | Was as small as 1, without `SINCE` | It is 16 or more. |
+
+### As strict, or changed only by the rules
+
+| Tests | Verdict |
+|---|---|
+| Disks that go back, clones and namesakes, on a pair | The fault befalls a member that confirmed. They are stricter: a refusal no longer ends the script, and every node must hold every commit in the end. |
+| Faults that stay on a follower, such as `told_follower_*` | The fault is made, but can hardly matter, since followers confirm nothing. Its twin on the member is a limit, below. |
+| Resends across a takeover | The same loads and links. Each must get its first answer. |
+| `restore_lists_itself_through_an_old_relay`, and the tests of shared IDs, protocols 1 and 2 and mixed groups | Their set-up is impossible. The first checked no loss. |
+| Group tests that gained `--trust-disk`, `takeover --force` or a wait for `away` | They need a restarted member to make a majority, where a group now waits. The outcomes are the same. |
+| `limits/abandoned_commits_fill_the_buffers_and_reads_fail` | No commit is on disk and waiting any more. On a frozen disk the commits fill the buffers and a large read gets `NOSPACE`, as the manual says and as in 0.3.0. |
+| The history checker's `absent_holder` | It now shows only that `promote` needs `--force`. |
+| `restore_primary`, `promoted_primary_tells_of_a_false_rollback` | They allow a new restore id only where a follower may have served unvouched. |
+| Seven expected failures that became limits | The same faults, and each asserts what the manual says still holds. |
+
+### The scripts that found this release's bugs
+
+Ten of the fifteen pass as first written. The rules make the set-up of the other five impossible.
+
+| Script | As first written | The project's form |
+|---|---|---|
+| `clone_lifts_the_fence_of_an_old_primary` | The fence holds, but it expects the depot's call to lift it. | `restore` must fetch the same commit. |
+| `clone_of_the_promoted_standby_never_counts` | `--sync-followers` is refused. | The clone must confirm in a pair, and a second script has it listed. |
+| `promote_gives_a_ship_less_than_its_patience`, `promote_overlooks_a_clone_of_the_last_heir`, `one_fast_clock_bars_every_later_promotion` | They lack `--force`, and pass with only that added. | Stricter: a refusal no longer passes, or a commit must be fetched. |
+
+### The limits of a pair or group
+
+| Limit | What still holds | Test |
+|---|---|---|
+| Both take over | The loser keeps its commits, and says so. | `Takeover.OnBothLeavesTheLoserItsCommitsAndSaysSo` |
+| One takes over beside its clone | The same | `pair/cut_off_member_takes_over_beside_its_clone`, new |
+| The survivor's old disk; `--force` or `--trust-disk` on an old disk; two of three go back | A follower keeps the lost commits, and fences the primary. | `pair/follower_keeps_what_the_members_lost`, new |
+| A snapshot is resumed with its memory | | None. To the others it looks like `--trust-disk` on an old disk. |

@@ -35,11 +35,11 @@ the members' rules must keep followers away from the survivor.
 - A standby that gets a new disk and a new address at once looks like a namesake, so the primary must first be told to take over.
 - Commits are refused soon after the standby falls silent. Before, they waited.
 - `restore` refuses a member's directory. Scripts check that, and for `--from` then empty the directory as an operator would.
-- In known issues 6 to 8 the twins take turns, and that is safe now. If the cut-off original keeps running while its clone confirms, a takeover on it loses those commits. That is a documented limit.
-- Known issues 9 and 10 put a follower back. Done to the member that took over, with the old primary still there, that is the documented limit of a pair.
+- In three known issues of 0.3.0 twins take turns, and that is safe now. If the cut-off original keeps running while its clone confirms, a takeover on it loses those commits. That is a documented limit.
+- Two others put a follower back. Done to the member that took over, with the old primary still there, that is the documented limit of a pair.
 
-Known issues 3 and 5 to 10 are marked below. Of the others that the design removes, 15 has `old-disks/moved_primary_never_hears_a_ship_below_a_relay`, 16
-`group/upgrade_in_the_worst_order`, and 17 `group/rolled_back_member_while_etcd_is_down`.
+The known issues of 0.3.0 are marked † below. The others that the design removes have `old-disks/moved_primary_never_hears_a_ship_below_a_relay`,
+`group/upgrade_in_the_worst_order` and `group/rolled_back_member_while_etcd_is_down`.
 
 ## How to read the tables
 
@@ -68,11 +68,11 @@ outcomes that a script rules out are **loss** of an acknowledged commit, a **for
 |---|---|---|---|
 | `clone_answers_for_its_twin` | A renamed clone starts in place of the twin that confirmed | Loss | `clone_answers_for_its_twin`. |
 | `clone_is_promoted_without_its_twin` | That clone is told to lead | Loss | `clone_answers_for_its_twin`. Every survivor is told to. |
-| `namesake_clone_answers_for_its_twin` | The same under one name (known issue 6) | Loss | `namesake_clone_answers_for_its_twin`. |
+| `namesake_clone_answers_for_its_twin` | The same under one name † | Loss | `namesake_clone_answers_for_its_twin`. |
 | `clones_take_turns_unseen_by_the_standby` | The clone was seen last, and the original confirms | Loss | `clones_take_turns_unseen_by_the_standby`. |
 | `old_name_counts_though_its_clone_has_the_list` | The clone calls after the cut, and the original confirms | Loss | `clone_that_has_called_answers_for_its_twin`. |
-| `only_follower_and_its_clone_take_turns` | The clone confirms, and the original starts (7) | Loss | `standby_and_its_clone_take_turns`. |
-| `all_followers_and_their_clones_take_turns` | The same for every node (8) | Loss | `all_nodes_and_their_clones_take_turns`. |
+| `only_follower_and_its_clone_take_turns` | The clone confirms, and the original starts † | Loss | `standby_and_its_clone_take_turns`. |
+| `all_followers_and_their_clones_take_turns` | The same for every node † | Loss | `all_nodes_and_their_clones_take_turns`. |
 | `promote_overlooks_a_namesake` | A second machine of one name confirms while the first is cut off | Loss | `takeover_overlooks_a_namesake`. |
 | `false_clone_counts_twice` | Renamed while its last words are delayed | Too few copies | `renamed_node_counts_twice`. |
 | `renamed_follower_without_its_witness_counts_twice` | Renamed, with its witness lost | Too few copies | `renamed_node_counts_twice`. |
@@ -101,7 +101,7 @@ outcomes that a script rules out are **loss** of an acknowledged commit, a **for
 
 | Old script | Fault | Outcome | Now |
 |---|---|---|---|
-| `promote_overlooks_a_follower` | Cut off or stopped while a follower joins (3) | Loss | `takeover_overlooks_a_follower`, `stale_standby_takes_over`. |
+| `promote_overlooks_a_follower` | Cut off or stopped while a follower joins † | Loss | `takeover_overlooks_a_follower`, `stale_standby_takes_over`. |
 | `fixed/stale_promote` | Stopped | Loss | Stays. `stale_standby_takes_over`. |
 | `fixed/sync_promote_loses_acks` | Stopped, and the holder is down | Loss | `stale_standby_takes_over`. |
 | `promote_trusts_an_old_call` | Stopped after the primary, which alone restarts | Loss | `stale_standby_takes_over`. |
@@ -110,7 +110,7 @@ outcomes that a script rules out are **loss** of an acknowledged commit, a **for
 | `stopping_primary_makes_no_last_seal` | A planned stop, with a long seal interval | Loss | Stays. `handover_loses_what_the_standby_was_told_of`. |
 | `promote_misses_that_sync_was_turned_on` | Away while the primary begins to wait for copies | Loss | `standby_misses_that_a_pair_was_made`. |
 | `stopped_primary_restarts_with_sync` | The same, having joined while a ship was at sea | Loss | `standby_misses_that_a_pair_was_made`. |
-| `lying_relay_confirms_commits` | A peer lies (5) | Too few copies | `lying_relay_confirms_commits`. |
+| `lying_relay_confirms_commits` | A peer lies † | Too few copies | `lying_relay_confirms_commits`. |
 | `promote_believes_a_revoked_node` | A revoked node has a foreign list | Loss | `takeover_believes_a_revoked_node`. |
 | `limits/promote_overlooks_a_follower_that_a_full_list_dropped` | 17,000 reported namesakes | Loss | `takeover_overlooks_a_follower_that_a_full_list_dropped`. |
 | `promote_ignores_what_a_late_caller_holds` | The old primary gets through during the command | Loss | `takeover_races_the_old_primary`. |
@@ -123,14 +123,14 @@ outcomes that a script rules out are **loss** of an acknowledged commit, a **for
 | `replaced_primary_acknowledges` | It restarts with a follower beside it | Fork | `replaced_primary_acknowledges`. |
 | `fixed/split_brain` | It restarts within reach | Fork | Stays. `replaced_primary_acknowledges`. |
 | `torn_tail_lets_a_replaced_primary_commit` | The same with a torn log | Fork | Stays. `replaced_primary_acknowledges`. |
-| `cut_off_primary_acknowledges` | It is cut off, and runs on (4) | Fork | Stays. `old_followers_are_never_told`. For a single primary it is a limit. |
+| `cut_off_primary_acknowledges` | It is cut off, and runs on † | Fork | Stays. `old_followers_are_never_told`. For a single primary it is a limit. |
 | `promote_exits_0_with_a_follower_untold` | A ship crashes during the command | Fork | `untold_ships_confirm_for_the_old_primary`. |
 | `promote_leaves_a_relays_ship_untold` | A ship loses its relay during it | Fork | `untold_ships_confirm_for_the_old_primary`. |
 | `promote_takes_a_ships_reports_for_its_hearing` | A link works one way | Fork | `untold_ships_confirm_for_the_old_primary`. It is the members' link, each way in turn. |
 | `told_follower_confirms_for_the_old_primary` | A follower has a full disk, or is restored | Fork | `full_follower_confirms_for_the_old_primary`, `restored_follower_confirms_for_the_old_primary`. |
 | `told_follower_introduces_a_newcomer` | A follower is emptied, and a newcomer joins | Fork | `told_follower_introduces_a_newcomer`. A new member joins too. |
-| `told_follower_put_back_confirms_again` | A follower is put back (9) | Fork | `told_follower_put_back_confirms_again`. |
-| `told_follower_put_back_and_restored_confirms_again` | And restored (10) | Fork | `told_follower_put_back_and_restored_confirms_again`. |
+| `told_follower_put_back_confirms_again` | A follower is put back † | Fork | `told_follower_put_back_confirms_again`. |
+| `told_follower_put_back_and_restored_confirms_again` | And restored † | Fork | `told_follower_put_back_and_restored_confirms_again`. |
 | `promote_again_deposes_the_primary` | The command is repeated on it | Loss, fork | Stays. `takeover_again_deposes_the_primary`. |
 | `standby_with_a_source_ignores_the_primary` | The command is given beside a running primary | Fork | Stays. `takeover_again_deposes_the_primary`. |
 | `bulk/empty_force_option_forces` | `--force=` | Loss, fork | Stays. `takeover_again_deposes_the_primary`. |
@@ -226,5 +226,5 @@ outcomes that a script rules out are **loss** of an acknowledged commit, a **for
 | `promoted_primary_tells_of_a_false_rollback` | A kill in the roll call | Restore id | Stays. |
 | `old-disks/failback_hides_a_rollback` | A follower is rolled back during a failback | Restore id | Stays. |
 | `old-disks/promotion_hides_a_rollback` | During a promotion | Restore id | Stays. |
-| `old-disks/rollback_just_after_a_promotion` | Just after one (14) | Restore id | Stays. |
+| `old-disks/rollback_just_after_a_promotion` | Just after one † | Restore id | Stays. |
 | `old-disks/restore_id_comes_again` | A restored follower is rebuilt | Restore id | Stays. |

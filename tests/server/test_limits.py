@@ -3,7 +3,9 @@
 import contextlib
 import os
 import resource
+import select
 import socket
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,6 +17,22 @@ from harness.wire import Wire, encode, fetch
 
 MIB = 1 << 20
 WEEK_MS = 7 * 24 * 3600 * 1000
+
+
+@contextlib.contextmanager
+def commits_held(node):
+    """Stops the node's syncs. That takes one connection, whose commit the others wait behind."""
+    hold = ["strace", "-fo/dev/null", "-einject=fdatasync:delay_enter=600s", f"-p{node.process.pid}"]
+    with subprocess.Popen(hold, stderr=subprocess.PIPE) as tracer:
+        try:
+            assert b"attached" in tracer.stderr.readline()
+            first = Wire(node.address).send(encode("SET", "first", "1"))
+            assert not select.select([first.socket], [], [], 1)[0]
+            yield
+            assert not select.select([first.socket], [], [], 0)[0]
+        finally:
+            tracer.kill()
+    assert first.reply() == "OK"
 
 
 def connected(node):
@@ -184,14 +202,11 @@ def test_a_pipeline_past_the_budget_gets_its_replies_and_the_reason(lab):
 
 @pytest.mark.sanitized
 def test_a_client_that_has_shut_its_sending_side_gets_its_commits_replies(lab):
-    node = lab.primary("--stall-timeout", "200ms")
-    follower = lab.follower(node)
-    follower.wait_version(1)
-    follower.stop()
-    node.stop()
-    node.start()  # It holds commits for a second, while it waits for that follower.
-    wire = Wire(node.address).send(encode("SET", "a", "1") * 100)
-    wire.socket.shutdown(socket.SHUT_WR)
+    node = lab.primary("--stall-timeout", "1s")
+    with commits_held(node):
+        wire = Wire(node.address).send(encode("SET", "a", "1") * 100)
+        wire.socket.shutdown(socket.SHUT_WR)
+        time.sleep(3)
     assert wire.rest() == b"+OK\r\n" * 100
 
 
@@ -226,10 +241,10 @@ def test_large_commits_wait_their_turn_for_memory(lab):
 
 @pytest.mark.sanitized
 def test_clients_that_gave_up_waiting_free_their_connections(lab):
-    node, standby = lab.pair("--stall-timeout", "500ms").members
-    standby.kill()
-    for request in [encode("WAITVERSION", 1 << 40, 600_000), encode("SET", "a", "1")]:
-        wire = Wire(node.address)
-        wire.call("PING")
-        wire.send(request + encode("READ", "a")).close()
-    wait_until(lambda: connected(node) == 1)
+    node = lab.primary("--stall-timeout", "500ms")
+    with commits_held(node):
+        for request in [encode("WAITVERSION", 1 << 40, 600_000), encode("SET", "a", "1")]:
+            wire = Wire(node.address)
+            wire.call("PING")
+            wire.send(request + encode("READ", "a")).close()
+        wait_until(lambda: connected(node) == 2)

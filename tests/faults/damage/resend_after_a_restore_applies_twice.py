@@ -23,7 +23,7 @@ read(p.start(), "k")
 second = p.call(*kept)
 third = p.call(*dropped)
 values = [read(p, key)[2][0] for key in ("k", "later")]
-right = values == [b"delivered", b"v" if isinstance(third, int) else None]
+right = values == [b"delivered", b"v" if CONTROL else None] and isinstance(third, int) == CONTROL
 finish(
     right and (second == first or "UNKNOWN" in str(second)), f"it got {first}, then {second}; keys: {values}"
 )

@@ -82,7 +82,7 @@ for turn in range(6):
     other.start()
     time.sleep(3)
     ahead.proc.send_signal(signal.SIGCONT)
-    successor = group.primary(1.5)
+    successor = group.primary(20)
     primary.start()
     successor = successor or group.primary(20)
     assert successor, group.describe()
