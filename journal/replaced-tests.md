@@ -82,10 +82,11 @@ A second reader, who had written none of the changes, read the whole difference 
 
 ### Weaker, and made strict again
 
-Each passes in its strict form. The first two had not been edited at all, so no difference showed them: a new refusal had made their steps do nothing.
+Each passes in its strict form. The first three had not been edited at all, so no difference showed them: a new refusal had made their steps do nothing.
 
 | Test | What was lost | Now |
 |---|---|---|
+| Seven scripts that check a revocation after a restore or a promotion | They passed if the thief got nothing. A primary that is restored on a new machine now feeds nobody, whatever it has forgotten. | The thief must be told that its token is revoked. |
 | `damage/resend_applies_twice` | Its commits had no `SINCE`, so all were refused, and it passed. | They have one. The first answers must be a version and `CONFLICT`. |
 | `bulk/empty_force_option_forces`, with `WHAT=promote` | A running primary now refuses even a forced promotion. | The primary is dead, so only the empty option refuses. |
 | `limits/commits_that_wait_for_followers_grow_memory_without_bound` | A pair refused all 1,200,000 commits, so the cap on those that wait was never reached. | It also floods a primary on a frozen disk, which grows by 36 MB and answers `TIMEOUT`. |
@@ -94,6 +95,8 @@ Each passes in its strict form. The first two had not been edited at all, so no 
 | `group/cloned_member_loses_commits` | A wrong primary had 1.5 s to appear, where it had 20. | It has 20 again. |
 | `damage/resend_after_a_restore_applies_twice` | It let an abandoned commit run again, against its own text. | It does not. |
 | `group/upgraded_member_confirms_a_reused_id` | Deleted, though IDs that 0.3.0 copied to a member of 0.2.0 are stored data. | It is back, with a last upgrade to this release. |
+
+Other unchanged tests may pass for such a reason, as where a skip now hides a reused version. They were not tried without their guards.
 
 ### Weaker still
 
@@ -105,7 +108,7 @@ The rules for commits do not ask for these.
 | `pair/site_moved_to_new_disks_stays_fenced` | Went on by itself, though a group did not | An operator removes one witness. |
 | `pair/moved_standby_stops_commits` | Took a new disk at a new address by itself | That needs a takeover, which keeps a namesake out. |
 | The group simulator's `replace` | Restarted the emptied member at any time during its removal | It waits for the removal's answer. Sooner, the member can take the seat that is going, and must be emptied again. 400 seeds with 19 removals passed without that wait. |
-| The planted bug "the mark is not synced" | Random seeds found it. | Only a unit test must. |
+| The planted bug "the mark is not synced" | Random seeds had to find it. | Only a unit test must, since [seeds take long](checking-the-quorum.md). |
 | The store simulator's window of IDs | Was as small as 1, without `SINCE` | It is 16 or more. |
 
 ### As strict, or changed only by the rules

@@ -25,4 +25,5 @@ assert group.primary()
 thief = Node("thief")
 thief.args = ["follower", "--primary", survivor.addr, "--token-file", f"{TMP}/stolen.token"]
 fed = thief.start().reaches(1, 5)
+assert "has been revoked" in thief.tail(50), "a primary that feeds nobody proves nothing"
 finish(not fed, f"the revoked token reads {thief.call('READ', 'cargo')}"[:100])

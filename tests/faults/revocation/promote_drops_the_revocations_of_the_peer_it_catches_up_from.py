@@ -34,6 +34,7 @@ thief.args = ["follower", "--primary", heir.addr, "--token-file", f"{TMP}/stolen
 fed = thief.start().reaches(version, 15)
 print("thief:", thief.status()["state"], thief.call("READ", "secret"))
 print("a new token of that name:", str(heir.call("TOKEN", "ISSUE", "stolen"))[:60])
+assert "has been revoked" in thief.tail(50), "a primary that feeds nobody proves nothing"
 finish(
     not fed,
     f"the revoked token {'copied the whole database' if fed else 'got nothing'} from the promoted primary",

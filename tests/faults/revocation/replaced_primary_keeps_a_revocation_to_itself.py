@@ -23,4 +23,5 @@ assert until(lambda: old.status()["state"] == "fenced", 30)
 time.sleep(8)
 thief.args = ["follower", "--primary", standby.addr, "--token-file", f"{TMP}/ship.token"]
 got = thief.start().reaches(put(standby, "k", "after the revocation"), 5)
+assert "has been revoked" in thief.tail(50), "a primary that feeds nobody proves nothing"
 finish(not got, f"the revoked follower reads {thief.call('READ', 'k')}")

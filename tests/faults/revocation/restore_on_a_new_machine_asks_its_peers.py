@@ -26,4 +26,5 @@ depot.stop()
 new.primary()
 thief.args = ["follower", "--primary", new.addr, "--token-file", f"{TMP}/ship.token"]
 got = thief.start().reaches(put(new, "k", "after the revocation"), 8)
+assert "has been revoked" in thief.tail(50), "a primary that feeds nobody proves nothing"
 finish(not got, f"the revoked follower reads {thief.call('READ', 'k')}")

@@ -45,6 +45,7 @@ thief = Node("thief")
 thief.args = ["follower", "--primary", relay.addr, "--token-file", f"{TMP}/stolen.token"]
 fed = thief.start().reaches(version, 10)
 print("thief:", thief.call("READ", "secret"))
+assert "has been revoked" in thief.tail(50), "a primary that feeds nobody proves nothing"
 finish(
     not fed,
     (

@@ -22,4 +22,5 @@ code, out = p.tool("restore", "--from", f"{TMP}/backup", "--force", "--patience"
 assert code == 0, out
 read(p.start(), "k")
 got = ship.start().reaches(put(p, "k", "after the revocation"), 8)
+assert "has been revoked" in ship.tail(50), "a primary that feeds nobody proves nothing"
 finish(not got, f"the revoked follower reads {ship.call('READ', 'k')}")
