@@ -29,7 +29,7 @@ std::string MemberEngine::fence() {
 }
 
 bool MemberEngine::confront(const SignedHeader& header) {
-  if (must_skip_past(header)) applier_->skip_past(header.point.version);
+  if (const Version version = skip_called_for(header); version != 0) applier_->skip_past(version);
   if (explains(header.point)) return false;
   if (!stands_by()) return fence_by(header);
   const auto same = std::ranges::find(unjudged_, header.point.epoch,

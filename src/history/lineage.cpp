@@ -53,8 +53,7 @@ Lineage Lineage::with_run(uint64_t random, Version last, Version spent) const {
   const Lineage before = spent > last ? with({Epoch::kSkipped, last, last + 1}) : up_to(last);
   const Version after = std::max(last, spent);
   const Version jump = before.latest_jump();
-  const bool skipped = std::ranges::any_of(
-      before.epochs_, [&](const Epoch& epoch) { return epoch.id == Epoch::kSkipped && epoch.first > jump; });
+  const bool skipped = before.latest_skip() > jump;
   return before.with({skipped ? id_naming(jump, random) : plain_id(random), after, after + 1});
 }
 
@@ -85,6 +84,11 @@ Version Lineage::latest_jump(Version up_to) const {
   const auto jump = std::find_if(epochs_.rbegin(), epochs_.rend(),
                                  [&](const Epoch& epoch) { return epoch.jumps() && epoch.first <= up_to; });
   return jump == epochs_.rend() ? 0 : jump->first;
+}
+
+Version Lineage::latest_skip() const {
+  const auto skip = std::ranges::find(epochs_.rbegin(), epochs_.rend(), Epoch::kSkipped, &Epoch::id);
+  return skip == epochs_.rend() ? 0 : skip->first;
 }
 
 Point Lineage::before_jumps(Point point) const {

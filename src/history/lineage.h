@@ -55,6 +55,8 @@ class Lineage {
   [[nodiscard]] bool abandons(const Point& point) const;
   // The version that the latest restore or promotion up to that one jumped to, or 0.
   [[nodiscard]] Version latest_jump(Version up_to = kVersionLimit) const;
+  // The first version that the latest skip left out, or 0.
+  [[nodiscard]] Version latest_skip() const;
   // The point whose records that one has: itself, unless a jump made it.
   [[nodiscard]] Point before_jumps(Point point) const;
   // The version that the skips right after this one lead to, which has the same records; or this one.

@@ -69,8 +69,9 @@ std::optional<double> extra_cost(const Need& need, Version floor, const Position
     return std::nullopt;
   const Position& newest = behind ? need.head->position : target;
   if (floor != 0) return cost_of(newest, floor, need.base->version(), target.version());
-  // Only a version past the jump shows a follower that its own was abandoned.
-  if (target.version() < newest.lineage->latest_jump()) return std::nullopt;
+  // Only a version past the jump, and past any skip beyond its own, shows a follower that this was abandoned.
+  if (target.version() < std::max(newest.lineage->latest_jump(), newest.lineage->latest_skip()))
+    return std::nullopt;
   return behind ? churn : 0;
 }
 

@@ -191,8 +191,8 @@ class LonePrimary final : public Primary {
 
   // A replaced primary can have skipped beyond this one, whose commits must not get those versions again.
   void skip_past(const SignedHeader& abandoned) try {
-    if (!must_skip_past(abandoned)) return;
-    const Version version = abandoned.point.version;
+    const Version version = skip_called_for(abandoned);
+    if (version == 0) return;
     if (version > witness().standing().highest_version()) {
       witness().apply(event::VersionsSpent{version});
       ++epochs_wanted_;

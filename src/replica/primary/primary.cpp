@@ -97,10 +97,13 @@ bool Primary::contradicted_by(const SignedHeader& header) {
   return !explains(header.point) && header.signed_by(database_key());
 }
 
-bool Primary::must_skip_past(const SignedHeader& header) {
+Version Primary::skip_called_for(const SignedHeader& header) {
+  // That primary may have gone on since it signed this, or have been killed before it could sign again.
+  constexpr Version kUnsigned = Version{1} << 24;
   const auto current = current_place();
-  return current && header.point.version >= current->version() && current->lineage->abandons(header.point) &&
-         header.signed_by(database_key());
+  const bool beyond = current && header.point.version >= current->version() &&
+                      current->lineage->abandons(header.point) && header.signed_by(database_key());
+  return beyond ? header.point.version + kUnsigned : 0;
 }
 
 void Primary::fence_witness(const event::Any& contradiction) try {

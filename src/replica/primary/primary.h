@@ -79,8 +79,8 @@ class Primary : public Replica {
   bool explains(const Point& point);
   // Whether the header proves that this history has lost commits or was replaced.
   bool contradicted_by(const SignedHeader& header);
-  // Whether a replaced primary has skipped to that version, which this history has yet to pass.
-  bool must_skip_past(const SignedHeader& header);
+  // How far this history must skip, if a replaced primary has skipped beyond it to that version. Or else 0.
+  Version skip_called_for(const SignedHeader& header);
   // The fence holds whatever the disk does. A failure to save it is logged, and it is saved later.
   void fence_witness(const event::Any& contradiction);
   // The store takes every version since its oldest id for one of this history. So a SINCE that is not, or
