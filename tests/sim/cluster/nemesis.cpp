@@ -127,6 +127,8 @@ void Nemesis::settle() {
     wipe_data(cluster_, machine);
     cluster_.start(machine);
   }
+  // A promotion takes over a hold that nobody has confirmed.
+  confirm_tokens(cluster_);
   const auto commits = [&](Duration limit) {
     const StateId newest = cluster_.history.size();
     cluster_.writer.resume();
