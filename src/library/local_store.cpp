@@ -11,12 +11,33 @@ constexpr auto kAdvice = "closing puts back a deleted file; otherwise copy the d
 // A node's label holds its history, which a commit from here would fork. A new follower is at version 0.
 bool made_by_library(const Label& label) { return label.version != 0 && label.history->empty(); }
 
+DatabaseId database_of(const Store::Saved& saved) {
+  DatabaseId database{};
+  store_fixed(reinterpret_cast<char*>(database.data()), saved.salt);
+  return database;
+}
+
+// Each database has a folder for each path. So no other database at this path replaces the witness, and no
+// backup that is opened elsewhere takes it away.
+Path witness_folder(Disk& disk, const Path& state_directory, const Path& directory,
+                    const DatabaseId& database) {
+  const Digest name = sha256({bytes_of(database), disk.canonical(directory).string()});
+  return disk.canonical(state_directory) / "library" / to_hex(bytes_of(name).substr(0, 16));
+}
+
 }  // namespace
 
 bool is_library_directory(Disk& disk, const Path& directory) try {
   return Store::exists(disk, directory) && made_by_library(Store::peek(disk, directory).label);
 } catch (const Error&) {
   return false;
+}
+
+Version shown_by_library(Disk& disk, const Path& state_directory, const Path& directory) {
+  const DatabaseId database = database_of(Store::peek(disk, directory));
+  const Path folder = witness_folder(disk, state_directory, directory, database);
+  if (!disk.exists(folder)) return 0;
+  return Standing(database, WitnessFile(disk, folder, directory).read()).record().shown.version;
 }
 
 // The program may change its working directory while the store is open.
@@ -34,7 +55,7 @@ LocalStore::LocalStore(const Path& directory, const LocalStoreOptions& options)
   if (!made_by_library(saved.label))
     fail(Code::kInvalid, "{} belongs to a primary or a follower: reach it through a client",
          directory_.string());
-  store_fixed(reinterpret_cast<char*>(database_.data()), saved.salt);
+  database_ = database_of(saved);
 
   store_ = std::make_unique<Store>(
       environment, directory_,
@@ -47,11 +68,8 @@ LocalStore::LocalStore(const Path& directory, const LocalStoreOptions& options)
   settle_start(options);
 }
 
-// Each database has a folder for each path. So no other database at this path replaces the witness, and no
-// backup that is opened elsewhere takes it away.
 void LocalStore::open_witness(const LocalStoreOptions& options) {
-  const std::string name = to_hex(bytes_of(sha256({bytes_of(database_), directory_.string()})).substr(0, 16));
-  const Path folder = disk_->canonical(options.state_directory) / "library" / name;
+  const Path folder = witness_folder(*disk_, options.state_directory, directory_, database_);
   const bool needed = options.needs_witness || WitnessFile::was_used(*disk_, folder, directory_);
   try {
     witness_file_.emplace(*disk_, folder, directory_, std::make_shared<spdlog::logger>("silent"));

@@ -18,6 +18,8 @@ struct LocalStoreOptions {
 
 // Whether the directory holds a store, and the library made it. Changes nothing.
 bool is_library_directory(Disk& disk, const Path& directory);
+// The last version of such a store that its witness knows of, or 0 if it has none there.
+Version shown_by_library(Disk& disk, const Path& state_directory, const Path& directory);
 
 class LocalStore {
  public:

@@ -109,7 +109,8 @@ def test_an_old_copy_is_still_known_for_one(lab):
     primary.stop()
     shutil.rmtree(primary.directory)
     shutil.copytree(lab.directory / "copy", primary.directory)
-    lab.run_on(primary, "compact")
+    assert "lacks version" in lab.run_on(primary, "compact", expect=3).stderr
+    lab.run("compact", primary.directory, "--state-dir", lab.directory / "elsewhere")
     primary.start().wait_state("fenced")
 
 

@@ -4,6 +4,7 @@
 #include "cli/node/owner.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
+#include "library/local_store.h"
 #include "replica/follower/abandoned_records.h"
 #include "replica/node_files.h"
 
@@ -15,6 +16,10 @@ Compacted compact(Environment environment, const ReplicaOptions& options) try {
   const auto report = [&](uint64_t done, uint64_t total) {
     progress.update(done, static_cast<double>(done) / static_cast<double>(total));
   };
+  if (is_library_directory(environment.disk, options.directory)) {
+    return compact_directory(environment, options, report, {},
+                             shown_by_library(environment.disk, options.state_directory, options.directory));
+  }
   return environment.disk.exists(options.directory / kMemberFile)
              ? group::compact_member(environment, options, report)
              : compact_directory(environment, options, report);
@@ -23,7 +28,10 @@ Compacted compact(Environment environment, const ReplicaOptions& options) try {
     fail(error.code(), "{}. Nothing is lost. Free as much room as the data takes, and try again",
          error.what());
   if (error.code() != Code::kCorrupt) throw;
-  fail(error.code(), "{}. Start the node to have that mended, stop it cleanly, and try again", error.what());
+  fail(error.code(),
+       "{}. Put the right files back, or start the node to have that mended and stop it cleanly. Then try "
+       "again",
+       error.what());
 }
 
 }  // namespace

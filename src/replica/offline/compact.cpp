@@ -1,27 +1,19 @@
 #include "replica/offline/compact.h"
 
-#include "history/witness_file.h"
+#include "history/witness.h"
 #include "replica/logged_step.h"
-#include "replica/node_files.h"
+#include "replica/offline/offline.h"
 #include "replica/primary/spare_header.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
 
-// Only a node can tell what a damaged log has lost, and it must still find the damage then.
-std::unique_ptr<Store> open_whole(Environment environment, const ReplicaOptions& options) {
-  StoreOptions settings = with_step_replay(options.store);
-  settings.keep_log_open = true;
-  auto store = std::make_unique<Store>(environment, options.directory, settings);
-  if (const auto gap = store->log_gap()) throw Error(Code::kCorrupt, gap->cause);
-  const SnapshotPtr current = store->current();
-  if (!current->label().history->empty()) {
-    if (const auto history = StoredHistory::of(current->label()); history && history->header)
-      require_signed_root(current->root(), *history->header);
-  }
-  store->end_replay();
-  return store;
+// Only a node can mend damage, and for that it needs the logs that a compaction erases.
+void require_sound(Store& store, const RestoreProgress& progress) {
+  if (const auto gap = store.log_gap()) throw Error(Code::kCorrupt, gap->cause);
+  const DirectoryReport report = verify_store(store, progress);
+  if (!report.problems.empty()) throw Error(Code::kCorrupt, report.problems.front());
 }
 
 void remove_transfers(Disk& disk, const Path& directory) {
@@ -33,26 +25,46 @@ void remove_transfers(Disk& disk, const Path& directory) {
 }  // namespace
 
 Compacted compact_directory(Environment environment, const ReplicaOptions& options,
-                            const Store::CompactionProgress& progress, const CompactRole& role) {
+                            const Store::CompactionProgress& progress, const CompactRole& role,
+                            Version shown) {
   Disk& disk = environment.disk;
   const Path& directory = options.directory;
   require_database(disk, directory);
-  std::unique_ptr<Store> store = open_whole(environment, options);
+  // The tree is read once, and then written twice.
+  const auto report = [&](uint64_t passes_before, uint64_t passes) {
+    return [=, &progress](uint64_t done, uint64_t total) {
+      if (progress) progress((passes_before * total + passes * done) / 3, total);
+    };
+  };
+  StoreOptions settings = with_step_replay(options.store);
+  settings.keep_log_open = true;
+  auto store = std::make_unique<Store>(environment, directory, settings);
+  require_sound(*store, report(0, 1));
   const Label label = store->current()->label();
   Compacted done{label.version, store->current()->root_hash(), occupied_by_store(disk, directory)};
 
   // A library keeps only numbers in its state directory.
   std::optional<WitnessFile> witness;
-  std::optional<SpareHeader> spare;
   if (label.version == 0 || !label.history->empty()) {
-    done.lacks_witness = !witness.emplace(disk, options.state_directory, directory).read();
+    const auto record = witness.emplace(disk, options.state_directory, directory).read();
+    if (const auto history = StoredHistory::of(label))
+      shown = Standing(database_id_of(history->key), record).record().shown.version;
+    done.lacks_witness = !record;
+  }
+  // A log that was cut between two records looks whole, and the right one could not be put back afterwards.
+  if (label.version < shown)
+    fail(Code::kCorrupt, "the data, at version {}, lacks version {}, which it once had", label.version,
+         shown);
+  store->end_replay();
+  std::optional<SpareHeader> spare;
+  if (witness) {
     remove_transfers(disk, directory);
     store->discard_staging();
     store->checkpoint();
     if (role) role(witness->path(), label);
     if (!spare.emplace(disk, directory, witness->path()).remove()) spare.reset();
   }
-  Store::compact(std::move(store), progress);
+  Store::compact(std::move(store), report(1, 2));
   if (spare) spare->keep_up(0);
   done.bytes_after = occupied_by_store(disk, directory);
   return done;

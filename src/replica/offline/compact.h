@@ -17,8 +17,9 @@ struct Compacted {
 using CompactRole = std::function<void(const Path& witness, const Label& label)>;
 
 // Whatever it throws, nothing is lost and it can be run again. The witness says what it did before, so a node
-// that would have doubted its data still does.
+// that would have doubted its data still does. `shown` is for a library, whose witness it cannot find.
 Compacted compact_directory(Environment environment, const ReplicaOptions& options,
-                            const Store::CompactionProgress& progress = {}, const CompactRole& role = {});
+                            const Store::CompactionProgress& progress = {}, const CompactRole& role = {},
+                            Version shown = 0);
 
 }  // namespace tidemark
