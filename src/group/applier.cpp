@@ -232,7 +232,14 @@ bool Applier::can_rehearse() const {
   // A batch does not wait for a sync, as on a single primary, since each member gathers entries for its own.
   if (proposed_.size() >= (may_not_fit_ ? 1 : kMostProposals)) return false;
   size_t ahead = 0;
-  for (const Proposal& proposal : proposed_) ahead += proposal.entry->record.size();
+  size_t commits = 0;
+  for (const Proposal& proposal : proposed_) {
+    ahead += proposal.entry->record.size();
+    commits += proposal.batch.size();
+  }
+  // Or small batches would use all places early in a long round trip, and the rest wait for its end.
+  constexpr size_t kHalf = kMostProposals / 2;
+  if (proposed_.size() >= kHalf && arrived_.size() < commits / kHalf) return false;
   // With more under way than a standby's window takes, one that is not waited for could never catch up.
   return ahead <= window_bytes_ / 2;
 }
