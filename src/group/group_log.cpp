@@ -137,6 +137,7 @@ void GroupLog::write() {
 }
 
 void GroupLog::hand_to_writer(std::shared_ptr<MemberFiles::Change> change, uint64_t promises) {
+  change->urgent = urgent_ || !promised();
   context_.fleet.offload(
       writer_, [this, change] { files_.write(*change); },
       [this, change, promises](const std::expected<void, Error>& written) {

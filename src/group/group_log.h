@@ -26,6 +26,8 @@ class GroupLog {
   void promise(const std::function<void(MemberState&)>& change);
   // For a change that the member need not wait for.
   void note(const std::function<void(MemberState&)>& change);
+  // Whether a term or a seat waits for its entries, so that they may use the room that is set aside.
+  void note_urgent(bool urgent) { urgent_ = urgent; }
 
   [[nodiscard]] Index last() const { return base().index + entries_.size(); }
   [[nodiscard]] Index synced() const { return synced_; }
@@ -90,6 +92,7 @@ class GroupLog {
   uint64_t file_bytes_ = UINT64_MAX;
   bool squeezed_ = false;  // its files, and no entry has been written since
 
+  bool urgent_ = false;
   bool state_changed_ = false;
   bool entries_dropped_ = false;
   uint64_t promises_ = 0;

@@ -45,6 +45,7 @@ void Leader::append(Entry entry) {
 
 void Leader::propose(EntryPtr entry) {
   if (entry->term != log_.term()) return;
+  log_.note_urgent(roster_.waits_for(core_.self.id));
   log_.put(log_.last() + 1, std::move(entry));
   roster_.review_alone();
   send_to_all(false);
@@ -65,7 +66,7 @@ void Leader::send(Progress& to, bool even_if_empty) {
   // A member that has not answered in this term may be gone, and gets only the opening entry.
   while (!to.probing && to.next <= (to.answered ? log_.last() : roster_.opening()) &&
          (!to.answered || log_.bytes_between(to.synced, to.next - 1) < tuning_.window_bytes) &&
-         room_.has_room_for(to, to.next)) {
+         (append.urgent || room_.has_room_for(to, to.next))) {
     append.entries.push_back(log_.at(to.next++));
   }
   if (append.entries.empty() && !even_if_empty) return;
@@ -75,6 +76,7 @@ void Leader::send(Progress& to, bool even_if_empty) {
 }
 
 Append Leader::append_after(const Progress& to, Index previous) {
+  const bool urgent = roster_.waits_for(to.member.id);
   return {.to = to.member.id,
           .previous = previous,
           .previous_term = log_.term_at(previous),
@@ -88,8 +90,9 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .seeks_heir = seeks_heir_,
           .ids = ids_.own(),
           .everywhere = room_.everywhere(),
-          .withholds = room_.withholds_from(to),
-          .wish = room_.wish_for(to)};
+          .withholds = !urgent && room_.withholds_from(to),
+          .wish = room_.wish_for(to),
+          .urgent = urgent};
 }
 
 // Or a commit that takes long to send would pass for silence.
@@ -270,6 +273,7 @@ bool Leader::should_give_way() const {
 void Leader::tick() {
   const Instant now = core_.context.now();
   roster_.forget_those_gone();
+  log_.note_urgent(roster_.waits_for(core_.self.id));
   for (auto& [id, other] : roster_.others()) {
     send(other, now - other.sent >= tuning_.heartbeat || other.told_shown < core_.applied());
     beat_past_entries(other);
@@ -311,8 +315,8 @@ std::optional<Error> Leader::no_quorum() const {
     if (why->code() == Code::kNoSpace) code = Code::kNoSpace;
     reasons += fmt::format("{} ({}), ", member.name, why->what());
   }
-  return Error(code, fmt::format("this primary has no majority that can sync, for want of {}so {}", reasons,
-                                 way_out(core_, able)));
+  return Error(code, fmt::format("this primary has no majority that can sync, for want of {}so {}{}", reasons,
+                                 code == Code::kNoSpace ? "free some room, or " : "", way_out(core_, able)));
 }
 
 void Leader::review_refusal() {

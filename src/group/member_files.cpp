@@ -14,6 +14,7 @@ namespace {
 constexpr Envelope kStateEnvelope{"TIDEMEMB", 2, 1};
 constexpr Envelope kMarkEnvelope{"TIDEMARK"};
 constexpr std::string_view kEntriesStem = "entries";
+constexpr std::string_view kReserveFile = "member-room";
 
 void remove_entries(Disk& disk, const Path& directory) {
   for (const std::string& name : disk.list(directory)) {
@@ -47,7 +48,9 @@ MemberFiles::MemberFiles(Environment environment, const Path& directory, const P
     : environment_(environment),
       directory_(directory),
       mark_paths_(marks_beside(witness)),
-      segment_bytes_(segment_bytes) {
+      segment_bytes_(segment_bytes),
+      reserve_(environment.disk, directory / kReserveFile, reserved_bytes()),
+      marks_reserve_(environment.disk, mark_paths_.back(), reserved_bytes() / 4) {
   try {
     load();
   } catch (const Error& error) {
@@ -84,7 +87,7 @@ void MemberFiles::begin(bool may_found) {
     replace_old_files();
   }
   try {
-    finish_start();
+    write({});
   } catch (const Error& error) {
     if (error.code() != Code::kNoSpace || may_found) throw;
   }
@@ -124,6 +127,7 @@ void MemberFiles::destroy(Disk& disk, const Path& directory, const Path& witness
   for (const Path& mark : marks_beside(witness)) disk.remove(mark);
   disk.sync_directory(witness.parent_path());
   remove_entries(disk, directory);
+  disk.remove(directory / kReserveFile);
   disk.remove(directory / kMemberFile);
   disk.sync_directory(directory);
 }
@@ -241,6 +245,37 @@ void MemberFiles::save_state() {
 }
 
 void MemberFiles::write(const Change& change) {
+  for (int tries = 1;; ++tries) {
+    try {
+      write_once(change);
+      return fill_reserves();
+    } catch (const Error& error) {
+      if (error.code() != Code::kNoSpace) throw;
+      if (give_room_to(change, tries)) continue;
+      fill_reserves();
+      throw;
+    }
+  }
+}
+
+// Little at first, since whatever has filled the disk may take what is left over.
+bool MemberFiles::give_room_to(const Change& change, int tries) {
+  uint64_t commit_bytes = 0;
+  for (const EntryPtr& entry : change.entries) commit_bytes += entry->record.size();
+  if (!change.entries.empty() && (!change.urgent || commit_bytes > most_urgent_bytes())) return false;
+  const uint64_t extra = uint64_t{4096} << tries;
+  const bool for_marks = marks_reserve_.give(extra, 0);
+  // Commits leave some for the votes and seats that wait for them.
+  return reserve_.give(commit_bytes + extra, commit_bytes == 0 ? 0 : reserved_bytes() / 4) || for_marks;
+}
+
+void MemberFiles::fill_reserves() {
+  if (!settled()) return;
+  reserve_.fill();
+  marks_reserve_.fill();
+}
+
+void MemberFiles::write_once(const Change& change) {
   if (!settled()) {
     if (!change.state || (!change.state->copying && change.state->base.index == 0)) return;
     replace_old_files();

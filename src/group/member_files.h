@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "group/entry.h"
+#include "group/reserve.h"
 #include "io/environment.h"
 #include "status/group_status.h"
 #include "store/disk/log.h"
@@ -74,13 +75,17 @@ class MemberFiles {
     Index first = 0;            // entries from here on are replaced, if there are new ones
     std::vector<EntryPtr> entries;
     uint64_t file_bytes = UINT64_MAX;  // if less than usual, for a short disk
+    bool urgent = false;               // a vote or a seat waits for the entries
   };
-  // Durably. It can be repeated after kNoSpace.
+  // Durably. It can be repeated after kNoSpace. On a full disk, one that is urgent or has no entries uses
+  // room that was set aside.
   void write(const Change& change);
   // After a write. Leaves nothing of the entries up to the base in any of its files.
   void erase_old_entries();
   // What the entries' files take of the disk. Any thread may ask.
   [[nodiscard]] uint64_t entry_bytes() const { return entry_bytes_; }
+  // How many bytes of urgent entries a full disk can take. Any thread may ask.
+  [[nodiscard]] uint64_t most_urgent_bytes() const { return reserved_bytes() / 2; }
 
  private:
   struct Saved {
@@ -119,17 +124,23 @@ class MemberFiles {
   void replace_old_files();
   // The writes of a start, which can wait for room until the first promise.
   void finish_start();
+  void write_once(const Change& change);
+  bool give_room_to(const Change& change, int tries);
+  void fill_reserves();
   void save_state();
   void take_record(LogOffset offset, Bytes record);
   [[nodiscard]] std::vector<LiveMark> read_live_marks() const;
   void sync_with_mark(std::vector<Record> records);
   [[nodiscard]] Mark mark() const { return {saved_.state.id, saved_.sequence, log_->end()}; }
   [[nodiscard]] uint64_t most_carried_bytes() const { return segment_bytes_ / 32; }
+  [[nodiscard]] uint64_t reserved_bytes() const { return std::max<uint64_t>(segment_bytes_ / 8, 64 << 10); }
 
   Environment environment_;
   Path directory_;
-  std::array<Path, 3> mark_paths_;
+  std::array<Path, 4> mark_paths_;
   uint64_t segment_bytes_;
+  Reserve reserve_;
+  Reserve marks_reserve_;
   Health health_;
   Saved saved_;
   std::optional<Log> log_;

@@ -70,8 +70,9 @@ MemberView view_of(const Core& core, const Standby& standby, const Founder& foun
   if (!hears_primary) view.group.waits_for = core.log.last() == 0 ? founder.awaited() : awaited(core);
   if (view.trouble.empty()) view.trouble = standby.trouble();
   if (const auto unfit = core.unfit(); unfit && unfit->code() != Code::kLoading) {
-    view.trouble = fmt::format("this member cannot take over, since {}", unfit->what());
     view.fenced = unfit->code() == Code::kFenced;
+    view.trouble = fmt::format("this member cannot take over, since {}{}", unfit->what(),
+                               hears_primary || view.fenced ? "" : "; " + view.trouble);
   }
   return view;
 }

@@ -86,11 +86,12 @@ struct Append {
   Index everywhere = 0;    // synced by every seat
   bool withholds = false;  // the next entry, for want of room on the standby
   RoomWish wish;           // of that entry, or of a commit that waits
+  bool urgent = false;     // as Roster::waits_for()
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
                     v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.everywhere, v.withholds,
-                    v.wish.bytes, v.wish.last_resort);
+                    v.wish.bytes, v.wish.last_resort, v.urgent);
   }
 };
 

@@ -125,6 +125,26 @@ bool Roster::could_commit(const Config& config) const {
   return by_quorum([&](MemberId id) { return only_if(!hindrance(id)); }, config).has_value();
 }
 
+bool Roster::waits_for(MemberId id) const {
+  const Config& config = log_.config();
+  const auto is_due = [&](const Member& seat) {
+    return !core_.is_confirmed(process(seat.id)) &&
+           (seat.id == id || seat.id == core_.self.id || close_behind(others_.at(seat.id)));
+  };
+  if (core_.decided() >= opening_ && std::ranges::none_of(config.members, is_due)) return false;
+  if (id == core_.self.id) return true;
+  return config.is_present(id) &&
+         log_.bytes_between(others_.at(id).synced, log_.last()) <= core_.engine.files().most_urgent_bytes() &&
+         !by_quorum([&](MemberId each) { return only_if(each != id && !hindrance(each)); });
+}
+
+bool Roster::outgrown(const Progress& other) const {
+  const uint64_t lacking = log_.bytes_between(other.synced, log_.last());
+  const bool full = other.trouble && other.trouble->code() == Code::kNoSpace;
+  return !other.probing && lacking > core_.engine.files().most_urgent_bytes() / 2 &&
+         (full || !other.room.could_have(log_.bytes_between(other.next - 1, log_.last())));
+}
+
 bool Roster::could_elect() const {
   const auto could_vote = [&](MemberId id) {
     return only_if(id == core_.self.id ? !core_.cannot_sync() : reachable(id) && !others_.at(id).trouble);

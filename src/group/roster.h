@@ -83,6 +83,11 @@ class Roster {
   [[nodiscard]] bool can_commit() const { return lately(&Progress::able); }
   [[nodiscard]] bool has_answered_since(Instant time) const;
   [[nodiscard]] bool could_commit(const Config& config) const;
+  // Whether the term cannot open, or a seat be confirmed, until that member has synced the few entries that
+  // it lacks. It then must, even on a full disk.
+  [[nodiscard]] bool waits_for(MemberId id) const;
+  // Whether it has no room for what it lacks, even with the room that it has set aside.
+  [[nodiscard]] bool outgrown(const Progress& other) const;
   // Whether a quorum could vote if this member stepped down.
   [[nodiscard]] bool could_elect() const;
 

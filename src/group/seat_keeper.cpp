@@ -54,7 +54,8 @@ std::optional<Config> SeatKeeper::confirming_step() const {
   const uint64_t least_room = std::min(MemberRoom::kLittleBytes, core_.engine.applier().room().own() / 2);
   for (const bool present : {true, false}) {
     for (const auto& [id, other] : roster_.others()) {
-      if (config.is_present(id) != present || !roster_.close_behind(other)) continue;
+      if (config.is_present(id) != present || !roster_.close_behind(other) || roster_.outgrown(other))
+        continue;
       if (!config.has(id) && !(may_grow && other.fit)) continue;
       if (roster_.alone() && !other.room.could_have(least_room)) continue;
       if (auto next = step_for(other.member)) return next;
@@ -69,7 +70,9 @@ std::optional<Config> SeatKeeper::away_step() const {
     // With trusted disks a majority never needs a full house, and may need this one when it returns.
     if (member.id == core_.self.id || (core_.context.trust_disk && member.seat == Seat::kConfirmed)) continue;
     // One that answers and cannot sync holds up a full house just as one that is silent.
-    if (core_.context.now() - roster_.others().at(member.id).able < core_.context.tuning.patience) continue;
+    const Progress& other = roster_.others().at(member.id);
+    if (core_.context.now() - other.able < core_.context.tuning.patience && !roster_.outgrown(other))
+      continue;
     if (auto next = step_to_mark_away(log_.config(), member.id); next && roster_.could_commit(*next))
       return next;
   }

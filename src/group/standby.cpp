@@ -33,9 +33,10 @@ void Standby::take(const Process& from, const Append& append) {
   primary_serves_ = append.serving;
   primary_seeks_heir_ = append.seeks_heir;
   primarys_ids_ = append.ids;
-  // What it is applying counts against its room only until then.
+  // What it is applying counts against its room only until then. Trying again after a failed copy is not
+  // that.
   const bool applying = core_.applied() < core_.committed() && !core_.engine.applier().trouble() && !copy_ &&
-                        !core_.log.state().copying;
+                        !core_.log.state().copying && !core_.starved();
   withheld_since_ =
       append.withholds && !applying ? withheld_since_.value_or(heard_) : std::optional<Instant>();
   review_room();
@@ -44,6 +45,7 @@ void Standby::take(const Process& from, const Append& append) {
   if (append.alone) core_.note_passed_over();
   refused_.clear();
   out_of_reach_ = false;
+  core_.log.note_urgent(append.urgent);
   retry_at_ = put_entries(append);
   core_.log.note_everywhere(append.everywhere);
   if (forked_) {
@@ -220,6 +222,8 @@ void Standby::review_copy() {
     if (copy_->done()) {
       copy_failure_.clear();
       out_of_reach_ = false;
+      withheld_since_.reset();
+      core_.note_starved(false);
       next_copy_ = now + tuning.retry;
     } else if (!copy_->failure().empty()) {
       if (copy_failure_ != copy_->failure())

@@ -45,8 +45,9 @@ void Takeover::tick_as_primary(Leader& leader) {
   const bool has_won = roster.began() > order_->given;
   if (refusal && !has_won && waited > patience) return refuse(why_not(*order_));
   if (waited > 4 * patience) {
-    return end(std::unexpected(Error(
-        Code::kTimeout, "this member is the primary, but takes no commits yet; see `tidemark status`")));
+    return end(std::unexpected(
+        Error(Code::kTimeout, fmt::format("this member is the primary, but takes no commits yet; {}",
+                                          refusal ? refusal->what() : "see `tidemark status`"))));
   }
   // Last, since it may step down.
   if (!roster.can_commit() && !roster.awaits_record()) election_.tick(true);

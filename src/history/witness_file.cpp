@@ -62,8 +62,9 @@ Path witness_path(Disk& disk, const Path& state_directory, const Path& directory
 
 }  // namespace
 
-std::array<Path, 3> marks_beside(const Path& witness) {
-  return {Path(witness) += ".member", Path(witness) += ".member-0", Path(witness) += ".member-1"};
+std::array<Path, 4> marks_beside(const Path& witness) {
+  return {Path(witness) += ".member", Path(witness) += ".member-0", Path(witness) += ".member-1",
+          Path(witness) += ".member-room"};
 }
 
 WitnessFile::WitnessFile(Disk& disk, const Path& state_directory, const Path& directory,

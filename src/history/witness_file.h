@@ -19,8 +19,8 @@
 
 namespace tidemark {
 
-// What a group's member keeps beside its witness: its mark, and then its two live marks.
-std::array<Path, 3> marks_beside(const Path& witness);
+// What a group's member keeps beside its witness: its mark, its two live marks, and room for those.
+std::array<Path, 4> marks_beside(const Path& witness);
 
 class WitnessFile {
  public:

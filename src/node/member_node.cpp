@@ -141,7 +141,9 @@ class MemberNode final : public ReplicaNode {
     group::MemberView view = member_.view();
     status.role = view.primary ? Role::kPrimary : Role::kStandby;
     status.state = member_state(status, view, context().tuning);
-    if (!view.trouble.empty() && status.state != NodeState::kFailed && status.state != NodeState::kNoSpace)
+    if (!view.trouble.empty() && status.state == NodeState::kNoSpace)
+      status.state_reason += "; " + view.trouble;
+    else if (!view.trouble.empty() && status.state != NodeState::kFailed)
       status.state_reason = root_.source().token_gate().shut()
                                 ? fmt::format("{}; {}", view.trouble, kTokenHoldReason)
                                 : view.trouble;

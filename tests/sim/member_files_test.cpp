@@ -75,6 +75,27 @@ TEST(MemberFiles, APowerLossInsideAWriteCostsNeitherItsIdNorAnAnsweredEntry) {
   }
 }
 
+TEST(MemberFiles, AFullDiskTakesVotesAndUrgentEntriesAtEveryStartButNoOthers) {
+  Member member(1);
+  for (group::Term term = 1; term <= 20; ++term) {
+    member.lose_power();
+    member.disk.set_capacity(member.disk.bytes_in_use());
+    member.start();
+    group::MemberState state = member.files->state();
+    ASSERT_EQ(std::exchange(state.term, term), term - 1);
+    ASSERT_EQ(member.files->take_entries().size(), term - 1);
+    member.files->write({.state = state});
+    member.disk.set_capacity(member.disk.bytes_in_use());
+    const auto write = [&](size_t bytes, bool urgent) {
+      const auto entry = std::make_shared<const group::Entry>(term, term, member.random.bytes(bytes));
+      member.files->write({.first = term, .entries = {entry}, .urgent = urgent});
+    };
+    EXPECT_THROW(write(300, false), Error);
+    EXPECT_THROW(write(member.files->most_urgent_bytes() + 1, true), Error);
+    write(300, true);
+  }
+}
+
 TEST(MemberFiles, ADoubtChangesNothingUntilACopyHasCome) {
   Member member(1);
   const group::MemberId id = member.files->state().id;
