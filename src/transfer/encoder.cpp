@@ -28,7 +28,7 @@ Digest empty_leaf_hash(Geometry geometry) { return make_empty_leaf(geometry.page
 
 class Encoder::Walk {
  public:
-  Walk(TargetTree target, Floors floors, SnapshotPtr base, ChunkLimits limits,
+  Walk(TargetTree target, Floors floors, std::optional<TargetTree> base, ChunkLimits limits,
        std::optional<Subtree> root = {})
       : target_(std::move(target)),
         base_(std::move(base)),
@@ -46,7 +46,7 @@ class Encoder::Walk {
       if (!advance(first || !full())) break;
     }
     const ChunkInfo info{pages_, walk_.path().empty(), static_cast<uint32_t>(1000 * progress())};
-    const ChunkHeader header{info, chunks_++, target_.version, base_ != nullptr, check()};
+    const ChunkHeader header{info, chunks_++, target_.version, base_.has_value(), check()};
     Chunk chunk{info, out_.take(header)};
     if (chunk.raw.size() > 2 * limits_.bytes) free_buffers();
     return chunk;
@@ -87,7 +87,7 @@ class Encoder::Walk {
 
   void begin() {
     if (!root_) root_ = whole_tree(*target_.pages, target_.root);
-    if (base_) base_tree_.emplace(base_->pages(), std::vector{whole_tree(*base_)});
+    if (base_) base_tree_.emplace(*base_->pages, std::vector{whole_tree(*base_->pages, base_->root)});
     leaves_.emplace(*target_.pages, walk_.floors(), base_tree_ ? &*base_tree_ : nullptr, out_);
     out_.add({.op = Op::kBegin, .number = root_->level, .record = {0, root_->range.low, root_->range.high}});
     if (is_held(*root_, walk_.floors())) {
@@ -189,7 +189,7 @@ class Encoder::Walk {
 
   TargetTree target_;
   bool moved_ = false;  // since the last chunk
-  SnapshotPtr base_;    // may be null
+  std::optional<TargetTree> base_;
   ChunkLimits limits_;
   std::optional<Subtree> root_;
   ChangedPages walk_;
@@ -208,16 +208,19 @@ Encoder::Encoder(const SnapshotPtr& target, Floors floors, ChunkLimits limits)
     : Encoder(TargetTree::of(target), std::move(floors), limits) {}
 
 Encoder::Encoder(TargetTree target, Floors floors, ChunkLimits limits)
-    : Encoder(std::make_unique<Walk>(std::move(target), std::move(floors), nullptr, limits)) {}
+    : Encoder(std::make_unique<Walk>(std::move(target), std::move(floors), std::nullopt, limits)) {}
 
 Encoder::Encoder(const SnapshotPtr& target, const SnapshotPtr& base, ChunkLimits limits)
-    : Encoder(std::make_unique<Walk>(TargetTree::of(target), Floors(base->version()), base, limits)) {}
+    : Encoder(TargetTree::of(target), TargetTree::of(base), limits) {}
+
+Encoder::Encoder(TargetTree target, const TargetTree& base, ChunkLimits limits)
+    : Encoder(std::make_unique<Walk>(std::move(target), Floors(base.version), base, limits)) {}
 
 std::optional<Encoder> Encoder::for_damage(const SnapshotPtr& source, const Damage& damage,
                                            ChunkLimits limits) {
   const auto found = find_subtree(*source, damage.range, damage.hash);
   if (!found) return std::nullopt;
-  return Encoder(std::make_unique<Walk>(TargetTree::of(source), Floors(0), nullptr, limits, found));
+  return Encoder(std::make_unique<Walk>(TargetTree::of(source), Floors(0), std::nullopt, limits, found));
 }
 
 Encoder::Encoder(Encoder&& other) noexcept = default;

@@ -27,6 +27,8 @@ class Encoder {
   // A smaller body, with values encoded against their old bytes, which serves exactly this base.
   // The base is an earlier snapshot of the same history.
   Encoder(const SnapshotPtr& target, const SnapshotPtr& base, ChunkLimits limits = {});
+  // Likewise. If they are clipped, both are clipped to the same ranges.
+  Encoder(TargetTree target, const TargetTree& base, ChunkLimits limits = {});
   // A body for the subtree that another node has lost, whose rebuilt root suits Store::graft.
   // Empty if `source` has no page with that range and hash. Throws LocalDamage.
   static std::optional<Encoder> for_damage(const SnapshotPtr& source, const Damage& damage,
