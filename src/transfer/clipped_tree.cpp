@@ -74,6 +74,7 @@ class Clipper {
     while (!row.empty()) {
       size_t count = 1;
       while (count < row.size() && encoded_size(level, row.first(count + 1)) <= geometry_.page_size) ++count;
+      TIDEMARK_CHECK(count > 1 || row.size() == 1);  // or levels would be added without end
       parents.push_back(
           {.key = row.front().key, .ref = make_page(level, row.first(count), whole_.root.birth)});
       row = row.subspan(count);

@@ -13,7 +13,7 @@
 namespace tidemark {
 
 // Reads and copies the pages on the ranges' edges, and shares the rest with `whole`, which the result keeps.
-// Clipping twice gives another tree, so a holder passes on its own as it is. Throws LocalDamage.
+// Clipping twice can give another tree, so a holder passes on its own as it is. Throws LocalDamage.
 TargetTree clip(const TargetTree& whole, const SliceRanges& slice);
 
 }  // namespace tidemark
