@@ -120,7 +120,8 @@ class GroupNemesis {
     Commit never;
     never.require("absent", "");
     primary->node()->commit({never}, [answered](const auto& /*results*/) { *answered = true; });
-    expect(region_.run_until([&] { return *answered; }, 20s), "a commit hangs");
+    region_.run_until([&] { return *answered; }, 20s);
+    expect(*answered, "a commit hangs:{}", *answered ? "" : region_.describe());
   }
 
   // A majority runs for a while with an empty state directory, and then with its own again.
