@@ -217,7 +217,9 @@ void Leader::wait_for_those_behind() {
     const bool behind = roster_.has_backlog(other.applied, core_.applied()) ||
                         log_.bytes_between(other.synced, core_.committed()) > tuning_.window_bytes;
     if (!roster_.reachable(id) || (!other.fit && copies == 0) || !behind) continue;
+    // Time does not help one that has no room for its entries, or for its copy.
     if (other.trouble && other.trouble->code() == Code::kNoSpace) continue;
+    if (!other.fit && other.room.free == 0) continue;
     copies_.keep_entries_for(id);
     const bool far = log_.bytes_between(other.applied, core_.applied()) > tuning_.kept_bytes / 4;
     divisor = std::max({divisor, far ? 4U : 2U, 1U << copies});
