@@ -23,7 +23,8 @@ waits for that member (`Roster::waits_for`), and a member adds the case that it 
 
 - A partial refill was not synced, so each power loss gave some ballast to the filler. The unit test ran out within 20 starts.
 - "taking commits again" came every 5 s. Each failed copy cleared the applier's trouble, the standby took itself to be applying, and so stopped saying that it had no room.
-  Seeds 106 and 169 hung a commit with both standbys full, and passed once that was mended. That their flapping kept the primary from refusing is an inference.
+- Seeds 106 and 169 hung a commit with both standbys full, and passed once that was mended. That proved nothing: a line of debugging had changed their course, and seed 1021 hung later.
+  Its trace and that of 106 show the primary slowing commits for a member with no room, and with that alone mended 1021 passes.
 - `Takeover.EndsOnTheChosenMemberThoughAnotherHoldsMore` failed under one timing, and under none of 120 others. One standby did not hear the other for 5 s after a partition. By reading, a simulated dial
   into a partition is never repeated, and `Peers::deliver` cancels the early redial when the other side is heard. No disk was full. It is not mended.
 
