@@ -5,6 +5,8 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell tools/job-count)
 # An end-to-end test runs several servers, and some need them to answer in time.
 TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+# A fault script mostly waits.
+FAULT_JOBS ?= $(shell echo $$(($(TEST_JOBS) * 3 / 2)))
 # How many parts of `make test` run at once. On few cores they would starve each other's servers.
 LANES ?= $(shell echo $$(($(JOBS) < 16 ? 1 : 3)))
 # Only Debian's Python sees Debian's Python packages.
@@ -107,7 +109,7 @@ test-e2e: test-build $(UNPACKED) $(RELEASES)
 	$(PYTEST) --ignore tests/faults
 
 test-faults: test-build $(UNPACKED) $(RELEASES)
-	$(PYTEST) tests/faults
+	$(PYTEST) --numprocesses $(FAULT_JOBS) tests/faults
 
 build/release-%/build/tidemark:
 	mkdir -p build/release-$* && git archive $(COMMIT_$*) | tar -x -C build/release-$*

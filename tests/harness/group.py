@@ -84,7 +84,7 @@ class Group:
             rows = [row for row in primary.status()["members"] if row["counts"]]
             return (
                 sorted(row["name"] for row in rows) == sorted(member.name for member in self.members)
-                and all(row["reachable"] for row in rows)
+                and all(row.get("reachable") for row in rows)
                 and all(member.info()["group_primary"] == primary.address for member in self.members)
                 and all(member.info()["group_members"] == str(len(rows)) for member in self.members)
             )

@@ -181,7 +181,7 @@ TEST_F(Restore, AJumpPassesEveryKnownVersionWhateverTheClock) {
     EXPECT_GT(restored.version, known + 1'000'000'000);
     EXPECT_LT(std::max(restored.version, restored.restore_id), kVersionLimit / 8 * 5);
     start_primary(head);
-    EXPECT_NEAR(head.shown().commit_time_ms, world.clock.unix_micros() / 1000, 60'000);
+    EXPECT_NEAR(head.shown().commit_time_ms, world.clock.unix_micros() / 1e3, 60'000);
     world.clock.jump(-error);
     known = commit(head, put("after", "the jump")).version;
     EXPECT_EQ(ship(head, ship_a), Verdict::kApplied);

@@ -334,7 +334,9 @@ TEST_F(Member, ARestoreGetsPastDamageInEntriesThatTheStoreHasAndRefusesOtherDama
       for (size_t next = 0; next < 40; ++next) old.disk.rot(file, at + next);
     }
     ASSERT_GT(rotted, 0);
-    if (needed) EXPECT_THROW(group::restore_member(old.environment(), old.replica_options()), Error);
+    if (needed) {
+      EXPECT_THROW(group::restore_member(old.environment(), old.replica_options()), Error);
+    }
     const Restored restored = group::restore_member(old.environment(), old.replica_options(), {}, {},
                                                     {.accept_damaged_pages = needed});
     EXPECT_GE(restored.from, region.acknowledged() + (needed ? 0 : 4));

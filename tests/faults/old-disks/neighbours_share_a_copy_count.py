@@ -7,37 +7,25 @@ CONTROL=1 gives the two state directories different parents.
 import os
 import time
 
-import rig
 from faults import CONTROL, copy_out, put, read, sh
-from rig import TMP, Node, finish
-
-TIDEMARK = rig.BIN
+from rig import BIN, TMP, Node, finish
 
 
 class Container(Node):
     def __init__(self, name):
         super().__init__(name)
-        self.volume, self.program = f"{TMP}/{name}.volume", f"{TMP}/{name}.sh"
+        self.volume, wrapper = f"{TMP}/{name}.volume", f"{TMP}/{name}.sh"
         self.dir, self.state = f"{TMP}/srv/db", f"{TMP}/state{name * CONTROL}/{name}"
         sh("mkdir", "-p", self.volume, self.state, f"{TMP}/srv")
         inside = f'mount --bind {self.volume} {TMP}/srv && exec "$0" "$@"'
-        with open(self.program, "w") as file:
-            file.write(f"#!/bin/sh\nexec unshare -m sh -c '{inside}' {TIDEMARK} \"$@\"\n")
-        os.chmod(self.program, 0o755)
-
-    def inside(self, action, *args):
-        rig.BIN = self.program
-        try:
-            return action(*args)
-        finally:
-            rig.BIN = TIDEMARK
-
-    def start(self):
-        return self.inside(super().start)
+        with open(wrapper, "w") as file:
+            file.write(f"#!/bin/sh\nexec unshare -m sh -c '{inside}' {BIN} \"$@\"\n")
+        os.chmod(wrapper, 0o755)
+        self.program = [wrapper]
 
 
 primary, depot = Container("primary"), Container("depot")
-assert primary.inside(primary.tool, "init")[0] == 0
+assert primary.tool("init")[0] == 0
 sh("cp", f"{primary.volume}/db/join.token", TMP)
 primary.primary()
 depot.follower(primary.addr)
