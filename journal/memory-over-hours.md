@@ -180,7 +180,7 @@ soak. The reviewer also planted 18 bugs, of which the tests missed six. They now
 
 ## What is still open
 
-The latest verdicts are [at the end](#two-soaks-of-two-hours). Before those, no soak of the new pool was long enough to judge. Six ran for 70 minutes at c6057c8, each on its own machine with eight cores, at 15,000
+Later verdicts are [below](#two-soaks-of-two-hours). Before those, no soak of the new pool was long enough to judge. Six ran for 70 minutes at c6057c8, each on its own machine with eight cores, at 15,000
 commits/s (seeds 9850 to 9855), with no breach in 364 million commits. These are means of the six, for each ten minutes after the first twenty.
 
 | Node | Lowest memory, MB | MB an hour, with its standard error | Page pool, median MB |
@@ -235,3 +235,108 @@ Each had five nodes on a machine of its own with eight cores. 15,000 commits a s
 
 That disk's medians ranged from 81 to 103 MB, with a slope of 1.3 MB an hour, so it may be the cleaner's swing. It was not traced.
 Neither record was checked for wrong reads. **The cleaner, the caches and staging all changed after 88c2259, and have had no soak.**
+
+## The soak before 0.3.0
+
+It ran at cc45801, with 79 million commits, and failed twice. The paced follower's live memory grew 1.9 MB an hour, against a limit
+of 1.5. Four nodes' disks grew 7 to 17 MB, against limits of 3 to 14. Only that summary was at hand, not its samples.
+
+So the same soak ran at 805251ca for 51 minutes, 20 million commits and about 160 faults, on four cores that the other experiments below shared.
+A script sampled every file and `INFO` each second or so. A preloaded library listed, at each quiet point, every live block over 20 KB
+with its stack, and the smaller ones by size. 0.3.0 ran likewise for 16 minutes, with the workload of cc45801. Neither record was checked for wrong reads.
+
+### The paced follower's memory was the shared IDs
+
+Every node kept the content of `shared-ids` in memory too, up to 8 MiB, and that counted as live. Half of that workload's commits had no `SINCE`.
+**A source fed those IDs to a paced follower at 512 bytes a second, which is 1.84 MB an hour.**
+
+| 0.3.0 | The four others | The paced follower |
+|---|---|---|
+| Live MB | Rose to 13 or 14 within six minutes, so within the warm-up, and stayed | 4.2 to 5.3, of which small blocks rose from about 1.3 to 1.7 |
+| `shared-ids` | A sawtooth from 8.4 to 12.6 MB | Grew 427 bytes a second, with faults and rests |
+
+At full rate that makes 4.3 MB in 140 minutes, and the smallest file of the failed soak had 4. It would have stopped at about 9 MB after five hours.
+The shared IDs have since been deleted. Without them the paced follower had 4.0 to 5.4 MB at 16 points: 5.1 at the first, and 4.5 at the last.
+
+### The disks follow the load
+
+Medians of each ten minutes, in MiB. The load fell while other work took the cores, and rose when that ended.
+
+| | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 |
+|---|---:|---:|---:|---:|---:|
+| Commits a second | 7,600 | 6,400 | 5,900 | 4,400 | 8,600 |
+| Second relay, all files | 67.7 | 68.3 | 65.1 | 64.0 | 74.8 |
+| Its `data` | 54.2 | 54.8 | 52.3 | 50.3 | 58.3 |
+| Of that, what the tree needs | 20.7 | 20.9 | 20.7 | 20.9 | 21.1 |
+| Of that, what old versions hold | 10 | 11 | 8 | 6 | 14 |
+| First relay, all files | 70.0 | 68.6 | 65.5 | 64.3 | 72.2 |
+| Follower | 58.3 | 59.1 | 59.8 | 58.6 | 59.5 |
+| Paced follower | 56.9 | 56.3 | 56.9 | 55.9 | 60.4 |
+| Primary's `data` | 53.6 | 51.6 | 49.6 | 47.4 | 56.4 |
+| Primary's `ids.*` | 39 | 107 | 165 | 209 | 212 |
+
+| File | Where it levels off |
+|---|---|
+| `data` | 30 to 89 under load. A pin or a transfer keeps what is replaced while it lasts, which goes with the rate of commits. At rest it had 31 to 52, with no trend: the primary's was 36 at the first point and at the last. |
+| `ids.*` | 208 to 216, after 13.6 million commits. At the failed soak's mean rate that takes 24 minutes, and the warm-up is 20. |
+| `log.*` | Medians of 4 to 18. The primary's crept from 17.2 to 17.9 and stayed, since a reused file keeps the size of its longest use. |
+| `spool/` | Mostly empty, and 34 at most. A body stays for ten minutes if a follower was cut off in it, and so can move a whole period's median. |
+| All others | 0.03 throughout |
+
+So no file was seen to grow without bound, and a change of load alone moved a relay by 11 MiB. With the 4 of the sawtooth of `shared-ids` and the last of `ids.*`, that is the
+size of the failure. It is an inference, since that soak's rates are not known.
+
+**The limits on disk are narrower than this noise.** Of 500 soaks put together from random stretches of 150 s of this run, which can have no trend, 228
+failed on some follower. The load here varied more than on a machine of its own, so that overstates it. No limit was changed. Judging the disk at the quiet points, less
+`spool/` and `ids.*`, would take out the load's part, but those points still spread over 9 to 19 MiB.
+
+### One cause at a time
+
+Live kB after each fifth of the run and 25 s of rest, with a paced follower. Descriptors and threads stayed level in all.
+
+| Cause | Node | Live kB |
+|---|---|---|
+| 35 idle minutes, with five commits | Follower | 1,651, 1,656, 1,661, 1,666, 1,670 |
+| 30 minutes of dialling a dead primary by name | Follower | 1,536 throughout |
+| 50,000 pins, each on a new connection | Follower | 1,662, 1,702, 1,756, 1,750, 1,759 |
+| 500 kills of the follower | Primary | 1,857, 1,865, 1,866, 1,867, 1,868 |
+| 500 kills of the primary, with a commit after each | Follower | 1,743, 1,773, 1,805, 1,766, 1,785 |
+| 500 kills of a pair's standby | Primary | 2,376, 2,671, 2,791, 2,986, 3,165 |
+| 500 switchovers | A member | 2,348, 2,468, 2,617, 2,716, 2,793 |
+
+- **The lineage has no bound.** It gains 11 bytes for each run or term that commits, in each header: 5.6 kB after 500. Kills with no commit between them
+  add nothing. A start each hour makes 100 kB a year, so it was left.
+- A member gains 1 to 2 kB for each restart or switchover. By the code those are its kept entries, which are trimmed to 64 MiB. That was not run to its end.
+- By the code, look-ups keep 4,096 names, and dials 1,024 addresses with six attempts each. A group keeps one record for a seat, and none for an ended run.
+- The tree does not age. A twentieth of the keys took a twentieth of 79 million commits. The keys and small values came to 1.29 to 1.31 MB in each seventh of
+  the run, and the pages to 1.6 to 1.8 MB whenever no large value was alive.
+
+### Two buffers that kept their size
+
+Neither grows without bound, but both stay at rest, and the first showed most on a paced follower, whose records are the largest. 4e58c8be fixed both.
+
+| Buffer | Kept | Fix |
+|---|---|---|
+| The log's | Up to four times its last record, and 8 MiB | A record goes out through 256 KiB, in writes that end on a block. |
+| A follower's half-received chunk | Up to a whole chunk, until the next body, since `= {}` does not free a string | It is freed with the link. |
+
+Freeing the log's buffer at each checkpoint was not built, since it would miss a member's entries. Nor was writing large parts in place,
+since a write that ends inside a block may have to read it.
+
+| | Before | After |
+|---|---|---|
+| The paced follower's live MB, at 14 points of the run with a twentieth of the keys | 2.0 to 3.5 | 2.5 at twelve, and 2.9 at two |
+| MB/s in commits of 1 MiB, alternately, on busy cores | 77, 110, 112, 107 | 95, 126, 112, 110 |
+| The same with 15 MiB | 88, 135, 155, 127 | 160, 161, 172, 180 |
+
+One swing remains. A spool's first chunks stay in memory for as long as the spool. That put 2.1 MB on the second relay at four late points in a row, and
+gave it a slope of 2.3 MB an hour in this short run, though it ended at 4.3 MB, where it began.
+
+### Wrong guesses
+
+- **The log's buffer was the paced follower's 1.9 MB an hour.** It was found first, and fixed, but never passed 0.7 MB in the soak. I had read only
+  today's code, and taken `shared-ids` for a matter of disk. The code that failed should have been read first.
+- **A relay leaks half a chunk in `Copier`.** The stack said where the block was made, not who held it, which was the spool. Its test passed without the fix, which was dropped.
+- **zstd's contexts leak.** The paced follower had 7, 7, 7, 8, 8 and 9, and then 5.
+
+**No soak of the full 140 minutes has run since cc45801.**
