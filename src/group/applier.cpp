@@ -392,7 +392,6 @@ bool Applier::rehearse(Lock& lock) {
   for (size_t i = 0; i < tried; ++i) {
     CommitResult& result = batch[i].call->results[batch[i].place] = std::move(dry_run.results[i]);
     if (result.error && result.error->code() == Code::kUnknown && expects_ids) result.error = ask_later();
-    if (!result.error && commits[i].count(Operation::Kind::kEraseRange) != 0) room_wait_.forget_refusals();
   }
   singly_ = !failure && tried == 0 && ahead.empty();
   if (singly_ || !dry_run.record.empty()) room_.note_lack(singly_);

@@ -80,7 +80,9 @@ bool LeaderRoom::hurry_short_standbys(uint64_t wanted) {
   for (const auto& [id, other] : roster_.others()) {
     if (roster_.hindrance(id) || other.room.free >= wanted) continue;
     wishes_[id] = kBeyondAnyOffer;
-    coming |= other.fit && other.applied < other.synced;
+    // Entries without commits keep coming, and free nothing.
+    coming |=
+        other.fit && (other.applied < log_.base().index || log_.version_at(other.applied) < other.version);
   }
   return coming;
 }

@@ -26,9 +26,12 @@ class RoomWait {
   }
   // The same for the commit at which the store has just stopped. Returns whether it should wait on.
   bool goes_on(const Store& store, bool for_delete = false) {
+    // After a large delete an earlier refusal says nothing, and room is on its way.
+    const Instant freed = store.freed_much_at();
+    if (std::exchange(freed_, freed) != freed) refused_ = delete_refused_ = std::nullopt;
     if (!would_wait(for_delete)) return false;
     const Instant now = clock_.now();
-    if (ask(store.stats(), store.room_wanted())) hoped_ = now;
+    if (ask(store.stats(), store.room_wanted()) || now < freed + kToFreeMuch) hoped_ = now;
     // The room that a hold kept is nobody's for a moment after its end, so hope is not given up at once.
     if (now - std::max(progressed_, hoped_) < kWithoutHope &&
         now - progressed_ < kBeforeLastResort + kForLastResort && now - began_ < kLongest)
@@ -44,8 +47,6 @@ class RoomWait {
     const std::optional<Instant>& refused = for_delete ? delete_refused_ : refused_;
     return !refused || clock_.now() - *refused >= kAfterRefusal;
   }
-  // After a change that may free much, an earlier refusal says nothing.
-  void forget_refusals() { refused_ = delete_refused_ = std::nullopt; }
   void end() {
     if (std::exchange(waiting_, false)) ask_({});
   }
@@ -54,6 +55,7 @@ class RoomWait {
   static constexpr Duration kWithoutHope = std::chrono::milliseconds(500);
   static constexpr Duration kBeforeLastResort = std::chrono::seconds(1);
   static constexpr Duration kForLastResort = std::chrono::seconds(2);
+  static constexpr Duration kToFreeMuch = std::chrono::seconds(3);
   static constexpr Duration kLongest = std::chrono::seconds(5);
   static constexpr Duration kAfterRefusal = std::chrono::milliseconds(500);
 
@@ -63,6 +65,7 @@ class RoomWait {
   Instant began_;
   Instant progressed_;
   Instant hoped_;
+  Instant freed_;
   std::optional<Instant> refused_;
   std::optional<Instant> delete_refused_;
   std::pair<uint64_t, uint64_t> progress_;

@@ -296,6 +296,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   room_wanted_ = 0;
   if (committed) label.commit_time_ms = time_ms;
   ids_.remember(new_ids);
+  room_.note_change(change.made().size(), change.dropped_count());
   tip_.advance_only(change, editor.root(), label);
   if (!shared) tip_.collect();
   return true;
@@ -423,6 +424,7 @@ void Committer::replay_commits(std::span<const Bytes> records, Bytes unlogged) {
   run_records(records, editor, label, new_ids);
   if (!unlogged.empty()) log_.append(unlogged);
   ids_.remember(new_ids);
+  room_.note_change(change.made().size(), change.dropped_count());
   tip_.advance(change, editor.root(), label);
 }
 

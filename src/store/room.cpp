@@ -26,6 +26,10 @@ uint64_t Room::measure() {
   return now().bytes;
 }
 
+void Room::note_change(uint64_t added, uint64_t dropped) {
+  if (dropped > added && now().is_much(dropped - added)) freed_much_at_ = environment_.clock.now();
+}
+
 StoreRoom Room::now() const {
   const LogOffset full_at = full_at_;
   return {.bytes = full_at - std::min(full_at, log_.end()),

@@ -24,6 +24,9 @@ class Room {
   [[nodiscard]] bool little_outside() const { return little_outside_; }
   // What the cleaner could free.
   void set_waste(uint64_t bytes) { waste_ = bytes; }
+  // Of a change that is made, in pages.
+  void note_change(uint64_t added, uint64_t dropped);
+  [[nodiscard]] Instant freed_much_at() const { return freed_much_at_; }
 
  private:
   Environment environment_;
@@ -34,6 +37,7 @@ class Room {
   std::atomic<Instant> answer_stands_until_ = Instant::min();
   std::atomic<bool> little_outside_ = false;
   std::atomic<uint64_t> waste_ = 0;
+  std::atomic<Instant> freed_much_at_ = Instant::min();
   std::atomic<LogOffset> full_at_ = room_in(std::nullopt);  // where the log would end with no room left
 };
 

@@ -24,6 +24,7 @@ struct StoreRoom {
 
   enum class Use : uint8_t { kAdds, kDeletes, kFreesMuch };
   [[nodiscard]] Use use_of(bool puts, bool deletes_a_range, uint64_t dropped_pages) const;
+  [[nodiscard]] bool is_much(uint64_t dropped_pages) const;
   [[nodiscard]] uint64_t reserve(Use use) const;
   // The room in which a record can be logged and so many pages saved, with the reserve left over.
   [[nodiscard]] uint64_t needed_by(Use use, uint64_t record_bytes, uint64_t pages) const;
@@ -52,7 +53,6 @@ struct StoreRoom {
   [[nodiscard]] uint64_t share() const;
   [[nodiscard]] uint64_t left_by(Use use) const;
   [[nodiscard]] uint64_t for_headers() const;
-  [[nodiscard]] bool is_much(uint64_t dropped_pages) const;
 };
 
 // Of a standby's room, so that it can still take a delete or a smaller copy. A rehearsal leaves no less.

@@ -57,6 +57,8 @@ uint64_t Store::room_wanted() const {
   return std::max(impl_->committer.room_wanted(), stuck ? bytes_to_store(impl_->tip.unsaved_pages()) : 0);
 }
 
+Instant Store::freed_much_at() const { return impl_->room.freed_much_at(); }
+
 uint64_t Store::memory_for_a_change() const { return impl_->checkpointer.memory_for_a_change(); }
 
 uint64_t Store::bytes_to_store(uint64_t pages) const { return pages * impl_->file.usual_record_bytes(); }

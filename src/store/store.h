@@ -192,6 +192,8 @@ class Store {
   // The room that the commit needs at which the last commit() or rehearse() stopped, or a checkpoint that
   // found the disk full. Otherwise 0.
   [[nodiscard]] uint64_t room_wanted() const;
+  // When commits last dropped many pages, whose room comes back with a checkpoint.
+  [[nodiscard]] Instant freed_much_at() const;
   // The memory that the next change can take for its pages, with little or nothing beyond the cache.
   [[nodiscard]] uint64_t memory_for_a_change() const;
   // What this many pages are likely to take on the disk.

@@ -389,7 +389,8 @@ uint64_t Assembler::needed_bytes() const {
   if (!body_) return 0;
   const uint64_t so_far = std::max(body_->all_pages, staged_pages());
   const uint64_t rest = so_far * (1000 - body_->permille) / std::max(body_->permille, 1U);
-  return store_.bytes_to_store(body_->pages + rest);
+  // The staged pages may be an earlier body's, and this one may have only begun.
+  return store_.bytes_to_store(std::min(body_->pages + rest, body_->offer->target.header.most_pages));
 }
 
 }  // namespace tidemark

@@ -1,5 +1,5 @@
-"""A primary and a program on the library are killed, and their logs are emptied, as logrotate's copytruncate
-does. `compact` must refuse, so that putting the copies back still brings back every commit, and must then
+"""A primary and a program on the library are killed, and their logs lose the last record, as in a copy that
+was made too early. `compact` must refuse, so that the right logs still bring back every commit, and must then
 run. CONTROL=1 leaves out the first `compact`.
 """
 import glob
@@ -12,16 +12,19 @@ from rig import Node, finish
 
 p, library = Node("p").init().primary(), Node("library")
 os.environ["STATE_DIRECTORY"] = library.state
-put(p, "k", "v")
-p.kill()
 app = App(library.dir)
+put(p, "first", "v")
+assert isinstance(app("put", "first"), int)
+logs = [Path(max(glob.glob(f"{node.dir}/log.*"))) for node in (p, library)]
+earlier = [log.read_bytes() for log in logs]
+put(p, "k", "v")
 assert isinstance(app("put", "k"), int)
+p.kill()
 app.kill()
 codes = []
-for node in (p, library):
-    log = Path(max(glob.glob(f"{node.dir}/log.*")))
+for node, log, shorter in zip((p, library), logs, earlier):
     copy = log.read_bytes()
-    log.write_bytes(b"")
+    log.write_bytes(shorter)
     codes.append(3 if CONTROL else node.tool("compact")[0])
     log.write_bytes(copy)
     codes.append(node.tool("compact")[0])
