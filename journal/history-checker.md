@@ -675,3 +675,23 @@ but for one excuse, a damaged header, which is gone. The whole run of seed 41020
 A run of every scenario failed with a primary that was killed, waited for, and then refused its own directory as locked. The mapping for `mincore` was of the open file that holds the lock, and a
 process that reads a node's files in `/proc`, as `ps` and the checker's sampler do, keeps its mappings for that moment. With such a reader in a loop the lock was still held after 57 kills of 100. The
 mapping now has an open file of its own (d2e7e6e): none of 100.
+
+## Finding a fork
+
+The checker found where a jump left the old history by a binary search with `WAITVERSION`, taking `ABANDONED` for "after the fork".
+Skipped versions get the same answer, so a skip before the fork could mislead the search, and seed 41020 failed a sound run. It also took any
+leap of 500,000 versions for a jump. Once a primary skipped whenever it reached no follower, that would have failed many runs.
+
+| Option | Why not, or why |
+|---|---|
+| Search only the versions that were acknowledged | The fork can lie among commits whose answers were lost, and a skip can lie between those. |
+| Read the fork from a node's log | A record from other machines has no logs. |
+| **Status lists the last jumps** | It is the node's own claim, as the search's answers were, and every later read tests it. Operators can use it too. |
+
+A skip now needs no model at all: it is a gap in the numbers, across which nothing may be lost.
+
+## Pairs, rollbacks and clones
+
+The runs with `--sync-followers` became runs of a pair. `rolled_back_member` and `cloned_member` strip from a copy all that would show it to be one, so
+only the quorum rules can pass them. The clone runs beside its original under the same paths, name and advertised address, and the proxies decide who reaches which.
+Both passed at their first run. The one failure was my own wrong expectation, that a pair commits while its standby hears nothing.
