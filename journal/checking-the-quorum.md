@@ -59,3 +59,9 @@ scenarios. Counting a commit from an earlier term took 238, and still has none.
 - **A pair that never became whole across 100 ms had a bug.** Its seeds allowed 100 bytes on the way at a time. A primary that commits alone waits for nobody, so over a link that is slower than the load the other never catches up.
 - **No member of a sound group is ever fenced.** A pair's replaced primary has no lease, so a follower can be the first to tell it.
 - **A test that passes after a fix tests the fix.** Two passed before it as well, one of them in four versions. Each was rewritten until it failed without its fix.
+
+## A group that only looked whole
+
+Seed 35 failed at 13b9cd7b with five members waiting. All standbys' disks had been full for 6 s. They got room just as the primary was marking one
+away, and `Region::whole` took the group for recovered, since that seat still counted. Two others were then killed 20 ms later, which left three of five out, and the
+rules say to wait. The product's `group wait` also asks that every member can sync and has caught up. `whole` now does too, so each recovery must get further than before.

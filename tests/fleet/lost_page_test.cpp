@@ -118,7 +118,7 @@ class LostValue : public LostPage {
     first.disk.ruin("/db/data", at);
     start_primary(first);
     ASSERT_TRUE(within(5s, [&] { return first.status().ready; }));
-    EXPECT_EQ(code_thrown_by([&] { first.node->replica().view()->get(TestStore::key(number)); }),
+    EXPECT_EQ(code_thrown_by([&] { (void)first.node->replica().view()->get(TestStore::key(number)); }),
               Code::kCorrupt);
     ASSERT_TRUE(within(5s, [&] { return first.status().damaged_ranges == 1; }));
   }

@@ -269,6 +269,8 @@ bool Region::whole() {
   return std::ranges::all_of(members, [&](Machine& machine) {
     if (!view(machine)) return false;
     const GroupStatus group = machine.status().group.value_or(GroupStatus());
+    // One that cannot sync still counts for a moment, while it is being marked away.
+    if (&machine == primary() && !std::ranges::all_of(group.members, &GroupRow::reachable)) return false;
     return group.has_majority && group.counting() == members.size() && group.members.size() == members.size();
   });
 }
