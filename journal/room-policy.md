@@ -25,8 +25,8 @@ The price: a commit waits a second for a pin where it waited a quarter. And if i
 An earlier try dropped applied entries and gained too little. `Log::trim` removes only the files that were already unused at the call before, and never the last file. A short disk now trims twice, and leaves a large last file.
 That try also forced lagging standbys into copies, so a primary keeps what they still lack.
 
-A standby's share went from a quarter of the room to a sixteenth. Its entries help only after a takeover. There was a second reason: `commit_too_large_for_the_standbys_ends_the_primarys_pin` takes it that 23 MB cannot fit
-in 60. By my count it needs 74, so with a quarter to reclaim it would sometimes have fitted.
+A standby's share went from a quarter of the room to a sixteenth. Its entries help only after a takeover. There was a second reason: `commit_too_large_for_the_standbys_ends_the_primarys_pin` took it that 23 MB cannot fit
+in 60. By my count it needs 74, so with a quarter to reclaim it would sometimes have fitted. [It came to fit all the same.](#a-commit-that-was-meant-not-to-fit)
 
 ## A group
 
@@ -40,6 +40,30 @@ The spare figure is an estimate. So a pair's first pin ends only once the other 
 
 **What I missed:** a full pair took a delete of everything, and refused the small put behind it. The standby's offer was hopeless, so it was asked for nothing and had no reason to checkpoint.
 A short standby is now told to checkpoint and clean all the same, and the commit waits while its room rises. A range delete also ends the half second after a refusal in which no put waits.
+
+## A commit that was meant not to fit
+
+`commit_too_large_for_the_standbys_ends_the_primarys_pin` began to fail, since its commit of 23 MB was taken. I sampled each member's files and free space every 40 ms during that commit, which needs about 74 MB.
+Beside its 60 MB free, a standby had 4 to 7 MB of entries, up to 2 of waste, and 0, 8.6 or 17.2 in its store's log, by when it had last made a checkpoint. Since 229c510c it is told to make one, which frees that log.
+
+| Program | Taken | Refused |
+|---|---|---|
+| Before 229c510c | 0 | 8, of which 6 with such a log |
+| Before a5dcbb7e | 6, all with a log | 2, one with a log |
+| a5dcbb7e | 3, all with a log | 5, none with a log |
+| 13b9cd7b | 6, all with a log | 2, none with a log |
+
+In the last six, the primary and a standby had over 74 MB free before the entry was written, and all three members applied it. After every refusal the pin lived. So the product is right, and the script's premise was wrong.
+The guess that a5dcbb7e made it worse did not hold. In four of the six the primary's entries sufficed, and the pin ended just after the commit, with about 30 MB left free.
+
+The new set-up bounds a standby's whole room before any data is written: 260 MB, less 85 of random values, against three copies of a commit of 60. The script asserts that bound.
+
+| Set-up | Result |
+|---|---|
+| Only larger sizes | The logs grow too: a standby could free 85 MB. |
+| Wait for the idle checkpoint before filling the disks | A member could still free 60 to 90 MB. |
+| Bound the whole room; the primary has 115 MB and a pin of 85, or 105 and 75 | 0.3.0 failed in only 4 of 6 runs, and 0 of 6. It ends the pin only if the primary is the fullest member, and its free room and the pin suffice without its entries. |
+| **The same with 125 and 85, and the standbys are squeezed for a while, so that they drop their entries** | Kept. 0.3.0 refuses the commit and ends the pin, 5 of 5. With 60 MB more on the standbys, today's program ends the pin for the commit and takes it, 3 of 3. |
 
 ## A file system that cannot say
 
