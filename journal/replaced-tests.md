@@ -123,7 +123,8 @@ The rules for commits do not ask for these.
 | `limits/abandoned_commits_fill_the_buffers_and_reads_fail` | No commit is on disk and waiting any more. On a frozen disk the commits fill the buffers and a large read gets `NOSPACE`, as the manual says and as in 0.3.0. |
 | The history checker's `absent_holder` | It now shows only that `promote` needs `--force`. |
 | `restore_primary`, `promoted_primary_tells_of_a_false_rollback` | They allow a new restore id only where a follower may have served unvouched. |
-| The simulator's `Region::whole` (5789a2ea) | Stricter as the goal of a recovery, and seed 35's wait follows the rules: two confirmed seats of five were left. It also gates `lose_disk` and `replace`, which no longer strike while a member counts but cannot sync; how many that loses was not counted (read only). |
+| The simulator's `Region::whole` (5789a2ea) | Stricter as the goal of a recovery, and seed 35's wait follows the rules: two confirmed seats of five were left. It also held back `lose_disk` and `replace` (read only), so those now go by the old test, `all_count`. |
+| `commit_too_large_for_the_standbys_ends_the_primarys_pin` (93689c8b) | The same two checks, and it now asserts that no standby could fit the commit (read only). It fails on 0.3.0. |
 | Seven expected failures that became limits | The same faults, and each asserts what the manual says still holds. |
 
 ### The scripts that found this release's bugs

@@ -344,7 +344,7 @@ class GroupNemesis {
     old_copies_[&machine].copy_tree(machine.disk, kDataDirectory, kDataDirectory);
   }
   void lose_disk() {
-    if (!region_.whole()) return;
+    if (!region_.all_count()) return;
     Machine& machine = victim();
     if (!suspects_.admit(machine)) return;
     region_.stop(machine, region_.any_stop());
@@ -367,7 +367,8 @@ class GroupNemesis {
   }
   void replace() {
     Machine* primary = region_.primary();
-    if (primary == nullptr || region_.members.size() == 2 || !region_.whole() || !suspects_.none()) return;
+    if (primary == nullptr || region_.members.size() == 2 || !region_.all_count() || !suspects_.none())
+      return;
     Machine& machine = *random_.pick(region_.standbys());
     region_.note("removals", machine.name);
     const auto answered = std::make_shared<bool>();

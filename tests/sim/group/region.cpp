@@ -266,11 +266,15 @@ std::vector<Machine*> Region::standbys() {
 }
 
 bool Region::whole() {
+  // One that cannot sync still counts for a moment, while it is being marked away.
+  return all_count() && primary() != nullptr &&
+         std::ranges::all_of(primary()->status().group->members, &GroupRow::reachable);
+}
+
+bool Region::all_count() {
   return std::ranges::all_of(members, [&](Machine& machine) {
     if (!view(machine)) return false;
     const GroupStatus group = machine.status().group.value_or(GroupStatus());
-    // One that cannot sync still counts for a moment, while it is being marked away.
-    if (&machine == primary() && !std::ranges::all_of(group.members, &GroupRow::reachable)) return false;
     return group.has_majority && group.counting() == members.size() && group.members.size() == members.size();
   });
 }

@@ -62,6 +62,8 @@ class Region {
   [[nodiscard]] Machine* primary();
   [[nodiscard]] std::vector<Machine*> standbys();
   // Whether all members are up, count, and know it.
+  [[nodiscard]] bool all_count();
+  // Besides, each can sync and has caught up.
   [[nodiscard]] bool whole();
   void resume_clients();
   // They give up their commits.

@@ -14,7 +14,7 @@ bool Suspects::sound(Machine& machine, const Suspect& suspect) {
 }
 
 void Suspects::review() {
-  if (resizing_ && region_.whole()) resizing_ = false;
+  if (resizing_ && region_.all_count()) resizing_ = false;
   for (Machine& machine : region_.members) {
     if (taking_over_ != nullptr && taking_over_ != &machine) {
       accuse(machine).outdone = true;
