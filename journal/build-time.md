@@ -24,3 +24,23 @@ Thirteen were dropped (22d0d40).
 The first time the layers were linked, every follower crashed on stopping. Three layers each had a
 `tidemark::Connection`, and the linker kept one inline destructor. No compiler warning shows that without
 link-time optimisation, so `tools/check-names` compares the headers (59fea58).
+
+## Parts side by side
+
+At bd0e122 `make test` took 49 minutes on 32 cores, one part after another. These are the parts at 13b9cd7b, in a fresh clone, from one run in which those after the second shared the machine:
+
+| Part | Minutes | Limited by |
+|---|---:|---|
+| Build, formatters, C++ tests | 2.3 | Processors |
+| Three earlier releases | 2.5 | Processors |
+| End-to-end tests | 5.9 | The history checker's longest run |
+| Fault scripts, twelve at once | 11.3 | Waiting: they use under two cores |
+| ASan, without its end-to-end tests | 8.2 | Processors, then one test of three minutes |
+| TSan | 7.0 | The same |
+| clang-tidy | About 2 | Processors |
+
+After the first two parts, the rest now run in three lanes. Compilers and clang-tidy have the idle scheduling class, so that no test's server waits for one, and no limit
+of a test had to change. The history checker's runs start first, each on a worker of its own. With fewer than 16 cores there is one lane.
+
+My first split put both sanitizers and clang-tidy in one lane, on the guess that each fills the machine. Each sanitizer ends with minutes of a few slow tests, so
+that lane took 18 minutes while the others had finished.
