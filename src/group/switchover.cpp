@@ -13,6 +13,12 @@ void Switchover::begin(const std::string& name, Done<std::string> done) {
   choose_successor();
 }
 
+void Switchover::insist_on(const std::string& name, Instant until) {
+  insisted_on_ = name;
+  insist_until_ = until;
+  begin(name);
+}
+
 void Switchover::end(const Error& why) {
   if (const auto successor = std::exchange(successor_, nullptr)) successor->done(std::unexpected(why));
 }
@@ -67,6 +73,7 @@ void Switchover::pass_on_if_behind() {
 }
 
 void Switchover::tick() {
+  if (!successor_ && core_.context.now() < insist_until_) return begin(insisted_on_);
   if (!successor_) return pass_on_if_behind();
   if (successor_->member.id != 0 && !roster_.confirmed(successor_->member.id)) {
     resume_();

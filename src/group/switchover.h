@@ -22,6 +22,8 @@ class Switchover {
   void begin(
       const std::string& name,
       Done<std::string> done = [](const std::expected<std::string, Error>& /*successor*/) {});
+  // Tries again until then, since a short stall ends one try.
+  void insist_on(const std::string& name, Instant until);
   void tick();
   void end(const Error& why);
   [[nodiscard]] bool under_way() const { return successor_ != nullptr; }
@@ -44,6 +46,8 @@ class Switchover {
   std::string name_;  // that was asked for
   Instant choose_by_;
   Instant hand_over_by_;
+  std::string insisted_on_;
+  Instant insist_until_;
 };
 
 }  // namespace tidemark::group

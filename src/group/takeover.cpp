@@ -39,7 +39,8 @@ void Takeover::tick_as_primary(Leader& leader) {
     order_->proof = core_.log_end();
   }
   if (!refusal && core_.applied() >= order_->proof.index && !core_.engine.stands_by()) {
-    if (!order_->on_behalf_of.empty()) leader.switchover().begin(order_->on_behalf_of);
+    if (!order_->on_behalf_of.empty())
+      leader.switchover().insist_on(order_->on_behalf_of, order_->given + 2 * patience);
     return end({});
   }
   const bool has_won = roster.began() > order_->given;

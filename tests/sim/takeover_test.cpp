@@ -48,6 +48,52 @@ TEST_F(Takeover, EndsOnTheChosenMemberThoughAnotherHoldsMore) {
   }
 }
 
+TEST_F(Takeover, ByForceEndsOnTheChosenMemberThoughTwoOthersHoldMore) {
+  settings.members = 5;
+  for (int round = 0; round < 8; ++round) {
+    settings.etcd = round % 2 == 0;
+    Region& region = begin();
+    const std::vector<Machine*> standbys = region.standbys();
+    Machine& behind = *standbys.front();
+    region.network.isolate(behind.name);
+    region.run_for(1s + round * 7ms);
+    for (Machine& machine : region.members) region.stop(machine, Stop::kKill);
+    region.network.heal();
+    for (size_t back = 0; back < 3; ++back) region.start(*standbys[back]);
+    region.run_for(3s + round * 11ms);
+    EXPECT_TRUE(take_over(behind, true)) << region.describe();
+    EXPECT_EQ(region.primary(), &behind);
+    region.converge();
+  }
+}
+
+TEST_F(Takeover, EndsOnTheChosenMemberThoughTheFirstSwitchoverFails) {
+  settings.members = 3;
+  settings.etcd = true;
+  Region& region = begin();
+  Machine& old = *region.primary();
+  Machine& behind = *region.standbys().front();
+  Machine& ahead = *region.standbys().back();
+  region.network.isolate(behind.name);
+  region.run_for(1s);
+  region.stop(old, Stop::kPowerLoss);
+  region.restart(behind, Stop::kKill, 10ms);
+  region.network.heal();
+  region.run_for(100ms);
+  bool cut = false;
+  std::function<void()> watch = [&] {
+    if (region.primary() != &ahead) return region.scheduler.after(100us, watch);
+    cut = true;
+    region.coordinator.down = true;
+    region.scheduler.after(1s, [&] { region.coordinator.down = false; });
+  };
+  watch();
+  EXPECT_TRUE(take_over(behind, true)) << region.describe();
+  ASSERT_TRUE(cut);
+  EXPECT_EQ(region.primary(), &behind);
+  region.converge();
+}
+
 TEST_F(Takeover, ByForceLetsAPrimaryGoOnWithAStandbyThatHasRestarted) {
   settings.members = 3;
   for (const bool etcd : {false, true}) {
