@@ -137,23 +137,30 @@ TEST_F(Seats, WithoutEtcdAMajorityElectsOnlyForAnOperator) {
   region.converge();
 }
 
-// The chosen one is behind, so it passes the order on, and may do so again as it stands.
+// The chosen one is behind, so it passes the order on. Of five, one that does not win has it too.
 TEST_F(Seats, ForceTrustsTheDisksOnlyOnce) {
   settings.round_trip = 100ms;
-  Region& region = begin();
-  Machine& old = *region.primary();
-  Machine& chosen = *region.standbys().front();
-  region.stop(chosen, Stop::kKill);
-  region.run_for(1s);
-  region.converge();
-  region.stop(old, Stop::kPowerLoss);
-  region.start(chosen);
-  ASSERT_TRUE(take_over(chosen, true));
-  region.restart(chosen, Stop::kKill, 10ms);
-  region.resume_clients();
-  EXPECT_FALSE(region.commits_within(10s));
-  region.start(old);
-  goes_on();
+  for (const size_t members : {3, 5, 5, 5, 5, 5, 5}) {
+    settings.members = members;
+    Region& region = begin();
+    Machine& old = *region.primary();
+    Machine& chosen = *region.standbys().front();
+    Machine& last = *region.standbys().back();
+    region.stop(chosen, Stop::kKill);
+    region.run_for(1s);
+    region.converge();
+    region.stop(old, Stop::kPowerLoss);
+    if (members == 5) region.stop(last, Stop::kPowerLoss);
+    region.start(chosen);
+    ASSERT_TRUE(take_over(chosen, true));
+    region.restart(chosen, Stop::kKill, 10ms);
+    region.resume_clients();
+    EXPECT_FALSE(region.commits_within(10s));
+    region.start(old);
+    region.start(last);
+    goes_on();
+    settings.round_trip /= 2;
+  }
 }
 
 TEST_F(Seats, OneOfThreeNeverGoesOnAlone) {
