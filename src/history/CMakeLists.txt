@@ -1,1 +1,1 @@
-tidemark_layer(history tidemark_io spdlog::spdlog)
+tidemark_layer(history tidemark_transfer spdlog::spdlog)

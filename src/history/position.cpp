@@ -10,20 +10,29 @@ bool Position::includes(const Point& earlier) const {
 
 bool Position::authentic(const PublicKey& key) const {
   return header.database == database_id_of(key) && header.lineage_hash == lineage->hash() &&
-         header.signed_by(key);
+         header.slice_hash == slice_hash_of(slice) && header.signed_by(key);
 }
 
 void Position::encode(std::string& out) const {
   header.encode(out);
   lineage->encode(out);
+  if (header.slice_hash) slice->encode(out);
 }
 
 Position Position::decode(ByteReader& reader) {
-  return {SignedHeader::decode(reader), std::make_shared<const Lineage>(Lineage::decode(reader))};
+  Position position{SignedHeader::decode(reader), std::make_shared<const Lineage>(Lineage::decode(reader))};
+  if (position.header.slice_hash) position.slice = Slice::decode(reader);
+  return position;
 }
 
 Relation relate(const Position& base, const Position& source) {
   if (base.header.database != source.header.database) return Relation::kOtherDatabase;
+  if (base.header.slice_hash != source.header.slice_hash && source.includes(base.point())) {
+    const bool older_definition = base.point() == source.point() && base.slice && source.slice &&
+                                  base.slice->id() == source.slice->id() &&
+                                  base.slice->number() > source.slice->number();
+    return older_definition ? Relation::kAhead : Relation::kOtherSlice;
+  }
   if (base.point() == source.point()) return Relation::kSame;
   if (source.includes(base.point())) return Relation::kAncestor;
   if (base.includes(source.point())) return Relation::kAhead;

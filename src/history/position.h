@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "history/signed_header.h"
+#include "history/slice.h"
 
 namespace tidemark {
 
@@ -13,16 +14,17 @@ using LineagePtr = std::shared_ptr<const Lineage>;
 struct Position {
   SignedHeader header;
   LineagePtr lineage;  // never null
+  SlicePtr slice;      // the one that the header names
 
   [[nodiscard]] const Point& point() const { return header.point; }
   [[nodiscard]] Version version() const { return header.point.version; }
-  // Whether this is that state, or descends from it.
+  // Whether this is that state, or descends from it, whatever keys either holds.
   [[nodiscard]] bool includes(const Point& earlier) const;
   // Whether it includes that state, or dropped it on purpose.
   [[nodiscard]] bool explains(const Point& point) const {
     return includes(point) || lineage->abandons(point);
   }
-  // Whether the header is signed by this key, and the lineage is the one that it names. Takes about 100 µs.
+  // Whether the header is signed by this key, and names this lineage and slice. Takes about 100 µs.
   [[nodiscard]] bool authentic(const PublicKey& key) const;
 
   void encode(std::string& out) const;
@@ -34,6 +36,7 @@ struct Position {
 enum class Relation : uint8_t {
   kSame,
   kAncestor,       // send a delta
+  kOtherSlice,     // as those two, but with other keys or another definition: send a body that changes them
   kAhead,          // the source is merely behind: wait, or look elsewhere
   kAbandoned,      // a later jump in the source's history dropped the base: send a snapshot
   kSuperseding,    // a later jump in the base's history dropped the source's version: look elsewhere

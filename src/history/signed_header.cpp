@@ -6,11 +6,15 @@ namespace tidemark {
 namespace {
 
 constexpr uint8_t kHeaderFormat = 1;
-constexpr std::string_view kPurpose = "header";
+constexpr uint8_t kSliceHeaderFormat = 2;
+
+std::string_view purpose_of(const SignedHeader& header) {
+  return header.slice_hash ? "slice header" : "header";
+}
 
 std::string signed_bytes(const SignedHeader& header) {
   std::string out;
-  put_fixed(out, kHeaderFormat);
+  put_fixed(out, header.slice_hash ? kSliceHeaderFormat : kHeaderFormat);
   put_fixed(out, header.database);
   put_fixed(out, header.point);
   put_fixed(out, header.commit_time_ms);
@@ -18,6 +22,7 @@ std::string signed_bytes(const SignedHeader& header) {
   put_fixed(out, header.most_pages);
   put_fixed(out, header.root_hash);
   put_fixed(out, header.lineage_hash);
+  if (header.slice_hash) put_fixed(out, *header.slice_hash);
   return out;
 }
 
@@ -27,10 +32,12 @@ DatabaseId database_id_of(const PublicKey& key) {
   return load_fixed<DatabaseId>(bytes_of(sha256({bytes_of(key.bytes)})).data());
 }
 
-void SignedHeader::sign(const PrimaryKey& key) { signature = key.sign(kPurpose, signed_bytes(*this)); }
+void SignedHeader::sign(const PrimaryKey& key) {
+  signature = key.sign(purpose_of(*this), signed_bytes(*this));
+}
 
 bool SignedHeader::signed_by(const PublicKey& key) const {
-  return key.verify(kPurpose, signed_bytes(*this), signature);
+  return key.verify(purpose_of(*this), signed_bytes(*this), signature);
 }
 
 void SignedHeader::encode(std::string& out) const {
@@ -39,7 +46,8 @@ void SignedHeader::encode(std::string& out) const {
 }
 
 SignedHeader SignedHeader::decode(ByteReader& reader) {
-  expect_format(reader, kHeaderFormat, "a signed header");
+  const bool sliced = reader.rest().starts_with(static_cast<char>(kSliceHeaderFormat));
+  expect_format(reader, sliced ? kSliceHeaderFormat : kHeaderFormat, "a signed header");
   return {.database = reader.fixed<DatabaseId>(),
           .point = reader.fixed<Point>(),
           .commit_time_ms = reader.fixed<uint64_t>(),
@@ -47,6 +55,7 @@ SignedHeader SignedHeader::decode(ByteReader& reader) {
           .most_pages = reader.fixed<uint64_t>(),
           .root_hash = reader.fixed<Digest>(),
           .lineage_hash = reader.fixed<Digest>(),
+          .slice_hash = sliced ? std::optional(reader.fixed<Digest>()) : std::nullopt,
           .signature = reader.fixed<Signature>()};
 }
 

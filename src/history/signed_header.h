@@ -20,6 +20,9 @@ struct SignedHeader {
   uint64_t most_pages = 0;  // in the tree, so that a source cannot send pages without end
   Digest root_hash{};
   Digest lineage_hash{};  // of Lineage::up_to(version)
+  // Of the Slice to which the tree is clipped. It has a format and a signing purpose of its own, so that no
+  // release takes it for the database's header.
+  std::optional<Digest> slice_hash;
   Signature signature{};
 
   void sign(const PrimaryKey& key);

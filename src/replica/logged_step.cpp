@@ -23,6 +23,7 @@ std::string encode_step(const PublicKey& key, const Position& target, bool new_l
   if (new_lineage) {
     put_fixed(out, key.bytes);
     target.lineage->encode(out);
+    if (target.slice) target.slice->encode(out);
   }
   put_fixed(out, bodies.packed);
   for (const Bytes chunk : bodies.chunks) put_sized(out, chunk);
@@ -39,6 +40,7 @@ Target build_step(Draft& draft, Bytes step, const std::optional<StepHashing>& ha
   if (reader.fixed<uint8_t>() != 0) {
     history.key.bytes = reader.fixed<decltype(history.key.bytes)>();
     history.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
+    if (header.slice_hash) history.slice = Slice::decode(reader);
   } else if (auto of_base = StoredHistory::of(draft.base().label())) {
     history = std::move(*of_base);
   } else {
@@ -58,7 +60,7 @@ Target build_step(Draft& draft, Bytes step, const std::optional<StepHashing>& ha
                      hashed && about.pages >= hashing->shared_pages ? hashing->threads : SpareThreads());
   }
   if (!rebuilder->done()) fail(Code::kCorrupt, "a body ends before its root");
-  return {rebuilder->root(), label_for(history.key, {header, history.lineage}, restore_id)};
+  return {rebuilder->root(), label_for(history.key, {header, history.lineage, history.slice}, restore_id)};
 }
 
 void require_signed_root(const Ref& root, const SignedHeader& header) {

@@ -14,7 +14,7 @@ struct LoggedChunks {
   bool packed = false;
 };
 
-// The lineage is left out if the base has the same.
+// Without `new_lineage`, the lineage and the slice are left out, as the base has the same.
 std::string encode_step(const PublicKey& key, const Position& target, bool new_lineage, uint64_t restore_id,
                         const LoggedChunks& bodies);
 

@@ -6,12 +6,31 @@ namespace tidemark {
 namespace {
 
 constexpr uint8_t kHistoryFormat = 1;
+// Begins with the slice, so a release that knows none refuses the store.
+constexpr uint8_t kSliceHistoryFormat = 2;
+
+SlicePtr read_format_and_slice(ByteReader& reader) {
+  const bool sliced = reader.rest().starts_with(static_cast<char>(kSliceHistoryFormat));
+  expect_format(reader, sliced ? kSliceHistoryFormat : kHistoryFormat, "the store's history");
+  if (!sliced) return nullptr;
+  const auto hash = reader.fixed<Digest>();
+  ByteReader encoded(reader.sized());
+  thread_local SlicePtr last;
+  if (!last || last->hash() != hash) last = Slice::decode(encoded);
+  return last;
+}
 
 }  // namespace
 
 std::shared_ptr<const std::string> StoredHistory::encode() const {
   std::string out;
-  put_fixed(out, kHistoryFormat);
+  put_fixed(out, slice ? kSliceHistoryFormat : kHistoryFormat);
+  if (slice) {
+    std::string encoded;
+    slice->encode(encoded);
+    put_fixed(out, slice->hash());
+    put_sized(out, encoded);
+  }
   put_fixed(out, key.bytes);
   lineage->encode(out);
   if (header) header->encode(out);
@@ -24,8 +43,7 @@ std::optional<StoredHistory> StoredHistory::of(const Label& label) {
     fail(Code::kInvalid, "this store was made by the library, and has no history to replicate");
   }
   ByteReader reader(*label.history);
-  expect_format(reader, kHistoryFormat, "the store's history");
-  StoredHistory history;
+  StoredHistory history{.slice = read_format_and_slice(reader)};
   history.key.bytes = reader.fixed<decltype(history.key.bytes)>();
   history.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
   if (!reader.done()) {
@@ -46,7 +64,12 @@ Label label_for(const PublicKey& key, const Position& position, uint64_t restore
   return {.version = position.version(),
           .commit_time_ms = position.header.commit_time_ms,
           .restore_id = restore_id,
-          .history = StoredHistory{key, position.lineage, position.header}.encode()};
+          .history = StoredHistory{key, position.lineage, position.header, position.slice}.encode()};
+}
+
+SlicePtr slice_in(const Label& label) {
+  ByteReader reader(*label.history);
+  return label.version == 0 || reader.done() ? nullptr : read_format_and_slice(reader);
 }
 
 LineagePtr lineage_in(const Label& label) {
@@ -56,9 +79,11 @@ LineagePtr lineage_in(const Label& label) {
 std::optional<Position> place_of(const Label& label) {
   const auto history = StoredHistory::of(label);
   if (!history) return std::nullopt;
-  return Position{
-      {.database = database_id_of(history->key), .point = history->lineage->point_at(label.version)},
-      history->lineage};
+  return Position{{.database = database_id_of(history->key),
+                   .point = history->lineage->point_at(label.version),
+                   .slice_hash = slice_hash_of(history->slice)},
+                  history->lineage,
+                  history->slice};
 }
 
 Position position_of(const Snapshot& snapshot, const PublicKey& key, const Lineage& lineage) {

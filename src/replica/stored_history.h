@@ -13,7 +13,10 @@ struct StoredHistory {
   LineagePtr lineage;
   // A follower's always has one. A primary's has one only for the version at which it last stopped cleanly.
   std::optional<SignedHeader> header;
+  SlicePtr slice;  // never without a header
 
+  // Needs the header.
+  [[nodiscard]] Position position() const { return {*header, lineage, slice}; }
   [[nodiscard]] std::shared_ptr<const std::string> encode() const;
   // Nothing for a store that has never had a version. Drops a header that is for another version.
   static std::optional<StoredHistory> of(const Label& label);
@@ -24,9 +27,11 @@ void require_on_history(const Label& label, Version version);
 
 Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id);
 
+// The slice to which the label's tree is clipped. Quick enough for each read.
+SlicePtr slice_in(const Label& label);
 // Null at version 0.
 LineagePtr lineage_in(const Label& label);
-// The label's point and lineage, with nothing else of a header. Nothing at version 0.
+// The label's point, lineage and slice, with nothing else of a header. Nothing at version 0.
 std::optional<Position> place_of(const Label& label);
 
 // The snapshot's position, not yet signed. Hashes its new pages.

@@ -39,7 +39,7 @@ Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const Repli
   if (const auto history = StoredHistory::of(current->label())) {
     tip_signed_ = history->header.has_value();
     tip_ = position_of(*current, key, *history->lineage);
-    if (history->header) tip_->header = *history->header;
+    if (history->header) tip_ = history->position();
   }
   if (store.has_staging()) resume_staging();
   resume_received();
@@ -182,6 +182,8 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
     case Relation::kForked:
     case Relation::kOtherDatabase:
       return refuse(Verdict::kDiverged, "of another history");
+    case Relation::kOtherSlice:
+      return refuse(Verdict::kWrongBase, "with other keys");
     case Relation::kAncestor:
     case Relation::kAbandoned:
       break;
@@ -298,7 +300,8 @@ void Assembler::reach(const Offer& offer, uint64_t restore_id) {
 
 std::string Assembler::step_for(const Position& target, const LoggedChunks& bodies,
                                 uint64_t restore_id) const {
-  const bool new_lineage = !tip_signed_ || !tip_ || tip_->header.lineage_hash != target.header.lineage_hash;
+  const bool new_lineage = !tip_signed_ || !tip_ || tip_->header.lineage_hash != target.header.lineage_hash ||
+                           tip_->header.slice_hash != target.header.slice_hash;
   return encode_step(key_, target, new_lineage, restore_id, bodies);
 }
 

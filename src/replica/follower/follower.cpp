@@ -165,8 +165,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     settings.before_publish = [this](const Snapshot& snapshot) {
       const auto history = StoredHistory::of(snapshot.label());
       if (!gate_ || !history || !history->header) return;
-      witness().apply(
-          event::FollowerPublished{{*history->header, history->lineage}, snapshot.label().restore_id});
+      witness().apply(event::FollowerPublished{history->position(), snapshot.label().restore_id});
     };
     return with_step_replay(settings);
   }

@@ -105,7 +105,7 @@ DirectoryReport verify_store(Store& store, const RestoreProgress& progress) {
   // A store that the library made has no history to check.
   const auto history = current->label().history->empty() ? std::nullopt : StoredHistory::of(current->label());
   if (history && history->header) {
-    if (!Position{*history->header, history->lineage}.authentic(history->key)) {
+    if (!history->position().authentic(history->key)) {
       report.problems.emplace_back("the header is not signed by the database's key");
     }
     if (history->header->root_hash != report.root_hash) {
