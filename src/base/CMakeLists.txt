@@ -1,1 +1,2 @@
 tidemark_layer(base fmt::fmt OpenSSL::Crypto isal Threads::Threads)
+set_source_files_properties(release.cpp PROPERTIES COMPILE_DEFINITIONS TIDEMARK_VERSION="${PROJECT_VERSION}")

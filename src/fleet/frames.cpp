@@ -5,14 +5,18 @@
 #include <limits>
 
 #include "fleet/context.h"
+#include "fleet/frame_layout.h"
 
 namespace tidemark {
 namespace {
 
 constexpr uint64_t kGreetingLayout = 1;
 constexpr size_t kStalledBytes = size_t{1} << 20;
-// Of a frame's first byte. Unless its other bits are set, a node of 0.3.0 expects fewer fields.
+// A frame's first byte is its kind and its layout.
 constexpr uint8_t kKindMask = 0x3f;
+constexpr uint8_t kLayoutOf0_3 = 0xc0;
+constexpr uint8_t kLayoutWithAdded = 0x80;
+constexpr size_t kKindsOf0_3 = 36;
 static_assert(std::variant_size_v<Frame> <= kKindMask + 1);
 
 // The fields of each record, in the order sent.
@@ -85,6 +89,9 @@ auto fields(Is<CopyPiece> auto& v) { return std::tie(v.serial, v.piece); }
 auto fields(Is<StepToPass> auto& v) { return std::tie(v.lineage, v.step); }
 auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
 
+// The fields that follow those, and that a node of 0.3.0 neither sends nor gets.
+auto added(Is<FollowerRow> auto& v) { return std::tie(v.release, v.free_disk_bytes, v.month_bytes); }
+
 template <class T>
 constexpr T kLargest = std::numeric_limits<T>::max();
 template <>
@@ -108,13 +115,27 @@ template <class T>
 concept SelfCoding = requires(ByteReader& reader) { T::decode(reader); };
 
 template <class T>
-void put(std::string& out, const T& value) {
+concept HasAdded = requires(T& value) { added(value); };
+
+struct Output {
+  std::string bytes;
+  bool for_0_3 = false;
+  bool has_added = false;
+};
+
+struct Input : ByteReader {
+  using ByteReader::ByteReader;
+  bool has_added = false;
+};
+
+template <class T>
+void put(Output& out, const T& value) {
   if constexpr (Number<T>) {
-    put_varint(out, static_cast<uint64_t>(value));
+    put_varint(out.bytes, static_cast<uint64_t>(value));
   } else if constexpr (Is<T, std::string>) {
-    put_sized(out, value);
+    put_sized(out.bytes, value);
   } else if constexpr (Is<T, Digest>) {
-    put_fixed(out, value);
+    put_fixed(out.bytes, value);
   } else if constexpr (Optional<T>) {
     put(out, value.has_value());
     if (value) put(out, *value);
@@ -122,10 +143,22 @@ void put(std::string& out, const T& value) {
     put(out, value.size());
     for (const auto& item : value) put(out, item);
   } else if constexpr (SelfCoding<T>) {
-    value.encode(out);
+    value.encode(out.bytes);
   } else {
-    std::apply([&](const auto&... field) { (put(out, field), ...); }, fields(value));
+    const auto put_each = [&](const auto&... field) { (put(out, field), ...); };
+    std::apply(put_each, fields(value));
+    if constexpr (HasAdded<T>) {
+      out.has_added = !out.for_0_3;
+      if (out.has_added) std::apply(put_each, added(value));
+    }
   }
+}
+
+Message put_frame(const Frame& frame, bool for_0_3) {
+  Output out{std::string(1, '\0'), for_0_3, frame.index() >= kKindsOf0_3};
+  std::visit([&](const auto& record) { put(out, record); }, frame);
+  out.bytes.front() = static_cast<char>(frame.index() | (out.has_added ? kLayoutWithAdded : kLayoutOf0_3));
+  return std::make_shared<const std::string>(std::move(out.bytes));
 }
 
 uint64_t get_up_to(ByteReader& reader, uint64_t largest) {
@@ -141,6 +174,7 @@ void complete(FollowerReport& follower) {
     fail(Code::kCorrupt, "a follower's name or address is longer than {} bytes", kMaxLabelBytes);
   }
   if (row.token.size() > kLongestTokenName) row.token = row.token.substr(0, kLongestTokenName);
+  row.release = plain_text(row.release.substr(0, 16));
   follower.quiet_ms = std::min<uint64_t>(follower.quiet_ms, kLongestQuiet / std::chrono::milliseconds(1));
   // Each node above adds to these.
   for (uint64_t* millis : {&row.lag_ms, &row.last_contact_ms}) *millis = to_millis(from_millis(*millis));
@@ -164,7 +198,7 @@ void check_name(const std::string& name) {
 }
 
 template <class T>
-void get(ByteReader& reader, T& value) {
+void get(Input& reader, T& value) {
   if constexpr (Number<T>) {
     value = static_cast<T>(get_up_to(reader, static_cast<uint64_t>(kLargest<T>)));
   } else if constexpr (Is<T, std::string>) {
@@ -180,7 +214,11 @@ void get(ByteReader& reader, T& value) {
     value = T::decode(reader);
     if constexpr (Is<T, Challenge>) check_name(value.name);
   } else {
-    std::apply([&](auto&&... field) { (get(reader, field), ...); }, fields(value));
+    const auto get_each = [&](auto&&... field) { (get(reader, field), ...); };
+    std::apply(get_each, fields(value));
+    if constexpr (HasAdded<T>) {
+      if (reader.has_added) std::apply(get_each, added(value));
+    }
     if constexpr (Is<T, FollowerReport>) complete(value);
     if constexpr (Is<T, LinkFigures>)
       value.congestion_control = plain_text(value.congestion_control.substr(0, 16));
@@ -189,7 +227,7 @@ void get(ByteReader& reader, T& value) {
 }
 
 template <size_t Kind = 0>
-Frame get_frame(ByteReader& reader, size_t kind) {
+Frame get_frame(Input& reader, size_t kind) {
   if constexpr (Kind == std::variant_size_v<Frame>) {
     fail(Code::kCorrupt, "a fleet frame is of the unknown kind {}", kind);
   } else {
@@ -212,17 +250,24 @@ Protocol Protocol::decode(ByteReader& reader) {
   return {};
 }
 
-Message encode_frame(const Frame& frame) {
-  std::string out(1, static_cast<char>(frame.index() | ~size_t{kKindMask}));
-  std::visit([&](const auto& record) { put(out, record); }, frame);
-  return std::make_shared<const std::string>(std::move(out));
-}
+Message encode_frame(const Frame& frame) { return put_frame(frame, false); }
 
 Frame decode_frame(Bytes bytes) {
-  ByteReader reader(bytes);
-  Frame frame = get_frame(reader, reader.fixed<uint8_t>() & kKindMask);
+  Input reader(bytes);
+  const auto first = reader.fixed<uint8_t>();
+  reader.has_added = (first & ~kKindMask) == kLayoutWithAdded;
+  Frame frame = get_frame(reader, first & kKindMask);
   if (!reader.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
   return frame;
+}
+
+Message frame_for_0_3(const Message& message) try {
+  if (message->empty() || (static_cast<uint8_t>(message->front()) & ~kKindMask) != kLayoutWithAdded)
+    return message;
+  if (static_cast<size_t>(message->front() & kKindMask) >= kKindsOf0_3) return nullptr;
+  return put_frame(decode_frame(*message), true);
+} catch (const Error&) {
+  return message;  // the peer refuses it, as one of this release would
 }
 
 std::string plain_text(std::string_view words) {

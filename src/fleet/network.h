@@ -41,6 +41,12 @@ struct WireBytes {
   uint64_t held = 0;  // now, of callers' large messages that are unfinished or not handled yet
 };
 
+enum class PeerRelease : uint8_t {
+  kOutdated,  // older than 0.3.0, so the link is good only for telling it that
+  k0_3,
+  kCurrent,
+};
+
 // A link that goes silent stays open: the caller's heartbeats find that out.
 class Link {
  public:
@@ -62,8 +68,10 @@ class Link {
 
   // Valid once open.
   [[nodiscard]] virtual const Identity& peer() const = 0;
-  // The peer's release is older than 0.3.0, so the link is good only for telling it that.
-  [[nodiscard]] virtual bool outdated() const = 0;
+  [[nodiscard]] virtual PeerRelease release() const = 0;
+  [[nodiscard]] bool outdated() const { return release() == PeerRelease::kOutdated; }
+  // Such a link leaves out the frames and fields that 0.3.0 does not know.
+  [[nodiscard]] bool speaks_0_3() const { return release() == PeerRelease::k0_3; }
   // The time since its handshake began, which no message on it is older than.
   [[nodiscard]] virtual Duration age() const = 0;
   // host:port. The numeric address once open.

@@ -30,7 +30,7 @@ class FleetPort::PeekedLink final : public Link {
   void pause_reading() override { link_->pause_reading(); }
   void resume_reading() override { link_->resume_reading(); }
   [[nodiscard]] const Identity& peer() const override { return link_->peer(); }
-  [[nodiscard]] bool outdated() const override { return link_->outdated(); }
+  [[nodiscard]] PeerRelease release() const override { return link_->release(); }
   [[nodiscard]] Duration age() const override { return link_->age(); }
   [[nodiscard]] std::string peer_address() const override { return link_->peer_address(); }
   [[nodiscard]] WireBytes wire_bytes() const override { return link_->wire_bytes(); }

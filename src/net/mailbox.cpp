@@ -8,10 +8,10 @@ size_t weight(const Message& message) { return message->size() + 64; }
 
 }  // namespace
 
-void Mailbox::open(Identity peer, std::string address, bool dialled, bool outdated) {
+void Mailbox::open(Identity peer, std::string address, bool dialled, PeerRelease release) {
   const std::scoped_lock lock(mutex_);
   peer_ = std::move(peer);
-  outdated_ = outdated;
+  release_ = release;
   address_ = std::move(address);
   open_is_due_ = dialled;
   schedule_delivery();
@@ -161,9 +161,9 @@ void MailboxLink::resume_reading() {
   if (std::exchange(mailbox_->paused_, false)) mailbox_->schedule_delivery();
 }
 
-bool MailboxLink::outdated() const {
+PeerRelease MailboxLink::release() const {
   const std::scoped_lock lock(mailbox_->mutex_);
-  return mailbox_->outdated_;
+  return mailbox_->release_;
 }
 
 Duration MailboxLink::age() const {

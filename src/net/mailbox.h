@@ -19,7 +19,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   // For the transport, on any thread.
 
   // `dialled` says whether the link's user awaits an `opened` event.
-  void open(Identity peer, std::string address, bool dialled, bool outdated);
+  void open(Identity peer, std::string address, bool dialled, PeerRelease release);
   // Without it, as in a simulation, the link has no age.
   void set_began(Instant began);
   // Returns whether there is room for more. If not, `on_room` is called on the executor once there is.
@@ -43,7 +43,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   Executor* executor_;             // null once no event may come
   std::shared_ptr<const LinkEvents> events_;
   Identity peer_;
-  bool outdated_ = false;
+  PeerRelease release_ = PeerRelease::kCurrent;
   std::optional<Instant> began_;
   std::string address_;
   WireBytes wire_bytes_;
@@ -72,7 +72,7 @@ class MailboxLink : public Link {
   void pause_reading() final;
   void resume_reading() final;
   [[nodiscard]] const Identity& peer() const final { return mailbox_->peer_; }
-  [[nodiscard]] bool outdated() const final;
+  [[nodiscard]] PeerRelease release() const final;
   [[nodiscard]] Duration age() const final;
   [[nodiscard]] std::string peer_address() const final;
   [[nodiscard]] WireBytes wire_bytes() const final;

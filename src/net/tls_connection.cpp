@@ -127,7 +127,7 @@ Identity TlsConnection::peer() {
   return identity_of(SSL_get0_peer_certificate(stream_.native_handle()), context_.database_key);
 }
 
-bool TlsConnection::outdated() { return agreed_on_nothing(stream_.native_handle()); }
+PeerRelease TlsConnection::release() { return peer_release(stream_.native_handle()); }
 bool TlsConnection::is_side() { return agreed_on_side(stream_.native_handle()); }
 
 void TlsConnection::close_after(Duration limit, Error reason) {

@@ -105,7 +105,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   // These once it is open.
   [[nodiscard]] Identity peer();
   [[nodiscard]] const std::string& peer_address() const { return peer_address_; }
-  [[nodiscard]] bool outdated();
+  [[nodiscard]] PeerRelease release();
   [[nodiscard]] bool is_side();
   [[nodiscard]] const std::string& congestion_control() const { return congestion_control_; }
   // It stays open until the owner's closed() has returned.

@@ -1,13 +1,12 @@
 #include "net/tls_context.h"
 
-#include "fleet/network.h"
 #include "history/certificate.h"
 
 namespace tidemark {
 namespace {
 
 // ALPN lists: each name follows its length. With a node before 0.3.0, none is agreed.
-constexpr Bytes kLinkName = "\x0atidemark/3";
+constexpr Bytes kLinkNames = "\x0atidemark/4\x0atidemark/3";
 constexpr Bytes kSideName = "\x0ftidemark/2/side";
 
 const unsigned char* list_of(Bytes names) { return reinterpret_cast<const unsigned char*>(names.data()); }
@@ -21,7 +20,7 @@ Bytes agreed_name(const SSL* tls) {
 
 int choose_protocol(SSL* /*tls*/, const unsigned char** chosen, unsigned char* chosen_size,
                     const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
-  static const std::string known = std::string(kLinkName).append(kSideName);
+  static const std::string known = std::string(kLinkNames).append(kSideName);
   unsigned char* match = nullptr;
   if (SSL_select_next_proto(&match, chosen_size, list_of(known), known.size(), offered, offered_size) !=
       OPENSSL_NPN_NEGOTIATED) {
@@ -77,7 +76,7 @@ Owned<SSL_CTX, SSL_CTX_free> try_tls_context(const TokenParts& parts) {
   const bool works = fix_algorithms(context) && SSL_CTX_set_num_tickets(context, 0) == 1 &&
                      SSL_CTX_use_certificate(context, parts.certificate.get()) == 1 &&
                      SSL_CTX_use_PrivateKey(context, parts.key.get()) == 1 &&
-                     SSL_CTX_set_alpn_protos(context, list_of(kLinkName), kLinkName.size()) == 0 &&
+                     SSL_CTX_set_alpn_protos(context, list_of(kLinkNames), kLinkNames.size()) == 0 &&
                      shakes_hands_with_itself(context);
   return works ? std::move(owned) : nullptr;
 }
@@ -95,7 +94,11 @@ Owned<SSL, SSL_free> make_tls_session(SSL_CTX* context) {
   return Owned<SSL, SSL_free>(work.make([&] { return SSL_new(context); }));
 }
 
-bool agreed_on_nothing(const SSL* tls) { return agreed_name(tls).empty(); }
+PeerRelease peer_release(const SSL* tls) {
+  const Bytes name = agreed_name(tls);
+  if (name.empty()) return PeerRelease::kOutdated;
+  return name == "tidemark/3" ? PeerRelease::k0_3 : PeerRelease::kCurrent;
+}
 
 void offer_as_side(SSL* tls) {
   static OpensslWork work("begin a side connection");

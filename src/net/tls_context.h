@@ -2,7 +2,7 @@
 
 #include <openssl/ssl.h>
 
-#include "history/credentials.h"
+#include "fleet/network.h"
 #include "history/openssl.h"
 
 namespace tidemark {
@@ -11,8 +11,8 @@ namespace tidemark {
 Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token);
 Owned<SSL, SSL_free> make_tls_session(SSL_CTX* context);
 
-// As Link::outdated(), after a handshake.
-bool agreed_on_nothing(const SSL* tls);
+// After a handshake.
+PeerRelease peer_release(const SSL* tls);
 
 // A side connection joins a link that is open already. See Spreader.
 void offer_as_side(SSL* tls);

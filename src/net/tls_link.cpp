@@ -1,5 +1,6 @@
 #include "net/tls_link.h"
 
+#include "fleet/frame_layout.h"
 #include "net/bbr_watch.h"
 #include "net/gatherer.h"
 #include "net/spreader.h"
@@ -16,6 +17,12 @@ class MainEnd final : public TlsConnection::Owner {
       : mailbox_(std::move(mailbox)), meter_(std::move(meter)) {}
 
   void send(TlsConnection& main, Message message) {
+    if (release_ == PeerRelease::k0_3) {
+      const size_t queued = message->size();
+      message = frame_for_0_3(message);
+      mailbox_->count_sent(queued - (message ? message->size() : 0));
+      if (!message) return;
+    }
     if (spreader_) return spreader_->add(std::move(message));
     writer_.add(std::move(message));
     main.write();
@@ -28,10 +35,11 @@ class MainEnd final : public TlsConnection::Owner {
   }
 
   void opened(TlsConnection& main) override {
-    may_spread_ = !main.dialled() && !main.outdated();
+    release_ = main.release();
+    may_spread_ = !main.dialled() && release_ != PeerRelease::kOutdated;
     spread_if_needed(main);
     mailbox_->set_began(main.began());
-    mailbox_->open(main.peer(), main.peer_address(), main.dialled(), main.outdated());
+    mailbox_->open(main.peer(), main.peer_address(), main.dialled(), release_);
   }
   bool received(Message message) override { return mailbox_->receive(std::move(message)); }
   bool noted(TlsConnection& main, const Note& note) override {
@@ -80,6 +88,7 @@ class MainEnd final : public TlsConnection::Owner {
 
   const std::shared_ptr<Mailbox> mailbox_;
   const std::shared_ptr<LinkMeter> meter_;
+  PeerRelease release_ = PeerRelease::kCurrent;
   Instant next_reading_;
   uint32_t packets_resent_ = 0;
   bool may_spread_ = false;

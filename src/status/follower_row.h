@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -67,6 +68,10 @@ struct FollowerRow {
   uint64_t bytes_sent = 0;
   TransferProgress transfer;
   LinkFigures link;  // from its source
+  // A node of 0.3.0 reports none of these three, and passes none on.
+  std::string release;
+  std::optional<uint64_t> free_disk_bytes;
+  std::optional<uint64_t> month_bytes;  // on its link this month, both ways
   // Set by the node that shows the row, and not sent.
   uint64_t source_id = 0;  // 0 for the primary
   // Known only from a replaced primary's list. Its version is a lower bound, and its times are upper ones.

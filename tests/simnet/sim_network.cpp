@@ -210,7 +210,8 @@ class SimNetwork::Socket : public std::enable_shared_from_this<Socket> {
   void join(const std::shared_ptr<Socket>& peer, const std::string& address, bool dialled) {
     sender_ = peer_ = peer;
     peer_host_ = peer->host();
-    mailbox_->open(peer->station_->identity, address, dialled, peer->host_.outdated);
+    mailbox_->open(peer->station_->identity, address, dialled,
+                   peer->host_.outdated ? PeerRelease::kOutdated : PeerRelease::kCurrent);
     pump();
   }
 

@@ -1,4 +1,5 @@
 // What an Uplink tells others: its source, its own followers, and whoever asks for its status.
+#include "base/release.h"
 #include "fleet/uplink/uplink.h"
 
 namespace tidemark {
@@ -72,7 +73,9 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
                   .lag_ms = status.lag_ms,
                   .bytes_received = bytes.received,
                   .bytes_sent = bytes.sent,
-                  .transfer = view_.transfer},
+                  .transfer = view_.transfer,
+                  .release = std::string(release_name()),
+                  .free_disk_bytes = status.free_disk_bytes},
           .progress = progress,
           .capacity = offers ? context_.tuning.max_children : 0,
           .children = source_.load(),

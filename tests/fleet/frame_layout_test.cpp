@@ -1,0 +1,30 @@
+#include "fleet/frame_layout.h"
+
+#include <gtest/gtest.h>
+
+#include "fleet/frames.h"
+
+namespace tidemark {
+namespace {
+
+TEST(FrameLayout, AReportLosesOnlyItsAddedFieldsOnTheWayToAnOlderRelease) {
+  const FollowerReport ship{.row = {.name = "ship", .release = "0.4.0", .month_bytes = 7}, .run = 9};
+  const Message sent = encode_frame(Report{{ship, ship}});
+  EXPECT_EQ(std::get<Report>(decode_frame(*sent)).followers.at(1).row.month_bytes, 7);
+
+  const Message older = frame_for_0_3(sent);
+  EXPECT_EQ(static_cast<uint8_t>(older->front()), 192 + 7);
+  const FollowerReport seen = std::get<Report>(decode_frame(*older)).followers.at(1);
+  EXPECT_EQ(seen.row.name, "ship");
+  EXPECT_EQ(seen.run, 9);
+  EXPECT_EQ(seen.row.release, "");
+  EXPECT_FALSE(seen.row.month_bytes);
+}
+
+TEST(FrameLayout, AFrameWithNothingAddedIsTheSameBufferForEveryRelease) {
+  const Message ping = encode_frame(Ping{5});
+  EXPECT_EQ(frame_for_0_3(ping), ping);
+}
+
+}  // namespace
+}  // namespace tidemark
