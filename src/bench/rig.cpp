@@ -14,7 +14,7 @@ constexpr size_t kFinalReads = 100'000;
 constexpr double kSettleSeconds = 30;
 
 uint64_t one_key_in(const Options& options) {
-  if (options.workload == "large-values") return 1;
+  if (options.workload == "large-values" || options.workload == "documents") return 1;
   const uint64_t keys = options.trace.size_mb * kKeysPerMb;
   return std::max<uint64_t>(
       1, keys / std::max(kFewestSampledKeys, options.trace.size_mb * options.sampled_keys));

@@ -4,6 +4,7 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
+#include <numbers>
 
 #include "workload/random.h"
 
@@ -191,6 +192,96 @@ class LargeValues final : public Table {
   std::vector<unsigned> edits_;
 };
 
+// Files of 2 kB to 1 MB, half of them incompressible. A commit saves one whole, as an editor does.
+class Documents final : public Table {
+ public:
+  explicit Documents(Parameters parameters) : Table(parameters, kMeanBytes), files_(records()) {}
+
+  [[nodiscard]] uint64_t shift_commits() const override {
+    return static_cast<uint64_t>(static_cast<double>(Table::shift_commits()) * full_rate() / kFullRate);
+  }
+  [[nodiscard]] double full_rate() const override { return 50; }
+
+ private:
+  static constexpr size_t kMeanBytes = 160'000;
+  static constexpr size_t kLeastBytes = 2'000;
+  static constexpr size_t kLongestEdit = 1'000;
+
+  struct File {
+    unsigned renames = 0;
+    unsigned replacements = 0;
+    unsigned edits = 0;  // since the last of those
+  };
+
+  static void edit(std::string& content, SplitMix& own, const auto& fresh) {
+    const size_t length = 1 + own.below(kLongestEdit);
+    const size_t offset = own.below(content.size() - length);
+    const uint64_t kind = own.below(8);
+    if (kind == 0 && content.size() >= kLeastBytes + length) {
+      content.erase(offset, length);
+    } else if (kind <= 2) {
+      content.insert(kind == 1 ? content.size() : offset, fresh(own, length));
+    } else {
+      content.replace(offset, length, fresh(own, length));
+    }
+  }
+
+  [[nodiscard]] std::string key(uint64_t id) const {
+    SplitMix folder{facts(id, 1).next() + files_[id].renames};
+    return fmt::format(FMT_COMPILE("files/{:02}/{:08}.{}"), folder.below(40), id, files_[id].renames);
+  }
+  void put(Batch& batch, uint64_t id, SplitMix& /*noise*/) override {
+    // Multiples of the golden ratio spread evenly, so even a few files have the mean size.
+    const double rank = std::fmod(static_cast<double>(id + 1) * std::numbers::phi, 1);
+    const auto fresh = id % 2 == 0 ? noise_bytes : prose;
+    SplitMix own{facts(id, 0).next() + files_[id].replacements};
+    std::string content = fresh(own, static_cast<size_t>(kLeastBytes * std::pow(500, rank)));
+    for (unsigned done = 0; done < files_[id].edits; ++done) edit(content, own, fresh);
+    batch.put(key(id), content);
+  }
+  void change(Batch& batch) override {
+    const auto id = static_cast<uint64_t>(std::pow(random().unit(), 2) * static_cast<double>(records()));
+    File& file = files_[id];
+    const uint64_t percent = random().below(100);
+    if (percent < 80) {
+      ++file.edits;
+    } else if (percent < 90) {
+      batch.erase(key(id));
+      ++file.renames;
+    } else if (percent < 95) {
+      file = {file.renames, file.replacements + 1};
+    }
+    put(batch, id, random());
+  }
+
+  std::vector<File> files_;
+};
+
+// Short records under random keys. A commit adds a little to the counts of any one.
+class Counters final : public Table {
+ public:
+  explicit Counters(Parameters parameters) : Table(parameters, 120), visits_(records()) {}
+
+ private:
+  void put(Batch& batch, uint64_t id, SplitMix& /*noise*/) override {
+    SplitMix own = facts(id, 0);
+    const std::array<uint64_t, 5> fact{own.next(), own.next(), own.below(100'000'000), own.below(500),
+                                       1 + own.below(900)};
+    const uint64_t visits = fact[3] + visits_[id];
+    batch.put(fmt::format(FMT_COMPILE("meter/{:016x}"), fact[0]),
+              fmt::format(
+                  FMT_COMPILE(R"({{"account":"{:016x}","tariff":"{}","opened":{},"visits":{},"cents":{}}})"),
+                  fact[1], own.pick(kWords), 1'600'000'000 + fact[2], visits, visits * fact[4]));
+  }
+  void change(Batch& batch) override {
+    const uint64_t id = random().below(records());
+    ++visits_[id];
+    put(batch, id, random());
+  }
+
+  std::vector<uint16_t> visits_;
+};
+
 // A migration: each shift replaces every value, in key order.
 class Rewrite final : public Table {
  public:
@@ -225,6 +316,12 @@ std::unique_ptr<Workload> make_long_keys(Parameters parameters) {
 }
 std::unique_ptr<Workload> make_large_values(Parameters parameters) {
   return std::make_unique<LargeValues>(parameters);
+}
+std::unique_ptr<Workload> make_documents(Parameters parameters) {
+  return std::make_unique<Documents>(parameters);
+}
+std::unique_ptr<Workload> make_counters(Parameters parameters) {
+  return std::make_unique<Counters>(parameters);
 }
 std::unique_ptr<Workload> make_rewrite(Parameters parameters) {
   return std::make_unique<Rewrite>(parameters);

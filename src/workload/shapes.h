@@ -15,6 +15,8 @@ std::unique_ptr<Workload> make_churn(Parameters parameters);
 std::unique_ptr<Workload> make_purge(Parameters parameters);
 std::unique_ptr<Workload> make_long_keys(Parameters parameters);
 std::unique_ptr<Workload> make_large_values(Parameters parameters);
+std::unique_ptr<Workload> make_documents(Parameters parameters);
+std::unique_ptr<Workload> make_counters(Parameters parameters);
 std::unique_ptr<Workload> make_rewrite(Parameters parameters);
 
 }  // namespace tidemark::workload

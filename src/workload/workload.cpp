@@ -12,14 +12,16 @@ struct Shape {
   std::unique_ptr<Workload> (*make)(Parameters);
 };
 
-constexpr std::array<Shape, 8> kShapes{{{"freight", make_freight},
-                                        {"dispatch", make_dispatch},
-                                        {"uniform", make_uniform},
-                                        {"churn", make_churn},
-                                        {"purge", make_purge},
-                                        {"long-keys", make_long_keys},
-                                        {"large-values", make_large_values},
-                                        {"rewrite", make_rewrite}}};
+constexpr auto kShapes = std::to_array<Shape>({{"freight", make_freight},
+                                               {"dispatch", make_dispatch},
+                                               {"uniform", make_uniform},
+                                               {"churn", make_churn},
+                                               {"purge", make_purge},
+                                               {"long-keys", make_long_keys},
+                                               {"large-values", make_large_values},
+                                               {"documents", make_documents},
+                                               {"counters", make_counters},
+                                               {"rewrite", make_rewrite}});
 
 }  // namespace
 

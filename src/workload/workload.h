@@ -29,7 +29,6 @@ class Workload {
   [[nodiscard]] virtual double full_rate() const = 0;
 };
 
-// freight, dispatch, uniform, churn, purge, long-keys, large-values, rewrite.
 std::vector<std::string_view> names();
 
 // Throws kInvalid for an unknown name.
