@@ -46,6 +46,12 @@ void ReplicaNode::backup(Done<std::unique_ptr<Download>> done) {
   });
 }
 
+void ReplicaNode::make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) {
+  loop_->post([this, ticket = std::move(ticket), done = std::move(done)]() mutable {
+    start_delta_file(*replica_, *workers_, ticket, context_.revoked, std::move(done));
+  });
+}
+
 void ReplicaNode::stop() {
   loop_->stop();
   steps_->stop();

@@ -15,9 +15,7 @@ class ReplicaNode : public Node {
  public:
   Replica& replica() final { return *replica_; }
   void backup(Done<std::unique_ptr<Download>> done) final;
-  void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) final {
-    start_delta_file(*replica_, *workers_, ticket, std::move(done));
-  }
+  void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) final;
 
  protected:
   ReplicaNode(Environment environment, Scheduler& scheduler, Network& network, const NodeOptions& options,

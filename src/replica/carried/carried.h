@@ -36,7 +36,7 @@ void start_backup(Replica& replica, Executor& workers, const Revocations& revoca
                   Done<std::unique_ptr<Download>> done);
 std::string make_ticket(Follower& follower);
 // A snapshot, if the ticket's base was abandoned or it has none.
-void start_delta_file(Replica& replica, Executor& workers, Bytes ticket,
+void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, const Revocations& revocations,
                       Done<std::unique_ptr<Download>> done);
 // The file is kept in `directory`, the follower's own, until it is applied.
 std::unique_ptr<Upload> accept_delta_file(Follower& follower, Executor& workers, Disk& disk,

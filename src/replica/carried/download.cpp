@@ -5,13 +5,13 @@
 #include "base/attempt.h"
 #include "replica/body_header.h"
 #include "replica/carried/carried.h"
+#include "replica/carried/ticket.h"
 #include "transfer/body_file.h"
 #include "transfer/encoder.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Envelope kTicketEnvelope{"TIDETCKT"};
 constexpr size_t kChunksAhead = 8;
 // A chunk is as large as its largest value.
 constexpr size_t kBytesAhead = size_t{8} << 20;
@@ -22,10 +22,10 @@ constexpr size_t kReadingHelpers = 3;
 class Export : public std::enable_shared_from_this<Export> {
  public:
   Export(Replica& replica, Executor& workers, const Sealed& target, BodyFileKind kind, const Point& base,
-         Floors floors, Bytes revocations)
+         Floors floors, Bytes revocations, Effort effort)
       : replica_(replica),
         workers_(workers),
-        effort_(kind == BodyFileKind::kBackup ? Effort::kFast : Effort::kBest),
+        effort_(effort),
         encoder_(std::make_unique<Encoder>(target.snapshot, std::move(floors))),
         writer_([this](Bytes bytes) { unsent_.append(bytes); }, kind,
                 BodyHeader{replica.database_key(), {target.position, base}}.encode().append(revocations)) {}
@@ -150,21 +150,9 @@ class ExportDownload final : public Download {
   Version version_;
 };
 
-Want read_ticket(Bytes ticket, const PublicKey& key) {
-  if (!ticket.starts_with(kTicketEnvelope.magic)) fail(Code::kInvalid, "this file is not a Tidemark ticket");
-  const auto content = kTicketEnvelope.unwrap(ticket, "the ticket");
-  if (!content) fail(Code::kCorrupt, "the ticket is damaged; copy it again");
-  ByteReader reader(*content);
-  if (reader.fixed<DatabaseId>() != database_id_of(key)) {
-    fail(Code::kInvalid, "the ticket is from a follower of another database");
-  }
-  Want want = Want::decode(reader);
-  if (want.base && !want.base->authentic(key)) fail(Code::kInvalid, "the ticket's base is not signed");
-  return want;
-}
-
 // Whether a delta will do, as opposed to a snapshot.
-bool proves_base(const Want& want, const Position& target) {
+bool proves_base(const Ticket& ticket, const Position& target) {
+  const Want& want = ticket.want;
   if (!want.base) return false;
   const auto refuse = [&](std::string_view why) {
     fail(Code::kInvalid, "the ticket is for version {}, and this node has version {}, {}",
@@ -173,8 +161,16 @@ bool proves_base(const Want& want, const Position& target) {
   const Relation relation = relate(*want.base, target);
   if (relation == Relation::kAhead || relation == Relation::kSuperseding)
     refuse("so use a node that is ahead");
+  // An archive keeps both histories.
+  if (relation == Relation::kForked && ticket.archived) return false;
   if (relation == Relation::kForked) refuse("of another history");
   return relation != Relation::kAbandoned;
+}
+
+// An archive asks all day, so it must cost the node little.
+Effort effort_for(BodyFileKind kind, const Ticket& ticket) {
+  if (ticket.archived) return ticket.want.base ? Effort::kNormal : Effort::kFast;
+  return kind == BodyFileKind::kBackup ? Effort::kFast : Effort::kBest;
 }
 
 void start_export(Replica& replica, Executor& workers, BodyFileKind kind, std::string ticket,
@@ -185,12 +181,15 @@ void start_export(Replica& replica, Executor& workers, BodyFileKind kind, std::s
     if (!sealed) return done(std::unexpected(sealed.error()));
     const Sealed& target = **sealed;
     done(attempt([&]() -> std::unique_ptr<Download> {
-      Want want;
-      if (kind == BodyFileKind::kDelta) want = read_ticket(ticket, replica.database_key());
-      if (!proves_base(want, target.position)) want = Want();
+      const Ticket asked =
+          kind == BodyFileKind::kDelta ? Ticket::decode(ticket, replica.database_key()) : Ticket();
+      const Want want = proves_base(asked, target.position) ? asked.want : Want();
+      const bool lists = kind == BodyFileKind::kBackup ||
+                         (asked.archived && (!want.base || asked.archived != sha256({revocations})));
       const Point base = want.base ? want.base->point() : Point();
       return std::make_unique<ExportDownload>(
-          std::make_shared<Export>(replica, workers, target, kind, base, want.floors, revocations),
+          std::make_shared<Export>(replica, workers, target, kind, base, want.floors,
+                                   lists ? revocations : Bytes(), effort_for(kind, asked)),
           target.position.version());
     }));
   });
@@ -203,9 +202,10 @@ void start_backup(Replica& replica, Executor& workers, const Revocations& revoca
   start_export(replica, workers, BodyFileKind::kBackup, {}, revocations.encode(), std::move(done));
 }
 
-void start_delta_file(Replica& replica, Executor& workers, Bytes ticket,
+void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, const Revocations& revocations,
                       Done<std::unique_ptr<Download>> done) {
-  start_export(replica, workers, BodyFileKind::kDelta, std::string(ticket), {}, std::move(done));
+  start_export(replica, workers, BodyFileKind::kDelta, std::string(ticket), revocations.encode(),
+               std::move(done));
 }
 
 std::string make_ticket(Follower& follower) {
@@ -215,9 +215,7 @@ std::string make_ticket(Follower& follower) {
     want.floors = Floors(held->position.version());
     for (const Damage& damage : follower.damage()) want.floors.set(damage.range, 0);
   }
-  std::string content(bytes_of(database_id_of(follower.database_key())));
-  want.encode(content);
-  return kTicketEnvelope.wrap(content);
+  return Ticket{want}.encode(database_id_of(follower.database_key()));
 }
 
 }  // namespace tidemark

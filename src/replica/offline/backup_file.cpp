@@ -1,130 +1,82 @@
 #include "replica/offline/backup_file.h"
 
-#include <spdlog/spdlog.h>
-
-#include <deque>
-
 #include "replica/logged_step.h"
+#include "replica/offline/scratch_store.h"
 #include "store/tree/hashing_draft.h"
-#include "transfer/body_file.h"
-#include "transfer/rebuilder.h"
 
 namespace tidemark {
 namespace {
 
-constexpr size_t kUnpackedAhead = 4;
-// Checking the file is this many times quicker than rebuilding it, roughly.
+// Checking a file is this many times quicker than rebuilding it, roughly.
 constexpr uint64_t kCheckShare = 16;
-
-std::unique_ptr<File> open_backup(Disk& disk, const Path& path) {
-  if (!disk.exists(path)) fail(Code::kInvalid, "the backup {} is missing", path.string());
-  auto file = disk.open(path, Open::kRead);
-  // The system's cache has a sound copy of a backup that was just written, whatever the disk kept.
-  file->drop_cached_copy();
-  return file;
-}
-
-class UnpackingChunk {
- public:
-  UnpackingChunk(std::string packed, const SpareThreads& threads)
-      : bytes_(std::move(packed)), task_(threads.start([this] { bytes_ = unpack(bytes_); })) {}
-  UnpackingChunk(const UnpackingChunk&) = delete;
-
-  Bytes raw() {
-    task_.finish();
-    return bytes_;
-  }
-
- private:
-  std::string bytes_;
-  SpareTask task_;
-};
-
-// Every draft has a base, though a snapshot takes nothing from it.
-class EmptyStore {
- public:
-  EmptyStore(Environment environment, const Path& parent, Geometry geometry)
-      : disk_(environment.disk),
-        directory_(parent / fmt::format("tidemark-empty-{:016x}", environment.random.next())) {
-    disk_.make_directory(directory_);
-    Store::create(environment, directory_, geometry, {});
-    store_.emplace(environment, directory_, StoreOptions{.cache_bytes = 1 << 20, .log_segment_bytes = 4096});
-  }
-  EmptyStore(const EmptyStore&) = delete;
-  ~EmptyStore() {
-    store_.reset();
-    try {
-      Store::destroy(disk_, directory_);
-      disk_.remove(directory_);
-    } catch (const Error& error) {
-      spdlog::warn("{} can be removed: {}", directory_.string(), error.what());
-    }
-  }
-
-  [[nodiscard]] SnapshotPtr snapshot() const { return store_->current(); }
-
- private:
-  Disk& disk_;
-  const Path directory_;
-  std::optional<Store> store_;
-};
 
 }  // namespace
 
-BackupFile::BackupFile(Disk& disk, const Path& path, SpareThreads threads, RestoreProgress progress)
-    : file_(open_backup(disk, path)),
-      size_(file_->size()),
-      threads_(threads),
-      progress_(std::move(progress)) {
-  BodyFileReader reader(source_from(*file_), BodyFileKind::kBackup);
-  ByteReader fields(reader.header());
-  header_ = BodyHeader::decode(fields);
-  if (!position().authentic(key())) {
-    fail(Code::kCorrupt, "the header of the backup {} is not signed by its database", path.string());
+BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads threads, RestoreProgress progress)
+    : threads_(threads), progress_(std::move(progress)) {
+  // All are opened first, since an archive's writer may drop them meanwhile.
+  size_ = files_.emplace_back(disk, source.backup, BodyFileKind::kBackup).size();
+  for (const Path& path : source.deltas) {
+    SignedFile delta(disk, path, BodyFileKind::kDelta);
+    if (delta.header().key != key() || delta.header().offer.base != position().point())
+      fail(Code::kCorrupt, "{} does not go on from {}", path.string(), files_.back().path().string());
+    size_ += files_.emplace_back(std::move(delta)).size();
   }
-  if (!fields.done()) revocations_.merge(fields.rest(), key());
-  while (reader.next()) report(reader.bytes_read() / kCheckShare);
-  if (reader.bytes_read() < size_) reader.trailer();  // commit IDs, from 0.3.0
+  uint64_t checked = 0;
+  for (SignedFile& file : files_) {
+    if (!file.revocations().empty()) revocations_.merge(file.revocations(), key());
+    const uint64_t pages = file.check([&](uint64_t read) { report((checked + read) / kCheckShare); });
+    if (checked > 0) delta_pages_ += pages;
+    checked += file.size();
+  }
+  revocations_.merge(source.revocations.encode(), key());
 }
 
 DirectoryReport BackupFile::verify(Environment environment, const Path& scratch, const Visitor& on_record) {
-  const EmptyStore empty(environment, scratch, {position().header.page_size});
-  const SnapshotPtr base = empty.snapshot();
-  HashingDraft draft(*base, on_record);
-  const Ref root = rebuild(draft, {});
-  return {{draft.page_count(), draft.keys(), draft.key_value_bytes()}, position().version(), root.hash};
+  TIDEMARK_CHECK(files_.size() == 1);
+  return hash_backup(environment, scratch, on_record, nullptr);
 }
 
 uint64_t BackupFile::verify_and_measure(Environment environment, const Path& scratch) {
-  const Geometry geometry{position().header.page_size};
-  const EmptyStore empty(environment, scratch, geometry);
-  const SnapshotPtr base = empty.snapshot();
-  StoredSize size(geometry);
-  HashingDraft draft(*base, {}, &size);
-  rebuild(draft, {});
-  return size.bytes();
+  const SignedHeader& header = position().header;
+  StoredSize size(Geometry{header.page_size});
+  const uint64_t pages = hash_backup(environment, scratch, {}, &size).pages;
+  // Later deltas reuse the room of the pages that earlier ones replaced.
+  return size.bytes() + std::min(delta_pages_, header.most_pages) *
+                            std::min<uint64_t>(size.bytes() / std::max<uint64_t>(pages, 1), header.page_size);
 }
 
-Ref BackupFile::stage_into(Store& store) { return rebuild(store.stage(), threads_); }
+DirectoryReport BackupFile::hash_backup(Environment environment, const Path& scratch,
+                                        const Visitor& on_record, StoredSize* size) {
+  // Every draft has a base, though a snapshot takes nothing from it.
+  const ScratchStore empty(environment, scratch, {position().header.page_size});
+  const SnapshotPtr base = empty.store().current();
+  HashingDraft draft(*base, on_record, size);
+  const Ref root = files_.front().rebuild(draft, threads_, {}, reporting_after(0));
+  return {{draft.page_count(), draft.keys(), draft.key_value_bytes()}, position().version(), root.hash};
+}
 
-Ref BackupFile::rebuild(Draft& draft, SpareThreads builders) {
-  BodyFileReader reader(source_from(*file_), BodyFileKind::kBackup);
-  Rebuilder rebuilder(draft);
-  std::deque<UnpackingChunk> unpacking;
-  for (bool more = true; more || !unpacking.empty();) {
-    if (more && unpacking.size() < kUnpackedAhead) {
-      auto packed = reader.next();
-      more = packed.has_value();
-      if (packed) unpacking.emplace_back(std::move(*packed), threads_);
-      continue;
+Ref BackupFile::stage_into(Store& store) {
+  // The versions between keep this label, so that no interruption leaves a node that serves one.
+  const Label label = store.current()->label();
+  Ref root = store.current()->root();
+  Version reached = label.version;
+  uint64_t passed = 0;
+  for (SignedFile& file : files_) {
+    // A delta serves every version from its base up to its target.
+    if (file.target().version() > reached) {
+      if (reached != label.version) store.finish_staging({root, label});
+      root = file.rebuild(store.stage(), threads_, threads_, reporting_after(passed));
+      reached = file.target().version();
     }
-    rebuilder.apply(unpacking.front().raw(), builders);
-    unpacking.pop_front();
-    report(reader.bytes_read() + (size_ - reader.bytes_read()) / kCheckShare);
+    passed += file.size();
   }
-  if (!rebuilder.done()) fail(Code::kCorrupt, "the backup ends before its root");
-  require_signed_root(rebuilder.root(), position().header);
-  return rebuilder.root();
+  require_signed_root(root, position().header);
+  return root;
+}
+
+SignedFile::BytesRead BackupFile::reporting_after(uint64_t passed) const {
+  return [this, passed](uint64_t read) { report(passed + read + (size_ - passed - read) / kCheckShare); };
 }
 
 void BackupFile::report(uint64_t bytes_done) const {

@@ -1,36 +1,42 @@
-// Reading a backup into a stopped node's directory.
+// Reading a backup, and any deltas that lead on from it, into a stopped node's directory.
 #pragma once
 
-#include "replica/body_header.h"
+#include "replica/offline/backup_source.h"
 #include "replica/offline/offline.h"
+#include "replica/offline/signed_file.h"
 
 namespace tidemark {
 
+class StoredSize;
+
 class BackupFile {
  public:
-  // Checks the signature and reads the whole file once, so that a bad one is found before anything changes.
-  BackupFile(Disk& disk, const Path& path, SpareThreads threads, RestoreProgress progress);
+  // Checks the signatures and reads each whole file once, so that a bad one is found before anything changes.
+  BackupFile(Disk& disk, const BackupSource& source, SpareThreads threads, RestoreProgress progress);
 
-  [[nodiscard]] const PublicKey& key() const { return header_.key; }
-  [[nodiscard]] const Position& position() const { return header_.offer.target; }
+  [[nodiscard]] const PublicKey& key() const { return files_.back().header().key; }
+  [[nodiscard]] const Position& position() const { return files_.back().target(); }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
-  // Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root hash, by when
-  // `on_record` has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
+  // Only without deltas. Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root
+  // hash, by when `on_record` has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
   DirectoryReport verify(Environment environment, const Path& scratch, const Visitor& on_record = {});
-  // Verifies it likewise, and returns what a directory would take for it.
+  // Verifies the backup likewise, and returns what a directory would take for it and the deltas.
   uint64_t verify_and_measure(Environment environment, const Path& scratch);
-  // Stages the tree in an empty store, and returns its root, checked against the signed one.
+  // Stages the tree in a store that is empty or holds an ancestor, and returns its root, checked against the
+  // signed one.
   Ref stage_into(Store& store);
 
  private:
-  Ref rebuild(Draft& draft, SpareThreads builders);
+  DirectoryReport hash_backup(Environment environment, const Path& scratch, const Visitor& on_record,
+                              StoredSize* size);
+  [[nodiscard]] SignedFile::BytesRead reporting_after(uint64_t passed) const;
   void report(uint64_t bytes_done) const;
 
-  std::unique_ptr<File> file_;
-  uint64_t size_;
+  std::vector<SignedFile> files_;
+  uint64_t size_ = 0;
+  uint64_t delta_pages_ = 0;
   SpareThreads threads_;
   RestoreProgress progress_;
-  BodyHeader header_;
   Revocations revocations_;
 };
 

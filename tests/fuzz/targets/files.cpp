@@ -80,7 +80,7 @@ void answer_ticket(Bytes input) {
   follower->give_up_asking();
   const auto workers = copy.scheduler.make_executor("workers", 1);
   const auto download = outcome_of<std::unique_ptr<Download>>(
-      copy, [&](auto done) { start_delta_file(*follower, *workers, input, std::move(done)); });
+      copy, [&](auto done) { start_delta_file(*follower, *workers, input, {}, std::move(done)); });
   outcome_of<Download::Piece>(copy, [&](auto done) { download->next(std::move(done)); });
 }
 

@@ -1,0 +1,32 @@
+#include "replica/carried/ticket.h"
+
+namespace tidemark {
+namespace {
+
+constexpr Envelope kTicketEnvelope{"TIDETCKT"};
+
+}  // namespace
+
+std::string Ticket::encode(const DatabaseId& database) const {
+  std::string content(bytes_of(database));
+  want.encode(content);
+  if (archived) put_fixed(content, *archived);
+  return kTicketEnvelope.wrap(content);
+}
+
+Ticket Ticket::decode(Bytes file, const PublicKey& key) {
+  if (!file.starts_with(kTicketEnvelope.magic)) fail(Code::kInvalid, "this file is not a Tidemark ticket");
+  const auto content = kTicketEnvelope.unwrap(file, "the ticket");
+  if (!content) fail(Code::kCorrupt, "the ticket is damaged; copy it again");
+  ByteReader reader(*content);
+  if (reader.fixed<DatabaseId>() != database_id_of(key)) {
+    fail(Code::kInvalid, "the ticket is from a follower of another database");
+  }
+  Ticket ticket{Want::decode(reader)};
+  if (const auto& base = ticket.want.base; base && !base->authentic(key))
+    fail(Code::kInvalid, "the ticket's base is not signed");
+  if (!reader.done()) ticket.archived = reader.fixed<Digest>();
+  return ticket;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,19 @@
+// What the maker of a delta file needs to know of its receiver.
+#pragma once
+
+#include "replica/offer.h"
+
+namespace tidemark {
+
+struct Ticket {
+  Want want;
+  // Only in an archive's: the hash of the revocations that it holds, as they were encoded. The file's header
+  // then has the node's list, as a backup's does, unless that is the same and the body is a delta.
+  std::optional<Digest> archived;
+
+  [[nodiscard]] std::string encode(const DatabaseId& database) const;
+  // Throws kCorrupt if it is damaged, and kInvalid unless it is a ticket of that database.
+  static Ticket decode(Bytes file, const PublicKey& key);
+};
+
+}  // namespace tidemark

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <concepts>
+
+#include "history/credentials.h"
+
+namespace tidemark {
+
+// The files that hold one version: a backup, and for a point of an archive the deltas that lead on from it.
+struct BackupSource {
+  BackupSource(const std::convertible_to<Path> auto& file) : backup(file) {}
+
+  Path backup;
+  std::vector<Path> deltas;
+  Revocations revocations;  // besides those in the files
+};
+
+}  // namespace tidemark

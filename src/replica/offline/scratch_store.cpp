@@ -1,0 +1,27 @@
+#include "replica/offline/scratch_store.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark {
+
+ScratchStore::ScratchStore(Environment environment, const Path& parent, Geometry geometry,
+                           StoreOptions options)
+    : disk_(environment.disk),
+      directory_(parent / fmt::format("tidemark-scratch-{:016x}", environment.random.next())) {
+  disk_.make_directory(directory_);
+  Store::create(environment, directory_, geometry, {});
+  options.log_segment_bytes = 4096;
+  store_ = std::make_unique<Store>(environment, directory_, std::move(options));
+}
+
+ScratchStore::~ScratchStore() {
+  store_.reset();
+  try {
+    Store::destroy(disk_, directory_);
+    disk_.remove(directory_);
+  } catch (const Error& error) {
+    spdlog::warn("{} can be removed: {}", directory_.string(), error.what());
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,92 @@
+#include "replica/offline/signed_file.h"
+
+#include <deque>
+
+#include "replica/logged_step.h"
+#include "transfer/rebuilder.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kUnpackedAhead = 4;
+
+class UnpackingChunk {
+ public:
+  UnpackingChunk(std::string packed, const SpareThreads& threads)
+      : bytes_(std::move(packed)), task_(threads.start([this] { bytes_ = unpack(bytes_); })) {}
+  UnpackingChunk(const UnpackingChunk&) = delete;
+
+  Bytes raw() {
+    task_.finish();
+    return bytes_;
+  }
+
+ private:
+  std::string bytes_;
+  SpareTask task_;
+};
+
+}  // namespace
+
+SignedFile::SignedFile(Disk& disk, Path path, BodyFileKind kind) : path_(std::move(path)), kind_(kind) {
+  const Bytes what = kind == BodyFileKind::kBackup ? "backup" : "delta file";
+  if (!disk.exists(path_)) fail(Code::kInvalid, "the {} {} is missing", what, path_.string());
+  file_ = disk.open(path_, Open::kRead);
+  size_ = file_->size();
+  try {
+    const BodyFileReader reader(source_from(*file_), kind_);
+    ByteReader fields(reader.header());
+    header_ = BodyHeader::decode(fields);
+    revocations_ = fields.rest();
+  } catch (const Error& error) {
+    blame(error);
+  }
+  if (!target().authentic(header_.key))
+    fail(Code::kCorrupt, "the header of the {} {} is not signed by its database", what, path_.string());
+}
+
+uint64_t SignedFile::check(const BytesRead& progress) try {
+  // The system's cache has a sound copy of a file that was just written, whatever the disk kept.
+  file_->drop_cached_copy();
+  BodyFileReader reader(source_from(*file_), kind_);
+  uint64_t pages = 0;
+  while (const auto packed = reader.next()) {
+    pages += describe_chunk(*packed).pages;
+    progress(reader.bytes_read());
+  }
+  if (reader.bytes_read() < size_) reader.trailer();  // an archive's note, or commit IDs from 0.3.0
+  return pages;
+} catch (const Error& error) {
+  blame(error);
+}
+
+Ref SignedFile::rebuild(Draft& draft, SpareThreads unpackers, SpareThreads builders,
+                        const BytesRead& progress) try {
+  BodyFileReader reader(source_from(*file_), kind_);
+  Rebuilder rebuilder(draft);
+  std::deque<UnpackingChunk> unpacking;
+  for (bool more = true; more || !unpacking.empty();) {
+    if (more && unpacking.size() < kUnpackedAhead) {
+      auto packed = reader.next();
+      more = packed.has_value();
+      if (packed) unpacking.emplace_back(std::move(*packed), unpackers);
+      continue;
+    }
+    rebuilder.apply(unpacking.front().raw(), builders);
+    unpacking.pop_front();
+    progress(reader.bytes_read());
+  }
+  if (!rebuilder.done()) fail(Code::kCorrupt, "it ends before its root");
+  require_signed_root(rebuilder.root(), target().header);
+  return rebuilder.root();
+} catch (const Error& error) {
+  blame(error);
+}
+
+// A disk's errors name their own file, which may be the draft's.
+void SignedFile::blame(const Error& error) const {
+  if (error.code() != Code::kCorrupt && error.code() != Code::kInvalid) throw Error(error);
+  fail(error.code(), "{}: {}", path_.string(), error.what());
+}
+
+}  // namespace tidemark

@@ -1,0 +1,46 @@
+// One backup or delta file on a disk. Every error names it.
+#pragma once
+
+#include "io/spare_threads.h"
+#include "replica/body_header.h"
+#include "store/draft.h"
+#include "transfer/body_file.h"
+
+namespace tidemark {
+
+class SignedFile {
+ public:
+  using BytesRead = std::function<void(uint64_t)>;
+
+  // Reads the header, and checks its signature.
+  SignedFile(Disk& disk, Path path, BodyFileKind kind);
+
+  [[nodiscard]] const Path& path() const { return path_; }
+  [[nodiscard]] File& file() const { return *file_; }
+  [[nodiscard]] uint64_t size() const { return size_; }
+  [[nodiscard]] const BodyHeader& header() const { return header_; }
+  [[nodiscard]] const Position& target() const { return header_.offer.target; }
+  // As Revocations::encode() gave them, or empty.
+  [[nodiscard]] const std::string& revocations() const { return revocations_; }
+
+  // Reads all of it from the device, and checks its checksums. Returns the pages that its body makes.
+  uint64_t check(const BytesRead& progress);
+  // After check(). What Ticket::archived is for the lists that it carries, if it has them.
+  [[nodiscard]] std::optional<Digest> hash_of_lists() const {
+    return revocations_.empty() ? std::nullopt : std::optional(sha256({revocations_}));
+  }
+  // Returns the root, checked against the signed one.
+  Ref rebuild(Draft& draft, SpareThreads unpackers, SpareThreads builders, const BytesRead& progress);
+
+ private:
+  [[noreturn]] void blame(const Error& error) const;
+
+  Path path_;
+  BodyFileKind kind_;
+  std::unique_ptr<File> file_;
+  uint64_t size_ = 0;
+  BodyHeader header_;
+  std::string revocations_;
+};
+
+}  // namespace tidemark
