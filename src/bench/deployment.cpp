@@ -16,6 +16,10 @@ void append(std::vector<std::string>& words, const std::vector<std::string>& mor
   words.insert(words.end(), more.begin(), more.end());
 }
 
+std::filesystem::path slice_token_file(const NodeUnderTest& node) {
+  return node.log().replace_extension("token");
+}
+
 }  // namespace
 
 // Packets arrive at their link's own address.
@@ -114,12 +118,14 @@ void Deployment::start_primary() {
   node.start();
 }
 
-NodeUnderTest& Deployment::add_follower(const std::string& group, Route route) {
+NodeUnderTest& Deployment::add_follower(const std::string& group, Route route,
+                                        std::vector<std::string> slice) {
   if (fleet_address_.empty() || token_file_.empty()) {
     fail(Code::kInvalid, "to start followers of a given primary, pass --primary-fleet and --token-file");
   }
   NodeUnderTest& node = add_own(fmt::format("{}-{}", group, followers(group).size() + 1), "follower");
   node.group = group;
+  node.endpoint.slice = std::move(slice);
   std::string primary = fleet_address_;
   if (route == Route::kLinkToPrimary) {
     node.link = make_link(fleet_address_.substr(0, fleet_address_.find(',')));
@@ -130,8 +136,19 @@ NodeUnderTest& Deployment::add_follower(const std::string& group, Route route) {
   } else if (route == Route::kRelay) {
     append(node.command, {"--fleet-listen", free_fleet_address()});
   }
-  append(node.command, {"--primary", primary, "--token-file", token_file_, "--name", node.name()});
+  const std::filesystem::path token = node.endpoint.slice.empty() ? token_file_ : slice_token_file(node);
+  append(node.command, {"--primary", primary, "--token-file", token, "--name", node.name()});
   return node;
+}
+
+void Deployment::define_slice(const NodeUnderTest& follower) {
+  std::vector<Bytes> words{"SLICE", "SET", follower.name()};
+  for (const std::string& prefix : follower.endpoint.slice) words.insert(words.end(), {"PREFIX", prefix});
+  Client client = primary().endpoint.connect();
+  client.call(words);
+  const std::filesystem::path token = slice_token_file(follower);
+  std::ofstream(token) << client.call({"TOKEN", "ISSUE", follower.name(), "SLICE", follower.name()}).text;
+  std::filesystem::permissions(token, std::filesystem::perms::owner_read);
 }
 
 std::vector<NodeUnderTest*> Deployment::followers(std::string_view group) {

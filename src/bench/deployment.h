@@ -35,7 +35,9 @@ class Deployment {
   // Waits for a whole group, if it is one, and makes primary() its primary.
   void lead_from_first_member();
   // Does not start it.
-  NodeUnderTest& add_follower(const std::string& group, Route route);
+  NodeUnderTest& add_follower(const std::string& group, Route route, std::vector<std::string> slice = {});
+  // On the primary, under the follower's name. It then has a token, and can start.
+  void define_slice(const NodeUnderTest& follower);
 
   // Runs a command of the binary under test to its end, and throws if it fails.
   void run_tool(std::vector<std::string> arguments) const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "client/client.h"
 
@@ -11,6 +12,7 @@ struct Endpoint {
   std::string name;
   std::string address;
   ClientOptions options;
+  std::vector<std::string> slice;  // the prefixes of the keys that it holds, or none for all
 
   [[nodiscard]] Client connect() const { return Client(address, options); }
 };

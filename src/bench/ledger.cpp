@@ -39,7 +39,9 @@ Ledger::Ticket Ledger::note(const workload::Batch& batch) {
       writes_.push_back({kRange, ranges_.size()});
       ranges_.emplace_back(key, value);
     } else {
-      writes_.push_back({id_of(key), action == workload::Action::kPut ? fingerprint(value) : kAbsent});
+      const uint32_t id = id_of(key);
+      writes_.push_back({id, action == workload::Action::kPut ? fingerprint(value) : kAbsent});
+      if (prefix_bytes_ > 0) written_under_[Bytes(keys_[id]).substr(0, prefix_bytes_)].push_back(id);
     }
     ticket.end = writes_.size();
   }
@@ -57,6 +59,16 @@ std::optional<Ledger::Key> Ledger::pick(workload::SplitMix& random) const {
   if (keys_.empty()) return std::nullopt;
   uint32_t id = writes_[writes_.size() - 1 - random.below(std::min(writes_.size(), kRecentWrites))].key;
   if (id == kRange || random.below(2) == 0) id = static_cast<uint32_t>(random.below(keys_.size()));
+  return Key{id, keys_[id]};
+}
+
+std::optional<Ledger::Key> Ledger::pick_under(Bytes prefix, workload::SplitMix& random) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = written_under_.find(prefix);
+  if (found == written_under_.end()) return std::nullopt;
+  const std::vector<uint32_t>& written = found->second;
+  const size_t reach = random.below(2) == 0 ? written.size() : std::min(written.size(), kRecentWrites);
+  const uint32_t id = written[written.size() - 1 - random.below(reach)];
   return Key{id, keys_[id]};
 }
 

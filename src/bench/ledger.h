@@ -37,7 +37,8 @@ class Ledger {
     std::string first_wrong;
   };
 
-  explicit Ledger(uint64_t one_key_in) : one_key_in_(one_key_in) {}
+  explicit Ledger(uint64_t one_key_in, size_t prefix_bytes = 0)
+      : one_key_in_(one_key_in), prefix_bytes_(prefix_bytes) {}
 
   static uint64_t fingerprint(std::optional<Bytes> value);
 
@@ -47,6 +48,8 @@ class Ledger {
 
   // Half of the picks are keys written lately, where a stale or mixed answer would show.
   [[nodiscard]] std::optional<Key> pick(workload::SplitMix& random) const;
+  // The same for one prefix of `prefix_bytes`.
+  [[nodiscard]] std::optional<Key> pick_under(Bytes prefix, workload::SplitMix& random) const;
   [[nodiscard]] std::vector<Key> keys() const;
 
   void submit(const std::string& node, std::vector<Answer> answers);
@@ -65,10 +68,12 @@ class Ledger {
   uint32_t id_of(Bytes key);
 
   const uint64_t one_key_in_;
+  const size_t prefix_bytes_;
   mutable std::mutex mutex_;
   std::deque<std::string> keys_;
   std::unordered_map<Bytes, uint32_t> ids_;
-  std::deque<Write> writes_;  // within one commit, in its order
+  std::deque<Write> writes_;                                        // within one commit, in its order
+  std::unordered_map<Bytes, std::vector<uint32_t>> written_under_;  // each write's key, by prefix
   std::vector<std::pair<std::string, std::string>> ranges_;
   std::vector<std::pair<std::string, std::vector<Answer>>> answers_;
   std::vector<std::string> violations_;

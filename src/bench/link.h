@@ -27,6 +27,8 @@ class Link {
   [[nodiscard]] virtual uint64_t bytes_down() const = 0;
   [[nodiscard]] virtual uint64_t bytes_up() const = 0;
   [[nodiscard]] uint64_t bytes() const { return bytes_down() + bytes_up(); }
+  // What a carrier would bill, with headers and lost packets. Only a link that carries packets knows those.
+  [[nodiscard]] virtual uint64_t packet_bytes() const { return bytes(); }
 };
 
 // A TCP relay, which needs no privileges but flatters: no congestion control meets its losses. A lost packet

@@ -293,6 +293,24 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_hold()
       .with_seconds()
       .with_given_nodes();
+  add("at-sea", "Ships that each hold one voyage's slice return together over thin links", at_sea,
+      {.workload = "voyages",
+       .sampled_keys = 100,
+       .followers = 310,
+       .link = "0.128/700,loss:0.5,queue:1000",
+       .seconds = 60,
+       .returning = 300,
+       .slices = true})
+      .with("--followers", &Options::followers, "Followers to start; those that stay are relays")
+      .with("--returning", &Options::returning, "How many of them are ships")
+      .with("--pace", &Options::ship_pace, "The ships'")
+      .with("--shifts", &Options::shifts, "The last ship's time away")
+      .with("--lead-in", &Options::lead_in_seconds,
+            "Seconds of full load that end it; before them, commits go as fast as they can. 0 for real time")
+      .with("--kill-relays", &Options::relay_kill_fraction, "Freeze this fraction of them during the return")
+      .with_group()
+      .with_hold()
+      .with_seconds();
   add("returns", "A running follower's returns after a shift and after faults, until SIGINT", returns,
       {.outlasts_primary = true})
       .with("--shifts", &Options::shifts, "Its time away")

@@ -63,6 +63,8 @@ struct Options {
   unsigned threads = 4;
 
   unsigned returning = 0;
+  bool slices = false;  // each ship holds one voyage
+  std::string ship_pace = "10s";
   double relay_kill_fraction = 0;
   bool kill_primary = false;
   std::vector<std::pair<std::string, std::string>> phases;  // names, and starts in Unix seconds

@@ -91,6 +91,7 @@ class PacketLink final : public Link {
   }
   [[nodiscard]] uint64_t bytes_down() const override { return down_.delivered; }
   [[nodiscard]] uint64_t bytes_up() const override { return up_.delivered; }
+  [[nodiscard]] uint64_t packet_bytes() const override { return packet_bytes_; }
 
  private:
   struct Direction {
@@ -138,6 +139,7 @@ class PacketLink final : public Link {
   // A packet that is lost on the way has used the bottleneck all the same.
   void carry(Direction& direction, const Packet& packet, double time) {
     if (direction.busy_until - time > shape_.queue_ms / 1e3) return;
+    packet_bytes_ += packet.size();
     direction.busy_until = std::max(direction.busy_until, time);
     if (shape_.mbit_per_second > 0)
       direction.busy_until += static_cast<double>(packet.size()) * 8 / 1e6 / shape_.mbit_per_second;
@@ -166,6 +168,7 @@ class PacketLink final : public Link {
   const std::string address_;
   Direction up_;
   Direction down_;
+  std::atomic<uint64_t> packet_bytes_ = 0;
   workload::SplitMix random_{std::random_device()()};
   std::mutex mutex_;  // guards all below but the thread
   LinkShape shape_;

@@ -34,10 +34,12 @@ void AnswerLog::read_all(Client& client, std::span<const Ledger::Key> keys, size
   }
 }
 
-void AnswerLog::read_some(Client& client, size_t count, workload::SplitMix& random) {
+void AnswerLog::read_some(Client& client, size_t count, workload::SplitMix& random,
+                          std::span<const std::string> slice) {
   std::vector<Ledger::Key> keys;
   for (size_t index = 0; index < count; ++index) {
-    if (const auto key = ledger_.pick(random)) keys.push_back(*key);
+    const auto key = slice.empty() ? ledger_.pick(random) : ledger_.pick_under(random.pick(slice), random);
+    if (key) keys.push_back(*key);
   }
   read(client, keys);
 }

@@ -23,7 +23,8 @@ class AnswerLog {
   // Sends one READ for these keys.
   void read(Client& client, std::span<const Ledger::Key> keys);
   void read_all(Client& client, std::span<const Ledger::Key> keys, size_t per_request);
-  void read_some(Client& client, size_t count, workload::SplitMix& random);
+  void read_some(Client& client, size_t count, workload::SplitMix& random,
+                 std::span<const std::string> slice = {});
 
  private:
   std::string node_;

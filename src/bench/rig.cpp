@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "bench/slice_check.h"
+#include "workload/voyages.h"
 #include "workload/yardstick.h"
 
 namespace tidemark::bench {
@@ -9,7 +11,7 @@ namespace {
 
 constexpr uint64_t kKeysPerMb = 7000;  // as in freight
 constexpr uint64_t kFewestSampledKeys = 20'000;
-constexpr size_t kNodesListed = 6;
+constexpr size_t kListedOfEachGroup = 3;
 constexpr size_t kFinalReads = 100'000;
 constexpr double kSettleSeconds = 30;
 
@@ -31,7 +33,7 @@ Rig::Rig(const Options& options, Report& report)
     : options(options),
       report(report),
       deployment(options),
-      ledger(one_key_in(options)),
+      ledger(one_key_in(options), options.slices ? workload::kPortsPrefix.size() : 0),
       feed(workload::make(options.workload, options.trace), ledger,
            resends(options) ? fmt::format("{}-", getpid()) : ""),
       committer(primary().endpoint, feed, ledger, timeline, resends(options)),
@@ -51,6 +53,7 @@ double Rig::load() {
   report.step("loading {} MB of {}, seed {}", options.trace.size_mb, options.workload, options.trace.seed);
   const double start = now();
   const auto bytes = static_cast<double>(committer.load());
+  loaded_version = timeline.version_at(now());
   report.figure("load", "{:.0f} MB of keys and values at {:.0f} MB/s", bytes / kMb,
                 bytes / kMb / (now() - start));
   return bytes;
@@ -129,10 +132,17 @@ void Rig::compare_roots() {
   std::vector<Ledger::Key> keys = ledger.keys();
   keys.resize(std::min(keys.size(), kFinalReads / deployment.nodes().size()));
   size_t same = 0;
+  size_t slices = 0;
   for (const NodeUnderTest& node : deployment.nodes()) {
     const std::string own = root_of(node);
     if (own.empty()) {
       report.problem(fmt::format("{} never reached the last version, {}", node.name(), newest));
+      continue;
+    }
+    if (!node.endpoint.slice.empty()) {
+      if (const auto fault = find_slice_fault(node.endpoint, primary().endpoint))
+        ledger.submit_violation(*fault);
+      ++slices;
       continue;
     }
     if (own != root)
@@ -142,13 +152,14 @@ void Rig::compare_roots() {
     AnswerLog(node.name(), ledger).read_all(client, keys, 64);
   }
   report.figure("root hash", "{:.16} at version {}, on {} of {} nodes", root, newest, same,
-                deployment.nodes().size());
+                deployment.nodes().size() - slices);
+  if (slices > 0) report.figure("slices", "{} compared with the primary, record by record", slices);
 }
 
 void Rig::report_resources() {
-  size_t listed = 0;
+  std::map<std::string, size_t> listed;
   for (const NodeUnderTest& node : deployment.nodes()) {
-    if (!node.process || ++listed > kNodesListed) continue;
+    if (!node.process || ++listed[node.group] > kListedOfEachGroup) continue;
     const Usage usage = node.process->usage();
     const std::string peak =
         &node == &primary() ? fmt::format(" (peak {:.0f})", primary_size.bytes() / kMb) : "";

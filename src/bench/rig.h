@@ -43,6 +43,7 @@ class Rig {
   std::optional<PrimaryFinder> finder;  // for a scenario in which a group changes its primary
   Committer committer;
   PeakSize primary_size;
+  uint64_t loaded_version = 0;
 
  private:
   void check_health();

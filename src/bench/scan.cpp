@@ -10,7 +10,10 @@ bool Scan::step(Client& client) {
   }
   const resp::Reply& reply = client.receive_in_place();
   const std::vector<resp::Reply>& words = reply.elements.at(2).elements;
-  for (const resp::Reply& word : words) bytes_ += word.text.size();
+  for (const resp::Reply& word : words) {
+    bytes_ += word.text.size();
+    if (fingerprint_) *fingerprint_ = *fingerprint_ * 31 + std::hash<Bytes>{}(word.text);
+  }
   keys_ += words.size() / 2;
   const bool more = reply.elements.at(3).integer != 0;
   bound_ = more ? words.at(words.size() - 2).text : "";

@@ -1,6 +1,8 @@
 // Pages through a node's keys with RANGE, as an application would.
 #pragma once
 
+#include <optional>
+
 #include "client/client.h"
 
 namespace tidemark::bench {
@@ -15,6 +17,11 @@ class Scan {
   Scan(unsigned limit, Bytes start, Bytes end)
       : limit_(std::to_string(limit)), reverse_(false), bound_(start), end_(end) {}
 
+  Scan& with_fingerprint() {
+    fingerprint_ = 0;
+    return *this;
+  }
+
   // Makes one request. After the last, returns false and starts again.
   bool step(Client& client);
   Scan& finish(Client& client) {
@@ -25,6 +32,7 @@ class Scan {
 
   [[nodiscard]] double keys() const { return static_cast<double>(keys_); }
   [[nodiscard]] double bytes() const { return static_cast<double>(bytes_); }
+  [[nodiscard]] std::optional<uint64_t> fingerprint() const { return fingerprint_; }
 
  private:
   std::string limit_;
@@ -33,6 +41,7 @@ class Scan {
   std::string end_;
   size_t keys_ = 0;
   size_t bytes_ = 0;
+  std::optional<uint64_t> fingerprint_;
 };
 
 }  // namespace tidemark::bench

@@ -16,7 +16,8 @@ Watcher::Watcher(Endpoint follower, const Timeline& timeline, Ledger& ledger, do
       timeline_(timeline),
       random_{std::hash<std::string>{}(follower_.address)},
       answers_(follower_.name, ledger),
-      record_(now() + interval * random_.unit(), interval),
+      record_(now() + interval * random_.unit(), interval,
+              follower_.slice.empty() ? LagRecord::kInStepLag : LagRecord::kInStepLagAtSea),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 Histogram Watcher::lags(double from, double to) const {
@@ -40,7 +41,7 @@ void Watcher::run(const std::stop_token& stop) {
     try {
       for (Client client = follower_.connect(); !stop.stop_requested();) {
         await_next_tick(client);
-        answers_.read_some(client, kKeysPerRead, random_);
+        answers_.read_some(client, kKeysPerRead, random_, follower_.slice);
       }
     } catch (const Error&) {
       // The follower is stopped or still loading, which shows as lag.

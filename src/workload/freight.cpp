@@ -47,21 +47,13 @@ class Text {
 
 int64_t draw(SplitMix& random, uint64_t count) { return static_cast<int64_t>(random.below(count)); }
 
-std::string shipment_key(uint64_t id) { return fmt::format(FMT_COMPILE("s/{:012}"), id); }
-std::string event_key(uint64_t id, unsigned event) {
-  return fmt::format(FMT_COMPILE("e/{:012}/{:02}"), id, event % kEventsKept);
-}
-std::string container(uint64_t index) {
-  return fmt::format(FMT_COMPILE("{}{:07}"), kOwners[index % 8], index / 8);
-}
-
 class Freight final : public Workload {
  public:
-  explicit Freight(Parameters parameters)
-      : parameters_(parameters),
-        random_{parameters.seed},
-        load_noise_{~parameters.seed},
-        next_(std::max<uint64_t>(parameters.size_mb * 1'000'000 / kBytesPerShipment, 100)),
+  explicit Freight(FreightPart part)
+      : part_(part),
+        random_{part.seed},
+        load_noise_{~part.seed},
+        next_(std::max<uint64_t>(part.bytes / kBytesPerShipment, 10)),
         active_(next_ / 10),
         events_(next_) {
     for (uint64_t id = 0; id < next_; ++id) {
@@ -99,13 +91,27 @@ class Freight final : public Workload {
     }
   }
 
-  [[nodiscard]] uint64_t shift_commits() const override { return parameters_.size_mb * kShiftCommitsPerMb; }
+  [[nodiscard]] uint64_t shift_commits() const override {
+    return part_.bytes / 1'000'000 * kShiftCommitsPerMb;
+  }
   [[nodiscard]] double full_rate() const override { return kFullRate; }
 
  private:
-  [[nodiscard]] uint64_t now_ms() const { return 1'790'000'000'000 + commits_ / 15; }
+  [[nodiscard]] uint64_t now_ms() const {
+    return 1'790'000'000'000 + (part_.commits != nullptr ? *part_.commits : commits_) / 15;
+  }
+  [[nodiscard]] uint64_t number(uint64_t id) const { return id * part_.parts + part_.number; }
+  [[nodiscard]] std::string shipment_key(uint64_t id) const {
+    return fmt::format(FMT_COMPILE("s/{:012}"), number(id));
+  }
+  [[nodiscard]] std::string event_key(uint64_t id, unsigned event) const {
+    return fmt::format(FMT_COMPILE("e/{:012}/{:02}"), number(id), event % kEventsKept);
+  }
+  [[nodiscard]] std::string container(uint64_t index) const {
+    return fmt::format(FMT_COMPILE("{}{:07}"), kOwners[index % 8], number(index / 8));
+  }
   [[nodiscard]] std::string booking_key(uint64_t id) const {
-    return fmt::format(FMT_COMPILE("b/{:012X}"), facts_of(parameters_.seed, id, 0).next() >> 16);
+    return fmt::format(FMT_COMPILE("b/{:012X}"), facts_of(part_.seed, id, 0).next() >> 16);
   }
 
   void advance(Batch& batch, uint64_t id) {
@@ -122,13 +128,13 @@ class Freight final : public Workload {
   }
 
   void put_booking(Batch& batch, uint64_t id) const {
-    batch.put(booking_key(id), fmt::format(FMT_COMPILE("{:012}"), id));
+    batch.put(booking_key(id), fmt::format(FMT_COMPILE("{:012}"), number(id)));
   }
 
   void put_shipment(Batch& batch, uint64_t id, SplitMix& noise) const {
-    SplitMix facts = facts_of(parameters_.seed, id, 1);
+    SplitMix facts = facts_of(part_.seed, id, 1);
     Text record;
-    record.add(FMT_COMPILE(R"({{"id":{},"booking":"{}")"), id, booking_key(id).substr(2));
+    record.add(FMT_COMPILE(R"({{"id":{},"booking":"{}")"), number(id), booking_key(id).substr(2));
     record.add(FMT_COMPILE(R"(,"shipper":"CUST-{:06}")"), facts.below(200'000));
     record.add(FMT_COMPILE(R"(,"consignee":"CUST-{:06}")"), facts.below(200'000));
     record.add(FMT_COMPILE(R"(,"origin":"{}")"), facts.pick(kPorts));
@@ -158,7 +164,7 @@ class Freight final : public Workload {
   }
 
   void put_telemetry(Batch& batch, uint64_t index, SplitMix& noise) const {
-    SplitMix facts = facts_of(parameters_.seed, index, 2);
+    SplitMix facts = facts_of(part_.seed, index, 2);
     const int64_t latitude = draw(facts, 120) - 60;
     const int64_t longitude = draw(facts, 358) - 179;
     const int64_t set_point = draw(facts, 40) - 25;
@@ -187,7 +193,9 @@ class Freight final : public Workload {
 }  // namespace
 
 std::unique_ptr<Workload> make_freight(Parameters parameters) {
-  return std::make_unique<Freight>(parameters);
+  return make_freight_part({.seed = parameters.seed, .bytes = parameters.size_mb * 1'000'000});
 }
+
+std::unique_ptr<Workload> make_freight_part(FreightPart part) { return std::make_unique<Freight>(part); }
 
 }  // namespace tidemark::workload

@@ -8,7 +8,18 @@ namespace tidemark::workload {
 constexpr uint64_t kShiftCommitsPerMb = 1620;
 constexpr double kFullRate = 15'000;
 
+// A share of the shipments and containers, whose numbers lie between those of the other parts.
+struct FreightPart {
+  uint64_t seed = 0;
+  uint64_t bytes = 0;
+  uint64_t number = 0;
+  uint64_t parts = 1;
+  const uint64_t* commits = nullptr;  // of all parts, which gives the time
+};
+
 std::unique_ptr<Workload> make_freight(Parameters parameters);
+std::unique_ptr<Workload> make_freight_part(FreightPart part);
+std::unique_ptr<Workload> make_voyages(Parameters parameters);
 std::unique_ptr<Workload> make_dispatch(Parameters parameters);
 std::unique_ptr<Workload> make_uniform(Parameters parameters);
 std::unique_ptr<Workload> make_churn(Parameters parameters);

@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "base/hash.h"
+#include "workload/voyages.h"
 
 namespace tidemark::workload {
 namespace {
@@ -69,6 +71,20 @@ TEST(Workload, DispatchMovesIndexEntriesAndSometimesEditsHundredsOfOrders) {
   };
   EXPECT_EQ(count("by-"), 3 * count("order/"));
   EXPECT_EQ(largest, 300U * 7);
+}
+
+TEST(Workload, TheBusiestVoyageTakesThreeTimesTheMeansCommits) {
+  const auto workload = make("voyages", {.seed = 1, .size_mb = 20});
+  std::map<std::string, double> commits;
+  Batch batch;
+  for (unsigned step = 0; step < 1000 * kVoyages; ++step) {
+    workload->step(batch);
+    const std::string prefix(batch[0].key.substr(0, kPortsPrefix.size()));
+    for (size_t index = 0; index < batch.size(); ++index) ASSERT_TRUE(batch[index].key.starts_with(prefix));
+    ++commits[prefix];
+  }
+  EXPECT_EQ(commits.size(), kVoyages + 1);
+  EXPECT_NEAR(commits[voyage_prefix(0)], 3000, 150);
 }
 
 TEST(Workload, AnUnknownNameIsRefused) { EXPECT_THROW(make("fright", {}), Error); }

@@ -1,10 +1,14 @@
 // A fleet is seeded under full load. Its ships leave one by one, and return together. The benchmark does that
 // to processes of its own. With given followers it says what is due, and sees from their status when it is
 // done. A crowd is the same on the field case's computers, where the ships are fed by a few relays.
+// At sea, each ship holds a slice.
 #include <cmath>
+#include <csignal>
 
 #include "bench/scenarios/convoy_report.h"
 #include "bench/scenarios/scenarios.h"
+#include "bench/scenarios/ship_traffic.h"
+#include "workload/voyages.h"
 
 namespace tidemark::bench {
 namespace {
@@ -19,7 +23,7 @@ constexpr double kRoundTripsToJoin = 3;      // TCP, TLS, and the hello
 
 class Convoy {
  public:
-  enum class Seeding : uint8_t { kMeasured, kAtOnce };
+  enum class Seeding : uint8_t { kMeasured, kAtOnce, kSlices };
 
   Convoy(Rig& rig, Seeding seeding)
       : rig_(rig), options_(rig.options), report_(rig.report), seeding_(seeding) {}
@@ -42,7 +46,9 @@ class Convoy {
     report_.step("steady");
     const double settled = now();
     rig_.committer.take_latencies();
+    if (options_.slices) traffic_.begin_steady();
     rig_.pass_time(options_.seconds);
+    if (options_.slices) report_cost_of_slices(settled);
     report_.figure("commits", "{}", rig_.committer.take_latencies().summary());
     figures_.steady(settled, now());
     leave();
@@ -59,8 +65,14 @@ class Convoy {
       const bool victim = index * victims % relays < victims;
       rig_.deployment.add_follower(std::string(victim ? kVictimGroup : "depot"), Route::kRelay);
     }
-    for (unsigned index = 0; index < options_.returning; ++index)
-      rig_.deployment.add_follower(std::string(kShipGroup), Route::kLinkToAnywhere);
+    for (unsigned index = 0; index < options_.returning; ++index) {
+      std::vector<std::string> slice;
+      if (options_.slices)
+        slice = {std::string(workload::kPortsPrefix), workload::voyage_prefix(index % workload::kVoyages)};
+      NodeUnderTest& ship =
+          rig_.deployment.add_follower(std::string(kShipGroup), Route::kLinkToAnywhere, slice);
+      if (options_.slices) ship.command.push_back("--pace=" + options_.ship_pace);
+    }
   }
 
   void limit_disks(DiskSpeed speed) const {
@@ -78,7 +90,8 @@ class Convoy {
     // As in the field case, since the readers' cold keys take the disk's operations.
     const double least = seeding_ == Seeding::kAtOnce ? 0.05 : 0.02;
     const double interval = std::max(least, static_cast<double>(nodes.size()) / kProbesPerSecond);
-    const double rarer = std::max(1.0, static_cast<double>(nodes.size()) / kMostAskedOften);
+    const double rarer =
+        std::max(options_.slices ? 3.0 : 1.0, static_cast<double>(nodes.size()) / kMostAskedOften);
     for (NodeUnderTest* node : nodes) {
       StatusLog& log = logs_.emplace_back(node->endpoint, rarer * (node->group == kShipGroup ? 0.1 : 0.5));
       followers_.push_back({node, &rig_.watch(*node, interval), &log});
@@ -120,7 +133,33 @@ class Convoy {
     return {began, ended};
   }
 
+  // The relays run alone first, which shows what the slices add to the primary's work.
+  void seed_slices() {
+    report_.step("start the relays");
+    start(std::span(followers_).first(followers_.size() - ships_.size()));
+    rig_.pass_time(options_.seconds / 3);  // for the load's last checkpoint
+    const double alone = now();
+    rig_.pass_time(options_.seconds);
+    cores_without_slices_ = primary_.cores(alone, now());
+    report_.step("define {} slices, and start their ships", ships_.size());
+    report_.figure("defined in", "{:.1f} s", timed([&] {
+                     for (const Observed& ship : ships_) rig_.deployment.define_slice(*ship.node);
+                   }));
+    const auto [from, to] = start(ships_);
+    report_.figure("the ships seeded in", "{:.1f} s", to - from);
+  }
+
+  void report_cost_of_slices(double since) {
+    traffic_.end_steady();
+    const double cores = primary_.cores(since, now()) - cores_without_slices_;
+    report_.figure("the slices cost", "{:.2f} of the primary's cores, beside {:.2f}", cores,
+                   cores_without_slices_);
+    report_.headline("slices_cores", cores);
+    figures_.bystanders("steady", since, now());
+  }
+
   void seed() {
+    if (seeding_ == Seeding::kSlices) return seed_slices();
     const std::span<const Observed> all(followers_);
     if (std::ranges::all_of(all, [](const Observed& each) { return each.log->at(now()).time > 0; })) {
       report_.step("the followers are running already, so their seeding is not measured");
@@ -160,7 +199,7 @@ class Convoy {
         return ship.log->at(now()).round_trip_ms >= 0.8 * shape.round_trip_ms || own_;
       });
     });
-    rig_.pass_time(2 * LagRecord::kInStepLag);
+    rig_.pass_time(options_.slices ? options_.seconds / 3 : 2 * LagRecord::kInStepLag);
   }
 
   void leave() {
@@ -233,17 +272,22 @@ class Convoy {
                  most_away);
     if (own_ && !victims_.empty()) {
       rig_.pass_time(from + kVictimsLastSeconds - now());
-      for (const Observed& victim : victims_) victim.node->kill();
+      // A machine that loses power closes no connection, and a ship at sea is slow to notice that.
+      for (const Observed& victim : victims_)
+        options_.slices ? victim.node->process->signal(SIGSTOP) : victim.node->kill();
     }
-    figures_.returned(from, rig_.await_in_step(watchers, from));
+    const auto seconds = rig_.await_in_step(watchers, from);
+    figures_.returned(from, seconds);
     report_.figure("commits, with the hold", "{}", rig_.committer.take_latencies().summary());
     figures_.bystanders("return", from, now());
     figures_.tree("end");
+    if (options_.slices) traffic_.compare_with_logs(from, seconds);
   }
 
   void revive_victims() {
     if (victims_.empty()) return;
     report_.step("{}start the {} lost relays again", cue(), victims_.size());
+    for (const Observed& victim : victims_) victim.node->kill();
     start(victims_);
   }
 
@@ -260,6 +304,8 @@ class Convoy {
   std::vector<Observed> ships_;
   std::vector<Observed> victims_;
   ConvoyReport figures_{rig_, primary_, followers_};
+  ShipTraffic traffic_{rig_, ships_};
+  double cores_without_slices_ = 0;
   double left_ = 0;
 };
 
@@ -267,5 +313,10 @@ class Convoy {
 
 void convoy(Rig& rig) { Convoy(rig, Convoy::Seeding::kMeasured).run(); }
 void crowd(Rig& rig) { Convoy(rig, Convoy::Seeding::kAtOnce).run(); }
+
+void at_sea(Rig& rig) {
+  if (rig.options.workload != "voyages") fail(Code::kInvalid, "only the workload voyages has slices");
+  Convoy(rig, Convoy::Seeding::kSlices).run();
+}
 
 }  // namespace tidemark::bench

@@ -6,29 +6,14 @@
 #include <cmath>
 #include <ranges>
 
+#include "bench/spread.h"
+
 namespace tidemark::bench {
 namespace {
 
 constexpr size_t kShipsExplained = 3;
 constexpr size_t kNamesListed = 8;
 constexpr double kLinkBound = 1.3;  // a body that takes at most this multiple of the link's time
-
-class Spread {
- public:
-  void add(double value, std::string name) { values_.emplace(value, std::move(name)); }
-  [[nodiscard]] double quantile(double fraction) const {
-    if (values_.empty()) return 0;
-    return std::next(values_.begin(), std::lround(fraction * static_cast<double>(values_.size() - 1)))->first;
-  }
-  [[nodiscard]] std::string summary(int decimals) const {
-    if (values_.empty()) return "none";
-    return fmt::format("least {1:.{0}f}, median {2:.{0}f}, p90 {3:.{0}f}, most {4:.{0}f} on {5}", decimals,
-                       quantile(0), quantile(0.5), quantile(0.9), quantile(1), values_.rbegin()->second);
-  }
-
- private:
-  std::multimap<double, std::string> values_;
-};
 
 }  // namespace
 
@@ -116,11 +101,11 @@ void ConvoyReport::returned(double from, const std::vector<std::optional<double>
   if (slowest.empty()) return;
   const double to = slowest.begin()->first;
   report_.figure("seconds to get in step", "{}", times.summary(2));
-  report_.figure("MB to a ship", "{}", megabytes.summary(1));
+  report_.figure("MB to a ship", "{}", megabytes.summary(2));
   report_.figure("snapshots to ships", "{}", snapshots);
   report_.headline("median_s", times.quantile(0.5));
   report_.headline("slowest_s", times.quantile(1));
-  report_.headline("most_mb", megabytes.quantile(1), 1);
+  report_.headline("most_mb", megabytes.quantile(1));
   report_.headline("snapshots", snapshots, 0);
   for (const auto& [end, ship] : slowest | std::views::take(kShipsExplained)) explain(*ship, from, end);
 
@@ -165,7 +150,7 @@ void ConvoyReport::explain(const Observed& ship, double from, double to) {
   report_.figure(log.name(), "{:.2f} s, limited by {}", to - from, std::ranges::max(parts).second);
   report_.figure(
       "  its time",
-      "{:.1f} s to join, {:.1f} to a first byte, {:.1f} for {:.1f} MB (the link needs {:.1f}), {:.1f} "
+      "{:.1f} s to join, {:.1f} to a first byte, {:.1f} for {:.2f} MB (the link needs {:.1f}), {:.1f} "
       "to apply, {:.1f} for the rest",
       parts[0].first, parts[1].first, parts[2].first, bytes / kMb, link_seconds, parts[3].first,
       parts[4].first);

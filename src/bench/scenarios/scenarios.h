@@ -20,6 +20,7 @@ void fleet(Rig& rig);
 void takeover(Rig& rig);
 void convoy(Rig& rig);
 void crowd(Rig& rig);
+void at_sea(Rig& rig);
 void returns(Rig& rig);
 
 // A part of other_requests.

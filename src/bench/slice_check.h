@@ -1,0 +1,12 @@
+#pragma once
+
+#include <optional>
+
+#include "bench/endpoint.h"
+
+namespace tidemark::bench {
+
+// What is wrong with a ship's slice, if anything. Both nodes must rest at one version.
+std::optional<std::string> find_slice_fault(const Endpoint& ship, const Endpoint& primary);
+
+}  // namespace tidemark::bench
