@@ -179,7 +179,7 @@ class Freight final : public Workload {
     batch.put("c/" + container(index), record.view());
   }
 
-  Parameters parameters_;
+  FreightPart part_;
   SplitMix random_;
   SplitMix load_noise_;
   uint64_t next_;    // the id of the next booking
