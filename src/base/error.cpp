@@ -34,6 +34,8 @@ std::string_view code_name(Code code) {
       return "IDREUSED";
     case Code::kUnknown:
       return "UNKNOWN";
+    case Code::kOutside:
+      return "OUTSIDE";
     case Code::kInvalid:
     case Code::kIo:
       break;

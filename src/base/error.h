@@ -26,8 +26,9 @@ enum class Code : uint8_t {
   kNoAuth,
   kIdReused,
   kUnknown,  // whether a commit was made before
+  kOutside,  // of the node's slice
 };
-constexpr Code kLastCode = Code::kUnknown;
+constexpr Code kLastCode = Code::kOutside;
 
 // The word that begins an error reply, such as CORRUPT.
 std::string_view code_name(Code code);

@@ -10,6 +10,7 @@
 #include "base/attempt.h"
 #include "fleet/network.h"
 #include "fleet/tuning.h"
+#include "history/slice_catalog.h"
 #include "replica/replica.h"
 
 namespace tidemark {
@@ -39,6 +40,7 @@ struct FleetContext {
   std::string name;
   mutable Revocations revoked;  // that the node enforces; only its RevocationFile changes them
   mutable std::function<void(Bytes)> take_revocations = [](Bytes) {};  // its RevocationFile::merge
+  mutable SliceCatalog slices;  // but for the removed; empty on a follower of one
 
   [[nodiscard]] Instant now() const { return environment.clock.now(); }
   // Whether a node with that cache reads its disk for many of the pages that it needs.

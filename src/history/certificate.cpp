@@ -3,6 +3,8 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include "history/slice.h"
+
 namespace tidemark {
 namespace {
 
@@ -10,6 +12,37 @@ using OwnedBio = Owned<BIO, BIO_free>;
 
 // It has a space, so no token can have this name.
 constexpr std::string_view kAuthorityName = "Tidemark primary";
+
+// Under the arc for UUIDs. Its value is the slice's id, and then its name.
+const ASN1_OBJECT* slice_oid() {
+  static OpensslWork work("name a token's slice");
+  static const ASN1_OBJECT* const oid =
+      work.make([] { return OBJ_txt2obj("2.25.288122065109456187111933967772229008412", 1); });
+  return oid;
+}
+
+bool add_slice(X509* certificate, const Slice& slice) {
+  const std::string bytes = std::string(bytes_of(slice.id())) + slice.name();
+  const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> value(ASN1_OCTET_STRING_new());
+  if (!value || ASN1_OCTET_STRING_set(value.get(), unsigned_data(bytes), static_cast<int>(bytes.size())) != 1)
+    return false;
+  const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509_EXTENSION_create_by_OBJ(nullptr, slice_oid(), /*crit=*/1, value.get()));
+  return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
+}
+
+// Empty if it has none.
+Bytes slice_extension(const X509* certificate) {
+  const int place = X509_get_ext_by_OBJ(certificate, slice_oid(), -1);
+  if (place < 0) return {};
+  const ASN1_OCTET_STRING* value = X509_EXTENSION_get_data(X509_get_ext(certificate, place));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
+SliceId slice_id_in(Bytes extension) {
+  return extension.size() < sizeof(SliceId) ? kWholeDatabase : load_fixed<SliceId>(extension.data());
+}
 
 // It borrows the text.
 OwnedBio reader_of(Bytes text) {
@@ -52,7 +85,7 @@ bool set_name(X509_NAME* field, std::string_view name) {
 }
 
 OwnedCertificate certify(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority,
-                         const char* constraints) {
+                         const char* constraints, const Slice* slice = nullptr) {
   static OpensslWork work("sign a token");
   OwnedCertificate owned;
   work.insist([&] {
@@ -68,7 +101,7 @@ OwnedCertificate certify(std::string_view name, uint64_t id, EVP_PKEY* holder, E
            ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") == 1 &&
            ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z") == 1 &&
            X509_set_pubkey(certificate, holder) == 1 && X509_add_ext(certificate, extension.get(), -1) == 1 &&
-           X509_sign(certificate, authority, nullptr) > 0;
+           (slice == nullptr || add_slice(certificate, *slice)) && X509_sign(certificate, authority, nullptr) > 0;
   });
   return owned;
 }
@@ -136,8 +169,18 @@ OwnedCertificate authority_certificate(EVP_PKEY* authority) {
 }
 
 OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY* holder,
-                                   EVP_PKEY* authority) {
-  return certify(name, id, holder, authority, "critical,CA:FALSE");
+                                   EVP_PKEY* authority, const Slice* slice) {
+  return certify(name, id, holder, authority, "critical,CA:FALSE", slice);
+}
+
+bool is_limited_only_by_slice(const X509* certificate) {
+  for (int place = 0; place < X509_get_ext_count(certificate); ++place) {
+    X509_EXTENSION* extension = X509_get_ext(certificate, place);
+    if (X509_EXTENSION_get_critical(extension) == 1 && X509_supported_extension(extension) == 0 &&
+        OBJ_cmp(X509_EXTENSION_get_object(extension), slice_oid()) != 0)
+      return false;
+  }
+  return slice_id_in(slice_extension(certificate)) != kWholeDatabase;
 }
 
 Identity identity_of(const X509* certificate, const PublicKey& database_key) {
@@ -146,6 +189,9 @@ Identity identity_of(const X509* certificate, const PublicKey& database_key) {
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
   Identity identity{name.data()};
   ASN1_INTEGER_get_uint64(&identity.token_id, X509_get0_serialNumber(certificate));
+  const Bytes slice = slice_extension(certificate);
+  identity.slice = slice_id_in(slice);
+  if (identity.slice != kWholeDatabase) identity.slice_name = slice.substr(sizeof(SliceId));
   return identity;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "history/certificate.h"
+#include "history/slice.h"
 
 namespace tidemark {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr std::string_view kTokenTitle = "Tidemark token, format ";
 constexpr std::string_view kKeyTitle = "Tidemark primary key, format ";
 constexpr std::string_view kFileFormat = "1.";
+// So that a release that knows no slices refuses the file in words.
+constexpr std::string_view kSliceTokenFormat = "2.";
 constexpr uint8_t kRevocationsFormat = 1;
 constexpr std::string_view kRevocationPurpose = "revocation";
 
@@ -23,7 +26,8 @@ std::string signed_text(std::string_view purpose, Bytes message) {
 void require_title(Bytes text, std::string_view title, std::string_view kind) {
   const size_t at = text.find(title);
   if (at != Bytes::npos) {
-    if (text.substr(at + title.size()).starts_with(kFileFormat)) return;
+    const Bytes format = text.substr(at + title.size());
+    if (format.starts_with(kFileFormat) || (title == kTokenTitle && format.starts_with(kSliceTokenFormat))) return;
     fail(Code::kInvalid, "the {} has an unknown format: use a newer Tidemark", kind);
   }
   if (text.contains(kTokenTitle)) fail(Code::kInvalid, "this is a token, not the primary's key");
@@ -34,19 +38,8 @@ void require_title(Bytes text, std::string_view title, std::string_view kind) {
   fail(Code::kInvalid, "this is not a Tidemark {}, or its first line is missing", kind);
 }
 
-void require_valid_name(std::string_view name) {
-  const auto allowed = [](char c) {
-    return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '.' ||
-           c == '-' || c == '_';
-  };
-  if (name.empty() || name.size() > kLongestTokenName || !std::ranges::all_of(name, allowed)) {
-    fail(Code::kInvalid, "a token's name is 1 to {} letters, digits, dots, dashes or underscores",
-         kLongestTokenName);
-  }
-}
-
-Token assemble(const X509* certificate, const X509* authority, const EVP_PKEY* key) {
-  return Token::parse(fmt::format("{}{} Keep it secret.\n{}{}{}", kTokenTitle, kFileFormat,
+Token assemble(const X509* certificate, const X509* authority, const EVP_PKEY* key, std::string_view format = kFileFormat) {
+  return Token::parse(fmt::format("{}{} Keep it secret.\n{}{}{}", kTokenTitle, format,
                                   to_pem(certificate), to_pem(authority), to_pem(key)));
 }
 
@@ -56,6 +49,17 @@ void put_entry(std::string& out, std::string_view name, const Signature& signatu
 }
 
 }  // namespace
+
+void require_valid_name(std::string_view name, std::string_view kind) {
+  const auto allowed = [](char c) {
+    return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '.' ||
+           c == '-' || c == '_';
+  };
+  if (name.empty() || name.size() > kLongestTokenName || !std::ranges::all_of(name, allowed)) {
+    fail(Code::kInvalid, "a {}'s name is 1 to {} letters, digits, dots, dashes or underscores", kind,
+         kLongestTokenName);
+  }
+}
 
 bool PublicKey::verify(std::string_view purpose, Bytes message, const Signature& signature) const {
   return ed25519::verify(bytes, signed_text(purpose, message), signature);
@@ -92,13 +96,13 @@ Signature PrimaryKey::sign(std::string_view purpose, Bytes message) const {
   return ed25519::sign(secret_, public_key_.bytes, signed_text(purpose, message));
 }
 
-Token PrimaryKey::issue(std::string_view name, Random& random) const {
+Token PrimaryKey::issue(std::string_view name, Random& random, const Slice* slice) const {
   require_valid_name(name);
   const OwnedKey authority = key_from_secret(secret_);
   const OwnedKey holder = key_from_secret(random.next<Secret>());
   const uint64_t id = 2 + (random.next() >> 12);  // the authority's is 1, and JSON holds 53 bits
-  return assemble(token_certificate(name, id, holder.get(), authority.get()).get(),
-                  authority_certificate(authority.get()).get(), holder.get());
+  return assemble(token_certificate(name, id, holder.get(), authority.get(), slice).get(),
+                  authority_certificate(authority.get()).get(), holder.get(), slice == nullptr ? kFileFormat : kSliceTokenFormat);
 }
 
 Token PrimaryKey::own_token() const {
@@ -106,6 +110,8 @@ Token PrimaryKey::own_token() const {
   const OwnedCertificate authority = authority_certificate(key.get());
   return assemble(authority.get(), authority.get(), key.get());
 }
+
+std::string removal_of(uint64_t slice) { return fmt::format(".slice.{:x}", slice); }
 
 void Revocations::revoke(std::string_view name, const PrimaryKey& key) {
   require_valid_name(name);
@@ -133,7 +139,11 @@ bool Revocations::merge(Bytes encoded, const PublicKey& key) {
 }
 
 bool Revocations::covers(const Identity& identity) const {
-  return !identity.is_primary && names_.contains(identity.name);
+  return !identity.is_primary && (names_.contains(identity.name) || removes(identity.slice));
+}
+
+bool Revocations::removes(uint64_t slice) const {
+  return slice != kWholeDatabase && names_.contains(removal_of(slice));
 }
 
 std::string Revocations::encode() const { return static_cast<char>(kRevocationsFormat) + entries_; }

@@ -24,11 +24,18 @@ struct PublicKey {
 
 constexpr size_t kLongestTokenName = 64;
 
+class Slice;
+
+// Throws kInvalid unless it is 1 to 64 letters, digits, dots, dashes or underscores. `kind` is what it names.
+void require_valid_name(std::string_view name, std::string_view kind = "token");
+
 // What a link has proved about a node.
 struct Identity {
   std::string name;         // of its token, which a group of followers may share
   uint64_t token_id = 0;    // tells apart tokens of one name
   bool is_primary = false;  // it holds the primary's key itself, which no token can claim
+  uint64_t slice = 0;       // the id of the slice that is all it may hold, or 0 for the whole database
+  std::string slice_name;
 };
 
 // The content of a token file: a certificate from the primary, its private key, and the database's key.
@@ -62,8 +69,8 @@ class PrimaryKey {
   [[nodiscard]] const PublicKey& public_key() const { return public_key_; }
   [[nodiscard]] Signature sign(std::string_view purpose, Bytes message) const;
 
-  // Throws kInvalid unless the name is 1 to 64 letters, digits, dots, dashes or underscores.
-  [[nodiscard]] Token issue(std::string_view name, Random& random) const;
+  // Throws as require_valid_name(). With a slice, the token is good for nothing else.
+  [[nodiscard]] Token issue(std::string_view name, Random& random, const Slice* slice = nullptr) const;
   // What the primary itself shows on fleet links. It holds this key, so it is never written anywhere.
   [[nodiscard]] Token own_token() const;
 
@@ -74,6 +81,9 @@ class PrimaryKey {
   Secret secret_;
   PublicKey public_key_;
 };
+
+// The name whose revocation removes the slice with that id, and so covers all its tokens.
+std::string removal_of(uint64_t slice);
 
 // The token names that may no longer join. Each entry is signed by itself and the list only grows, so lists
 // merge in any order, and neither a relay nor a primary restored from an old backup can take an entry back.
@@ -86,6 +96,7 @@ class Revocations {
   bool merge(Bytes encoded, const PublicKey& key);
 
   [[nodiscard]] bool covers(const Identity& identity) const;
+  [[nodiscard]] bool removes(uint64_t slice) const;
   [[nodiscard]] const std::set<std::string, std::less<>>& names() const { return names_; }
   [[nodiscard]] std::string encode() const;
 

@@ -22,6 +22,7 @@ HttpStatus status_of(const Error& error) {
     case Code::kNoAuth:
       return HttpStatus::kUnauthorized;
     case Code::kReadOnly:
+    case Code::kOutside:
       return HttpStatus::kForbidden;
     case Code::kConflict:
       return HttpStatus::kConflict;
