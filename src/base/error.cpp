@@ -36,6 +36,8 @@ std::string_view code_name(Code code) {
       return "UNKNOWN";
     case Code::kOutside:
       return "OUTSIDE";
+    case Code::kNoPerm:
+      return "NOPERM";
     case Code::kInvalid:
     case Code::kIo:
       break;

@@ -27,8 +27,9 @@ enum class Code : uint8_t {
   kIdReused,
   kUnknown,  // whether a commit was made before
   kOutside,  // of the node's slice
+  kNoPerm,
 };
-constexpr Code kLastCode = Code::kOutside;
+constexpr Code kLastCode = Code::kNoPerm;
 
 // The word that begins an error reply, such as CORRUPT.
 std::string_view code_name(Code code);

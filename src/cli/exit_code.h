@@ -30,6 +30,7 @@ constexpr int exit_code(Code code) {
     case Code::kNoSpace:
       return 4;
     case Code::kNoAuth:
+    case Code::kNoPerm:
       return 5;
     default:
       return 6;

@@ -1,5 +1,6 @@
 #include "server/change_watch.h"
 
+#include "replica/slice_bounds.h"
 #include "replica/stored_history.h"
 #include "store/changes.h"
 
@@ -38,6 +39,7 @@ void ChangeWatch::look(Waiter& waiter, const SnapshotPtr& view) try {
   if (!view || view->version() < waiter.since) return waiter.end(true);
   const Label& label = view->label();
   if (!waiter.restore_id) require_on_history(label, waiter.since);
+  require_inside(label, waiter.range);
   if (waiter.restore_id.value_or(label.restore_id) != label.restore_id ||
       has_changes(*view, waiter.since, waiter.range, Access::kOffer)) {
     return waiter.end(true);

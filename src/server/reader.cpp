@@ -1,6 +1,7 @@
 #include "server/reader.h"
 
 #include "page/geometry.h"
+#include "replica/slice_bounds.h"
 #include "replica/stored_history.h"
 
 namespace tidemark::server {
@@ -34,6 +35,7 @@ bool Reader::append_value(const Snapshot& snapshot, Bytes key, const BeforeValue
   if (key.empty() || key.size() > kMaxKeyBytes) {
     fail(Code::kInvalid, "a key must be 1 to {} bytes long, not {}", kMaxKeyBytes, key.size());
   }
+  require_inside(snapshot.label(), key);
   count_lookup();
   add(1, kFramingBytes - 1);
   const auto admit = [&](size_t size) {
@@ -79,6 +81,7 @@ bool Reader::scan(const Snapshot& snapshot, const RangeQuery& query,
     return true;
   };
 
+  require_inside(snapshot.label(), query.range);
   count_lookup();
   if (query.limit > kDefaultRangeLimit) short_bytes_ = kWalkTrialBytes;
   try {
@@ -95,6 +98,7 @@ Changes Reader::changes(const Snapshot& snapshot, ChangesQuery query, size_t mos
     fail(Code::kTimeout, "version {} has not arrived: this read is at {}", query.since, snapshot.version());
   }
   require_on_history(snapshot.label(), query.since);
+  require_inside(snapshot.label(), query.range);
   query.most_bytes = most_bytes;
   query.limit = std::min(query.limit, kMaxChanges);
   // Each may lie in another leaf, and is held both in the list and in the reply.

@@ -23,6 +23,7 @@ HttpStatus status_of(const Error& error) {
       return HttpStatus::kUnauthorized;
     case Code::kReadOnly:
     case Code::kOutside:
+    case Code::kNoPerm:
       return HttpStatus::kForbidden;
     case Code::kConflict:
       return HttpStatus::kConflict;

@@ -1,0 +1,28 @@
+#include "replica/slice_bounds.h"
+
+#include "base/printable.h"
+#include "replica/stored_history.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kShownBytes = 64;
+
+[[noreturn]] void refuse(const Slice& slice, std::string_view what) {
+  fail(Code::kOutside, "{} outside the slice {}, which is all that this node holds; STATUS lists its ranges",
+       what, slice.name());
+}
+
+}  // namespace
+
+void require_inside(const Label& label, Bytes key) {
+  if (const SlicePtr slice = slice_in(label); slice && !slice->ranges().contains(key))
+    refuse(*slice, fmt::format("the key {} is", printable(key.substr(0, kShownBytes))));
+}
+
+void require_inside(const Label& label, const KeyRange& range) {
+  if (const SlicePtr slice = slice_in(label); slice && !slice->ranges().covers(range))
+    refuse(*slice, "that range reaches");
+}
+
+}  // namespace tidemark
