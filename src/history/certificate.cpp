@@ -101,7 +101,8 @@ OwnedCertificate certify(std::string_view name, uint64_t id, EVP_PKEY* holder, E
            ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") == 1 &&
            ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z") == 1 &&
            X509_set_pubkey(certificate, holder) == 1 && X509_add_ext(certificate, extension.get(), -1) == 1 &&
-           (slice == nullptr || add_slice(certificate, *slice)) && X509_sign(certificate, authority, nullptr) > 0;
+           (slice == nullptr || add_slice(certificate, *slice)) &&
+           X509_sign(certificate, authority, nullptr) > 0;
   });
   return owned;
 }
@@ -168,8 +169,8 @@ OwnedCertificate authority_certificate(EVP_PKEY* authority) {
   return certify(kAuthorityName, 1, authority, authority, "critical,CA:TRUE,pathlen:0");
 }
 
-OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY* holder,
-                                   EVP_PKEY* authority, const Slice* slice) {
+OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority,
+                                   const Slice* slice) {
   return certify(name, id, holder, authority, "critical,CA:FALSE", slice);
 }
 

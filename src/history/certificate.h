@@ -25,7 +25,8 @@ OwnedKey key_from_pem(Bytes text);
 OwnedCertificate authority_certificate(EVP_PKEY* authority);
 // It cannot sign other certificates. A slice goes in a critical extension, so that a release which would
 // send its holder everything refuses the certificate.
-OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority, const Slice* slice = nullptr);
+OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority,
+                                   const Slice* slice = nullptr);
 // Whether it names a slice, and has no other critical extension that OpenSSL does not know.
 bool is_limited_only_by_slice(const X509* certificate);
 // The certificate must have been checked against the database's key.

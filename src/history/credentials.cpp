@@ -27,7 +27,8 @@ void require_title(Bytes text, std::string_view title, std::string_view kind) {
   const size_t at = text.find(title);
   if (at != Bytes::npos) {
     const Bytes format = text.substr(at + title.size());
-    if (format.starts_with(kFileFormat) || (title == kTokenTitle && format.starts_with(kSliceTokenFormat))) return;
+    if (format.starts_with(kFileFormat) || (title == kTokenTitle && format.starts_with(kSliceTokenFormat)))
+      return;
     fail(Code::kInvalid, "the {} has an unknown format: use a newer Tidemark", kind);
   }
   if (text.contains(kTokenTitle)) fail(Code::kInvalid, "this is a token, not the primary's key");
@@ -38,9 +39,10 @@ void require_title(Bytes text, std::string_view title, std::string_view kind) {
   fail(Code::kInvalid, "this is not a Tidemark {}, or its first line is missing", kind);
 }
 
-Token assemble(const X509* certificate, const X509* authority, const EVP_PKEY* key, std::string_view format = kFileFormat) {
-  return Token::parse(fmt::format("{}{} Keep it secret.\n{}{}{}", kTokenTitle, format,
-                                  to_pem(certificate), to_pem(authority), to_pem(key)));
+Token assemble(const X509* certificate, const X509* authority, const EVP_PKEY* key,
+               std::string_view format = kFileFormat) {
+  return Token::parse(fmt::format("{}{} Keep it secret.\n{}{}{}", kTokenTitle, format, to_pem(certificate),
+                                  to_pem(authority), to_pem(key)));
 }
 
 void put_entry(std::string& out, std::string_view name, const Signature& signature) {
@@ -102,7 +104,8 @@ Token PrimaryKey::issue(std::string_view name, Random& random, const Slice* slic
   const OwnedKey holder = key_from_secret(random.next<Secret>());
   const uint64_t id = 2 + (random.next() >> 12);  // the authority's is 1, and JSON holds 53 bits
   return assemble(token_certificate(name, id, holder.get(), authority.get(), slice).get(),
-                  authority_certificate(authority.get()).get(), holder.get(), slice == nullptr ? kFileFormat : kSliceTokenFormat);
+                  authority_certificate(authority.get()).get(), holder.get(),
+                  slice == nullptr ? kFileFormat : kSliceTokenFormat);
 }
 
 Token PrimaryKey::own_token() const {

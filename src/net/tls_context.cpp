@@ -43,6 +43,16 @@ bool fix_algorithms(SSL_CTX* context) {
          SSL_CTX_set1_client_sigalgs_list(context, "ed25519") == 1;
 }
 
+// OpenSSL then goes on with its other checks, the signature among them.
+int allow_slices(int verified, X509_STORE_CTX* check) {
+  if (verified == 1) return 1;
+  if (X509_STORE_CTX_get_error(check) != X509_V_ERR_UNHANDLED_CRITICAL_EXTENSION ||
+      !is_limited_only_by_slice(X509_STORE_CTX_get_current_cert(check)))
+    return 0;
+  X509_STORE_CTX_set_error(check, X509_V_OK);
+  return 1;
+}
+
 // If this fails, no peer is to blame.
 bool shakes_hands_with_itself(SSL_CTX* context) {
   const Owned<SSL, SSL_free> near(SSL_new(context));
@@ -65,7 +75,7 @@ Owned<SSL_CTX, SSL_CTX_free> try_tls_context(const TokenParts& parts) {
       X509_STORE_add_cert(SSL_CTX_get_cert_store(context), parts.authority.get()) != 1 ||
       X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME) != 1)
     return nullptr;
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, allow_slices);
   SSL_CTX_set_verify_depth(context, 0);
   // The peer has the authority's certificate already. With no resumption, every link proves a token afresh.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
