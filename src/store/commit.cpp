@@ -1,8 +1,17 @@
 #include "store/commit.h"
 
+#include <charconv>
+
 #include "page/geometry.h"
 
 namespace tidemark {
+
+std::optional<int64_t> to_integer(Bytes text) {
+  if (text != "0" && (text.starts_with('0') || text.starts_with("-0"))) return std::nullopt;
+  int64_t number = 0;
+  const auto [stop, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && stop == text.end() ? std::optional(number) : std::nullopt;
+}
 
 void Commit::add(const Operation& operation) {
   using Kind = Operation::Kind;
@@ -17,13 +26,16 @@ void Commit::add(const Operation& operation) {
     fail(Code::kInvalid, "a key has {} bytes; it must have 1 to {}", operation.key.size(), kMaxKeyBytes);
   } else if (operation.value.size() > kMaxValueBytes) {
     fail(Code::kInvalid, "a value has {} bytes; the limit is 16 MiB", operation.value.size());
+  } else if (operation.kind == Kind::kAdd && !to_integer(operation.value)) {
+    fail(Code::kInvalid, "the amount to add must be an integer of 64 bits, such as 5 or -12");
   }
   const size_t bytes = std::max<size_t>(operation.key.size() + operation.value.size(), 1);
   if (payload_bytes_ + bytes > kMaxCommitBytes) {
     fail(Code::kInvalid, "the commit is over the limit of 64 MiB; split it");
   }
   payload_bytes_ += bytes;
-  ++counts_[static_cast<size_t>(operation.kind)];
+  adds_ |= operation.kind == Kind::kAdd;
+  ++counts_[static_cast<size_t>(operation.kind == Kind::kAdd ? Kind::kPut : operation.kind)];
   constexpr size_t kFraming = 8;
   if (const size_t needed = encoded_.size() + bytes + kFraming; encoded_.capacity() < needed) {
     // Doubling the largest commit holds up its thread for most of a second, and pages not yet used cost
@@ -50,7 +62,7 @@ void Commit::set_id(Bytes token) { id_ = load_fixed<CommitId>(bytes_of(sha256({t
 
 Operation read_operation(ByteReader& reader) {
   const auto kind = reader.fixed<Operation::Kind>();
-  if (kind > Operation::Kind::kClearPage) fail(Code::kCorrupt, "a commit has an unknown operation");
+  if (kind > Operation::Kind::kAdd) fail(Code::kCorrupt, "a commit has an unknown operation");
   const Bytes key = reader.sized();
   return {kind, key, reader.sized()};
 }

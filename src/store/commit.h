@@ -16,7 +16,8 @@ namespace tidemark {
 constexpr size_t kMaxCommitBytes = size_t{64} << 20;  // of keys and values
 
 struct Operation {
-  enum class Kind : uint8_t { kPut, kErase, kEraseRange, kRequire, kRequireAbsent, kClearPage };
+  // The log has no kAdd, but the put that it came to.
+  enum class Kind : uint8_t { kPut, kErase, kEraseRange, kRequire, kRequireAbsent, kClearPage, kAdd };
   Kind kind;
   Bytes key;    // or a range's start
   Bytes value;  // or a range's end, which for a page follows its birth
@@ -27,6 +28,21 @@ struct Operation {
 };
 
 using CommitId = std::array<uint64_t, 2>;
+
+// A value that kAdd can work with: 64 bits in decimal, with no plus sign, space or leading zero.
+std::optional<int64_t> to_integer(Bytes text);
+
+class Decision;
+
+// Chooses a commit's edits by what it reads. It runs in the writer, and may be run again from the start.
+class Procedure {
+ public:
+  virtual ~Procedure() = default;
+  // If it returns a conflict, or throws Error, the commit fails.
+  virtual std::optional<Error> run(Decision& decision) = 0;
+  // Whether it may read keys that its commit does not name.
+  [[nodiscard]] virtual bool reads_ranges() const = 0;
+};
 
 // Adding an operation throws Error(kInvalid) if it breaks a size limit.
 class Commit {
@@ -42,6 +58,10 @@ class Commit {
   void require(Bytes key, Bytes value) { add({Operation::Kind::kRequire, key, value}); }
   void require_absent(Bytes key) { add({Operation::Kind::kRequireAbsent, key, {}}); }
   void add(const Operation& operation);
+  // The operations then only name what the procedure may do: a put or an erase for what it may read and so
+  // edit, and a condition for what it may only read. If it edits nothing, the commit takes no version. It
+  // cannot have an id, since what it read would be lost to a resend.
+  void set_procedure(std::shared_ptr<Procedure> procedure) { procedure_ = std::move(procedure); }
   // A commit whose token the store remembers changes nothing. It gets the first answer again, or kIdReused if
   // its operations differ.
   void set_id(Bytes token);
@@ -56,10 +76,15 @@ class Commit {
   [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }
   [[nodiscard]] std::optional<Version> since() const { return since_; }
   [[nodiscard]] Bytes encoded() const { return encoded_; }
+  [[nodiscard]] Procedure* procedure() const { return procedure_.get(); }
+  // Whether its edits depend on what it reads.
+  [[nodiscard]] bool is_computed() const { return adds_ || procedure_; }
+  // A kAdd counts as a kPut.
   [[nodiscard]] size_t count(Operation::Kind kind) const { return counts_[static_cast<size_t>(kind)]; }
   [[nodiscard]] size_t size() const { return std::reduce(counts_.begin(), counts_.end(), size_t{0}); }
+  // Also those within an addition or a procedure.
   [[nodiscard]] bool has_conditions() const {
-    return count(Operation::Kind::kRequire) + count(Operation::Kind::kRequireAbsent) != 0;
+    return is_computed() || count(Operation::Kind::kRequire) + count(Operation::Kind::kRequireAbsent) != 0;
   }
 
  private:
@@ -68,6 +93,8 @@ class Commit {
   std::optional<Version> since_;
   size_t payload_bytes_ = 0;
   std::array<uint32_t, 6> counts_{};
+  bool adds_ = false;
+  std::shared_ptr<Procedure> procedure_;
   std::shared_ptr<void> receipt_;
 };
 
@@ -81,7 +108,7 @@ inline uint32_t checksum_of(Bytes operations) {
 Operation read_operation(ByteReader& reader);
 
 struct CommitResult {
-  Version version = 0;
+  Version version = 0;         // that it made, or that a procedure read without an edit
   std::optional<Error> error;  // if set, nothing of the commit happened
   // For each erase operation in order, '1' if the key was there, else '0'. Empty for a repeated id.
   std::string erased;

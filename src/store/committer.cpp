@@ -1,6 +1,6 @@
 #include "store/committer.h"
 
-#include "store/conditions.h"
+#include "store/decision.h"
 #include "store/logged_commits.h"
 #include "store/tree/edit_read_ahead.h"
 #include "store/tree/inspector.h"
@@ -17,23 +17,31 @@ using Use = StoreRoom::Use;
 constexpr uint64_t kStaleRoomBytes = uint64_t{256} << 20;
 // Bounds the memory that reading ahead takes for one huge commit.
 constexpr size_t kMostKeysAhead = 65'536;
+// A batch ends after this much, since a few bytes that are appended to a large value log all of it.
+constexpr size_t kMostComputedBytes = 16 << 20;
 constexpr size_t kKeptBufferBytes = 2 << 20;
 
-void apply(TreeEditor& editor, const Operation& operation, std::string& erased) {
+// Returns whether it may have erased a key.
+bool apply(TreeEditor& editor, const Operation& operation) {
   const auto& [kind, key, value] = operation;
   if (kind == Kind::kPut) editor.put(key, value);
-  if (kind == Kind::kErase) erased.push_back(editor.erase(key) ? '1' : '0');
+  if (kind == Kind::kErase) return editor.erase(key);
   if (kind == Kind::kEraseRange) editor.erase_range(operation.range());
   if (kind == Kind::kClearPage) editor.clear_page(operation.range(), operation.page_birth());
+  return kind == Kind::kEraseRange || kind == Kind::kClearPage;
 }
 
 // Here and below, `only` is null unless the other edits are to be left out.
 void apply_within(size_t most_pages, const TreeChange& change, TreeEditor& editor, const Commit& commit,
-                  std::string& erased, const ReadSet* only) {
+                  CommitResult& result, RecentErases& erases, const ReadSet* only) {
+  editor.set_version(result.version);
   const size_t made_before = change.made().size();
   for (ByteReader reader(commit.encoded()); !reader.done();) {
     const Operation operation = read_operation(reader);
-    if (only == nullptr || only->is_changed_by(operation)) apply(editor, operation, erased);
+    if (only != nullptr && !only->is_changed_by(operation)) continue;
+    const bool erased = apply(editor, operation);
+    if (erased) erases.note(operation, result.version);
+    if (operation.kind == Kind::kErase) result.erased.push_back(erased ? '1' : '0');
     if (change.made().size() - made_before > most_pages) {
       fail(Code::kInvalid, "the commit changes more than {} pages, which is the limit; split it", most_pages);
     }
@@ -67,15 +75,16 @@ size_t most_edits(const Commit& commit) {
   return commit.count(Kind::kPut) + commit.count(Kind::kErase) + 2 * commit.count(Kind::kEraseRange);
 }
 
-// Whether only making every edit shows its result: it may be near the limit on pages, or name a page.
+// Whether only making every edit shows its result: it may be near the limit on pages, name a page, or read a
+// range.
 bool needs_every_edit(const Commit& commit, size_t most_pages) {
-  return most_edits(commit) * kPagesPerEdit > most_pages || commit.count(Kind::kClearPage) != 0;
+  return most_edits(commit) * kPagesPerEdit > most_pages || commit.count(Kind::kClearPage) != 0 ||
+         (commit.procedure() != nullptr && commit.procedure()->reads_ranges());
 }
 
 // Returns false if it met an edit that needs all the others.
 bool run_records(std::span<const Bytes> records, TreeEditor& editor, Label& label, CommitIds::Pending& ids,
-                 const ReadSet* only = nullptr) {
-  std::string erased;
+                 const ReadSet* only, RecentErases& erases) {
   bool complete = true;
   const auto begin_commit = [&](Bytes id, Bytes operations) {
     if (only == nullptr || only->has_id(id)) {
@@ -84,7 +93,6 @@ bool run_records(std::span<const Bytes> records, TreeEditor& editor, Label& labe
       ++label.version;
     }
     editor.set_version(label.version);
-    erased.clear();
   };
   for (const Bytes record : records) {
     LoggedCommits commits(record);
@@ -97,7 +105,7 @@ bool run_records(std::span<const Bytes> records, TreeEditor& editor, Label& labe
       if (only != nullptr && operation.kind == Kind::kClearPage) {
         complete = false;
       } else if (only == nullptr || only->is_changed_by(operation)) {
-        apply(editor, operation, erased);
+        if (apply(editor, operation)) erases.note(operation, label.version);
       }
     });
     if (label.version >= commits.first) label.commit_time_ms = commits.time_ms;
@@ -137,8 +145,9 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
   return results;
 }
 
-std::pair<uint64_t, uint64_t> Committer::worst_case(std::span<const Commit> commits) const {
-  uint64_t bytes = 0;
+std::pair<uint64_t, uint64_t> Committer::worst_case(std::span<const Commit> commits,
+                                                    uint64_t computed_bytes) const {
+  uint64_t bytes = computed_bytes;
   uint64_t edits = 0;
   for (const Commit& commit : commits) {
     bytes += commit.encoded().size() + sizeof(CommitId) + 8;
@@ -186,33 +195,61 @@ std::vector<CommitResult> Committer::refuse(std::span<const Commit> commits, con
 
 DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit,
                            uint64_t time_ms) {
-  std::vector<bool> refused(commits.size());
   const auto lock = tip_.lock();
   room_wanted_ = 0;
-  const auto [bytes, pages] = worst_case(commits);
-  DryRun dry_run{.most_bytes = 2 * bytes + pages * file_.geometry().page_size};
-  const uint64_t needed = limit.taken + dry_run.most_bytes + StoreRoom::as_entry(Use::kAdds, 0);
-  // The caller's own files have grown since it was last measured.
-  if (!room_.now().admits(Use::kAdds, needed + kStaleRoomBytes, tip_.unsaved_pages())) room_.measure();
-  const bool surely = within(room_.now(), limit.elsewhere).admits(Use::kAdds, needed, tip_.unsaved_pages());
-  if (!surely && !ahead.empty()) return {};
-
+  DryRun dry_run;
+  const auto all_fit = [&](uint64_t computed_bytes) {
+    const auto [bytes, pages] = worst_case(commits, computed_bytes);
+    dry_run.most_bytes = 2 * bytes + pages * file_.geometry().page_size;
+    const uint64_t needed = limit.taken + dry_run.most_bytes + StoreRoom::as_entry(Use::kAdds, 0);
+    // The caller's own files have grown since it was last measured.
+    if (!room_.now().admits(Use::kAdds, needed + kStaleRoomBytes, tip_.unsaved_pages())) room_.measure();
+    return within(room_.now(), limit.elsewhere).admits(Use::kAdds, needed, tip_.unsaved_pages());
+  };
   const ReadSet reads(commits);
-  const auto needs_all = [this](const Commit& commit) { return needs_every_edit(commit, most_pages_); };
-  const bool all = !surely || std::ranges::any_of(commits, needs_all);
-  Rehearsal rehearsal{dry_run, ahead, all ? nullptr : &reads,
-                      surely ? std::nullopt : std::optional(limit.elsewhere)};
-  dry_run.results.resize(commits.size());
-  while (
-      !try_commit(commits.first(dry_run.results.size()), time_ms, dry_run.results, refused, {}, &rehearsal))
-    rehearsal.only = nullptr;
-  std::string().swap(record_);
+  const auto run = [&](bool surely) {
+    const auto needs_all = [this](const Commit& commit) { return needs_every_edit(commit, most_pages_); };
+    const bool all = !surely || std::ranges::any_of(commits, needs_all);
+    Rehearsal rehearsal{dry_run, ahead, all ? nullptr : &reads,
+                        surely ? std::nullopt : std::optional(limit.elsewhere)};
+    std::vector<bool> refused(commits.size());
+    dry_run.results.resize(commits.size());
+    dry_run.record.clear();
+    while (
+        !try_commit(commits.first(dry_run.results.size()), time_ms, dry_run.results, refused, {}, &rehearsal))
+      rehearsal.only = nullptr;
+    std::string().swap(record_);
+  };
+
+  if (all_fit(0)) {
+    run(true);
+    if (computed_bytes_ == 0 || all_fit(computed_bytes_)) return dry_run;
+  }
+  if (!ahead.empty()) return {};
+  run(false);
+  if (computed_bytes_ != 0) all_fit(computed_bytes_);
   return dry_run;
+}
+
+const Commit* Committer::edits_of(const Commit& commit, const TreeEditor& editor, const Label& label,
+                                  uint64_t time_ms, Commit& computed, CommitResult& result) const try {
+  if (!commit.has_conditions()) return &commit;
+  const TreeReader tree = editor.reader();
+  Decision decision(tree, label, time_ms, erases_);
+  result.error = decision.decide(commit);
+  if (result.error) return nullptr;
+  if (!commit.is_computed()) return &commit;
+  result.version = label.version;
+  computed = decision.edits();
+  return decision.takes_version() ? &computed : nullptr;
+} catch (const Error& error) {
+  result = {.error = error};
+  return nullptr;
 }
 
 // A commit that fails half way has altered pages that it shares with the others. It is marked as refused, and
 // the caller starts again without it. Work that spare threads could not finish is started again without them.
-// At the first that the disk has no room for, `results` is cut short.
+// At the first that the disk has no room for, or once much has been computed, `results` is cut short.
 bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
                            std::vector<CommitResult>& results, std::vector<bool>& refused,
                            SpareThreads threads, const Rehearsal* rehearsal) {
@@ -221,7 +258,8 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
   CommitIds::Pending new_ids;
-  if (rehearsal != nullptr && !run_records(rehearsal->ahead, editor, label, new_ids, only)) return false;
+  if (rehearsal != nullptr && !run_records(rehearsal->ahead, editor, label, new_ids, only, erases_))
+    return false;
   std::vector<KeyEdit>& shared_edits = shared_edits_;
   std::string& record = record_;
   shared_edits.clear();
@@ -233,8 +271,10 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   put_fixed(record, label.version + 1);
   put_fixed(record, time_ms);
   const size_t empty_size = record.size();
+  Commit computed;
+  computed_bytes_ = 0;
 
-  for (size_t i = 0; i < commits.size(); ++i) {
+  for (size_t i = 0; i < results.size(); ++i) {
     if (refused[i]) continue;
     const Commit& commit = commits[i];
     CommitResult& result = results[i] = {};
@@ -242,39 +282,42 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       result = std::move(*answer);
       // Once a conflict at the tip is forgotten, clients need a later version to name, so an empty commit
       // follows.
-      if (label.version < ids_.complete_since()) note_commit({}, label.version++, record, new_ids);
+      if (label.version < ids_.complete_since()) note_commit({}, {}, label.version++, record, new_ids);
+      continue;
+    }
+    const Commit* edits = edits_of(commit, editor, label, time_ms, computed, result);
+    if (edits == nullptr) {
+      if (!result.error || result.error->code() != Code::kConflict) continue;
+      // Its id takes room for long, as a put does.
+      if (commit.id() && !fits(Use::kAdds, commit, record.size(), change, rehearsal)) {
+        results.resize(i);
+        return false;
+      }
+      note_conflict(commit, label.version, record, new_ids);
       continue;
     }
     const uint64_t dropped = change.dropped_count();
+    result.version = label.version + 1;
     try {
-      result.error = check_conditions(commit, editor.reader());
-      if (result.error) {
-        // Its id takes room for long, as a put does.
-        if (commit.id() && threads.count == 0 &&
-            !fits(Use::kAdds, commit, record.size(), change, rehearsal)) {
-          results.resize(i);
-          return false;
-        }
-        note_conflict(commit, label.version, record, new_ids);
-        continue;
-      }
-      editor.set_version(label.version + 1);
-      if (threads.count == 0) apply_within(most_pages_, change, editor, commit, result.erased, only);
+      if (threads.count == 0) apply_within(most_pages_, change, editor, *edits, result, erases_, only);
     } catch (const Error& error) {
       result = {.error = error};
       refused[i] = true;
       return false;
     }
     const auto use = [&] {
-      return room_.now().use_of(commit.count(Kind::kPut) != 0, commit.count(Kind::kEraseRange) != 0,
+      return room_.now().use_of(edits->count(Kind::kPut) != 0, edits->count(Kind::kEraseRange) != 0,
                                 change.dropped_count() - dropped);
     };
-    if (threads.count == 0 && !fits(use(), commit, record.size(), change, rehearsal)) {
+    if (threads.count == 0 && !fits(use(), *edits, record.size(), change, rehearsal)) {
       results.resize(i);
       return false;
     }
-    note_commit(commit, label.version, record, new_ids);
-    result.version = ++label.version;
+    note_commit(commit, *edits, label.version, record, new_ids);
+    if (edits == &computed && (computed_bytes_ += computed.encoded().size()) >= kMostComputedBytes)
+      results.resize(i + 1);
+    label.commit_time_ms = time_ms;
+    ++label.version;
     // After the copy, which has brought the commit into this core's cache far faster than parsing would.
     if (threads.count > 0) list_edits(commit, label.version, result.erased, shared_edits);
   }
@@ -285,16 +328,17 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     return true;
   }
   if (record.size() == empty_size) return true;
-  const bool committed = label.version != tip_.snapshot()->version();
   const bool shared = !shared_edits.empty();
   if (shared && !edit_in_parallel(file_, change, editor, shared_edits, threads, [this] { tip_.collect(); }))
     return false;
+  for (const KeyEdit& edit : shared_edits) {
+    if (edit.erased != nullptr && *edit.erased == '1') erases_.note({Kind::kErase, edit.key}, edit.version);
+  }
   require_forward(tip_.snapshot()->label(), label);
   // In case the disk has less than it says.
   room_wanted_ = record.size() + change.made().size() * file_.geometry().page_size;
   log_.append(record);
   room_wanted_ = 0;
-  if (committed) label.commit_time_ms = time_ms;
   ids_.remember(new_ids);
   room_.note_change(change.made().size(), change.dropped_count());
   tip_.advance_only(change, editor.root(), label);
@@ -421,7 +465,7 @@ void Committer::replay_commits(std::span<const Bytes> records, Bytes unlogged) {
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
   CommitIds::Pending new_ids;
-  run_records(records, editor, label, new_ids);
+  run_records(records, editor, label, new_ids, nullptr, erases_);
   if (!unlogged.empty()) log_.append(unlogged);
   ids_.remember(new_ids);
   room_.note_change(change.made().size(), change.dropped_count());

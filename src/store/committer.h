@@ -4,6 +4,7 @@
 #include "store/commit_ids.h"
 #include "store/open_step.h"
 #include "store/read_set.h"
+#include "store/recent_erases.h"
 #include "store/room.h"
 #include "store/store.h"
 #include "store/tip.h"
@@ -65,8 +66,14 @@ class Committer {
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
                   std::vector<bool>& refused, SpareThreads threads, const Rehearsal* rehearsal = nullptr);
 
-  // The most bytes of the log, and the most pages, that they can make.
-  [[nodiscard]] std::pair<uint64_t, uint64_t> worst_case(std::span<const Commit> commits) const;
+  // What the commit comes to: itself, or `computed`. Null if it fails or takes no version, as `result` then
+  // says.
+  const Commit* edits_of(const Commit& commit, const TreeEditor& editor, const Label& label, uint64_t time_ms,
+                         Commit& computed, CommitResult& result) const;
+
+  // The most bytes of the log, and the most pages, that they can make if they compute `computed_bytes`.
+  [[nodiscard]] std::pair<uint64_t, uint64_t> worst_case(std::span<const Commit> commits,
+                                                         uint64_t computed_bytes = 0) const;
   // Whether the disk has room for them all, however their edits fall.
   [[nodiscard]] bool surely_fit(std::span<const Commit> commits) const;
   bool fits(StoreRoom::Use use, const Commit& commit, size_t record_bytes, const TreeChange& change,
@@ -94,6 +101,8 @@ class Committer {
   // Of the batch at hand. They are kept, since fresh memory costs more than filling it.
   std::string record_;
   std::vector<KeyEdit> shared_edits_;
+  uint64_t computed_bytes_ = 0;  // of the edits of its computed commits
+  RecentErases erases_;
   std::atomic<uint64_t> room_wanted_ = 0;
   bool replay_singly_ = false;
 };

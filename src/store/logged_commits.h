@@ -11,13 +11,23 @@ struct LoggedConflict {
   uint32_t operations;
 };
 
-// Adds a commit that has been run on `version`, to the log's next record and to the ids.
-inline void note_commit(const Commit& commit, Version version, std::string& record, CommitIds::Pending& ids) {
-  const auto& id = commit.id();
-  put_sized(record, id ? bytes_of(*id) : Bytes());
-  put_sized(record, commit.encoded());
-  if (!id) return;
-  ids.add(*id, {IdOutcome::Kind::kCommitted, version + 1, checksum_of(commit.encoded())});
+// The id of a computed commit, whose edits are not the operations that a resend will have.
+struct LoggedComputation {
+  CommitId id;
+  uint64_t operations;
+};
+
+// Adds a commit that has made `edits` on `version`, to the log's next record and to the ids.
+inline void note_commit(const Commit& commit, const Commit& edits, Version version, std::string& record,
+                        CommitIds::Pending& ids) {
+  if (const auto& id = commit.id()) {
+    const uint32_t checksum = checksum_of(commit.encoded());
+    put_sized(record, commit.is_computed() ? bytes_of(LoggedComputation{*id, checksum}) : bytes_of(*id));
+    ids.add(*id, {IdOutcome::Kind::kCommitted, version + 1, checksum});
+  } else {
+    put_sized(record, {});
+  }
+  put_sized(record, edits.encoded());
 }
 
 inline void note_conflict(const Commit& commit, Version version, std::string& record,
@@ -39,9 +49,11 @@ inline void recall_id(Bytes id, Bytes operations, Version& version, CommitIds::P
     return;
   }
   ++version;
-  if (!id.empty())
-    ids.add(ByteReader(id).fixed<CommitId>(),
-            {IdOutcome::Kind::kCommitted, version, checksum_of(operations)});
+  if (id.empty()) return;
+  ByteReader reader(id);
+  const auto own = reader.fixed<CommitId>();
+  ids.add(own, {IdOutcome::Kind::kCommitted, version,
+                reader.done() ? checksum_of(operations) : reader.fixed<uint32_t>()});
 }
 
 // Reads a record whose first byte says that it holds commits.

@@ -12,8 +12,8 @@ ReadSet::ReadSet(std::span<const Commit> commits) {
     if (!commit.has_conditions() && commit.count(Kind::kErase) == 0) continue;
     for (ByteReader reader(commit.encoded()); !reader.done();) {
       const auto [kind, key, value] = read_operation(reader);
-      if (kind == Kind::kErase || kind == Kind::kRequire || kind == Kind::kRequireAbsent)
-        keys_.push_back(key);
+      const bool blind = kind == Kind::kPut && commit.procedure() == nullptr;
+      if (!blind && kind != Kind::kEraseRange && kind != Kind::kClearPage) keys_.push_back(key);
     }
   }
   std::ranges::sort(keys_);

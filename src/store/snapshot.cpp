@@ -23,8 +23,17 @@ std::optional<std::string> Snapshot::get(Bytes key, Access access) const {
   return TreeReader(file_, root_, access, &top_).with_repairs().get(key);
 }
 
-bool Snapshot::append_value(Bytes key, Access access, const BeforeValue& before, std::string& out) const {
-  return TreeReader(file_, root_, access, &top_).with_repairs().append_value(key, before, out);
+bool Snapshot::append_part(Bytes key, ValuePart part, Access access, const BeforeValue& before,
+                           std::string& out) const {
+  return TreeReader(file_, root_, access, &top_).with_repairs().append_value(key, before, out, part);
+}
+
+std::optional<size_t> Snapshot::value_size(Bytes key, Access access) const {
+  return TreeReader(file_, root_, access, &top_).with_repairs().value_size(key);
+}
+
+void Snapshot::scan_keys(const KeyRange& range, const KeyVisitor& visit, Access access) const {
+  reader(access).scan_keys(range, Direction::kForward, visit);
 }
 
 void Snapshot::scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access,

@@ -91,7 +91,7 @@ std::vector<CommitResult> Store::commit(std::span<const Commit> commits, SpareTh
   std::vector<CommitResult> results = impl_->committer.commit(
       commits, impl_->environment.clock.unix_micros() / 1000, threads, edits_per_thread);
   if (impl_->log.end() != logged) impl_->refusing = false;
-  if (results.size() == commits.size()) return results;
+  if (results.size() == commits.size() || impl_->committer.room_wanted() == 0) return results;
   impl_->checkpointer.hurry_for_room(room_wanted());
   if (results.empty())
     fail(Code::kNoSpace,
@@ -107,7 +107,7 @@ std::vector<CommitResult> Store::refuse(std::span<const Commit> commits, const E
 DryRun Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit) {
   DryRun dry_run =
       impl_->committer.rehearse(commits, ahead, limit, impl_->environment.clock.unix_micros() / 1000);
-  if (ahead.empty() && dry_run.results.size() < commits.size())
+  if (ahead.empty() && dry_run.results.size() < commits.size() && impl_->committer.room_wanted() != 0)
     impl_->checkpointer.hurry_for_room(room_wanted());
   return dry_run;
 }

@@ -207,7 +207,7 @@ class Store {
   // No result, not even a conflict, may be reported before a later sync() returns. If this throws, none
   // happened. A spare thread joins in for each `edits_per_thread`, since fewer would not repay waking it.
   // It stops at one that the disk has no room for yet, and returns the results so far, or throws kNoSpace if
-  // that is the first. maintain() may then free some.
+  // that is the first. maintain() may then free some. It also stops once commits have computed many bytes.
   std::vector<CommitResult> commit(std::span<const Commit> commits, SpareThreads threads = {},
                                    size_t edits_per_thread = 24);
   // Gives up on commits for lack of room, and writes nothing. A resend gets its first answer all the same,

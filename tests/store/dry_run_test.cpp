@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "procedures.h"
 #include "store_fixture.h"
 #include "support/seeded_random.h"
 
@@ -24,11 +25,44 @@ Commit contended_commit(SeededRandom& random) {
   return commit;
 }
 
+Commit computed_commit(SeededRandom& random, Version newest) {
+  const std::string key = TestStore::key(static_cast<int>(random.below(40)));
+  const Version since = newest - std::min(newest, random.below(30));
+  Commit commit;
+  switch (random.below(8)) {
+    case 0:
+      return appending(key, "7");
+    case 1:
+      commit.set_id(std::to_string(random.below(1500)));
+      commit.set_since(1);
+      commit.add({Operation::Kind::kAdd, key, "3"});
+      return commit;
+    case 2:
+      commit.require_absent(key);
+      commit.put("watched", {});
+      return decided_by(commit, [=](Decision& decision) {
+        if (!decision.written_after(key, since)) decision.put("watched", key);
+      });
+    case 3:
+      commit.put("keys", {});
+      return decided_by(
+          commit,
+          [](Decision& decision) {
+            int64_t count = 0;
+            decision.scan_keys({}, [&](Bytes) { return ++count != 0; }, Access::kKeep);
+            EXPECT_TRUE(decision.add("keys", count));
+          },
+          true);
+    default:
+      return contended_commit(random);
+  }
+}
+
 auto outcome(const CommitResult& result) {
   return std::tuple(result.version, result.erased, std::string(result.error ? result.error->what() : ""));
 }
 
-TEST(DryRun, AnswersAsACommitWouldWhateverIsAhead) {
+void compare_with_commits(bool computed) {
   SeededRandom random(1);
   TestStore single;
   TestStore member;
@@ -36,7 +70,8 @@ TEST(DryRun, AnswersAsACommitWouldWhateverIsAhead) {
   size_t conflicts = 0;
   for (int round = 0; round < 1500; ++round) {
     std::vector<Commit> batch(random.between(1, 4));
-    for (Commit& commit : batch) commit = contended_commit(random);
+    for (Commit& commit : batch)
+      commit = computed ? computed_commit(random, single->sync()->version()) : contended_commit(random);
     const auto expected = single->commit(batch);
     const DryRun dry_run = member->rehearse(batch, std::vector<Bytes>(ahead.begin(), ahead.end()));
     for (size_t i = 0; i < batch.size(); ++i) {
@@ -51,6 +86,10 @@ TEST(DryRun, AnswersAsACommitWouldWhateverIsAhead) {
   EXPECT_EQ(member->sync()->root_hash(), single->sync()->root_hash());
   EXPECT_GT(conflicts, 100);
 }
+
+TEST(DryRun, AnswersAsACommitWouldWhateverIsAhead) { compare_with_commits(false); }
+
+TEST(DryRun, ComputesAsACommitWouldWhateverIsAhead) { compare_with_commits(true); }
 
 TEST(DryRun, RoomThatTurnsUpHereIsNoRoomElsewhere) {
   TestStore member;

@@ -3,13 +3,22 @@
 #include "page/page_writer.h"
 
 namespace tidemark {
+namespace {
 
-Ref build_large_value(Bytes value, Geometry geometry, const ValuePageMaker& make) {
+// Of each part of a value of that size but the last.
+size_t part_bytes_of(size_t size, Geometry geometry) {
   const size_t capacity = PageWriter::value_capacity(geometry.page_size);
   const size_t max_parts = capacity / sizeof(Ref);
   size_t part_bytes = capacity;
-  while (part_bytes * max_parts < value.size()) part_bytes *= max_parts;
+  while (part_bytes * max_parts < size) part_bytes *= max_parts;
+  return part_bytes;
+}
 
+}  // namespace
+
+Ref build_large_value(Bytes value, Geometry geometry, const ValuePageMaker& make) {
+  const size_t capacity = PageWriter::value_capacity(geometry.page_size);
+  const size_t part_bytes = part_bytes_of(value.size(), geometry);
   std::vector<Ref> parts;
   while (parts.size() * sizeof(Ref) + value.size() > capacity) {
     const Bytes part = value.substr(0, part_bytes);
@@ -26,6 +35,21 @@ void append_large_value(const PageSource& pages, const Ref& root, Access access,
   }
   for (size_t i = 0; i < page->ref_count(); ++i) append_large_value(pages, page->ref(i), access, out);
   out.append(page->value_bytes());
+}
+
+void append_large_part(const PageSource& pages, const Ref& root, size_t size, ValuePart part, Access access,
+                       std::string& out) {
+  if (part.size() == size) return append_large_value(pages, root, access, out);
+  if (part.size() == 0) return;
+  const PageHandle page = pages.load(root, access);
+  const size_t part_bytes = part_bytes_of(size, pages.geometry());
+  for (size_t i = 0; i < page->ref_count(); ++i) {
+    const size_t own = std::min(part_bytes, size);
+    append_large_part(pages, page->ref(i), own, part.within(own), access, out);
+    part = {part.first - std::min(part.first, own), part.end - std::min(part.end, own)};
+    size -= own;
+  }
+  out.append(page->value_bytes(), part.first, part.size());
 }
 
 Bytes PageSource::value(const Cell& cell, std::string& buffer, Access access) const {

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "store/page_source.h"
+#include "store/readable.h"
 
 namespace tidemark {
 
@@ -13,5 +13,8 @@ using ValuePageMaker = std::function<Ref(std::span<const Ref> parts, Bytes rest)
 
 Ref build_large_value(Bytes value, Geometry geometry, const ValuePageMaker& make);
 void append_large_value(const PageSource& pages, const Ref& root, Access access, std::string& out);
+// Reads only the pages of that part, which must lie within the value's `size`.
+void append_large_part(const PageSource& pages, const Ref& root, size_t size, ValuePart part, Access access,
+                       std::string& out);
 
 }  // namespace tidemark

@@ -27,6 +27,8 @@ bool needs_siblings(const Page& leaf, const Operation& operation, Geometry geome
   return used > leaf.size() || (used < leaf.used_bytes() && is_sparse(used, leaf.size()));
 }
 
+size_t size_of_value(const Cell& cell) { return cell.large() ? cell.large_size : cell.value.size(); }
+
 }  // namespace
 
 std::optional<Ref> TreeReader::find_same(const Ref& other, Bytes key) const {
@@ -74,11 +76,12 @@ PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
   }
 }
 
-void TreeReader::append_large(const Cell& cell, std::string& out) const {
-  if (const size_t needed = out.size() + cell.large_size; needed > out.capacity()) out.reserve(needed);
+void TreeReader::append_large(const Cell& cell, ValuePart part, std::string& out) const {
+  if (const size_t needed = out.size() + part.size(); needed > out.capacity()) out.reserve(needed);
   const auto append = [&, start = out.size()](const Ref& value) {
     out.resize(start);
-    append_large_value(file_, value, access_, out);
+    if (part.size() == cell.large_size) return append_large_value(file_, value, access_, out);
+    append_large_part(file_, value, cell.large_size, part, access_, out);
   };
   try {
     append(cell.ref);
@@ -171,18 +174,38 @@ std::optional<std::string> TreeReader::get(Bytes key) const {
   return value;
 }
 
-bool TreeReader::append_value(Bytes key, const BeforeValue& before, std::string& out) const {
+bool TreeReader::append_value(Bytes key, const BeforeValue& before, std::string& out, ValuePart part) const {
   const PageHandle leaf = leaf_for(key);
   const size_t index = leaf->lower_bound(key);
   if (!leaf->holds(index, key)) return false;
   const Cell cell = leaf->cell(index);
-  if (before) before(cell.large() ? cell.large_size : cell.value.size());
+  part = part.within(size_of_value(cell));
+  if (before) before(part.size());
   if (cell.large()) {
-    append_large(cell, out);
+    append_large(cell, part, out);
   } else {
-    out.append(cell.value);
+    out.append(cell.value, part.first, part.size());
   }
   return true;
+}
+
+std::optional<size_t> TreeReader::value_size(Bytes key) const {
+  const PageHandle leaf = leaf_for(key);
+  const size_t index = leaf->lower_bound(key);
+  return leaf->holds(index, key) ? std::optional(size_of_value(leaf->cell(index))) : std::nullopt;
+}
+
+// A stamp covers the gap on its cell's left, and only the leaf's birth the gap after its last cell.
+std::pair<bool, Version> TreeReader::last_write(Bytes key) const {
+  Ref ref = root_;
+  PageHandle page = load(ref, {key, {}});
+  while (!page->is_leaf()) {
+    ref = page->ref(page->child_for(key));
+    page = load(ref, {key, {}});
+  }
+  const size_t index = page->lower_bound(key);
+  if (page->holds(index, key)) return {true, page->cell(index).value_version()};
+  return {false, index < page->count() ? page->stamp(index) : ref.birth};
 }
 
 bool TreeReader::walk(const Ref& ref, const Key& low, const KeyRange& range, Direction direction,
@@ -226,8 +249,15 @@ void TreeReader::scan(const KeyRange& range, Direction direction, const Visitor&
     if (!cell.large()) return visit(key, cell.value);
     if (before_large) before_large(cell.large_size);
     buffer.clear();
-    append_large(cell, buffer);
+    append_large(cell, {0, cell.large_size}, buffer);
     return visit(key, buffer);
+  }));
+}
+
+void TreeReader::scan_keys(const KeyRange& range, Direction direction, const KeyVisitor& visit) const {
+  std::string key;
+  static_cast<void>(walk(root_, {}, range, direction, [&](const Cell& cell) {
+    return visit(key.assign(cell.key.head).append(cell.key.tail));
   }));
 }
 

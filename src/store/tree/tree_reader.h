@@ -33,10 +33,14 @@ class TreeReader {
   void prefetch_siblings(std::span<const Operation> operations) const;
   [[nodiscard]] bool contains(Bytes key) const;
   [[nodiscard]] std::optional<std::string> get(Bytes key) const;
-  bool append_value(Bytes key, const BeforeValue& before, std::string& out) const;
+  bool append_value(Bytes key, const BeforeValue& before, std::string& out, ValuePart part = {}) const;
+  [[nodiscard]] std::optional<size_t> value_size(Bytes key) const;
+  // Whether the key is there, and the version that put it, or else the last that can have erased it.
+  [[nodiscard]] std::pair<bool, Version> last_write(Bytes key) const;
   [[nodiscard]] std::optional<std::string> first_key(const KeyRange& range) const;
   void scan(const KeyRange& range, Direction direction, const Visitor& visit,
             const BeforeLarge& before_large) const;
+  void scan_keys(const KeyRange& range, Direction direction, const KeyVisitor& visit) const;
   // This tree's pointer to a page or value of another tree, if it has the same. `key` is one that it is for.
   [[nodiscard]] std::optional<Ref> find_same(const Ref& other, Bytes key) const;
 
@@ -48,7 +52,7 @@ class TreeReader {
   [[nodiscard]] PageHandle load_top(size_t slot, const Ref& ref, Bytes key) const;
   // Loads the leaf that holds `key`.
   [[nodiscard]] Siblings siblings_needed(Bytes key, const Operation& operation) const;
-  void append_large(const Cell& cell, std::string& out) const;
+  void append_large(const Cell& cell, ValuePart part, std::string& out) const;
   [[nodiscard]] bool walk(const Ref& ref, const Key& low, const KeyRange& range, Direction direction,
                           const CellVisitor& visit) const;
 

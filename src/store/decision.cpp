@@ -1,0 +1,208 @@
+#include "store/decision.h"
+
+#include <ranges>
+
+#include "base/printable.h"
+#include "store/tree/tree_reader.h"
+
+namespace tidemark {
+namespace {
+
+using Kind = Operation::Kind;
+
+auto interval_of(Bytes low, Bytes high) {
+  return boost::icl::interval<std::string>::right_open(
+      std::string(low), high.empty() ? std::string(kMaxKeyBytes + 1, '\xff') : std::string(high));
+}
+
+// The range must not be empty.
+auto entries_in(auto& map, Bytes low, Bytes high) {
+  return std::ranges::subrange(map.lower_bound(low), high.empty() ? map.end() : map.lower_bound(high));
+}
+
+}  // namespace
+
+std::optional<Error> Decision::decide(const Commit& commit) {
+  if (Procedure* procedure = commit.procedure()) return procedure->run(*this);
+  return run(commit.encoded(), commit.is_computed()
+                                   ? SIZE_MAX
+                                   : commit.count(Kind::kRequire) + commit.count(Kind::kRequireAbsent));
+}
+
+std::optional<Error> Decision::run(Bytes operations) { return run(operations, SIZE_MAX); }
+
+std::optional<Error> Decision::run(Bytes operations, size_t conditions) {
+  take_version();
+  size_t position = 1;
+  for (ByteReader reader(operations); conditions > 0 && !reader.done(); ++position) {
+    const Operation operation = read_operation(reader);
+    const auto& [kind, key, value] = operation;
+    if (kind == Kind::kPut) {
+      put(key, value);
+    } else if (kind == Kind::kErase) {
+      erase(key);
+    } else if (kind == Kind::kEraseRange) {
+      erase_range(operation);
+    } else if (kind == Kind::kAdd) {
+      if (const auto sum = add(key, to_integer(value).value_or(0)); !sum) {
+        return Error(Code::kConflict,
+                     fmt::format("the addition to key {} (operation {}) {}", printable(key), position,
+                                 sum.error() == NoSum::kOverflow ? "would overflow 64 bits"
+                                                                 : "finds a value that is not an integer"));
+      }
+    } else if (--conditions; !holds(operation)) {
+      return Error(Code::kConflict,
+                   fmt::format("the condition on key {} (operation {}) does not hold; read it and try again",
+                               printable(key), position));
+    }
+  }
+  return std::nullopt;
+}
+
+bool Decision::holds(const Operation& condition) const {
+  if (condition.kind == Kind::kRequireAbsent) return !value_size(condition.key, Access::kKeep);
+  std::string value;
+  return append_value(condition.key, Access::kKeep, {}, value) && value == condition.value;
+}
+
+void Decision::take_version() {
+  if (std::exchange(takes_version_, true)) return;
+  ++label_.version;
+  label_.commit_time_ms = time_ms_;
+}
+
+void Decision::put(Bytes key, Bytes value) {
+  take_version();
+  const auto [last, first] = edited_.try_emplace(key);
+  if (first || edits_[last->second].kind != Kind::kPut) {
+    last->second = edits_.size();
+    edits_.push_back({Kind::kPut, key});
+  }
+  edits_[last->second].value = value;
+}
+
+// A put that is undone stays, for whoever watches its key. Its value does not, since computed_ may reuse it.
+void Decision::erase(Bytes key) {
+  take_version();
+  const auto [last, first] = edited_.try_emplace(key);
+  if (!first) edits_[last->second].value = {};
+  last->second = edits_.size();
+  edits_.push_back({Kind::kErase, key});
+}
+
+void Decision::erase_range(const Operation& operation) {
+  const auto& [kind, low, high] = operation;
+  if (!high.empty() && low >= high) return;
+  const auto undone = entries_in(edited_, low, high);
+  for (const auto& [key, last] : undone) edits_[last].value = {};
+  edited_.erase(undone.begin(), undone.end());
+  erased_.add(interval_of(low, high));
+  edits_.push_back(operation);
+}
+
+std::optional<size_t> Decision::append(Bytes key, Bytes suffix) {
+  const size_t size = value_size(key, Access::kKeep).value_or(0) + suffix.size();
+  if (size > kMaxValueBytes) return std::nullopt;
+  std::string& value = computed_[key];
+  if (const Operation* last = last_edit(key); last == nullptr || last->value.data() != value.data()) {
+    value.clear();
+    value.reserve(size);
+    append_value(key, Access::kKeep, {}, value);
+    computed_bytes_ += value.size();
+    if (computed_bytes_ > kMaxCommitBytes)
+      fail(Code::kInvalid, "the commit is over the limit of 64 MiB; split it");
+  }
+  put(key, value.append(suffix));
+  return size;
+}
+
+std::expected<int64_t, Decision::NoSum> Decision::add(Bytes key, int64_t amount) {
+  constexpr size_t kLongerThanAnyInteger = 21;
+  std::string text;
+  const bool there = append_part(key, {0, kLongerThanAnyInteger}, Access::kKeep, {}, text);
+  const std::optional<int64_t> number = there ? to_integer(text) : 0;
+  if (!number) return std::unexpected(NoSum::kNotAnInteger);
+  int64_t sum = 0;
+  if (__builtin_add_overflow(*number, amount, &sum)) return std::unexpected(NoSum::kOverflow);
+  put(key, computed_[key] = std::to_string(sum));
+  return sum;
+}
+
+bool Decision::written_after(Bytes key, Version version) const {
+  const auto [there, written] = tree_.last_write(key);
+  if (there) return written > version;
+  return erases_.in_erased_range(key, version) ||
+         (written > version && erases_.may_have_erased(key, version));
+}
+
+Commit Decision::edits() const {
+  Commit commit;
+  for (const Operation& edit : edits_) commit.add(edit);
+  return commit;
+}
+
+const Operation* Decision::last_edit(Bytes key) const {
+  static constexpr Operation kInErasedRange{Kind::kErase};
+  if (const auto found = edited_.find(key); found != edited_.end()) return &edits_[found->second];
+  return !erased_.empty() && boost::icl::contains(erased_, std::string(key)) ? &kInErasedRange : nullptr;
+}
+
+bool Decision::append_part(Bytes key, ValuePart part, Access /*access*/, const BeforeValue& before,
+                           std::string& out) const {
+  const Operation* last = last_edit(key);
+  if (last == nullptr) return tree_.append_value(key, before, out, part);
+  if (last->kind != Kind::kPut) return false;
+  part = part.within(last->value.size());
+  if (before) before(part.size());
+  out.append(last->value, part.first, part.size());
+  return true;
+}
+
+std::optional<size_t> Decision::value_size(Bytes key, Access /*access*/) const {
+  const Operation* last = last_edit(key);
+  if (last == nullptr) return tree_.value_size(key);
+  return last->kind == Kind::kPut ? std::optional(last->value.size()) : std::nullopt;
+}
+
+void Decision::scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access,
+                    const BeforeLarge& before_large) const {
+  std::string value;
+  walk(range, direction, [&](Bytes key) {
+    value.clear();
+    append_value(key, access, before_large, value);
+    return visit(key, value);
+  });
+}
+
+void Decision::scan_keys(const KeyRange& range, const KeyVisitor& visit, Access /*access*/) const {
+  walk(range, Direction::kForward, visit);
+}
+
+void Decision::walk(const KeyRange& range, Direction direction, const KeyVisitor& visit) const {
+  if (range.ends_by(range.low)) return;
+  const bool forward = direction == Direction::kForward;
+  auto [first, end] = entries_in(edited_, range.low, range.high);
+  bool going = true;
+  // All that are left, without a key.
+  const auto visit_own_before = [&](std::optional<Bytes> key) {
+    for (; going && first != end; forward ? ++first : --end) {
+      const auto& [own, last] = forward ? *first : *std::prev(end);
+      if (key && (forward ? own > *key : own < *key)) return;
+      if (edits_[last].kind == Kind::kPut) going = visit(own);
+    }
+  };
+  const auto left = boost::icl::interval_set<std::string>(interval_of(range.low, range.high)) - erased_;
+  std::vector<KeyRange> parts;
+  for (const auto& part : left) parts.push_back({part.lower(), part.upper()});
+  if (!forward) std::ranges::reverse(parts);
+  for (const KeyRange& part : parts) {
+    if (!going) return;
+    tree_.scan_keys(part, direction, [&](Bytes key) {
+      visit_own_before(key);
+      return going = going && (edited_.contains(key) || visit(key));
+    });
+  }
+  visit_own_before({});
+}
+
+}  // namespace tidemark

@@ -1,0 +1,77 @@
+// Works out what one commit does to the tree that the commits before it have left. Each step sees the steps
+// before it, but nothing is applied, so a conflict needs no undoing. Only the edits that result are logged,
+// so a replay and a standby decide nothing.
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <expected>
+#include <map>
+
+#include "store/readable.h"
+#include "store/recent_erases.h"
+
+namespace tidemark {
+
+class TreeReader;
+
+// Its reads always wait for the disk, whatever their Access.
+class Decision final : public Readable {
+ public:
+  // `label` is the tree's, and `time_ms` the commit's.
+  Decision(const TreeReader& tree, Label label, uint64_t time_ms, const RecentErases& erases)
+      : tree_(tree), label_(std::move(label)), time_ms_(time_ms), erases_(erases) {}
+
+  // The bytes that these are given must last as long as the decision. The first two return a conflict.
+  std::optional<Error> decide(const Commit& commit);
+  // Takes a part of Commit::encoded().
+  std::optional<Error> run(Bytes operations);
+  void put(Bytes key, Bytes value);
+  void erase(Bytes key);
+  // Both take an absent key for an empty value, or for 0. The first returns the new size, or nothing and
+  // changes nothing if that is over the limit.
+  std::optional<size_t> append(Bytes key, Bytes suffix);
+  enum class NoSum : uint8_t { kNotAnInteger, kOverflow };
+  std::expected<int64_t, NoSum> add(Bytes key, int64_t amount);
+
+  // Whether a commit after that version put or erased the key, or a range around it. Of an absent key it may,
+  // rarely, say so without cause.
+  [[nodiscard]] bool written_after(Bytes key, Version version) const;
+
+  // Once it has run an operation, the commit takes a version, and label() has it.
+  [[nodiscard]] bool takes_version() const { return takes_version_; }
+  // Throws Error(kInvalid) if they are more than one commit may have.
+  [[nodiscard]] Commit edits() const;
+
+  [[nodiscard]] const Label& label() const override { return label_; }
+  bool append_part(Bytes key, ValuePart part, Access access, const BeforeValue& before,
+                   std::string& out) const override;
+  [[nodiscard]] std::optional<size_t> value_size(Bytes key, Access access) const override;
+  using Readable::scan;
+  void scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access,
+            const BeforeLarge& before_large) const override;
+  void scan_keys(const KeyRange& range, const KeyVisitor& visit, Access access) const override;
+  void prefetch(Bytes /*key*/) const override {}
+
+ private:
+  // Stops after that many conditions.
+  std::optional<Error> run(Bytes operations, size_t conditions);
+  [[nodiscard]] bool holds(const Operation& condition) const;
+  void take_version();
+  void erase_range(const Operation& operation);
+  // Null if it is as in the tree, and otherwise a put or an erase.
+  [[nodiscard]] const Operation* last_edit(Bytes key) const;
+  void walk(const KeyRange& range, Direction direction, const KeyVisitor& visit) const;
+
+  const TreeReader& tree_;
+  Label label_;
+  uint64_t time_ms_;
+  const RecentErases& erases_;
+  bool takes_version_ = false;
+  std::vector<Operation> edits_;
+  std::map<Bytes, size_t> edited_;  // each key's last one, unless a range was erased over it
+  boost::icl::interval_set<std::string> erased_;
+  std::map<Bytes, std::string> computed_;  // the values of some puts
+  size_t computed_bytes_ = 0;              // that were copied into those
+};
+
+}  // namespace tidemark
