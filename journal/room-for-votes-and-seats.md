@@ -26,7 +26,7 @@ waits for that member (`Roster::waits_for`), and a member adds the case that it 
 - Seeds 106 and 169 hung a commit with both standbys full, and passed once that was mended. That proved nothing: a line of debugging had changed their course, and seed 1021 hung later.
   Its trace and that of 106 show the primary slowing commits for a member with no room, and with that alone mended 1021 passes.
 - `Takeover.EndsOnTheChosenMemberThoughAnotherHoldsMore` failed under one timing, and under none of 120 others. One standby did not hear the other for 5 s after a partition. By reading, a simulated dial
-  into a partition is never repeated, and `Peers::deliver` cancels the early redial when the other side is heard. No disk was full. It is not mended.
+  into a partition is never repeated, and `Peers::deliver` cancels the early redial when the other side is heard. No disk was full. [That was the cause](bugs/member_stays_unheard_after_a_partition.md).
 
 **What is left.** A pair cannot mark a seat away, so a large commit that was admitted on a stale report of room stays in one log alone. Three have that gap only until the seat is away.
 Dropping the entry needs proof that it was never committed, which a full house with one suspect seat cannot give.

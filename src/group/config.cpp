@@ -47,6 +47,11 @@ const Member* Config::namesake(const Contact& other) const {
   return named != nullptr ? named : find_by(members, other.fleet_address, &Member::fleet_address);
 }
 
+std::string Config::name_for(MemberId id, const std::string& asked) const {
+  const Member* own = find(id);
+  return own != nullptr && find_by(members, asked, &Member::name) != nullptr ? own->name : asked;
+}
+
 bool Config::has_removed(MemberId id) const { return std::ranges::count(removed, id) != 0; }
 
 bool Config::is_present(MemberId id) const {

@@ -71,6 +71,8 @@ struct Config {
   [[nodiscard]] const Member* find(MemberId id) const;
   // The seat with that one's name, or else its address, or null.
   [[nodiscard]] const Member* namesake(const Contact& other) const;
+  // The name that it asks for, unless it has a seat and another has that name: then its seat's.
+  [[nodiscard]] std::string name_for(MemberId id, const std::string& asked) const;
   [[nodiscard]] bool has(MemberId id) const { return find(id) != nullptr; }
   [[nodiscard]] bool only(MemberId id) const { return members.size() == 1 && has(id); }
   [[nodiscard]] bool has_removed(MemberId id) const;

@@ -84,6 +84,10 @@ bool Core::is_confirmed(const Process& process) const {
   });
 }
 
+bool Core::could_go_alone_unseen(const Member& member) const {
+  return !registry && log.config().present() == 2 && member.seat != Seat::kAway && !member.passed_over;
+}
+
 GroupRow Core::row_of(const Process& process) const {
   const bool own = process.id == self.id;
   const bool confirmed = is_confirmed(process);
@@ -149,6 +153,7 @@ void Core::move_to(const Base& base) {
 
 void Core::tick() {
   review_memory();
+  self.name = log.config().name_for(self.id, asked_name);
   const bool stands =
       std::exchange(synced_before_, log.synced()) == log.synced() && log.synced() < log.last();
   unsynced_for_ = stands ? unsynced_for_ + context.tuning.tick : Duration();

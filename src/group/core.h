@@ -28,6 +28,7 @@ class Core {
   Peers peers;
   std::optional<Registry> registry;  // if there is a coordinator
   Process self;
+  const std::string asked_name = self.name;  // by its operator
 
   // Says nothing while a promise has yet to reach the disk.
   void send(const std::string& address, Content content, Route route = Route::kMain);
@@ -46,6 +47,8 @@ class Core {
   void review_memory();
   // Whether that is committed too.
   [[nodiscard]] bool is_confirmed(const Process& process) const;
+  // Whether a takeover there would need nobody else, not even the coordinator.
+  [[nodiscard]] bool could_go_alone_unseen(const Member& member) const;
   [[nodiscard]] GroupRow row_of(const Process& process) const;
 
   // The next, for that member, whose log must end as this one's does. `done` may be called at once.

@@ -127,10 +127,10 @@ Term Election::own_term_from(Term term) const {
 void Election::take(const HandOver& order) {
   if (order.released != core_.log.term() || core_.unfit()) return;
   order_ = order;
-  // An heir has every entry and is confirmed. So nobody holds more, and it stands at once, without force.
+  // An heir has every entry and is confirmed. So nobody holds more, and it stands at once, as any heir.
   if (order.term != 0) {
     ahead_.reset();
-    if (call_) call_->mandate = std::min(call_->mandate, Mandate::kQuorum);
+    if (call_) call_ = Bid{Mandate::kQuorum};
   }
   released_ = order.released;
   next_poll_ = {};

@@ -31,6 +31,8 @@ class Election {
   // For a takeover: it stands as soon as its promise allows, until it wins or the call is withdrawn.
   void call(Bid bid);
   void withdraw_call();
+  // Whether it waits for votes.
+  [[nodiscard]] bool stands() const { return standing_in_ != 0 && standing_in_ == core_.log.term(); }
   // One that has answered a poll since the call, and holds more than this member.
   [[nodiscard]] const std::optional<Process>& ahead() const { return ahead_; }
 

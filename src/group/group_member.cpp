@@ -336,6 +336,11 @@ void GroupMember::publish_view() {
       engine.serve_nothing(view.trouble.empty() ? "this member is catching up with the primary"
                                                 : view.trouble);
   }
+  if (view.trouble.empty() && core_.self.name != core_.asked_name) {
+    view.trouble =
+        fmt::format("another member is named {}, so this one keeps the name {}; correct its --name",
+                    core_.asked_name, core_.self.name);
+  }
   view.group.takeovers = takeovers_;
   const std::lock_guard lock(view_mutex_);
   view_ = std::move(view);

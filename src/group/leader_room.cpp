@@ -129,4 +129,23 @@ std::string LeaderRoom::short_of_room() const {
   return names;
 }
 
+std::vector<std::string> LeaderRoom::full_members() const {
+  const RoomKeeper& keeper = core_.engine.room();
+  const bool refuses = core_.engine.applier().room().lacks();
+  const uint64_t needed = keeper.needed_by_put() + (refuses ? MemberRoom::kLittleBytes : 0);
+  const auto has_room = [&](MemberId id) {
+    return (id == core_.self.id ? keeper.shares().offer : roster_.others().at(id).room).could_have(needed);
+  };
+  if (!has_room(core_.self.id)) return {core_.self.name};
+  const auto takes_puts = [&](MemberId id) {
+    return std::optional(has_room(id) && !roster_.hindrance(id) ? 1 : 0);
+  };
+  std::vector<std::string> names;
+  if (roster_.by_quorum(takes_puts) == 1) return names;
+  for (const Member& member : log_.config().members) {
+    if (!has_room(member.id)) names.push_back(member.name);
+  }
+  return names;
+}
+
 }  // namespace tidemark::group

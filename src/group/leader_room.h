@@ -18,6 +18,8 @@ class LeaderRoom {
   [[nodiscard]] Index everywhere() const;
   // The standbys for want of whose room it refuses commits, or nothing.
   [[nodiscard]] std::string short_of_room() const;
+  // The members for want of whose room it takes no puts, even if none has been tried, or nothing.
+  [[nodiscard]] std::vector<std::string> full_members() const;
 
  private:
   [[nodiscard]] uint64_t room_for(const Progress& to, Index index, bool adds) const;

@@ -60,12 +60,13 @@ struct Vote {
   static auto fields(auto& v) { return std::tie(v.candidate, v.poll, v.granted, v.stored); }
 };
 
-// The sender was told to take over, but the receiver holds more.
+// The sender was told to take over, but the receiver holds more. It comes at each tick while the order lasts.
 struct StandFor {
   RunId to = 0;
   bool force = false;
+  uint64_t left_ms = 0;  // until the operator is refused
 
-  static auto fields(auto& v) { return std::tie(v.to, v.force); }
+  static auto fields(auto& v) { return std::tie(v.to, v.force, v.left_ms); }
 };
 
 struct Append {

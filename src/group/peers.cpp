@@ -34,9 +34,13 @@ bool Peers::is_greeting(const Message& message) {
 }
 
 void Peers::dial(const std::string& address, Outgoing& out) {
-  out = {.link = context_.fleet.network.dial(address, context_.fleet.loop), .dialled = context_.now()};
+  const bool silent = !out.heard || context_.now() - *out.heard > context_.tuning.silence;
+  out = {.link = context_.fleet.network.dial(address, context_.fleet.loop),
+         .dialled = context_.now(),
+         .blind = silent};
   out.link->start({.opened =
                        [this, &out] {
+                         out.blind = false;
                          // The answer needs a dial of its own, which may take as long as this one.
                          if (out.unanswered_since) out.unanswered_since = context_.now() + out.link->age();
                          if (!out.link->peer().is_primary) out.link.reset();
@@ -126,7 +130,9 @@ void Peers::take(uint64_t serial, const Message& piece) {
 void Peers::deliver(GroupMessage& message) {
   for (const Route route : {Route::kMain, Route::kSide}) {
     const auto out = outgoing_.find({message.from.fleet_address, route});
-    if (out != outgoing_.end()) out->second.unanswered_since.reset();
+    if (out == outgoing_.end()) continue;
+    out->second.heard = context_.now();
+    if (!out->second.blind) out->second.unanswered_since.reset();
   }
   received_(message);
 }

@@ -50,6 +50,9 @@ class Peers {
     Instant dialled;
     Instant used;
     std::optional<Instant> unanswered_since;
+    std::optional<Instant> heard;  // that member, since the dial
+    // It was dialled while that member was silent, and has not opened, so it may have gone into a partition.
+    bool blind = false;
     std::list<Unsent> queue;
     size_t queued_bytes = 0;
   };

@@ -66,6 +66,11 @@ std::optional<Victory> judge_votes(const Config& config, const Process& candidat
 }
 
 std::optional<Config> step_to_confirm(const Config& config, const Process& process) {
+  if (std::string name = config.name_for(process.id, process.name); name != process.name) {
+    Process named = process;
+    named.name = std::move(name);
+    return step_to_confirm(config, named);
+  }
   const Member* member = config.find(process.id);
   const bool counted = member != nullptr && counts(*member, process);
   // A trusted process needs no confirmation, but may have moved.

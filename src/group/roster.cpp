@@ -57,8 +57,9 @@ Progress& Roster::turn_to(const Process& process) {
 
 void Roster::forget_those_gone() {
   std::erase_if(others_, [&](const auto& each) {
-    // One that is being removed is told so.
+    // One that is being removed is told so, as is one whose name another has got first.
     return !log_.config().has(each.first) && (core_.context.now() - each.second.heard > tuning_.patience ||
+                                              log_.config().namesake(each.second.member) != nullptr ||
                                               core_.decided_config().has_removed(each.first));
   });
 }
@@ -143,6 +144,13 @@ bool Roster::outgrown(const Progress& other) const {
   const bool full = other.trouble && other.trouble->code() == Code::kNoSpace;
   return !other.probing && lacking > core_.engine.files().most_urgent_bytes() / 2 &&
          (full || !other.room.could_have(log_.bytes_between(other.next - 1, log_.last())));
+}
+
+bool Roster::cramped(const Progress& other) const {
+  const uint64_t own = core_.engine.applier().room().own();
+  const uint64_t needed = core_.engine.room().needed_by_put();
+  const uint64_t least = own > needed ? needed : 0;
+  return !other.room.could_have(least + std::min(MemberRoom::kLittleBytes, (own - least) / 2));
 }
 
 bool Roster::could_elect() const {

@@ -59,6 +59,7 @@ class Roster {
   [[nodiscard]] bool alone() const { return alone_ == Alone::kYes; }
   // It will, once the coordinator has recorded its opening entry.
   [[nodiscard]] bool awaits_record() const { return alone_ == Alone::kOnceRecorded; }
+  [[nodiscard]] bool goes_alone() const { return alone() || awaits_record(); }
   void review_alone();
 
   // The highest value that a quorum has, or nothing. `value_of` takes a MemberId, and gives an optional.
@@ -88,6 +89,8 @@ class Roster {
   [[nodiscard]] bool waits_for(MemberId id) const;
   // Whether it has no room for what it lacks, even with the room that it has set aside.
   [[nodiscard]] bool outgrown(const Progress& other) const;
+  // Whether its disk would soon stop puts for which this member has room.
+  [[nodiscard]] bool cramped(const Progress& other) const;
   // Whether a quorum could vote if this member stepped down.
   [[nodiscard]] bool could_elect() const;
 

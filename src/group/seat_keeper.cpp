@@ -49,15 +49,14 @@ std::optional<Config> SeatKeeper::confirming_step() const {
     return next && roster_.could_commit(*next) ? next : std::nullopt;
   };
   if (auto next = step_for(core_.self)) return next;
-  const bool may_grow = !roster_.alone() && !roster_.awaits_record();
-  // One whose disk is all but full would stop the commits that a takeover has let go on.
-  const uint64_t least_room = std::min(MemberRoom::kLittleBytes, core_.engine.applier().room().own() / 2);
+  const bool may_grow = !roster_.goes_alone();
   for (const bool present : {true, false}) {
     for (const auto& [id, other] : roster_.others()) {
       if (config.is_present(id) != present || !roster_.close_behind(other) || roster_.outgrown(other))
         continue;
       if (!config.has(id) && !(may_grow && other.fit)) continue;
-      if (roster_.alone() && !other.room.could_have(least_room)) continue;
+      // It would stop the commits that a takeover has let go on.
+      if (roster_.goes_alone() && roster_.cramped(other)) continue;
       if (auto next = step_for(other.member)) return next;
     }
   }
@@ -65,7 +64,7 @@ std::optional<Config> SeatKeeper::confirming_step() const {
 }
 
 std::optional<Config> SeatKeeper::away_step() const {
-  if (roster_.alone() || roster_.awaits_record()) return std::nullopt;
+  if (roster_.goes_alone()) return std::nullopt;
   for (const Member& member : log_.config().members) {
     // With trusted disks a majority never needs a full house, and may need this one when it returns.
     if (member.id == core_.self.id || (core_.context.trust_disk && member.seat == Seat::kConfirmed)) continue;

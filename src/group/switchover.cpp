@@ -5,18 +5,25 @@
 namespace tidemark::group {
 
 void Switchover::begin(const std::string& name, Done<std::string> done) {
+  // The later wish holds.
+  if (core_.context.now() < std::exchange(insist_until_, {}) && !holds_commits()) successor_.reset();
+  try_until(core_.context.now() + core_.context.tuning.patience, name, std::move(done));
+}
+
+void Switchover::try_until(Instant until, const std::string& name, Done<std::string> done) {
   if (name == core_.self.name) return done(name);
   if (successor_) return done(std::unexpected(Error(Code::kInvalid, "a switchover is under way")));
   successor_ = std::make_shared<Successor>(Contact(), 0, std::move(done));
   name_ = name;
-  choose_by_ = core_.context.now() + core_.context.tuning.patience;
+  choose_by_ = until;
   choose_successor();
 }
 
 void Switchover::insist_on(const std::string& name, Instant until) {
-  insisted_on_ = name;
+  if (successor_) return;
+  name_ = name;
   insist_until_ = until;
-  begin(name);
+  try_until(until, name, [](const std::expected<std::string, Error>& /*successor*/) {});
 }
 
 void Switchover::end(const Error& why) {
@@ -73,7 +80,7 @@ void Switchover::pass_on_if_behind() {
 }
 
 void Switchover::tick() {
-  if (!successor_ && core_.context.now() < insist_until_) return begin(insisted_on_);
+  if (!successor_ && core_.context.now() < insist_until_) return insist_on(name_, insist_until_);
   if (!successor_) return pass_on_if_behind();
   if (successor_->member.id != 0 && !roster_.confirmed(successor_->member.id)) {
     resume_();

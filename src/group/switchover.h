@@ -34,6 +34,7 @@ class Switchover {
   [[nodiscard]] const Process* heir(const std::string& name = {}) const;
 
  private:
+  void try_until(Instant until, const std::string& name, Done<std::string> done);
   void choose_successor();
   void pass_on_if_behind();
 
@@ -46,7 +47,6 @@ class Switchover {
   std::string name_;  // that was asked for
   Instant choose_by_;
   Instant hand_over_by_;
-  std::string insisted_on_;
   Instant insist_until_;
 };
 

@@ -18,9 +18,41 @@ void Takeover::begin(bool force, Done<void> done) {
 }
 
 void Takeover::take(const Process& from, const StandFor& request) {
-  if (order_ || request.to != core_.self.run) return;
-  order_ = {.force = request.force, .on_behalf_of = from.name, .given = core_.context.now()};
-  election_.call({mandate_of(request.force)});
+  if (request.to != core_.self.run) return;
+  const Instant now = core_.context.now();
+  if (!order_) {
+    order_ = {.force = request.force, .on_behalf_of = from.name, .given = now};
+    election_.call({mandate_of(request.force)});
+  }
+  if (order_->on_behalf_of != from.name || order_->force != request.force) return;
+  order_->repeated = now;
+  order_->ends = now + from_millis(request.left_ms);
+}
+
+// Or an order that was passed on would outlast the operator's, and trust a disk that has gone back since.
+// Force waits longer than this before it stands, so requests that lay in a queue do nothing.
+bool Takeover::has_lapsed(const Order& order) const {
+  return !order.done && !election_.stands() &&
+         core_.context.now() - order.repeated > core_.context.tuning.silence / 2;
+}
+
+// A standby that syncs, but has no room for puts, stops commits as one that is down does.
+bool Takeover::should_leave_standby(const Roster& roster) const {
+  const Config& config = core_.log.config();
+  return config.present() == 2 && !roster.goes_alone() &&
+         std::ranges::any_of(roster.others(), [&](const auto& each) {
+           return config.is_present(each.first) && roster.cramped(each.second);
+         });
+}
+
+void Takeover::finish(Leader& leader, const Order& order) {
+  if (!order.done) leader.switchover().insist_on(order.on_behalf_of, order.ends);
+  const std::vector<std::string> full = leader.room().full_members();
+  if (full.empty()) return end({});
+  end(std::unexpected(Error(
+      Code::kNoSpace, fmt::format("this member is the primary, but refuses commits that add data, for want "
+                                  "of room on the disks of {}; free some, or delete data",
+                                  fmt::join(full, ", ")))));
 }
 
 void Takeover::end(std::expected<void, Error> result) {
@@ -38,12 +70,11 @@ void Takeover::tick_as_primary(Leader& leader) {
     leader.append({});
     order_->proof = core_.log_end();
   }
-  if (!refusal && core_.applied() >= order_->proof.index && !core_.engine.stands_by()) {
-    if (!order_->on_behalf_of.empty())
-      leader.switchover().insist_on(order_->on_behalf_of, order_->given + 2 * patience);
-    return end({});
-  }
   const bool has_won = roster.began() > order_->given;
+  const bool leaves_standby = ordered() && !has_won && waited <= patience && should_leave_standby(roster);
+  if (!refusal && !leaves_standby && core_.applied() >= order_->proof.index && !core_.engine.stands_by())
+    return finish(leader, *order_);
+  if (refusal && !has_won && has_lapsed(*order_)) return end({});
   if (refusal && !has_won && waited > patience) return refuse(why_not(*order_));
   if (waited > 4 * patience) {
     return end(std::unexpected(
@@ -51,13 +82,12 @@ void Takeover::tick_as_primary(Leader& leader) {
                                           refusal ? refusal->what() : "see `tidemark status`"))));
   }
   // Last, since it may step down.
-  if (!roster.can_commit() && !roster.awaits_record()) election_.tick(true);
+  if (leaves_standby || (!roster.can_commit() && !roster.awaits_record())) election_.tick(true);
 }
 
 void Takeover::tick_as_standby(const Contact* primary) {
   if (!order_) return;
-  // Or an order that was passed on would outlast the operator's, and trust a disk that has gone back since.
-  if (primary != nullptr && !order_->done) return end({});
+  if (has_lapsed(*order_)) return end({});
   const GroupTuning& tuning = core_.context.tuning;
   const Duration waited = core_.context.now() - order_->given;
   // One that has just lost its quorum asks for promises a little longer.
@@ -72,7 +102,8 @@ void Takeover::tick_as_standby(const Contact* primary) {
   if (!ahead || primary != nullptr || !order_->done || waited < tuning.silence) return;
   if (!core_.log.config().is_present(core_.self.id)) return;
   order_->passed_on = true;
-  core_.send(ahead->fleet_address, StandFor{ahead->run, order_->force});
+  core_.send(ahead->fleet_address,
+             StandFor{ahead->run, order_->force, to_millis(2 * tuning.patience - waited)});
 }
 
 std::string Takeover::why_not(const Order& order) const {
@@ -87,7 +118,7 @@ std::string Takeover::why_not(const Order& order) const {
   if (names.empty()) return "too few members can sync; see `tidemark status` on each";
   return fmt::format("{}this member cannot tell that it has every commit without {}; {}",
                      order.force ? "even if no disk went back, " : "", fmt::join(names, ", "),
-                     way_out(core_, core_.heard_lately()));
+                     way_out(core_, core_.heard_lately(), true));
 }
 
 }  // namespace tidemark::group

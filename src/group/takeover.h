@@ -25,10 +25,15 @@ class Takeover {
     Done<void> done;  // none if it stands for another
     std::string on_behalf_of;
     Instant given;
+    Instant repeated;        // by the other
+    Instant ends;            // for the other
     bool passed_on = false;  // to one that holds more
     Place proof;             // an entry whose commit shows that it leads
   };
 
+  [[nodiscard]] bool has_lapsed(const Order& order) const;
+  [[nodiscard]] bool should_leave_standby(const Roster& roster) const;
+  void finish(Leader& leader, const Order& order);
   [[nodiscard]] std::string why_not(const Order& order) const;
   void end(std::expected<void, Error> result);
   void refuse(std::string why) { end(std::unexpected(Error(Code::kReadOnly, std::move(why)))); }

@@ -13,7 +13,21 @@ std::vector<std::string> awaited(const Core& core) {
   return names;
 }
 
-std::string way_out(const Core& core, const Voters& able) {
+namespace {
+
+// The silent one of two, if it could have gone on alone and this member not know. Otherwise null.
+const Member* possible_successor(const Core& core) {
+  const Config& config = core.log.config();
+  const Voters heard = core.heard_lately();
+  const auto other = std::ranges::find_if(config.members, [&](const Member& member) {
+    return !heard.contains(member.id) && core.could_go_alone_unseen(member);
+  });
+  return other == config.members.end() ? nullptr : &*other;
+}
+
+}  // namespace
+
+std::string way_out(const Core& core, const Voters& able, bool ordered) {
   for (const Mandate mandate : {Mandate::kQuorum, Mandate::kForce}) {
     const auto wins = [&](const Process& candidate) {
       if (candidate.id == core.self.id && core.lacks_commits()) return false;
@@ -25,6 +39,17 @@ std::string way_out(const Core& core, const Voters& able) {
     const std::string where = wins(core.self) ? "this member" : other->second.name;
     if (mandate == Mandate::kQuorum)
       return fmt::format("bring a member back, or run `tidemark takeover` on {} and no other", where);
+    if (const Member* missing = possible_successor(core)) {
+      const std::string otherwise =
+          ordered
+              ? fmt::format(
+                    "run `tidemark takeover --force` on {} only if you know that it never did, and "
+                    "that no member that runs is a clone or was rolled back",
+                    where)
+              : "if it is lost for good, see 'Take over after a restart' in the manual before any takeover";
+      return fmt::format("bring {} back, since it may have taken over and made commits of its own; {}",
+                         missing->name, otherwise);
+    }
     return fmt::format(
         "bring a member back, or if none that is missing has gone on alone, and none that runs is a clone or "
         "was rolled back, run `tidemark takeover --force` on {} and no other",

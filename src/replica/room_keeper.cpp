@@ -81,4 +81,9 @@ std::optional<uint64_t> RoomKeeper::file_system_bytes() const {
   return facts_.disk.file_system;
 }
 
+uint64_t RoomKeeper::needed_by_put() const {
+  const std::lock_guard lock(mutex_);
+  return facts_.disk.reserve + StoreRoom::as_entry(StoreRoom::Use::kAdds, 0);
+}
+
 }  // namespace tidemark

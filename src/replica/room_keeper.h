@@ -26,6 +26,8 @@ class RoomKeeper {
   // As last measured.
   [[nodiscard]] RoomShares shares() const;
   [[nodiscard]] std::optional<uint64_t> file_system_bytes() const;
+  // The room that the smallest put needs in a group, on this disk and on a quorum's.
+  [[nodiscard]] uint64_t needed_by_put() const;
 
  private:
   [[nodiscard]] RoomWish wish() const;

@@ -18,6 +18,30 @@ class Takeover : public Group {
     const auto taken = take_over(machine, force);
     return !taken && taken.error().code() == Code::kReadOnly ? taken.error().what() : "not refused";
   }
+
+  // Of three. Returns that standby, which has restarted, and the other.
+  static std::pair<Machine*, Machine*> lose_primary_with_one_standby_behind(Region& region) {
+    Machine& old = *region.primary();
+    const std::vector<Machine*> standbys = region.standbys();
+    region.stop(*standbys.front(), Stop::kKill);
+    region.run_for(1s);
+    region.stop(old, Stop::kPowerLoss);
+    region.start(*standbys.front());
+    region.run_for(2s);
+    return {standbys.front(), standbys.back()};
+  }
+
+  static void leave_no_room_for_puts(Region& region, const std::vector<Machine*>& machines) {
+    region.converge();
+    for (Machine* machine : machines) machine->disk.set_capacity(machine->disk.bytes_in_use() + (256 << 10));
+    region.run_for(3s);
+  }
+
+  CommitResult put_on(Machine& machine) {
+    Commit commit;
+    commit.put("berth", machine.name);
+    return send(machine, commit);
+  }
 };
 
 TEST_F(Takeover, ChangesNothingInASoundGroup) {
@@ -92,6 +116,102 @@ TEST_F(Takeover, EndsOnTheChosenMemberThoughTheFirstSwitchoverFails) {
   ASSERT_TRUE(cut);
   EXPECT_EQ(region.primary(), &behind);
   region.converge();
+}
+
+// The third seat is away by then, so the heir could go on alone.
+TEST_F(Takeover, PassesNobodyOverWhenItIsHandedBack) {
+  settings.members = 3;
+  settings.etcd = true;
+  Region& region = begin();
+  const auto [behind, ahead] = lose_primary_with_one_standby_behind(region);
+  std::optional<bool> taken;
+  behind->node()->takeover(true, [&](const auto& result) { taken = result.has_value(); });
+  ASSERT_TRUE(region.run_until([&] { return region.primary() == ahead; }));
+  region.coordinator.down = true;
+  region.run_for(6s);
+  region.coordinator.down = false;
+  EXPECT_FALSE(region.run_until([&] { return !row_of(*ahead, *ahead).counts; }, 3s));
+  region.run_for(5s);
+  EXPECT_EQ(taken, true);
+}
+
+TEST_F(Takeover, ThatWasRefusedIsNotCarriedOutByAMemberThatWakesLater) {
+  settings.members = 3;
+  Region& region = begin();
+  const auto [behind, ahead] = lose_primary_with_one_standby_behind(region);
+  region.scheduler.after(500ms, [&] { ahead->pause_for(12s); });
+  EXPECT_FALSE(take_over(*behind, true));
+  EXPECT_FALSE(region.commits_within(20s));
+}
+
+TEST_F(Takeover, ThatIsStillToBeHandedBackYieldsToASwitchover) {
+  settings.members = 3;
+  settings.etcd = true;
+  Region& region = begin();
+  const auto [behind, ahead] = lose_primary_with_one_standby_behind(region);
+  behind->node()->takeover(true, [](const auto& /*result*/) {});
+  ASSERT_TRUE(region.run_until([&] { return region.primary() == ahead; }));
+  region.coordinator.down = true;
+  region.run_for(1s);
+  EXPECT_TRUE(
+      await<std::string>([&](auto done) { ahead->node()->switchover(ahead->name, std::move(done)); }));
+  region.coordinator.down = false;
+  region.run_for(15s);
+  EXPECT_EQ(region.primary(), ahead);
+}
+
+// Whichever is heard first, the other's dial went into the partition.
+TEST_F(Takeover, IsNotNeededSoonAfterAPartitionEnds) {
+  Region& region = begin();
+  for (Duration outage = 3s; outage < 4500ms; outage += 100ms) {
+    region.network.isolate(region.standbys().front()->name);
+    region.run_for(outage);
+    region.network.heal();
+    EXPECT_TRUE(region.run_until([&] { return group_of(*region.primary()).has_majority; }, 2s));
+    goes_on();
+  }
+}
+
+TEST_F(Takeover, LetsAPrimaryGoOnWithoutAStandbyThatHasNoRoomForPuts) {
+  for (const bool force : {false, true}) {
+    Region& region = begin();
+    Machine& primary = *region.primary();
+    Machine& standby = *region.standbys().front();
+    leave_no_room_for_puts(region, {&standby});
+    ASSERT_TRUE(put_on(primary).error);
+    EXPECT_TRUE(take_over(primary, force));
+    for (int second = 0; second < 10; ++second, region.run_for(1s)) EXPECT_FALSE(put_on(primary).error);
+    standby.disk.set_capacity(uint64_t{1} << 40);
+    become_whole();
+  }
+}
+
+TEST_F(Takeover, FailsWhereItCannotMakeRoomForPuts) {
+  settings.members = 3;
+  Region& region = begin();
+  leave_no_room_for_puts(region, region.standbys());
+  const auto taken = take_over(*region.primary());
+  ASSERT_FALSE(taken);
+  EXPECT_EQ(taken.error().code(), Code::kNoSpace);
+  EXPECT_THAT(taken.error().what(), HasSubstr(region.standbys().front()->name));
+  EXPECT_TRUE(put_on(*region.primary()).error);
+}
+
+TEST_F(Takeover, ByForceIsNotAdvisedToOneThatMayHaveBeenPassedOver) {
+  Region& region = begin();
+  Machine& old = *region.primary();
+  Machine& heir = *region.standbys().front();
+  region.stop(old, Stop::kPowerLoss);
+  ASSERT_TRUE(take_over(heir));
+  ASSERT_TRUE(region.commits_within(5s));
+  region.network.isolate(old.name);
+  region.start(old);
+  region.restart(heir, Stop::kKill, 10ms);
+  region.run_for(10s);
+  EXPECT_THAT(old.status().state_reason, HasSubstr("may have taken over"));
+  EXPECT_THAT(old.status().state_reason, Not(HasSubstr("--force")));
+  EXPECT_THAT(refusal(old, false), HasSubstr("only if you know that it never did"));
+  EXPECT_THAT(heir.status().state_reason, HasSubstr("takeover --force"));
 }
 
 TEST_F(Takeover, ByForceLetsAPrimaryGoOnWithAStandbyThatHasRestarted) {

@@ -66,8 +66,8 @@ RARE_BUGS = {
     "force outlasts its command": (
         "Seats.ForceTrustsTheDisksOnlyOnce",
         "takeover.cpp",
-        "primary != nullptr && !order_->done",
-        "false",
+        "if (has_lapsed(*order_))",
+        "if (false)",
     ),
     "an emptied member answers no standby": (
         "Seats.AnEmptiedMemberIsFoundAlthoughEtcdHasForgottenTheGroup",
