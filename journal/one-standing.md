@@ -27,3 +27,11 @@ It walks every life of a follower in a world of five versions, one promotion and
 - `given_up` seemed to serve only the proofs of promotion. It also kept a jump under a slow clock above what a restored follower had shown. `spent` does that now.
 - The count of copies was written at a moved node's former path only by the process that saw the move. `restore` opens the witness twice, so that was lost, as it had been by any restart.
 - Skips had been rare, and two repairs gave up at one: rebuilding a lost page from the log, and making a lost epoch record again. Both cross skips now.
+
+## A new restore id after every restart over a jump
+
+The limit above was a choice: it spared some followers a needless restore id, and gave others a wrong answer. A needless id costs clients a cache, and no
+snapshot. So the rule is now the one that can be proved. What a primary from before the jump calls current bounds all that the follower showed before this run, and
+if the jump keeps that version, the id stays. In every other case it is new, for the promoted node too, whose disk may have gone back like any other.
+
+That deleted a state (`kUnvouched`), the promotion's own rule, and the exhaustive test's one excuse.

@@ -222,7 +222,7 @@ outcomes that a script rules out are **loss** of an acknowledged commit, a **for
 | `refused_promote_converts_a_witness` | A refused command on files of 0.2.0 | They stay usable | Stays. |
 | `old-disks/moved_node_inherits_a_copy_count` | The heir is moved into the primary's place | A false fence | Stays. |
 | `group/follower_with_abandoned_commits_joins` | A follower with abandoned commits becomes a member | Restore id | Stays. |
-| `former_primary_takes_a_needless_restore_id` | The old primary restarts as a follower | Restore id | Stays. |
+| `former_primary_restarts_before_it_rejoins` | The old primary restarts as a follower | Restore id | Stays. |
 | `promoted_primary_tells_of_a_false_rollback` | A kill in the roll call | Restore id | Stays. |
 | `old-disks/failback_hides_a_rollback` | A follower is rolled back during a failback | Restore id | Stays. |
 | `old-disks/promotion_hides_a_rollback` | During a promotion | Restore id | Stays. |

@@ -45,3 +45,26 @@ A version that the successor never sees can be given out again, once it has made
 Only a follower that it knew, and that has all that it knew any follower to have. A ship that has been away for a week says nothing of yesterday.
 The choice waits for the first commit, so starting a primary a little before its followers costs no skip. A primary that never had a
 follower does not skip, since every restart of every small installation would.
+
+## Nobody counts as reached
+
+That rule let a follower's word permit: one that had missed the lost commits too kept the primary from skipping. A primary with no follower
+never skipped. Both gave versions out twice (`old-disks/rolled_back_primary_trusts_a_follower`).
+
+| Option | Verdict |
+|---|---|
+| **Skip at every start** | Chosen. It deletes the rule above. I expected dozens of tests to count versions across a restart, and seven of the replica's and the fleet's did. |
+| The first start too | No. The quick start, and any program written from it, takes a new database's first commit for version 2. A first start counts as new only for an hour after `init`, so an image of a fresh machine skips. Within that hour this is a choice, and no limit of information. |
+| A random skip, which needs no clock | No. The lower of two runs grows into the higher, so it turns a sure case into a likely one. At 2^37 a start, 65,000 starts use up all versions. |
+| The clock's skip plus a random one | No, for the first of those reasons. |
+
+So a clock that goes back with the disk is a limit: the two runs then differ in nothing that could order them.
+
+An epoch's 20 random bits mattered while two runs from one snapshot could both go on without a skip, and so share versions. Now they share one only
+under that limit. A machine that is resumed with its memory keeps its very epoch, so more bits would not remove the limit.
+
+## A replaced primary's numbers
+
+Its skip lands anywhere between its last version and the clock, by when it starts. To be clear of that, the successor would have to keep its versions
+at the clock for ever, where the next replaced primary's skip would land. Jumps that leave room only delay the meeting. Sets of numbers that are
+disjoint for ever must be handed out in advance, which rival promotions cannot do. It is part of the limit for a primary that is cut off.

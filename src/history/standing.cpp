@@ -70,8 +70,6 @@ Standing::State Standing::state() const {
   switch (record_.doubt) {
     case Doubt::kNone:
       return State::kSure;
-    case Doubt::kUnvouched:
-      return State::kUnvouched;
     case Doubt::kWasBehind:
       return State::kWasBehind;
     case Doubt::kWasPrimary:
@@ -191,16 +189,13 @@ void Standing::take(const event::Settled& settled) {
   if (!serves()) {
     if (as_follower({.data = current, .asking = asking}).action != Start::kServe) return;
     run_.opened_at = run_.promised.version;
-    if (has_readers && !voucher_covers(*current)) {
-      if (record_.unvouched_served == 0) record_.unvouched_served = current->version();
-      if (record_.doubt == Doubt::kNone) record_.doubt = Doubt::kUnvouched;
-    }
+    if (has_readers && !voucher_covers(*current) && record_.unvouched_served == 0)
+      record_.unvouched_served = current->version();
   }
   if (!run_.vouched) return;
   // The voucher's restore id is durable by now. This must be too, before the primary's note moves on.
   record_.unvouched_start = record_.unvouched_served = 0;
-  if (current->explains(*run_.vouched) || (record_.doubt == Doubt::kUnvouched && voucher_covers(*current)))
-    record_.doubt = Doubt::kNone;
+  if (current->explains(*run_.vouched)) record_.doubt = Doubt::kNone;
 }
 
 void Standing::take(const event::TookNewId& took) { record_.node_id = took.id; }

@@ -8,10 +8,9 @@
 //        v                              v FollowerStarted
 //   kNeedsVoucher <---- old data --- kWasPrimary
 //        |                              |
-//        '--------- caught up ----------+----> kSure ---- serves unvouched ----> kUnvouched
-//                                       |      |   ^                              |    |
-//                                       |      |   '---------- Vouched -----------'    |
-//                                 kWasBehind <-+------ old data, or a later note ------'
+//        '--------- caught up ----------+----> kSure
+//                                       |        |
+//                                  kWasBehind <--' old data, or a later note
 //
 // "Caught up" is with the version that a voucher calls current. From any state, FoundCopied leads to kCopied,
 // and Restored to kLeading or kSure. A follower leaves kCopied by itself, as one with old data and under a
@@ -91,7 +90,6 @@ class Standing {
     kCut,  // it has given up data, and no restore has finished since
     // A follower's, by its Doubt. The first is the library's too.
     kSure,
-    kUnvouched,
     kWasBehind,
     kWasPrimary,
     kNeedsVoucher,
@@ -109,8 +107,6 @@ class Standing {
   [[nodiscard]] bool was_follower() const { return known_ && !record_.primary; }
   // All zeros in kUnknown, but for the database.
   [[nodiscard]] const WitnessRecord& record() const { return record_; }
-  // Whether this data is sure to have every version that the node has shown.
-  [[nodiscard]] bool has_all_shown(const std::optional<Position>& data) const;
   // That it knows to have been given out, or that may have been.
   [[nodiscard]] Version highest_version() const;
 
@@ -124,8 +120,10 @@ class Standing {
   [[nodiscard]] bool same_directory(uint64_t key_stamp) const;
   // For a primary whose last version is this one.
   [[nodiscard]] std::optional<Skip> skip_after(Version version) const;
-  // Likewise, if it knew followers and has heard from none. It made that version at `made_ms`.
-  [[nodiscard]] Skip skip_unheard(Version version, uint64_t made_ms, Draw draw) const;
+  // Likewise, for the first commit of a lone primary's run. It made that version at `made_ms`.
+  [[nodiscard]] Skip skip_at_start(Version version, uint64_t made_ms, Draw draw) const;
+  // Whether a start now is the first of a database that was just made, which alone skips nothing.
+  [[nodiscard]] bool is_new(Version version, uint64_t made_ms, uint64_t now_ms) const;
   // For a library that as_library() lets serve.
   [[nodiscard]] std::optional<Skip> skip_in_library(const LibraryFacts& facts) const;
 

@@ -32,10 +32,6 @@ StartDecision without_witness(const PrimaryFacts& facts) {
 
 }  // namespace
 
-bool Standing::has_all_shown(const std::optional<Position>& data) const {
-  return doubt_with(data) == Doubt::kNone;
-}
-
 Version Standing::highest_version() const {
   return std::max({record_.shown.version, record_.fenced_by, record_.spent});
 }
@@ -47,9 +43,12 @@ bool Standing::voucher_covers(const Position& data) const {
 
 bool Standing::may_leave_history(const Position& target) const {
   if (target.lineage->abandons(run_.promised)) return true;
-  // Whatever it showed beyond a witness that was lost or old may lie in the jump's gap.
-  const bool knows_last_shown = record_.doubt == Doubt::kNone || record_.doubt == Doubt::kWasPrimary;
-  return !knows_last_shown && !run_.promised.none() && target.lineage->latest_jump() > run_.promised.version;
+  const Version jump = target.lineage->latest_jump();
+  if (jump <= run_.promised.version) return false;
+  // Its disk may have gone back before this run, and what it showed may lie in the jump's gap. Only a primary
+  // from before the jump can bound that, by what it called current.
+  return !run_.vouched || !target.includes(*run_.vouched) ||
+         target.lineage->latest_jump(run_.vouched->version) > run_.promised.version;
 }
 
 StartDecision Standing::as_follower(const FollowerFacts& facts) const {
@@ -65,7 +64,7 @@ StartDecision Standing::as_follower(const FollowerFacts& facts) const {
                         lacks_shown(facts.data, run_.promised))};
   }
   // Data that was replaced goes all the way if it can, since its witness may be old too.
-  const bool doubted = state() != State::kSure && state() != State::kUnvouched;
+  const bool doubted = state() != State::kSure;
   if (doubted && run_.vouched && !facts.data->includes(*run_.vouched))
     return {Start::kLoad, fmt::format("this follower is catching up to version {}", run_.vouched->version)};
   if (doubted && state() != State::kWasBehind && !run_.vouched) {
@@ -133,7 +132,7 @@ std::optional<Skip> Standing::skip_after(Version version) const {
 // Its volume may have been rolled back, and the run that it forgot has then given out at most a version a
 // microsecond, as a jump assumes too. Counting from its own version, and not from 1970, mostly keeps a
 // replaced primary below its successor's jump.
-Skip Standing::skip_unheard(Version version, uint64_t made_ms, Draw draw) const {
+Skip Standing::skip_at_start(Version version, uint64_t made_ms, Draw draw) const {
   constexpr uint64_t kWithoutClock = uint64_t{1} << 36;
   const uint64_t now_ms = draw.unix_micros / 1000;
   const bool sane = now_ms > made_ms && version + (now_ms - made_ms) * 1000 < kVersionLimit / 2;
@@ -143,6 +142,13 @@ Skip Standing::skip_unheard(Version version, uint64_t made_ms, Draw draw) const 
   // then.
   const Version most = owed.up_to < draw.unix_micros ? draw.unix_micros : kVersionLimit;
   return {std::max(version + count, std::min(owed.up_to + count, most)), owed.forgets_ids};
+}
+
+// So that a new database counts from 2. A snapshot from before its first start passes for one, but not for
+// long.
+bool Standing::is_new(Version version, uint64_t made_ms, uint64_t now_ms) const {
+  constexpr uint64_t kNewForMs = 3'600'000;
+  return version == 1 && record_.key_stamp == 0 && record_.log_end == 0 && now_ms < made_ms + kNewForMs;
 }
 
 std::optional<Skip> Standing::skip_in_library(const LibraryFacts& facts) const {

@@ -14,7 +14,6 @@ enum class Doubt : uint8_t {
   kNeedsVoucher = 1,  // `shown` may be far too low, so only the primary can say what is safe
   kWasBehind = 2,     // the data was once an old one, so the witness may be too
   kWasPrimary = 3,    // `shown` is exact, but other nodes may never have it, so it too needs a voucher
-  kUnvouched = 4,     // it has served without a voucher, which alone tells a rolled-back volume
 };
 
 constexpr bool needs_voucher(Doubt doubt) {

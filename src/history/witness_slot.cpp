@@ -49,10 +49,8 @@ std::optional<WitnessSlot> WitnessSlot::decode(Bytes bytes, const Path& file) {
   get(slot.canary.stamp, record.log_end, record.key_stamp, record.copied, record.spent_answers, FirstUnused(),
       given_up, slot.copies, SecondUnused(), slot.tallied);
   get(slot.canary.identity, slot.closed, slot.count_owed);
-  // Up to 0.3.0, what a restored follower gave up had a field of its own, and this doubt had no value.
+  // Up to 0.3.0, what a restored follower gave up had a field of its own.
   if (!record.primary) record.spent = std::max(record.spent, given_up.version);
-  if (!record.primary && record.doubt == Doubt::kNone && record.unvouched_served != 0)
-    record.doubt = Doubt::kUnvouched;
   return slot;
 }
 

@@ -28,9 +28,14 @@ class Succession {
     const Approval approval = approve(inspect(), inspect);
     keep_list();
     const Promoted promoted = promote_directory(fleet_.environment, replica_, key_, approval);
-    if (const std::string untold = ask_again(promoted.jump).names_of_unheard(); !untold.empty())
-      spdlog::warn("{} could not be told of the promotion, so start this node soon", untold);
-    return result(promoted);
+    Succeeded done = result(promoted);
+    Findings told = ask_again(promoted.jump);
+    if (const std::string untold = told.names_of_unheard(); !untold.empty())
+      spdlog::warn("{} may not know of the promotion, so start this node soon", untold);
+    // One that has only called now is no longer unheard.
+    findings_.add(std::move(told));
+    done.unheard = findings_.names_of_unheard();
+    return done;
   }
 
   Succeeded restore() {

@@ -108,6 +108,18 @@ class Disk:
         finally:
             sh("fsfreeze", "-u", self.root)
 
+    def snapshot(self):
+        """Returns a function that rolls the volume back to now, block by block. Stop its node first."""
+        with self.frozen():
+            sh("cp", "--sparse=always", self.image, self.image + ".snapshot")
+
+        def roll_back():
+            sh("umount", self.root)
+            sh("cp", "--sparse=always", "--remove-destination", self.image + ".snapshot", self.image)
+            sh("mount", "-o", "loop", self.image, self.root)
+
+        return roll_back
+
     def power_loss(self, node):
         """Drops all that was not synced."""
         import rig

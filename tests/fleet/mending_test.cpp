@@ -142,7 +142,7 @@ TEST_F(Mend, APageThatReplayNeedsComesFromAFollowerThatIsPastIt) {
   // No record was lost, so neither was any id.
   for (const int number : {1000, 50}) EXPECT_EQ(send(numbered(number)).version, versions[number]);
   commit(1001, 1002);
-  EXPECT_EQ(versions[1001], versions[99] + 1);
+  EXPECT_GT(versions[1001], versions[99]);
   expect_whole();
 }
 
@@ -166,7 +166,7 @@ TEST_F(Mend, ACommitInTheHoleIsNotRunAgainWhenItIsResent) {
   ASSERT_TRUE(serves());
   EXPECT_EQ(send(numbered(10, versions[9])).error.value().code(), Code::kUnknown);
   for (const int number : {9, 11}) EXPECT_EQ(send(numbered(number)).version, versions[number]);
-  EXPECT_EQ(send(numbered(30, versions[11])).version, versions[19] + 1);
+  EXPECT_GT(send(numbered(30, versions[11])).version, versions[19]);
 }
 
 TEST_F(Mend, ItWaitsForTheFollowerThatHasTheHoleAndSaysSo) {
@@ -348,7 +348,7 @@ TEST_F(Mend, SoIsOneThatSkipped) {
   expect_whole();
 }
 
-TEST_F(Mend, APrimarySkipsOnlyIfNoFollowerHasCalledByItsFirstCommitAndKeepsItsIds) {
+TEST_F(Mend, APrimarySkipsAtEveryStartAndKeepsItsIds) {
   const Version last = commit(0, 2);
   ship_stops_here();
   kill();
@@ -363,7 +363,7 @@ TEST_F(Mend, APrimarySkipsOnlyIfNoFollowerHasCalledByItsFirstCommitAndKeepsItsId
   start_primary(first);
   ASSERT_TRUE(serves());
   join(ship);
-  EXPECT_EQ(commit(3, 4), skipped_to + 1);
+  EXPECT_GT(commit(3, 4), skipped_to + 1'000'000);
   expect_whole();
 }
 

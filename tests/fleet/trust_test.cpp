@@ -195,11 +195,11 @@ class Restored : public Chain {
     });
     restore_directory(first.environment, offline(first), std::nullopt);
   }
-  void expect_ship_goes_on_by_delta(bool serves_first = false) {
+  void expect_ship_goes_on_by_delta() {
     start(ship);
     expect_all_exact();
     EXPECT_EQ(ship.status().snapshots_applied, 0);
-    EXPECT_EQ(ship.status().label.restore_id != ship.first_restore_id, serves_first);
+    EXPECT_NE(ship.status().label.restore_id, ship.first_restore_id);
   }
 };
 
@@ -213,7 +213,7 @@ TEST_F(Restored, ARelayThatIsLeavingTheOldBranchFeedsNoneOfIt) {
   network.set_conditions("relay", kSlowLink);
   start_primary(first);
   ASSERT_TRUE(within(3s, [&] { return relay.status().transfer.kind == TransferKind::kSnapshot; }));
-  expect_ship_goes_on_by_delta(/*serves_first=*/true);
+  expect_ship_goes_on_by_delta();
 }
 
 TEST_F(Chain, APromotionFirstCatchesUpFromTheMostAdvancedPeer) {

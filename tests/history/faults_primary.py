@@ -15,8 +15,6 @@ from .stage import Stage, copy_directory, roll_back_state
 
 # A relay no longer lists a follower that it has not heard from for this long.
 _FORGOTTEN_AFTER_S = 10.0
-# After this a follower that has started serves unvouched, and then takes a new restore id at a jump.
-_VOUCHER_WAIT_S = 1.0
 
 
 def expect_jump(stage: Stage, least_fork: int, most_fork: int | None = None) -> None:
@@ -69,7 +67,6 @@ def old_primary_disk(stage: Stage) -> None:
 def restore_primary(stage: Stage) -> None:
     """Restores the primary from a backup. One follower stays behind on the common part."""
     node, laggard = stage.fleet.primary, stage.follower()
-    restore_id = laggard.info()["restore_id"]
     laggard.kill()
     stage.expect_caught_up(node)
     before = served_version(node.address) or 0
@@ -82,14 +79,9 @@ def restore_primary(stage: Stage) -> None:
         expect_jump(stage, before, after)
     # Until then, a relay could still lead it down the abandoned branch.
     stage.expect_caught_up(*(other for other in stage.fleet.nodes if other is not laggard))
-    started = time.monotonic()
     stage.fleet.start(laggard)
     stage.expect_caught_up(laggard)
-    info = laggard.info()
-    may_have_served_unvouched = time.monotonic() > started + _VOUCHER_WAIT_S
-    if info["snapshots_applied"] != "0" or (
-        info["restore_id"] != restore_id and not may_have_served_unvouched
-    ):
+    if laggard.info()["snapshots_applied"] != "0":
         raise Unexpected("P4", f"{laggard.name} was on the common part, but did not go on by delta")
 
 

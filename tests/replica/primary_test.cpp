@@ -15,14 +15,16 @@ TEST_F(PrimaryTest, KeepsTheOrderOfCommitsThatWaitForColdLeaves) {
                          [&versions, i](auto results) { versions[i] = results[0].version; });
   }
   world.scheduler.run_for(1s);
-  for (int i = 0; i < 200; ++i) EXPECT_EQ(versions[i], 3 + i);
+  EXPECT_GT(versions[0], 2);
+  for (int i = 0; i < 200; ++i) EXPECT_EQ(versions[i], versions[0] + i);
 }
 
 TEST_F(PrimaryTest, RefusesTooWideACommitWithoutReadingAllItsLeaves) {
-  const Version version = write(100'000);
+  write(100'000);
   head.stop();
   head.options.store.commit_page_bytes = head.options.store.cache_bytes = 64 << 10;
   start_primary(head);
+  const Version version = write();
   Commit wide;
   for (int i = 0; i < 100'000; i += 5) wide.put(TestStore::key(i), "new");
   uint64_t bytes_read = 0;

@@ -203,8 +203,8 @@ TEST_F(Restore, APromotionFencesTheOldPrimaryWhichCanThenFollow) {
   write();
   const Restored promoted = promote(ship_b);
   EXPECT_EQ(promoted.from, lost);
-  EXPECT_EQ(promoted.restore_id, ship_b.first_restore_id);
-  EXPECT_EQ(commit(ship_b, put("after", "promotion")).version, promoted.version + 1);
+  EXPECT_GT(promoted.restore_id, ship_b.first_restore_id);
+  EXPECT_GT(commit(ship_b, put("after", "promotion")).version, promoted.version);
   EXPECT_EQ(ship(ship_b, ship_a), Verdict::kApplied);
   EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
   EXPECT_EQ(ship(head, ship_a), Verdict::kStaleBranch);

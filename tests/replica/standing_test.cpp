@@ -38,14 +38,13 @@ TEST(Standing, EveryEventInEveryState) {
     record.shown = at(2).point();
     return Standing({}, record);
   };
-  constexpr std::string_view kLetters = "-CLFXSUBPN";  // in the order of State
+  constexpr std::string_view kLetters = "-CLFXSBPN";  // in the order of State
   const std::vector<Standing> states{Standing({}, std::nullopt),
                                      with({.primary = true, .copied = true}),
                                      with({.primary = true}),
                                      with({.primary = true, .fenced_by = 9}),
                                      with({.primary = true, .doubt = Doubt::kNeedsVoucher}),
                                      with({}),
-                                     with({.doubt = Doubt::kUnvouched}),
                                      with({.doubt = Doubt::kWasBehind}),
                                      with({.doubt = Doubt::kWasPrimary}),
                                      with({.doubt = Doubt::kNeedsVoucher})};
@@ -53,29 +52,29 @@ TEST(Standing, EveryEventInEveryState) {
   const FollowerStarted whole{at(2)};
   const Vouched vouched{{.current = at(2).point()}, at(2)};
   const std::vector<std::pair<std::string_view, std::vector<Any>>> rows{
-      {"-CLFXSUBPN", {}},
-      {"LCLFXLXXXX", {Created{at(2).point()}}},
-      {"-CCCCCCCCC", {FoundCopied()}},
-      {"-CXFXNNNNN", {GivingUpData()}},
-      {"LLLLLLLLLL", {Restored{true, at(1).point(), 1}}},
-      {"SSSSSSSSSS", {Restored{false, at(1).point(), 1}}},
-      {"NNPPNSUBPN", {whole}},
-      {"NNNNNBBBNN", {FollowerStarted{at(1)}}},
-      {"NNPPNSUBPN", {whole, Advanced{at(3)}, FollowerPublished{at(3)}, TookNewId{5}}},
-      {"NNPPNSUBPN", {whole, Settled{.current = at(2), .asking = true}}},
-      {"NNPPNSUBPN", {whole, Settled{.current = at(2), .has_readers = false}}},
-      {"NNPPNUUBPN", {whole, Settled{at(2)}}},
-      {"SSSSSSSSSS", {whole, vouched, Settled{at(2)}}},
-      {"NNPPNSSBPN", {whole, Vouched{{.current = at(3).point()}, at(2)}, Settled{at(2)}}},
-      {"NNPPNUUBPN", {whole, Vouched{{.current = at(100).point()}, at(2)}, Settled{at(2)}}},
-      {"NNNNNBBBNN",
+      {"-CLFXSBPN", {}},
+      {"LCLFXLXXX", {Created{at(2).point()}}},
+      {"-CCCCCCCC", {FoundCopied()}},
+      {"-CXFXNNNN", {GivingUpData()}},
+      {"LLLLLLLLL", {Restored{true, at(1).point(), 1}}},
+      {"SSSSSSSSS", {Restored{false, at(1).point(), 1}}},
+      {"NNPPNSBPN", {whole}},
+      {"NNNNNBBNN", {FollowerStarted{at(1)}}},
+      {"NNPPNSBPN", {whole, Advanced{at(3)}, FollowerPublished{at(3)}, TookNewId{5}}},
+      {"NNPPNSBPN", {whole, Settled{.current = at(2), .asking = true}}},
+      {"NNPPNSBPN", {whole, Settled{.current = at(2), .has_readers = false}}},
+      {"NNPPNSBPN", {whole, Settled{at(2)}}},
+      {"SSSSSSSSS", {whole, vouched, Settled{at(2)}}},
+      {"NNPPNSBPN", {whole, Vouched{{.current = at(3).point()}, at(2)}, Settled{at(2)}}},
+      {"NNPPNSBPN", {whole, Vouched{{.current = at(100).point()}, at(2)}, Settled{at(2)}}},
+      {"NNNNNBBNN",
        {whole, Vouched{{.current = at(3).point(), .noted = at(3).point(), .noted_restore_id = 1}}}},
-      {"-CLFXSUBPN", {PrimaryStarted{2}, VersionsSpent{9}, Published{at(3).point()}}},
-      {"-CFFFSUBPN", {Contradicted{5}}},
-      {"-CLFXSUBPN", {GroupContradicted{at(3).header}, FoundedGroup()}},
-      {"LXLFXLXXXX", {BecameMember()}},
-      {"LLLLLLLLLL", {BecameMember(), TakingCopy{.target = at(3), .first = true}}},
-      {"SSSSNSUBPN", {LibraryOpened{3}}},
+      {"-CLFXSBPN", {PrimaryStarted{2}, VersionsSpent{9}, Published{at(3).point()}}},
+      {"-CFFFSBPN", {Contradicted{5}}},
+      {"-CLFXSBPN", {GroupContradicted{at(3).header}, FoundedGroup()}},
+      {"LXLFXLXXX", {BecameMember()}},
+      {"LLLLLLLLL", {BecameMember(), TakingCopy{.target = at(3), .first = true}}},
+      {"SSSSNSBPN", {LibraryOpened{3}}},
   };
   std::set<size_t> tried;
   for (size_t row = 0; row < rows.size(); ++row) {
@@ -186,9 +185,7 @@ struct FollowerWorld {
     standing = standing.after(event::Settled{data_at(data), asking});
     clock = std::max(clock, standing.promised_restore_id());
     if (!standing.serves()) return;
-    // A limit: the rollback and the promotion have each taken one of the two traces of that version.
-    const bool untraceable = rolled_back && shown.version == 3 && data >= 100;
-    const bool same_id = !untraceable && shown.version != 0 && shown.restore_id >= data_restore_id;
+    const bool same_id = shown.version != 0 && shown.restore_id >= data_restore_id;
     went_back = same_id && (went_back || !at(data).includes(at(shown.version).point()));
     shown = {data, std::max(shown.restore_id, data_restore_id)};
     if (standing.has_voucher()) noted = shown;
@@ -272,7 +269,7 @@ struct PrimaryWorld {
   std::set<Version> given;
   Version acknowledged = 1;  // since the last restore or rollback
   std::optional<Image> image;
-  bool unheard = false;
+  bool starting = false;
   bool contradicted = false;
   bool gave_twice = false;
 
@@ -294,8 +291,8 @@ struct PrimaryWorld {
   }
 
   void commit() {
-    const Skip skip = std::exchange(unheard, false) ? standing.skip_unheard(data, made_ms, {now_ms * 1000})
-                                                    : standing.skip_after(data).value_or(Skip());
+    const Skip skip = std::exchange(starting, false) ? standing.skip_at_start(data, made_ms, {now_ms * 1000})
+                                                     : standing.skip_after(data).value_or(Skip());
     acknowledged = data = std::max(data, skip.up_to) + 1;
     made_ms = now_ms;
     gave_twice = !given.insert(data).second;
@@ -339,7 +336,7 @@ struct PrimaryWorld {
       next.standing = image.value().standing;
       next.acknowledged = 0;
       next.contradicted = false;
-      next.unheard = true;
+      next.starting = true;
     });
   }
 };

@@ -119,10 +119,7 @@ TEST(StartTable, Primary) {
 
 TEST(StartTable, DataIsDoubtedUnlessASoundWitnessIsInIt) {
   const auto doubt_of = [](const std::optional<WitnessRecord>& witness, const std::optional<Position>& data) {
-    const Standing standing({}, witness);
-    const Doubt doubt = standing.after(event::FollowerStarted{data}).record().doubt;
-    EXPECT_EQ(standing.has_all_shown(data), doubt == Doubt::kNone);
-    return doubt;
+    return Standing({}, witness).after(event::FollowerStarted{data}).record().doubt;
   };
   EXPECT_EQ(doubt_of(of_follower(), at(20)), Doubt::kNone);
   EXPECT_EQ(doubt_of(of_follower(), at(19)), Doubt::kWasBehind);

@@ -220,9 +220,16 @@ TEST_F(StartUp, APrimaryBehindItsWitnessOrWithoutOneServesNothing) {
 
 TEST_F(StartUp, APrimaryRolledBackWholeIsFencedByAFollowerAtTheSameNumber) {
   start_offline();
+  head.kill();
+  head.copy("/m", "/image");
+  const Instant imaged = world.clock.now();
+  start_primary(head);
+  write(50);
+  ship(head, ship_a);
   const Model held = ship_a.data();
   head.kill();
-  head.copy("/old", "/m");
+  head.copy("/image", "/m");
+  world.clock.jump(imaged - world.clock.now());
   start_primary(head);
   EXPECT_EQ(write(50), ship_a.shown().version);
   write();

@@ -1,7 +1,15 @@
 #include "replica/restore_rig.h"
+#include "support/witnessed.h"
 
 namespace tidemark {
 namespace {
+
+Doubt doubt_of(const Machine& machine, const PrimaryKey& key) {
+  return witnessed_on(machine.disk, machine.options.state_directory, machine.options.directory,
+                      key.public_key())
+      .value()
+      .doubt;
+}
 
 // What a power loss does to a witness, which then cannot tell that later versions were shown.
 class TrailingWitness : public Restore {
@@ -82,7 +90,7 @@ TEST_F(TrailingWitness, AFormerPrimaryWhoseLogIsCutBackToItsCleanStopReportsAJum
   EXPECT_NE(head.shown().restore_id, 0);
 }
 
-TEST_F(TrailingWitness, APromotionKeepsARestoreIdThatOnlyTheDataHas) {
+TEST_F(TrailingWitness, APromotionPassesARestoreIdThatOnlyTheDataHas) {
   uint64_t restore_id = 0;
   lose_power_after(ship_a, [&] {
     ship(head, ship_a);
@@ -91,7 +99,7 @@ TEST_F(TrailingWitness, APromotionKeepsARestoreIdThatOnlyTheDataHas) {
     restore_id = ship_a.shown().restore_id;
   });
   ASSERT_NE(restore_id, ship_a.first_restore_id);
-  EXPECT_EQ(promote_directory(ship_a.environment, ship_a.options, *key).restore_id, restore_id);
+  EXPECT_GT(promote_directory(ship_a.environment, ship_a.options, *key).restore_id, restore_id);
 }
 
 TEST_F(TrailingWitness, AKilledRestoreOfAPrimaryDoesNotForgetWhatItHadShown) {
@@ -166,7 +174,8 @@ TEST_F(RelayAtTheWitness, OldDataIsTrustedAgainOnceALateVoucherHasBeenReached) {
   world.scheduler.run_for(2s);
   ASSERT_EQ(ship_b.refusal(), std::nullopt);
   vouch(head, ship_b);
-  EXPECT_EQ(promote(ship_b).restore_id, ship_b.first_restore_id);
+  EXPECT_EQ(doubt_of(ship_b, *key), Doubt::kNone);
+  EXPECT_EQ(ship_b.shown().restore_id, ship_b.first_restore_id);
 }
 
 TEST_F(RelayAtTheWitness, ARestartDoesNotEndTheCatchUpOfOldData) {
@@ -226,8 +235,7 @@ TEST_F(RelayAtTheWitness, AJumpThatAbandonsALateVoucherEndsTheDoubt) {
   promote(ship_a);
   ASSERT_EQ(ship(ship_a, ship_b), Verdict::kApplied);
   vouch(ship_a, ship_b);
-  const uint64_t restore_id = ship_b.shown().restore_id;
-  EXPECT_EQ(promote(ship_b).restore_id, restore_id);
+  EXPECT_EQ(doubt_of(ship_b, *key), Doubt::kNone);
 }
 
 }  // namespace

@@ -106,7 +106,7 @@ TEST_F(Histories, AFollowerAheadOfARestoredPrimaryReportsARestoreInsteadOfWaitin
   converge(10s);
   EXPECT_NE(ahead.status().label.restore_id, ahead_id);
   EXPECT_EQ(ahead.status().snapshots_applied, 2);
-  EXPECT_EQ(on_the_common_part.status().label.restore_id, common_id);
+  EXPECT_NE(on_the_common_part.status().label.restore_id, common_id);
   EXPECT_EQ(on_the_common_part.status().snapshots_applied, 0);
 
   std::optional<Code> answer;

@@ -62,12 +62,7 @@ void PinKeeper::start(Version version) {
 void PinKeeper::renew(Duration ttl) {
   const std::string version = fmt::to_string(version_);
   const std::string ttl_ms = fmt::to_string(std::chrono::ceil<std::chrono::milliseconds>(ttl).count());
-  if (const std::string release = client_.info("software_version");
-      release == "0.1.0" || release == "0.2.0") {
-    client_.call({"AT", version, "PIN", ttl_ms});
-  } else {
-    client_.call({"AT", version, "PIN", ttl_ms, "HOLDER", fmt::to_string(holder_)});
-  }
+  client_.call({"AT", version, "PIN", ttl_ms, "HOLDER", fmt::to_string(holder_)});
 }
 
 }  // namespace tidemark::cli

@@ -77,22 +77,11 @@ RollCall::Roll Root::roll() {
 }
 
 void Root::call_the_roll() {
-  unmet_ = roll();
-  furthest_at_start_ = primary_.follower_notes().furthest();
-  primary_.set_unheard(!unmet_.empty());
-  roll_call_.emplace(context_, unmet_, [this](const Position& position) {
+  roll_call_.emplace(context_, roll(), [this](const Position& position) {
     confront(position);
-    meet(position.version());
     context_.loop.post([this] { review_roll_call(); });
   });
   review_roll_call();
-}
-
-// One that was behind the others even then would have missed the commits of a forgotten run too.
-void Root::meet(Version held) {
-  if (held == 0 || held < furthest_at_start_) return;
-  primary_.set_unheard(false);
-  unmet_.clear();
 }
 
 void Root::review_roll_call() {
@@ -158,7 +147,6 @@ void Root::take(const FollowerReport& follower) {
     return source_.drop_row(follower.row.id);
   source_.fleet_list().enrol(follower);
   if (follower.row.state == NodeState::kAbsent) return;
-  if (unmet_.erase(follower.row.id) != 0) meet(follower.progress.held.version);
   if (roll_call_) roll_call_->hear(follower.row.id);
   review_roll_call();
   primary_.hear(follower.row.name, follower.progress);

@@ -45,8 +45,6 @@ class Root final : private Upstream {
   void mend_log(bool alone);
   RollCall::Roll roll();
   void call_the_roll();
-  // A follower that it knew, and has not fed in this run, holds that version.
-  void meet(Version held);
   void review_roll_call();
   void confront(const Position& position);
   void vouch(const Challenge& challenge);
@@ -59,8 +57,6 @@ class Root final : private Upstream {
   Source source_;
   Mender mender_;
   std::optional<RollCall> roll_call_;
-  RollCall::Roll unmet_;
-  Version furthest_at_start_ = 0;
   std::map<uint64_t, Challenge> unanswered_;  // by follower id, until the roll call ends
   std::optional<RivalProbe> rival_probe_;     // for the primary that this one replaced
   std::optional<StartMender> start_mender_;

@@ -67,7 +67,6 @@ void add_holders(Words& words, const JumpPlan& plan, const Findings& findings) {
 void Findings::add(Findings later) {
   revoked = std::move(later.revoked);
   for (SurveyedNode& node : later.nodes) {
-    std::erase_if(unheard, [&](const Sought& each) { return each.id == node.id && each.name == node.name; });
     std::erase_if(nodes, [&](const SurveyedNode& each) {
       return each == node && each.highest_signed <= node.highest_signed;
     });
@@ -94,7 +93,14 @@ Version Findings::highest_signed() const {
 
 std::string Findings::names_of_unheard() const {
   Words names;
-  for (const Sought& each : unheard) names.push_back(printable(each.name.empty() ? each.address : each.name));
+  for (const Sought& each : awaited) {
+    // A follower that only shows its header gives no id.
+    const bool heard = std::ranges::any_of(nodes, [&](const SurveyedNode& node) {
+      return (!each.address.empty() && node.address == each.address) ||
+             (!each.name.empty() && node.name == each.name && (node.id == each.id || node.id == 0));
+    });
+    if (!heard) names.push_back(printable(each.name.empty() ? each.address : each.name));
+  }
   std::ranges::sort(names);
   return some_of(names, 100);
 }

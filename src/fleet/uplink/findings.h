@@ -26,8 +26,8 @@ struct SurveyedNode : Sought {
 
 struct Findings {
   std::vector<SurveyedNode> nodes;
-  std::vector<Sought> unheard;
-  FollowerList list;  // the newest that any node had
+  std::vector<Sought> awaited;  // they have not answered, or a source still feeds them
+  FollowerList list;            // the newest that any node had
   Revocations revoked;
 
   // Of a later survey. What was shown before still counts.

@@ -190,7 +190,7 @@ bool Survey::may_learn_more(Instant now) const {
     const Peer& peer = each.second;
     return peer.answered ? early && !peer.settled : !peer.redial;
   };
-  return std::ranges::any_of(peers_, busy) || !findings(now).unheard.empty();
+  return std::ranges::any_of(peers_, busy) || !findings(now).awaited.empty();
 }
 
 Findings Survey::findings(Instant now) const {
@@ -211,7 +211,7 @@ Findings Survey::findings(Instant now) const {
     found.nodes.push_back(node);
     if (settled_callers_.contains(caller)) names.emplace(node.id, node.name);
   }
-  std::ranges::copy_if(errand_.sought, std::back_inserter(found.unheard), [&](const Sought& each) {
+  std::ranges::copy_if(errand_.sought, std::back_inserter(found.awaited), [&](const Sought& each) {
     return !addresses.contains(each.address) && !names.contains({each.id, each.name});
   });
   return found;

@@ -26,7 +26,8 @@ uint64_t ShowGate::restore_id_for(const Position& target) {
 }
 
 void ShowGate::advance(const Position& tip, uint64_t restore_id) {
-  if (const Standing before = witness_.standing(); before.may_leave_history(tip)) {
+  if (const Standing before = witness_.standing();
+      !before.promised().none() && before.may_leave_history(tip)) {
     spdlog::warn(
         "the primary was restored or replaced, which abandons versions that this follower may have shown; "
         "moving from version {} to version {}, reported as restore {}",

@@ -164,12 +164,6 @@ class StoppedNode {
     return next_restore_id(last_restore_id_, Draw::from(environment_));
   }
 
-  // The same as before if the data has all that this node ever showed. A power loss can come between a
-  // restore id reaching the store and its reaching the witness.
-  [[nodiscard]] uint64_t restore_id_to_keep() const {
-    return standing().has_all_shown(place_of(label())) ? last_restore_id_ : new_restore_id();
-  }
-
   void relabel(const Label& label) {
     if (store_->has_staging()) store_->discard_staging();
     environment_.disk.remove(options_.directory / kReceivedFile);
@@ -399,7 +393,8 @@ Promoted promote_directory(Environment environment, const ReplicaOptions& option
   stopped.end_replay();
   const Version from = stopped.version();
   Label label = stopped.label();
-  label.restore_id = stopped.restore_id_to_keep();
+  // Its disk may have gone back, from a version that this jump abandons.
+  label.restore_id = stopped.new_restore_id();
   label = stopped.go_on_from(label, approval, /*jump=*/true);
   stopped.save_revocations(approval, label, key);
   // The key comes first, so that no follower can start on a version that no primary has signed.

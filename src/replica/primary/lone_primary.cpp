@@ -78,8 +78,6 @@ class LonePrimary final : public Primary {
     return true;
   }
 
-  void set_unheard(bool unheard) override { unheard_ = unheard; }
-
   void stop_asking() override {
     start_.asking = false;
     if (!fenced_ && follow_decision() == Start::kServe) seal_soon();
@@ -150,6 +148,8 @@ class LonePrimary final : public Primary {
       const SnapshotPtr data = store().current();
       if (store().log_end() < witness().standing().record().log_end)
         spdlog::warn("the log has lost its end, and the commit IDs in it; a resend gets UNKNOWN");
+      new_database_ = witness().standing().is_new(data->version(), data->label().commit_time_ms,
+                                                  environment().clock.unix_micros() / 1000);
       witness().apply(event::PrimaryStarted{data->version(), store().log_end(), start_.key_stamp});
       bear_witness(*data);
       moves_witness_ = true;
@@ -171,22 +171,21 @@ class LonePrimary final : public Primary {
     pipeline_->submit(std::move(commits), std::move(done), caller);
   }
 
-  // Left to the first commit, so that a primary starts on a full disk too, and its followers have more time.
+  // Left to the first commit, so that a primary starts on a full disk too.
   void log_epoch() {
     const uint64_t wanted = epochs_wanted_;
     if (epochs_logged_ == wanted) return;
     const Label label = (epochs_logged_ == 0 ? store().current() : store().sync())->label();
     const Standing standing = witness().standing();
-    const bool unheard = unheard_ && epochs_logged_ == 0;
-    const Skip skip =
-        unheard ? standing.skip_unheard(label.version, label.commit_time_ms, Draw::from(environment()))
-                : standing.skip_after(label.version).value_or(Skip());
+    const bool may_be_rolled_back = epochs_logged_ == 0 && !new_database_;
+    const Skip skip = may_be_rolled_back ? standing.skip_at_start(label.version, label.commit_time_ms,
+                                                                  Draw::from(environment()))
+                                         : standing.skip_after(label.version).value_or(Skip());
     open_epoch(label, skip);
     epochs_logged_ = wanted;
-    if (!unheard) return;
-    spdlog::info(
-        "skipping versions {} to {}, since no follower has told this primary that it was not rolled back",
-        label.version + 1, skip.up_to);
+    if (skip.up_to > label.version)
+      spdlog::info("skipping versions {} to {}, so that none is given out twice", label.version + 1,
+                   skip.up_to);
   }
 
   // A replaced primary can have skipped beyond this one, whose commits must not get those versions again.
@@ -298,7 +297,7 @@ class LonePrimary final : public Primary {
   bool fenced_ = false;
   Version began_at_ = 0;
   std::atomic<bool> has_committed_ = false;
-  std::atomic<bool> unheard_ = false;
+  bool new_database_ = false;
   std::atomic<bool> moves_witness_ = false;
   std::optional<SignedHeader> left_header_;  // for bear_witness() alone
   std::unique_ptr<Mending> mending_;

@@ -44,8 +44,6 @@ class Primary : public Replica {
   virtual bool may_be_replaced() { return false; }
   // It serves from now on, unless it is fenced. Call it and confront() from one thread.
   virtual void stop_asking() = 0;
-  // Whether it knew followers, and has heard from none of them in this run.
-  virtual void set_unheard(bool /*unheard*/) {}
   // Not null if the log could not be replayed to its end. The primary then refuses everything, and takes no
   // confront() or stop_asking(), until that same thread tells it that the mending is done.
   // That can be repeated if it throws.

@@ -20,12 +20,12 @@ heir = Node("heir").follower(old.addr)
 assert heir.reaches(put(old, "k", "kept"), 20)
 old.stop()
 assert promote(heir)[0] == 0
-current = put(heir.primary(), "k", "current")
-heir.stop()
 
-# At an address that its successor does not know.
-old.fleet = free_port()
-old.addr = f"127.0.0.1:{old.fleet}"
+# At addresses that the other does not know.
+for node in (old, heir):
+    node.fleet = free_port()
+    node.addr = f"127.0.0.1:{node.fleet}"
+current = put(heir.primary(), "k", "current")
 time.sleep(time.time() - began)
 abandoned = put(old.start(), "k", "abandoned")
 assert (abandoned > current) != CONTROL, (abandoned, current)
@@ -33,7 +33,6 @@ ship = Node("ship").follower(old.addr)
 assert ship.reaches(abandoned, 20)
 before = read(ship, "k")
 ship.stop()
-read(heir.start(), "k")
 made, done = [], threading.Event()
 
 
@@ -46,6 +45,7 @@ writers = [threading.Thread(target=write, args=(Client(heir.port), key), daemon=
 for writer in writers:
     writer.start()
 assert until(lambda: made, 20) and (heir.call("VERSION")[0] < abandoned) != CONTROL
+assert heir.call("WAITVERSION", abandoned, 0).startswith("ABANDONED" if CONTROL else "TIMEOUT")
 ship.follower(heir.addr)
 until(lambda: read(ship, "k")[2] == [b"current"], 30)
 done.set()

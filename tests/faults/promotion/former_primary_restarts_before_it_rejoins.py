@@ -1,7 +1,8 @@
 """A primary stops cleanly, and a follower that has all its commits is promoted. The old primary is set up as
 a follower, and restarted once before the new primary runs.
 
-Nothing that it showed was abandoned, so it should keep its restore id. CONTROL=1 leaves that restart out.
+Nothing that it showed was abandoned, so it must go on by delta. It cannot know that, and takes one new
+restore id, which it then keeps. CONTROL=1 leaves that restart out.
 """
 import os
 import time
@@ -28,11 +29,11 @@ heir.primary()
 read(heir, "cargo")
 assert old.reaches(put(heir, "cargo", 2), 20)
 after = old.call("VERSION")
-print(old.tail(3))
+snapshots = old.status()["snapshots_applied"]
+old.stop()
+assert old.start().reaches(put(heir, "cargo", 3), 20)
+last = old.call("VERSION")
 finish(
-    after[1] == before[1],
-    (
-        f"its restore id went from {before[1]} to {after[1]}, and its snapshots are"
-        f" {old.status()['snapshots_applied']}"
-    ),
+    snapshots == 0 and before[1] != after[1] == last[1],
+    f"it read {before}, {after} and {last}, and its snapshots are {snapshots}",
 )
