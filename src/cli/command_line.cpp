@@ -129,6 +129,40 @@ void add_serving(App& app, Serving& serving, NodeOptions& node) {
   app.option_defaults()->group("Options");
 }
 
+void add_following(App& app, FollowerCommand& command) {
+  FollowerNodeOptions& node = command.node;
+  add_addresses(app, "--primary", node.primaries,
+                "The primary's fleet address, and those that it may move to")
+      ->required();
+  add_path(app, "--token-file", "FILE", command.token_file, "A token from the primary")->required();
+  node.store.replay_pages = kFollowerReplayPages;
+  add_serving(app, command.serving, node);
+  add_text(app, "--advertise", "ADDR", node.advertise, "Where others reach --fleet-listen");
+  add_text(app, "--source", "ADDR", node.source, "Take data only from this fleet address");
+  add_time(app, "--pace", node.pace, "The least time between steps: more lag for fewer bytes");
+  add_rate(app, "--max-rate", node.max_bytes_per_second,
+           "The most to receive in a second, such as 500kB or 10Mbit");
+  add_size(app, "--monthly-budget", node.monthly_bytes,
+           "The most to send and receive in a month, such as 50GB");
+}
+
+// What a follower would start with now, on the same command line.
+LinkLimits reread_limits(const App& started, const LinkLimits& first) {
+  const Option& config = *started.get_option("--config");
+  // A pipe would now read as empty.
+  if (std::error_code unknown; config.empty() || std::filesystem::is_other(config.as<std::string>(), unknown))
+    return first;
+  FollowerCommand command;
+  App app("", started.get_name());
+  add_following(app, command);
+  for (const Option* typed : started.parse_order()) {
+    Option* option = app.get_option_no_throw(typed->get_name());
+    if (option != nullptr && option->empty()) option->add_result(typed->results())->run_callback();
+  }
+  apply_config(app, config.as<std::string>());
+  return static_cast<const LinkLimits&>(command.node);
+}
+
 void add_node_commands(App& root) {
   {
     auto [app, command] =
@@ -170,18 +204,8 @@ void add_node_commands(App& root) {
                     "--pace 1s --max-rate 10Mbit\n"
                     "tidemark follower /srv/copy --primary hq:7380 --token-file depot.token --fleet-listen "
                     "0.0.0.0:7380 --advertise depot:7380");
-    FollowerNodeOptions& node = command.node;
-    add_addresses(app, "--primary", node.primaries,
-                  "The primary's fleet address, and those that it may move to")
-        ->required();
-    add_path(app, "--token-file", "FILE", command.token_file, "A token from the primary")->required();
-    node.store.replay_pages = kFollowerReplayPages;
-    add_serving(app, command.serving, node);
-    add_text(app, "--advertise", "ADDR", node.advertise, "Where others reach --fleet-listen");
-    add_text(app, "--source", "ADDR", node.source, "Take data only from this fleet address");
-    add_time(app, "--pace", node.pace, "The least time between steps: more lag for fewer bytes");
-    add_rate(app, "--max-rate", node.max_bytes_per_second,
-             "The most to receive in a second, such as 500kB or 10Mbit");
+    add_following(app, command);
+    command.reread_limits = [&app, &command] { return reread_limits(app, command.node); };
   }
   {
     auto [app, command] =

@@ -67,6 +67,7 @@ struct FollowerCommand {
   Serving serving{.server = {.listen = kFollowerAddress}};
   Path token_file;
   FollowerNodeOptions node;
+  std::function<LinkLimits()> reread_limits;  // from --config; throws if that is now invalid
 };
 
 struct ClusterCommand {

@@ -14,7 +14,7 @@ constexpr unsigned kMaxMegabytes = 16 << 20;
 
 inline bool takes_number(const Option& option) {
   const std::string kind = option.get_type_name();
-  return kind == "N" || kind == "TIME" || kind == "RATE";
+  return kind == "N" || kind == "TIME" || kind == "RATE" || kind == "SIZE";
 }
 
 // CLI11 would read 0100 as octal.
@@ -81,6 +81,15 @@ inline void add_rate(App& app, const std::string& name, uint64_t& bytes_per_seco
       "a rate, such as 500kB or 10Mbit")
       ->check(bits_or_bytes)
       ->type_name("RATE");
+}
+
+inline void add_size(App& app, const std::string& name, uint64_t& bytes, const std::string& help) {
+  const std::map<std::string, double> units{{"", 1},         {"b", 1},       {"kb", 1e3},     {"mb", 1e6},
+                                            {"gb", 1e9},     {"tb", 1e12},   {"kib", 0x1p10}, {"mib", 0x1p20},
+                                            {"gib", 0x1p30}, {"tib", 0x1p40}};
+  add_quantity(
+      app, name, units, [&](double size) { bytes = std::ceil(size); }, help, "a size, such as 500MB or 50GB")
+      ->type_name("SIZE");
 }
 
 inline void add_megabytes(App& app, const std::string& name, uint64_t& bytes, unsigned least,

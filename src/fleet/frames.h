@@ -80,6 +80,12 @@ struct Hello {
   uint64_t cache_bytes = 0;  // 0 if it does not say
 };
 
+// Replaces those of the Hello.
+struct NewLimits {
+  uint64_t pace_ms = 0;
+  uint64_t max_bytes_per_second = 0;
+};
+
 // Counts the bytes of Step and Piece frames since the Ask.
 struct Ack {
   uint64_t serial = 0;
@@ -302,7 +308,7 @@ using Frame =
     std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Confirmations, Question,
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
-                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck>;
+                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

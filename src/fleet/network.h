@@ -10,6 +10,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "history/credentials.h"
 #include "io/executor.h"
@@ -41,6 +42,12 @@ struct WireBytes {
   uint64_t held = 0;  // now, of callers' large messages that are unfinished or not handled yet
 };
 
+// As a carrier counts them: whole IP packets, with those that open and close connections or are sent again.
+struct PacketBytes {
+  uint64_t sent = 0;
+  uint64_t received = 0;
+};
+
 enum class PeerRelease : uint8_t {
   kOutdated,  // older than 0.3.0, so the link is good only for telling it that
   k0_3,
@@ -58,6 +65,10 @@ class Link {
   // Queues without limit, also before the link opens. Ignored once it has closed. A message past
   // kMaxMessageBytes closes it.
   virtual void send(Message message) = 0;
+  // The same for each, in as few packets as they fit.
+  virtual void send_together(std::vector<Message> messages) {
+    for (Message& message : messages) send(std::move(message));
+  }
   // Queued and not yet taken by the kernel, which holds little more than what is in flight.
   [[nodiscard]] virtual size_t unsent_bytes() const = 0;
   // Asks for one `drained` event, as soon as unsent_bytes() is at most `bytes`.
@@ -104,6 +115,10 @@ class Network {
   virtual bool probe(const std::string& /*address*/) { return true; }
   // Over every link so far.
   [[nodiscard]] virtual WireBytes wire_bytes() const = 0;
+  // Over every dial so far, whether or not it led to a link.
+  [[nodiscard]] virtual PacketBytes dialled_bytes() const {
+    return {wire_bytes().sent, wire_bytes().received};
+  }
 };
 
 }  // namespace tidemark

@@ -12,8 +12,9 @@ constexpr std::chrono::milliseconds kHeadStart(250);
 }  // namespace
 
 std::shared_ptr<ConnectRace> ConnectRace::start(const asio::any_io_executor& executor,
-                                                std::vector<Tcp::endpoint> endpoints, Done done) {
-  auto race = std::make_shared<ConnectRace>(executor, std::move(endpoints), std::move(done));
+                                                std::vector<Tcp::endpoint> endpoints, Done done,
+                                                PacketCounter* packets) {
+  auto race = std::make_shared<ConnectRace>(executor, std::move(endpoints), std::move(done), packets);
   race->try_next();
   return race;
 }
@@ -42,9 +43,18 @@ void ConnectRace::finished(size_t index, const boost::system::error_code& error)
   if (!done_) return;
   if (error && ++failures_ < endpoints_.size()) return try_next();
   Tcp::socket socket = std::move(sockets_[index]);
+  const Done done = std::move(done_);
+  end();
+  done(error, std::move(socket));
+}
+
+void ConnectRace::end() {
+  done_ = {};
+  for (Tcp::socket& socket : sockets_) {
+    if (packets_ != nullptr) packets_->count_last(socket.native_handle());
+  }
   sockets_.clear();
   head_start_.cancel();
-  std::exchange(done_, {})(error, std::move(socket));
 }
 
 }  // namespace tidemark

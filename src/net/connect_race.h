@@ -7,6 +7,8 @@
 #include <deque>
 #include <functional>
 
+#include "net/tcp_socket.h"
+
 namespace tidemark {
 
 namespace asio = boost::asio;
@@ -20,9 +22,13 @@ class ConnectRace : public std::enable_shared_from_this<ConnectRace> {
 
   // There must be an endpoint.
   static std::shared_ptr<ConnectRace> start(const asio::any_io_executor& executor,
-                                            std::vector<Tcp::endpoint> endpoints, Done done);
-  ConnectRace(const asio::any_io_executor& executor, std::vector<Tcp::endpoint> endpoints, Done done)
-      : head_start_(executor), endpoints_(std::move(endpoints)), done_(std::move(done)) {}
+                                            std::vector<Tcp::endpoint> endpoints, Done done,
+                                            PacketCounter* packets = nullptr);
+  ConnectRace(const asio::any_io_executor& executor, std::vector<Tcp::endpoint> endpoints, Done done,
+              PacketCounter* packets)
+      : head_start_(executor), endpoints_(std::move(endpoints)), packets_(packets), done_(std::move(done)) {}
+  // Closes the sockets that are left, and counts their packets.
+  void end();
 
  private:
   void try_next();
@@ -30,6 +36,7 @@ class ConnectRace : public std::enable_shared_from_this<ConnectRace> {
 
   asio::steady_timer head_start_;
   const std::vector<Tcp::endpoint> endpoints_;
+  PacketCounter* const packets_;
   Done done_;  // empty once called
   std::deque<Tcp::socket> sockets_;
   size_t failures_ = 0;

@@ -9,11 +9,48 @@
 #include "io/descriptor.h"
 
 namespace tidemark {
+namespace {
 
-TcpReading read_tcp(int socket) {
+tcp_info info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+// Of IP, and of TCP with its timestamps.
+uint64_t header_bytes(int socket) {
+  int domain = AF_INET;
+  socklen_t size = sizeof domain;
+  ::getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size);
+  return domain == AF_INET6 ? 72 : 52;
+}
+
+}  // namespace
+
+void PacketCounter::count(int socket, PacketBytes& counted) {
+  const tcp_info info = info_of(socket);
+  if (info.tcpi_segs_out == 0) return;
+  const uint64_t header = header_bytes(socket);
+  const PacketBytes before = std::exchange(counted, {info.tcpi_bytes_sent + header * info.tcpi_segs_out,
+                                                     info.tcpi_bytes_received + header * info.tcpi_segs_in});
+  // The kernel's counts of packets wrap.
+  sent_ += counted.sent - std::min(counted.sent, before.sent);
+  received_ += counted.received - std::min(counted.received, before.received);
+}
+
+void PacketCounter::count_last(int socket, PacketBytes counted) {
+  count(socket, counted);
+  if (counted.sent == 0) return;
+  // Each end says goodbye and is answered. The reset that refuses a dial is in no count.
+  const uint64_t header = header_bytes(socket);
+  const bool opened = info_of(socket).tcpi_bytes_acked != 0;
+  sent_ += opened ? 2 * header : 0;
+  received_ += opened ? 2 * header : counted.received == 0 ? header : 0;
+}
+
+TcpReading read_tcp(int socket) {
+  const tcp_info info = info_of(socket);
   const uint32_t in_flight = info.tcpi_unacked - info.tcpi_sacked - info.tcpi_lost + info.tcpi_retrans;
   return {.packets = info.tcpi_data_segs_out,
           .packets_resent = info.tcpi_total_retrans,

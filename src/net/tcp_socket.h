@@ -1,8 +1,10 @@
 // What Linux lets a program choose and know of one TCP socket.
 #pragma once
 
+#include <atomic>
 #include <string>
 
+#include "fleet/network.h"
 #include "io/environment.h"
 
 namespace tidemark {
@@ -29,6 +31,20 @@ std::string choose_congestion_control(int socket, const std::string& name);
 // The kernel sizes its window to the link by itself. Setting SO_SNDBUF would turn that off, so this limits
 // only what it holds beyond the window.
 void limit_unsent_bytes(int socket, int bytes);
+
+// Sums the packets of many sockets. Thread-safe.
+class PacketCounter {
+ public:
+  // Adds what the socket has carried beyond `counted`, and brings that up to date.
+  void count(int socket, PacketBytes& counted);
+  // The same for one that is about to be closed, with the packets that this takes.
+  void count_last(int socket, PacketBytes counted = {});
+  [[nodiscard]] PacketBytes sum() const { return {sent_, received_}; }
+
+ private:
+  std::atomic<uint64_t> sent_ = 0;
+  std::atomic<uint64_t> received_ = 0;
+};
 
 // The same choice, tried on a spare socket.
 std::string congestion_control_for(const std::string& name);

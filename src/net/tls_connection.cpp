@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestLookup = 2min;
 constexpr Duration kLingerTime = std::chrono::seconds(3);
 constexpr Duration kReadingInterval = std::chrono::milliseconds(250);
+constexpr Duration kPacketCountInterval = 5ms;
 constexpr int kUnsentBytes = 64 << 10;
 
 bool is_about_tokens(int reason) {
@@ -161,14 +162,16 @@ void TlsConnection::connect(const Lookup& lookup, const std::shared_ptr<AddressO
   close_after(context_.options.handshake_timeout, Error(Code::kTimeout, "no answer in time"));
   order->arrange(endpoints);
   // It holds no share of this connection, which owns it. The deadline does.
-  race_ = ConnectRace::start(executor(), std::move(endpoints),
-                             [this, order](const ErrorCode& error, Tcp::socket socket) {
-                               if (error) return close(explain("connect", error));
-                               ErrorCode already_reset;
-                               order->put_last(socket.remote_endpoint(already_reset));
-                               stream_.next_layer() = std::move(socket);
-                               connected();
-                             });
+  race_ = ConnectRace::start(
+      executor(), std::move(endpoints),
+      [this, order](const ErrorCode& error, Tcp::socket socket) {
+        if (error) return close(explain("connect", error));
+        ErrorCode already_reset;
+        order->put_last(socket.remote_endpoint(already_reset));
+        stream_.next_layer() = std::move(socket);
+        connected();
+      },
+      &context_.dialled);
 }
 
 void TlsConnection::connected() {
@@ -300,7 +303,8 @@ void TlsConnection::close(const Error& reason) {
   if (state_ == State::kOpening && connected_at_) patience_->note(*handshake_time());
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
   deadline_.cancel();
-  race_.reset();
+  if (race_) std::exchange(race_, {})->end();
+  if (dialled()) context_.dialled.count_last(socket(), packet_bytes_);
   place_.reset();
   reader_ = {};
   if (const auto owner = std::exchange(owner_, {})) owner->closed(*this, reason);
@@ -315,6 +319,10 @@ void TlsConnection::count_wire_bytes() {
   context_.bytes_sent += now.sent - wire_bytes_.sent;
   context_.bytes_received += now.received - wire_bytes_.received;
   wire_bytes_ = now;
+  if (const Instant time = Instant::clock::now(); dialled() && time >= next_packet_count_) {
+    next_packet_count_ = time + kPacketCountInterval;
+    context_.dialled.count(socket(), packet_bytes_);
+  }
   if (!meter_) return;
   meter_->add({now.sent - metered_bytes_.sent, now.received - metered_bytes_.received});
   metered_bytes_ = now;

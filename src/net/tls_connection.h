@@ -29,6 +29,7 @@ struct ConnectionContext {
   TlsOptions options;
   std::atomic<uint64_t> bytes_sent = 0;
   std::atomic<uint64_t> bytes_received = 0;
+  PacketCounter dialled{};
   const std::shared_ptr<void> places = std::make_shared<char>();  // each accepted socket holds a copy
   mutable std::mutex mutex{};
   std::map<uint64_t, std::weak_ptr<Spreader>>
@@ -151,6 +152,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   std::string incoming_;
   WireBytes wire_bytes_;
   WireBytes metered_bytes_;
+  PacketBytes packet_bytes_;
+  Instant next_packet_count_;
   TcpReading metered_reading_;
   Instant next_reading_;
   const Instant began_ = std::chrono::steady_clock::now();

@@ -16,7 +16,11 @@ class MainEnd final : public TlsConnection::Owner {
   MainEnd(std::shared_ptr<Mailbox> mailbox, std::shared_ptr<LinkMeter> meter)
       : mailbox_(std::move(mailbox)), meter_(std::move(meter)) {}
 
-  void send(TlsConnection& main, Message message) {
+  void send(TlsConnection& main, std::vector<Message> messages) {
+    for (Message& message : messages) add(std::move(message));
+    if (!spreader_) main.write();
+  }
+  void add(Message message) {
     if (release_ == PeerRelease::k0_3) {
       const size_t queued = message->size();
       message = frame_for_0_3(message);
@@ -25,7 +29,6 @@ class MainEnd final : public TlsConnection::Owner {
     }
     if (spreader_) return spreader_->add(std::move(message));
     writer_.add(std::move(message));
-    main.write();
   }
   void resume(TlsConnection& main) { gatherer_ ? gatherer_->resume() : main.resume_reading(); }
   void finish(TlsConnection& main) {
@@ -108,13 +111,16 @@ class Line final : public Dialer::Caller {
     main_ = std::move(connection);
     main_->set_meter(meter_);
     main_->set_owner(end_);
-    for (Message& message : std::exchange(early_, {})) send(std::move(message));
+    if (!early_.empty()) send(std::exchange(early_, {}));
   }
   void failed(const Error& reason) override { mailbox_->close(reason); }
 
-  void send(Message message) {
-    if (!main_) return early_.push_back(std::move(message));
-    if (!main_->closed()) end_->send(*main_, std::move(message));
+  void send(std::vector<Message> messages) {
+    if (!main_) {
+      early_.insert(early_.end(), messages.begin(), messages.end());
+    } else if (!main_->closed()) {
+      end_->send(*main_, std::move(messages));
+    }
   }
   void resume() { end_->resume(*main_); }
   void finish() {
@@ -147,6 +153,13 @@ class UserEnd final : public MailboxLink {
     });
   }
 
+  void send_together(std::vector<Message> messages) override {
+    gathering_ = true;
+    Link::send_together(std::move(messages));
+    gathering_ = false;
+    pass_on();
+  }
+
  private:
   UserEnd(const std::shared_ptr<Mailbox>& mailbox, asio::any_io_executor thread)
       : MailboxLink(mailbox), thread_(std::move(thread)), line_(std::make_shared<Line>(mailbox)) {
@@ -155,13 +168,19 @@ class UserEnd final : public MailboxLink {
   }
 
   void transmit(Message message) override {
+    gathered_.push_back(std::move(message));
+    if (!gathering_) pass_on();
+  }
+  void pass_on() {
     asio::post(thread_,
-               [line = line_, message = std::move(message)]() mutable { line->send(std::move(message)); });
+               [line = line_, all = std::exchange(gathered_, {})]() mutable { line->send(std::move(all)); });
   }
 
   const asio::any_io_executor thread_;
   const std::shared_ptr<Line> line_;
   std::shared_ptr<Dialer> dialer_;
+  std::vector<Message> gathered_;
+  bool gathering_ = false;
 };
 
 }  // namespace

@@ -228,6 +228,8 @@ class TlsNetwork final : public Network {
     return bytes;
   }
 
+  [[nodiscard]] PacketBytes dialled_bytes() const override { return context_.dialled.sum(); }
+
  private:
   std::shared_ptr<Dialer> dialer_for(const std::string& address) {
     constexpr size_t kMostRemembered = 1024;

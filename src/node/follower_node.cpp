@@ -39,6 +39,10 @@ class FollowerNode final : public ReplicaNode {
   }
   void revoke_token(std::string /*name*/, Done<void> done) override { done(std::unexpected(read_only())); }
 
+  void set_limits(const LinkLimits& limits) override {
+    if (uplink_) context().loop.post([this, limits] { uplink_->set_limits(limits); });
+  }
+
   void hand_over(std::move_only_function<void(std::vector<std::string>)> done) override {
     if (!uplink_) return done({});
     context().loop.post([this, done = std::move(done)]() mutable {
@@ -91,8 +95,7 @@ std::unique_ptr<Node> open_follower(Environment environment, Scheduler& schedule
                 .primaries = options.primaries,
                 .listen = options.fleet_listen,
                 .advertise = options.advertise,
-                .pace = options.pace,
-                .max_bytes_per_second = options.max_bytes_per_second});
+                .limits = options});
   return node;
 }
 

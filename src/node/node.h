@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "fleet/link_limits.h"
 #include "io/environment.h"
 #include "replica/carried/carried.h"
 #include "replica/replica.h"
@@ -41,6 +42,9 @@ class Node {
   virtual void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) = 0;
   // Throws kInvalid on a primary.
   virtual std::unique_ptr<Upload> apply_delta() = 0;
+
+  // Only a follower has any.
+  virtual void set_limits(const LinkLimits& /*limits*/) {}
 
   // Both need a primary, and otherwise end with kReadOnly. The first gives the content of a token file.
   virtual void issue_token(std::string name, Done<std::string> done) = 0;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "fleet/link_limits.h"
 #include "fleet/tuning.h"
 #include "group/coordinator.h"
 #include "group/tuning.h"
@@ -30,13 +31,11 @@ struct NodeOptions {
   FleetTuning fleet;
 };
 
-struct FollowerNodeOptions : NodeOptions {
+struct FollowerNodeOptions : NodeOptions, LinkLimits {
   std::vector<std::string> primaries;  // fleet addresses, tried in turn
   std::string token;                   // the content of the token file
   std::string advertise;               // where others reach fleet_listen; empty for fleet_listen itself
   std::string source;                  // if set, the only node that it takes data from
-  Duration pace{};                     // the least time between steps
-  uint64_t max_bytes_per_second = 0;   // 0 for no cap
 };
 
 // Members reach each other at their fleet addresses. An empty name stands for that address.

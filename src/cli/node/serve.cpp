@@ -39,10 +39,14 @@ ServerOptions with_passwords(const Serving& serving) {
   return options;
 }
 
-void reload(Server& server, const Serving& serving) {
+void reload(Server& server, Node& node, const Serving& serving,
+            const std::function<LinkLimits()>& reread_limits) {
   try {
+    const LinkLimits limits = reread_limits ? reread_limits() : LinkLimits();
     server.reload(with_passwords(serving));
-    spdlog::info("reloaded the passwords and the certificate");
+    node.set_limits(limits);
+    spdlog::info("reloaded the passwords and the certificate{}",
+                 reread_limits ? ", and the link's limits" : "");
   } catch (const Error& error) {
     spdlog::error("cannot reload, so nothing was changed: {}", error.what());
   }
@@ -62,7 +66,8 @@ void give_way(Node& node) {
 void serve(
     ServerProcess& process, const Serving& serving, const Token& token, TlsOptions tls,
     const std::function<std::unique_ptr<Node>(Network&)>& open,
-    const std::function<void(Node&)>& before_trim = [](Node& /*node*/) {}) {
+    const std::function<void(Node&)>& before_trim = [](Node& /*node*/) {},
+    const std::function<LinkLimits()>& reread_limits = {}) {
   spdlog::set_level(spdlog::level::from_str(serving.log_level));
   const ServerOptions options = with_passwords(serving);
 
@@ -77,7 +82,8 @@ void serve(
     spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
                  server->http_address());
   tell_systemd_ready();
-  const int signal = process.attend([&] { reload(*server, serving); }, [&] { before_trim(*node); });
+  const int signal =
+      process.attend([&] { reload(*server, *node, serving, reread_limits); }, [&] { before_trim(*node); });
   spdlog::info("stopping");
   give_way(*node);
   server.reset();  // so that nothing is acknowledged after the hand-over
@@ -165,7 +171,8 @@ void run_follower(const FollowerCommand& command) {
       [&](Network& network) {
         return open_follower(process.environment(), system_scheduler(), network, options);
       },
-      [was_offline = false](Node& node) mutable { prepare_for_a_delta(node, was_offline); });
+      [was_offline = false](Node& node) mutable { prepare_for_a_delta(node, was_offline); },
+      command.reread_limits);
 }
 
 }  // namespace tidemark::cli

@@ -87,6 +87,10 @@ void print_node(const Json& node) {
     table.push_back({"source", text("source")});
     table.push_back({"link", link_of(node)});
     table.push_back({"last contact", time_of(node.at("last_contact_ms")) + " ago"});
+    if (node.as_object().contains("month_bytes"))
+      table.push_back(
+          {"this month",
+           size("month_bytes") + (node.at("monthly_budget") == 0 ? "" : " of " + size("monthly_budget"))});
     table.push_back({"transfer", transfer_of(node.at("transfer"))});
     table.push_back({"applied", fmt::format("{} deltas, {} snapshots, {} repairs; {} refused",
                                             text("deltas_applied"), text("snapshots_applied"),

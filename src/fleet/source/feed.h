@@ -25,6 +25,7 @@ class Feed {
   // Tells it that this source has had no way to newer versions since then.
   void source_cut_off(Instant since);
   void take(const FollowerReport& follower);
+  void set_cap(uint64_t max_bytes_per_second) { flow_.set_cap(max_bytes_per_second, context_.now()); }
   // The next body is due now.
   void lift_pace() { last_body_.reset(); }
   // Sends what can be sent now. Call it when the link has drained, or the chain or a body has changed.

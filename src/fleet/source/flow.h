@@ -16,6 +16,7 @@ class Flow {
 
   // Begins the counts again, for a new Ask.
   void restart();
+  void set_cap(uint64_t max_bytes_per_second, Instant now);
   void count_sent(size_t bytes, Instant now);
   // Throws Error(kCorrupt) if it counts more than was sent.
   void take(const Ack& ack, Instant now);
@@ -53,10 +54,12 @@ class Flow {
     Instant sent;
   };
 
+  // Of frames, under the cap.
+  [[nodiscard]] double seconds_per_byte() const;
   [[nodiscard]] bool in_flight_within(Duration time) const;
 
   const FleetTuning& tuning_;
-  const uint64_t max_bytes_per_second_;
+  uint64_t max_bytes_per_second_;
   Duration round_trip_;
   uint64_t sent_ = 0;
   uint64_t received_ = 0;

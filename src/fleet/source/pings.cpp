@@ -18,6 +18,11 @@ void Source::handle(Child& child, Ping& ping) {
   upstream_.seek_proof();
 }
 
+void Source::handle(Child& child, NewLimits& limits) {
+  child.feed->set_cap(limits.max_bytes_per_second);
+  child.feed->pump();
+}
+
 void Source::prove(const Heartbeat& heartbeat, Instant asked, Duration waited) {
   for (auto& [serial, child] : children_) {
     std::optional<WaitingPing> latest;

@@ -137,6 +137,7 @@ class Source {
   void handle(Child& child, Ask& ask);
   void handle(Child& child, Report& report);
   void handle(Child& child, Ping& ping);
+  void handle(Child& child, NewLimits& limits);
   void handle(Child& child, Question& question);
   template <int Kind>
   static void handle(Child& /*child*/, Retired<Kind>& /*frame*/) {}

@@ -35,7 +35,7 @@ void FeedReceiver::prepare_ask(std::move_only_function<void(Ask)> done) {
         const NodeStatus status = follower_.status();
         const SealedPtr newest = follower_.newest();
         Ask ask{.serial = ++last_serial_, .held = newest ? newest->position.version() : 0, .fresh = fresh_};
-        if (status.takes_data) ask.want = std::move(want);
+        if (status.takes_data && !abstains_) ask.want = std::move(want);
         if (ask.want && !ask.want->base && forked()) {
           ask.want.reset();
           ++failures_;

@@ -29,6 +29,8 @@ class FeedReceiver {
   void stop_taking();
   // The next Ask is for a body that is made for it, and not for steps.
   void want_fresh() { fresh_ = true; }
+  // Meanwhile each Ask is for nothing.
+  void abstain(bool abstains) { abstains_ = abstains; }
   // Runs the task once all that has arrived has been applied.
   void when_applied(Task task) { unpacker_.when_idle(std::move(task)); }
 
@@ -81,6 +83,7 @@ class FeedReceiver {
   std::optional<uint64_t> expected_;
   bool taking_ = false;
   bool holding_ = false;
+  bool abstains_ = false;
   bool fresh_ = false;
   unsigned failures_ = 0;
   unsigned bad_bodies_ = 0;

@@ -30,7 +30,9 @@ std::pair<NodeState, std::string> state_and_reason(const NodeStatus& status, con
   const std::string& own = status.state_reason;
   if (!link.divergence.empty()) return {NodeState::kDiverged, link.divergence};
   const auto held_up = [&](std::string reason) {
-    return reason.append(reason.empty() || link.trouble_above.empty() ? "" : "; ").append(link.trouble_above);
+    for (const std::string& more : {link.trouble_above, link.ration.reason()})
+      reason.append(reason.empty() || more.empty() ? "" : "; ").append(more);
+    return reason;
   };
   if (!status.ready) {
     const bool explained = link.source.empty() && !link.trouble.empty();
@@ -40,7 +42,7 @@ std::pair<NodeState, std::string> state_and_reason(const NodeStatus& status, con
   if (context.now() > link.hears_primary_until && link.transfer.kind == TransferKind::kNone)
     return {NodeState::kOffline, fmt::format("its source, {}, has no word from the primary", link.source)};
   if (known && link.current_at && from_millis(status.lag_ms) < context.tuning.in_step_lag + link.pace)
-    return {NodeState::kInStep, own};
+    return {NodeState::kInStep, own.empty() ? link.ration.reason() : own};
   return {NodeState::kCatchingUp, held_up(own)};
 }
 
@@ -54,6 +56,10 @@ void add_link_status(NodeStatus& status, const LinkView& link, const FleetContex
     std::tie(status.state, status.state_reason) = state_and_reason(status, link, known, context);
   status.last_contact_ms = to_millis(context.now() - link.last_contact);
   status.source = link.source;
+  status.month_bytes = link.month_bytes;
+  status.monthly_budget = link.monthly_budget;
+  status.pace_ms = to_millis(link.ration.pace);
+  status.max_bytes_per_second = link.ration.max_bytes_per_second;
   status.depth = link.depth;
   status.transfer = link.transfer;
   if (!link.source.empty()) status.link = link.figures;

@@ -6,6 +6,7 @@
 
 #include "fleet/context.h"
 #include "fleet/moment.h"
+#include "fleet/uplink/ration.h"
 #include "status/follower_row.h"
 
 namespace tidemark {
@@ -14,6 +15,9 @@ struct LinkView {
   std::string source;  // empty without one, or while it is silent
   uint32_t depth = 0;
   Duration pace{};  // and the time that it may be quiet
+  uint64_t month_bytes = 0;
+  uint64_t monthly_budget = 0;
+  Ration ration;
   Instant started;
   Instant last_contact;
   Instant hears_primary_until;

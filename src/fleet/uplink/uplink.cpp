@@ -37,10 +37,10 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
                  .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
       finder_(context, *this, options_.addresses, options_.tied, source_.fleet_list().known()),
       rival_probe_(context, options_.addresses,
-                   {.unanswered = std::max(context.tuning.drop_limit, options_.pace),
-                    .answered = std::max(3 * context.tuning.drop_limit, options_.pace)},
+                   {.unanswered = std::max(context.tuning.drop_limit, options_.limits.pace),
+                    .answered = std::max(3 * context.tuning.drop_limit, options_.limits.pace)},
                    std::bind_front(&Uplink::found_elsewhere, this)),
-      view_{.pace = options_.pace,
+      view_{.month_bytes = meter_.bytes(),
             .started = context.now(),
             .last_contact = context.now(),
             .trouble = "it has not reached a source yet"},
@@ -62,6 +62,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
   }
   context.loop.post([this] {
     follower_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { sealed(); }); });
+    review_ration();
     sealed();
     spread_jump();
     finder_.search({}, false);
@@ -87,8 +88,8 @@ void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
     const Question question = own_question(!ask.want || !ask.want->base);
     done({.run = run_,
           .follower = describe(publish()),
-          .pace_ms = to_millis(options_.pace),
-          .max_bytes_per_second = options_.max_bytes_per_second,
+          .pace_ms = to_millis(ration_.pace),
+          .max_bytes_per_second = ration_.max_bytes_per_second,
           .ask = std::move(ask),
           .question = question,
           .list_held = source_.fleet_list().known().list.mark,
@@ -120,8 +121,8 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   next_trouble_log_ = {};
   ++ask_token_;
   receiver_.expect(hello.ask);
-  const bool sparing = options_.pace != Duration::zero() || options_.max_bytes_per_second != 0;
-  source_.copier().attach(sparing ? nullptr : call_->link.get());
+  told_ = {hello.pace_ms, hello.max_bytes_per_second};
+  source_.copier().attach(options_.limits.any() ? nullptr : call_->link.get());
   revocations_.send_to(*call_->link);
   view_.figures = {};
   ping();
@@ -357,6 +358,7 @@ void Uplink::ask_again(Duration least_delay) {
 }
 
 void Uplink::tick() {
+  review_ration();
   if (call_) review_source();
   const NodeStatus status = publish();
   if (call_) {
@@ -374,7 +376,7 @@ bool Uplink::keeps_a_follower_loading() {
   const auto waits = [&](const FollowerRow& row) {
     return row.state == NodeState::kLoading && row.version >= view_.held;
   };
-  if (options_.pace == Duration::zero() || view_.held >= vouched_ ||
+  if (ration_.pace == Duration::zero() || view_.held >= vouched_ ||
       std::ranges::none_of(source_.roster().rows(), waits)) {
     loading_below_since_.reset();
     return false;
@@ -393,6 +395,7 @@ void Uplink::watch_own_health(const NodeStatus& status) {
     // Or it would get the very step that did not fit.
     receiver_.want_fresh();
   }
+  if (!ration_.takes_data()) return;
   if (receiver_.holding() && follower_.status().takes_data) return ask_again();
   if (full || status.state == NodeState::kFailed) return;
   const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;

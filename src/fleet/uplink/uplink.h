@@ -11,6 +11,8 @@
 #include "fleet/uplink/full_disk.h"
 #include "fleet/uplink/link_view.h"
 #include "fleet/uplink/mend_answer.h"
+#include "fleet/uplink/month_meter.h"
+#include "fleet/uplink/ration.h"
 #include "fleet/uplink/rival_probe.h"
 #include "fleet/uplink/source_finder.h"
 
@@ -22,8 +24,7 @@ struct UplinkOptions {
   std::vector<std::string> primaries;  // as the operator gave them, even if it is tied to another node
   std::string listen;
   std::string advertise;
-  Duration pace{};
-  uint64_t max_bytes_per_second = 0;
+  LinkLimits limits;
 };
 
 class Uplink final : private SourceFinder::Client, private Call::Owner, private Upstream {
@@ -32,6 +33,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
 
   // Before a stop: takes no more, and waits a bounded time for what has arrived of a body to be applied.
   void finish(Task done);
+  void set_limits(const LinkLimits& limits);
 
   // Both from any thread.
   [[nodiscard]] LinkView view() const;
@@ -69,6 +71,10 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void review_source();
   [[nodiscard]] SourceFacts source_facts(NodeState state) const;
   void look_around(const SourceVerdict& verdict);
+
+  // In uplink_limits.cpp.
+  void review_ration();
+  void tell_limits();
 
   // In uplink_pings.cpp.
   // How long it lets the link be silent while it is in step, beyond the usual.
@@ -111,6 +117,9 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   Follower& follower_;
   UplinkOptions options_;
   const uint64_t run_;
+  MonthMeter meter_{context_};
+  Ration ration_;
+  NewLimits told_;  // to the source
   RevocationFile revocations_;
   Source source_;
   FeedReceiver receiver_;

@@ -5,8 +5,9 @@ namespace tidemark {
 
 // A long pace is chosen to save bytes. But a relay's followers need their pulses.
 Duration Uplink::quiet() const {
-  return options_.listen.empty() && options_.pace > 10 * context_.tuning.report_interval
-             ? std::min(options_.pace / 4, kLongestQuiet)
+  return (options_.listen.empty() || ration_.spending != Spending::kWithin) &&
+                 ration_.pace > 10 * context_.tuning.report_interval
+             ? std::min(ration_.pace / 4, kLongestQuiet)
              : Duration();
 }
 
@@ -23,8 +24,11 @@ void Uplink::handle(const Ping& echo) {
 void Uplink::handle(const Proof& proof) {
   check_signature(proof.heartbeat);
   view_.figures = proof.link;
-  if (const auto asked = freshness_.take(proof, moment()))
+  meter_.note_loss(proof.link.loss_permille);
+  if (const auto asked = freshness_.take(proof, moment())) {
+    meter_.hear_date(proof.heartbeat.unix_ms);
     source_.prove(proof.heartbeat, *asked, from_millis(proof.waited_ms));
+  }
   share_view();
 }
 

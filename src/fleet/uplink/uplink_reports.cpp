@@ -12,7 +12,10 @@ LinkView Uplink::view() const {
 void Uplink::share_view() {
   view_.current_at = freshness_.current_at();
   view_.committed_at = freshness_.committed_at();
-  view_.pace = options_.pace + quiet();
+  view_.pace = options_.limits.pace + std::min(quiet(), options_.limits.pace);
+  view_.ration = ration_;
+  view_.month_bytes = meter_.bytes();
+  view_.monthly_budget = options_.limits.monthly_bytes;
   view_.transfer = receiver_.transfer();
   view_.refusals = bases_refused_ + receiver_.refusals();
   const std::scoped_lock lock(mutex_);
@@ -63,8 +66,7 @@ Question Uplink::own_question(bool with_own_header) const {
 FollowerReport Uplink::describe(const NodeStatus& status) const {
   const WireBytes bytes = context_.network.wire_bytes();
   // A follower that holds itself back would hold back whoever was sent to it.
-  const bool offers =
-      !options_.listen.empty() && options_.pace == Duration::zero() && options_.max_bytes_per_second == 0;
+  const bool offers = !options_.listen.empty() && !options_.limits.any();
   const FollowerProgress progress = follower_.progress();
   return {.row = {.name = context_.name,
                   .source = view_.source,
@@ -75,7 +77,8 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
                   .bytes_sent = bytes.sent,
                   .transfer = view_.transfer,
                   .release = std::string(release_name()),
-                  .free_disk_bytes = status.free_disk_bytes},
+                  .free_disk_bytes = status.free_disk_bytes,
+                  .month_bytes = meter_.bytes()},
           .progress = progress,
           .capacity = offers ? context_.tuning.max_children : 0,
           .children = source_.load(),

@@ -8,7 +8,7 @@ SourceFacts Uplink::source_facts(NodeState state) const {
   const Instant last_data = receiver_.last_progress();
   const bool of_primary = call_->link->peer().is_primary;
   return {.state = state,
-          .pace = options_.pace,
+          .pace = ration_.pace,
           .in_transfer = receiver_.transfer().kind != TransferKind::kNone,
           .backlog = now - idle_,
           .at_stake = receiver_.time_in_chunk(),
@@ -19,7 +19,7 @@ SourceFacts Uplink::source_facts(NodeState state) const {
           .silence = now - view_.last_contact - quiet(),
           .without_data = now - last_data,
           .withheld = above_.heartbeat ? last_pulse_above_ - std::max(excused_, last_data) : Duration(),
-          .making_a_body = now - excused_by_source_ <= context_.tuning.in_step_lag + options_.pace};
+          .making_a_body = now - excused_by_source_ <= context_.tuning.in_step_lag + ration_.pace};
 }
 
 void Uplink::review_source() {
@@ -28,7 +28,10 @@ void Uplink::review_source() {
   if (std::exchange(wire_received_, received) != received) view_.last_contact = now;
   if (receiver_.last_progress() < now) idle_ = now;
   source_.fleet_list().note(finder_.addresses_lead());
-  const NodeState state = publish().state;
+  NodeState state = publish().state;
+  // No other source would get it further.
+  const bool held_back = ration_.spending != Spending::kWithin && above_.follow_state == FollowState::kInStep;
+  if (held_back || !ration_.takes_data()) state = NodeState::kInStep;
   if (state == NodeState::kNoSpace || state == NodeState::kFailed) excused_ = now;
   if (state == NodeState::kInStep) futile_moves_ = 0;
 

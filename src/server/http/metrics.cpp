@@ -83,6 +83,8 @@ void add_transfers(Exposition& out, const NodeStatus& node) {
   out.counter("fleet_received_bytes_total", node.fleet_bytes_received, "Bytes received on fleet links.");
   out.counter("fleet_sent_bytes_total", node.fleet_bytes_sent, "Bytes sent on fleet links.");
   out.gauge("fleet_buffered_bytes", node.fleet_buffered_bytes, "Large messages from followers in memory.");
+  out.gauge("month_bytes", node.month_bytes, "IP bytes on the links that a follower has dialled this month.");
+  out.gauge("monthly_budget_bytes", node.monthly_budget, "The limit on those, or 0.");
   out.gauge("direct_followers", node.direct_followers, "Followers that this node feeds.");
   out.gauge("transfer_received_bytes", node.transfer.bytes_done, "Bytes received of the running transfer.");
   out.gauge("transfer_progress_ratio", node.transfer.permille / 1e3,

@@ -1,0 +1,104 @@
+#include "fleet/uplink/month_meter.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono;
+
+constexpr std::string_view kFile = "traffic";
+constexpr Envelope kEnvelope{"TIDETRAF"};
+constexpr Duration kSaveInterval = minutes(5);
+constexpr uint64_t kSavesPerBudget = 500;
+
+sys_time<milliseconds> time_of(uint64_t unix_ms) {
+  return sys_time<milliseconds>(duration_cast<milliseconds>(from_millis(unix_ms)));
+}
+
+year_month month_of(uint64_t unix_ms) {
+  const year_month_day date(floor<days>(time_of(unix_ms)));
+  return date.year() / date.month();
+}
+
+bool agree(uint64_t a_ms, uint64_t b_ms) { return abs(time_of(a_ms) - time_of(b_ms)) < days(1); }
+
+}  // namespace
+
+MonthMeter::MonthMeter(const FleetContext& context) : context_(context), count_(load(context)) {}
+
+MonthMeter::~MonthMeter() {
+  advance();
+  if (const auto saved = attempt([&] { save(context_, count_); }); !saved)
+    spdlog::warn("cannot save this month's count of bytes: {}", saved.error().what());
+}
+
+MonthMeter::Count MonthMeter::load(const FleetContext& context) {
+  try {
+    if (const auto content = read_wrapped(context.environment.disk, context.directory / kFile, kEnvelope))
+      return ByteReader(*content).fixed<Count>();
+  } catch (const Error& error) {
+    spdlog::warn("this month's bytes are counted from 0: {}", error.what());
+  }
+  return {.unix_ms = context.environment.clock.unix_micros() / 1000};
+}
+
+void MonthMeter::save(const FleetContext& context, const Count& count) {
+  std::string content;
+  put_fixed(content, count);
+  replace_file(context.environment.disk, context.directory / kFile, kEnvelope.wrap(content));
+}
+
+void MonthMeter::advance() {
+  const uint64_t passed_ms = to_millis(context_.now() - counted_at_);
+  counted_at_ += from_millis(passed_ms);
+  set_date(count_.unix_ms + passed_ms);
+  const PacketBytes before = std::exchange(counted_, context_.network.dialled_bytes());
+  count_.bytes +=
+      counted_.sent - before.sent + (counted_.received - before.received) * 1000 / (1000 - loss_permille_);
+}
+
+void MonthMeter::set_date(uint64_t unix_ms) {
+  if (month_of(unix_ms) > month_of(count_.unix_ms)) count_.bytes = 0;
+  count_.unix_ms = unix_ms;
+}
+
+void MonthMeter::hear_date(uint64_t unix_ms) {
+  advance();
+  if (std::exchange(count_.dated, 1) == 0) {
+    count_.unix_ms = unix_ms;
+  } else if (agree(unix_ms, count_.unix_ms)) {
+    // Going back over midnight would begin the month twice.
+    set_date(std::max(unix_ms, count_.unix_ms));
+  } else if (agree(unix_ms, context_.environment.clock.unix_micros() / 1000)) {
+    set_date(unix_ms);
+  }
+}
+
+Duration MonthMeter::time_left() const {
+  return sys_days((month_of(count_.unix_ms) + months(1)) / 1) - time_of(count_.unix_ms);
+}
+
+void MonthMeter::tick(uint64_t budget) {
+  const uint64_t before = count_.bytes;
+  advance();
+  const uint64_t lead = budget / kSavesPerBudget;
+  const Duration waited = context_.now() - saved_at_;
+  const bool pressing = month_of(saved_.unix_ms) != month_of(count_.unix_ms) ||
+                        (budget != 0 && count_.bytes + lead / 2 > saved_.bytes);
+  const bool due = pressing ? !save_failed_ || waited >= context_.tuning.drop_limit : waited >= kSaveInterval;
+  if (!due || std::exchange(saving_, true)) return;
+  Count ahead = count_;
+  if (budget != 0) ahead.bytes += lead + 2 * (count_.bytes - std::min(count_.bytes, before));
+  context_.offload(
+      context_.saves, [&context = context_, ahead] { save(context, ahead); },
+      [this, ahead](const std::expected<void, Error>& saved) {
+        saving_ = false;
+        saved_at_ = context_.now();
+        if (saved) saved_ = ahead;
+        if (!std::exchange(save_failed_, !saved) && !saved)
+          spdlog::warn("cannot save this month's count of bytes yet: {}", saved.error().what());
+      });
+}
+
+}  // namespace tidemark

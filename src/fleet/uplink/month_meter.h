@@ -1,0 +1,50 @@
+// The bytes that a follower's own calls have put on the network in this calendar month, by UTC.
+//
+// No single wrong clock may begin a month. So the date runs by the steady clock, stands still while the node
+// is down, and is set to the primary's only if that agrees with it or with this machine's wall clock.
+#pragma once
+
+#include "fleet/context.h"
+
+namespace tidemark {
+
+class MonthMeter {
+ public:
+  explicit MonthMeter(const FleetContext& context);
+  MonthMeter(const MonthMeter&) = delete;
+  ~MonthMeter();
+
+  // With a budget, the file is kept a little ahead of the count, so that a crash forgets nothing.
+  void tick(uint64_t budget);
+  // From a heartbeat that has just been made.
+  void hear_date(uint64_t unix_ms);
+  // The part of its packets that the source sends twice, which cannot be seen from here.
+  void note_loss(uint32_t permille) { loss_permille_ = std::min(permille, 500U); }
+
+  [[nodiscard]] uint64_t bytes() const { return count_.bytes; }
+  [[nodiscard]] Duration time_left() const;
+
+ private:
+  struct Count {
+    uint64_t bytes = 0;
+    uint64_t unix_ms = 0;
+    uint64_t dated = 0;  // 1 once a primary has given the date
+  };
+
+  static Count load(const FleetContext& context);
+  static void save(const FleetContext& context, const Count& count);
+  void advance();
+  void set_date(uint64_t unix_ms);
+
+  const FleetContext& context_;
+  Count count_;
+  Count saved_ = count_;
+  Instant counted_at_ = context_.now();
+  PacketBytes counted_;
+  uint32_t loss_permille_ = 0;
+  Instant saved_at_ = counted_at_;
+  bool saving_ = false;
+  bool save_failed_ = false;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,30 @@
+// What a follower's limits come to, given how much of its monthly budget it has used.
+#pragma once
+
+#include <string>
+
+#include "fleet/link_limits.h"
+
+namespace tidemark {
+
+enum class Spending : uint8_t {
+  kWithin,
+  kAhead,      // of the month, so the pace is longer than was asked for
+  kSpent,      // it takes no data. What is left keeps the link open for revocations and vouchers.
+  kOverdrawn,  // that has gone too, so it only calls now and then
+};
+
+struct Ration {
+  Duration pace{};
+  uint64_t max_bytes_per_second = 0;
+  Spending spending = Spending::kWithin;
+
+  bool operator==(const Ration&) const = default;
+  [[nodiscard]] bool takes_data() const { return spending < Spending::kSpent; }
+  // How the budget holds the follower back, if it does.
+  [[nodiscard]] std::string reason() const;
+};
+
+Ration ration_of(const LinkLimits& limits, uint64_t month_bytes, Duration month_left);
+
+}  // namespace tidemark
