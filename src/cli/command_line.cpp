@@ -15,10 +15,10 @@
 namespace tidemark::cli {
 namespace {
 
-// Gives the options that the command line left out. It runs first, so before any check for required ones.
-void apply_config(App& app, const std::string& path) {
+// Gives the options that the command line left out.
+void apply_settings(App& app, std::vector<Setting>& settings, const std::string& path) {
   std::set<const Option*> given;
-  for (const Setting& setting : read_config_file(path)) {
+  for (Setting& setting : settings) {
     Option* option = app.get_option_no_throw("--" + setting.name);
     if (option == nullptr) option = app.get_option_no_throw(setting.name);
     try {
@@ -27,15 +27,22 @@ void apply_config(App& app, const std::string& path) {
       }
       if (!given.insert(option).second) throw CLI::ValidationError(option->get_name(), "it is given twice");
       if (option->count() > 0 || setting.values.empty()) continue;
-      for (const SettingValue& value : setting.values) {
+      for (SettingValue& value : setting.values) {
         if (is_flag(*option)) check_flag_value(setting.name, value.text);
-        option->add_result(takes_number(*option) ? value.number.value_or(value.text) : value.text);
+        if (takes_number(*option)) value.text = value.number.value_or(value.text);
+        option->add_result(value.text);
       }
       option->run_callback();
     } catch (const CLI::ParseError& error) {
       fail(Code::kInvalid, "{}, line {}: {}", path, setting.line, error.what());
     }
   }
+}
+
+// It runs first, so before any check for required options.
+void apply_config(App& app, const std::string& path) {
+  std::vector<Setting> settings = read_config_file(path);
+  apply_settings(app, settings, path);
 }
 
 template <class Command>
@@ -163,6 +170,22 @@ LinkLimits reread_limits(const App& started, const LinkLimits& first) {
   return static_cast<const LinkLimits&>(command.node);
 }
 
+void add_followers_command(App& root) {
+  auto [app, command] = add_command(root, "followers", run_followers,
+                                    "Run a follower for each region, within one memory, rate and budget",
+                                    "tidemark followers --config /etc/tidemark/followers.toml");
+  app.remove_option(app.get_option("--config"));
+  add_path(app, "--config", "FILE", command.config, "A TOML file with a [[follower]] table for each")
+      ->required();
+  command.follower_of = [&file = command.config](std::vector<Setting>& settings) {
+    FollowerCommand follower;
+    App options("", "follower");
+    add_following(options, follower);
+    apply_settings(options, settings, file);
+    return follower;
+  };
+}
+
 void add_node_commands(App& root) {
   {
     auto [app, command] =
@@ -206,7 +229,9 @@ void add_node_commands(App& root) {
                     "0.0.0.0:7380 --advertise depot:7380");
     add_following(app, command);
     command.reread_limits = [&app, &command] { return reread_limits(app, command.node); };
+    app.add_flag("--supervised", command.supervised)->group("");
   }
+  add_followers_command(root);
   {
     auto [app, command] =
         add_command(root, "cluster", run_cluster, "Run a primary and followers on this machine",
@@ -232,8 +257,13 @@ void add_node_commands(App& root) {
   {
     auto [app, command] = add_command(
         root, "status", run_status, "Show a node's state, and the fleet below it",
-        "tidemark status 127.0.0.1:7379\ntidemark status hq:7379 --password-file password --json");
-    add_remote(app, command.remote);
+        "tidemark status 127.0.0.1:7379\ntidemark status hq:7379 --password-file password --json\n"
+        "tidemark status north:7379 south:7379 --password-file password");
+    add_addresses(app, "address", command.addresses,
+                  "A node's client address, as host:port; several give a line each")
+        ->allow_extra_args()
+        ->required();
+    add_access(app, command.remote);
     app.add_flag("--json", command.json, "Print JSON, for programs");
   }
 }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/config_file.h"
 #include "net/proxy.h"
 #include "node/open.h"
 #include "server/server.h"
@@ -68,6 +69,13 @@ struct FollowerCommand {
   Path token_file;
   FollowerNodeOptions node;
   std::function<LinkLimits()> reread_limits;  // from --config; throws if that is now invalid
+  bool supervised = false;                    // by `tidemark followers`
+};
+
+struct FollowersCommand {
+  Path config;
+  // Throws for a bad setting, but not for a missing one. It leaves each as a command line would spell it.
+  std::function<FollowerCommand(std::vector<Setting>&)> follower_of;
 };
 
 struct ClusterCommand {
@@ -103,6 +111,7 @@ struct PromoteCommand : SuccessionCommand {
 };
 
 struct StatusCommand {
+  std::vector<std::string> addresses;
   Remote remote;
   bool json = false;
 };
@@ -180,6 +189,7 @@ struct DiffCommand {
 void run_init(const InitCommand& command);
 void run_primary(const PrimaryCommand& command);
 void run_follower(const FollowerCommand& command);
+void run_followers(const FollowersCommand& command);
 void run_cluster(const ClusterCommand& command);
 void run_status(const StatusCommand& command);
 void run_verify(const Local& local);

@@ -35,17 +35,13 @@ SettingValue value_of(const toml::node& node, Bytes file, const Path& path) {
   return value;
 }
 
-}  // namespace
+toml::table parse(Bytes file, const Path& path) try {
+  return toml::parse(file);
+} catch (const toml::parse_error& error) {
+  fail(Code::kInvalid, "{}, line {}: {}", path.string(), error.source().begin.line, error.description());
+}
 
-std::vector<Setting> read_config_file(const Path& path) {
-  const std::string file = read_small_file(path);
-  toml::table table;
-  try {
-    table = toml::parse(file);
-  } catch (const toml::parse_error& error) {
-    fail(Code::kInvalid, "{}, line {}: {}", path.string(), error.source().begin.line, error.description());
-  }
-
+std::vector<Setting> settings_of(const toml::table& table, Bytes file, const Path& path) {
   std::vector<Setting> settings;
   for (const auto& [key, node] : table) {
     Setting setting{.name = std::string(key.str()), .line = node.source().begin.line};
@@ -58,6 +54,26 @@ std::vector<Setting> read_config_file(const Path& path) {
     settings.push_back(std::move(setting));
   }
   return settings;
+}
+
+}  // namespace
+
+std::vector<Setting> read_config_file(const Path& path) {
+  const std::string file = read_small_file(path);
+  return settings_of(parse(file, path), file, path);
+}
+
+std::pair<std::vector<Setting>, std::vector<ConfigTable>> read_config_tables(const Path& path,
+                                                                             std::string_view name) {
+  const std::string file = read_small_file(path);
+  toml::table top = parse(file, path);
+  if (!top[name].is_array_of_tables())
+    fail(Code::kInvalid, "{} has no table that begins with [[{}]]", path.string(), name);
+  std::vector<ConfigTable> tables;
+  for (const toml::node& table : *top[name].as_array())
+    tables.push_back({settings_of(*table.as_table(), file, path), table.source().begin.line});
+  top.erase(name);
+  return {settings_of(top, file, path), std::move(tables)};
 }
 
 }  // namespace tidemark::cli

@@ -22,4 +22,13 @@ struct Setting {
 
 std::vector<Setting> read_config_file(const Path& path);
 
+struct ConfigTable {
+  std::vector<Setting> settings;
+  unsigned line = 0;
+};
+
+// The settings at the top of the file, and each [[name]] table. It must have one.
+std::pair<std::vector<Setting>, std::vector<ConfigTable>> read_config_tables(const Path& path,
+                                                                             std::string_view name);
+
 }  // namespace tidemark::cli

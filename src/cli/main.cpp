@@ -11,6 +11,7 @@
 
 #include "cli/command_line.h"
 #include "cli/exit_code.h"
+#include "cli/node/log_writer.h"
 #include "cli/shell/files.h"
 #include "cli/shell/text.h"
 
@@ -68,7 +69,7 @@ void prepare_process() {
   setrlimit(RLIMIT_NOFILE, &open_files);
 
   spdlog::set_default_logger(spdlog::stderr_color_mt("tidemark"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  set_log_format();
 }
 
 int report(const std::exception& error, int code) {

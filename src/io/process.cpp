@@ -27,7 +27,7 @@ double proc_field(pid_t pid, std::string_view file, std::string_view name) {
 
 }  // namespace
 
-Process::Process(const std::vector<std::string>& command, const std::filesystem::path& log) {
+Process::Process(const std::vector<std::string>& command, const std::filesystem::path& log, int input) {
   std::vector<char*> arguments;
   for (const std::string& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
@@ -35,9 +35,12 @@ Process::Process(const std::vector<std::string>& command, const std::filesystem:
   if (pid_ < 0) fail(Code::kIo, "cannot start {}: {}", command.front(), std::strerror(errno));
   if (pid_ > 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
-  dup2(output, STDOUT_FILENO);
-  dup2(output, STDERR_FILENO);
+  dup2(input, STDIN_FILENO);
+  if (!log.empty()) {
+    const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
+    dup2(output, STDOUT_FILENO);
+    dup2(output, STDERR_FILENO);
+  }
   closefrom(STDERR_FILENO + 1);  // or the child would hold the links' sockets open
   execvp(arguments.front(), arguments.data());
   perror(arguments.front());

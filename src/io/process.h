@@ -20,8 +20,8 @@ struct Usage {
 
 class Process {
  public:
-  // Output is appended to `log`.
-  Process(const std::vector<std::string>& command, const std::filesystem::path& log);
+  // Output is appended to `log`, or with an empty one goes where this process's does.
+  Process(const std::vector<std::string>& command, const std::filesystem::path& log, int input = 0);
   Process(const Process&) = delete;
   ~Process();
 

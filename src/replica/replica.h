@@ -49,6 +49,11 @@ class Replica {
 
   [[nodiscard]] const PublicKey& database_key() const { return database_key_; }
   [[nodiscard]] const ReplicaOptions& options() const { return options_; }
+  void limit_cache(size_t bytes) {
+    const std::shared_lock lock(store_mutex_);
+    if (store_) store_->limit_cache(bytes);
+  }
+
   // What the store and the role know. The state is kServing if all is well here; the node adds the rest.
   NodeStatus status();
   [[nodiscard]] RoomKeeper& room() { return room_; }

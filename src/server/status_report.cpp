@@ -48,6 +48,10 @@ Json describe(const LinkFigures& link) {
           {"congestion_control", link.congestion_control}};
 }
 
+boost::json::value or_null(const std::optional<uint64_t>& number) {
+  return number ? boost::json::value(*number) : nullptr;
+}
+
 Json describe(const FollowerRow& row) {
   return {{"id", fmt::format("{:016x}", row.id)},  // as text, since JavaScript would round it
           {"name", row.name},
@@ -65,6 +69,9 @@ Json describe(const FollowerRow& row) {
           {"last_contact_ms", row.last_contact_ms},
           {"bytes_received", row.bytes_received},
           {"bytes_sent", row.bytes_sent},
+          {"month_bytes", or_null(row.month_bytes)},
+          {"free_disk_bytes", or_null(row.free_disk_bytes)},
+          {"software_version", row.release.empty() ? nullptr : boost::json::value(row.release)},
           {"transfer", describe(row.transfer)},
           {"link", describe(row.link)}};
 }
@@ -135,8 +142,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"spool_bytes", status.spool_bytes},
           {"damaged_ranges", status.damaged_ranges},
           {"abandoned_file", status.abandoned_file},
-          {"free_disk_bytes",
-           status.free_disk_bytes ? boost::json::value(*status.free_disk_bytes) : boost::json::value()},
+          {"free_disk_bytes", or_null(status.free_disk_bytes)},
           {"needed_disk_bytes", status.needed_disk_bytes},
           {"processor_ms", std::clock() / (CLOCKS_PER_SEC / 1000)},
           {"store", describe(status.store)},

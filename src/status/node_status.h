@@ -48,6 +48,7 @@ struct NodeStatus {
   uint64_t fleet_bytes_received = 0;
   uint64_t fleet_bytes_sent = 0;
   uint64_t fleet_buffered_bytes = 0;
+  uint64_t month = 0;           // counted from 1970
   uint64_t month_bytes = 0;     // of IP packets, both ways, on the links that a follower has dialled
   uint64_t monthly_budget = 0;  // 0 for none
   uint64_t pace_ms = 0;         // these two as the budget now has them

@@ -186,6 +186,8 @@ class Store {
   [[nodiscard]] SnapshotPtr current() const;
   [[nodiscard]] Geometry geometry() const;
   [[nodiscard]] StoreStats stats() const;
+  // From any thread. The cache cannot grow beyond the size that it was opened with.
+  void limit_cache(size_t bytes);
   // Both ask the file system.
   [[nodiscard]] DiskFacts disk_facts() const;
   [[nodiscard]] uint64_t room_bytes() const { return disk_facts().room(); }

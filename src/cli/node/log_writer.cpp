@@ -89,6 +89,12 @@ QueueSink& current_sink() { return dynamic_cast<QueueSink&>(*spdlog::default_log
 
 }  // namespace
 
+void set_log_format(std::string_view node) {
+  std::string pattern = "%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ ";
+  for (const char letter : node) pattern.append(letter == '%' ? 2 : 1, letter);
+  spdlog::set_pattern(pattern + (node.empty() ? "%v" : ": %v"), spdlog::pattern_time_type::utc);
+}
+
 LogWriter::LogWriter() {
   const auto sink = std::make_shared<QueueSink>();
   // The registry gives it the process's pattern and level.

@@ -1,10 +1,9 @@
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
-#include <sys/un.h>
-#include <unistd.h>
 
 #include <future>
 
+#include "base/printable.h"
+#include "cli/followers/channel.h"
 #include "cli/node/local.h"
 #include "cli/node/member.h"
 #include "cli/node/owner.h"
@@ -18,20 +17,6 @@
 namespace tidemark::cli {
 namespace {
 
-// The readiness protocol of sd_notify(3), so that `systemctl start` returns once clients can connect.
-void tell_systemd_ready() {
-  const char* path = std::getenv("NOTIFY_SOCKET");
-  if (path == nullptr) return;
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const size_t length = Bytes(path).copy(address.sun_path, sizeof address.sun_path);
-  if (path[0] == '@') address.sun_path[0] = '\0';
-  constexpr Bytes kReady = "READY=1";
-  const int sender = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  sendto(sender, kReady.data(), kReady.size(), 0, reinterpret_cast<sockaddr*>(&address),
-         offsetof(sockaddr_un, sun_path) + length);
-  close(sender);
-}
-
 ServerOptions with_passwords(const Serving& serving) {
   ServerOptions options = serving.server;
   options.password = read_password(serving.password_file);
@@ -44,7 +29,7 @@ void reload(Server& server, Node& node, const Serving& serving,
   try {
     const LinkLimits limits = reread_limits ? reread_limits() : LinkLimits();
     server.reload(with_passwords(serving));
-    node.set_limits(limits);
+    if (reread_limits) node.set_limits(limits);
     spdlog::info("reloaded the passwords and the certificate{}",
                  reread_limits ? ", and the link's limits" : "");
   } catch (const Error& error) {
@@ -63,11 +48,14 @@ void give_way(Node& node) {
   ended.wait();
 }
 
-void serve(
-    ServerProcess& process, const Serving& serving, const Token& token, TlsOptions tls,
-    const std::function<std::unique_ptr<Node>(Network&)>& open,
-    const std::function<void(Node&)>& before_trim = [](Node& /*node*/) {},
-    const std::function<LinkLimits()>& reread_limits = {}) {
+struct Duties {
+  std::function<void(Node&)> before_trim = [](Node& /*node*/) {};
+  std::function<LinkLimits()> reread_limits;
+  bool supervised = false;
+};
+
+void serve(ServerProcess& process, const Serving& serving, const Token& token, TlsOptions tls,
+           const std::function<std::unique_ptr<Node>(Network&)>& open, const Duties& duties = {}) {
   spdlog::set_level(spdlog::level::from_str(serving.log_level));
   const ServerOptions options = with_passwords(serving);
 
@@ -81,9 +69,12 @@ void serve(
   if (!options.http.empty())
     spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
                  server->http_address());
-  tell_systemd_ready();
-  const int signal =
-      process.attend([&] { reload(*server, *node, serving, reread_limits); }, [&] { before_trim(*node); });
+  const auto review = [&] {
+    if (duties.supervised) answer_supervisor(*node);
+  };
+  duties.supervised ? review() : tell_systemd_ready();
+  const int signal = process.attend([&] { reload(*server, *node, serving, duties.reread_limits); }, review,
+                                    [&] { duties.before_trim(*node); });
   spdlog::info("stopping");
   give_way(*node);
   server.reset();  // so that nothing is acknowledged after the hand-over
@@ -165,14 +156,15 @@ void run_follower(const FollowerCommand& command) {
   FollowerNodeOptions options = command.node;
   place_node(options, command.serving.local);
   options.token = token.text();
+  if (command.supervised) set_log_format(printable(options.name));
   ServerProcess process(options.directory);
-  serve(
-      process, command.serving, token, {},
-      [&](Network& network) {
-        return open_follower(process.environment(), system_scheduler(), network, options);
-      },
-      [was_offline = false](Node& node) mutable { prepare_for_a_delta(node, was_offline); },
-      command.reread_limits);
+  serve(process, command.serving, token, {},
+        [&](Network& network) {
+          return open_follower(process.environment(), system_scheduler(), network, options);
+        },
+        {.before_trim = [was_offline = false](Node& node) mutable { prepare_for_a_delta(node, was_offline); },
+         .reread_limits = command.supervised ? nullptr : command.reread_limits,
+         .supervised = command.supervised});
 }
 
 }  // namespace tidemark::cli

@@ -2,6 +2,9 @@
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -30,8 +33,21 @@ sigset_t hold_back_signals() {
 
 }  // namespace
 
-ServerProcess::ServerProcess(const Path& directory)
-    : signals_(hold_back_signals()), guard_(directory), disk_(make_guarded_disk(guard_)) {
+ServerSignals::ServerSignals() : signals_(hold_back_signals()) {}
+
+int ServerSignals::attend(const std::function<void()>& reload) const {
+  const int signal = sigtimedwait(&signals_, nullptr, &kReviewEvery);
+  if (signal == SIGHUP) {
+    reload();
+  } else if (signal == SIGUSR1 || signal == SIGUSR2) {
+    spdlog::info("ignored SIG{}", sigabbrev_np(signal));
+  } else if (signal > 0) {
+    return signal;
+  }
+  return 0;
+}
+
+ServerProcess::ServerProcess(const Path& directory) : guard_(directory), disk_(make_guarded_disk(guard_)) {
   fill_descriptor_reserve();
 }
 
@@ -42,20 +58,15 @@ Environment ServerProcess::environment() const {
   return {*disk_, system.clock, system.random};
 }
 
-int ServerProcess::attend(const std::function<void()>& reload, const std::function<void()>& before_trim) {
-  for (unsigned review = 1;; ++review) {
-    const int signal = sigtimedwait(&signals_, nullptr, &kReviewEvery);
-    if (signal == SIGHUP) {
-      reload();
-    } else if (signal == SIGUSR1 || signal == SIGUSR2) {
-      spdlog::info("ignored SIG{}", sigabbrev_np(signal));
-    } else if (signal > 0) {
-      return signal;
-    }
+int ServerProcess::attend(const std::function<void()>& reload, const std::function<void()>& review,
+                          const std::function<void()>& before_trim) {
+  for (unsigned round = 1;; ++round) {
+    if (const int signal = signals_.attend(reload); signal != 0) return signal;
+    review();
     review_files(false);
     fill_descriptor_reserve();
     // A burst leaves free memory in the page pool and in glibc's arenas, which return it only when asked.
-    if (review % kReviewsPerTrim == 0) {
+    if (round % kReviewsPerTrim == 0) {
       before_trim();
       PagePool::trim();
       malloc_trim(0);
@@ -70,6 +81,19 @@ void ServerProcess::review_files(bool last) {
     spdlog::error("{}", failure);
     reported_ = std::move(failure);
   }
+}
+
+void tell_systemd_ready() {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t length = Bytes(path).copy(address.sun_path, sizeof address.sun_path);
+  if (path[0] == '@') address.sun_path[0] = '\0';
+  constexpr Bytes kReady = "READY=1";
+  const int sender = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  sendto(sender, kReady.data(), kReady.size(), 0, reinterpret_cast<sockaddr*>(&address),
+         offsetof(sockaddr_un, sun_path) + length);
+  close(sender);
 }
 
 void require_ordinary_stop(int signal) {

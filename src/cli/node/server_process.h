@@ -10,7 +10,18 @@
 
 namespace tidemark::cli {
 
-// Make it before any thread, so that all hold back its signals, and destroy it after the node.
+// Make it before any thread, so that all hold back its signals.
+class ServerSignals {
+ public:
+  ServerSignals();
+  // Waits up to half a second. Calls `reload` for a SIGHUP, and returns a signal that asks for a stop, or 0.
+  [[nodiscard]] int attend(const std::function<void()>& reload) const;
+
+ private:
+  const sigset_t signals_;
+};
+
+// Make it before any thread too, and destroy it after the node.
 class ServerProcess {
  public:
   explicit ServerProcess(const Path& directory);
@@ -20,19 +31,23 @@ class ServerProcess {
 
   // The real one, with the directory's files guarded.
   [[nodiscard]] Environment environment() const;
-  // Returns the signal that asks the server to stop. Calls `reload` at each SIGHUP, and `before_trim`
-  // every 10 s, before free memory is returned.
-  int attend(const std::function<void()>& reload, const std::function<void()>& before_trim);
+  // Returns the signal that asks the server to stop. Calls `reload` at each SIGHUP, `review` twice a second,
+  // and `before_trim` every 10 s, before free memory is returned.
+  int attend(const std::function<void()>& reload, const std::function<void()>& review,
+             const std::function<void()>& before_trim);
 
  private:
   void review_files(bool last);
 
-  const sigset_t signals_;
+  const ServerSignals signals_;
   const LogWriter log_;
   FileGuard guard_;
   const std::unique_ptr<Disk> disk_;
   std::string reported_;
 };
+
+// The readiness protocol of sd_notify(3), so that `systemctl start` returns once clients can connect.
+void tell_systemd_ready();
 
 // Throws unless the signal is one that an operator sends to stop a server, so that a supervisor restarts it.
 void require_ordinary_stop(int signal);

@@ -2,34 +2,14 @@
 
 #include <algorithm>
 #include <boost/json/parse.hpp>
-#include <boost/json/serialize.hpp>
 #include <map>
 
 #include "cli/remote/connect.h"
-#include "cli/shell/text.h"
+#include "cli/remote/status_summary.h"
+#include "cli/remote/status_text.h"
 
 namespace tidemark::cli {
 namespace {
-
-using Json = boost::json::value;
-using Table = std::vector<std::vector<std::string>>;
-
-std::string text_of(const Json& value) {
-  return value.is_string() ? without_controls(value.get_string()) : serialize(value);
-}
-std::string size_of(const Json& bytes) {
-  return bytes.is_null() ? "unknown" : size_text(bytes.to_number<double>());
-}
-std::string time_of(const Json& millis) {
-  // A follower can report any number.
-  constexpr uint64_t kLongest = Duration::max() / std::chrono::milliseconds(1);
-  return duration_text(std::chrono::milliseconds(std::min(millis.to_number<uint64_t>(), kLongest)));
-}
-
-// A node without data has no lag that could be compared with others'.
-std::string lag_of(const Json& node) {
-  return node.at("version") == 0 ? "unknown" : time_of(node.at("lag_ms"));
-}
 
 std::string transfer_of(const Json& transfer) {
   if (transfer.at("kind") == "none") return "";
@@ -45,26 +25,6 @@ std::string link_of(const Json& node) {
                      time_of(link.at("round_trip_ms")), link.at("loss_permille").to_number<double>() / 10,
                      text_of(link.at("congestion_control")),
                      connections > 1 ? fmt::format(" x{}", connections) : "");
-}
-
-size_t letter_count(Bytes utf8) {
-  return std::ranges::count_if(utf8, [](char byte) { return (byte & 0xc0) != 0x80; });
-}
-
-void print_table(const Table& table) {
-  std::vector<size_t> widths(table.front().size());
-  for (const auto& row : table) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], letter_count(row[column]));
-    }
-  }
-  for (const auto& row : table) {
-    std::string line;
-    for (size_t column = 0; column < row.size(); ++column) {
-      line.append(row[column]).append(widths[column] - letter_count(row[column]) + 2, ' ');
-    }
-    fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
-  }
 }
 
 void print_node(const Json& node) {
@@ -158,8 +118,8 @@ void print_fleet(const boost::json::array& fleet) {
   std::map<std::string, unsigned> namesakes;
   for (const Json& row : fleet) ++namesakes[text_of(row.at("name"))];
   std::map<std::string, unsigned> counts;
-  Table table{{"FOLLOWER", "STATE", "VERSION", "LAG", "LAST CONTACT", "SOURCE", "TOKEN", "RECEIVED", "LINK",
-               "TRANSFER"}};
+  Table table{{"FOLLOWER", "STATE", "VERSION", "LAG", "PACE", "LAST CONTACT", "SOURCE", "TOKEN", "SLICE",
+               "RELEASE", "FREE DISK", "THIS MONTH", "LINK", "TRANSFER"}};
   for (const Json& row : fleet) {
     const std::string state = row.at("silent") == true ? "silent" : text_of(row.at("state"));
     ++counts[state];
@@ -173,11 +133,15 @@ void print_fleet(const boost::json::array& fleet) {
       lag = "at most " + time_of(row.at("lag_ms"));
       contact.insert(0, "at most ");
     }
-    table.push_back({name, state, version, lag, contact, text_of(row.at("source")), text_of(row.at("token")),
-                     size_of(row.at("bytes_received")), link_of(row), transfer_of(row.at("transfer"))});
+    const auto text = [&](const char* field) { return text_of(field_of(row, field)); };
+    const Json pace = field_of(row, "pace_ms");
+    table.push_back({name, state, version, lag, pace.is_null() || pace == 0 ? "" : time_of(pace), contact,
+                     text("source"), text("token"), text("slice"), text("software_version"),
+                     size_of(field_of(row, "free_disk_bytes")), size_of(field_of(row, "month_bytes")),
+                     link_of(row), transfer_of(row.at("transfer"))});
   }
   fmt::print("\n");
-  print_table(table);
+  print_table(without_empty_columns(std::move(table)));
   fmt::print("\nFollowers: {}", fleet.size());
   for (const auto& [state, count] : counts) fmt::print(", {} {}", count, state);
   fmt::print("\n");
@@ -186,7 +150,9 @@ void print_fleet(const boost::json::array& fleet) {
 }  // namespace
 
 void run_status(const StatusCommand& command) {
-  const std::string json = connect(command.remote).call({"STATUS", "FLEET"}).text;
+  if (command.addresses.size() > 1) return print_status_of_many(command);
+  const std::string json =
+      Client(command.addresses.front(), client_options(command.remote)).call({"STATUS", "FLEET"}).text;
   if (command.json) {
     fmt::print("{}\n", json);
     return;

@@ -56,6 +56,7 @@ void add_link_status(NodeStatus& status, const LinkView& link, const FleetContex
     std::tie(status.state, status.state_reason) = state_and_reason(status, link, known, context);
   status.last_contact_ms = to_millis(context.now() - link.last_contact);
   status.source = link.source;
+  status.month = link.month;
   status.month_bytes = link.month_bytes;
   status.monthly_budget = link.monthly_budget;
   status.pace_ms = to_millis(link.ration.pace);

@@ -15,6 +15,7 @@ struct LinkView {
   std::string source;  // empty without one, or while it is silent
   uint32_t depth = 0;
   Duration pace{};  // and the time that it may be quiet
+  uint64_t month = 0;
   uint64_t month_bytes = 0;
   uint64_t monthly_budget = 0;
   Ration ration;

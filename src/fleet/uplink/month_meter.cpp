@@ -75,6 +75,10 @@ void MonthMeter::hear_date(uint64_t unix_ms) {
   }
 }
 
+uint64_t MonthMeter::month() const {
+  return static_cast<uint64_t>((month_of(count_.unix_ms) - month_of(0)).count());
+}
+
 Duration MonthMeter::time_left() const {
   return sys_days((month_of(count_.unix_ms) + months(1)) / 1) - time_of(count_.unix_ms);
 }

@@ -22,6 +22,7 @@ class MonthMeter {
   void note_loss(uint32_t permille) { loss_permille_ = std::min(permille, 500U); }
 
   [[nodiscard]] uint64_t bytes() const { return count_.bytes; }
+  [[nodiscard]] uint64_t month() const;
   [[nodiscard]] Duration time_left() const;
 
  private:

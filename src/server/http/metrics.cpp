@@ -202,16 +202,29 @@ void add_group(Exposition& out, const NodeStatus& node, const GroupStatus& group
   for (const GroupRow& row : group.members) out.sample(of_member(row), row.counts && row.reachable ? 1 : 0);
 }
 
+// Names need not be unique, and two equal series would fail the whole scrape.
+std::string labels_of(const FollowerRow& row) {
+  return fmt::format(R"({},id="{:016x}")", label("follower", row.name), row.id);
+}
+
 void add_fleet(Exposition& out, const std::vector<FollowerRow>& fleet) {
   out.family("fleet_followers", "gauge", "Followers known to this node, by state.");
   out.by_state([&](NodeState state) { return std::ranges::count(fleet, state, &FollowerRow::state); });
   const auto per_follower = [&](Bytes name, Bytes help, const auto& value_of) {
     out.family(name, "gauge", help);
     for (const FollowerRow& row : fleet) {
-      // Names need not be unique, and two equal series would fail the whole scrape.
-      out.sample(fmt::format(R"({},id="{:016x}")", label("follower", row.name), row.id), value_of(row));
+      if (const std::optional value = std::invoke(value_of, row)) out.sample(labels_of(row), *value);
     }
   };
+  out.family("fleet_follower_info", "gauge", "Always 1; the labels describe the follower.");
+  for (const FollowerRow& row : fleet)
+    out.sample(fmt::format("{},{}", labels_of(row),
+                           label("software_version", row.release.empty() ? "unknown" : row.release)),
+               1);
+  per_follower("fleet_follower_disk_free_bytes", "Free space on a follower's disk.",
+               &FollowerRow::free_disk_bytes);
+  per_follower("fleet_follower_month_bytes", "IP bytes on a follower's link this month.",
+               &FollowerRow::month_bytes);
   per_follower("fleet_follower_lag_seconds", "A follower's lag, which grows while it is absent.",
                [](const FollowerRow& row) { return seconds(row.lag_ms); });
   per_follower("fleet_follower_last_contact_seconds", "Since a follower was last heard from.",
@@ -221,9 +234,7 @@ void add_fleet(Exposition& out, const std::vector<FollowerRow>& fleet) {
     if (row.state != NodeState::kNoSpace && row.state != NodeState::kDiverged &&
         row.state != NodeState::kFailed)
       continue;
-    out.sample(fmt::format(R"({},id="{:016x}",{})", label("follower", row.name), row.id,
-                           label("state", state_name(row.state))),
-               1);
+    out.sample(fmt::format("{},{}", labels_of(row), label("state", state_name(row.state))), 1);
   }
 }
 

@@ -87,8 +87,8 @@ PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_b
 void PageFile::note_saved(const SegmentUse& used) {
   saved_pages_ = used.pages();
   saved_bytes_ = used.bytes();
-  const double share = records_share(cache_bytes_, used.pages() * geometry_.page_size, used.bytes());
-  const auto wanted = static_cast<size_t>(share * static_cast<double>(cache_bytes_));
+  const double share = records_share(allowed_bytes_, used.pages() * geometry_.page_size, used.bytes());
+  const auto wanted = static_cast<size_t>(share * static_cast<double>(allowed_bytes_));
   // A small change is ignored, since any copies all records.
   if (std::max<size_t>(wanted, records_bytes_) - std::min<size_t>(wanted, records_bytes_) >
       cache_bytes_ / 64) {
@@ -120,7 +120,15 @@ uint64_t PageFile::usual_record_bytes() const {
                             geometry_.page_size);
 }
 
-void PageFile::reserve(size_t pages) { cache_.reserve(pages + records_bytes_ / bytes_per_page(geometry_)); }
+void PageFile::reserve(size_t pages) {
+  reserved_pages_.store(pages, std::memory_order_relaxed);
+  cache_.reserve(pages + (cache_bytes_ - page_budget_bytes()) / bytes_per_page(geometry_));
+}
+
+void PageFile::limit_cache(size_t bytes) {
+  const size_t allowed = std::min(usable(bytes), cache_bytes_);
+  if (allowed_bytes_.exchange(allowed) != allowed) reserve(reserved_pages_);
+}
 
 PageHandle PageFile::read_copy(const Ref& ref, const Reading& reading, Chain& chain) const {
   if (!records_.read_chain(ref.where, reading, chain)) return {};

@@ -53,9 +53,14 @@ class PageFile final : public PageSource {
   [[nodiscard]] uint64_t saved_pages() const { return saved_pages_; }
   [[nodiscard]] uint64_t saved_bytes() const { return saved_bytes_; }
   // The part of the cache that is for pages, saved or not.
-  [[nodiscard]] uint64_t page_budget_bytes() const { return cache_bytes_ - records_bytes_; }
+  [[nodiscard]] uint64_t page_budget_bytes() const {
+    const size_t allowed = allowed_bytes_;
+    return allowed - std::min<size_t>(records_bytes_, allowed / 4 * 3);
+  }
   // Leaves this much of that to pages that cannot be evicted.
   void reserve(size_t pages);
+  // As Store::limit_cache. The records give up their part at the next header.
+  void limit_cache(size_t bytes);
 
   PageCache& cache() { return cache_; }
   RecordFile& records() { return records_; }
@@ -90,6 +95,8 @@ class PageFile final : public PageSource {
   mutable std::atomic<bool> any_rotten_ = false;
 
   std::atomic<size_t> records_bytes_ = 0;  // of the cache, which they may not have been given yet
+  std::atomic<size_t> allowed_bytes_ = cache_bytes_;
+  std::atomic<size_t> reserved_pages_ = 0;
   unsigned trims_left_ = 0;
   std::atomic<uint64_t> saved_pages_ = 0;
   std::atomic<uint64_t> saved_bytes_ = 0;

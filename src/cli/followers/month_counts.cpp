@@ -1,0 +1,60 @@
+#include "cli/followers/month_counts.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/environment.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr Envelope kEnvelope{"TIDESPNT"};
+
+}  // namespace
+
+MonthCounts::MonthCounts(Path file) : file_(std::move(file)) {
+  try {
+    const std::string content = read_wrapped(system_environment().disk, file_, kEnvelope).value_or("");
+    for (ByteReader reader(content); !reader.done();) {
+      const Path directory = reader.sized();
+      counts_[directory] = reader.fixed<Count>();
+    }
+  } catch (const Error& error) {
+    spdlog::warn("followers that were removed this month no longer count against the budget: {}",
+                 error.what());
+  }
+}
+
+void MonthCounts::keep_for(const std::set<Path>& directories) {
+  std::optional<uint64_t> earliest;
+  for (const auto& [directory, count] : counts_) {
+    if (directories.contains(directory)) earliest = std::min(earliest.value_or(count.month), count.month);
+  }
+  std::erase_if(counts_, [&](const auto& each) { return each.second.month < earliest; });
+}
+
+uint64_t MonthCounts::of(const Path& directory) const {
+  const auto found = counts_.find(directory);
+  return found == counts_.end() ? 0 : found->second.bytes;
+}
+
+uint64_t MonthCounts::total() const {
+  uint64_t total = 0;
+  for (const auto& [directory, count] : counts_) total += count.bytes;
+  return total;
+}
+
+void MonthCounts::save() const try {
+  if (counts_.empty()) return;
+  std::string content;
+  for (const auto& [directory, count] : counts_) {
+    put_sized(content, directory.native());
+    put_fixed(content, count);
+  }
+  std::error_code shown_by_the_write;
+  std::filesystem::create_directories(file_.parent_path(), shown_by_the_write);
+  replace_file(system_environment().disk, file_, kEnvelope.wrap(content));
+} catch (const Error& error) {
+  spdlog::warn("cannot save this month's bytes: {}", error.what());
+}
+
+}  // namespace tidemark::cli
