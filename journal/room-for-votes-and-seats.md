@@ -30,3 +30,4 @@ waits for that member (`Roster::waits_for`), and a member adds the case that it 
 
 **What is left.** A pair cannot mark a seat away, so a large commit that was admitted on a stale report of room stays in one log alone. Three have that gap only until the seat is away.
 Dropping the entry needs proof that it was never committed, which a full house with one suspect seat cannot give.
+So commits wait for room, or for `takeover --force`. Reads need not: the member that won the term shows its store as a standby would, which promises only that no version goes back.

@@ -32,7 +32,7 @@ the members' rules must keep followers away from the survivor.
 
 - Its members need 256 kbit/s between them.
 - When every state directory is copied at once, an operator must vouch for one. Before, a follower's call did.
-- A standby that gets a new disk and a new address at once looks like a namesake, so the primary must first be told to take over.
+- A standby that gets a new disk and a new address at once looks like a namesake, so the primary must first be told to take over, unless the old one [was stopped cleanly](what-a-pair-cannot-know.md).
 - Commits are refused soon after the standby falls silent. Before, they waited.
 - `restore` refuses a member's directory. Scripts check that, and for `--from` then empty the directory as an operator would.
 - In three known issues of 0.3.0 twins take turns, and that is safe now. If the cut-off original keeps running while its clone confirms, a takeover on it loses those commits. That is a documented limit.
@@ -86,7 +86,7 @@ outcomes that a script rules out are **loss** of an acknowledged commit, a **for
 | `all_followers_renamed_stop_commits` | All are renamed | Stall | `all_members_renamed_stop_commits`. |
 | `renamed_depot_stops_commits` | Renamed and back | Stall | `renamed_standby_stops_commits`. |
 | `old_name_is_forgotten_at_a_restart` | The same around a restart of the primary | Stall | `renamed_standby_stops_commits`. |
-| `moved_follower_stops_commits` | Moved to a new disk, or address too | Stall | `moved_standby_stops_commits`. A new address with it takes a `takeover`. |
+| `moved_follower_stops_commits` | Moved to a new disk, or address too | Stall | `moved_standby_stops_commits`. |
 | `moved_heir_lists_itself` | The heir is moved | Refusal, listing | Stays. `moved_standby_stops_commits`. |
 | `site_moved_to_new_disks_stays_fenced` | Every node is moved | Stall | Stays. `site_moved_to_new_disks_stays_fenced`. Both now take an operator's step. |
 | `rebuilt_follower_waits_after_a_damaged_list` | `fleet` damaged, the confirmer rebuilt | Stall | `rebuilt_standby_waits_after_a_damaged_list`. |

@@ -22,3 +22,28 @@ Neither hears anything else, so any rule gives up one of those two.
 | A third party | etcd does close it, as does a third member. |
 
 It is two suspect seats, one cloned and one passed over, so it lies outside what the rules promise. It is now among the limits in `docs/guarantees.md`.
+
+## A standby with a new disk and a new address
+
+Its copied witness makes it a run that holds nothing, and at a new address such a run was refused: the old one might only be cut off, and obey a takeover.
+
+| Option | Verdict |
+|---|---|
+| Admit it, since its files name the seat | That adds every `cp -a` of a member to the limit above. |
+| Admit it if the old address refuses connections | A firewall does that too. |
+| The old run says farewell as it stops, and refuses takeovers from then on | Chosen. It is proof, from the only process that could go on alone. A move begins with a clean stop anyway. |
+
+The primary keeps the farewell in memory. If it is lost, or the old run crashed, the operator's `takeover` is needed as before.
+
+## Both members move to new disks at once
+
+Both witnesses are then copies. Last night's backups, put back on both, leave the same bytes.
+
+| Option | Verdict |
+|---|---|
+| Count a copy in a full house, as any other restart | The move resumes. So do two old backups, which give out the lost versions again under the same restore id. |
+| Resume if both logs end alike, after clean stops | Two backups that were taken in one stop do that too. |
+| Resume when a follower shows nothing later, as 0.3.0 did | That is a follower's word permitting. The one that has more may be at sea. |
+| Wait until an operator vouches for one | Kept. A lone primary asks the same. |
+
+Moving one member at a time needs nobody, since the other vouches for it.

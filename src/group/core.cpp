@@ -126,6 +126,14 @@ Version Core::stored_version() const {
   return sealed ? sealed->position.version() : 0;
 }
 
+Instant Core::stored_at() const {
+  const FleetContext& fleet = context.fleet;
+  const uint64_t now_ms = fleet.environment.clock.unix_micros() / 1000;
+  const uint64_t made_ms = engine.store().current()->label().commit_time_ms;
+  const Duration age = std::max(from_millis(now_ms - std::min(now_ms, made_ms)), fleet.tuning.in_step_lag);
+  return fleet.now() - age - context.tuning.tick;
+}
+
 void Core::commit(Index index) {
   if (applied_ >= committed_) progressed_ = context.now();
   committed_ = std::max(committed_, index);

@@ -66,6 +66,8 @@ class Core {
   [[nodiscard]] Version logged_version() const { return log.version_at(log.last()); }
   // It may lag a little.
   [[nodiscard]] Version stored_version() const;
+  // When that was made, by the wall clocks. Those are no proof of being in step, so it is never that recent.
+  [[nodiscard]] Instant stored_at() const;
   // The last entry that it has heard to be committed, even if it has no log.
   [[nodiscard]] Place heard_committed() const { return std::max(recorded(), heard_committed_); }
   void hear_committed(Place place) { heard_committed_ = std::max(heard_committed_, place); }

@@ -142,8 +142,10 @@ void GroupMember::step_down(Duration wait) {
   leader_.reset();
   election_.release(wait);
   root_.source().fleet_list().stand_by();
-  if (std::exchange(serving_, false)) ++demotions_;
+  const bool served = std::exchange(serving_, false);
   publish_view();
+  // Last, or a client could be told of a primary after the count that closes its connection.
+  if (served) ++demotions_;
 }
 
 // Unlike a switchover, this needs nothing of its own disk or of the coordinator.
@@ -221,6 +223,8 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
           if (standby_) election_.take(content);
         } else if constexpr (std::same_as<T, StandFor>) {
           if (heard_primary() == nullptr && term == log.term()) takeover_.take(from, content);
+        } else if constexpr (std::same_as<T, Farewell>) {
+          joining_.take(from, content);
         } else if constexpr (std::same_as<T, FleetNotes>) {
           if (standby_ && term == log.term()) fleet_.take(std::move(content));
         }
@@ -281,6 +285,11 @@ void GroupMember::switchover(const std::string& to, Done<std::string> done) {
 }
 
 void GroupMember::takeover(bool force, Done<void> done) { takeover_.begin(force, std::move(done)); }
+
+void GroupMember::say_farewell() {
+  takeover_.retire();
+  if (const Process* primary = heard_primary()) core_.send(primary->fleet_address, Farewell());
+}
 
 void GroupMember::remove(const std::string& name, Done<void> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));

@@ -25,6 +25,8 @@ class GroupMember {
   void remove(const std::string& name, Done<void> done);
   void revoke(const std::string& name, Done<void> done);
   void confirm_lead(Done<void> done);
+  // For a standby that is about to stop.
+  void say_farewell();
   // Why this member cannot do what only the primary can, or nothing.
   [[nodiscard]] std::optional<Error> not_primary() const;
 

@@ -36,7 +36,10 @@ void Joining::take(uint64_t group, const Seating& seating) {
 }
 
 // If it is only cut off, nothing would tell it that another has had its seat.
-bool Joining::may_still_go_alone(const Member& member) const { return core_.could_go_alone_unseen(member); }
+bool Joining::may_still_go_alone(const Member& member) const {
+  const auto ended = ended_.find(member.id);
+  return core_.could_go_alone_unseen(member) && (ended == ended_.end() || ended->second != member.run);
+}
 
 bool Joining::seat(const Process& from, uint64_t group, const Join& join, bool leads) {
   const auto refuse = [&](std::string reason) {

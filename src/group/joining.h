@@ -17,6 +17,7 @@ class Joining {
   void take(uint64_t group, const Seating& seating);
   // For a caller without a log. Returns whether it has the right group and seat already, and else tells it.
   [[nodiscard]] bool seat(const Process& from, uint64_t group, const Join& join, bool leads);
+  void take(const Process& from, Farewell /*farewell*/) { ended_[from.id] = from.run; }
 
  private:
   [[nodiscard]] bool may_still_go_alone(const Member& member) const;
@@ -25,6 +26,7 @@ class Joining {
   Instant next_join_;
   std::string lead_;  // that one's address
   Place seated_by_;
+  std::map<MemberId, RunId> ended_;
 };
 
 }  // namespace tidemark::group

@@ -63,16 +63,21 @@ void Leader::send(Progress& to, bool even_if_empty) {
   }
   if (!even_if_empty && (to.probing || to.next > log_.last())) return;
   Append append = append_after(to, to.next - 1);
+  // A brake lets commits through only as answers come, so those must come often.
+  const uint64_t most_bytes = roster_.alone() ? tuning_.window_bytes / 64 : UINT64_MAX;
+  const auto is_full = [&] { return log_.bytes_between(append.previous, to.next - 1) > most_bytes; };
   // A member that has not answered in this term may be gone, and gets only the opening entry.
   while (!to.probing && to.next <= (to.answered ? log_.last() : roster_.opening()) &&
          (!to.answered || log_.bytes_between(to.synced, to.next - 1) < tuning_.window_bytes) &&
-         (append.urgent || room_.has_room_for(to, to.next))) {
+         (append.urgent || room_.has_room_for(to, to.next)) && !is_full()) {
     append.entries.push_back(log_.at(to.next++));
   }
   if (append.entries.empty() && !even_if_empty) return;
   to.sent = core_.context.now();
   to.told_shown = append.shown;
+  const bool more = is_full();
   core_.send(to.member.fleet_address, std::move(append));
+  if (more) send(to, false);
 }
 
 Append Leader::append_after(const Progress& to, Index previous) {
@@ -210,6 +215,20 @@ void Leader::advance() {
   }
 }
 
+bool Leader::brakes() {
+  bool holds = false;
+  for (auto& [id, other] : roster_.others()) {
+    if (!roster_.alone() || roster_.hindrance(id) || !other.fit || roster_.cramped(other) ||
+        other.synced < log_.base().index || roster_.close_behind(other)) {
+      other.brake = {};
+      continue;
+    }
+    holds |= other.brake.holds({core_.context.now(), log_.bytes_to(log_.last()), log_.bytes_to(other.synced)},
+                               tuning_.patience);
+  }
+  return holds;
+}
+
 void Leader::wait_for_those_behind() {
   unsigned divisor = 1;
   for (const auto& [id, other] : roster_.others()) {
@@ -229,7 +248,8 @@ void Leader::wait_for_those_behind() {
   // Batches that fill the window go no faster to one that is behind than they are made.
   const bool queued = queue.commits >= tuning_.queued_commits ||
                       queue.bytes >= std::min(tuning_.backlog_bytes, tuning_.window_bytes / 2);
-  applier.hold(throttle_.holds({core_.context.now(), log_.bytes_to(log_.last()), queued, divisor}));
+  const bool throttled = throttle_.holds({core_.context.now(), log_.bytes_to(log_.last()), queued, divisor});
+  applier.hold(brakes() || throttled);
   if (throttle_.active() && !std::exchange(told_of_throttle_, true))
     spdlog::info("commits arrive faster than a member can catch up, so they are slowed while it is behind");
 }
@@ -288,14 +308,19 @@ void Leader::tick() {
   switchover_.tick();
   advance();
   review_refusal();
+  if (refusal_ && refusal_->code() == Code::kNoSpace) lease_.show_without();
   if (undecided_.empty() || undecided_.back().first < log_.last()) undecided_.emplace_back(log_.last(), now);
   while (!undecided_.empty() && undecided_.front().first <= core_.decided()) undecided_.pop_front();
+}
+
+Duration Leader::longest_wait() const {
+  return undecided_.empty() ? Duration() : core_.context.now() - undecided_.front().second;
 }
 
 std::string Leader::laggards() const {
   constexpr Duration kLongWait = std::chrono::seconds(2);
   std::string names;
-  if (undecided_.empty() || core_.context.now() - undecided_.front().second < kLongWait) return names;
+  if (longest_wait() < kLongWait) return names;
   for (const auto& [id, other] : roster_.others()) {
     if (log_.config().is_present(id) && other.synced < undecided_.front().first)
       names += (names.empty() ? "" : ", ") + other.member.name;

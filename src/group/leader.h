@@ -41,6 +41,8 @@ class Leader {
   [[nodiscard]] size_t kept_bytes() const { return copies_.kept_bytes(); }
   // Why it takes no commits, or nothing.
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
+  // How long its oldest entry has waited for a quorum.
+  [[nodiscard]] Duration longest_wait() const;
   // The members that keep an entry from being committed for seconds, or nothing.
   [[nodiscard]] std::string laggards() const;
   // Whether it is unfit, and another member could win a term now and do better.
@@ -58,6 +60,7 @@ class Leader {
   // As Core::unfit(), or that it is no member.
   [[nodiscard]] std::optional<Error> unfit() const;
   [[nodiscard]] std::optional<Error> no_quorum() const;
+  [[nodiscard]] bool brakes();
   void wait_for_those_behind();
   void watch_disk();
 

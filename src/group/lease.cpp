@@ -50,6 +50,12 @@ bool Lease::review() {
   return true;
 }
 
+void Lease::show_without() {
+  if (roster_.established() || shows_every_commit() || core_.engine.showing() || core_.log.state().copying)
+    return;
+  if (core_.engine.serve_as_standby()) current_before_ = std::min(current_before_, core_.stored_at());
+}
+
 void Lease::end() {
   core_.engine.serve_nothing("this member was the primary, and has yet to hear from the next");
   for (auto& [after, done] : std::exchange(confirmations_, {}))

@@ -18,6 +18,8 @@ class Lease {
   void confirm(Done<void> done);
   // Returns whether every member must be sent a stamp now.
   [[nodiscard]] bool review();
+  // While its term cannot open for want of room, it answers reads as a standby, which needs no lease.
+  void show_without();
   // Stops reads, and ends all that waits.
   void end();
 
@@ -36,7 +38,7 @@ class Lease {
 
   Core& core_;
   const Roster& roster_;
-  const Instant current_before_;
+  Instant current_before_;
   Instant until_;
   Instant last_stamp_;
   std::deque<Confirmation> confirmations_;

@@ -36,12 +36,26 @@ std::vector<GroupRow> rows_of(const Core& core, const Standby& standby) {
   return rows;
 }
 
+std::string end_of_going_alone(const Roster& roster) {
+  for (const auto& [id, other] : roster.others()) {
+    if (!roster.reachable(id)) continue;
+    const std::string& name = other.member.name;
+    if (other.trouble) return fmt::format("{} cannot catch up, since {}", name, other.trouble->what());
+    if (roster.cramped(other)) return "free some room on the disk of " + name;
+    if (other.brake.active())
+      return fmt::format("commits are slowed until {} has caught up; check its link and its disk", name);
+    return name + " is catching up; if that lasts, its link or its disk is too slow for the load";
+  }
+  return "start or replace the other member";
+}
+
 }  // namespace
 
 MemberView view_of(const Core& core, const Leader& leader, bool serving) {
   const Roster& roster = leader.roster();
   MemberView view{.group = status_of(core, roster.rows(), roster.can_commit()), .primary = serving};
   view.group.alone = roster.alone();
+  if (!leader.refusal()) view.group.commit_wait_ms = to_millis(leader.longest_wait());
   for (GroupRow& row : view.group.members) {
     row.primary = row.self && (serving || roster.established());
     if (!view.group.has_majority && !row.reachable && row.seat != Seat::kAway)
@@ -55,8 +69,7 @@ MemberView view_of(const Core& core, const Leader& leader, bool serving) {
   } else if (const std::string slow = leader.laggards(); !slow.empty()) {
     view.trouble = "commits wait seconds for " + slow + "; check the link and the disk";
   } else if (roster.alone()) {
-    view.trouble =
-        "this primary commits alone, so its disk has the only copy; start or replace the other member";
+    view.trouble = "this primary commits alone, so its disk has the only copy; " + end_of_going_alone(roster);
   }
   return view;
 }

@@ -236,10 +236,15 @@ struct IdPiece {
   static auto fields(auto& v) { return std::tie(v.serial, v.piece, v.reach, v.record); }
 };
 
+// From a standby that is about to stop, and will obey no takeover.
+struct Farewell {
+  static auto fields(auto& /*v*/) { return std::tie(); }
+};
+
 // New kinds go at the end.
 using Content =
     std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, CopyRequest, CopyPiece,
-                 FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece, Seating, StandFor>;
+                 FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece, Seating, StandFor, Farewell>;
 
 struct GroupMessage {
   uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it

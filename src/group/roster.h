@@ -2,6 +2,7 @@
 // kind "has a quorum...?".
 #pragma once
 
+#include "group/brake.h"
 #include "group/core.h"
 
 namespace tidemark::group {
@@ -31,6 +32,7 @@ struct Progress {
   Instant able;                        // when a run of its seat last said that it can sync
   Instant promised;                    // when the last stamp that came back was made
   std::optional<Duration> round_trip;  // the shortest
+  Brake brake;
 };
 
 class Roster {

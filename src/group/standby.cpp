@@ -171,13 +171,7 @@ void Standby::review_reads() {
   if (const auto why = core_.unfit(); !why || why->code() != Code::kNoSpace || !core_.engine.fence().empty())
     return;
   if (!core_.engine.serve_as_standby()) return;
-  // No primary has dated that version, so its age goes by the wall clocks, which are no proof of being in
-  // step.
-  const FleetContext& fleet = core_.context.fleet;
-  const uint64_t now_ms = fleet.environment.clock.unix_micros() / 1000;
-  const uint64_t made_ms = core_.engine.store().current()->label().commit_time_ms;
-  const Duration age = std::max(from_millis(now_ms - std::min(now_ms, made_ms)), fleet.tuning.in_step_lag);
-  current_at_ = std::min(current_at_, fleet.now() - age - core_.context.tuning.tick);
+  current_at_ = std::min(current_at_, core_.stored_at());
 }
 
 // A first copy replaces whatever the member was before, which a group without a quorum may yet need.

@@ -14,7 +14,13 @@ Mandate mandate_of(bool force) { return force ? Mandate::kForce : Mandate::kQuor
 void Takeover::begin(bool force, Done<void> done) {
   if (order_ && order_->done) return done(std::unexpected(Error(Code::kReadOnly, "a takeover is under way")));
   order_ = {.force = force, .done = std::move(done), .given = core_.context.now()};
+  if (retired_) return retire();
   election_.call({mandate_of(force), true});
+}
+
+void Takeover::retire() {
+  retired_ = true;
+  refuse("this member is stopping");
 }
 
 void Takeover::take(const Process& from, const StandFor& request) {

@@ -14,6 +14,8 @@ class Takeover {
   // As Node::takeover().
   void begin(bool force, Done<void> done);
   [[nodiscard]] bool ordered() const { return order_ && order_->done; }
+  // Refuses the order that it has, and every later one.
+  void retire();
   void take(const Process& from, const StandFor& request);
   // One of the two at each tick. `primary` is the one that a standby hears, or null.
   void tick_as_primary(Leader& leader);
@@ -41,6 +43,7 @@ class Takeover {
   Core& core_;
   Election& election_;
   std::optional<Order> order_;
+  bool retired_ = false;
 };
 
 }  // namespace tidemark::group

@@ -11,6 +11,8 @@ namespace {
 using group::FleetPort;
 using group::MemberEngine;
 
+constexpr Duration kTimeToSend = std::chrono::milliseconds(50);
+
 NodeState member_state(const NodeStatus& status, const group::MemberView& view, const FleetTuning& tuning) {
   if (view.fenced) return NodeState::kFenced;
   if (status.state == NodeState::kFailed || status.state == NodeState::kNoSpace) return status.state;
@@ -131,8 +133,9 @@ class MemberNode final : public ReplicaNode {
   void hand_over(std::move_only_function<void(std::vector<std::string>)> done) override {
     switchover(
         {}, [this, done = std::move(done)](const std::expected<std::string, Error>& /*successor*/) mutable {
-          if (engine_.stands_by()) return done({});
-          root_.hand_over(std::move(done));
+          if (!engine_.stands_by()) return root_.hand_over(std::move(done));
+          member_.say_farewell();
+          context().loop.post_after(kTimeToSend, [done = std::move(done)]() mutable { done({}); });
         });
   }
 

@@ -34,6 +34,7 @@ void add_group_status(boost::json::object& json, const NodeStatus& node) {
                    {"waits_for", boost::json::array(group.waits_for.begin(), group.waits_for.end())},
                    {"out_of_reach", boost::json::array(group.out_of_reach.begin(), group.out_of_reach.end())},
                    {"alone", group.alone},
+                   {"commit_wait_ms", group.commit_wait_ms},
                    {"takeovers", group.takeovers},
                    {"synced_term", group.synced.term},
                    {"synced_entry", group.synced.entry},

@@ -52,6 +52,7 @@ struct GroupStatus {
   std::vector<std::string> waits_for;     // names, or before the founding addresses, while it has no quorum
   bool alone = false;                     // after a takeover, this primary commits without the others
   std::vector<std::string> out_of_reach;  // the other standbys that this one cannot dial
+  uint64_t commit_wait_ms = 0;            // of the oldest commit that waits for a quorum
 
   [[nodiscard]] size_t counting() const {
     size_t count = 0;

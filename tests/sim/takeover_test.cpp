@@ -186,6 +186,43 @@ TEST_F(Takeover, LetsAPrimaryGoOnWithoutAStandbyThatHasNoRoomForPuts) {
   }
 }
 
+TEST_F(Takeover, EndsThoughTheLinkToTheOtherIsSlowerThanTheLoad) {
+  settings.group.window_bytes = 256 << 10;
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  Machine& standby = *region.standbys().front();
+  region.converge();
+  region.stop(standby, Stop::kKill);
+  ASSERT_TRUE(take_over(primary));
+  // 100 kB a second, which leaves no queue. It is past the region's checks, which know only its own clients.
+  const auto load_for = [&](Duration time) {
+    for (; time > 0s && group_of(primary).alone; time -= 20ms, region.scheduler.run_for(20ms)) {
+      Commit commit;
+      commit.put("scan", std::string(2000, 's'));
+      primary.node()->commit({commit}, [](const auto& /*results*/) {});
+    }
+  };
+  load_for(5s);
+  region.network.set_conditions(standby.name, {.bytes_per_second = 60'000});
+  region.start(standby);
+  load_for(10s);
+  EXPECT_THAT(primary.status().state_reason, HasSubstr("commits are slowed until " + standby.name));
+  load_for(40s);
+  EXPECT_FALSE(group_of(primary).alone);
+  region.scheduler.run_for(3s);
+  EXPECT_GT(group_of(primary).commit_wait_ms, 2000);
+}
+
+TEST_F(Takeover, IsRefusedOnAStandbyThatHasSaidThatItStops) {
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  Machine& standby = *region.standbys().front();
+  standby.node()->hand_over([](const auto& /*behind*/) {});
+  region.run_for(1s);
+  region.stop(primary, Stop::kKill);
+  EXPECT_THAT(refusal(standby, false), HasSubstr("is stopping"));
+}
+
 TEST_F(Takeover, FailsWhereItCannotMakeRoomForPuts) {
   settings.members = 3;
   Region& region = begin();
