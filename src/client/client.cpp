@@ -40,7 +40,7 @@ const Reply& Reply::at(size_t index) const {
 
 Client::Client(std::string address, const ClientOptions& options)
     : socket_(std::move(address), options), timeout_(options.timeout) {
-  if (!options.password.empty()) call({"AUTH", options.password});
+  if (!options.password.empty()) call({"AUTH", options.user, options.password});
 }
 
 Reply Client::call(std::span<const Bytes> words) {

@@ -16,6 +16,7 @@ namespace tidemark {
 class AddressOrder;
 
 struct ClientOptions {
+  std::string user = "default";
   std::string password;
   bool tls = false;
   std::string tls_ca_file;    // implies `tls`; without it the system's authorities are trusted

@@ -10,12 +10,12 @@ constexpr size_t kLongestNumberLine = 23;
 
 char* end_line(char* at) { return at + Bytes("\r\n").copy(at, 2); }
 
-char* write_number(char* at, char type, uint64_t value) {
+char* write_number(char* at, char type, std::integral auto value) {
   *at = type;
   return end_line(std::to_chars(at + 1, at + kLongestNumberLine - 2, value).ptr);
 }
 
-void put_number(std::string& out, char type, uint64_t value) {
+void put_number(std::string& out, char type, std::integral auto value) {
   std::array<char, kLongestNumberLine> line{};
   out.append(line.data(), write_number(line.data(), type, value) - line.data());
 }
@@ -39,6 +39,8 @@ void put_error(std::string& out, Bytes code, Bytes text) {
 
 void put_integer(std::string& out, uint64_t value) { put_number(out, ':', value); }
 
+void put_signed(std::string& out, int64_t value) { put_number(out, ':', value); }
+
 void put_bulk(std::string& out, Bytes bytes) {
   const size_t start = out.size();
   out.resize_and_overwrite(start + kLongestNumberLine + bytes.size() + 2, [&](char* buffer, size_t) {
@@ -57,6 +59,10 @@ void end_bulk(std::string& out) { out.append("\r\n"); }
 
 void put_nil(std::string& out, Protocol protocol) {
   out.append(protocol == Protocol::kResp3 ? "_\r\n" : "$-1\r\n");
+}
+
+void put_nil_array(std::string& out, Protocol protocol) {
+  out.append(protocol == Protocol::kResp3 ? "_\r\n" : "*-1\r\n");
 }
 
 void put_array(std::string& out, size_t count) { put_number(out, '*', count); }

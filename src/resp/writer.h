@@ -16,11 +16,13 @@ enum class Protocol : uint8_t { kResp2 = 2, kResp3 = 3 };
 void put_status(std::string& out, Bytes text);
 void put_error(std::string& out, Bytes code, Bytes text);
 void put_integer(std::string& out, uint64_t value);
+void put_signed(std::string& out, int64_t value);
 void put_bulk(std::string& out, Bytes bytes);
 // Around the bytes of a bulk string that the caller appends itself.
 void begin_bulk(std::string& out, size_t size);
 void end_bulk(std::string& out);
 void put_nil(std::string& out, Protocol protocol);
+void put_nil_array(std::string& out, Protocol protocol);
 // The caller appends the elements, or the keys and values in turn.
 void put_array(std::string& out, size_t count);
 void put_map(std::string& out, size_t pairs, Protocol protocol);

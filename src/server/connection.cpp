@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/listener.h"
+
 namespace tidemark::server {
 namespace {
 
@@ -33,7 +35,8 @@ Connection::Connection(Loop& loop, Stream stream)
     : loop_(loop),
       stream_(std::move(stream)),
       input_(loop.context().budget),
-      output_claim_(loop.context().budget) {}
+      output_claim_(loop.context().budget),
+      peer_(peer_address(stream_.fd())) {}
 
 // A failure that no reply was made for, such as a lack of memory, costs this client its connection.
 template <class Work>
@@ -266,6 +269,8 @@ void Connection::close() {
 
 void Connection::commit(Commit commit, size_t reply_bytes) {
   if (phase_ == Phase::kClosed) return;
+  user()->require_operations(commit.encoded());
+  log_erased_ranges(commit);
   if (!commit_line_) commit_line_ = std::make_shared<CommitLine>(this);
   outstanding_bytes_ += loop_.commits().add(std::move(commit), commit_line_, reply_bytes);
 }
@@ -294,7 +299,7 @@ std::optional<ReadTier> Connection::try_read_on_loop(const std::function<void(Re
   const size_t reply_start = output_.size();
   ReadTier tier = ReadTier::kLoop;
   try {
-    Reader reader(context().budget, tier);
+    Reader reader(context().budget, tier, *user());
     read(reader);
     turn_lookups_ += reader.lookups();
     return std::nullopt;
@@ -310,7 +315,7 @@ std::optional<ReadTier> Connection::try_read_on_loop(const std::function<void(Re
 
 void Connection::run_job(ReadTier tier, Job job, Done<void> then) {
   post_job(
-      context(), tier, std::move(job),
+      context(), tier, user(), std::move(job),
       resume_with<ReaderPtr>([then = std::move(then)](const std::expected<ReaderPtr, Error>& ran) mutable {
         then(ran ? std::expected<void, Error>() : std::unexpected(ran.error()));
       }));

@@ -62,17 +62,21 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
 
   // Nothing, if the check must wait its turn. No request is taken until then. `again` then runs, and the next
   // call, which must be for the same password, gives the result.
-  std::optional<Login> check_password(Bytes password, Task again);
+  std::optional<Login> check_password(Bytes user, Bytes password, Task again);
   [[nodiscard]] bool awaits_password_check() const { return place_in_line_ != nullptr; }
   // The client has had an answer that needs no password, so its time to give one begins again.
   void allow_time_to_log_in() { opened_ = loop_.now(); }
   // The connection closes once that password is no longer valid.
   void end_with(Login login) { login_ = std::move(login); }
+  [[nodiscard]] bool has_user() const { return login_.valid(); }
+  const UserPtr& user() { return login_.user(); }
+  // Writes it to the node's log, with who sent it.
+  void log_request(Bytes request);
   // Sends the replies owed, and takes no more requests.
   void close_after_replies();
   void refuse(const Error& error, Count reason);
 
-  // `reply_bytes` are what the connection keeps to reply with.
+  // `reply_bytes` are what the connection keeps to reply with. Throws if the user may not make it.
   void commit(Commit commit, size_t reply_bytes = 0);
   // If commits are outstanding, returns true, and no request is taken until they have finished.
   bool wait_for_commits() { return awaits_commits_ = outstanding_bytes_ > 0; }
@@ -130,6 +134,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
   bool leave_if_demoted();
   void leave_if_login_ended();
+  void log_erased_ranges(const Commit& commit);
   std::optional<Error> refusal_if_demoted();
   void note_moved(size_t bytes);
   void note_progress();
@@ -167,7 +172,8 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   bool write_needs_read_ = false;
 
   const uint64_t demotions_ = loop_.context().node.demotions();
-  Login login_;
+  const std::string peer_;  // a socket that was reset no longer tells
+  Login login_ = loop_.context().passwords.without_password();
   std::optional<Digest> proven_password_;
   std::shared_ptr<GuessLimit::Waiter> place_in_line_;
   std::optional<Login> checked_in_turn_;

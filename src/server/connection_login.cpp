@@ -1,11 +1,14 @@
-// How a client's password is checked, and how its login ends.
+// How a client's password is checked, what is logged in its name, and how its login ends.
+#include <spdlog/spdlog.h>
+
+#include "base/printable.h"
 #include "server/connection.h"
 
 namespace tidemark::server {
 
-std::optional<Login> Connection::check_password(Bytes password, Task again) {
-  if (!context().passwords.required()) return Login{Rights::kFull};
-  const Digest given = sha256({password});
+std::optional<Login> Connection::check_password(Bytes user, Bytes password, Task again) {
+  if (!context().passwords.required()) return context().passwords.without_password();
+  const Digest given = credentials_of(user, sha256({password}));
   std::optional<Login> login = std::exchange(checked_in_turn_, std::nullopt);
   // HTTP repeats it in each request. One wrong guess ends this, since a proxy's connection serves strangers.
   if (!login && given == proven_password_) login = context().passwords.check(given);
@@ -25,8 +28,31 @@ std::optional<Login> Connection::check_password(Bytes password, Task again) {
       return std::nullopt;
     }
   }
-  if (login->rights != Rights::kNone) proven_password_ = given;
+  if (login->valid()) proven_password_ = given;
   return login;
+}
+
+void Connection::log_request(Bytes request) {
+  spdlog::info("user {} at {} sent {}", user()->name, peer_, request);
+}
+
+void Connection::log_erased_ranges(const Commit& commit) {
+  constexpr size_t kListed = 16;
+  if (commit.count(Operation::Kind::kEraseRange) == 0) return;
+  size_t ranges = 0;
+  KeyRange around_rest;
+  for (ByteReader reader(commit.encoded()); !reader.done();) {
+    const Operation operation = read_operation(reader);
+    const auto& [kind, low, high] = operation;
+    if (!erases_a_range(operation)) continue;
+    if (++ranges <= kListed) log_request(fmt::format("DELRANGE {} {}", printable(low), printable(high)));
+    if (ranges == kListed + 1) around_rest = operation.range();
+    if (low < around_rest.low) around_rest.low = low;
+    if (high.empty() || around_rest.ends_by(high)) around_rest.high = high;
+  }
+  if (ranges <= kListed) return;
+  log_request(fmt::format("DELRANGE {} more times in that commit, between {} and {}", ranges - kListed,
+                          printable(around_rest.low), printable(around_rest.high)));
 }
 
 // Stock clients then connect again, with the password that they have now.

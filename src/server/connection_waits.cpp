@@ -35,6 +35,7 @@ void Connection::wait_until(Version version, Instant deadline, Done<Label> then)
 }
 
 void Connection::wait_for_changes(const ChangesRequest& request, Done<void> then) {
+  user()->require_readable(request.query.range);
   const bool reached = context().node.replica().view()->version() >= request.query.since;
   if (reached && !request.block) return then({});
   const Instant deadline = std::chrono::steady_clock::now() + request.block.value_or(kDefaultChangesWait);

@@ -12,6 +12,7 @@
 #include "server/guess_limit.h"
 #include "server/lag_history.h"
 #include "server/passwords.h"
+#include "server/scan_cursors.h"
 #include "server/server.h"
 #include "server/tls_certificate.h"
 
@@ -25,7 +26,11 @@ struct Context {
   const bool uses_tls;
   TlsCertificate certificate;
   const std::filesystem::path etcd_certificate;
-  Budget budget;
+  const bool plain_reads;
+  // A commit that the node still holds when the server ends may use these two.
+  const std::shared_ptr<ScanCursors> cursors;
+  const std::shared_ptr<Budget> shared_budget;
+  Budget& budget = *shared_budget;
   std::vector<Counters> counters;  // one for each event loop
   // For what must stay off the event loops: work that may wait for the disk, and work that takes long.
   std::unique_ptr<Executor> short_pool;

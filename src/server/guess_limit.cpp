@@ -59,7 +59,7 @@ GuessLimit::Suspect& GuessLimit::suspect(const std::string& origin) {
 
 Login GuessLimit::check(const std::string& origin, const Digest& password) {
   Login login = passwords_.check(password);
-  if (login.rights != Rights::kNone) return login;
+  if (login.valid()) return login;
   if (Suspect& guesser = suspect(origin); !guesser.repeats(password)) {
     guesser.forgiven = std::max(guesser.forgiven, now()) + kTimePerGuess;
     guesser.wrong.push_back(password);

@@ -2,15 +2,15 @@
 
 namespace tidemark::server {
 
-void post_job(Context& context, ReadTier tier, Job job, Done<ReaderPtr> done) {
+void post_job(Context& context, ReadTier tier, UserPtr user, Job job, Done<ReaderPtr> done) {
   Executor& pool = tier == ReadTier::kLong ? *context.long_pool : *context.short_pool;
-  pool.post([&context, tier, job = std::move(job), done = std::move(done)]() mutable {
+  pool.post([&context, tier, user = std::move(user), job = std::move(job), done = std::move(done)]() mutable {
     try {
-      auto reader = std::make_unique<Reader>(context.budget, tier);
+      auto reader = std::make_unique<Reader>(context.budget, tier, *user);
       job(*reader);
       done(std::move(reader));
     } catch (const TooLong&) {
-      post_job(context, ReadTier::kLong, std::move(job), std::move(done));
+      post_job(context, ReadTier::kLong, std::move(user), std::move(job), std::move(done));
     } catch (const Error& error) {
       done(std::unexpected(error));
     } catch (const std::bad_alloc&) {

@@ -11,6 +11,6 @@ using ReaderPtr = std::unique_ptr<Reader>;
 
 // A job that turns out too long for its tier runs again in the next. `done` gets the job's reader, which
 // keeps the memory of the result claimed on its way back.
-void post_job(Context& context, ReadTier tier, Job job, Done<ReaderPtr> done);
+void post_job(Context& context, ReadTier tier, UserPtr user, Job job, Done<ReaderPtr> done);
 
 }  // namespace tidemark::server

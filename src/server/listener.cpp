@@ -46,11 +46,11 @@ bool is_loopback(const addrinfo& entry) {
   return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(entry.ai_addr)->sin6_addr);
 }
 
-std::string bound_address(int fd) {
+std::string address_of(int fd, decltype(&getsockname) ask) {
   sockaddr_storage storage{};
   auto* address = reinterpret_cast<sockaddr*>(&storage);
   socklen_t size = sizeof storage;
-  checked(getsockname(fd, address, &size), "read a socket's address");
+  if (ask(fd, address, &size) != 0) return "an unknown address";
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
   getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
@@ -72,12 +72,15 @@ std::string_view host_of(std::string_view address) {
   return address.substr(0, address.rfind(':'));
 }
 
+std::string peer_address(int socket) { return address_of(socket, getpeername); }
+
 Listener::Listener(const std::string& address, bool has_password, std::function<void(Descriptor)> accepted)
     : spare_(open_spare()), accepted_(std::move(accepted)) {
   const Addresses addresses = resolve(address);
   const addrinfo& entry = preferred(addresses);
   if (!has_password && !is_loopback(entry)) {
-    fail(Code::kInvalid, "{} is beyond loopback, so it needs a password; pass --password-file", address);
+    fail(Code::kInvalid,
+         "{} is beyond loopback, so it needs a password; pass --password-file or --users-file", address);
   }
   const std::string action = "listen on " + address;
   socket_ =
@@ -91,7 +94,7 @@ Listener::Listener(const std::string& address, bool has_password, std::function<
   set_option(fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, 256 * kKiB);
   checked(bind(fd(), entry.ai_addr, entry.ai_addrlen), action);
   checked(listen(fd(), SOMAXCONN), action);
-  address_ = bound_address(fd());
+  address_ = address_of(fd(), getsockname);
 }
 
 void Listener::on_ready(Interest /*ready*/, bool /*broken*/) {

@@ -26,6 +26,8 @@ class Listener : public Watcher {
   std::function<void(Descriptor)> accepted_;
 };
 
+std::string peer_address(int socket);
+
 // The host of host:port or of a bare host, without the brackets of an IPv6 address.
 std::string_view host_of(std::string_view address);
 

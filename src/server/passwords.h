@@ -2,50 +2,70 @@
 
 #include <atomic>
 #include <chrono>
+#include <map>
 #include <memory>
 #include <mutex>
-#include <vector>
 
-#include "base/hash.h"
+#include "server/server.h"
+#include "server/user.h"
 
 namespace tidemark::server {
 
-enum class Rights : uint8_t { kNone, kRead, kFull };
+using UserPtr = std::shared_ptr<const User>;
 
-// What a password gave.
-struct Login {
+// Throws Error(kInvalid) for one that no client could send.
+Digest hash_password(Bytes password);
+// Stands for a name and a password.
+Digest credentials_of(Bytes user, const Digest& password);
+
+// What a password gave. A reload may end it, or change its user's rights.
+class Login {
+ public:
   using Time = std::chrono::steady_clock::time_point;
 
-  Rights rights = Rights::kNone;
-  std::shared_ptr<const std::atomic<Time>> until;  // set when the password is replaced; null without one
+  [[nodiscard]] bool valid() const { return user_ != nullptr; }
+  [[nodiscard]] bool ended(Time now) const {
+    return grant_ && now >= grant_->until.load(std::memory_order_relaxed);
+  }
+  // As of the last reload. Null unless it is valid.
+  const UserPtr& user();
 
-  [[nodiscard]] bool ended(Time now) const { return until && now >= until->load(std::memory_order_relaxed); }
+ private:
+  friend class Passwords;
+  struct Grant {
+    std::atomic<Time> until = Time::max();
+    std::atomic<const User*> newest = nullptr;  // to notice a change without the lock
+    std::mutex mutex;
+    UserPtr user;
+  };
+
+  std::shared_ptr<Grant> grant_;  // null without a password
+  UserPtr user_;
 };
 
-// Keeps only hashes, and compares them in constant time. Thread-safe.
+// Keeps only hashes, so the time of a look-up tells nothing of a password. Thread-safe.
 class Passwords {
  public:
-  // Either may be empty, for none.
-  Passwords(Bytes full, Bytes read_only);
+  explicit Passwords(const ServerOptions& options);
 
   [[nodiscard]] bool required() const { return required_; }
-  [[nodiscard]] Rights without_password() const { return required() ? Rights::kNone : Rights::kFull; }
-  [[nodiscard]] Login check(const Digest& given) const;
-  // Those that it replaces stay valid for `grace`. If it throws, nothing has changed.
-  void replace(Bytes full, Bytes read_only, std::chrono::milliseconds grace);
+  [[nodiscard]] const Login& without_password() const { return without_password_; }
+  [[nodiscard]] bool has_user(Bytes name) const;
+  [[nodiscard]] Login check(const Digest& credentials) const;
+  // A password that it replaces stays valid for a while, unless its user is gone. If it throws, nothing has
+  // changed.
+  void replace(const ServerOptions& options);
 
  private:
   using Clock = std::chrono::steady_clock;
-  struct Known {
-    Digest hash;
-    Rights rights;
-    std::shared_ptr<std::atomic<Login::Time>> until =
-        std::make_shared<std::atomic<Login::Time>>(Login::Time::max());
-  };
+  // By name, and by whether it is the read-only password's.
+  using Users = std::map<std::pair<std::string, bool>, UserPtr>;
 
   const bool required_;
+  Login without_password_;
   mutable std::mutex mutex_;
-  std::vector<Known> known_;  // the current ones first
+  Users users_;
+  std::map<Digest, std::shared_ptr<Login::Grant>> grants_;  // by credentials
 };
 
 }  // namespace tidemark::server

@@ -22,6 +22,10 @@ constexpr uint64_t kMaxChanges = 100'000;
 constexpr size_t kCopiesOfLargeValue = 2;
 // A range of more keys is taken for a walk: it reads ahead, and its pages will not be wanted again.
 constexpr uint64_t kHotRangeKeys = 256;
+// Of one request, so that it holds a thread for seconds at most, and all other commits for much less.
+constexpr size_t kMostVisits = 10'000'000;
+constexpr size_t kMostVisitsInWriter = 100'000;
+constexpr uint64_t kMostScanned = 100'000;
 
 }  // namespace
 
@@ -31,33 +35,52 @@ KeyRange changes_range(Bytes start, Bytes end) {
   return {std::string(start), std::string(end)};
 }
 
-bool Reader::append_value(const Snapshot& snapshot, Bytes key, const BeforeValue& before, std::string& out) {
-  if (key.empty() || key.size() > kMaxKeyBytes) {
+void check_key(Bytes key) {
+  if (key.empty() || key.size() > kMaxKeyBytes)
     fail(Code::kInvalid, "a key must be 1 to {} bytes long, not {}", kMaxKeyBytes, key.size());
-  }
-  require_inside(snapshot.label(), key);
+}
+
+void Reader::admit(const Readable& from, Bytes key) {
+  check_key(key);
+  user_.require_readable(key);
+  require_inside(from.label(), key);
   count_lookup();
+}
+
+void Reader::admit(const Readable& from, const KeyRange& range) const {
+  user_.require_readable(range);
+  require_inside(from.label(), range);
+}
+
+bool Reader::append_value(const Readable& from, Bytes key, const BeforeValue& before, std::string& out,
+                          ValuePart part) {
+  admit(from, key);
   add(1, kFramingBytes - 1);
-  const auto admit = [&](size_t size) {
+  const auto count = [&](size_t size) {
     make_room(size, 0, kCopiesOfLargeValue);
     add(size, 0);
     if (before) before(size);
   };
-  return snapshot.append_value(key, access(false), std::ref(admit), out);
+  return from.append_part(key, part, access(false), std::ref(count), out);
 }
 
-void Reader::read_ahead_of(const Snapshot& snapshot, std::span<const Bytes> keys,
+std::optional<size_t> Reader::value_size(const Readable& from, Bytes key) {
+  admit(from, key);
+  return from.value_size(key, access(false));
+}
+
+void Reader::read_ahead_of(const Readable& from, std::span<const Bytes> keys,
                            const std::function<void(Bytes key)>& visit) const {
-  if (keys.size() > kShortLookups && tier_ != ReadTier::kLong) throw TooLong();
+  if (keys.size() > kShortLookups && tier_ < ReadTier::kLong) throw TooLong();
   for (size_t index = 0, asked = 1; index < keys.size(); ++index) {
     for (; tier_ != ReadTier::kLoop && asked < std::min(keys.size(), index + kKeysAhead); ++asked) {
-      snapshot.prefetch(keys[asked]);
+      from.prefetch(keys[asked]);
     }
     visit(keys[index]);
   }
 }
 
-bool Reader::scan(const Snapshot& snapshot, const RangeQuery& query,
+bool Reader::scan(const Readable& from, const RangeQuery& query,
                   const std::function<void(Bytes, Bytes)>& visit) {
   struct Full {};
   uint64_t keys = 0;
@@ -75,22 +98,71 @@ bool Reader::scan(const Snapshot& snapshot, const RangeQuery& query,
     more = full();
     if (more) return false;
     ++keys;
+    count_visit(0);
     bytes += key.size() + value.size();
     add_record(key.size() + value.size());
     visit(key, value);
     return true;
   };
 
-  require_inside(snapshot.label(), query.range);
+  admit(from, query.range);
   count_lookup();
   if (query.limit > kDefaultRangeLimit) short_bytes_ = kWalkTrialBytes;
   try {
-    snapshot.scan(query.range, query.direction, std::ref(visit_within_limits),
-                  access(query.limit > kHotRangeKeys), std::ref(before_large));
+    from.scan(query.range, query.direction, std::ref(visit_within_limits),
+              access(query.limit > kHotRangeKeys), std::ref(before_large));
   } catch (const Full&) {
     return true;
   }
   return more;
+}
+
+std::string Reader::scan_keys(const Readable& from, const KeyQuery& query,
+                              const std::function<void(Bytes key)>& visit) {
+  user_.require(Right::kRead);
+  const KeyRange whole = query.pattern.range();
+  std::vector<KeyRange> parts;
+  for (const KeyRange& own : user_.readable.ranges()) {
+    KeyRange part{std::max(own.low, whole.low),
+                  own.high.empty() || whole.ends_by(own.high) ? whole.high : own.high};
+    if (part.ends_by(part.low)) continue;
+    require_inside(from.label(), part);
+    if (part.ends_by(query.start)) continue;
+    part.low = std::max(part.low, query.start);
+    parts.push_back(std::move(part));
+  }
+
+  uint64_t left = query.most_keys ? std::min(*query.most_keys, kMostScanned) : UINT64_MAX;
+  const size_t most_bytes = query.most_keys ? bytes_ + kMaxRangeBytes : SIZE_MAX;
+  const Access walk = access(left > kHotRangeKeys);
+  std::string next;
+  const auto look_at = [&](Bytes key) {
+    if (left-- == 0 || bytes_ >= most_bytes) {
+      next = key;
+      return false;
+    }
+    count_visit(kFramingBytes + key.size() * (1 + query.pattern.passes()));
+    if (!query.pattern.matches(key)) return true;
+    add(key.size(), kFramingBytes);
+    visit(key);
+    return true;
+  };
+  for (const KeyRange& part : parts) {
+    count_lookup();
+    from.scan_keys(part, std::ref(look_at), walk);
+    if (!next.empty()) break;
+  }
+  return next;
+}
+
+void Reader::count_visit(size_t effort) {
+  effort_ += effort;
+  if (effort_ > kShortEffort && tier_ < ReadTier::kLong) throw TooLong();
+  const bool writes = tier_ == ReadTier::kWriter;
+  if (const size_t most = writes ? kMostVisitsInWriter : kMostVisits; ++visits_ > most) {
+    fail(Code::kInvalid, "{} may go through {} keys; ask for a part at a time, with SCAN or RANGE",
+         writes ? "a transaction that writes" : "one request", most);
+  }
 }
 
 Changes Reader::changes(const Snapshot& snapshot, ChangesQuery query, size_t most_bytes) {
@@ -98,7 +170,7 @@ Changes Reader::changes(const Snapshot& snapshot, ChangesQuery query, size_t mos
     fail(Code::kTimeout, "version {} has not arrived: this read is at {}", query.since, snapshot.version());
   }
   require_on_history(snapshot.label(), query.since);
-  require_inside(snapshot.label(), query.range);
+  admit(snapshot, query.range);
   query.most_bytes = most_bytes;
   query.limit = std::min(query.limit, kMaxChanges);
   // Each may lie in another leaf, and is held both in the list and in the reply.
@@ -115,7 +187,7 @@ Access Reader::access(bool walk) const {
 }
 
 void Reader::count_lookup() {
-  if (++lookups_ > kShortLookups && tier_ != ReadTier::kLong) throw TooLong();
+  if (++lookups_ > kShortLookups && tier_ < ReadTier::kLong) throw TooLong();
 }
 
 void Reader::add_record(size_t bytes) {
@@ -130,7 +202,7 @@ void Reader::add(size_t bytes, size_t framing) {
 
 void Reader::make_room(size_t bytes, size_t framing, size_t copies) {
   const size_t reply = bytes_ + bytes + framing;
-  if (reply + listed_bytes_ > short_bytes_ && tier_ != ReadTier::kLong) throw TooLong();
+  if (reply + listed_bytes_ > short_bytes_ && tier_ < ReadTier::kLong) throw TooLong();
   if (reply > kMaxReplyBytes) {
     fail(Code::kInvalid, "the reply would be larger than the limit of {} MiB; ask for fewer keys at once",
          kMaxReplyBytes / kMiB);

@@ -63,12 +63,14 @@ class Server::Impl {
   Impl(Node& node, const ServerOptions& options)
       : context_{.node = node,
                  .limits = fit_to_process(options.limits),
-                 .passwords = {options.password, options.read_password},
+                 .passwords = Passwords(options),
                  .http_host = std::string(host_of(options.http)),
                  .uses_tls = !options.tls_cert.empty(),
                  .certificate = {options.tls_cert, options.tls_key},
                  .etcd_certificate = options.etcd_cert,
-                 .budget = Budget(options.limits.max_buffered_bytes),
+                 .plain_reads = options.plain_reads,
+                 .cursors = std::make_shared<ScanCursors>(system_environment().random.next()),
+                 .shared_budget = std::make_shared<Budget>(options.limits.max_buffered_bytes),
                  .counters = std::vector<Counters>(network_threads(node.status(false).role, options)),
                  .short_pool = system_scheduler().make_executor("cold reads", kShortPoolThreads),
                  .long_pool = system_scheduler().make_executor("long reads", kLongPoolThreads)},
@@ -97,7 +99,7 @@ class Server::Impl {
 
   void reload(const ServerOptions& options) {
     auto certificate = context_.certificate.read_again();
-    context_.passwords.replace(options.password, options.read_password, options.password_grace);
+    context_.passwords.replace(options);
     context_.certificate.replace(std::move(certificate));
   }
 

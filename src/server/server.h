@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 
 namespace tidemark {
@@ -28,6 +29,7 @@ struct ServerOptions {
   // The secrets themselves, or empty for none. An address beyond loopback needs at least one.
   std::string password;
   std::string read_password;
+  std::optional<std::string> users;  // the content of a users file
   // How long the passwords that reload() replaces stay valid.
   std::chrono::milliseconds password_grace = std::chrono::minutes(10);
   // PEM files. With them, both addresses speak only TLS.
@@ -35,6 +37,9 @@ struct ServerOptions {
   std::filesystem::path tls_key;
   std::filesystem::path etcd_cert;  // only for the metric of its expiry
   unsigned network_threads = 0;     // at most; 0 goes by the number of cores
+  // Lets a follower or a standby serve GET and its kin, so that stock clients can read there. It is off
+  // because their replies do not report a version: journal/redis-requests.md.
+  bool plain_reads = false;
   ServerLimits limits;
 };
 
@@ -48,8 +53,8 @@ class Server {
   // callbacks that the node runs or drops later are harmless.
   ~Server();
 
-  // Takes the options' passwords and certificate for later logins and connections. If it throws, it has taken
-  // neither. They must set the same of these as at the start.
+  // Takes the options' passwords, users and certificate for later logins and connections. If it throws, it
+  // has taken none. They must set the same of these as at the start.
   void reload(const ServerOptions& options);
 
   // As bound, so with the real port. The HTTP address is empty if there is none.

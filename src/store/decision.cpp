@@ -23,6 +23,7 @@ auto entries_in(auto& map, Bytes low, Bytes high) {
 }  // namespace
 
 std::optional<Error> Decision::decide(const Commit& commit) {
+  operations_ = commit.encoded();
   if (Procedure* procedure = commit.procedure()) return procedure->run(*this);
   return run(commit.encoded(), commit.is_computed()
                                    ? SIZE_MAX

@@ -21,8 +21,10 @@ class Decision final : public Readable {
   Decision(const TreeReader& tree, Label label, uint64_t time_ms, const RecentErases& erases)
       : tree_(tree), label_(std::move(label)), time_ms_(time_ms), erases_(erases) {}
 
-  // The bytes that these are given must last as long as the decision. The first two return a conflict.
+  // The bytes that these are given must last as long as the decision. An Error is a conflict.
   std::optional<Error> decide(const Commit& commit);
+  // Of that commit, for its procedure.
+  [[nodiscard]] Bytes operations() const { return operations_; }
   // Takes a part of Commit::encoded().
   std::optional<Error> run(Bytes operations);
   void put(Bytes key, Bytes value);
@@ -66,6 +68,7 @@ class Decision final : public Readable {
   Label label_;
   uint64_t time_ms_;
   const RecentErases& erases_;
+  Bytes operations_;
   bool takes_version_ = false;
   std::vector<Operation> edits_;
   std::map<Bytes, size_t> edited_;  // each key's last one, unless a range was erased over it

@@ -15,7 +15,6 @@ assert.deepEqual(await call("READ", "a", "absent"), [version, 0, ["é", null]]);
 assert.deepEqual(await call("RANGE", "", ""), [version, 0, ["a", "é"], 0]);
 assert.equal((await call("WAITVERSION", String(version), "1000"))[0], version);
 await assert.rejects(call("COMMIT", "IFABSENT", "a"), /CONFLICT/);
-await assert.rejects(client.get("a"), /READ/);
 assert.match(await client.info(), /^role:primary\r$/m);
 
 const replies = await client.multi().set("b", "2").del("a").exec();

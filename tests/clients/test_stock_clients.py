@@ -51,8 +51,6 @@ def test_redis_py(node, password):
     assert client.delete("c", "absent") == 1
     version = client.info()["version"]
     assert client.execute_command("READ", "a", "c") == [version, 0, [b"\xff", None]]
-    with pytest.raises(redis.ResponseError, match="READ"):
-        client.get("a")
 
     writes = client.pipeline().set("d", 4).delete("a").execute_command("COMMIT", "IF", "d", 4)
     assert writes.execute() == [True, 1, version + 1]

@@ -38,7 +38,6 @@ def test_redis_writes(wire):
     assert wire.call("SET", "a", "1") == wire.call("MSET", "b", "2", "c", "3") == "OK"
     assert wire.call("DEL", "a", "a", "absent", "b") == 2
     assert wire.call("RANGE", "", "")[2] == [b"c", b"3"]
-    assert "READ" in wire.call("GET", "c") and "READ" in wire.call("MGET", "c")
 
 
 def test_ranges(wire):

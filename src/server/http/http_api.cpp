@@ -56,20 +56,21 @@ void HttpConnection::authorize(const HttpHead& head) {
   // Probes carry no password and any Host, and learn only the node's state.
   if (path != "/healthz" && path != "/readyz" && path != "/primaryz") {
     refuse_other_origins(head, context());
-    std::optional<Login> login = Login{context().passwords.without_password()};
-    if (const auto password = password_of(head))
-      login = check_password(*password, [this] { advance([this] { admit(); }); });
+    const Passwords& passwords = context().passwords;
+    std::optional<Login> login = passwords.without_password();
+    if (const auto given = credentials_in(head)) {
+      login = check_password(passwords.has_user(given->user) ? given->user : kDefaultUser, given->password,
+                             [this] { advance([this] { admit(); }); });
+    }
     if (!login) return;
-    const Rights rights = login->rights;
-    if (rights == Rights::kNone) {
+    if (!login->valid()) {
       if (!head.authorization.empty()) counters().add(Count::kWrongPasswords);
-      fail(Code::kNoAuth, "give the password, as Basic credentials with any user name or as a Bearer token");
+      fail(Code::kNoAuth,
+           "give a user's name and password as Basic credentials, or the node's password as a Bearer token");
     }
     logged_in_ = true;
     end_with(std::move(*login));
-    if (path == "/v1/commit" && rights != Rights::kFull) {
-      fail(Code::kReadOnly, "a commit needs the full password, and this request gave the read-only one");
-    }
+    if (posts) user()->require(path == "/v1/commit" ? Right::kWrite : Right::kRead);
   } else {
     logged_in_ |= !context().passwords.required();
     allow_time_to_log_in();
@@ -208,11 +209,10 @@ void HttpConnection::post_commit(std::string body) {
         return parse_json_commit(body);
       },
       [this](std::expected<Commit, Error> parsed) {
-        if (parsed) {
+        or_error([&] {
+          if (!parsed) throw Error(parsed.error());
           commit(std::move(*parsed));
-        } else {
-          respond(error_response(parsed.error()));
-        }
+        });
       });
 }
 

@@ -42,16 +42,17 @@ void refuse_other_origins(const HttpHead& head, const Context& context) {
   }
 }
 
-std::optional<std::string> password_of(const HttpHead& head) {
+std::optional<HttpCredentials> credentials_in(const HttpHead& head) {
   const Bytes header = head.authorization;
   const Bytes scheme = header.substr(0, header.find(' '));
   const Bytes value = header.substr(std::min(header.size(), scheme.size() + 1));
-  if (iequals(scheme, "Bearer")) return std::string(value);
+  if (iequals(scheme, "Bearer")) return HttpCredentials{.password = std::string(value)};
   std::string credentials;
   if (!iequals(scheme, "Basic") || !decode_base64(value, credentials) || !credentials.contains(':')) {
     return std::nullopt;
   }
-  return credentials.substr(credentials.find(':') + 1);
+  const size_t colon = credentials.find(':');
+  return HttpCredentials{credentials.substr(0, colon), credentials.substr(colon + 1)};
 }
 
 }  // namespace tidemark::server

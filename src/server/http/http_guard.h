@@ -10,7 +10,11 @@ namespace tidemark::server {
 // name to this address.
 void refuse_other_origins(const HttpHead& head, const Context& context);
 
-// A Bearer token, or the password of Basic credentials with any user name.
-std::optional<std::string> password_of(const HttpHead& head);
+struct HttpCredentials {
+  std::string user;  // empty with a Bearer token
+  std::string password;
+};
+
+std::optional<HttpCredentials> credentials_in(const HttpHead& head);
 
 }  // namespace tidemark::server

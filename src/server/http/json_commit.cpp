@@ -82,8 +82,14 @@ class CommitBuilder {
     return (depth_ == kInCommit && (name_ == "id" || name_ == "since")) || not_a_string();
   }
   bool on_bool(bool /*value*/, Status& /*status*/) { return not_a_string(); }
-  bool on_number_part(Text /*text*/, Status& /*status*/) { return at_since() || not_a_string(); }
+  bool on_number_part(Text /*text*/, Status& /*status*/) {
+    return at_since() || at_amount() || not_a_string();
+  }
   bool on_int64(int64_t value, Text text, Status& status) {
+    if (at_amount()) {
+      add_field(std::to_string(value));
+      return true;
+    }
     return value < 0 ? not_a_string() : on_uint64(static_cast<uint64_t>(value), text, status);
   }
   bool on_uint64(uint64_t value, Text /*text*/, Status& /*status*/) {
@@ -106,7 +112,9 @@ class CommitBuilder {
 
   std::string finish_text(Text last) { return std::exchange(text_.append(last), {}); }
   [[nodiscard]] bool at_since() const { return depth_ == kInCommit && name_ == "since"; }
+  [[nodiscard]] bool at_amount() const { return depth_ == kInOperation && name_ == "amount"; }
   [[noreturn]] bool not_a_string() const {
+    if (at_amount()) reject("'amount' must be an integer of 64 bits");
     reject(at_since() ? "'since' must be one version, as a whole number"
                       : "keys, values and ids must be strings");
   }
@@ -134,7 +142,7 @@ class CommitBuilder {
 
   void add_operation() {
     const OperationSyntax* syntax = find_operation(field("op"));
-    if (syntax == nullptr) reject("'op' must be put, del, delrange, if or ifabsent");
+    if (syntax == nullptr) reject("'op' must be put, del, delrange, add, if or ifabsent");
     const Operation operation{syntax->kind, field(syntax->first),
                               syntax->second.empty() ? "" : field(syntax->second)};
     if (fields_.size() != 1 + syntax->operands()) reject("it has a field that its 'op' does not take");

@@ -24,9 +24,10 @@ ChangesRequest parse_changes(Arguments words) {
   return request;
 }
 
-void answer_changes(const Snapshot& snapshot, const ChangesQuery& query, Reader& reader,
-                    resp::Protocol protocol, std::string& out) {
-  const Changes changes = reader.changes(snapshot, query);
+void answer_changes(const Answering& to, Arguments words) {
+  const auto& snapshot = dynamic_cast<const Snapshot&>(to.from);
+  const Changes changes = to.reader.changes(snapshot, parse_changes(words).query);
+  std::string& out = to.out;
   put_head(out, 4, snapshot.label());
   resp::put_array(out, changes.list.size());
   for (const Change& change : changes.list) {
@@ -38,7 +39,7 @@ void answer_changes(const Snapshot& snapshot, const ChangesQuery& query, Reader&
   if (changes.next) {
     resp::put_bulk(out, *changes.next);
   } else {
-    resp::put_nil(out, protocol);
+    to.put_nil();
   }
 }
 

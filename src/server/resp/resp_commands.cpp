@@ -1,5 +1,6 @@
 // The table of RESP commands, and those that are known only to be refused.
 #include <array>
+#include <boost/algorithm/string/case_conv.hpp>
 
 #include "server/numbers.h"
 #include "server/resp/resp_connection.h"
@@ -11,62 +12,82 @@ constexpr size_t kAny = SIZE_MAX;
 
 }  // namespace
 
-const RespConnection::Command& RespConnection::find_command(Arguments request) const {
+const RespConnection::Command& RespConnection::find_command(Arguments request) {
   using enum Command::Kind;
   using Self = RespConnection;
-  constexpr Rights kAnyone = Rights::kNone;
-  constexpr Rights kReader = Rights::kRead;
-  constexpr Rights kOwner = Rights::kFull;
+  using enum Command::Needs;
   // The most frequent come first.
   static constexpr auto kCommands = std::to_array<Command>({
       {"READ", "key [key ...]", 1, kAny, kReader, kRead, &Self::read},
-      {"COMMIT", "[ID token SINCE version] operation ...", 1, kAny, kOwner, kWrite, &Self::write},
+      {"COMMIT", "[ID token SINCE version] operation ...", 1, kAny, kWriter, kWrite, &Self::write},
+      {"GET", "key", 1, 1, kReader, kRead, &Self::plain_read},
       {"RANGE", "start end [LIMIT n] [REV]", 2, 5, kReader, kRead, &Self::read},
-      {"SET", "key value", 2, kAny, kOwner, kWrite, &Self::write},
-      {"MSET", "key value [key value ...]", 2, kAny, kOwner, kWrite, &Self::write},
-      {"DEL", "key [key ...]", 1, kAny, kOwner, kWrite, &Self::write},
-      {"VERSION", "", 0, 0, kReader, kRead, &Self::read},
+      {"SET", "key value [NX|XX] [GET]", 2, kAny, kWriter, kWrite, &Self::write},
+      {"MSET", "key value [key value ...]", 2, kAny, kWriter, kWrite, &Self::write},
+      {"DEL", "key [key ...]", 1, kAny, kWriter, kWrite, &Self::write},
+      {"VERSION", "", 0, 0, kAnyUser, kRead, &Self::read},
       {"CHANGES", "since start end [LIMIT n] [BLOCK ms]", 3, 7, kReader, kRead, &Self::changes},
       {"AT", "version READ|RANGE|CHANGES|PIN ...", 2, kAny, kReader, kRead, &Self::read},
-      {"WAITVERSION", "version timeout_ms", 2, 2, kReader, kOther, &Self::wait_version},
+      {"WAITVERSION", "version timeout_ms", 2, 2, kAnyUser, kOther, &Self::wait_version},
       {"PIN", "[ttl_ms]", 0, 1, kReader, kOther, &Self::pin},
-      {"MULTI", "", 0, 0, kReader, kSession, &Self::multi},
-      {"EXEC", "", 0, 0, kReader, kSession, &Self::exec},
-      {"DISCARD", "", 0, 0, kReader, kSession, &Self::discard},
+      {"MULTI", "", 0, 0, kAnyUser, kSession, &Self::multi},
+      {"EXEC", "", 0, 0, kAnyUser, kSession, &Self::exec},
+      {"DISCARD", "", 0, 0, kAnyUser, kSession, &Self::discard},
 
-      {"PING", "[message]", 0, 1, kReader, kConstant, &Self::ping},
-      {"ECHO", "message", 1, 1, kReader, kConstant, &Self::ping},
-      {"HELLO", "[2|3 [AUTH default password] [SETNAME name]]", 0, 6, kAnyone, kOther, &Self::hello},
-      {"AUTH", "[default] password", 1, 2, kAnyone, kOther, &Self::auth},
-      {"SELECT", "0", 1, 1, kReader, kConstant, &Self::select},
+      {"INCR", "key", 1, 1, kWriter, kWrite, &Self::write},
+      {"INCRBY", "key amount", 2, 2, kWriter, kWrite, &Self::write},
+      {"DECR", "key", 1, 1, kWriter, kWrite, &Self::write},
+      {"DECRBY", "key amount", 2, 2, kWriter, kWrite, &Self::write},
+      {"SETNX", "key value", 2, 2, kWriter, kWrite, &Self::write},
+      {"MSETNX", "key value [key value ...]", 2, kAny, kWriter, kWrite, &Self::write},
+      {"GETSET", "key value", 2, 2, kWriter, kWrite, &Self::write},
+      {"GETDEL", "key", 1, 1, kWriter, kWrite, &Self::write},
+      {"APPEND", "key value", 2, 2, kWriter, kWrite, &Self::write},
+      {"UNLINK", "key [key ...]", 1, kAny, kWriter, kWrite, &Self::write},
+      {"MGET", "key [key ...]", 1, kAny, kReader, kRead, &Self::plain_read},
+      {"EXISTS", "key [key ...]", 1, kAny, kReader, kRead, &Self::plain_read},
+      {"STRLEN", "key", 1, 1, kReader, kRead, &Self::plain_read},
+      {"GETRANGE", "key start end", 3, 3, kReader, kRead, &Self::plain_read},
+      {"TYPE", "key", 1, 1, kReader, kRead, &Self::plain_read},
+      {"TTL", "key", 1, 1, kReader, kRead, &Self::plain_read},
+      {"PTTL", "key", 1, 1, kReader, kRead, &Self::plain_read},
+      {"SCAN", "cursor [MATCH pattern] [COUNT n] [TYPE type]", 1, kAny, kReader, kRead, &Self::plain_read},
+      {"KEYS", "pattern", 1, 1, kReader, kRead, &Self::plain_read},
+      {"LASTREAD", "", 0, 0, kAnyUser, kRead, &Self::read},
+      {"WATCH", "key [key ...]", 1, kAny, kReader, kOther, &Self::watch},
+      {"UNWATCH", "", 0, 0, kAnyUser, kConstant, &Self::unwatch},
+
+      {"PING", "[message]", 0, 1, kAnyUser, kConstant, &Self::ping},
+      {"ECHO", "message", 1, 1, kAnyUser, kConstant, &Self::ping},
+      {"HELLO", "[2|3 [AUTH user password] [SETNAME name]]", 0, 6, kAnyone, kOther, &Self::hello},
+      {"AUTH", "[user] password", 1, 2, kAnyone, kOther, &Self::auth},
+      {"SELECT", "0", 1, 1, kAnyUser, kConstant, &Self::select},
       {"QUIT", "", 0, kAny, kAnyone, kSession, &Self::quit},
-      {"CLIENT", "subcommand ...", 1, kAny, kReader, kOther, &Self::client},
-      {"COMMAND", "", 0, kAny, kReader, kConstant, &Self::command},
-      {"CONFIG", "GET name", 0, kAny, kReader, kConstant, &Self::config},
-      {"GET", "", 0, kAny, kReader, kConstant, &Self::refuse_unversioned_read},
-      {"MGET", "", 0, kAny, kReader, kConstant, &Self::refuse_unversioned_read},
-      {"WATCH", "", 0, kAny, kReader, kConstant, &Self::refuse_watch},
+      {"CLIENT", "subcommand ...", 1, kAny, kAnyUser, kOther, &Self::client},
+      {"COMMAND", "", 0, kAny, kAnyUser, kConstant, &Self::command},
+      {"CONFIG", "GET name", 0, kAny, kAnyUser, kConstant, &Self::config},
+      {"ACL", "WHOAMI", 1, kAny, kAnyUser, kConstant, &Self::acl},
       {"POST", "", 0, kAny, kAnyone, kSession, &Self::refuse_http},
       {"HOST:", "", 0, kAny, kAnyone, kSession, &Self::refuse_http},
 
-      {"ROLE", "", 0, 0, kReader, kOther, &Self::role},
-      {"SENTINEL", "subcommand [group]", 1, 2, kReader, kOther, &Self::sentinel},
-      {"SUBSCRIBE", "channel [channel ...]", 1, kAny, kReader, kOther, &Self::subscribe},
-      {"PSUBSCRIBE", "pattern [pattern ...]", 1, kAny, kReader, kOther, &Self::subscribe},
-      {"UNSUBSCRIBE", "[channel ...]", 0, 32, kReader, kOther, &Self::unsubscribe},
-      {"PUNSUBSCRIBE", "[pattern ...]", 0, 32, kReader, kOther, &Self::unsubscribe},
-      {"GROUP", "SWITCHOVER [name] | TAKEOVER [FORCE] | REMOVE name", 1, 2, kOwner, kOther, &Self::group},
+      {"ROLE", "", 0, 0, kAnyUser, kOther, &Self::role},
+      {"SENTINEL", "subcommand [group]", 1, 2, kAnyUser, kOther, &Self::sentinel},
+      {"SUBSCRIBE", "channel [channel ...]", 1, kAny, kAnyUser, kOther, &Self::subscribe},
+      {"PSUBSCRIBE", "pattern [pattern ...]", 1, kAny, kAnyUser, kOther, &Self::subscribe},
+      {"UNSUBSCRIBE", "[channel ...]", 0, 32, kAnyUser, kOther, &Self::unsubscribe},
+      {"PUNSUBSCRIBE", "[pattern ...]", 0, 32, kAnyUser, kOther, &Self::unsubscribe},
+      {"GROUP", "SWITCHOVER [name] | TAKEOVER [FORCE] | REMOVE name", 1, 2, kOperator, kOther, &Self::group},
 
-      {"INFO", "", 0, kAny, kReader, kOther, &Self::info},
-      {"STATUS", "[FLEET|MEMORY]", 0, 1, kReader, kOther, &Self::status},
-      {"BACKUP", "", 0, 0, kOwner, kOther, &Self::backup},
-      {"NEXT", "", 0, 0, kOwner, kOther, &Self::next},
-      {"TICKET", "", 0, 0, kOwner, kOther, &Self::ticket},
-      {"DELTA", "MAKE ticket | BEGIN | WRITE bytes | FINISH", 1, 2, kOwner, kOther, &Self::delta},
-      {"DAMAGE", "", 0, 0, kOwner, kOther, &Self::damage},
-      {"GIVEUP", "page ...", 1, kAny, kOwner, kOther, &Self::give_up},
-      {"FORGET", "FOLLOWER name|OLD-PRIMARY", 1, 2, kOwner, kOther, &Self::forget},
-      {"TOKEN", "ISSUE name|REVOKE name|CONFIRM", 1, 2, kOwner, kOther, &Self::token},
+      {"INFO", "", 0, kAny, kAnyUser, kOther, &Self::info},
+      {"STATUS", "[FLEET|MEMORY]", 0, 1, kAnyUser, kOther, &Self::status},
+      {"BACKUP", "", 0, 0, kOperator, kOther, &Self::backup},
+      {"NEXT", "", 0, 0, kOperator, kOther, &Self::next},
+      {"TICKET", "", 0, 0, kOperator, kOther, &Self::ticket},
+      {"DELTA", "MAKE ticket | BEGIN | WRITE bytes | FINISH", 1, 2, kOperator, kOther, &Self::delta},
+      {"DAMAGE", "", 0, 0, kOperator, kOther, &Self::damage},
+      {"GIVEUP", "page ...", 1, kAny, kOperator, kOther, &Self::give_up},
+      {"FORGET", "FOLLOWER name|OLD-PRIMARY", 1, 2, kOperator, kOther, &Self::forget},
+      {"TOKEN", "ISSUE name|REVOKE name|CONFIRM", 1, 2, kOperator, kOther, &Self::token},
   });
 
   const auto* command =
@@ -76,21 +97,37 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) c
     fail(Code::kNoAuth, "Authentication required; send AUTH with the password");
   }
   if (!known) {
+    std::vector<Bytes> names;
+    for (const Command& each : kCommands) {
+      if (each.kind == kRead || each.kind == kWrite) names.push_back(each.name);
+    }
+    std::ranges::sort(names);
     fail(Code::kInvalid,
-         "unknown command {}; Tidemark's are COMMIT, READ, RANGE, CHANGES, VERSION, WAITVERSION, PIN, AT and "
-         "INFO",
-         shown(request[0]));
+         "unknown command {}; Tidemark has no expiry, and no data type but strings. For keys it has MULTI, "
+         "WATCH, {}",
+         shown(request[0]), fmt::join(names, ", "));
   }
-  if (rights_ < command->needs) {
-    fail(Code::kReadOnly, "{} needs the full password, and this connection gave the read-only one",
-         command->name);
-  }
+  if (command->needs == kReader) user()->require(Right::kRead);
+  if (command->needs == kWriter) user()->require(Right::kWrite);
+  if (command->needs == kOperator) user()->require(Right::kOperate);
   const size_t count = request.size() - 1;
   if (count < command->least_arguments || count > command->most_arguments) {
-    fail(Code::kInvalid, "wrong number of arguments; write {}{}{}", command->name,
-         command->usage.empty() ? "" : " ", command->usage);
+    fail(Code::kInvalid, "wrong number of arguments for '{}' command; write {}{}{}",
+         boost::to_lower_copy(std::string(command->name)), command->name, command->usage.empty() ? "" : " ",
+         command->usage);
   }
   return *command;
+}
+
+void RespConnection::log_operators_request(const Command& command, Arguments request) {
+  constexpr size_t kMostWords = 16;
+  constexpr size_t kMostBytes = 64;
+  // These go on with a transfer whose start was logged.
+  if (command.name == "NEXT" || (command.name == "DELTA" && is_word(request[1], "WRITE"))) return;
+  const size_t words = command.name == "DELTA" ? 1 : std::min(request.size() - 1, kMostWords);
+  std::string text(command.name);
+  for (const Bytes word : request.subspan(1, words)) text += ' ' + printable(word.substr(0, kMostBytes));
+  log_request(text);
 }
 
 // redis-cli asks for these, and does without hints.
@@ -100,16 +137,6 @@ void RespConnection::command(Arguments request) {
     fail(Code::kInvalid, "unknown subcommand {}; the manual lists the commands", shown(request[1]));
   resp::put_map(out(), 0, protocol_);
 }
-
-// NOLINTBEGIN(readability-convert-member-functions-to-static): the table holds member pointers
-void RespConnection::refuse_unversioned_read(Arguments /*request*/) {
-  fail(Code::kInvalid, "GET and MGET cannot report a version; use READ key [key ...]");
-}
-
-void RespConnection::refuse_watch(Arguments /*request*/) {
-  fail(Code::kInvalid, "WATCH is not supported; use COMMIT with IF or IFABSENT");
-}
-// NOLINTEND(readability-convert-member-functions-to-static)
 
 // A web page can make a browser post to this port, and the lines of its body would pass for inline commands.
 void RespConnection::refuse_http(Arguments /*request*/) {

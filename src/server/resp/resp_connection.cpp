@@ -2,6 +2,7 @@
 
 #include "page/geometry.h"
 #include "server/numbers.h"
+#include "status/node_status.h"
 
 namespace tidemark::server {
 namespace {
@@ -13,7 +14,6 @@ constexpr resp::RequestLimits kLimitsBeforeLogin{kAllowanceBytes / 2, 16};
 
 RespConnection::RespConnection(Loop& loop, Stream stream)
     : Connection(loop, std::move(stream)),
-      rights_(loop.context().passwords.without_password()),
       deferred_claim_(loop.context().budget),
       download_claim_(loop.context().budget) {}
 
@@ -55,15 +55,20 @@ bool RespConnection::handle(Arguments request) {
   try {
     const Command& command = find_command(request);
     const bool queued = transaction_ && command.kind != Kind::kSession;
-    const bool looks_at_node = command.run == &RespConnection::exec
-                                   ? transaction_ && !transaction_->writes()
-                                   : !queued && (command.kind == Kind::kRead || command.kind == Kind::kOther);
+    const bool plain = command.run == &RespConnection::plain_read;
+    if (plain) require_plain_reads(command.name);
+    const bool looks_at_node =
+        command.run == &RespConnection::exec
+            ? transaction_ && (!transaction_->is_commit() || transaction_->asks_for_earlier_read())
+            : !queued && (command.kind == Kind::kRead || command.kind == Kind::kOther) &&
+                  !(plain && reads_in_line(request));
     if (looks_at_node && (wait_for_commits() || wait_for_confirmation(command))) return false;
     // PIN and INFO may show a later version, and no read after them may go back.
     if (command.kind == Kind::kOther) view_.reset();
     if (queued) {
       queue(command, request);
     } else {
+      if (command.needs == Command::Needs::kOperator) log_operators_request(command, request);
       (this->*command.run)(request);
       if (awaits_password_check()) return false;
     }
@@ -97,19 +102,63 @@ void RespConnection::reply_with_error(const Error& error) {
 }
 
 bool RespConnection::holds_resources() const {
-  return download_ || upload_ || (transaction_ && transaction_->large());
+  return download_ || upload_ || (transaction_ && transaction_->large()) ||
+         (watches_ && watches_->bytes() > kAllowanceBytes);
+}
+
+const SessionPtr& RespConnection::session() {
+  if (!session_ || session_->user != user() || session_->protocol != protocol_)
+    session_ = std::make_shared<const Session>(user(), protocol_, context().shared_budget, context().cursors);
+  return session_;
+}
+
+bool RespConnection::on_primary() {
+  return on_primary_ = on_primary_ || context().node.status(false).role == Role::kPrimary;
+}
+
+void RespConnection::require_plain_reads(Bytes command) {
+  if (context().plain_reads || on_primary()) return;
+  fail(Code::kInvalid,
+       "{} reports no version, and this node may lag; use READ or RANGE, ask the primary, or start this node "
+       "with --plain-reads",
+       command);
+}
+
+bool RespConnection::reads_in_line(Arguments request) {
+  // A longer run of reads is worth the wait for one sync, and would keep the writer from commits.
+  constexpr unsigned kMostInARow = 16;
+  constexpr size_t kMostKeys = 16;
+  return !pending_.empty() && reads_in_line_ < kMostInARow && request.size() <= 1 + kMostKeys &&
+         reach_of(request) != Reach::kRanges && on_primary();
+}
+
+void RespConnection::plain_read(Arguments request) {
+  if (pending_.empty()) return read_at(view(), request);
+  auto transaction = std::make_shared<Transaction>(Transaction::Form::kOneRequest, session());
+  transaction->queue_read(request);
+  const unsigned before = reads_in_line_;
+  submit(std::move(transaction));
+  reads_in_line_ = before + 1;
 }
 
 void RespConnection::write(Arguments request) {
   Commit commit;
   const WriteReply reply = add_write(commit, request);
-  submit(std::move(commit), reply, nullptr);
+  if (!reply.computed()) return submit(std::move(commit), reply, nullptr);
+  auto transaction = std::make_shared<Transaction>(Transaction::Form::kOneRequest, session());
+  transaction->queue_write(request);
+  submit(std::move(transaction));
 }
 
-void RespConnection::submit(Commit commit, WriteReply reply, std::unique_ptr<Transaction> transaction) {
-  const size_t reply_bytes = transaction ? transaction->uncounted_bytes() : 0;
+void RespConnection::submit(std::shared_ptr<Transaction> transaction) {
+  Commit commit = transaction->take_commit();
+  submit(std::move(commit), {}, std::move(transaction));
+}
+
+void RespConnection::submit(Commit commit, WriteReply reply, std::shared_ptr<Transaction> transaction) {
+  Connection::commit(std::move(commit), transaction ? transaction->uncounted_bytes() : 0);
   pending_.push_back({reply, std::move(transaction), deferred_.size()});
-  Connection::commit(std::move(commit), reply_bytes);
+  reads_in_line_ = 0;
 }
 
 void RespConnection::reply_to_commit(const CommitResult& result) {
@@ -119,6 +168,7 @@ void RespConnection::reply_to_commit(const CommitResult& result) {
     resp::put_error(output(), code_name(result.error->code()), result.error->what());
   } else if (finished.transaction) {
     finished.transaction->answer(result, output());
+    note_read(finished.transaction->last_read());
   } else {
     Bytes erased = result.erased;
     put_write_reply(output(), finished.reply, result.version, erased);
@@ -141,13 +191,29 @@ void RespConnection::reply_from_pool(ReadTier tier, std::move_only_function<std:
                            }));
 }
 
+void RespConnection::read_from_pool(ReadTier tier,
+                                    std::move_only_function<std::pair<std::string, LastRead>(Reader&)> work) {
+  using Answer = std::pair<std::string, LastRead>;
+  run_on_pool<Answer>(tier, std::move(work), or_error<Answer>([this](Answer answer) {
+                        append_output(std::move(answer.first));
+                        note_read(answer.second);
+                      }));
+}
+
+void RespConnection::note_read(LastRead read) {
+  if (read.version != 0) last_read_ = read;
+}
+
 void RespConnection::read(Arguments request) {
   const SnapshotPtr pinned = pinned_for(context().node, request);
   read_at(pinned ? pinned : view(), request);
 }
 
 void RespConnection::read_at(const SnapshotPtr& snapshot, Arguments request) {
-  const auto read = [&](Reader& reader) { answer_read(*snapshot, request, reader, protocol_, out()); };
+  const Session& own = *session();
+  const auto read = [&](Reader& reader) {
+    answer_read({*snapshot, reader, own, last_read_, out()}, request);
+  };
   const auto tier = try_read_on_loop(std::ref(read));
   if (!tier) return;
 
@@ -156,11 +222,11 @@ void RespConnection::read_at(const SnapshotPtr& snapshot, Arguments request) {
   const size_t memory = OwnedArguments::memory_for(request) + spare.capacity();
   // That is the most that a request within the allowance can take, and it must not be refused.
   memory <= 4 * kAllowanceBytes ? claim.set(memory) : claim.require(memory);
-  reply_from_pool(*tier, [snapshot, owned = OwnedArguments(request), claim = std::move(claim),
-                          spare = std::move(spare), protocol = protocol_](Reader& reader) mutable {
-    std::string reply = std::exchange(spare, {});
-    answer_read(*snapshot, owned.get(), reader, protocol, reply);
-    return reply;
+  read_from_pool(*tier, [snapshot, owned = OwnedArguments(request), claim = std::move(claim),
+                         spare = std::move(spare), session = session()](Reader& reader) mutable {
+    std::pair<std::string, LastRead> answer(std::exchange(spare, {}), {});
+    answer_read({*snapshot, reader, *session, answer.second, answer.first}, owned.get());
+    return answer;
   });
 }
 
@@ -173,8 +239,8 @@ void RespConnection::wait_version(Arguments request) {
 }
 
 void RespConnection::multi(Arguments /*request*/) {
-  if (transaction_) fail(Code::kInvalid, "MULTI calls cannot be nested");
-  transaction_ = std::make_unique<Transaction>(context().budget);
+  if (transaction_) fail(Code::kInvalid, "MULTI calls can not be nested");
+  transaction_ = std::make_shared<Transaction>(Transaction::Form::kMulti, session(), std::move(watches_));
   resp::put_status(out(), "OK");
 }
 
@@ -196,26 +262,44 @@ void RespConnection::queue(const Command& command, Arguments request) {
 
 void RespConnection::exec(Arguments /*request*/) {
   if (!transaction_) fail(Code::kInvalid, "EXEC without MULTI");
-  std::unique_ptr<Transaction> transaction = std::move(transaction_);
+  std::shared_ptr<Transaction> transaction = std::move(transaction_);
   if (transaction->spoiled()) {
-    resp::put_error(out(), "EXECABORT", "Transaction discarded because of previous errors.");
-    return;
+    return resp::put_error(out(), "EXECABORT", "Transaction discarded because of previous errors.");
   }
-  if (transaction->writes()) {
-    Commit commit = transaction->take_commit();
-    submit(std::move(commit), {}, std::move(transaction));
-    return;
+  if (transaction->session() != session()) {
+    return resp::put_error(out(), "EXECABORT",
+                           "Transaction discarded because the user's rights have changed.");
   }
+  // Only the primary at which they were watched has seen every erase since.
+  if (transaction->watches()) current_view();
+  transaction->follow(last_read_);
+  if (transaction->is_commit()) return submit(std::move(transaction));
   Node& node = context().node;
   const auto tier =
-      try_read_on_loop([&](Reader& reader) { transaction->answer(node, *view(), reader, protocol_, out()); });
-  if (!tier) return;
-  reply_from_pool(*tier, [&node, view = view(), transaction = std::move(transaction),
-                          protocol = protocol_](Reader& reader) {
+      try_read_on_loop([&](Reader& reader) { transaction->answer(node, *view(), reader, out()); });
+  if (!tier) return note_read(transaction->last_read());
+  read_from_pool(*tier, [&node, view = view(), transaction = std::move(transaction)](Reader& reader) {
     std::string reply;
-    transaction->answer(node, *view, reader, protocol, reply);
-    return reply;
+    transaction->answer(node, *view, reader, reply);
+    return std::pair(std::move(reply), transaction->last_read());
   });
+}
+
+void RespConnection::watch(Arguments request) {
+  if (!on_primary()) fail(Code::kReadOnly, "only the primary can watch keys; here, use CHANGES");
+  const Version version = view()->version();
+  for (const Bytes key : request.subspan(1)) {
+    check_key(key);
+    user()->require_readable(key);
+  }
+  if (!watches_) watches_ = std::make_unique<Watches>(context().budget);
+  for (const Bytes key : request.subspan(1)) watches_->add(key, version);
+  resp::put_status(out(), "OK");
+}
+
+void RespConnection::unwatch(Arguments /*request*/) {
+  watches_.reset();
+  resp::put_status(out(), "OK");
 }
 
 void RespConnection::discard(Arguments /*request*/) {

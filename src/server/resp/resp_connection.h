@@ -30,18 +30,19 @@ class RespConnection final : public Connection {
       kSession,   // runs at once, in a transaction too
       kOther,
     };
+    enum class Needs : uint8_t { kAnyone, kAnyUser, kReader, kWriter, kOperator /* and it is logged */ };
     Bytes name;
     Bytes usage;
     size_t least_arguments;
     size_t most_arguments;
-    Rights needs;
+    Needs needs;
     Kind kind;
     void (RespConnection::*run)(Arguments);
   };
 
   struct PendingCommit {
     WriteReply reply;
-    std::unique_ptr<Transaction> transaction;
+    std::shared_ptr<Transaction> transaction;
     size_t deferred_before;  // how much of deferred_ comes before its reply
   };
 
@@ -50,7 +51,7 @@ class RespConnection final : public Connection {
   [[nodiscard]] size_t expected_bytes() const override { return parser_.expected_bytes(); }
   [[nodiscard]] bool in_request() const override { return parser_.skipping(); }
   [[nodiscard]] bool holds_resources() const override;
-  [[nodiscard]] bool logged_in() const override { return rights_ != Rights::kNone; }
+  [[nodiscard]] bool logged_in() const override { return has_user(); }
   [[nodiscard]] bool subscribed() const override { return !subscriptions_.empty(); }
   void announce(const PrimaryChange& change) override;
   void reply_to_commit(const CommitResult& result) override;
@@ -65,11 +66,22 @@ class RespConnection final : public Connection {
   // On a connection that was told that this is a group's primary, a majority must say so again for each read.
   // Returns whether the request must wait for that. Throws if it did not.
   bool wait_for_confirmation(const Command& command);
-  [[nodiscard]] const Command& find_command(Arguments request) const;
+  // Throws unless the user may send it.
+  const Command& find_command(Arguments request);
+  void log_operators_request(const Command& command, Arguments request);
+  const SessionPtr& session();
+  // Whether the node is the primary. Once it is, it stays so for as long as the connection gets a view.
+  bool on_primary();
+  void require_plain_reads(Bytes command);
+  // Whether the writer should answer this read in its turn, so that the commits after it need not wait.
+  bool reads_in_line(Arguments request);
   void queue(const Command& command, Arguments request);
-  void submit(Commit commit, WriteReply reply, std::unique_ptr<Transaction> transaction);
+  void submit(std::shared_ptr<Transaction> transaction);
+  void submit(Commit commit, WriteReply reply, std::shared_ptr<Transaction> transaction);
   const SnapshotPtr& view();
+  void note_read(LastRead read);
   void read_at(const SnapshotPtr& snapshot, Arguments request);
+  void read_from_pool(ReadTier tier, std::move_only_function<std::pair<std::string, LastRead>(Reader&)> work);
   void reply_from_pool(ReadTier tier, std::move_only_function<std::string(Reader&)> work);
   // Returns false if the request must wait.
   bool log_in(Bytes user, Bytes password);
@@ -92,12 +104,15 @@ class RespConnection final : public Connection {
 
   void write(Arguments request);
   void read(Arguments request);
+  void plain_read(Arguments request);
   void changes(Arguments request);
   void pin(Arguments request);
   void wait_version(Arguments request);
   void multi(Arguments request);
   void exec(Arguments request);
   void discard(Arguments request);
+  void watch(Arguments request);
+  void unwatch(Arguments request);
 
   void role(Arguments request);
   void sentinel(Arguments request);
@@ -115,8 +130,7 @@ class RespConnection final : public Connection {
   void client(Arguments request);
   void command(Arguments request);
   void config(Arguments request);
-  void refuse_unversioned_read(Arguments request);
-  void refuse_watch(Arguments request);
+  void acl(Arguments request);
   void refuse_http(Arguments request);
 
   void info(Arguments request);
@@ -132,7 +146,8 @@ class RespConnection final : public Connection {
 
   resp::RequestParser parser_;
   resp::Protocol protocol_ = resp::Protocol::kResp2;
-  Rights rights_;
+  SessionPtr session_;
+  LastRead last_read_;
   const uint64_t id_ = ++context().last_client_id;
   std::string name_;
   std::string library_;
@@ -140,6 +155,8 @@ class RespConnection final : public Connection {
   unsigned wrong_passwords_ = 0;
   bool awaits_role_check_ = false;  // see info()
   bool told_of_lead_ = false;
+  bool on_primary_ = false;
+  unsigned reads_in_line_ = 0;  // since the last write
   size_t arrived_bytes_ = 0;    // of the input, from the present request on
   size_t confirmed_bytes_ = 0;  // of those, that had arrived when confirmation_ was asked for
   std::optional<std::expected<void, Error>> confirmation_;
@@ -148,7 +165,8 @@ class RespConnection final : public Connection {
   std::deque<PendingCommit> pending_;
   std::string deferred_;  // replies that are ready but come after a pending commit's
   Claim deferred_claim_;
-  std::unique_ptr<Transaction> transaction_;
+  std::unique_ptr<Watches> watches_;  // until MULTI takes them
+  std::shared_ptr<Transaction> transaction_;
   std::unique_ptr<Download> download_;
   Claim download_claim_;
   std::unique_ptr<Upload> upload_;

@@ -2,6 +2,7 @@
 
 #include "server/numbers.h"
 #include "server/resp/resp_changes.h"
+#include "server/resp/resp_scan.h"
 
 namespace tidemark::server {
 namespace {
@@ -11,19 +12,56 @@ Arguments parse_keys(Arguments keys) {
   return keys;
 }
 
-void answer_keys(const Snapshot& snapshot, Arguments keys, Reader& reader, resp::Protocol protocol,
-                 std::string& out) {
-  put_head(out, 3, snapshot.label());
-  resp::put_array(out, keys.size());
-  const auto begin = [&](size_t size) { resp::begin_bulk(out, size); };
-  const auto answer = [&](Bytes key) {
-    if (reader.append_value(snapshot, key, begin, out)) {
-      resp::end_bulk(out);
-    } else {
-      resp::put_nil(out, protocol);
-    }
+void answer_get(const Answering& to, Arguments words) { to.put_value(words[0]); }
+
+void answer_values(const Answering& to, Arguments keys) {
+  resp::put_array(to.out, keys.size());
+  to.reader.read_ahead_of(to.from, keys, [&](Bytes key) { to.put_value(key); });
+}
+
+void answer_versioned_values(const Answering& to, Arguments keys) {
+  put_head(to.out, 3, to.from.label());
+  answer_values(to, parse_keys(keys));
+}
+
+void answer_exists(const Answering& to, Arguments keys) {
+  size_t found = 0;
+  to.reader.read_ahead_of(to.from, keys,
+                          [&](Bytes key) { found += to.reader.value_size(to.from, key) ? 1 : 0; });
+  resp::put_integer(to.out, found);
+}
+
+void answer_length(const Answering& to, Arguments words) {
+  resp::put_integer(to.out, to.reader.value_size(to.from, words[0]).value_or(0));
+}
+
+void answer_type(const Answering& to, Arguments words) {
+  resp::put_status(to.out, to.reader.value_size(to.from, words[0]) ? "string" : "none");
+}
+
+void answer_time_to_live(const Answering& to, Arguments words) {
+  resp::put_signed(to.out, to.reader.value_size(to.from, words[0]) ? -1 : -2);
+}
+
+// Both ends are included, and one below zero counts from the value's end.
+void answer_part(const Answering& to, Arguments words) {
+  const int64_t first = require_integer(words[1]);
+  const int64_t last = require_integer(words[2]);
+  const size_t size = std::min(first, last) < 0 ? to.reader.value_size(to.from, words[0]).value_or(0) : 0;
+  const auto offset = [&](int64_t index) {
+    return static_cast<size_t>(index < 0 ? std::max<int64_t>(index + static_cast<int64_t>(size), 0) : index);
   };
-  reader.read_ahead_of(snapshot, keys, std::ref(answer));
+  const bool backwards = first < 0 && last < first;
+  if (!to.put_part(words[0], {offset(first), backwards ? 0 : offset(last) + 1})) resp::put_bulk(to.out, "");
+}
+
+void answer_version(const Answering& to, Arguments /*words*/) { put_label(to.out, to.from.label()); }
+
+void answer_last_read(const Answering& to, Arguments /*words*/) {
+  if (to.last_read.version == 0) return resp::put_nil_array(to.out, to.session.protocol);
+  resp::put_array(to.out, 2);
+  resp::put_integer(to.out, to.last_read.version);
+  resp::put_integer(to.out, to.last_read.restore_id);
 }
 
 RangeQuery parse_range(Arguments words) {
@@ -42,11 +80,12 @@ RangeQuery parse_range(Arguments words) {
   return query;
 }
 
-void answer_range(const Snapshot& snapshot, const RangeQuery& query, Reader& reader, std::string& out) {
-  put_head(out, 4, snapshot.label());
+void answer_range(const Answering& to, Arguments words) {
+  std::string& out = to.out;
+  put_head(out, 4, to.from.label());
   const size_t list_start = out.size();
   size_t elements = 0;
-  const bool more = reader.scan(snapshot, query, [&](Bytes key, Bytes value) {
+  const bool more = to.reader.scan(to.from, parse_range(words), [&](Bytes key, Bytes value) {
     resp::put_bulk(out, key);
     resp::put_bulk(out, value);
     elements += 2;
@@ -76,6 +115,38 @@ At parse_at(Arguments request) {
   return {version};
 }
 
+struct Read {
+  Bytes name;
+  void (*answer)(const Answering&, Arguments words);
+  Reach reach;
+};
+
+const Read& find_read(Bytes name) {
+  using enum Reach;
+  static constexpr auto kReads = std::to_array<Read>({
+      {"GET", answer_get, kKeys},
+      {"READ", answer_versioned_values, kKeys},
+      {"MGET", answer_values, kKeys},
+      {"RANGE", answer_range, kRanges},
+      {"EXISTS", answer_exists, kKeys},
+      {"STRLEN", answer_length, kKeys},
+      {"GETRANGE", answer_part, kFirstKey},
+      {"TYPE", answer_type, kKeys},
+      {"TTL", answer_time_to_live, kKeys},
+      {"PTTL", answer_time_to_live, kKeys},
+      {"SCAN", answer_scan, kRanges},
+      {"KEYS", answer_keys, kRanges},
+      {"CHANGES", answer_changes, kOtherVersions},
+      {"VERSION", answer_version, kNothing},
+      {"PIN", answer_version, kNothing},
+      {"LASTREAD", answer_last_read, kNothing},
+  });
+  const auto* found =
+      std::ranges::find_if(kReads, [&](const Read& each) { return is_word(name, each.name); });
+  TIDEMARK_CHECK(found != kReads.end());
+  return *found;
+}
+
 }  // namespace
 
 SnapshotPtr pinned_for(Node& node, Arguments request) {
@@ -84,32 +155,36 @@ SnapshotPtr pinned_for(Node& node, Arguments request) {
   return node.replica().pinned(at.version, at.renewal, at.holder);
 }
 
-void check_read(Arguments request) {
+Reach reach_of(Arguments request) {
+  return is_word(request[0], "AT") ? Reach::kOtherVersions : find_read(request[0]).reach;
+}
+
+Reach plan_read(Commit& commit, Arguments request, const User& user) {
+  const Reach reach = reach_of(request);
   if (is_word(request[0], "AT")) {
     parse_at(request);
     request = request.subspan(2);
   }
-  if (is_word(request[0], "READ")) parse_keys(request.subspan(1));
-  if (is_word(request[0], "RANGE")) parse_range(request.subspan(1));
-  if (is_word(request[0], "CHANGES")) parse_changes(request.subspan(1));
+  const Arguments words = request.subspan(1);
+  if (is_word(request[0], "READ")) parse_keys(words);
+  if (is_word(request[0], "RANGE")) user.require_readable(parse_range(words).range);
+  if (is_word(request[0], "CHANGES")) user.require_readable(parse_changes(words).query.range);
+  if (reach == Reach::kFirstKey || reach == Reach::kKeys) {
+    for (const Bytes key : reach == Reach::kKeys ? words : words.first(1)) commit.require_absent(key);
+  }
+  return reach;
 }
 
 Duration pin_ttl(Arguments request) {
   return request.size() > 1 ? require_milliseconds(request[1], "ttl_ms", 1) : kDefaultPin;
 }
 
-void answer_read(const Snapshot& snapshot, Arguments request, Reader& reader, resp::Protocol protocol,
-                 std::string& out) {
+void answer_read(const Answering& to, Arguments request) {
   if (is_word(request[0], "AT")) request = request.subspan(2);
-  if (is_word(request[0], "READ")) {
-    answer_keys(snapshot, parse_keys(request.subspan(1)), reader, protocol, out);
-  } else if (is_word(request[0], "RANGE")) {
-    answer_range(snapshot, parse_range(request.subspan(1)), reader, out);
-  } else if (is_word(request[0], "CHANGES")) {
-    answer_changes(snapshot, parse_changes(request.subspan(1)).query, reader, protocol, out);
-  } else {
-    put_label(out, snapshot.label());
-  }
+  const Read& read = find_read(request[0]);
+  read.answer(to, request.subspan(1));
+  const Label& label = to.from.label();
+  if (read.reach != Reach::kNothing) to.last_read = {label.version, label.restore_id};
 }
 
 void put_head(std::string& out, size_t elements, const Label& label) {

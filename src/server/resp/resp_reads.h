@@ -1,10 +1,8 @@
-// The RESP requests that read one version: READ, RANGE, CHANGES, VERSION and AT.
+// The RESP requests that read one version.
 #pragma once
 
 #include "node/node.h"
-#include "resp/writer.h"
-#include "server/reader.h"
-#include "server/resp_arguments.h"
+#include "server/resp/answering.h"
 
 namespace tidemark::server {
 
@@ -12,15 +10,19 @@ namespace tidemark::server {
 // Throws kExpired.
 SnapshotPtr pinned_for(Node& node, Arguments request);
 
-// Throws what answering it would throw for its wording alone.
-void check_read(Arguments request);
+enum class Reach : uint8_t { kNothing, kFirstKey, kKeys, kRanges, kOtherVersions };
+
+Reach reach_of(Arguments request);
+
+// Throws what answering it would throw for its wording, or for a range that the user may not read. Adds a
+// condition for each key that it names.
+Reach plan_read(Commit& commit, Arguments request, const User& user);
 
 // Of a PIN request.
 Duration pin_ttl(Arguments request);
 
 // Appends the reply. If it throws, part of a reply may have been appended.
-void answer_read(const Snapshot& snapshot, Arguments request, Reader& reader, resp::Protocol protocol,
-                 std::string& out);
+void answer_read(const Answering& to, Arguments request);
 
 // Begins an array of that many elements with the version and the restore id.
 void put_head(std::string& out, size_t elements, const Label& label);

@@ -8,7 +8,6 @@ namespace {
 
 // Then the connection is closed, which makes guessing slower.
 constexpr unsigned kWrongPasswordsAllowed = 5;
-constexpr Bytes kOnlyUser = "default";
 
 Bytes checked_label(Bytes label) {
   constexpr size_t kLongest = 512;
@@ -21,21 +20,28 @@ Bytes checked_label(Bytes label) {
 
 bool RespConnection::log_in(Bytes user, Bytes password) {
   // The name is not repeated, since it may be a password in the wrong place.
-  if (user != kOnlyUser) fail(Code::kNoAuth, "there is no such user; give the name default, or none");
-  std::optional<Login> login = check_password(password, [] {});
+  if (user != kDefaultUser && !context().passwords.required())
+    fail(Code::kNoAuth, "there is no such user; give the name default, or none");
+  std::optional<Login> login = check_password(user, password, [] {});
   if (!login) return false;
-  if (login->rights == Rights::kNone) {
+  if (!login->valid()) {
     counters().add(Count::kWrongPasswords);
     if (++wrong_passwords_ == kWrongPasswordsAllowed) close_after_replies();
-    fail(Code::kNoAuth, "wrong password; give the content of the server's password file");
+    fail(Code::kNoAuth,
+         "wrong password, or no such user; give what the server's password file or users file has");
   }
-  rights_ = login->rights;
   end_with(std::move(*login));
   return true;
 }
 
 void RespConnection::auth(Arguments request) {
-  if (log_in(request.size() == 3 ? request[1] : kOnlyUser, request.back())) resp::put_status(out(), "OK");
+  // Redis's words, by which clients know to go on.
+  if (request.size() == 2 && !context().passwords.required()) {
+    fail(Code::kInvalid,
+         "AUTH <password> called without any password configured for the default user. Are you sure your "
+         "configuration is correct?");
+  }
+  if (log_in(request.size() == 3 ? request[1] : kDefaultUser, request.back())) resp::put_status(out(), "OK");
 }
 
 void RespConnection::hello(Arguments request) {
@@ -53,7 +59,7 @@ void RespConnection::hello(Arguments request) {
       name = checked_label(request[i + 1]);
       i += 2;
     } else {
-      fail(Code::kInvalid, "syntax error; write HELLO 3 [AUTH default password] [SETNAME name]");
+      fail(Code::kInvalid, "syntax error; write HELLO 3 [AUTH user password] [SETNAME name]");
     }
   }
   if (!login.empty() && !log_in(login[0], login[1])) return;
@@ -108,7 +114,7 @@ void RespConnection::client(Arguments request) {
   if (asks("INFO", 2)) {
     return resp::put_bulk(
         out(), fmt::format("id={} name={} db=0 user={} resp={} lib-name={} lib-ver={}\n", id_, name_,
-                           kOnlyUser, static_cast<int>(protocol_), library_, library_version_));
+                           user()->name, static_cast<int>(protocol_), library_, library_version_));
   }
   if (asks("SETNAME", 3)) {
     name_ = checked_label(request[2]);
@@ -125,6 +131,13 @@ void RespConnection::client(Arguments request) {
          shown(request[1]));
   }
   resp::put_status(out(), "OK");
+}
+
+void RespConnection::acl(Arguments request) {
+  if (request.size() != 2 || !is_word(request[1], "WHOAMI"))
+    fail(Code::kInvalid,
+         "unknown subcommand; there is only ACL WHOAMI. To change users, edit --users-file and send SIGHUP");
+  resp::put_bulk(out(), user()->name);
 }
 
 void RespConnection::config(Arguments request) {

@@ -1,22 +1,64 @@
 #include "server/resp/resp_transaction.h"
 
+#include "store/decision.h"
+
 namespace tidemark::server {
+namespace {
+
+void or_request_error(std::string& out, const auto& answer) {
+  const size_t start = out.size();
+  try {
+    answer();
+  } catch (const RequestError& error) {
+    out.resize(start);
+    resp::put_error(out, code_name(error.code()), error.what());
+  }
+}
+
+}  // namespace
+
+void Watches::add(Bytes key, Version version) {
+  constexpr size_t kBytesPerKey = 96;
+  claim_.require(bytes_ + kBytesPerKey + key.size());
+  if (keys_.emplace(key, version).second) bytes_ += kBytesPerKey + key.size();
+}
+
+Transaction::Transaction(Form form, SessionPtr session, std::unique_ptr<Watches> watches)
+    : form_(form), session_(std::move(session)), watches_(std::move(watches)), claim_(*session_->budget) {}
 
 void Transaction::queue_write(Arguments request) {
   if (spoiled_) return;
+  const size_t first = commit_.encoded().size();
+  WriteReply reply;
+  std::string refusal;
+  or_request_error(refusal, [&] { reply = add_write(commit_, request); });
+  if (!refusal.empty()) return queue_reply(std::move(refusal));
   writes_ = true;
-  refuse_mix();
-  queued_.emplace_back(add_write(commit_, request));
-  make_room(0);
+  if (reply.computed()) {
+    gives_values_ |= reply.kind == WriteReply::Kind::kValue;
+    queue_request(request, true);
+  } else {
+    queued_.emplace_back(
+        Write{reply, static_cast<uint32_t>(first), static_cast<uint32_t>(commit_.encoded().size() - first)});
+    make_room(0);
+  }
+  check_from(first);
 }
 
 void Transaction::queue_read(Arguments request) {
   if (spoiled_) return;
+  const size_t first = commit_.encoded().size();
+  reach_ = std::max(reach_, plan_read(commit_, request, *session_->user));
+  asks_for_earlier_read_ |= reach_ == Reach::kNothing && is_word(request[0], "LASTREAD");
+  gives_values_ = true;
+  queue_request(request, false);
+  check_from(first);
+}
+
+void Transaction::queue_request(Arguments request, bool writes) {
   reads_ = true;
-  refuse_mix();
-  check_read(request);
   make_room(OwnedArguments::memory_for(request));
-  queued_.emplace_back(OwnedArguments(request));
+  queued_.emplace_back(Request{OwnedArguments(request), writes});
 }
 
 void Transaction::queue_reply(std::string reply) {
@@ -34,10 +76,17 @@ void Transaction::make_room(size_t bytes) {
   claim_.require(memory());
 }
 
-void Transaction::refuse_mix() const {
-  if (reads_ && writes_) {
+void Transaction::check_from(size_t first) const {
+  session_->user->require_operations(commit_.encoded().substr(first));
+  if (!is_procedure()) return;
+  if (reach_ == Reach::kOtherVersions) {
     fail(Code::kInvalid,
-         "a transaction holds either reads or writes; pipeline them without MULTI, or use COMMIT with IF");
+         "a transaction that writes or watches cannot hold AT or CHANGES; send those before MULTI");
+  }
+  if (commit_.id()) {
+    fail(Code::kInvalid,
+         "a transaction with an ID cannot read or watch, since a resend could not be told what it read; use "
+         "COMMIT with IF, IFABSENT and ADD");
   }
 }
 
@@ -45,37 +94,97 @@ void Transaction::spoil() {
   spoiled_ = true;
   queued_ = std::vector<Queued>();
   queued_bytes_ = 0;
-  take_commit();
+  watches_.reset();
+  std::ignore = std::exchange(commit_, {});  // an assignment would keep its buffer
+  claim_.set(0);
+}
+
+size_t Transaction::uncounted_bytes() const {
+  return sizeof(Transaction) + std::min(memory(), kAllowanceBytes) + (gives_values_ ? kAllowanceBytes : 0) +
+         (watches_ ? std::min(watches_->bytes(), kAllowanceBytes) : 0);
 }
 
 Commit Transaction::take_commit() {
+  if (watches_) {
+    for (const auto& [key, version] : watches_->keys()) commit_.require_absent(key);
+  }
   claim_.set(queued_bytes_);
-  return std::exchange(commit_, {});
+  Commit commit = std::exchange(commit_, {});
+  if (is_procedure()) commit.set_procedure(shared_from_this());
+  return commit;
 }
 
-void Transaction::answer(const CommitResult& result, std::string& out) const {
+void Transaction::answer(const CommitResult& result, std::string& out) {
+  if (is_procedure()) {
+    if (out.empty() && reply_.size() > out.capacity()) return out.swap(reply_);
+    out += reply_;
+    return;
+  }
   resp::put_array(out, queued_.size());
   Bytes erased = result.erased;
   for (const Queued& queued : queued_) {
-    if (const auto* reply = std::get_if<WriteReply>(&queued)) {
-      put_write_reply(out, *reply, result.version, erased);
+    if (const auto* write = std::get_if<Write>(&queued)) {
+      put_write_reply(out, write->reply, result.version, erased);
     } else {
       out += std::get<std::string>(queued);
     }
   }
 }
 
-void Transaction::answer(Node& node, const Snapshot& view, Reader& reader, resp::Protocol protocol,
-                         std::string& out) const {
+void Transaction::answer(Node& node, const Snapshot& view, Reader& reader, std::string& out) {
+  last_read_ = earlier_read_;
   resp::put_array(out, queued_.size());
   for (const Queued& queued : queued_) {
-    if (const auto* request = std::get_if<OwnedArguments>(&queued)) {
-      const SnapshotPtr pinned = pinned_for(node, request->get());
-      answer_read(pinned ? *pinned : view, request->get(), reader, protocol, out);
+    if (const auto* request = std::get_if<Request>(&queued)) {
+      const SnapshotPtr pinned = pinned_for(node, request->words.get());
+      const Answering to{pinned ? *pinned : view, reader, *session_, last_read_, out};
+      or_request_error(out, [&] { answer_read(to, request->words.get()); });
     } else {
       out += std::get<std::string>(queued);
     }
   }
+}
+
+std::optional<Error> Transaction::run(Decision& decision) {
+  reply_.clear();
+  last_read_ = earlier_read_;
+  const auto written = [&](const auto& watch) { return decision.written_after(watch.first, watch.second); };
+  if (watches_ && std::ranges::any_of(watches_->keys(), written)) {
+    resp::put_nil_array(reply_, session_->protocol);
+    return std::nullopt;
+  }
+  const Answering to{decision, reader_.emplace(*session_->budget, ReadTier::kWriter, *session_->user),
+                     *session_, last_read_, reply_};
+  if (form_ == Form::kMulti) resp::put_array(reply_, queued_.size());
+  for (const Queued& queued : queued_) {
+    if (const auto* write = std::get_if<Write>(&queued)) {
+      if (auto conflict = run(*write, decision)) return conflict;
+    } else if (const auto* request = std::get_if<Request>(&queued)) {
+      const Arguments words = request->words.get();
+      or_request_error(
+          reply_, [&] { request->writes ? compute_write(decision, to, words) : answer_read(to, words); });
+    } else {
+      reply_ += std::get<std::string>(queued);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Error> Transaction::run(const Write& write, Decision& decision) {
+  const Bytes operations = decision.operations().substr(write.first, write.bytes);
+  std::string erased;
+  if (write.reply.kind == WriteReply::Kind::kErasedCount) {
+    for (ByteReader reader(operations); !reader.done();) {
+      const Bytes key = read_operation(reader).key;
+      erased += decision.value_size(key, Access::kKeep) ? '1' : '0';
+      decision.erase(key);
+    }
+  } else if (auto conflict = decision.run(operations)) {
+    return conflict;
+  }
+  Bytes own = erased;
+  put_write_reply(reply_, write.reply, decision.label().version, own);
+  return std::nullopt;
 }
 
 }  // namespace tidemark::server

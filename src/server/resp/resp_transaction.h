@@ -1,6 +1,9 @@
-// What a client queues between MULTI and EXEC: writes that become one commit, or reads of one version.
+// Requests that take effect at once: those between MULTI and EXEC, or one that reads as it writes. Reads
+// alone are answered from a snapshot, and writes that read nothing are a plain commit. Anything else is a
+// procedure, which the store's writer runs.
 #pragma once
 
+#include <map>
 #include <variant>
 
 #include "server/resp/resp_reads.h"
@@ -8,9 +11,27 @@
 
 namespace tidemark::server {
 
-class Transaction {
+class Watches {
  public:
-  explicit Transaction(Budget& budget) : claim_(budget) {}
+  explicit Watches(Budget& budget) : claim_(budget) {}
+
+  void add(Bytes key, Version version);
+  [[nodiscard]] size_t bytes() const { return bytes_; }
+  // Each with the version at which it was first watched.
+  [[nodiscard]] const std::map<std::string, Version>& keys() const { return keys_; }
+
+ private:
+  Claim claim_;
+  std::map<std::string, Version> keys_;
+  size_t bytes_ = 0;
+};
+
+class Transaction final : public Procedure, public std::enable_shared_from_this<Transaction> {
+ public:
+  enum class Form : uint8_t { kMulti, kOneRequest };
+
+  // `watches` may be null.
+  Transaction(Form form, SessionPtr session, std::unique_ptr<Watches> watches = nullptr);
 
   // If one of these throws, call spoil().
   void queue_write(Arguments request);
@@ -21,33 +42,66 @@ class Transaction {
   void spoil();
 
   [[nodiscard]] bool spoiled() const { return spoiled_; }
-  [[nodiscard]] bool writes() const { return writes_; }
-  [[nodiscard]] bool large() const { return memory() > kAllowanceBytes; }
-
-  // The part of what it holds that its own claim leaves out.
-  [[nodiscard]] size_t uncounted_bytes() const { return std::min(memory(), kAllowanceBytes); }
+  [[nodiscard]] const SessionPtr& session() const { return session_; }
+  [[nodiscard]] bool watches() const { return watches_ != nullptr; }
+  [[nodiscard]] bool is_commit() const { return writes_ || watches_ || form_ == Form::kOneRequest; }
+  [[nodiscard]] bool large() const { return memory() + (watches_ ? watches_->bytes() : 0) > kAllowanceBytes; }
+  // The part of what it holds, and will hold, that its own claims leave out.
+  [[nodiscard]] size_t uncounted_bytes() const;
+  // Whether a LASTREAD comes before any read of its own. If so it gets the one that follow() is given.
+  [[nodiscard]] bool asks_for_earlier_read() const { return asks_for_earlier_read_; }
+  void follow(LastRead earlier) {
+    if (asks_for_earlier_read_) earlier_read_ = earlier;
+  }
+  // Once it has been answered.
+  [[nodiscard]] LastRead last_read() const { return last_read_; }
 
   Commit take_commit();
-  // Both append EXEC's reply.
-  void answer(const CommitResult& result, std::string& out) const;
-  void answer(Node& node, const Snapshot& view, Reader& reader, resp::Protocol protocol,
-              std::string& out) const;
+  // Both append the reply: the first of a commit, and the second of reads alone.
+  void answer(const CommitResult& result, std::string& out);
+  void answer(Node& node, const Snapshot& view, Reader& reader, std::string& out);
+
+  std::optional<Error> run(Decision& decision) override;
+  [[nodiscard]] bool reads_ranges() const override { return reach_ == Reach::kRanges; }
 
  private:
-  using Queued = std::variant<WriteReply, OwnedArguments, std::string>;
+  struct Write {
+    WriteReply reply;
+    uint32_t first;  // of its bytes in Commit::encoded()
+    uint32_t bytes;
+  };
+  struct Request {
+    OwnedArguments words;
+    bool writes;
+  };
+  using Queued = std::variant<Write, Request, std::string>;
 
   // For one more step, and what it owns.
   void make_room(size_t bytes);
-  void refuse_mix() const;
+  void queue_request(Arguments request, bool writes);
+  // Of the operations from that byte on, and of the whole.
+  void check_from(size_t first) const;
+  [[nodiscard]] bool is_procedure() const { return watches_ || (is_commit() && reads_); }
   [[nodiscard]] size_t memory() const { return queued_bytes_ + commit_.encoded().size(); }
+  std::optional<Error> run(const Write& write, Decision& decision);
 
+  const Form form_;
+  const SessionPtr session_;  // before the claims, since it keeps their budget
+  LastRead earlier_read_;
+  LastRead last_read_;
+  std::unique_ptr<Watches> watches_;
   Claim claim_;
   Commit commit_;
   std::vector<Queued> queued_;
   size_t queued_bytes_ = 0;
+  Reach reach_ = Reach::kNothing;  // the furthest of its reads
   bool writes_ = false;
-  bool reads_ = false;
+  bool reads_ = false;  // also as part of a write
+  bool gives_values_ = false;
+  bool asks_for_earlier_read_ = false;
   bool spoiled_ = false;
+  std::optional<Reader> reader_;  // which keeps the memory of reply_ claimed
+  std::string reply_;             // of the last run()
 };
 
 }  // namespace tidemark::server

@@ -8,7 +8,8 @@ namespace tidemark::server {
 namespace {
 
 constexpr Bytes kUsage =
-    "write COMMIT [ID token SINCE version] and then any of PUT key value, DEL key, DELRANGE start end, IF "
+    "write COMMIT [ID token SINCE version] and then any of PUT key value, DEL key, DELRANGE start end, ADD "
+    "key amount, IF "
     "key value and IFABSENT key";
 
 WriteReply add_operations(Commit& commit, Arguments words) {
@@ -47,16 +48,16 @@ WriteReply add_operations(Commit& commit, Arguments words) {
 WriteReply add_write(Commit& commit, Arguments request) {
   const Arguments words = request.subspan(1);
   if (is_word(request[0], "COMMIT")) return add_operations(commit, words);
-  if (is_word(request[0], "DEL")) {
+  if (is_word(request[0], "DEL") || is_word(request[0], "UNLINK")) {
     for (const Bytes key : words) commit.erase(key);
     return {WriteReply::Kind::kErasedCount, static_cast<uint32_t>(words.size())};
   }
-  if (is_word(request[0], "SET") && words.size() != 2) {
-    fail(Code::kInvalid,
-         "SET takes no options and keys do not expire; for a condition use COMMIT with IF or IFABSENT");
-  }
-  if (words.size() % 2 != 0)
-    fail(Code::kInvalid, "wrong number of arguments; write MSET key value [key value ...]");
+  const bool sets_all = is_word(request[0], "MSET");
+  if (words.size() % 2 != 0 && (sets_all || is_word(request[0], "MSETNX")))
+    fail(Code::kInvalid, "wrong number of arguments for '{}' command; give a value for each key",
+         sets_all ? "mset" : "msetnx");
+  if (!sets_all && !(is_word(request[0], "SET") && words.size() == 2))
+    return add_computed_write(commit, request);
   for (size_t i = 0; i < words.size(); i += 2) commit.put(words[i], words[i + 1]);
   return {WriteReply::Kind::kOk};
 }
@@ -64,17 +65,10 @@ WriteReply add_write(Commit& commit, Arguments request) {
 void put_write_reply(std::string& out, WriteReply reply, Version version, Bytes& erased) {
   const Bytes own = erased.substr(0, reply.erases);
   erased.remove_prefix(own.size());
-  switch (reply.kind) {
-    case WriteReply::Kind::kVersion:
-      resp::put_integer(out, version);
-      break;
-    case WriteReply::Kind::kOk:
-      resp::put_status(out, "OK");
-      break;
-    case WriteReply::Kind::kErasedCount:
-      resp::put_integer(out, static_cast<uint64_t>(std::ranges::count(own, '1')));
-      break;
-  }
+  if (reply.kind == WriteReply::Kind::kOk) return resp::put_status(out, "OK");
+  resp::put_integer(out, reply.kind == WriteReply::Kind::kVersion
+                             ? version
+                             : static_cast<uint64_t>(std::ranges::count(own, '1')));
 }
 
 }  // namespace tidemark::server

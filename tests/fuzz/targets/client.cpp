@@ -1,9 +1,13 @@
-// What clients and servers say to each other.
+// What clients and servers say to each other, and the file of their users.
+#include <fnmatch.h>
+
 #include "fuzz/targets/target.h"
 #include "resp/reply_parser.h"
 #include "resp/request_parser.h"
 #include "server/http/http_message.h"
 #include "server/http/json_commit.h"
+#include "server/key_pattern.h"
+#include "server/users_file.h"
 
 namespace tidemark::fuzz {
 namespace {
@@ -61,6 +65,28 @@ void parse_query(Bytes input) {
   server::percent_decode(input, false);
 }
 
+// A pattern, a space and a key.
+void match(Bytes input) {
+  const size_t space = input.find(' ');
+  const std::string text(input.substr(0, space));
+  const std::string key(input.substr(space + 1));
+  const server::KeyPattern pattern(text);
+  const bool matches = pattern.matches(key);
+  TIDEMARK_CHECK(pattern.range().contains(key) ? matches || !pattern.matches_whole_range() : !matches);
+  if (input.find_first_not_of("ab/*? ") == Bytes::npos)
+    TIDEMARK_CHECK(matches == (fnmatch(text.c_str(), key.c_str(), 0) == 0));
+}
+
+void parse_users(Bytes input) {
+  for (const auto& [user, passwords] : server::parse_users_file(input))
+    TIDEMARK_CHECK(!user.has(server::Right::kOperate) ||
+                   (user.readable.covers({}) && user.writable.covers({})));
+}
+
+void parse_integer(Bytes input) {
+  if (const auto number = to_integer(input)) TIDEMARK_CHECK(std::to_string(*number) == input);
+}
+
 Target with_samples(Samples samples, std::function<void(Bytes)> parse) {
   return {[samples = std::move(samples)] { return samples; }, std::move(parse)};
 }
@@ -77,9 +103,15 @@ Targets client_targets() {
                              parse_replies)},
       {"json",
        with_samples(
-           {R"({"id":"a","since":1,"operations":[{"op":"put","key":"k","value_base64":"dg=="},{"op":"del","key":"\u00e9"}]})"},
+           {R"({"id":"a","since":1,"operations":[{"op":"put","key":"k","value_base64":"dg=="},{"op":"del","key":"\u00e9"}]})",
+            R"({"operations":[{"op":"add","key":"n","amount":-12}]})"},
            server::parse_json_commit)},
       {"query", with_samples({"/v1/range?start=a%20b+c&end=%ff&limit=10&rev"}, parse_query)},
+      {"pattern", with_samples({"a/*ab?*b a/aabababb", "a\\*[^b-d\\]]* a*ex", "ab* abb"}, match)},
+      {"users", with_samples({"# all\r\nuser a on >b ~a/* %R~b +@all -delrange\n",
+                              "user c off #" + std::string(64, 'f') + " allkeys +@admin"},
+                             parse_users)},
+      {"integer", with_samples({"0", "-9223372036854775808", "105"}, parse_integer)},
   };
 }
 

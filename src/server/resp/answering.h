@@ -1,0 +1,63 @@
+// What the RESP requests for keys are answered with, on an event loop, in a pool or in the store's writer.
+#pragma once
+
+#include "resp/writer.h"
+#include "server/passwords.h"
+#include "server/reader.h"
+#include "server/resp_arguments.h"
+#include "server/scan_cursors.h"
+
+namespace tidemark::server {
+
+// The part of a connection that its requests take along. A commit may outlast the server.
+struct Session {
+  UserPtr user;
+  resp::Protocol protocol;
+  std::shared_ptr<Budget> budget;
+  std::shared_ptr<ScanCursors> cursors;
+};
+
+using SessionPtr = std::shared_ptr<const Session>;
+
+struct LastRead {
+  Version version = 0;  // none yet
+  uint64_t restore_id = 0;
+};
+
+struct Answering {
+  const Readable& from;
+  Reader& reader;
+  const Session& session;
+  LastRead& last_read;
+  std::string& out;
+
+  void put_nil() const { resp::put_nil(out, session.protocol); }
+  // Returns whether the key is there, and otherwise appends nothing.
+  [[nodiscard]] bool put_part(Bytes key, ValuePart part) const {
+    const auto begin = [this](size_t size) { resp::begin_bulk(out, size); };
+    const bool there = reader.append_value(from, key, begin, out, part);
+    if (there) resp::end_bulk(out);
+    return there;
+  }
+  void put_value(Bytes key) const {
+    if (!put_part(key, {})) put_nil();
+  }
+};
+
+// One that Redis finds only when it runs the request. It changes nothing, and in a transaction it is that
+// request's reply, while the others go on.
+class RequestError : public Error {
+ public:
+  explicit RequestError(std::string message) : Error(Code::kInvalid, std::move(message)) {}
+
+  static RequestError syntax() { return RequestError("syntax error"); }
+  static RequestError not_an_integer() { return RequestError("value is not an integer or out of range"); }
+};
+
+inline int64_t require_integer(Bytes word) {
+  const auto number = to_integer(word);
+  if (!number) throw RequestError::not_an_integer();
+  return *number;
+}
+
+}  // namespace tidemark::server

@@ -1,0 +1,92 @@
+"""Times Redis's requests on Tidemark and on Valkey in turn, both syncing before they reply.
+
+usage: beside_valkey.py VALKEY_SERVER [WORD]...   Only the rows that have one of the words are run.
+"""
+
+import csv
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import redis
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness import Lab, free_address, run_program  # noqa: E402
+from history.recorder import wait_until  # noqa: E402
+from harness.wire import Wire  # noqa: E402
+
+KEYS, LARGE_KEYS, LARGE_BYTES = 500_000, 100, 1 << 20
+SMALL, LARGE = "key:__rand_int__", "large:__rand_int__"
+ONE, MANY, PIPED = (1, 1), (50, 1), (50, 64)  # Clients, and the depth of their pipelines.
+READS = [f"{name} {SMALL}" for name in ("GET", "EXISTS", "STRLEN", "TYPE", "TTL")]
+READS += [f"GETRANGE {SMALL} 5 -5", "MGET" + f" {SMALL}" * 10, "SCAN 0"]
+WRITES = [
+    "INCR counter",
+    f"SET {SMALL} v XX GET",
+    f"SETNX {SMALL} v",
+    "MSETNX a__rand_int__ v b__rand_int__ v",
+]
+WRITES += [f"APPEND {SMALL} v", f"GETDEL {SMALL}", f"UNLINK {SMALL}"]
+ROWS = [
+    (READS[0], ONE, 20_000),
+    (READS[0], MANY, 100_000),
+    *((words, PIPED, 200_000 if words[:4] in ("MGET", "SCAN") else 1_000_000) for words in READS),
+    ("SCAN 0 COUNT 1000", ONE, 1000),
+    ("KEYS key:0000000001*", ONE, 20),
+    ("KEYS *99999", ONE, 20),
+    (f"GET {LARGE}", ONE, 500),
+    (f"GET {LARGE}", MANY, 1000),
+    (f"STRLEN {LARGE}", PIPED, 1_000_000),
+    (f"GETRANGE {LARGE} 500000 500099", PIPED, 500_000),
+    (f"APPEND {LARGE} v", ONE, 200),
+    (f"APPEND {LARGE} v", MANY, 500),
+    (WRITES[0], ONE, 1000),
+    (WRITES[0], (16, 1), 10_000),
+    (WRITES[0], PIPED, 300_000),
+    (WRITES[2], ONE, 10_000),
+    *((words, MANY, 20_000) for words in WRITES),
+]
+
+
+def rate(address, words, load, requests):
+    options = ["-c", load[0], "-P", load[1], "-n", requests, "-r", LARGE_KEYS if LARGE in words else KEYS]
+    said = run_program("redis-benchmark", "-p", address.split(":")[1], "--csv", *options, *words.split())
+    return float(next(csv.DictReader(said.splitlines()))["rps"])
+
+
+def fill(address):
+    client = redis.Redis(*address.split(":"))
+    for first in range(0, KEYS, 10_000):
+        client.mset({f"key:{number:012}": os.urandom(50).hex() for number in range(first, first + 10_000)})
+    for number in range(LARGE_KEYS):
+        client.set(f"large:{number:012}", os.urandom(LARGE_BYTES))
+
+
+def compare(addresses, chosen):
+    for address in addresses:
+        wait_until(lambda: Wire(address).call("PING"), 30)
+        fill(address)
+    print("| Request | Clients x depth | Tidemark/s (worst) | Valkey/s (worst) | Ratio |")
+    for words, load, requests in ROWS:
+        if chosen and not any(word in words for word in chosen):
+            continue
+        runs = list(zip(*([rate(address, words, load, requests) for address in addresses] for _ in range(3))))
+        ours, theirs = map(statistics.median, runs)
+        rates = " | ".join(f"{statistics.median(each):,.0f} ({min(each):,.0f})" for each in runs)
+        name = words.replace("__rand_int__", "N")[:32]
+        print(f"| `{name}` | {load[0]} x {load[1]} | {rates} | {ours / theirs:.2f} |", flush=True)
+
+
+with tempfile.TemporaryDirectory() as scratch:
+    lab, valkey = Lab(Path(scratch)), free_address()
+    durable = "--appendonly yes --appendfsync always --auto-aof-rewrite-percentage 0 --bind 127.0.0.1".split()
+    command = [sys.argv[1], "--port", valkey.split(":")[1], "--dir", scratch, "--save", "", *durable]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as server:
+        try:
+            compare([lab.primary().address, valkey], sys.argv[2:])
+        finally:
+            server.kill()
+            lab.close()
