@@ -89,9 +89,15 @@ auto fields(Is<CopyCredit> auto& v) { return std::tie(v.serial, v.until); }
 auto fields(Is<CopyPiece> auto& v) { return std::tie(v.serial, v.piece); }
 auto fields(Is<StepToPass> auto& v) { return std::tie(v.lineage, v.step); }
 auto fields(Is<CopyEnd> auto& v) { return std::tie(v.serial); }
+auto fields(Is<SignRequest> auto& v) { return std::tie(v.slices); }
+auto fields(Is<SigningStart> auto& v) { return std::tie(v.point); }
+auto fields(Is<SliceSignature> auto& v) { return std::tie(v.slice, v.number, v.signature); }
+auto fields(Is<SliceSignatures> auto& v) { return std::tie(v.whole, v.signatures); }
 
 // The fields that follow those, and that a node of 0.3.0 neither sends nor gets.
-auto added(Is<FollowerRow> auto& v) { return std::tie(v.release, v.free_disk_bytes, v.month_bytes); }
+auto added(Is<FollowerReport> auto& v) { return std::tie(v.feeds_slices); }
+auto added(Is<Pulse> auto& v) { return std::tie(v.signs_slices); }
+auto added(Is<FollowerRow> auto& v) { return std::tie(v.release, v.free_disk_bytes, v.month_bytes, v.slice); }
 
 template <class T>
 constexpr T kLargest = std::numeric_limits<T>::max();
@@ -135,7 +141,7 @@ void put(Output& out, const T& value) {
     put_varint(out.bytes, static_cast<uint64_t>(value));
   } else if constexpr (Is<T, std::string>) {
     put_sized(out.bytes, value);
-  } else if constexpr (Is<T, Digest>) {
+  } else if constexpr (Is<T, Digest> || Is<T, Signature>) {
     put_fixed(out.bytes, value);
   } else if constexpr (Optional<T>) {
     put(out, value.has_value());
@@ -175,6 +181,7 @@ void complete(FollowerReport& follower) {
     fail(Code::kCorrupt, "a follower's name or address is longer than {} bytes", kMaxLabelBytes);
   }
   if (row.token.size() > kLongestTokenName) row.token = row.token.substr(0, kLongestTokenName);
+  row.slice = plain_text(row.slice.substr(0, kLongestSliceName));
   row.release = plain_text(row.release.substr(0, 16));
   follower.quiet_ms = std::min<uint64_t>(follower.quiet_ms, kLongestQuiet / std::chrono::milliseconds(1));
   // Each node above adds to these.
@@ -204,8 +211,8 @@ void get(Input& reader, T& value) {
     value = static_cast<T>(get_up_to(reader, static_cast<uint64_t>(kLargest<T>)));
   } else if constexpr (Is<T, std::string>) {
     value = reader.sized();
-  } else if constexpr (Is<T, Digest>) {
-    value = reader.fixed<Digest>();
+  } else if constexpr (Is<T, Digest> || Is<T, Signature>) {
+    value = reader.fixed<T>();
   } else if constexpr (Optional<T>) {
     if (get_up_to(reader, 1) != 0) get(reader, value.emplace());
   } else if constexpr (List<T>) {

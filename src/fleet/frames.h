@@ -38,6 +38,7 @@ struct FollowerReport {
   uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets a pulse for each ping
   uint64_t run = 0;       // as in Hello
   bool anchored = false;  // its addresses lead to a relay, below which it must stay
+  bool feeds_slices = false;
 };
 
 // From a follower.
@@ -170,6 +171,7 @@ struct Pulse {
   std::string trouble;  // that keeps the primary from shipping
   std::optional<uint64_t> stamp;  // the sender's steady clock, in ms
   std::optional<ListNews> list_news;
+  bool signs_slices = false;  // a SignRequest to the sender is of use
 };
 
 // For the Step frames that follow.
@@ -289,6 +291,30 @@ struct StepToPass {
   Step step;
 };
 
+// Signatures for slices, which a relay gets only while it asks for them.
+
+// Travels up to the primary.
+struct SignRequest {
+  std::vector<SliceId> slices;
+};
+
+// It comes before any data beyond that version, so that a relay can keep the version.
+struct SigningStart {
+  Point point;
+};
+
+struct SliceSignature {
+  SliceId slice = 0;
+  uint64_t number = 0;
+  Signature signature{};
+};
+
+// Of the headers that slice_of() makes from `whole`.
+struct SliceSignatures {
+  SignedHeader whole;
+  std::vector<SliceSignature> signatures;
+};
+
 // Frames that only nodes of 0.3.0 have a use for. What they hold is ignored.
 template <int>
 struct Retired {
@@ -308,7 +334,8 @@ using Frame =
     std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Confirmations, Question,
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
-                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits>;
+                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits,
+                 SignRequest, SigningStart, SliceSignatures>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -70,8 +70,10 @@ class FollowerNode final : public ReplicaNode {
 std::unique_ptr<FollowerNode> open_node(Environment environment, Scheduler& scheduler, Network& network,
                                         const FollowerNodeOptions& options, Purpose purpose) {
   const Token token = Token::parse(options.token);
+  ReplicaOptions replica = replica_options(options);
+  replica.slice = token.identity().slice;
   return std::make_unique<FollowerNode>(environment, scheduler, network, options,
-                                        Follower::open(environment, scheduler, replica_options(options),
+                                        Follower::open(environment, scheduler, std::move(replica),
                                                        token.database_key(), options.name, purpose));
 }
 

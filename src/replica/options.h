@@ -5,6 +5,7 @@
 #include <chrono>
 #include <string>
 
+#include "history/slice.h"
 #include "io/cores.h"
 #include "store/store.h"
 
@@ -61,6 +62,7 @@ struct ReplicaOptions {
   Path state_directory;  // of the witness
   StoreOptions store;    // the sizes and intervals; the engine sets the hooks
   ReplicaTuning tuning;
+  SliceId slice = kWholeDatabase;  // that a follower's token names
 };
 
 }  // namespace tidemark

@@ -224,7 +224,7 @@ void Replica::set_newest(SealedPtr sealed) {
     const std::lock_guard lock(mutex_);
     before = std::exchange(newest_, sealed);
   }
-  if (before && before->position.point() == sealed->position.point()) return;
+  if (before && relate(before->position, sealed->position) == Relation::kSame) return;
   const std::lock_guard lock(listener_mutex_);
   if (listener_) listener_(std::move(sealed));
 }

@@ -72,6 +72,7 @@ struct FollowerRow {
   std::string release;
   std::optional<uint64_t> free_disk_bytes;
   std::optional<uint64_t> month_bytes;  // on its link this month, both ways
+  std::string slice;                    // the name of the one that its token is for, if any
   // Set by the node that shows the row, and not sent.
   uint64_t source_id = 0;  // 0 for the primary
   // Known only from a replaced primary's list. Its version is a lower bound, and its times are upper ones.

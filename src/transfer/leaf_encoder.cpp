@@ -6,7 +6,10 @@ namespace tidemark {
 
 uint64_t LeafEncoder::encode(const Page& leaf, const KeyRange& range, size_t& next) {
   const auto floor_at = [&](size_t index) {
-    return floors_.at(floors_.uniform() ? std::string() : leaf.key(index).str());
+    if (floors_.uniform()) return floors_.at({});
+    const Version floor = floors_.at(leaf.key(index).str());
+    // A clipped tree's first leaf begins before its slice, where the receiver may hold cells of another.
+    return index == 0 && range.low.empty() ? std::min(floor, floors_.at({})) : floor;
   };
   uint64_t value_pages = 0;
   while (next < leaf.count() && value_pages == 0) {

@@ -6,6 +6,7 @@
 #include "base/printable.h"
 #include "transfer/fixture.h"
 #include "transfer/held_tree.h"
+#include "transfer/slice_change.h"
 
 namespace tidemark {
 namespace {
@@ -44,6 +45,13 @@ class Holder {
     } else {
       store->apply_step("step", build);
     }
+    expect_slice_of(whole);
+  }
+
+  // Returns the old ranges.
+  SliceRanges change_to(SliceRanges slice) { return std::exchange(slice_, std::move(slice)); }
+
+  void expect_slice_of(const SnapshotPtr& whole) {
     const SnapshotPtr held = store->sync();
     EXPECT_EQ(held->root_hash(), hash_of(clipped(whole, slice_).root));
     Model expected = contents(*whole);
@@ -138,6 +146,49 @@ TEST(ClippedTree, RandomHistoriesReachAHolderAndTheOneThatItFeeds) {
     std::vector versions{seed % 2 == 0 ? history.primary->current() : history.advance(100)};
     while (versions.size() < 10) versions.push_back(history.advance(1U << history.below(7)));
     follow(versions, random_slice(history, versions), seed);
+  }
+}
+
+TEST(ClippedTree, AChangeOfSliceIsOneBodyWhichResumesTowardLaterVersions) {
+  for (uint64_t seed = 0; seed < histories() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed);
+    SnapshotPtr whole = history.advance(100);
+    SliceRanges after = random_slice(history, {whole});
+    Holder holder(after);
+    holder.take(drain(Encoder(clipped(whole, after), Floors(0))), whole, true);
+    for (int change = 0; change < 6 && !HasFailure(); ++change) {
+      SCOPED_TRACE(change);
+      const Version base = whole->version();
+      if (history.below(3) != 0) whole = history.advance(1U << history.below(6));
+      if (history.below(8) != 0) after = random_slice(history, {whole});
+      const SliceRanges before = holder.change_to(after);
+      const auto body = [&](const Floors& built) {
+        return drain(Encoder(clipped(whole, after),
+                             slice_change_floors(before, after, kTinyPages, base, Floors(base), built),
+                             history.small_chunks()));
+      };
+      if (history.below(2) == 0) {
+        holder.take(body(Floors()), whole, false);
+      } else {
+        Rebuilder rebuilder(holder.store->stage());
+        for (uint64_t breaks = history.below(4); breaks > 0; --breaks) {
+          const Body broken = body(rebuilder.floors(Floors()));
+          for (const std::string& chunk : std::span(broken).first(history.below(broken.size())))
+            rebuilder.apply(chunk);
+          rebuilder.abandon_body(whole->version());
+          if (history.below(3) != 0) whole = history.advance(1U << history.below(5));
+        }
+        for (const std::string& chunk : body(rebuilder.floors(Floors())))
+          rebuilder.apply(chunk, next_threads());
+        holder.store->finish_staging({rebuilder.root(), whole->label()});
+        holder.expect_slice_of(whole);
+      }
+      if (history.below(2) == 0) continue;
+      holder.store->checkpoint();
+      holder.store.crash_and_reopen();
+      holder.expect_slice_of(whole);
+    }
   }
 }
 

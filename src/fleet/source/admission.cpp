@@ -20,8 +20,9 @@ constexpr Duration kLongestChainPace = std::chrono::seconds(10);
 
 bool Source::counts_toward_load(const Child& child) const {
   const FleetTuning& tuning = context_.tuning;
-  return child.feed && context_.now() - child.heard <= tuning.report_interval + tuning.silence_limit +
-                                                           from_millis(child.follower.quiet_ms);
+  return child.feed && child.slice() == kWholeDatabase &&
+         context_.now() - child.heard <=
+             tuning.report_interval + tuning.silence_limit + from_millis(child.follower.quiet_ms);
 }
 
 unsigned Source::load() const {
@@ -49,19 +50,22 @@ Version Source::version() const {
   return newest ? newest->position.version() : 0;
 }
 
-std::optional<Redirect> Source::turn_away(const Hello& hello) {
+std::optional<Redirect> Source::turn_away(const Child& child, const Hello& hello) {
   const FollowerRow& row = hello.follower.row;
+  const SealedPtr of_slice = slices_.latest(child.slice());
+  const Version here = of_slice ? of_slice->position.version() : clips_for(child) ? 0 : version();
   Applicant applicant{
       .id = row.id,
       .approach = hello.approach,
       .patient = hello.patient,
       .relays = hello.follower.capacity > 0,
+      .has_slice = child.slice() != kWholeDatabase,
       .empty = row.version == 0,
       .needs_a_body = row.version == 0 || from_millis(row.lag_ms) > context_.tuning.ring_keep,
       .round_trip_ms = to_millis(from_millis(hello.follower.round_trip_ms)) + pulse_.round_trip_ms,
       .avoid = hello.avoid,
       .feeds_the_source = std::ranges::find(pulse_.path, row.id) != pulse_.path.end(),
-      .gains_nothing_now = row.version > version() || (row.version == version() && !row.source.empty())};
+      .gains_nothing_now = row.version > here || (row.version == here && !row.source.empty())};
   if (const std::optional<Want>& want = hello.ask.want; want && want->partial) {
     if (const auto last = roster_.source_of(row.id); last != context_.id) applicant.resumes_at = last;
     if (spools_.resumable(*want->partial)) applicant.resumes_at = context_.id;
@@ -101,7 +105,7 @@ void Source::admit(Child& child, Hello& hello) {
   child.link->send(encode_frame(Welcome{.name = context_.name}));
   Pulse pulse = full_pulse();
   if (context_.now() - pulsed_ > 2 * context_.tuning.heartbeat) pulse.heartbeat.reset();
-  child.link->send(encode_frame(pulse));
+  child.link->send(pulse_for(child, encode_frame(pulse)));
   revocations_.send_to(*child.link);
   send_list(child);
   if (announced_ && !child.promoting) child.link->send(announced_);
@@ -112,21 +116,24 @@ void Source::admit(Child& child, Hello& hello) {
   }
 
   const Duration pace = from_millis(hello.pace_ms);
-  const auto chain = chain_for(pace);
-  child.feed = std::make_unique<Feed>(context_, *child.link, spools_, chain, *live_,
-                                      chain == live_ ? pace : Duration::zero(), hello,
+  const auto chain = chain_for(child, pace);
+  child.feed = std::make_unique<Feed>(context_, *child.link, spools_, chain, *chain_for(child, {}),
+                                      chain->pace() != pace ? pace : Duration::zero(), hello,
                                       [this, serial = child.serial](Instant when) {
                                         context_.loop.post_after(when - context_.now(), [this, serial] {
                                           if (Child* woken = find(serial)) woken->feed->pump();
                                         });
                                       });
-  child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.follower.row.id);
+  child.awaits_a_relay = context_.id == 0 && clips_for(child) && hello.approach < Approach::kInsisting;
+  if (child.slice() == kWholeDatabase && context_.replica.options().slice == kWholeDatabase)
+    child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.follower.row.id);
   ++counts_.followers;
   sealed();
   handle(child, hello.ask);
 }
 
 void Source::send_list(Child& child) {
+  if (child.slice() != kWholeDatabase) return send_own_row(child);
   // Changes add up while the link is stalled, and go as one frame afterwards.
   if (child.link->unsent_bytes() > context_.tuning.window_bytes) return;
   const bool cut_off = pulse_.follow_state == FollowState::kCutOff && !child.promoting;
@@ -142,7 +149,8 @@ void Source::spread_list() {
   }
 }
 
-std::shared_ptr<StepChain> Source::chain_for(Duration pace) {
+std::shared_ptr<StepChain> Source::chain_for(const Child& child, Duration pace) {
+  if (clips_for(child)) return slices_.chain(child.slice(), std::min(pace, kLongestChainPace));
   if (pace == Duration::zero() || pace > kLongestChainPace) return live_;
   if (!paced_.contains(pace) && paced_.size() == kMaxPacedChains) return live_;
   auto& chain = paced_[pace];
@@ -153,6 +161,7 @@ std::shared_ptr<StepChain> Source::chain_for(Duration pace) {
 void Source::advise() {
   if (children_.empty() || context_.now() < next_advice_) return;
   next_advice_ = context_.now() + context_.tuning.report_interval;
+  send_slices_to_relays();
   for (Advice& advice : reshape(subtree())) {
     roster_.note(advice);
     deliver(Move{advice.follower, {std::move(advice.addresses)}});

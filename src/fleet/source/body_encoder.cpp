@@ -3,12 +3,22 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/source/encoding.h"
+#include "transfer/clipped_tree.h"
 
 namespace tidemark {
 namespace {
 
 // The best effort is some thirty times slower, and the target is held meanwhile.
 constexpr uint64_t kMostBestChunks = 64;
+
+// A clipped tree can take megabytes, so a body that waits for its link keeps none.
+Chunk next_clipped_chunk(Encoder& encoder, const TargetTree& whole, const Slice& slice,
+                         SpareThreads threads) {
+  encoder.move_to(clip(whole, slice.ranges()));
+  Chunk chunk = encoder.next(threads);
+  encoder.move_to(whole);
+  return chunk;
+}
 
 }  // namespace
 
@@ -44,8 +54,10 @@ void BodyEncoder::walk(unsigned helpers) {
   walking_ = true;
   context_.offload(
       context_.workers,
-      [&replica = context_.replica, encoder = encoder_, threads = SpareThreads{&context_.workers, helpers}] {
-        return next_chunk(*encoder, replica, threads);
+      [&replica = context_.replica, encoder = encoder_, threads = SpareThreads{&context_.workers, helpers},
+       tree = target_->tree(), slice = body_->target().slice] {
+        if (slice_id_of(slice) == replica.options().slice) return next_chunk(*encoder, replica, threads);
+        return noting_damage(replica, [&] { return next_clipped_chunk(*encoder, tree, *slice, threads); });
       },
       [weak = weak_from_this()](std::expected<Chunk, Error> chunk) {
         const auto self = weak.lock();

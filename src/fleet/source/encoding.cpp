@@ -4,13 +4,14 @@
 
 namespace tidemark {
 
+std::optional<Sealed> try_slice(Replica& replica, const Sealed& whole, const SlicePtr& slice) try {
+  return noting_damage(replica, [&] { return slice_of(whole, slice); });
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads) {
-  try {
-    return encoder.next(threads);
-  } catch (const LocalDamage& damage) {
-    replica.suspect(damage.key());
-    throw;
-  }
+  return noting_damage(replica, [&] { return encoder.next(threads); });
 }
 
 std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes) {

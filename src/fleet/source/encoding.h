@@ -5,10 +5,22 @@
 #include <string>
 #include <vector>
 
-#include "replica/replica.h"
+#include "replica/sliced.h"
 #include "transfer/encoder.h"
 
 namespace tidemark {
+
+auto noting_damage(Replica& replica, const auto& work) {
+  try {
+    return work();
+  } catch (const LocalDamage& damage) {
+    replica.suspect(damage.key());
+    throw;
+  }
+}
+
+// As slice_of(). Nothing if a page cannot be read.
+std::optional<Sealed> try_slice(Replica& replica, const Sealed& whole, const SlicePtr& slice);
 
 Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads = {});
 

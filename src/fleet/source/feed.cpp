@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/printable.h"
+#include "replica/sliced.h"
 #include "transfer/delta_size.h"
 
 namespace tidemark {
@@ -13,6 +14,7 @@ constexpr std::chrono::seconds kLongestBurst(1);
 constexpr int kLeastLinkLead = 4;
 // For a follower that reads its disk: at random for steps, and in key order for a delta.
 constexpr unsigned kGainFromDisk = 2;
+constexpr int kStepsPerSliceDelta = 6;
 // Ten minutes' worth.
 constexpr uint64_t kMostChunksWaitedFor = 2400;
 
@@ -35,7 +37,7 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
 }
 
 void Feed::take(const FollowerReport& follower) {
-  has_followers_ = follower.children > 0;
+  has_followers_ = follower.children > 0 && link_.peer().slice == kWholeDatabase;
   loading_ = follower.row.state == NodeState::kLoading;
   if (full_at_ != follower.row.version) full_at_.reset();
   if (follower.row.state == NodeState::kNoSpace) full_at_ = follower.row.version;
@@ -48,6 +50,8 @@ void Feed::take(Ask ask) {
   asked_again_ = std::exchange(asked_, context_.now()) != Instant();
   active_ = ask.want.has_value();
   want_ = std::move(ask.want);
+  if (want_ && want_->partial && slice_id_of(want_->partial->offer.target.slice) != link_.peer().slice)
+    want_->partial.reset();
   fresh_ = ask.fresh;
   held_ = steps_sent_ = ask.held;
   position_ = want_ ? want_->base : std::nullopt;
@@ -139,12 +143,15 @@ bool Feed::send_first() {
 
     const CopyRequest rest{
         .round_trip_ms = to_millis(flow_.round_trip()), .resumed = partial->offer, .chunk = partial->chunks};
-    if (same_body && partial->chunks > 0 && spools_.copier().awaits(rest, copy_asked_))
+    if (same_body && partial->chunks > 0 && !partial->offer.target.slice &&
+        spools_.copier().awaits(rest, copy_asked_))
       return wait_for_body();
     if (relation == Relation::kAhead) return false;
     if (relation == Relation::kSame || relation == Relation::kAncestor) {
-      auto body = queue_for(
-          {.head = target, .floors = partial->floors, .built = partial->offer.target, .shareable = false});
+      auto body = queue_for({.head = target,
+                             .floors = floors_for_the_rest(*want_),
+                             .built = partial->offer.target,
+                             .shareable = false});
       if (!body) return wait_for_body();
       spdlog::info("resuming the transfer to {} toward version {}", name_, target->position.version());
       const Offer offer{body->target(), partial->offer.base, body->id(), true};
@@ -160,7 +167,8 @@ bool Feed::send_first() {
 const LiveStep* Feed::next_step() {
   if (!position_ || spacing_ != Duration::zero()) return nullptr;
   const LiveStep* step = chain_->step_from(position_->point());
-  if (step == nullptr || !(chain_->in_reach(*step) || prefers_steps_from(*step))) return nullptr;
+  if (step == nullptr || step->target.header.slice_hash != position_->header.slice_hash) return nullptr;
+  if (!chain_->in_reach(*step) && !prefers_steps_from(*step)) return nullptr;
   // A step goes out whole, and a body in pieces.
   if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst)))
     return nullptr;
@@ -168,6 +176,7 @@ const LiveStep* Feed::next_step() {
 }
 
 bool Feed::send_step(const LiveStep& step) {
+  if (!token_allows(step.target)) return false;
   const Digest& lineage = step.target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step.target.lineage}));
@@ -184,16 +193,22 @@ bool Feed::prefers_steps_from(const LiveStep& step) {
   if (context_.now() < steps_preferred_until_) return true;
   const std::optional<Backlog> backlog = chain_->backlog_from(step);
   if (!backlog) return false;
+  // A slice's delta is some three times its paced steps, until it spans many of them.
+  if (step.target.slice && backlog->age <= kStepsPerSliceDelta * chain_->pace()) return true;
   const Duration allowed = std::max(tuning.in_step_lag, backlog->age / kLeastLinkLead);
   if (!flow_.waits_to_be_applied() && backlog->bytes > flow_.bytes_in(allowed)) return false;
-  const auto pages = estimate_delta_pages(*chain_->head()->snapshot, step.base.version);
+  const auto pages =
+      step.target.slice ? std::nullopt : estimate_delta_pages(*chain_->head()->snapshot, step.base.version);
   const unsigned gain = reads_its_disk() ? kGainFromDisk : tuning.step_pages_per_delta_page;
   if (pages && *pages * gain < backlog->pages) return false;
   steps_preferred_until_ = context_.now() + tuning.report_interval;
   return true;
 }
 
-bool Feed::reads_its_disk() const { return cache_bytes_ != 0 && context_.data_outgrows(cache_bytes_); }
+bool Feed::reads_its_disk() const {
+  return cache_bytes_ != 0 && link_.peer().slice == context_.replica.options().slice &&
+         context_.data_outgrows(cache_bytes_);
+}
 
 bool Feed::send_body(const std::optional<Floors>& floors) {
   const Duration spacing =
@@ -202,11 +217,18 @@ bool Feed::send_body(const std::optional<Floors>& floors) {
   if (last_body_ && context_.now() < *last_body_ + spacing && !abandoned) return false;
   const bool repair = want_ && want_->damaged();
   Need need = need_of(context_.tuning, head(), position_, held_);
-  const bool level = repair && need.head && position_ && position_->point() == need.head->position.point();
-  const bool own_delta = floors && (level || (need.floors && need.floors->lowest() != 0));
-  if (own_delta) need.floors = floors;
-  need.shareable = !floors;
+  const Relation relation =
+      need.head && position_ ? relate(*position_, need.head->position) : Relation::kAhead;
+  const bool level = repair && relation == Relation::kSame;
+  std::optional<Floors> own_delta = level || relation == Relation::kAncestor ? floors : std::nullopt;
+  if (relation == Relation::kOtherSlice) {
+    own_delta =
+        floors_across_slices(*position_, need.head->position, floors.value_or(Floors(position_->version())));
+  }
+  if (own_delta) need.floors = own_delta;
+  need.shareable = !floors && !own_delta;
   need.recent = need.recent || level;
+  need.slice = link_.peer().slice;
   // With nothing newer here, there may still be a body that this relay is receiving.
   const bool due = need.floors.has_value();
   asked_again_ = asked_again_ && due;
@@ -230,6 +252,7 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
     need.held = std::max(need.held, need.head->position.version() - 1);
     need.built.reset();
   }
+  need.slice = link_.peer().slice;
   need.narrow = flow_.narrow();
   need.round_trip_ms = to_millis(flow_.round_trip());
   auto body = spools_.obtain(need, copy_asked_);
@@ -238,6 +261,7 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
 }
 
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
+  if (!token_allows(body->target())) return;
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   position_ = body->target();
   copy_asked_ = asked_again_ = false;
@@ -291,6 +315,14 @@ void Feed::wake_at(Instant time) {
 void Feed::send_data(Message frame) {
   flow_.count_sent(frame->size(), context_.now());
   link_.send(std::move(frame));
+}
+
+bool Feed::token_allows(const Position& target) {
+  active_ = slice_id_of(target.slice) == link_.peer().slice &&
+            target.header.slice_hash == slice_hash_of(target.slice);
+  if (!active_)
+    spdlog::warn("sending {} nothing, since its token is not for what this node has ready", name_);
+  return active_;
 }
 
 bool Feed::wait_for_body() {

@@ -34,6 +34,13 @@ class Feed {
   // Whether it is following steps, so that it loses nothing by moving to another source.
   [[nodiscard]] bool live() const { return active_ && !want_ && !sending_ && unapplied_.empty(); }
 
+  // Whether it waits for a version that its pace would hold back.
+  [[nodiscard]] bool needs_the_newest() const {
+    return active_ && (loading_ || want_) && !sending_ && unapplied_.empty() && !queued_at_;
+  }
+  // Tells the follower now and then that its data is being made. Returns false.
+  bool wait_for_body();
+
   // Since when it has been refused a body for want of an encoder.
   [[nodiscard]] std::optional<Instant> queued_at() const { return queued_at_; }
 
@@ -70,8 +77,8 @@ class Feed {
   bool yields_to_own_steps();
   void wake_at(Instant time);
   void send_data(Message frame);
-  // Returns false.
-  bool wait_for_body();
+  // The last check before data leaves. If it fails, nothing more is sent for this Ask.
+  bool token_allows(const Position& target);
   void leave_bodies();
   void lose_body();
 

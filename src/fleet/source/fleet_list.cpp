@@ -88,10 +88,12 @@ void FleetList::enrol(const FollowerReport& report) {
   const bool late = from_millis(row.lag_ms) > context_.tuning.absent_after;
   present.paced |= report.quiet_ms != 0 || (late && row.state == NodeState::kInStep);
   const bool behind = late || present.paced;
-  const bool moved = is_new || follower.address != row.relay;
+  // Nobody is to dial the holder of a slice, whose link may be metered, for data that it cannot give.
+  const std::string address = row.slice.empty() ? row.relay : "";
+  const bool moved = is_new || follower.address != address;
   if (!moved && !follower.away && follower.name == row.name && follower.behind == behind) return;
 
-  stamp(follower = {.name = row.name, .address = row.relay, .behind = behind, .last = last});
+  stamp(follower = {.name = row.name, .address = address, .behind = behind, .last = last});
   // After a crash the primary must know whom to ask.
   if (moved) next_save_ = {};
   save_if_due();

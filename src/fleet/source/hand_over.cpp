@@ -58,7 +58,7 @@ void HandOver::check() {
   bool any_taking = false;
   for (const FollowerRow& row : source_.roster().rows()) {
     if (row.version == version) {
-      ++holders;
+      holders += row.slice.empty() ? 1 : 0;
     } else if (row.state != NodeState::kAbsent) {
       lacking.push_back(row.name);
       any_taking = any_taking || takes_data(row.state);

@@ -108,7 +108,8 @@ void Root::beat() {
   source_.broadcast({.heartbeat = primary_.heartbeat(),
                      .follow_state = cut_off ? FollowState::kCutOff : FollowState::kInStep,
                      .hurry = hand_over_ ? 1U : 0U,
-                     .trouble = describe_lost_pages(primary_)});
+                     .trouble = describe_lost_pages(primary_),
+                     .signs_slices = true});
 }
 
 // A follower leaves a relay that is cut off by itself, but never a primary. It moves only to a source that is

@@ -4,6 +4,7 @@
 #include "fleet/source/hand_over.h"
 #include "fleet/source/repair.h"
 #include "fleet/source/roll_call.h"
+#include "fleet/source/slice_signer.h"
 #include "fleet/source/start_mender.h"
 #include "replica/primary/primary.h"
 
@@ -35,6 +36,7 @@ class Root final : private Upstream {
  private:
   void take(const Question& question) override;
   void take(const FollowerReport& follower) override;
+  void take(const SignRequest& request) override { slice_signer_.take(request); }
   void take(RepairReply reply) override { mender_.take(std::move(reply)); }
   std::optional<Refusal> refusal() override;
   void seek_proof() override;
@@ -56,6 +58,7 @@ class Root final : private Upstream {
   RevocationFile revocations_;
   Source source_;
   Mender mender_;
+  SliceSigner slice_signer_{context_, primary_.key(), source_};
   std::optional<RollCall> roll_call_;
   std::map<uint64_t, Challenge> unanswered_;  // by follower id, until the roll call ends
   std::optional<RivalProbe> rival_probe_;     // for the primary that this one replaced

@@ -99,6 +99,7 @@ TreeNode Roster::node_of(const Entry& entry, Instant now) const {
                                                                               : FollowState::kCutOff,
           .unsure = now - entry.heard > due + tuning.tick * std::min(row.depth, kDeepestRelay),
           .lossy = entry.losses.lossy(),
+          .feeds_slices = follower.feeds_slices,
           .movable = entry.times_advised == 0 || now - entry.advised > journey() * (1 << entry.times_advised),
           .times_advised = entry.times_advised};
 }
@@ -112,7 +113,7 @@ FleetTree Roster::subtree(TreeNode source, unsigned depth, uint64_t except,
   std::multiset<uint64_t> being_left;
   for (const auto& [id, entry] : entries_) {
     const FollowerReport& follower = entry.follower;
-    if (id == except || follower.row.state == NodeState::kAbsent ||
+    if (id == except || !follower.row.slice.empty() || follower.row.state == NodeState::kAbsent ||
         now - entry.heard > lately + leeway(follower)) {
       continue;
     }

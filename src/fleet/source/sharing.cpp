@@ -20,6 +20,11 @@ double cost_of(const Position& newest, Version floor, Version base, Version targ
          std::max(1.0, commits(base, newest.version()));
 }
 
+bool has_the_keys(const Need& need, const Position& target) {
+  return slice_id_of(target.slice) == need.slice &&
+         (!need.head || need.head->position.header.slice_hash == target.header.slice_hash);
+}
+
 }  // namespace
 
 uint64_t commits_between(const Lineage& lineage, Version from, Version to) {
@@ -49,14 +54,15 @@ Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> 
   if (need.base && relation == Relation::kAncestor) {
     need.floors = Floors(need.base->version());
     need.recent = is_recent(tuning, *need.base, target);
-  } else if (relation == Relation::kAbandoned && target.version() >= need.held) {
+  } else if ((relation == Relation::kAbandoned || relation == Relation::kOtherSlice) &&
+             target.version() >= need.held) {
     need.floors = Floors();
   }
   return need;
 }
 
 std::optional<double> extra_cost(const Need& need, Version floor, const Position& target, double churn) {
-  if (!need.shareable || target.version() <= need.held) return std::nullopt;
+  if (!need.shareable || target.version() <= need.held || !has_the_keys(need, target)) return std::nullopt;
   const Relation from_base = need.base ? relate(*need.base, target) : Relation::kAbandoned;
   if (floor == 0 ? from_base != Relation::kAbandoned
                  : from_base != Relation::kAncestor || floor > need.base->version()) {
@@ -76,6 +82,7 @@ std::optional<double> extra_cost(const Need& need, Version floor, const Position
 }
 
 bool may_end_at(const Need& need, const Position& target) {
+  if (!has_the_keys(need, target)) return false;
   // It is no staler than the body that was broken off.
   if (need.built) return target.includes(need.built->point()) && need.head->position.includes(target.point());
   const auto cost = need.base ? extra_cost(need, need.base->version(), target, 0) : std::nullopt;

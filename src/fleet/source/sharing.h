@@ -15,18 +15,20 @@ constexpr double kMostExtraCost = 0.2;
 
 // A follower's need for a body.
 struct Need {
-  SealedPtr head;                 // where a body that is made here ends; may be null
-  std::optional<Position> base;   // the follower's
-  Version held = 0;               // no earlier target is of use
-  std::optional<Floors> floors;   // of a body that is made here; nothing if the head is of no use
-  std::optional<Position> built;  // the target of the part that those floors build on
-  bool shareable = true;          // the floors are just the base, or 0, and any stored body will do
-  bool recent = false;            // the base is so new that the body is short
-  bool narrow = false;            // as in Flow
-  uint64_t round_trip_ms = 0;     // of the follower's link
+  SealedPtr head;                  // where a body that is made here ends; may be null
+  std::optional<Position> base;    // the follower's
+  Version held = 0;                // no earlier target is of use
+  std::optional<Floors> floors;    // of a body that is made here; nothing if the head is of no use
+  std::optional<Position> built;   // the target of the part that those floors build on
+  bool shareable = true;           // the floors are just the base, or 0, and any stored body will do
+  bool recent = false;             // the base is so new that the body is short
+  bool narrow = false;             // as in Flow
+  uint64_t round_trip_ms = 0;      // of the follower's link
+  SliceId slice = kWholeDatabase;  // of its token
 };
 
-// For a delta if the base is in the head's history, and for a snapshot if it is missing or was abandoned.
+// For a delta if the base is in the head's history, and for a snapshot if it is missing, abandoned or of
+// another slice.
 Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> base, Version held);
 // Whether a delta between the two is short.
 bool is_recent(const FleetTuning& tuning, const Position& base, const Position& target);

@@ -53,7 +53,7 @@ void Source::accept(std::unique_ptr<Link> link) {
             Child* drained = find(serial);
             if (drained == nullptr || !drained->feed) return;
             drained->feed->pump();
-            drained->copies->pump();
+            if (drained->copies) drained->copies->pump();
           },
       .closed =
           [this, serial](const Error& error) {
@@ -90,6 +90,7 @@ void Source::receive(Child& child, const Message& message) try {
         } else if constexpr (std::same_as<T, Ack>) {
           child.feed->take(record);
         } else if constexpr (requires { child.copies->take(record); }) {
+          if (!child.copies) fail(Code::kCorrupt, "the follower of a slice asked for a copy");
           child.copies->take(record);
         } else if constexpr (std::same_as<T, RepairReply>) {
           upstream_.take(std::move(record));
@@ -116,6 +117,7 @@ void Source::handle(Child& child, Hello& hello) {
     return child.link->send(encode_frame(Welcome{.name = context_.name}));
   }
   if (refusal) return close(child, std::move(*refusal));
+  if (auto unfit = slice_refusal(child, hello)) return close(child, std::move(*unfit));
   if (hello.follower.row.id == 0) return close(child, answer(hello.ask));  // an Inquiry
   for (auto& [serial, other] : children_) {
     if (other.feed && other.run == hello.run && other.follower.row.id == hello.follower.row.id) close(other);
@@ -124,7 +126,7 @@ void Source::handle(Child& child, Hello& hello) {
     child.link->send(encode_frame(Welcome{.name = context_.name}));
     return close(child, Pulse{.clones = {hello.run}});
   }
-  auto redirect = turn_away(hello);
+  auto redirect = turn_away(child, hello);
   if (!redirect) return admit(child, hello);
   note_if_ahead(child, hello.follower);
   close(child, std::move(*redirect));
@@ -192,6 +194,7 @@ void Source::handle(Child& child, Report& report) {
       continue;
     }
     if (follower.row.id == 0) continue;
+    if (child.slice() != kWholeDatabase) follower.row.slice = child.link->peer().slice_name;
     follower.row.last_contact_ms = to_millis(from_millis(follower.row.last_contact_ms) + age);
     clones_.see(follower);
     if (roster_.update(follower)) upstream_.take(follower);
@@ -204,6 +207,7 @@ void Source::note(Child& child, FollowerReport follower, Duration age) {
   follower.parent = context_.id;
   follower.round_trip_ms = to_millis(from_millis(follower.round_trip_ms)) + pulse_.round_trip_ms;
   follower.row.token = child.link->peer().name;
+  follower.row.slice = child.link->peer().slice_name;
   follower.row.source = context_.name;
   follower.row.link = child.link->figures();
   follower.row.depth = pulse_.path.size() + 1;
@@ -345,7 +349,7 @@ void Source::broadcast(const Pulse& pulse) {
   for (auto& [serial, child] : children_) {
     const bool pinged = std::exchange(child.pinged, false);
     if (child.feed && (pinged || news || child.follower.quiet_ms == 0))
-      send_unless_stalled(*child.link, pinged ? full : brief);
+      send_unless_stalled(*child.link, pulse_for(child, pinged ? full : brief));
     // With a long --seal-interval it would otherwise take the link for broken.
     if (child.feed && pinged && unsealed && child.follower.row.version == sealed)
       send_unless_stalled(*child.link, encode_frame(Waiting{}));
@@ -385,6 +389,7 @@ void Source::review_absentees() {
 void Source::tick() {
   time_unread();
   fleet_list_.tick();
+  review_slices();
   if (!listening_) return;
   outdated_.tick();
   spread_list();

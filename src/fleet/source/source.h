@@ -14,6 +14,7 @@
 #include "fleet/source/outdated_callers.h"
 #include "fleet/source/report_clock.h"
 #include "fleet/source/roster.h"
+#include "fleet/source/signings.h"
 #include "fleet/source/token_gate.h"
 
 namespace tidemark {
@@ -28,6 +29,8 @@ class Upstream {
   virtual ~Upstream() = default;
   // Any voucher comes back through Source::deliver.
   virtual void take(const Question& question) = 0;
+  // So do the frames of a signing.
+  virtual void take(const SignRequest& request) = 0;
   // A follower has sent a ping. The answer comes through Source::prove.
   virtual void seek_proof() = 0;
   // After the roster has taken it.
@@ -81,6 +84,16 @@ class Source {
   void broadcast(const Pulse& pulse);
   void deliver(const Voucher& voucher);
   void deliver(const Move& move);
+  void deliver(const SigningStart& start);
+  void deliver(const SliceSignatures& signatures);
+  // With each version that a relay shows, since slices may be signed at it.
+  void reach(const SealedPtr& version) { signings_.reach(version); }
+  [[nodiscard]] bool awaits(const Point& point) const { return signings_.awaits(point); }
+  // Ends with that slice at this node's version or a later one. Without the primary, it ends with the last
+  // that was signed for this node, or with kLoading. Needs the whole database.
+  void seal_slice(SliceId id, Done<SealedPtr> done);
+  // The node's own version. On a primary, no follower without a pace has been sent a later one.
+  [[nodiscard]] SealedPtr head() const { return listening_ ? live_->head() : context_.replica.newest(); }
   // Answers the pings that came by `asked`. The heartbeat was made at least `waited` after that.
   void prove(const Heartbeat& heartbeat, Instant asked, Duration waited);
   // Sends it to one follower, another for each `turn`. False if there is none.
@@ -124,6 +137,12 @@ class Source {
     ReportClock clock;
     std::deque<WaitingPing> pings;
     bool pinged = false;  // since its last pulse
+    std::set<SliceId> slices_requested;
+    Instant last_sign_request;
+    bool in_signing = false;
+    bool awaits_a_relay = false;
+
+    [[nodiscard]] SliceId slice() const { return link->peer().slice; }
   };
   struct Route {
     uint64_t child = 0;
@@ -154,18 +173,30 @@ class Source {
   void pump_all();
 
   // In admission.cpp.
-  [[nodiscard]] std::optional<Redirect> turn_away(const Hello& hello);
+  [[nodiscard]] std::optional<Redirect> turn_away(const Child& child, const Hello& hello);
   // One that has the id of this relay, or of one above it, cannot be fed and so is never reported.
   [[nodiscard]] bool is_clone_in_path(const Hello& hello);
   void admit(Child& child, Hello& hello);
   void send_list(Child& child);
   void spread_list();
-  std::shared_ptr<StepChain> chain_for(Duration pace);
+  std::shared_ptr<StepChain> chain_for(const Child& child, Duration pace);
   [[nodiscard]] bool counts_toward_load(const Child& child) const;
   [[nodiscard]] FleetTree subtree(uint64_t except = 0) const;
   [[nodiscard]] Version version() const;
   void advise();
   void shed_children_ahead();
+
+  // In source_slices.cpp.
+  [[nodiscard]] bool clips_for(const Child& child) const;
+  [[nodiscard]] std::optional<Refusal> slice_refusal(const Child& child, const Hello& hello) const;
+  void handle(Child& child, SignRequest& request);
+  void review_slices();
+  void pump_slice(SliceId id);
+  void await_slice(SliceId id, Version least, Instant deadline, Done<SealedPtr> done);
+  void send_slices_to_relays();
+  // Every pulse must pass through this.
+  [[nodiscard]] static Message pulse_for(const Child& child, Message pulse);
+  void send_own_row(Child& child);
 
   const FleetContext& context_;
   RevocationFile& revocations_;
@@ -179,6 +210,10 @@ class Source {
   Spools spools_;
   std::shared_ptr<StepChain> live_;
   std::map<Duration, std::shared_ptr<StepChain>> paced_;
+  SliceChains slices_{context_,
+                      {.changed = [this](SliceId id) { pump_slice(id); },
+                       .request = [this](const SignRequest& request) { upstream_.take(request); }}};
+  Signings signings_{context_, slices_};
   Point withheld_;
   Message announced_;
   Pulse pulse_;

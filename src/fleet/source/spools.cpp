@@ -46,7 +46,7 @@ std::shared_ptr<Body> Spools::obtain(const Need& need, bool& asked) {
   if (auto body = find(need)) return body;
   if (!need.floors) return nullptr;
   // A short body costs less to make here than to wait for.
-  const bool copy = need.shareable && !(need.recent && is_cheap(need));
+  const bool copy = need.shareable && need.slice == kWholeDatabase && !(need.recent && is_cheap(need));
   if (copy &&
       copier_.awaits(
           {.base = need.base, .held = need.held, .narrow = need.narrow, .round_trip_ms = need.round_trip_ms},
@@ -94,13 +94,13 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   Floors floors = *need.floors;
   const Version base = floors.lowest();
   const bool long_delta = need.shareable && base != 0 && !need.recent;
-  std::shared_ptr<BodyTarget> target = target_for(need, long_delta);
+  auto [end, target] = target_for(need, long_delta);
   if (long_delta) {
     std::vector<Version> others;
     for (const FollowerRow& row : roster_.rows()) others.push_back(row.version);
     floors = Floors(shared_floor(base, need.head->position, others));
   }
-  Entry& entry = add({context_.environment.random.next() | 1U, target->position(), std::move(floors)});
+  Entry& entry = add({context_.environment.random.next() | 1U, std::move(end), std::move(floors)});
   entry.encoder =
       std::make_shared<BodyEncoder>(context_, entry.body, std::move(target), [this] { encode(); });
   entry.shareable = need.shareable;
@@ -111,15 +111,18 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
 }
 
 // A long body holds its version for minutes, and there is room for only a few such versions.
-std::shared_ptr<BodyTarget> Spools::target_for(const Need& need, bool long_delta) const {
+std::pair<Position, std::shared_ptr<BodyTarget>> Spools::target_for(const Need& need, bool long_delta) const {
+  const Position& head = need.head->position;
+  const bool has_every_slice = context_.replica.options().slice == kWholeDatabase;
   for (const Entry& entry : std::views::reverse(entries_)) {
     if (!entry.encoder || !entry.body->open() || entry.retired) continue;
     const Position& end = entry.body->target();
-    const bool will_do =
-        end.header == need.head->position.header || ((long_delta || need.built) && may_end_at(need, end));
-    if (will_do && end.version() > space_.outworn) return entry.encoder->target();
+    if (end.version() <= space_.outworn) continue;
+    if (has_every_slice ? end.point() == head.point() : end.header == head.header)
+      return {head, entry.encoder->target()};
+    if ((long_delta || need.built) && may_end_at(need, end)) return {end, entry.encoder->target()};
   }
-  return std::make_shared<BodyTarget>(context_, *need.head);
+  return {head, std::make_shared<BodyTarget>(context_, *need.head)};
 }
 
 std::shared_ptr<Body> Spools::keep_copy(Body::Plan plan, Origin origin) {

@@ -81,7 +81,9 @@ class Spools {
   void encode(bool tick = false);
   // The bodies that links are waiting for, in the order in which they get memory and workers.
   std::vector<Entry*> hungry_in_turn(const ChunkMemory& memory);
-  [[nodiscard]] std::shared_ptr<BodyTarget> target_for(const Need& need, bool long_delta) const;
+  // Where a new body ends, and the tree that it is made from.
+  [[nodiscard]] std::pair<Position, std::shared_ptr<BodyTarget>> target_for(const Need& need,
+                                                                            bool long_delta) const;
   [[nodiscard]] ChunkMemory chunk_memory() const;
   // Each once, oldest first.
   [[nodiscard]] std::vector<BodyTarget*> targets() const;

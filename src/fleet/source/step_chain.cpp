@@ -6,8 +6,8 @@
 
 namespace tidemark {
 
-LiveStep LiveStep::of(const Step& step, LineagePtr lineage, Message frame) {
-  LiveStep live{step.base, {step.target, std::move(lineage)}, std::move(frame)};
+LiveStep LiveStep::of(const Step& step, LineagePtr lineage, Message frame, SlicePtr slice) {
+  LiveStep live{step.base, {step.target, std::move(lineage), std::move(slice)}, std::move(frame)};
   try {
     for (const std::string& chunk : step.chunks) live.pages += describe_chunk(chunk).pages;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): whoever applies it refuses it
@@ -69,8 +69,7 @@ void StepChain::advance(const SealedPtr& newest, bool following) {
 
   // The chain goes on for a while without followers, for one that is reconnecting.
   const bool wanted = !forwarding_ && last_followed_ && now - *last_followed_ <= context_.tuning.ring_reach;
-  const bool chains = head_ && newest_ && newest_->position.version() > head_->position.version() &&
-                      newest_->position.includes(head_->position.point());
+  const bool chains = head_ && newest_ && relate(head_->position, newest_->position) == Relation::kAncestor;
   if (wanted && chains) {
     if (now >= due_) encode_step();
     return;
@@ -104,11 +103,13 @@ void StepChain::encode_step() {
   context_.offload(
       pace_ == Duration::zero() ? context_.steps : context_.workers,
       [&context = context_, base = head_, target = newest_]() -> std::optional<LiveStep> {
-        Encoder encoder(target->snapshot, base->snapshot, {.bytes = context.tuning.chunk_bytes});
+        Encoder encoder = noting_damage(context.replica, [&] {
+          return Encoder(tree_of(*target), tree_of(*base), {.bytes = context.tuning.chunk_bytes});
+        });
         auto chunks = pack_whole(encoder, context.replica, context.tuning.step_bytes);
         if (!chunks) return std::nullopt;
         const Step step{base->position.point(), target->position.header, std::move(*chunks)};
-        return LiveStep::of(step, target->position.lineage, encode_frame(step));
+        return LiveStep::of(step, target->position.lineage, encode_frame(step), target->position.slice);
       },
       [weak = weak_from_this(), target = newest_](std::expected<std::optional<LiveStep>, Error> step) {
         const auto chain = weak.lock();

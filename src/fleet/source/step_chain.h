@@ -12,7 +12,7 @@ namespace tidemark {
 
 struct LiveStep {
   // `frame` is that step, encoded.
-  static LiveStep of(const Step& step, LineagePtr lineage, Message frame);
+  static LiveStep of(const Step& step, LineagePtr lineage, Message frame, SlicePtr slice = {});
 
   Point base;
   Position target;

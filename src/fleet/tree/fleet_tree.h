@@ -1,5 +1,6 @@
 // A source and the followers below it, as plain facts. All of src/fleet/tree decides from such facts alone:
-// it reads no clock, and sends nothing.
+// it reads no clock, and sends nothing. The followers of slices are left out: they take no place, and are
+// offered to nobody.
 #pragma once
 
 #include <span>
@@ -22,6 +23,7 @@ struct TreeNode {
   FollowState follow_state = FollowState::kInStep;
   bool unsure = false;  // its report is late, so it may be dead; or it was only sent here, and may not come
   bool lossy = false;   // its link from its source
+  bool feeds_slices = false;
   bool movable = true;  // it would take advice, and has had none lately
   unsigned times_advised = 0;
 

@@ -9,11 +9,33 @@ constexpr size_t kSourcesOffered = 3;
 // Bodies flow through all levels at once, so a level costs little, while each copy that a relay sends slows
 // its whole branch. See journal/the-convoy.md.
 constexpr uint32_t kEasyCopies = 2;
+// Each of a slice's versions waits for a round trip from its relay to the primary.
+constexpr uint64_t kFarthestSliceRelayMs = 250;
 
 bool can_feed(const PlacedNode& relay, const Applicant& applicant) {
-  if (applicant.patient && (relay.follow_state != FollowState::kInStep || !relay.has_room())) return false;
+  if (applicant.patient &&
+      (relay.follow_state != FollowState::kInStep || !(relay.has_room() || applicant.has_slice)))
+    return false;
   return relay.capacity > 0 && relay.follow_state != FollowState::kCutOff && relay.depth <= kDeepestRelay &&
          !much_slower(relay.round_trip_ms, applicant.round_trip_ms);
+}
+
+std::vector<const PlacedNode*> usable_relays(const FleetTree& tree, const Applicant& applicant) {
+  std::vector<const PlacedNode*> usable;
+  std::vector<bool> barred(tree.places().size());
+  for (const PlacedNode& relay : tree.places().subspan(1)) {
+    barred[tree.index(relay)] = barred[relay.above] || relay.id == applicant.id ||
+                                std::ranges::find(applicant.avoid, relay.address) != applicant.avoid.end();
+    if (!barred[tree.index(relay)] && can_feed(relay, applicant)) usable.push_back(&relay);
+  }
+  return usable;
+}
+
+std::vector<const PlacedNode*> best_few(std::vector<const PlacedNode*> sources, const auto& rank) {
+  const size_t count = std::min(sources.size(), kSourcesOffered);
+  std::ranges::partial_sort(sources, sources.begin() + static_cast<ptrdiff_t>(count), {}, rank);
+  sources.resize(count);
+  return sources;
 }
 
 // With the applicant there, the most copies of a body that any relay would send which has to send one more.
@@ -74,21 +96,25 @@ std::vector<const PlacedNode*> choose_sources(const FleetTree& tree, const Appli
   std::vector<const PlacedNode*> chosen;
   if (source.has_room() && can_feed(source, applicant)) chosen.push_back(&source);
   std::vector<const PlacedNode*> lossy;
-  std::vector<bool> barred(tree.places().size());
-  for (const PlacedNode& relay : tree.places().subspan(1)) {
-    barred[tree.index(relay)] = barred[relay.above] || relay.id == applicant.id ||
-                                std::ranges::find(applicant.avoid, relay.address) != applicant.avoid.end();
-    if (!barred[tree.index(relay)] && can_feed(relay, applicant))
-      (relay.path_lossy ? lossy : chosen).push_back(&relay);
-  }
+  for (const PlacedNode* relay : usable_relays(tree, applicant))
+    (relay->path_lossy ? lossy : chosen).push_back(relay);
   // If the losses are on this source's own link, every relay looks lossy, and it cannot feed the whole fleet.
   if (chosen.empty() && lossy_if_need_be && source.load >= 2 * uint64_t{source.capacity}) chosen.swap(lossy);
+  return best_few(std::move(chosen), [&](const PlacedNode* relay) { return rank(tree, *relay, applicant); });
+}
 
-  const size_t count = std::min(chosen.size(), kSourcesOffered);
-  std::ranges::partial_sort(chosen, chosen.begin() + static_cast<ptrdiff_t>(count), {},
-                            [&](const PlacedNode* relay) { return rank(tree, *relay, applicant); });
-  chosen.resize(count);
-  return chosen;
+// Each follower has its own fixed order of relays. So a crowd spreads evenly before any report has come, and
+// each returns to the relay that has its slice ready.
+std::vector<const PlacedNode*> choose_slice_sources(const FleetTree& tree, const Applicant& applicant) {
+  std::vector<const PlacedNode*> chosen = usable_relays(tree, applicant);
+  std::erase_if(chosen, [](const PlacedNode* relay) {
+    return !relay->feeds_slices || relay->path_lossy || relay->round_trip_ms > kFarthestSliceRelayMs ||
+           relay->follow_state != FollowState::kInStep;
+  });
+  return best_few(std::move(chosen), [&](const PlacedNode* relay) {
+    return std::tuple(relay->path_unsure, relay->id != applicant.resumes_at,
+                      sha256({bytes_of(relay->id), bytes_of(applicant.id)}));
+  });
 }
 
 Placement place(const FleetTree& tree, const Applicant& applicant) {
@@ -97,6 +123,12 @@ Placement place(const FleetTree& tree, const Applicant& applicant) {
   if (applicant.feeds_the_source) return {};
   if (applicant.approach >= Approach::kInsisting || applicant.resumes_at == source.id) return {.taken = true};
   if (!is_of_use(source.follow_state, applicant)) return {};
+  if (applicant.has_slice) {
+    Placement placement;
+    if (source.depth == 0) placement.relays = choose_slice_sources(tree, applicant);
+    placement.taken = placement.relays.empty();
+    return placement;
+  }
   if (auto relays = spread_bodies(tree, applicant); !relays.empty()) return {.relays = std::move(relays)};
 
   const TreeNode as_child{.capacity = applicant.relays ? 1U : 0U, .round_trip_ms = applicant.round_trip_ms};

@@ -10,6 +10,7 @@ struct Applicant {
   Approach approach = Approach::kConfigured;
   bool patient = false;  // it has a source, and moves only to one that is in step and has room
   bool relays = false;
+  bool has_slice = false;
   bool empty = false;
   bool needs_a_body = false;   // it is empty, or far behind
   uint64_t round_trip_ms = 0;  // from the primary, by way of this source
@@ -30,6 +31,9 @@ Placement place(const FleetTree& tree, const Applicant& applicant);
 // A few nodes that could feed it, best first. The source itself is among them only if it has room.
 std::vector<const PlacedNode*> choose_sources(const FleetTree& tree, const Applicant& applicant,
                                               bool lossy_if_need_be = true);
+
+// The same for the follower of a slice, without the source itself.
+std::vector<const PlacedNode*> choose_slice_sources(const FleetTree& tree, const Applicant& applicant);
 
 // Whether it can feed others about as well as its source does.
 bool extends(const TreeNode& source, const TreeNode& follower);

@@ -18,6 +18,7 @@ class ChunkUnpacker {
     std::string bytes;
     uint64_t mark = 0;              // the caller's, given back with the outcome
     std::vector<std::string> step;  // in place of `bytes`: a live step, which the engine unpacks
+    bool shows_base = false;        // as in PackedStep
   };
 
   ChunkUnpacker(const FleetContext& context, Follower& follower,

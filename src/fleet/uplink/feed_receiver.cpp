@@ -52,6 +52,7 @@ void FeedReceiver::expect(const Ask& ask) {
   unpacker_.clear();
   expected_ = ask.serial;
   holding_ = !ask.want;
+  slice_ = ask.want && ask.want->base ? ask.want->base->slice : nullptr;
   counts_ = acknowledged_ = {.serial = ask.serial};
   last_progress_ = context_.now();
 }
@@ -82,12 +83,13 @@ void FeedReceiver::take(Step& step, const Message& message) {
   if (!taking_) return;
   if (!lineage_ || body_ || step.chunks.empty() || step.base.none())
     fail(Code::kCorrupt, "a step is out of place");
-  const Position target{step.target, lineage_};
-  events_.step_arrived(LiveStep::of(step, lineage_, message));
+  const Position target{step.target, lineage_, slice_};
+  events_.step_arrived(LiveStep::of(step, lineage_, message, slice_));
   count(message->size());
   unpacker_.add({.offer = std::make_shared<const Offer>(Offer{target, step.base}),
                  .mark = counts_.received,
-                 .step = std::move(step.chunks)});
+                 .step = std::move(step.chunks),
+                 .shows_base = events_.must_show(step.base)});
 }
 
 void FeedReceiver::take(StepToPass& passed) {
@@ -102,6 +104,7 @@ void FeedReceiver::take(BodyStart& start) {
   if (body_) fail(Code::kCorrupt, "a body begins inside another");
   events_.body_began(&start);
   body_ = std::make_shared<const Offer>(std::move(start.offer));
+  slice_ = body_->target.slice;
   index_ = start.first_chunk;
   const TransferKind kind = body_->base.none() ? TransferKind::kSnapshot
                             : start.repair     ? TransferKind::kRepair

@@ -16,6 +16,8 @@ class FeedReceiver {
     // Null when no more of the last one will be taken.
     std::function<void(const BodyStart*)> body_began = [](const BodyStart*) {};
     std::function<void(const Piece&)> piece_arrived = [](const Piece&) {};
+    // Whether steps may not be composed across that version.
+    std::function<bool(const Point&)> must_show = [](const Point&) { return false; };
     // Nothing more is taken until the next expect().
     std::function<void(const Outcome&)> failed;
   };
@@ -94,6 +96,7 @@ class FeedReceiver {
   Instant last_progress_;
 
   LineagePtr lineage_;
+  SlicePtr slice_;  // of the steps to come, since only a body changes it
   OfferPtr body_;
   uint64_t index_ = 0;
   std::string chunk_;

@@ -188,6 +188,10 @@ void SourceFinder::opened(Call& call) {
   if (!client_.trusts(call.link->peer())) {
     return closed(call, Error(Code::kNoAuth, "its token has been revoked"));
   }
+  if (const SliceId its = call.link->peer().slice;
+      its != kWholeDatabase && its != context_.replica.options().slice)
+    return closed(call,
+                  Error(Code::kInvalid, "it holds only a slice, and this follower's token is not for that"));
   if (!call.link->peer().is_primary && std::ranges::find(addresses_, call.address) != addresses_.end())
     met_relays_.insert(call.address);
   for (CallPtr& other : dials_) {

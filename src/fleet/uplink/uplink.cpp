@@ -34,6 +34,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
                  .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
                  .body_began = [this](const BodyStart* start) { source_.forward(start); },
                  .piece_arrived = [this](const Piece& piece) { source_.copier().receive(piece); },
+                 .must_show = [this](const Point& point) { return source_.awaits(point); },
                  .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
       finder_(context, *this, options_.addresses, options_.tied, source_.fleet_list().known()),
       rival_probe_(context, options_.addresses,
@@ -61,7 +62,12 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
     spdlog::info("relaying on {}", address);
   }
   context.loop.post([this] {
-    follower_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { sealed(); }); });
+    follower_.on_sealed([this](SealedPtr version) {
+      context_.loop.post([this, version = std::move(version)] {
+        source_.reach(version);
+        sealed();
+      });
+    });
     review_ration();
     sealed();
     spread_jump();
@@ -226,8 +232,9 @@ void Uplink::handle(const Answer& answer) {
   if (!newest && !receiver_.forked()) view_.divergence.clear();
   if (!answer.position || !newest) return;
   const Relation relation = relate(newest->position, *answer.position);
-  if (relation == Relation::kSame || relation == Relation::kAncestor) view_.divergence.clear();
-  if (relation == Relation::kSame || relation == Relation::kAncestor || relation == Relation::kAhead) return;
+  if (relation == Relation::kSame || relation == Relation::kAncestor || relation == Relation::kOtherSlice)
+    return view_.divergence.clear();
+  if (relation == Relation::kAhead) return;
   if (!answer.position->authentic(follower_.database_key()))
     fail(Code::kCorrupt, "its version is not signed");
   if (relation == Relation::kAbandoned) {

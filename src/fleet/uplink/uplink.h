@@ -57,6 +57,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(const Waiting& /*waiting*/) { excused_ = excused_by_source_ = context_.now(); }
   void handle(MendRequest& request);
   void handle(const IdBatches& /*batches*/) { call_->send(IdAck{}); }
+  void handle(const SigningStart& start) { source_.deliver(start); }
+  void handle(const SliceSignatures& signatures) { source_.deliver(signatures); }
   void drop_source(const std::string& why, bool at_fault);
   void transfer_failed(const Outcome& outcome);
   void ask_again(Duration least_delay = {});
@@ -101,6 +103,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
 
   // What it tells others, in uplink_reports.cpp.
   void take(const Question& question) override;
+  void take(const SignRequest& request) override;
+  [[nodiscard]] bool gets_slices_signed() const;
   std::optional<FollowerReport> account() override;
   [[nodiscard]] uint64_t run() const override { return run_; }
   void sealed();

@@ -43,6 +43,16 @@ void Uplink::take(const Question& question) {
   if (call_) call_->send(question);
 }
 
+void Uplink::take(const SignRequest& request) {
+  if (call_) send_unless_stalled(*call_->link, encode_frame(request));
+}
+
+// With a pace it passes over the versions at which they are signed.
+bool Uplink::gets_slices_signed() const {
+  return above_.signs_slices && ration_.pace == Duration::zero() &&
+         follower_.options().slice == kWholeDatabase;
+}
+
 // Being its own source tells this report from those of its followers.
 std::optional<FollowerReport> Uplink::account() {
   const auto jump = jump_ahead();
@@ -86,7 +96,8 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
           .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0,
           .quiet_ms = to_millis(quiet()),
           .run = run_,
-          .anchored = finder_.anchored()};
+          .anchored = finder_.anchored(),
+          .feeds_slices = gets_slices_signed()};
 }
 
 void Uplink::take_new_id() {
@@ -146,6 +157,7 @@ void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
   const bool advancing = state == NodeState::kCatchingUp || state == NodeState::kLoading;
   Pulse pulse = above_;
   pulse.heartbeat = heartbeat;
+  pulse.signs_slices = gets_slices_signed();
   // A relay without a source has no ancestors, so any node outside its subtree may become its follower.
   if (!call_) pulse.path.clear();
   pulse.path.push_back(context_.id);

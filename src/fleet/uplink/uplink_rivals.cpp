@@ -12,6 +12,8 @@ std::optional<Position> Uplink::jump_ahead() const {
 }
 
 void Uplink::hear_of(const Position& position) {
+  // It would be passed on, and only its own followers may know a slice's ranges. Its header still fences.
+  if (position.slice && position.slice->id() != follower_.options().slice) return;
   // Before any answer, since a promotion relies on that.
   if (!follower_.hear_of(position)) return;
   spread_jump();

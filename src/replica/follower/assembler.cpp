@@ -95,13 +95,13 @@ size_t Assembler::compose(std::span<const PackedStep> steps) {
   try {
     const uint64_t room = store_.room_bytes();
     for (uint64_t bytes = 0, pages = 0; count < steps.size(); ++count) {
-      const auto& [offer, chunks] = steps[count];
+      const auto& [offer, chunks, shows_base] = steps[count];
+      if (count > 0 && (shows_base || offer->base != whole.target.point())) break;
       for (const std::string& chunk : chunks) {
         bytes += chunk.size();
         pages += describe_chunk(chunk).pages;
       }
-      if ((count > 0 && offer->base != whole.target.point()) || !fits_the_log(bytes, pages, room, count == 0))
-        break;
+      if (!fits_the_log(bytes, pages, room, count == 0)) break;
       whole.target = offer->target;
       bodies.chunks.insert(bodies.chunks.end(), chunks.begin(), chunks.end());
     }
@@ -158,6 +158,11 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
     return Outcome{Verdict::kOtherDatabase, "it is of another database"};
   }
   if (!target.authentic(key_)) return Outcome{Verdict::kBadHeader, "its header is not the primary's"};
+  if (slice_id_of(target.slice) != options_.slice) {
+    return Outcome{Verdict::kOtherDatabase,
+                   fmt::format("it is of {}, and this follower's token is not",
+                               target.slice ? "slice " + target.slice->name() : "the whole database")};
+  }
   const Point held = tip_ ? tip_->point() : Point();
   const auto refuse = [&](Verdict verdict, std::string_view why) {
     return Outcome{verdict, fmt::format("it is for version {}, and this follower has version {}, {}",
@@ -183,7 +188,6 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
     case Relation::kOtherDatabase:
       return refuse(Verdict::kDiverged, "of another history");
     case Relation::kOtherSlice:
-      return refuse(Verdict::kWrongBase, "with other keys");
     case Relation::kAncestor:
     case Relation::kAbandoned:
       break;
@@ -204,6 +208,7 @@ std::optional<Outcome> Assembler::begin(const OfferPtr& offer) {
   std::unique_ptr<StagedBody> kept;
   if (offer->builds_on_partial) {
     if (!body_ || body_->offer->base != offer->base ||
+        body_->offer->target.header.slice_hash != offer->target.header.slice_hash ||
         !offer->target.includes(body_->offer->target.point())) {
       return Outcome{Verdict::kWrongBase, "it builds on a part that this follower does not have"};
     }
@@ -373,8 +378,10 @@ Want Assembler::want() const {
   want.floors = floors();
   if (!body_) return want;
 
-  Partial& partial =
-      want.partial.emplace(*body_->offer, body_->chunks, body_->offer->base.none() ? Floors() : want.floors);
+  // For a change of slice, the source adds what the base still has.
+  const bool on_base =
+      !body_->offer->base.none() && tip_ && tip_->header.slice_hash == body_->offer->target.header.slice_hash;
+  Partial& partial = want.partial.emplace(*body_->offer, body_->chunks, on_base ? want.floors : Floors());
   if (staging()) partial.floors = body_->staged->floors(partial.floors);
   if (body_->in_memory) partial.floors = body_->in_memory->floors(partial.floors);
   return want;

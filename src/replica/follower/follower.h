@@ -14,6 +14,7 @@ using OfferPtr = std::shared_ptr<const Offer>;
 struct PackedStep {
   OfferPtr offer;
   std::vector<std::string> chunks;
+  bool shows_base = false;  // so it is not composed with the step before
 };
 
 struct ArrivedChunk {

@@ -1,0 +1,36 @@
+// Joins the primary's signatures for slices to this node's own copy of the version that they are of, which
+// may come before or after them.
+#pragma once
+
+#include "fleet/source/slice_chains.h"
+
+namespace tidemark {
+
+class Signings {
+ public:
+  Signings(const FleetContext& context, SliceChains& slices) : context_(context), slices_(slices) {}
+
+  // `whole` is the node's own version.
+  void take(const SigningStart& start, const SealedPtr& whole);
+  void take(const SliceSignatures& signatures);
+  // Pass it each of the node's versions.
+  void reach(const SealedPtr& whole);
+  // Whether the node must not pass over that version.
+  [[nodiscard]] bool awaits(const Point& point) const { return open_.contains(point.version); }
+  // No more will come of those that have begun.
+  void forget() { open_.clear(); }
+
+ private:
+  struct Signing {
+    SealedPtr whole;
+    std::optional<SliceSignatures> signatures;
+  };
+
+  void check(Signing signing);
+
+  const FleetContext& context_;
+  SliceChains& slices_;
+  std::multimap<Version, Signing> open_;
+};
+
+}  // namespace tidemark

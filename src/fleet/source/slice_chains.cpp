@@ -1,0 +1,201 @@
+#include "fleet/source/slice_chains.h"
+
+#include <ranges>
+
+namespace tidemark {
+namespace {
+
+// A slice without followers gets a newer version after this many report intervals. One that returns then
+// need not wait, and can be fed while the primary is down.
+constexpr int kReportsUntilStale = 10;
+constexpr Duration kRelayKeepsUnused = std::chrono::hours(24);
+// Followers that arrive one by one each begin at a version of their own.
+constexpr size_t kMostHeldVersions = 16;
+// Steps without a pace come a heartbeat further apart for each so many slices, up to a report interval.
+constexpr int64_t kUnpacedPerHeartbeat = 50;
+
+Instant next_multiple(Instant now, Duration interval) {
+  return now + interval - now.time_since_epoch() % interval;
+}
+
+bool is_outdated(const Position& signed_slice, const SlicePtr& slice, const SealedPtr& whole) {
+  return !whole || signed_slice.header.slice_hash != slice_hash_of(slice) ||
+         !whole->position.includes(signed_slice.point()) ||
+         whole->position.lineage->latest_jump() != signed_slice.lineage->latest_jump();
+}
+
+}  // namespace
+
+SliceChains::Entry& SliceChains::entry(SliceId id) {
+  Entry& found = entries_[id];
+  found.used = context_.now();
+  lane(found, id, {});
+  return found;
+}
+
+SliceChains::Lane& SliceChains::lane(Entry& entry, SliceId id, Duration pace) {
+  Lane& found = entry.lanes[pace];
+  if (!found.chain)
+    found.chain = std::make_shared<StepChain>(context_, pace, false, [this, id] { events_.changed(id); });
+  return found;
+}
+
+std::shared_ptr<StepChain> SliceChains::chain(SliceId id, Duration pace) {
+  Entry& of_slice = entry(id);
+  Lane& found = lane(of_slice, id, pace);
+  if (!found.target && of_slice.latest()) aim(found, of_slice.latest());
+  return found.chain;
+}
+
+SealedPtr SliceChains::latest(SliceId id) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? nullptr : found->second.latest();
+}
+
+std::optional<Instant> SliceChains::awaited_since(SliceId id) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? std::nullopt : found->second.awaited_since;
+}
+
+bool SliceChains::overdue(SliceId id) const {
+  const auto since = awaited_since(id);
+  return since && context_.now() - *since > context_.tuning.report_interval;
+}
+
+bool SliceChains::awaits_any() const {
+  return std::ranges::any_of(entries_,
+                             [](const auto& each) { return each.second.awaited_since.has_value(); });
+}
+
+void SliceChains::hurry(SliceId id) { entry(id).hurried = true; }
+
+void SliceChains::lift_paces() {
+  for (auto& [id, entry] : entries_) {
+    entry.stale = {};
+    for (auto& [pace, lane] : entry.lanes) lane.due = {};
+  }
+}
+
+void SliceChains::review(const SealedPtr& whole) {
+  const Instant now = context_.now();
+  const Duration keep = context_.id == 0 ? context_.tuning.spool_keep : kRelayKeepsUnused;
+  SignRequest request;
+  unpaced_ = std::ranges::count_if(
+      entries_, [](const auto& each) { return each.second.lanes.begin()->second.followed(); });
+  for (auto& [id, entry] : entries_) {
+    if (!review(entry, context_.slices.find(id), whole)) {
+      entry.awaited_since.reset();
+      entry.hurried = false;
+    } else if (now >= entry.next_request && request.slices.size() < kMaxListItems) {
+      entry.awaited_since = entry.awaited_since.value_or(now);
+      entry.next_request = now + context_.tuning.report_interval;
+      request.slices.push_back(id);
+    }
+  }
+  std::erase_if(entries_, [&](const auto& each) { return now - each.second.used > keep; });
+  limit_holds();
+  if (!request.slices.empty()) events_.request(request);
+}
+
+bool SliceChains::review(Entry& entry, const SlicePtr& slice, const SealedPtr& whole) {
+  const Instant now = context_.now();
+  std::erase_if(entry.lanes,
+                [](const auto& each) { return each.first != Duration() && !each.second.followed(); });
+  bool followed = false;
+  bool due = false;
+  for (auto& [pace, lane] : entry.lanes) {
+    if (lane.target && is_outdated(lane.target->position, slice, whole)) lane.target.reset();
+    // After a checkpoint or a repair the same version has other pages.
+    if (lane.target && lane.target->position.point() == whole->position.point() &&
+        lane.target->snapshot != whole->snapshot)
+      lane.target = std::make_shared<const Sealed>(whole->snapshot, lane.target->position);
+    const bool is_due = !lane.target || now >= lane.due;
+    const bool current = entry.latest() && entry.latest()->position.point() == whole->position.point();
+    if (is_due && current && (!lane.target || lane.target->snapshot != whole->snapshot))
+      aim(lane, entry.latest());
+    lane.chain->advance(lane.target, lane.followed());
+    followed = followed || lane.followed();
+    due = due || (is_due && (lane.followed() || entry.hurried));
+  }
+  if (followed) entry.used = now;
+  if (!slice || !whole) return false;
+  return !entry.latest() ||
+         (entry.latest()->snapshot != whole->snapshot && (due || (!followed && now >= entry.stale)));
+}
+
+void SliceChains::aim(Lane& lane, SealedPtr target) {
+  const FleetTuning& tuning = context_.tuning;
+  const Duration least =
+      std::min(tuning.heartbeat * (1 + unpaced_ / kUnpacedPerHeartbeat), tuning.report_interval);
+  lane.target = std::move(target);
+  lane.due = next_multiple(context_.now(), std::max(lane.chain->pace(), least));
+  lane.chain->lift_pace();
+  lane.chain->advance(lane.target, lane.followed());
+}
+
+void SliceChains::defer_request(SliceId id, Instant until) {
+  const auto found = entries_.find(id);
+  if (found != entries_.end()) found->second.next_request = until;
+}
+
+void SliceChains::take(const std::vector<SealedPtr>& slices) {
+  if (slices.empty()) return;
+  const Instant now = context_.now();
+  const Version version = slices.front()->position.version();
+  if (auto& hold = holds_[version]; !hold) {
+    hold = context_.replica.hold(
+        version, [this, version, &loop = context_.loop] { loop.post([this, version] { let_go(version); }); },
+        true);
+  }
+  for (const SealedPtr& sealed : slices) {
+    const SlicePtr& slice = sealed->position.slice;
+    const auto found = entries_.find(slice->id());
+    if (found == entries_.end() || slice->hash() != slice_hash_of(context_.slices.find(slice->id())))
+      continue;
+    Entry& entry = found->second;
+    if (entry.latest() && entry.latest()->position.version() >= version) continue;
+    entry.stale = next_multiple(now, kReportsUntilStale * context_.tuning.report_interval);
+    entry.hurried = false;
+    entry.awaited_since.reset();
+    entry.next_request = {};
+    // The paced ones first, since a follower that is sent the latest version goes on by its own chain.
+    for (auto& [pace, lane] : entry.lanes | std::views::reverse) {
+      if (pace == Duration() || !lane.target || now >= lane.due) aim(lane, sealed);
+    }
+  }
+}
+
+void SliceChains::limit_holds() {
+  std::map<Version, size_t> users;
+  for (const auto& [id, entry] : entries_) {
+    for (const auto& [pace, lane] : entry.lanes) {
+      if (lane.target) ++users[lane.target->position.version()];
+    }
+  }
+  std::erase_if(holds_, [&](const auto& each) { return !users.contains(each.first); });
+  if (users.size() <= kMostHeldVersions) return;
+  // The slices of two versions meet at the next one.
+  for (int i = 0; i < 2; ++i) {
+    const auto fewest = std::ranges::min_element(users, {}, [](const auto& each) { return each.second; });
+    for (auto& [id, entry] : entries_) {
+      for (auto& [pace, lane] : entry.lanes) {
+        if (lane.target && lane.target->position.version() == fewest->first) {
+          lane.due = {};
+          entry.hurried = true;
+        }
+      }
+    }
+    users.erase(fewest);
+  }
+}
+
+void SliceChains::let_go(Version version) {
+  holds_.erase(version);
+  for (auto& [id, entry] : entries_) {
+    for (auto& [pace, lane] : entry.lanes) {
+      if (lane.target && lane.target->position.version() == version) lane.target.reset();
+    }
+  }
+}
+
+}  // namespace tidemark

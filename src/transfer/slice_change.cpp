@@ -1,0 +1,35 @@
+#include "transfer/slice_change.h"
+
+namespace tidemark {
+namespace {
+
+// The highest possible key below a bound, or with an empty one of all.
+std::string last_key_before(std::string bound) {
+  if (bound.ends_with('\0')) return bound.substr(0, bound.size() - 1);
+  if (!bound.empty()) bound.back() = static_cast<char>(static_cast<uint8_t>(bound.back()) - 1);
+  bound.resize(kMaxKeyBytes, '\xff');
+  return bound;
+}
+
+}  // namespace
+
+// A page at the edge of a kept piece has other bounds in the two trees, though it has no new birth. Floor 0
+// on the piece's lowest and highest possible key makes the encoder open it, and still copy its cells.
+Floors slice_change_floors(const SliceRanges& before, const SliceRanges& after, Geometry geometry,
+                           Version base, const Floors& held, Floors built) {
+  Floors kept;
+  for (const KeyRange& range : after.ranges()) kept.set(range, base);
+  for (const KeyRange& added : after.without(before)) kept.set(added, 0);
+
+  const std::vector<KeyRange> unbuilt = built.ranges_at(0);
+  if (!unbuilt.empty() && unbuilt.back().high.empty()) {
+    for (const KeyRange& range : kept.ranges_at(base)) {
+      if (const auto piece = fit_range(range, geometry.max_key()))
+        built.set({std::max(piece->low + '\0', unbuilt.back().low), last_key_before(piece->high)}, base);
+    }
+  }
+  for (const KeyRange& damaged : held.ranges_at(0)) built.set(damaged, 0);
+  return built;
+}
+
+}  // namespace tidemark
