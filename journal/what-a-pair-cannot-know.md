@@ -1,6 +1,6 @@
 # What a pair cannot know
 
-Three cases where a pair asks more than one would like, and whether a rule could spare the operator.
+Four cases where a pair asks more than one would like, and whether a rule could spare the operator.
 
 ## A takeover on a member whose clone has its seat
 
@@ -47,3 +47,8 @@ Both witnesses are then copies. Last night's backups, put back on both, leave th
 | Wait until an operator vouches for one | Kept. A lone primary asks the same. |
 
 Moving one member at a time needs nobody, since the other vouches for it.
+
+## Followers say `offline` while a pair waits
+
+Its primary feeds them, but may have been replaced. `in_step` could therefore be false, and `catching_up` would promise progress that is not coming. They are placed just as
+below a relay that is cut off. So the state stays, and its reason now names the waiting pair.

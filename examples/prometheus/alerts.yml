@@ -97,6 +97,12 @@ groups:
         annotations:
           summary: "{{ $labels.group }} takes no commits without {{ $labels.member }}. Start it, or run tidemark takeover on one other member."
 
+      - alert: TidemarkCommitsWait
+        expr: avg_over_time(tidemark_group_commit_wait_seconds[5m]) > 2
+        labels: { severity: warning }
+        annotations:
+          summary: "Commits of {{ $labels.group }} wait seconds for a standby. Run tidemark status to see which, and check its link and disk."
+
       - alert: TidemarkPrimaryAlone
         expr: tidemark_group_alone == 1
         for: 10m

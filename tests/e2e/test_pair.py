@@ -207,7 +207,9 @@ def test_a_pair_says_for_whom_it_waits_and_what_to_do(lab):
     lab.run("takeover", primary.address)
     assert "ALONE" in lab.run("status", primary.address).stdout
     assert seats(primary) == {primary.name: "confirmed", standby.name: "pending"}
-    assert 'tidemark_group_alone{group="north"} 1' in fetch(primary, "/metrics").body.decode()
+    metrics = fetch(primary, "/metrics").body.decode()
+    assert 'tidemark_group_alone{group="north"} 1' in metrics
+    assert 'tidemark_group_commit_wait_seconds{group="north"} ' in metrics
     standby.process.send_signal(signal.SIGCONT)
     pair.wait_whole()
     assert not primary.status()["group"]["alone"] and b"etcd" not in fetch(primary, "/metrics").body

@@ -59,6 +59,8 @@ tests:
       - { series: 'tidemark_group_members{group="pair"}', values: 2+0x70 }
       - { series: 'tidemark_group_waits_for{group="bad", member="c"}', values: 1+0x70 }
       - { series: 'tidemark_group_waits_for{group="good", member="a"}', values: 1+0x70 }
+      - { series: 'tidemark_group_commit_wait_seconds{group="bad"}', values: 3+0x70 }
+      - { series: 'tidemark_group_commit_wait_seconds{group="good"}', values: 0+0x63 5 0+0x5 }
       - { series: 'tidemark_group_alone{group="bad"}', values: 1+0x70 }
       - { series: 'tidemark_group_alone{group="pair"}', values: 0+0x60 1+0x9 }
       - { series: 'tidemark_group_etcd_up{group="bad"}', values: 0+0x70 }
@@ -73,6 +75,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidemarkGroupHasNoPrimary", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkGroupWaits", group="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkCommitsWait", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkPrimaryAlone", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkMemberMissing", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkGroupTooSmall", group="bad"}', value: 1 }

@@ -223,6 +223,18 @@ TEST_F(Takeover, IsRefusedOnAStandbyThatHasSaidThatItStops) {
   EXPECT_THAT(refusal(standby, false), HasSubstr("is stopping"));
 }
 
+TEST_F(Takeover, IsAwaitedByAFollowerThatSaysWhy) {
+  settings.followers = 1;
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  region.stop(*region.standbys().front(), Stop::kKill);
+  region.run_for(10s);
+  EXPECT_THAT(region.followers.front().status().state_reason, HasSubstr("a pair waits"));
+  ASSERT_TRUE(take_over(primary));
+  region.run_for(5s);
+  EXPECT_EQ(region.followers.front().status().state, NodeState::kInStep);
+}
+
 TEST_F(Takeover, FailsWhereItCannotMakeRoomForPuts) {
   settings.members = 3;
   Region& region = begin();

@@ -39,8 +39,12 @@ std::pair<NodeState, std::string> state_and_reason(const NodeStatus& status, con
     return {NodeState::kLoading, held_up(explained ? own + "; " + link.trouble : own)};
   }
   if (link.source.empty()) return {NodeState::kOffline, held_up(link.trouble)};
-  if (context.now() > link.hears_primary_until && link.transfer.kind == TransferKind::kNone)
-    return {NodeState::kOffline, fmt::format("its source, {}, has no word from the primary", link.source)};
+  if (context.now() > link.hears_primary_until && link.transfer.kind == TransferKind::kNone) {
+    const Bytes lack =
+        link.depth == 1 ? "gives no proof that it is still the primary, as when a pair waits for its standby"
+                        : "has no word from the primary";
+    return {NodeState::kOffline, fmt::format("its source, {}, {}", link.source, lack)};
+  }
   if (known && link.current_at && from_millis(status.lag_ms) < context.tuning.in_step_lag + link.pace)
     return {NodeState::kInStep, own.empty() ? link.ration.reason() : own};
   return {NodeState::kCatchingUp, held_up(own)};

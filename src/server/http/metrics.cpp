@@ -181,6 +181,8 @@ void add_group(Exposition& out, const NodeStatus& node, const GroupStatus& group
   figure("group_has_majority", "gauge", group.has_majority ? 1 : 0,
          "1 if this member is or hears a working primary.");
   figure("group_alone", "gauge", group.alone ? 1 : 0, "1 on a primary that commits alone after a takeover.");
+  out.family("group_commit_wait_seconds", "gauge", "How long the oldest commit has waited for a quorum.");
+  out.sample(of_group, seconds(group.commit_wait_ms));
   if (group.has_coordinator) {
     figure("group_etcd_up", "gauge", group.coordinator_trouble.empty() ? 1 : 0,
            "1 if etcd took a write when last asked.");

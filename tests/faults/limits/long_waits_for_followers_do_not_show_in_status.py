@@ -38,7 +38,9 @@ late = told = 0
 for _ in range(100):
     if time.time() - made[-1] > 3:
         late += 1
-        told += bool(site.first.status()["state_reason"])
+        status = site.first.status()
+        in_figures = status["group"]["commit_wait_ms"] > 2000 or not status["group"]["has_majority"]
+        told += bool(status["state_reason"]) and in_figures
     time.sleep(0.2)
 print(f"{len(made) - 1} of {len(sent)} commits were acknowledged; log: {site.first.tail(1)}")
 finish(
