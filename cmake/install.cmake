@@ -11,21 +11,22 @@ install(FILES ${PROJECT_BINARY_DIR}/TidemarkConfigVersion.cmake DESTINATION lib/
 install(DIRECTORY docs examples journal DESTINATION share/doc/tidemark
   PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/tidemark)
-install(FILES packaging/primary.toml packaging/follower.toml packaging/followers.toml DESTINATION share/tidemark)
+install(FILES packaging/primary.toml packaging/follower.toml packaging/followers.toml packaging/archive.toml
+  DESTINATION share/tidemark)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME tidemark.conf)
 install(FILES packaging/modules-load.conf DESTINATION lib/modules-load.d RENAME tidemark.conf)
 install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME tidemark.conf)
 # The units name the program's path, which is known only when installing.
 install(CODE "
   set(prefix \${CMAKE_INSTALL_PREFIX})
-  foreach(role primary follower followers)
+  foreach(role primary follower followers archive)
     set(unit \"${PROJECT_BINARY_DIR}/tidemark-\${role}.service\")
     configure_file(\"${PROJECT_SOURCE_DIR}/packaging/tidemark.service.in\" \${unit} @ONLY)
     file(INSTALL \${unit} DESTINATION \${prefix}/lib/systemd/system)
   endforeach()")
 # Only the package writes to /etc, because only it can keep an operator's edits.
-install(FILES packaging/primary.toml packaging/follower.toml packaging/followers.toml DESTINATION /etc/tidemark
-  COMPONENT configuration EXCLUDE_FROM_ALL)
+install(FILES packaging/primary.toml packaging/follower.toml packaging/followers.toml packaging/archive.toml
+  DESTINATION /etc/tidemark COMPONENT configuration EXCLUDE_FROM_ALL)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME tidemark)

@@ -251,6 +251,9 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--shifts", &Options::shifts, "Churn to follow it; a week is 28")
       .with_given_nodes();
   add("import", "Import of an unsorted and a sorted file, and export", import_and_export, {});
+  add("archive", "An archive under load: its age, its room, its cost to commits, and restores", keep_archive,
+      {.seconds = 600})
+      .with_seconds();
   add("requests", "Ranges, conditions, large values, restarts, backup, restore, verify and a purge",
       other_requests, {})
       .with_seconds();

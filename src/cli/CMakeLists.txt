@@ -14,4 +14,4 @@ add_dependencies(tidemark tidemark-bench)
 target_compile_definitions(tidemark PRIVATE TIDEMARK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tidemark PRIVATE
   tidemark_client tidemark_etcd tidemark_server tidemark_text tidemark_net tidemark_node spdlog::spdlog
-  tidemark_local_store tidemark_records CLI11::CLI11 Boost::headers tomlplusplus::tomlplusplus)
+  tidemark_archive tidemark_local_store tidemark_records CLI11::CLI11 Boost::headers tomlplusplus::tomlplusplus)

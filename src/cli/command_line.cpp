@@ -276,13 +276,36 @@ void add_loss_options(App& app, SuccessionCommand& command) {
            "Where followers call (default: where DIR's node last listened)");
 }
 
+Option* add_when(App& app, const std::string& name, std::optional<std::string>& when,
+                 const std::string& help) {
+  return app
+      .add_option_function<std::string>(
+          name, [&when](const std::string& text) { when = text; },
+          help + ": a version, a time in RFC 3339, or a time ago such as 20m")
+      ->type_name("WHEN");
+}
+
+void add_archive_command(App& root) {
+  auto [app, command] = add_command(root, "archive", run_archive,
+                                    "Keep a directory from which any recent moment can be restored",
+                                    "tidemark archive 127.0.0.1:7379 /srv/archive\ntidemark archive "
+                                    "hq1:7379,hq2:7379 /srv/archive --keep 90d --http 127.0.0.1:7390");
+  add_remote(app, command.remote);
+  app.get_option("address")->description(
+      "The client address of a node that holds everything, or several with commas");
+  add_path(app, "archive", "ARCHIVE", command.directory, "The directory to keep")->required();
+  add_time(app, "--every", command.every, "The time between points");
+  add_time(app, "--keep", command.keep, "How far back points go: all for a day, then hourly ones");
+  add_text(app, "--http", "ADDR", command.http, "Where to serve /metrics");
+}
+
 void add_recovery_commands(App& root) {
   {
     auto [app, local] =
-        add_command(root, "verify", run_verify, "Check every page of a stopped node, or of a backup",
+        add_command(root, "verify", run_verify, "Check a stopped node, a backup or an archive",
                     "tidemark verify /srv/freight\ntidemark verify /media/usb/freight.backup");
     add_local(app, local);
-    app.get_option("dir")->description("The data directory, or a backup file");
+    app.get_option("dir")->description("The data directory, a backup file or an archive");
   }
   {
     auto [app, local] =
@@ -302,7 +325,9 @@ void add_recovery_commands(App& root) {
         root, "restore", run_restore, "Put a stopped node back to a backup, or accept its copied data",
         "tidemark restore /srv/copy --from /media/usb/freight.backup\ntidemark restore /srv/copy");
     add_local(app, command.local);
-    add_path(app, "--from", "FILE", command.from, "A backup; without one, what DIR holds is accepted");
+    Option* from = add_path(app, "--from", "FILE", command.from,
+                            "A backup or an archive; without one, what DIR holds is accepted");
+    add_when(app, "--at", command.at, "The archive's point, if not the newest")->needs(from);
     add_loss_options(app, command);
     app.add_flag("--accept-damage", command.accept_damage, "Accept DIR although some pages cannot be read");
   }
@@ -465,10 +490,15 @@ void add_data_commands(App& root) {
   }
   {
     auto [app, command] = add_command(
-        root, "diff", run_diff, "Write the records whose import puts a key range back as in a backup",
-        "tidemark diff 127.0.0.1:7379 freight.backup --start tariff/ --end tariff0 --output undo.jsonl");
+        root, "diff", run_diff, "Write the records whose import puts a key range back as it was",
+        "tidemark diff 127.0.0.1:7379 freight.backup --start tariff/ --end tariff0 --output undo.jsonl\n"
+        "tidemark diff 127.0.0.1:7379 /srv/archive --at 20m --until 18m --start tariff/ --end tariff0");
     add_remote(app, command.remote);
-    add_path(app, "backup", "BACKUP", command.backup, "A file from 'tidemark backup'")->required();
+    add_path(app, "backup", "BACKUP", command.backup, "A backup or an archive")->required();
+    Option* at = add_when(app, "--at", command.at, "The archive's point, if not the newest");
+    add_when(app, "--until", command.until, "Undo only the writes up to this point")->needs(at);
+    add_path(app, "--temp-dir", "DIR", command.temp_directory,
+             "Where to rebuild the archive's point (default $TMPDIR, else /var/tmp)");
     add_path(app, "-o,--output", "FILE", command.output, "The JSON Lines to write (default standard output)");
     add_text(app, "--start", "KEY", command.start, "The first key to include");
     add_text(app, "--end", "KEY", command.end, "The first key to leave out");
@@ -485,6 +515,7 @@ int run_command_line(int argc, const char* const* argv) {
   root.failure_message(failure_message);
   add_node_commands(root);
   add_recovery_commands(root);
+  add_archive_command(root);
   add_give_up_command(root);
   add_token_commands(root);
   add_forget_commands(root);

@@ -102,6 +102,7 @@ struct SuccessionCommand {
 
 struct RestoreCommand : SuccessionCommand {
   Path from;  // empty to accept what the directory holds
+  std::optional<std::string> at;
   bool accept_damage = false;
 };
 
@@ -184,6 +185,17 @@ struct DiffCommand {
   Path output = "-";
   std::string start;
   std::string end;
+  std::optional<std::string> at;
+  std::optional<std::string> until;
+  Path temp_directory;  // empty for the default
+};
+
+struct ArchiveCommand {
+  Remote remote{.timeout = std::chrono::seconds(15)};
+  Path directory;
+  Duration every = std::chrono::seconds(10);
+  std::chrono::milliseconds keep = std::chrono::days(30);
+  std::string http;
 };
 
 void run_init(const InitCommand& command);
@@ -195,6 +207,7 @@ void run_status(const StatusCommand& command);
 void run_verify(const Local& local);
 void run_compact(const Local& local);
 void run_backup(const FileCommand& command);
+void run_archive(const ArchiveCommand& command);
 void run_restore(const RestoreCommand& command);
 void run_promote(const PromoteCommand& command);
 void run_forget_follower(const ForgetCommand& command);

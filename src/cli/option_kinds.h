@@ -44,6 +44,7 @@ inline Option* add_quantity(App& app, const std::string& name, const std::map<st
 
 inline std::string as_typed(Duration time) {
   using namespace std::chrono_literals;
+  if (time % 24h == 0s) return fmt::format("{}d", time / 24h);
   if (time % 1h == 0s) return fmt::format("{}h", time / 1h);
   if (time % 1min == 0s) return fmt::format("{}m", time / 1min);
   return time % 1s == 0s ? fmt::format("{}s", time / 1s) : fmt::format("{}ms", time / 1ms);
@@ -54,8 +55,9 @@ Option* add_time(App& app, const std::string& name, T& time, const std::string& 
   const auto set = [&time](double nanoseconds) {
     time = std::chrono::ceil<T>(std::chrono::nanoseconds(std::llround(nanoseconds)));
   };
-  return add_quantity(app, name, {{"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}}, set,
-                      time == T{} ? help : fmt::format("{} (default {})", help, as_typed(time)),
+  return add_quantity(app, name,
+                      {{"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}, {"d", 86400e9}},
+                      set, time == T{} ? help : fmt::format("{} (default {})", help, as_typed(time)),
                       "a time, such as 250ms, 10s, 5m or 1h")
       ->type_name("TIME");
 }

@@ -241,7 +241,7 @@ void dissolve_group(Environment environment, const ReplicaOptions& options) {
 }
 
 Restored restore_member(Environment environment, const ReplicaOptions& options,
-                        const std::optional<Path>& backup, const RestoreProgress& progress,
+                        const std::optional<BackupSource>& backup, const RestoreProgress& progress,
                         const RestoreChecks& checks) {
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
   SyncedLog log(environment, options);

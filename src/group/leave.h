@@ -14,7 +14,7 @@ void dissolve_group(Environment environment, const ReplicaOptions& options);
 // after a refusal it is the member that it was. After an interruption it is that too, or the restore can be
 // repeated.
 Restored restore_member(Environment environment, const ReplicaOptions& options,
-                        const std::optional<Path>& backup = {}, const RestoreProgress& progress = {},
+                        const std::optional<BackupSource>& backup = {}, const RestoreProgress& progress = {},
                         const RestoreChecks& checks = {});
 
 // What a stopped member has, to compare with its followers.

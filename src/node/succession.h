@@ -23,7 +23,7 @@ struct SuccessionOptions {
   bool abandon = false;            // go on whatever is shown
   std::function<void(uint64_t bytes)> fetched;
   // For a restore.
-  std::optional<Path> backup;
+  std::optional<BackupSource> backup;
   bool accept_damage = false;
   RestoreProgress verified;
 };

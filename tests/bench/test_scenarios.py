@@ -34,6 +34,7 @@ def test_a_follower_comes_back_by_delta(lab, away):
         (("commits", "--seconds", 0.5, "--clients", 8, "--workload", "long-keys"), "per_second"),
         (("reads", "--seconds", 0.5, "--clients", 8, "--workload", "purge"), "per_second"),
         (("import", "--workload", "uniform"), "unsorted_mb_s"),
+        (("archive", "--seconds", 1), "restore_ratio"),
         (("neighbours", "--seconds", 0.2, "--clients", 1), "cold_p99_ms"),
         (("load", "--shifts", 1, "--workload", "large-values"), "size_after_churn"),
         (("fleet", "--followers=3", "--returning=1", "--seconds=1", "--hold=0"), "ship.snapshots"),

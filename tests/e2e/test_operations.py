@@ -188,11 +188,14 @@ def test_bringing_back_abandoned_commits(lab, primary, steps):
 
 @pytest.mark.sanitized
 @procedure("Undo a bad batch")
-def test_undoing_a_bad_batch(lab, primary, follower, steps):
+@pytest.mark.parametrize("source", ["archive", "backup"])
+def test_undoing_a_bad_batch(lab, primary, follower, steps, source):
     tariffs = {b"tariff/%05d" % i: b"%d" % i for i in range(1, 25_000)}
     tariffs |= {b"tariff/large%d" % i: os.urandom(300_000) for i in range(8)} | {b"tariff/\xff": b""}
     primary.put(tariffs | {b"tariff": b"old", b"tariff0": b"old"})
     lab.run("backup", primary.address, "freight.backup")
+    archiver = lab.archiver(primary)
+    good = archiver.reach(primary.version())
     primary.call("COMMIT", "DELRANGE", "tariff/00500", "tariff/00600", "DEL", b"tariff/\xff")
     primary.put(dict.fromkeys([b"tariff/", b"tariff/20000", b"tariff/large3", b"tariff/\xff\xff"], "bad"))
     bookings = records(2000) | {b"tariff": b"new", b"tariff0": b"new"}
@@ -200,7 +203,13 @@ def test_undoing_a_bad_batch(lab, primary, follower, steps):
     snapshots = follower.info()["snapshots_applied"]
 
     restore_id = follower.restore_id()
-    printed = follow(lab, steps, {"primary": primary}, START="tariff/", END="tariff0")
+    if source == "archive":
+        window = {"ARCHIVE": archiver.directory, "BEFORE": str(good), "AFTER": "0s"}
+        printed = follow(lab, steps, {"primary": primary}, START="tariff/", END="tariff0", **window)
+    else:
+        words = ("freight.backup", "--start", "tariff/", "--end", "tariff0", "--output", "undo.jsonl")
+        printed = lab.run("diff", primary.address, *words).stderr
+        lab.run("import", primary.address, "undo.jsonl")
     assert "2 records to change back, 101 to put back and 2 to delete" in printed
     follower.wait_version(primary.version())
     assert follower.contents() == tariffs | bookings

@@ -5,7 +5,7 @@ endif()
 file(GLOB sources CONFIGURE_DEPENDS targets/*.cpp)
 add_library(tidemark_fuzz_targets OBJECT ${sources})
 target_link_libraries(tidemark_fuzz_targets PUBLIC
-  tidemark_sim tidemark_server tidemark_resp tidemark_records tidemark_etcd)
+  tidemark_sim tidemark_server tidemark_resp tidemark_records tidemark_etcd tidemark_archive)
 target_compile_definitions(tidemark_fuzz_targets PRIVATE TIDEMARK_GOLDEN="${PROJECT_SOURCE_DIR}/tests/golden")
 target_link_options(tidemark_fuzz_targets PUBLIC LINKER:--wrap=crc32_iscsi)
 

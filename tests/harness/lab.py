@@ -6,6 +6,7 @@ from pathlib import Path
 
 from history.etcd import Etcd
 
+from .archiver import Archiver
 from .group import Group, Pair
 from .node import Node, free_address, release_addresses
 from .programs import run_program
@@ -112,6 +113,10 @@ class Lab:
         node = self.add("follower", name, options, http, client_options)
         node.fleet_address = free_address() if relay else None
         return node.start() if start else node
+
+    def archiver(self, source, *options):
+        self.nodes.append(Archiver(BINARY, self.directory / "archive", source.address, options))
+        return self.nodes[-1].start()
 
     def add(self, role, name, options, http, client_options):
         node = Node(BINARY, role, self.directory / name, options, client_options)

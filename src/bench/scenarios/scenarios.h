@@ -15,6 +15,7 @@ void point_reads(Rig& rig);
 void neighbours(Rig& rig);
 void bulk_load(Rig& rig);
 void import_and_export(Rig& rig);
+void keep_archive(Rig& rig);
 void other_requests(Rig& rig);
 void fleet(Rig& rig);
 void takeover(Rig& rig);

@@ -68,11 +68,11 @@ void BulkWriter::send(const ImportNote& reached) {
   client.flush();
 }
 
-void BulkWriter::finish(const ImportNote& reached) {
+void BulkWriter::finish(const ImportNote& reached, Version made) {
   send(reached);
   const std::lock_guard lock(pipeline_mutex_);
   take_replies(0);
-  advance_note(reached, done_.version);
+  advance_note(reached, std::max(done_.version, made));
 }
 
 ImportNote BulkWriter::stop() {

@@ -26,8 +26,8 @@ class BulkWriter {
   bool put(Bytes key, std::optional<Bytes> value);
   // Commits the records so far. The note becomes `reached` once the primary has them.
   void send(const ImportNote& reached);
-  // As send(), and waits for that.
-  void finish(const ImportNote& reached);
+  // As send(), and waits for that. `made` is the version of any commit that the caller has made itself.
+  void finish(const ImportNote& reached, Version made = 0);
   // The last call, after a failure too. Returns the note, saved.
   ImportNote stop();
 

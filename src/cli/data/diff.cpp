@@ -1,101 +1,27 @@
-// Merges a backup's records with a running node's, both in key order, and writes what would turn the node's
-// into the backup's. Each key stands alone, so the node's are read as they are, with no pin.
+// Writes the records whose import undoes changes to a running node: all since a backup or a point of an
+// archive, or those between two points.
 #include <thread>
 
+#include "cli/archive/reading.h"
+#include "cli/data/live_keys.h"
+#include "cli/data/undo_file.h"
 #include "cli/remote/connect.h"
-#include "cli/remote/lasting_client.h"
-#include "cli/shell/files.h"
 #include "cli/shell/progress.h"
+#include "cli/shell/text.h"
 #include "replica/offline/backup_file.h"
+#include "replica/offline/scratch_store.h"
+#include "store/tree/cell_diff.h"
 
 namespace tidemark::cli {
 namespace {
 
-constexpr Bytes kKeysPerRequest = "10000";
+using namespace std::chrono_literals;
 
-class LiveRecords {
- public:
-  LiveRecords(LastingClient& client, const KeyRange& range) : client_(client), rest_(range) {}
-
-  // Null after the last.
-  const std::pair<std::string, std::string>* front() {
-    if (next_ == fetched_.size() && more_) fetch();
-    return next_ < fetched_.size() ? &fetched_[next_] : nullptr;
-  }
-  void pop() { ++next_; }
-
- private:
-  void fetch() {
-    const resp::Reply& reply = client_.call({"RANGE", rest_.low, rest_.high, "LIMIT", kKeysPerRequest});
-    const auto& words = reply.elements.at(2).elements;
-    fetched_.clear();
-    next_ = 0;
-    for (size_t i = 0; i + 1 < words.size(); i += 2) fetched_.emplace_back(words[i].text, words[i + 1].text);
-    more_ = reply.elements.at(3).integer != 0;
-    if (more_) rest_.low = fetched_.at(fetched_.size() - 1).first + '\0';
-  }
-
-  LastingClient& client_;
-  KeyRange rest_;
-  std::vector<std::pair<std::string, std::string>> fetched_;
-  size_t next_ = 0;
-  bool more_ = true;
-};
-
-class Differences {
- public:
-  Differences(LastingClient& client, const KeyRange& range, const Path& output)
-      : live_(client, range), output_(output) {}
-
-  // For each of the backup's records in the range, in order.
-  void take(Bytes key, Bytes value) {
-    delete_before(key);
-    const auto* now = live_.front();
-    const bool present = now != nullptr && now->first == key;
-    if (!present || now->second != value) {
-      append_json_record(line_, key, value);
-      end_line();
-      ++(present ? changed_ : missing_);
-    }
-    if (present) live_.pop();
-  }
-
-  // Returns the outcome, in words.
-  std::string finish() {
-    delete_before(std::nullopt);
-    output_.finish();
-    return fmt::format("{} records to change back, {} to put back and {} to delete", changed_, missing_,
-                       added_);
-  }
-  [[nodiscard]] uint64_t bytes() const { return output_.size(); }
-
- private:
-  void delete_before(std::optional<Bytes> key) {
-    for (const auto* now = live_.front(); now != nullptr && (!key || now->first < *key);
-         now = live_.front()) {
-      append_json_deletion(line_, now->first);
-      end_line();
-      ++added_;
-      live_.pop();
-    }
-  }
-
-  void end_line() {
-    output_.write(line_ += '\n');
-    line_.clear();
-  }
-
-  LiveRecords live_;
-  OutputFile output_;
-  std::string line_;
-  uint64_t changed_ = 0;
-  uint64_t missing_ = 0;
-  uint64_t added_ = 0;
-};
+constexpr size_t kScratchCacheBytes = size_t{64} << 20;
+constexpr Duration kPatienceForPoint = 15s;
 
 // The file is for the primary, so it must not leave out commits that a follower has yet to get.
 void await_earlier_commits(LastingClient& client, const std::string& address) {
-  using namespace std::chrono_literals;
   const auto began = std::chrono::steady_clock::now();
   for (auto waited = 0ms; waited < 3s; std::this_thread::sleep_for(100ms)) {
     waited = std::chrono::floor<std::chrono::milliseconds>(std::chrono::steady_clock::now() - began);
@@ -107,35 +33,159 @@ void await_earlier_commits(LastingClient& client, const std::string& address) {
        address);
 }
 
+class Diff {
+ public:
+  Diff(const DiffCommand& command, LastingClient& client, std::string database)
+      : command_(command), client_(client), database_(std::move(database)) {}
+
+  void run() {
+    BackupFile first = open(choose_backup(command_.backup, command_.at));
+    if (command_.until) return undo_window(first);
+    await_earlier_commits(client_, command_.remote.address);
+    if (from_archive_) {
+      const SnapshotPtr then = rebuild(first);
+      undo_all([&](const Visitor& take) { then->scan(range_, Direction::kForward, take); });
+    } else {
+      undo_all([&](const Visitor& take) { first.verify(environment_, temp_directory_, take); });
+    }
+    const std::string outcome = file_.finish();
+    progress_.finish(fmt::format("Against version {}: {}", first.position().version(), outcome),
+                     file_.bytes());
+  }
+
+ private:
+  BackupFile open(const BackupSource& source) {
+    BackupFile backup(
+        environment_.disk, source, system_spare_threads(),
+        [this](uint64_t done, uint64_t total) { progress_.update(done, static_cast<double>(done) / total); });
+    if (const std::string own = to_hex(bytes_of(database_id_of(backup.key()))); own != database_) {
+      fail(Code::kInvalid, "{} is of database {}, and the node of database {}", command_.backup.string(), own,
+           database_);
+    }
+    return backup;
+  }
+
+  // A later point shares the pages of the one before.
+  SnapshotPtr rebuild(BackupFile& point) {
+    if (!scratch_) {
+      scratch_.emplace(
+          environment_, temp_directory_, Geometry{point.position().header.page_size},
+          StoreOptions{.cache_bytes = kScratchCacheBytes, .spare_threads = system_spare_threads()});
+    }
+    Store& store = scratch_->store();
+    return store.finish_staging({point.stage_into(store), {.version = point.position().version()}});
+  }
+
+  // Merges the records that `scan` gives with the node's.
+  void undo_all(const std::function<void(const Visitor&)>& scan) {
+    LiveRecords live(client_, range_);
+    const auto delete_before = [&](std::optional<Bytes> key) {
+      for (const auto* now = live.front(); now != nullptr && (!key || now->first < *key);
+           now = live.front()) {
+        file_.add(now->first, std::nullopt, now->second);
+        live.pop();
+      }
+    };
+    scan([&](Bytes key, Bytes value) {
+      if (!range_.contains(key)) return true;
+      delete_before(key);
+      const auto* next = live.front();
+      const RecordValue now =
+          next != nullptr && next->first == key ? RecordValue(next->second) : std::nullopt;
+      if (now != value) file_.add(key, value, now);
+      if (now) live.pop();
+      return true;
+    });
+    delete_before(std::nullopt);
+  }
+
+  void undo_window(BackupFile& first) {
+    BackupFile last = open(end_of_window());
+    const Version from = first.position().version();
+    const Version until = last.position().version();
+    if (until < from) fail(Code::kInvalid, "--until must come after --at");
+    if (!last.position().includes(first.position().point()))
+      fail(Code::kInvalid, "a restore or promotion before --until has abandoned version {}", from);
+    await_earlier_commits(client_, command_.remote.address);
+    client_.call({"WAITVERSION", fmt::to_string(until), "3000"});  // fails if it was abandoned
+    say(
+        fmt::format("This undoes every write in that range and window, whoever made it: after version {}, up "
+                    "to version {}.\n",
+                    from, until));
+
+    const SnapshotPtr before = rebuild(first);
+    const SnapshotPtr after = rebuild(last);
+    const uint64_t left = undo_between(*before, *after);
+    const std::string outcome = file_.finish();
+    progress_.finish(
+        fmt::format("Against version {}: {}; {} written since are left alone", from, outcome, left),
+        file_.bytes());
+  }
+
+  // The archive may need a moment to get there.
+  BackupSource end_of_window() {
+    const archive::When when = parse_when(command_.until.value_or(""));
+    const auto current = static_cast<Version>(client_.call({"VERSION"}).elements.at(0).integer);
+    for (const Instant end = Instant::clock::now() + kPatienceForPoint; Instant::clock::now() < end;
+         std::this_thread::sleep_for(200ms)) {
+      const archive::Points points = archive::read_points(environment_.disk, command_.backup);
+      const archive::ArchivePoint* point = archive::point_covering(points, when);
+      if (point == nullptr) point = archive::point_covering(points, {true, current});
+      if (point == nullptr) continue;
+      say(fmt::format("The window ends with its point at {}.\n", describe(*point)));
+      return archive::source_of(environment_.disk, command_.backup, points, point->id);
+    }
+    fail(Code::kInvalid, "{} ends before --until; is 'tidemark archive' running?", command_.backup.string());
+  }
+
+  // Returns how many keys it left out.
+  uint64_t undo_between(const Snapshot& before, const Snapshot& after) {
+    LaterWrites later(client_, after.version(), range_.high);
+    const auto value_of = [&](const Cell* cell, std::string& buffer) {
+      return cell != nullptr ? RecordValue(after.pages().value(*cell, buffer, Access::kOnce)) : std::nullopt;
+    };
+    std::string old_buffer;
+    std::string new_buffer;
+    uint64_t left = 0;
+    const auto take = [&](const Cell* old_cell, const Cell* new_cell) {
+      const std::string key = (old_cell != nullptr ? old_cell : new_cell)->key.str();
+      if (!range_.contains(key)) return;
+      const RecordValue wanted = value_of(old_cell, old_buffer);
+      const RecordValue written = value_of(new_cell, new_buffer);
+      if (wanted == written) return;
+      if (!later.touch(key, written.has_value())) return file_.add(key, wanted, written);
+      ++left;
+    };
+    if (diff_cells(after.pages(), before.root(), after.root(), take) > 0)
+      fail(Code::kCorrupt, "the temporary copy in {} is damaged; check that disk", temp_directory_.string());
+    return left;
+  }
+
+  const DiffCommand& command_;
+  LastingClient& client_;
+  const std::string database_;
+  const Environment environment_ = system_environment();
+  const KeyRange range_{command_.start, command_.end};
+  const Path temp_directory_ = temp_directory_or_default(command_.temp_directory);
+  const bool from_archive_ = is_archive(command_.backup);
+  UndoFile file_{command_.output, from_archive_};
+  Progress progress_{"Comparing"};
+  std::optional<ScratchStore> scratch_;
+};
+
 }  // namespace
 
 void run_diff(const DiffCommand& command) {
   const KeyRange range{command.start, command.end};
   if (!range.high.empty() && range.high <= range.low) fail(Code::kInvalid, "--end must come after --start");
+  if (command.until && range == KeyRange())
+    fail(Code::kInvalid, "--until needs --start or --end, since it undoes every write in its range");
   LastingClient client(command.remote.address, client_options(command.remote),
                        LastingClient::Connect(connect_to_primary));
   client.follow_the_primary();
   // By a call, so that the client knows from here on that a switchover is worth waiting for.
   const std::string database = Client::parse_info(client.call({"INFO"}).text)["database_id"];
-  const Environment environment = system_environment();
-  Progress progress("Comparing");
-  BackupFile backup(
-      environment.disk, command.backup, system_spare_threads(),
-      [&](uint64_t done, uint64_t total) { progress.update(done, static_cast<double>(done) / total); });
-  if (const std::string own = to_hex(bytes_of(database_id_of(backup.key()))); own != database) {
-    fail(Code::kInvalid, "{} is of database {}, and the node of database {}", command.backup.string(), own,
-         database);
-  }
-
-  await_earlier_commits(client, command.remote.address);
-  Differences differences(client, range, command.output);
-  backup.verify(environment, temp_directory_or_default({}), [&](Bytes key, Bytes value) {
-    if (range.contains(key)) differences.take(key, value);
-    return true;
-  });
-  const std::string outcome = differences.finish();
-  progress.finish(fmt::format("Against version {}: {}", backup.position().version(), outcome),
-                  differences.bytes());
+  Diff(command, client, database).run();
 }
 
 }  // namespace tidemark::cli

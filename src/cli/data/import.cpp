@@ -2,6 +2,7 @@
 // rest are sorted first, because a tree takes ascending keys several times faster and leaves its pages full.
 // Repeating a stretch of the work gives the same result, so the resume note may trail what was committed.
 #include "cli/data/bulk_writer.h"
+#include "cli/data/guarded_writer.h"
 #include "cli/data/import_attempt.h"
 #include "cli/data/import_slot.h"
 #include "cli/data/record_sorter.h"
@@ -50,9 +51,11 @@ class Importer {
     }
     const Version version = writer_->stop().version;
     const uint64_t skipped = earlier_.committed.records;
-    std::string outcome = fmt::format("Imported {} records", read_.records - skipped);
+    std::string outcome = fmt::format("Imported {} records", read_.records - skipped - guarded_->skipped());
     if (skipped > 0) outcome += fmt::format(" after the {} already in", skipped);
-    if (read_.records > 0) outcome += fmt::format(", up to version {}", version);
+    if (version > 0) outcome += fmt::format(", up to version {}", version);
+    if (guarded_->skipped() > 0)
+      outcome += fmt::format(", and skipped {} that had changed", guarded_->skipped());
     progress_.finish(outcome, file_.bytes_read());
   }
 
@@ -81,6 +84,7 @@ class Importer {
     }
     for (const OpenCommits& commits : slot_->open_commits()) shut_out(*primary_, commits);
     writer_.emplace(*primary_, slot_->path(), earlier_);
+    guarded_.emplace(*primary_);
     if (attempt_) attempt_->withdraw();
   }
 
@@ -98,7 +102,9 @@ class Importer {
   void read_and_commit() {
     std::exception_ptr bad_input;
     try {
-      const RecordSink sink = [this](Bytes key, RecordValue value) { take(key, value); };
+      const RecordSink sink = [this](Bytes key, RecordValue value, const Guard& guard) {
+        take(key, value, guard);
+      };
       if (command_.key_column.empty()) {
         choose_format(command_.format, command_.file).read(file_, sink);
       } else {
@@ -117,12 +123,14 @@ class Importer {
       fail_changed_input();
     }
     // Everything before a bad line goes in, so that the outcome does not depend on where commits were cut.
-    if (sorter_) commit_sorted();
+    commit_guarded(read_);
+    if (sorter_) commit_sorted(read_);
     writer_->finish({.committed = read_, .finished = !bad_input});
     if (bad_input) std::rethrow_exception(bad_input);
   }
 
-  void take(Bytes key, RecordValue value) {
+  void take(Bytes key, RecordValue value, const Guard& guard) {
+    if (guard) check_sizes(key, guard->value_or(""));
     check_sizes(key, value.value_or(""));
     is_taking_ = true;
     const RecordPrefix before = read_;
@@ -132,18 +140,34 @@ class Importer {
       if (read_.records == known.records && read_ != known) fail_changed_input();
     }
     if (read_.records > earlier_.committed.records) {
-      const bool was_sorted = read_.records <= earlier_.sorted.records;
-      if (!sorter_ && (was_sorted || (command_.sort && key < last_key_))) start_sorting(before);
-      if (!sorter_) {
-        last_key_ = key;
-        if (writer_->put(key, value)) writer_->send({.committed = read_});
-      } else if (!was_sorted || key > earlier_.last_sorted_key) {
-        with_advice(kSortAdvice, [&] { sorter_->add(key, value); });
-      }
+      guard ? take_guarded(key, value, *guard, before) : take_plain(key, value, before);
     }
     if (file_.bytes_read() != reported_bytes_)
       progress_.update(reported_bytes_ = file_.bytes_read(), file_.fraction());
     is_taking_ = false;
+  }
+
+  void take_plain(Bytes key, RecordValue value, const RecordPrefix& before) {
+    commit_guarded(before);
+    const bool was_sorted = read_.records <= earlier_.sorted.records;
+    if (!sorter_ && (was_sorted || (command_.sort && key < last_key_))) start_sorting(before);
+    if (!sorter_) {
+      last_key_ = key;
+      if (writer_->put(key, value)) writer_->send({.committed = read_});
+    } else if (!was_sorted || key > earlier_.last_sorted_key) {
+      with_advice(kSortAdvice, [&] { sorter_->add(key, value); });
+    }
+  }
+
+  // Its condition must see every record before it.
+  void take_guarded(Bytes key, RecordValue value, RecordValue expected, const RecordPrefix& before) {
+    if (sorter_) commit_sorted(before);
+    if (guarded_->empty()) writer_->finish({.committed = before});
+    if (guarded_->put(key, value, expected)) commit_guarded(read_);
+  }
+
+  void commit_guarded(const RecordPrefix& reached) {
+    if (!guarded_->empty()) writer_->finish({.committed = reached}, guarded_->commit());
   }
 
   void start_sorting(const RecordPrefix& unsorted) {
@@ -153,16 +177,17 @@ class Importer {
     progress_.rename("Sorting");
   }
 
-  void commit_sorted() {
+  void commit_sorted(const RecordPrefix& sorted) {
     with_advice(kSortAdvice, [&] { sorter_->finish(); });
     progress_.restart("Importing in key order");
     uint64_t bytes = 0;
     sorter_->drain([&](Bytes key, RecordValue value) {
       bytes += key.size() + value.value_or("").size();
       if (!writer_->put(key, value)) return;
-      writer_->send({.committed = unsorted_, .sorted = read_, .last_sorted_key = std::string(key)});
+      writer_->send({.committed = unsorted_, .sorted = sorted, .last_sorted_key = std::string(key)});
       progress_.update(bytes, sorter_->fraction_drained());
     });
+    sorter_.reset();
   }
 
   [[noreturn]] void fail_changed_input() const {
@@ -181,6 +206,7 @@ class Importer {
   std::optional<ImportSlot> slot_;
   ImportNote earlier_;  // what is being resumed
   std::optional<BulkWriter> writer_;
+  std::optional<GuardedWriter> guarded_;  // only one of the two has records at a time
 
   RecordPrefix read_;
   RecordPrefix unsorted_;

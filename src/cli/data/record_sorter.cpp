@@ -194,7 +194,7 @@ RecordSorter::Run RecordSorter::join(std::span<const Run> runs, uint64_t at) {
   return joined;
 }
 
-void RecordSorter::drain(const RecordSink& sink) {
+void RecordSorter::drain(const Sink& sink) {
   if (file_) return merge(runs_, sink);
   const std::vector<Entry> order = sorted(unsorted_, unsorted_count_);
   for (const Entry& entry : order) {
@@ -204,7 +204,7 @@ void RecordSorter::drain(const RecordSink& sink) {
   }
 }
 
-void RecordSorter::merge(std::span<const Run> runs, const RecordSink& sink) {
+void RecordSorter::merge(std::span<const Run> runs, const Sink& sink) {
   const size_t read_bytes = std::clamp(memory_bytes_ / runs.size(), kLeastReadBytes, kMostReadBytes);
   std::vector<Cursor> cursors;
   cursors.reserve(runs.size());

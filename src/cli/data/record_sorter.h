@@ -11,6 +11,8 @@ namespace tidemark::cli {
 
 class RecordSorter {
  public:
+  using Sink = std::function<void(Bytes key, RecordValue value)>;
+
   // Uses the directory only if the records outgrow a quarter of the memory.
   RecordSorter(Path temp_directory, size_t memory_bytes);
 
@@ -18,7 +20,7 @@ class RecordSorter {
   void add(Bytes key, RecordValue value);
   void finish();
   // Gives each key once, ascending, with the value that was added last. Call it once, after finish().
-  void drain(const RecordSink& sink);
+  void drain(const Sink& sink);
   // The part that drain() has given so far.
   [[nodiscard]] double fraction_drained() const { return static_cast<double>(drained_) / added_; }
 
@@ -33,7 +35,7 @@ class RecordSorter {
   void wait_for_spills(size_t left_running);
   // Merges neighbouring runs into one at that offset, where there are too many to read side by side.
   Run join(std::span<const Run> runs, uint64_t at);
-  void merge(std::span<const Run> runs, const RecordSink& sink);
+  void merge(std::span<const Run> runs, const Sink& sink);
 
   Path temp_directory_;
   size_t memory_bytes_;

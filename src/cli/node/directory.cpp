@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "cli/archive/reading.h"
 #include "cli/node/local.h"
 #include "cli/node/owner.h"
 #include "cli/shell/files.h"
@@ -70,7 +71,7 @@ void say_restored(const Path& directory, const Restored& restored) {
              restored.restore_id);
 }
 
-void restore_as_primary(const RestoreCommand& command, const std::optional<Path>& backup) {
+void restore_as_primary(const RestoreCommand& command, const std::optional<BackupSource>& backup) {
   Disk& disk = system_environment().disk;
   const Path& directory = command.local.directory;
   const bool was_member = disk.exists(directory / kMemberFile);
@@ -121,6 +122,7 @@ void run_init(const InitCommand& command) {
 }
 
 void run_verify(const Local& local) {
+  if (is_archive(local.directory)) return verify_archive(local.directory);
   const DirectoryReport report = verify(local);
   for (const std::string& problem : report.problems) fmt::print("{}\n", without_controls(problem));
   if (!report.key_problem.empty()) fmt::print("{}\n", without_controls(report.key_problem));
@@ -142,11 +144,15 @@ void run_verify(const Local& local) {
 }
 
 void run_restore(const RestoreCommand& command) {
+  if (is_archive(command.local.directory))
+    fail(Code::kInvalid, "{} is an archive: give it as --from, and name a node's directory",
+         command.local.directory.string());
   create_files_as_owner(command.local);
   if (command.from.empty() && is_library_directory(system_environment().disk, command.local.directory))
     return restore_for_library(command);
   const Environment environment = system_environment();
-  const auto backup = command.from.empty() ? std::nullopt : std::optional(command.from);
+  const auto backup =
+      command.from.empty() ? std::nullopt : std::optional(choose_backup(command.from, command.at));
   const auto has = [&](std::string_view file) {
     return environment.disk.exists(command.local.directory / file);
   };

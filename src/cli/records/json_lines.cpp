@@ -9,7 +9,6 @@ namespace tidemark::cli {
 namespace {
 
 constexpr auto kExpectedShape = R"(each line must be one object, such as {"key": "a", "value": "b"})";
-constexpr Bytes kDeleted = "deleted";
 
 // The length of the JSON number at the start of `text`, or zero.
 size_t number_size(Bytes text) {
@@ -69,15 +68,21 @@ class LineParser {
     size_t position = 0;
     bool deleted = false;
     bool gap = false;
+    bool if_absent = false;
     for (const auto [name, value] : object) {
       const bool is_true = value.is_bool() && value.get_bool().value_unsafe();
-      if (const auto field = field_named(name)) {
+      if (const auto field = field_named(name, kIfValueBase64)) {
         if (fields[*field]) throw BadRecord(fmt::format("{} is given twice", kFieldNames[*field]));
         if (value.is_string())
           fields[*field] = value.get_string().value_unsafe();
         else if (!value.is_null())
           fields[*field] = as_written(line, position);
-      } else if (same_name(name, kDeleted) && is_true) {
+        else if (*field >= kIfValue)
+          throw BadRecord(R"(if_value cannot be null: write "if_absent":true)");
+      } else if (same_name(name, kIfAbsentField)) {
+        if (!value.is_bool()) throw BadRecord("if_absent must be true or false");
+        if_absent = is_true;
+      } else if (same_name(name, kDeletedField) && is_true) {
         deleted = true;
       } else if (name == kGapField && is_true) {
         ignored_.add(name);
@@ -89,9 +94,8 @@ class LineParser {
     }
     const bool has_value = fields[kValue] || fields[kValueBase64];
     if (gap && !has_value) return;
-    if (deleted && !has_value) return decoder_.deliver_deletion(fields);
-    if (deleted) ignored_.add(kDeleted);
-    decoder_.deliver(fields);
+    if (deleted && has_value) ignored_.add(kDeletedField);
+    decoder_.deliver(fields, deleted && !has_value, if_absent);
   }
 
  private:
@@ -119,11 +123,12 @@ class JsonPiece {
     const size_t size = text.size();
     text.append(simdjson::SIMDJSON_PADDING, ' ');
     records_.reserve(size);
-    const RecordSink keep = [this](Bytes key, RecordValue value) {
+    const RecordSink keep = [this](Bytes key, RecordValue value, const Guard& guard) {
       put_fixed(records_, line_count_);
       put_sized(records_, key);
-      put_varint(records_, static_cast<uint64_t>(value.has_value()));
-      if (value) put_sized(records_, *value);
+      put_value(value);
+      put_fixed(records_, guard.has_value());
+      if (guard) put_value(*guard);
     };
     LineParser parser(keep, ignored_);
     try {
@@ -146,13 +151,22 @@ class JsonPiece {
     for (ByteReader reader(records_); !reader.done();) {
       line = first_line + reader.fixed<uint32_t>();
       const Bytes key = reader.sized();
-      sink(key, reader.varint() != 0 ? RecordValue(reader.sized()) : std::nullopt);
+      const RecordValue value = take_value(reader);
+      sink(key, value, reader.fixed<bool>() ? Guard(std::in_place, take_value(reader)) : Guard());
     }
     line = first_line + line_count_;
     if (!fault_.empty()) throw BadRecord(fault_);
   }
 
  private:
+  void put_value(RecordValue value) {
+    put_fixed(records_, value.has_value());
+    if (value) put_sized(records_, *value);
+  }
+  static RecordValue take_value(ByteReader& reader) {
+    return reader.fixed<bool>() ? RecordValue(reader.sized()) : std::nullopt;
+  }
+
   std::string records_;
   uint32_t line_count_ = 0;
   IgnoredFields ignored_;

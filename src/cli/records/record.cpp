@@ -70,20 +70,21 @@ Bytes trimmed(Bytes name) {
 
 bool same_name(Bytes a, Bytes b) { return equal_ignoring_case(trimmed(a), trimmed(b)); }
 
-std::optional<Field> field_named(Bytes name) {
-  for (const Field field : {kKey, kValue, kKeyBase64, kValueBase64}) {
-    if (same_name(name, kFieldNames[field])) return field;
+std::optional<Field> field_named(Bytes name, Field last) {
+  for (uint8_t field = kKey; field <= last; ++field) {
+    if (same_name(name, kFieldNames[field])) return static_cast<Field>(field);
   }
   return {};
 }
 
-void RecordDecoder::deliver(const Fields& fields) {
+void RecordDecoder::deliver(const Fields& fields, bool deleted, bool if_absent) {
   const Bytes key = decode(fields, kKey, kKeyBase64, key_);
-  sink_(key, decode(fields, kValue, kValueBase64, value_));
-}
-
-void RecordDecoder::deliver_deletion(const Fields& fields) {
-  sink_(decode(fields, kKey, kKeyBase64, key_), std::nullopt);
+  Guard guard;
+  if (fields[kIfValue] || fields[kIfValueBase64])
+    guard.emplace(decode(fields, kIfValue, kIfValueBase64, expected_));
+  if (guard && if_absent) throw BadRecord("both if_value and if_absent are given: keep one");
+  if (if_absent) guard.emplace();
+  sink_(key, deleted ? RecordValue() : decode(fields, kValue, kValueBase64, value_), guard);
 }
 
 bool IgnoredFields::add(Bytes name) {

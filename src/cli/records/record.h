@@ -17,8 +17,10 @@ constexpr size_t kMaxRecordText = 7 * kMaxValueBytes;
 
 // Nothing for a key that is to be deleted.
 using RecordValue = std::optional<Bytes>;
+// If there is one, the record applies only while its key has that value, or none.
+using Guard = std::optional<RecordValue>;
 // Takes one record. If it throws BadRecord, the reader adds the line.
-using RecordSink = std::function<void(Bytes key, RecordValue value)>;
+using RecordSink = std::function<void(Bytes key, RecordValue value, const Guard& guard)>;
 
 struct RecordFormat {
   std::string_view name;
@@ -47,26 +49,29 @@ struct BadRecord : std::runtime_error {
 // The file's first block, without a byte-order mark. Throws kInvalid for a file that is plainly not UTF-8.
 Bytes first_text_block(InputFile& file);
 
-enum Field : uint8_t { kKey, kValue, kKeyBase64, kValueBase64 };
-constexpr std::array<Bytes, 4> kFieldNames = {"key", "value", "key_base64", "value_base64"};
+enum Field : uint8_t { kKey, kValue, kKeyBase64, kValueBase64, kIfValue, kIfValueBase64 };
+constexpr std::array<Bytes, 6> kFieldNames = {"key",          "value",    "key_base64",
+                                              "value_base64", "if_value", "if_value_base64"};
+constexpr Bytes kDeletedField = "deleted";
+constexpr Bytes kIfAbsentField = "if_absent";
 using Fields = std::array<std::optional<Bytes>, kFieldNames.size()>;
 
 Bytes trimmed(Bytes name);
 // Both ignore case and surrounding spaces.
 bool same_name(Bytes a, Bytes b);
-std::optional<Field> field_named(Bytes name);
+std::optional<Field> field_named(Bytes name, Field last = kValueBase64);
 
 class RecordDecoder {
  public:
   explicit RecordDecoder(const RecordSink& sink) : sink_(sink) {}
   // Throws BadRecord.
-  void deliver(const Fields& fields);
-  void deliver_deletion(const Fields& fields);
+  void deliver(const Fields& fields, bool deleted = false, bool if_absent = false);
 
  private:
   const RecordSink& sink_;
   std::string key_;
   std::string value_;
+  std::string expected_;
 };
 
 // The first few names of fields that are not stored.

@@ -48,7 +48,7 @@ class SpreadsheetReader {
       if (column != key_column_) add_member(column, row[column]);
     }
     value_ += '}';
-    sink_(key_.assign(prefix_).append(key), value_);
+    sink_(key_.assign(prefix_).append(key), value_, {});
   }
 
  private:

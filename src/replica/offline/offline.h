@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "replica/node_files.h"
+#include "replica/offline/backup_source.h"
 #include "replica/offline/jump_plan.h"
 #include "replica/options.h"
 
@@ -54,7 +55,7 @@ struct RestoreChecks {
 // From a backup file, or else accepts what is in the directory. Either is verified first, and a refusal
 // leaves the data as it was.
 Restored restore_directory(Environment environment, const ReplicaOptions& options,
-                           const std::optional<Path>& backup, const RestoreProgress& progress = {},
+                           const std::optional<BackupSource>& backup, const RestoreProgress& progress = {},
                            const RestoreChecks& checks = {});
 
 // What restoring a primary's own data would keep now. Changes nothing. If it is to `verify`, damage throws.

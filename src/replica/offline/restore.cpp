@@ -351,7 +351,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
 }  // namespace
 
 Restored restore_directory(Environment environment, const ReplicaOptions& options,
-                           const std::optional<Path>& backup, const RestoreProgress& progress,
+                           const std::optional<BackupSource>& backup, const RestoreProgress& progress,
                            const RestoreChecks& checks) {
   if (!backup) return restore_in_place(environment, options, progress, checks);
   BackupFile file(environment.disk, *backup, options.store.spare_threads, progress);

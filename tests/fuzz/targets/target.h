@@ -38,6 +38,7 @@ Targets group_targets();
 Targets member_targets();
 Targets etcd_targets();
 Targets import_targets();
+Targets archive_targets();
 
 inline Targets all_targets() {
   Targets all = client_targets();
@@ -49,6 +50,7 @@ inline Targets all_targets() {
   all.merge(member_targets());
   all.merge(etcd_targets());
   all.merge(import_targets());
+  all.merge(archive_targets());
   return all;
 }
 

@@ -1,0 +1,1 @@
+tidemark_layer(archive tidemark_replica)

@@ -1,0 +1,170 @@
+#include "archive/writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/plan.h"
+#include "replica/carried/ticket.h"
+#include "store/store.h"
+
+namespace tidemark::archive {
+namespace {
+
+constexpr std::string_view kUnfinished = ".partial";
+
+// A node that is behind could still supply a base, or a delta from an early point.
+void require_no_older(const Position& target, const Position& newest) {
+  const Relation relation = relate(newest, target);
+  if (relation == Relation::kOtherDatabase) fail(Code::kInvalid, "the node's file is of another database");
+  if (relation == Relation::kAhead || relation == Relation::kSuperseding)
+    fail(Code::kLoading, "the node has version {}, which is behind the archive's {}", target.version(),
+         newest.version());
+}
+
+}  // namespace
+
+std::string Order::ticket(const DatabaseId& database) const {
+  return Ticket{{parent, Floors(note.parent.version)}, note.lists}.encode(database);
+}
+
+Writer::Writer(Environment environment, Path directory, std::chrono::milliseconds keep)
+    : disk_(environment.disk), clock_(environment.clock), directory_(std::move(directory)), keep_(keep) {
+  disk_.make_directory(directory_);
+  if (Store::exists(disk_, directory_))
+    fail(Code::kInvalid, "{} holds a node's data; give the archive a directory of its own",
+         directory_.string());
+  lock_ = disk_.open(directory_ / kLockFile, Open::kCreate);
+  if (!lock_->try_lock())
+    fail(Code::kInvalid, "another 'tidemark archive' is writing {}", directory_.string());
+  remove_unfinished();
+  points_ = read_points(disk_, directory_);
+  for (const auto& [id, point] : points_) {
+    if (!point.problem.empty()) spdlog::error("{}", point.problem);
+    head_ = last_id_ = id;
+  }
+  origin_ = clock_.now() - std::chrono::milliseconds(last_id_);
+}
+
+void Writer::remove_unfinished() const {
+  for (const Path name : disk_.list(directory_)) {
+    if (name.extension() == kUnfinished && FileName::parse(name.stem().string()))
+      disk_.remove(directory_ / name);
+  }
+}
+
+std::vector<FileName> Writer::files_in_use() const {
+  std::vector<FileName> names;
+  for (const FileName* name : chain_of(points_, head_)) names.push_back(*name);
+  return names;
+}
+
+void Writer::note_problem(PointId id, const std::string& problem) {
+  const auto found = points_.find(id);
+  if (found == points_.end() || !found->second.problem.empty()) return;
+  spdlog::error("{}. New points will not need it", problem);
+  found->second.problem = problem;
+}
+
+Order Writer::plan() {
+  if (!disk_.exists(directory_ / kLockFile))
+    fail(Code::kIo, "{} is gone, so the archive is no longer locked", (directory_ / kLockFile).string());
+  for (const FileName& name : files_in_use()) {
+    if (const Path path = directory_ / name.text(); !disk_.exists(path))
+      note_problem(name.id, fmt::format("{} is missing", path.string()));
+  }
+  Order order = order_from(choose_parent(points_, head_));
+  order.is_large = order.note.parent.id != head_ && obstacle_to(points_, head_).empty();
+  return order;
+}
+
+Order Writer::stopgap() {
+  const ArchivePoint* whole = last_whole(points_);
+  return order_from(whole != nullptr ? whole->id : 0);
+}
+
+Order Writer::order_from(PointId parent) {
+  last_id_ = std::max<PointId>(last_id_ + 1,
+                               std::chrono::floor<std::chrono::milliseconds>(clock_.now() - origin_).count());
+  Order order{.id = last_id_, .note = {.complete_from = kept_whole_from(last_id_, keep_)}};
+  if (const ArchivePoint* newest = last_readable(points_)) {
+    order.newest = newest->position;
+    order.note.previous = *static_cast<const FileName*>(newest);
+    order.note.complete_from = std::max(order.note.complete_from, newest->complete_from);
+  }
+  if (parent != 0) {
+    const ArchivePoint& point = points_.at(parent);
+    order.parent = point.position;
+    order.note.parent = static_cast<const FileName&>(point);
+    order.note.lists = point.lists;
+  }
+  return order;
+}
+
+Delivery Writer::receive(const Order& order, const ByteSource& answer) const {
+  BodyFileReader reader(answer, BodyFileKind::kDelta);
+  ByteReader fields(reader.header());
+  const Offer offer = BodyHeader::decode(fields).offer;
+  if (offer.target.slice) fail(Code::kInvalid, "the node holds only a slice");
+  if (order.newest) require_no_older(offer.target, *order.newest);
+  if (order.parent && offer.base != order.parent->point())
+    return {Delivery::Kind::kOtherHistory, {{}, {}, offer.target}};
+
+  const FileName name{order.id, offer.target.version(), !order.parent};
+  const Path partial = directory_ / name.text().append(kUnfinished);
+  try {
+    return store(order, reader, name, partial);
+  } catch (const Error&) {
+    disk_.remove(partial);
+    // A failed sync may have left it, and it would outlast its parent.
+    disk_.remove(directory_ / name.text());
+    throw;
+  }
+}
+
+Delivery Writer::store(const Order& order, BodyFileReader& answer, const FileName& name,
+                       const Path& partial) const {
+  const BodyFileKind kind = name.is_base ? BodyFileKind::kBackup : BodyFileKind::kDelta;
+  const auto file = disk_.open(partial, Open::kCreate);
+  BodyFileWriter writer(sink_into(*file), kind, answer.header());
+  while (const auto record = answer.next()) {
+    writer.append(*record);
+    // Or all of it would reach the disk at once, ahead of the log of a node that shares it.
+    file->begin_sync();
+  }
+  writer.finish();
+
+  SignedFile written(disk_, partial, kind);
+  Note note = order.note;
+  note.pages = written.check([](uint64_t /*read*/) {});
+  note.lists = written.hash_of_lists().value_or(note.lists);
+  note.leaves_history = order.newest && !written.target().includes(order.newest->point());
+  if (order.parent && written.target().point() == order.parent->point() && note.lists == order.note.lists) {
+    disk_.remove(partial);
+    return {Delivery::Kind::kUnchanged, {{}, {}, written.target()}};
+  }
+  writer.append(note.encode());
+  file->sync();
+  disk_.rename(partial, directory_ / name.text());
+  disk_.sync_directory(directory_);
+  return {Delivery::Kind::kPoint,
+          {name, note, written.target(), file->size(), !written.revocations().empty()}};
+}
+
+void Writer::add(const Delivery& delivery, bool planned) {
+  const ArchivePoint& point = delivery.point;
+  if (delivery.kind == Delivery::Kind::kPoint) {
+    points_.emplace(point.id, point);
+    if (planned) head_ = point.id;
+  } else if (delivery.kind == Delivery::Kind::kOtherHistory && planned) {
+    const ArchivePoint* shared = last_whole(points_, &point.position);
+    head_ = shared != nullptr && shared->id != head_ ? shared->id : 0;
+  }
+}
+
+void Writer::drop_expired() {
+  for (const PointId id : choose_drops(points_, head_, keep_)) {
+    disk_.remove(directory_ / points_.at(id).text());
+    points_.erase(id);
+  }
+}
+
+}  // namespace tidemark::archive

@@ -1,0 +1,64 @@
+// The one writer of an archive. A file gets its name only once it is whole and durable, and never changes
+// after that. One thread calls it, but for receive(), which may run beside the rest and beside itself.
+#pragma once
+
+#include "archive/directory.h"
+
+namespace tidemark::archive {
+
+// One file to ask a node for.
+struct Order {
+  PointId id = 0;
+  Note note;
+  std::optional<Position> parent;
+  std::optional<Position> newest;
+  bool is_large = false;  // a base or a merged delta, while a small one could be had
+
+  [[nodiscard]] std::string ticket(const DatabaseId& database) const;
+};
+
+struct Delivery {
+  enum class Kind : uint8_t { kPoint, kUnchanged, kOtherHistory };
+  Kind kind;
+  ArchivePoint point;  // only its position, unless it is a kPoint
+};
+
+class Writer {
+ public:
+  // Throws kInvalid if the directory has another writer, or is a node's.
+  Writer(Environment environment, Path directory, std::chrono::milliseconds keep);
+
+  [[nodiscard]] const Points& points() const { return points_; }
+  // The files on which the next points will be built.
+  [[nodiscard]] std::vector<FileName> files_in_use() const;
+  void note_problem(PointId id, const std::string& problem);
+
+  // The next file of the plan.
+  Order plan();
+  // A small delta, for while a large file is on its way. The plan does not build on it.
+  Order stopgap();
+  // Stores the node's answer to the order's ticket.
+  [[nodiscard]] Delivery receive(const Order& order, const ByteSource& answer) const;
+  void add(const Delivery& delivery, bool planned);
+
+  // Not while an order is open, whose parent might go.
+  void drop_expired();
+  void remove_unfinished() const;
+
+ private:
+  Order order_from(PointId parent);
+  [[nodiscard]] Delivery store(const Order& order, BodyFileReader& answer, const FileName& name,
+                               const Path& partial) const;
+
+  Disk& disk_;
+  Clock& clock_;
+  const Path directory_;
+  const std::chrono::milliseconds keep_;
+  std::unique_ptr<File> lock_;
+  Points points_;
+  PointId head_ = 0;
+  PointId last_id_ = 0;
+  Instant origin_;  // of ids
+};
+
+}  // namespace tidemark::archive

@@ -1,0 +1,18 @@
+// What `verify`, `restore` and `diff` do with an archive.
+#pragma once
+
+#include "archive/directory.h"
+#include "archive/when.h"
+
+namespace tidemark::cli {
+
+bool is_archive(const Path& path);
+archive::When parse_when(const std::string& text);
+
+// A backup file, or the point of an archive that `at` names: without one, the newest. Says which that is.
+BackupSource choose_backup(const Path& path, const std::optional<std::string>& at);
+
+// Lists the points, and throws kCorrupt if a file is damaged or missing.
+void verify_archive(const Path& directory);
+
+}  // namespace tidemark::cli

@@ -1,0 +1,71 @@
+#include "cli/data/guarded_writer.h"
+
+#include "cli/shell/text.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr size_t kCommitBytes = size_t{1} << 20;
+// Each may lie in a page of its own.
+constexpr size_t kCommitRecords = 4096;
+
+}  // namespace
+
+bool GuardedWriter::put(Bytes key, RecordValue value, RecordValue expected) {
+  records_.push_back(
+      {std::string(key), std::optional<std::string>(value), std::optional<std::string>(expected)});
+  bytes_ += key.size() + value.value_or("").size() + expected.value_or("").size();
+  return bytes_ >= kCommitBytes || records_.size() >= kCommitRecords;
+}
+
+Version GuardedWriter::commit() {
+  const std::vector<Record> records = std::exchange(records_, {});
+  bytes_ = 0;
+  primary_.call({"PING"});  // the node may have closed an idle connection
+  Version version = 0;
+  send(records);
+  if (receive(version)) return version;
+  for (const Record& record : records) send({&record, 1});
+  std::vector<const Record*> refused;
+  for (const Record& record : records) {
+    if (!receive(version)) refused.push_back(&record);
+  }
+  report(refused);
+  return version;
+}
+
+void GuardedWriter::send(std::span<const Record> records) {
+  std::vector<Bytes> words{"COMMIT"};
+  for (const auto& [key, value, expected] : records) {
+    words.insert(words.end(), {expected ? "IF" : "IFABSENT", Bytes(key)});
+    if (expected) words.emplace_back(*expected);
+    words.insert(words.end(), {value ? "PUT" : "DEL", Bytes(key)});
+    if (value) words.emplace_back(*value);
+  }
+  primary_.connection().send(words);
+}
+
+bool GuardedWriter::receive(Version& version) {
+  const Reply reply = primary_.connection().receive();
+  if (reply.is_error() && reply.text.starts_with(code_name(Code::kConflict))) return false;
+  reply.throw_if_error();
+  version = reply.integer;
+  return true;
+}
+
+// One that is already as wanted, as after an earlier import, needs nobody's attention.
+void GuardedWriter::report(const std::vector<const Record*>& refused) {
+  Client& client = primary_.connection();
+  for (const Record* record : refused) client.send({"READ", record->key});
+  for (const Record* record : refused) {
+    const Reply reply = client.receive();
+    reply.throw_if_error();
+    const Reply& now = reply.at(2).at(0);
+    if (now.is_nil() ? !record->value : record->value == now.text) continue;
+    ++skipped_;
+    say(fmt::format("Skipped {}, which has changed since the diff.\n",
+                    without_controls(repaired_utf8(record->key))));
+  }
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,1 @@
+tidemark_test(archive tidemark_archive)
