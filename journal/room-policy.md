@@ -74,6 +74,10 @@ The new set-up bounds a standby's whole room before any data is written: 260 MB,
 | Take it for endless at once | Not built. One error on a short disk would admit a commit that no checkpoint can save. |
 | **Keep the last answer for 5 s, and then go by failed writes** | Kept. The same rule covers a quota, under which the answer is wrong. |
 
+That alone kept no reserve, so commits filled such a disk for good. Now a ballast file holds it. I first grew the file in the upkeep, and the script failed on one
+run of two: commits made some 20 MB of pages between two rounds. So it grows before each change. Taking its size for the disk's free space would need no probes, but
+would run every large mount as if it were all but full.
+
 ## A large commit in a group's memory
 
 One commit of 63 MB, and then six more, with `--max-buffer-mb 128` and `--cache-mb 16`. Growth of the peak in MB, from single runs:

@@ -9,8 +9,8 @@
 #include <deque>
 
 #include "group/entry.h"
-#include "group/reserve.h"
 #include "io/environment.h"
+#include "io/reserve.h"
 #include "status/group_status.h"
 #include "store/disk/log.h"
 

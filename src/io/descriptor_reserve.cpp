@@ -4,6 +4,8 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <atomic>
+#include <chrono>
 #include <mutex>
 #include <vector>
 
@@ -13,6 +15,9 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kReserved = 24;
+constexpr std::chrono::seconds kShortageLasts{3};
+
+std::atomic<std::chrono::steady_clock::time_point> shortage_ends;
 
 struct Reserve {
   std::mutex& mutex = process_mutex<Reserve>();
@@ -41,6 +46,9 @@ Descriptor open_descriptor(const std::filesystem::path& path, int flags) {
     if ((errno != EMFILE && errno != ENFILE) || !release_one()) return opened;
   }
 }
+
+void note_out_of_descriptors() { shortage_ends = std::chrono::steady_clock::now() + kShortageLasts; }
+bool lately_out_of_descriptors() { return std::chrono::steady_clock::now() < shortage_ends.load(); }
 
 bool is_kept_for_files(int descriptor) {
   constexpr rlim_t kMostKept = 256;

@@ -25,10 +25,10 @@ namespace {
 namespace fs = std::filesystem;
 
 [[noreturn]] void fail_to(std::string_view action, const Path& path, int number = errno) {
-  // A lack of descriptors passes as a lack of room does, and has changed nothing on the disk.
-  const bool full =
-      number == ENOSPC || number == EDQUOT || number == EFBIG || number == EMFILE || number == ENFILE;
-  fail(full ? Code::kNoSpace : Code::kIo, "cannot {} {}: {}", action, path.string(),
+  const bool no_descriptor = number == EMFILE || number == ENFILE;
+  if (no_descriptor) note_out_of_descriptors();
+  const bool full = number == ENOSPC || number == EDQUOT || number == EFBIG;
+  fail(full || no_descriptor ? Code::kNoSpace : Code::kIo, "cannot {} {}: {}", action, path.string(),
        std::generic_category().message(number));
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/descriptor_reserve.h"
 #include "replica/follower/abandoned_records.h"
 #include "replica/repair_body.h"
 
@@ -17,8 +18,10 @@ constexpr size_t kNeighbourPages = 64;
 constexpr unsigned kWritingThreads = 2;
 
 // What keeps the store from writing, and what to do about it.
-std::string trouble_in(const StoreStats& stats) {
+std::string trouble_in(const StoreStats& stats, std::string_view reported) {
   if (!stats.failure.empty()) return stats.failure;
+  if (stats.out_of_space && (lately_out_of_descriptors() || reported == kOutOfDescriptors))
+    return kOutOfDescriptors;
   return stats.out_of_space ? "the disk is full; reads go on, and writes resume once there is room" : "";
 }
 
@@ -134,6 +137,10 @@ NodeStatus Replica::status() {
   if (status.state != NodeState::kFenced) {
     add_role_status(status);
     if (const auto trouble = witness_file_.trouble()) report_witness(status, *trouble);
+    if (status.state == NodeState::kNoSpace && lately_out_of_descriptors()) {
+      status.state_reason = kOutOfDescriptors;
+      status.needed_disk_bytes = 0;
+    }
     if (!status.store.failure.empty()) {
       status.state = NodeState::kFailed;
       status.state_reason = status.store.failure;
@@ -307,7 +314,7 @@ void Replica::keep_up() {
   if (now < next_review_) return;
   next_review_ = now + tuning().idle_upkeep_interval;
 
-  if (std::string trouble = trouble_in(stats); trouble != reported_trouble_) {
+  if (std::string trouble = trouble_in(stats, reported_trouble_); trouble != reported_trouble_) {
     if (trouble.empty()) {
       spdlog::info("the disk has room again");
     } else {

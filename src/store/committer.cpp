@@ -131,6 +131,8 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
                                             SpareThreads threads, size_t edits_per_thread) {
   std::vector<CommitResult> results(commits.size());
   std::vector<bool> refused(commits.size());
+  if (room_.needs_ballast())
+    room_.keep_ballast(tip_.unsaved_pages() + std::min<uint64_t>(worst_case(commits).second, most_pages_));
   const auto lock = tip_.lock();
   room_wanted_ = 0;
   const size_t edits = edits_to_share(commits, most_pages_).value_or(0);

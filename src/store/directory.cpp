@@ -14,7 +14,7 @@ constexpr Bytes kDataMagic = "TIDEDATA";
 constexpr Bytes kDiscardedMagic = "TIDEDATAGONE";
 // The names that are replaced or removed in a directory of ours: the store's, and those of the layers above.
 constexpr std::array kHeaderFiles{"header.0", "header.1"};
-constexpr std::array kSideFiles{kStagingFile, kReceivedFile, kScrubFile};
+constexpr std::array kSideFiles{kStagingFile, kReceivedFile, kScrubFile, kBallastFile};
 constexpr std::array kNodeFiles{"fleet",  "fleet.ids", "followers", "incoming.delta", "leaving",
                                 "member", "path",      "proofs",    "shared-ids",     "shortcut"};
 

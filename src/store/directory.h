@@ -9,6 +9,7 @@ namespace tidemark {
 constexpr const char* kDataFile = "data";
 constexpr const char* kLogStem = "log";
 constexpr const char* kCommitIdsStem = "ids";
+constexpr const char* kBallastFile = "ballast";
 constexpr const char* kStagingFile = "staging";
 constexpr const char* kReceivedFile = "staging.chunks";  // a follower's, which goes with its store
 

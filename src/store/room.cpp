@@ -11,7 +11,9 @@ constexpr uint64_t kFewSegments = 16;
 std::optional<uint64_t> Room::file_system_bytes() {
   const std::optional<uint64_t> bytes = environment_.disk.free_bytes(directory_);
   const Instant now = environment_.clock.now();
-  if (!bytes) return now < answer_stands_until_.load() ? std::optional(answer_.load()) : std::nullopt;
+  const bool silent = !bytes && now >= answer_stands_until_.load();
+  needs_ballast_ = silent;
+  if (!bytes) return silent ? ballast_.free_bytes() : answer_.load();
   answer_ = *bytes;
   answer_stands_until_ = now + kAnswerStands;
   return bytes;
@@ -24,6 +26,13 @@ uint64_t Room::measure() {
   full_at_ = end + outside + spare;
   little_outside_ = outside < kFewSegments * file_.layout().segment_bytes();
   return now().bytes;
+}
+
+void Room::keep_ballast(uint64_t unsaved_pages, bool write_failed) {
+  if (!needs_ballast_) return ballast_.drop();
+  const StoreRoom room = now();
+  ballast_.hold(2 * room.reserve(StoreRoom::Use::kDeletes) + unsaved_pages * room.page_bytes, write_failed);
+  measure();
 }
 
 void Room::note_change(uint64_t added, uint64_t dropped) {

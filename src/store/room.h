@@ -2,6 +2,7 @@
 #pragma once
 
 #include "io/environment.h"
+#include "store/ballast.h"
 #include "store/disk/log.h"
 #include "store/disk/page_file.h"
 #include "store/room_policy.h"
@@ -14,10 +15,14 @@ class Room {
       : environment_(environment), directory_(std::move(directory)), file_(file), log_(log) {}
 
   // Asks the file system. If that cannot say, its last answer stands for a few seconds, so that a passing
-  // error lets nothing in that does not fit.
+  // error lets nothing in that does not fit. Then the ballast answers.
   std::optional<uint64_t> file_system_bytes();
   // Asks likewise, and returns now().bytes.
   uint64_t measure();
+  // Where the file system gives no figures, holds the room to save so many pages and then to delete. Call it
+  // before each change, and regularly.
+  void keep_ballast(uint64_t unsaved_pages, bool write_failed = false);
+  [[nodiscard]] bool needs_ballast() const { return needs_ballast_; }
   // As last measured, less what has been logged since.
   [[nodiscard]] StoreRoom now() const;
   // Whether the file system itself had little when last measured, whatever free segments there are.
@@ -33,6 +38,8 @@ class Room {
   Path directory_;
   PageFile& file_;
   const Log& log_;
+  Ballast ballast_{environment_, directory_};
+  std::atomic<bool> needs_ballast_ = false;
   std::atomic<uint64_t> answer_ = 0;
   std::atomic<Instant> answer_stands_until_ = Instant::min();
   std::atomic<bool> little_outside_ = false;

@@ -45,7 +45,7 @@ StoreStats Store::stats() const {
 
 DiskFacts Store::disk_facts() const {
   return {.file_system = impl_->room.file_system_bytes(),
-          .write_failed = impl_->health.out_of_space(),
+          .write_failed = impl_->write_found_disk_full(),
           .free_segments = impl_->file.space().spare_bytes(),
           .unsaved = impl_->checkpointer.unsaved_bytes(),
           .unsaved_stored = bytes_to_store(impl_->tip.unsaved_pages()),
@@ -115,6 +115,7 @@ DryRun Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> a
 void Store::apply_record(Bytes record) {
   if (record.empty()) return;
   discard_staging();
+  if (impl_->room.needs_ballast()) impl_->room.keep_ballast(impl_->tip.unsaved_pages());
   impl_->committer.apply_record(record);
 }
 
@@ -147,6 +148,7 @@ void Store::adopt_ids(Bytes record, Version complete_since) {
 
 void Store::apply_step(Bytes payload, const std::function<Target(Draft&)>& build) {
   discard_staging();
+  if (impl_->room.needs_ballast()) impl_->room.keep_ballast(impl_->tip.unsaved_pages());
   impl_->committer.apply_step(payload, build);
 }
 

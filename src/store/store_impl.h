@@ -1,6 +1,7 @@
 // A store's parts, and the work that several of its methods share. For store*.cpp alone.
 #pragma once
 
+#include "io/descriptor_reserve.h"
 #include "store/checkpointer.h"
 #include "store/committer.h"
 #include "store/directory.h"
@@ -82,10 +83,15 @@ class Store::Impl {
     checkpointer.drop_spare_log();
   }
 
+  [[nodiscard]] bool write_found_disk_full() const {
+    return health.out_of_space() && !lately_out_of_descriptors();
+  }
+
   // With checkpoint_mutex. Returns whether there was anything to do.
   bool take_step() {
     if (const auto tip_lock = tip.try_lock()) tip.collect();
     checkpointer.measure_room();
+    if (!health.failed()) room.keep_ballast(tip.unsaved_pages(), write_found_disk_full());
     if (open_step) return false;
     const bool shrinking = !staging && !health.failed() && checkpointer.give_back_spare();
     const bool cleaned = !staging && checkpointer.clean();

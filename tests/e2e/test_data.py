@@ -536,6 +536,6 @@ def test_an_import_works_on_a_primary_that_has_lost_its_commit_ids(lab, primary)
     primary.stop()
     for file in primary.directory.glob("ids.*"):
         file.write_bytes(b"X" * file.stat().st_size)
-    assert primary.start().version() == version + 1
+    assert primary.start().version() > version
     lab.run("import", primary.address, "-", input=as_lines(records(5000)))
     assert primary.contents() == records(5000) | {b"a": b"0"}

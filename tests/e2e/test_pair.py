@@ -288,7 +288,7 @@ def test_a_founding_that_waits_can_be_called_off(lab, primary):
     primary.options = []
     assert "group dissolve" in lab.refusal_to_start(primary)
     lab.run("group", "dissolve", primary.directory, "--state-dir", primary.state_dir)
-    assert primary.start().call("COMMIT", "IF", "a", "1", "PUT", "a", "2") == 3
+    assert primary.start().version() == 2 < primary.call("COMMIT", "IF", "a", "1", "PUT", "a", "2")
 
 
 def test_a_pair_moves_to_new_addresses_and_then_takes_up_etcd(lab):

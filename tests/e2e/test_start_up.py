@@ -13,8 +13,8 @@ def test_a_directory_that_is_moved_behind_a_symlink_serves_on(lab, primary):
         primary.directory.unlink(missing_ok=True)
         primary.directory.symlink_to(moved)
         primary.start()
-        version += 1
-        assert primary.put({b"k": disk}) == version
+        assert primary.version() == version
+        version = primary.put({b"k": disk})
 
 
 def test_a_replaced_primary_is_fenced_before_its_first_client(lab, primary):

@@ -36,34 +36,33 @@ def old_primary(lab, release):
 
 
 @pytest.fixture
-def no_followers(old_primary):
-    """With its followers away it would skip versions."""
-    for name in "fleet", "followers":
-        (old_primary.directory / name).unlink(missing_ok=True)
+def old_pair(lab, old_primary):
+    """The notes name the versions that come next, which a lone primary would skip."""
+    return lab.pair(size=0).form(old_primary, lab.member("standby"))
 
 
-def test_a_primary_whose_followers_are_away_skips_ahead_and_remembers_its_ids(old_primary):
+def test_a_primary_skips_ahead_and_remembers_its_ids(old_primary):
     last = old_primary.start().version()
     assert old_primary.call("COMMIT", "ID", "new", "SINCE", last, "PUT", "again", "1") > last + 1
     words = [word for operation in list(stage(2))[5] for word in operation]
     assert old_primary.call("COMMIT", "ID", "2/5", "SINCE", 1, *words) == last
 
 
-@pytest.mark.usefixtures("no_followers")
 def test_a_primary_replays_its_log_to_the_same_root_and_remembers_its_ids(lab, old_primary, release):
     lab.run_on(old_primary, "verify")
     expect_final_state(old_primary.start(), release)
     last = old_primary.version()
     for _ in range(2):
+        newest = old_primary.call("COMMIT", "DEL", "absent")
         for number, index, version in (0, 0, 2), (2, 5, last):
             words = [word for operation in list(stage(number))[index] for word in operation]
             assert old_primary.call("COMMIT", "ID", f"{number}/{index}", "SINCE", 1, *words) == version
         with pytest.raises(redis.ResponseError, match=f"IDREUSED {last} "):
             old_primary.call("COMMIT", "ID", "2/5", "SINCE", 1, "PUT", "again", "1")
-        assert old_primary.version() == last and old_primary.read("again") is None
+        assert old_primary.version() == newest and old_primary.read("again") is None
         old_primary.stop()
         old_primary.start()
-    assert old_primary.call("COMMIT", "ID", "new", "SINCE", last, "PUT", "again", "1") == last + 1
+    assert old_primary.call("COMMIT", "ID", "new", "SINCE", last, "PUT", "again", "1") > newest
 
 
 def test_a_follower_serves_on_its_witness_alone_and_goes_on_by_delta(lab, old_primary, release):
@@ -114,9 +113,9 @@ def unfinished(lab, release):
     return json.loads((lab.directory / "reached.json").read_text())
 
 
-@pytest.mark.usefixtures("no_followers")
+@pytest.mark.usefixtures("old_pair")
 def test_an_export_goes_on_from_its_note(lab, old_primary, unfinished):
-    old_primary.start().put(exported())
+    old_primary.put(exported())
     whole = lab.run("export", old_primary.address, "--start", "x/", "--format", "csv", text=False).stdout
     # Not the real beginning, so an export that started again would show.
     (lab.directory / "x.csv.partial").write_bytes(b"#" * len(whole))
@@ -126,13 +125,12 @@ def test_an_export_goes_on_from_its_note(lab, old_primary, unfinished):
     assert f"Exported {len(exported())} records" in done.stderr
 
 
-@pytest.mark.usefixtures("no_followers")
+@pytest.mark.usefixtures("old_pair")
 def test_an_import_goes_on_from_its_note(lab, old_primary, unfinished):
     def resume(expect):
         words = ["import", old_primary.address, "-", "--format", "csv", "--state-dir", ".", "--resume"]
         return lab.run(*words, input=as_csv(imported()), text=False, expect=expect)
 
-    old_primary.start()
     # The primary reaches the noted version without the records, so any that are sent again will show.
     while old_primary.version() < unfinished["import_version"]:
         assert b"no longer shows" in resume(expect=2).stderr

@@ -16,6 +16,7 @@ def test_an_id_is_for_one_commit_in_either_protocol(lab):
     first = commit(node, "ID", "x", "SINCE", 1, "PUT", "a", "1")
     node.kill()
     node.start()
+    last = commit(node, "DEL", "absent")
     assert commit(node, "ID", "x", "SINCE", 1, "PUT", "b", "2").startswith(f"IDREUSED {first} ")
     same, other = (
         fetch(
@@ -27,7 +28,7 @@ def test_an_id_is_for_one_commit_in_either_protocol(lab):
     )
     assert same.json == {"version": first}
     assert (other.status, other.json["error"]) == (422, "IDREUSED")
-    assert node.version() == first and node.contents() == {b"a": b"1"}
+    assert node.version() == last and node.contents() == {b"a": b"1"}
 
 
 def test_since_over_http(lab):

@@ -78,6 +78,7 @@ const resp::Reply& LastingClient::answer_once() {
 
 const resp::Reply& LastingClient::receive() {
   try {
+    if (members_) return members_->receive(connection(), std::strtoull(info("term").c_str(), nullptr, 10));
     return connection().receive_in_place();
   } catch (const Error& error) {
     // A late reply would pass for the next request's.

@@ -1,5 +1,7 @@
 #include "cli/remote/members.h"
 
+#include <sys/socket.h>
+
 #include <boost/json/parse.hpp>
 #include <condition_variable>
 #include <thread>
@@ -11,6 +13,7 @@ namespace tidemark::cli {
 namespace {
 
 constexpr std::chrono::milliseconds kPause{50};
+constexpr std::chrono::milliseconds kUsualReply{1000};
 // A failure that keeps coming back is no change of primary.
 constexpr unsigned kMostChanges = 20;
 
@@ -18,7 +21,8 @@ bool is_about_the_member(const Error& error) {
   return error.code() == Code::kLoading || dynamic_cast<const ConnectionError*>(&error) != nullptr;
 }
 
-bool leads(const std::string& address, ClientOptions options, const std::stop_token& stop) try {
+bool leads(const std::string& address, uint64_t after_term, ClientOptions options,
+           const std::stop_token& stop) try {
   const auto check = [&] {
     if (stop.stop_requested()) fail(Code::kAbandoned, "the search is over");
   };
@@ -32,7 +36,8 @@ bool leads(const std::string& address, ClientOptions options, const std::stop_to
   };
   if (!password.empty()) call({"AUTH", password});
   auto info = Client::parse_info(call({"INFO"}).text);
-  return info["role"] == "primary" && info["state"] != "loading";
+  return info["role"] == "primary" && info["state"] != "loading" &&
+         std::strtoull(info["term"].c_str(), nullptr, 10) > after_term;
 } catch (const Error&) {
   return false;
 }
@@ -48,6 +53,31 @@ Members::Members(Client& client, ClientOptions options) : options_(std::move(opt
 
 std::string Members::primary_after(const Error& error) {
   if (addresses_.empty() || !is_about_the_member(error) || ++changes_ > kMostChanges) throw Error(error);
+  std::string primary = find_primary(0, {});
+  if (primary.empty()) fail(error.code(), "{}. Its group has had no primary since", error.what());
+  return primary;
+}
+
+const resp::Reply& Members::receive(Client& client, uint64_t term) const {
+  if (addresses_.empty()) return client.receive_in_place();
+  std::atomic<bool> replaced = false;
+  const std::jthread watch([&, socket = client.descriptor()](const std::stop_token& answered) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any().wait_for(lock, answered, kUsualReply, [] { return false; });
+    replaced = !answered.stop_requested() && !find_primary(term, answered).empty();
+    // Ends the wait, also in the middle of a reply.
+    if (replaced) ::shutdown(socket, SHUT_RD);
+  });
+  try {
+    return client.receive_in_place();
+  } catch (const ConnectionError&) {
+    if (!replaced) throw;
+    throw ConnectionError(Code::kTimeout, "the primary was replaced before it answered");
+  }
+}
+
+std::string Members::find_primary(uint64_t term, const std::stop_token& given_up) const {
   std::mutex mutex;
   std::condition_variable found;
   std::string primary;
@@ -58,7 +88,7 @@ std::string Members::primary_after(const Error& error) {
     searches.emplace_back([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
         std::this_thread::sleep_for(kPause);
-        if (!leads(address, options_, stop)) continue;
+        if (!leads(address, term, options_, stop)) continue;
         const std::scoped_lock lock(mutex);
         primary = address;
         return found.notify_one();
@@ -66,8 +96,10 @@ std::string Members::primary_after(const Error& error) {
     });
   }
   std::unique_lock lock(mutex);
-  if (found.wait_for(lock, options_.timeout, [&] { return !primary.empty(); })) return std::string(primary);
-  fail(error.code(), "{}. Its group has had no primary since", error.what());
+  const auto deadline = std::chrono::steady_clock::now() + options_.timeout;
+  while (primary.empty() && std::chrono::steady_clock::now() < deadline && !given_up.stop_requested())
+    found.wait_for(lock, kPause);
+  return std::string(primary);
 }
 
 void start_over_until_done(std::string address, const ClientOptions& options, const Path& output,

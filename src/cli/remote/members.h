@@ -1,6 +1,8 @@
 // Lets a long command outlast the member of a group that it began with.
 #pragma once
 
+#include <stop_token>
+
 #include "client/client.h"
 #include "io/disk.h"
 
@@ -14,8 +16,14 @@ class Members {
   // If `error` may mean that a member has stopped or stepped down, waits for a primary and returns its
   // address. Otherwise, or if there is none within the options' timeout, throws it.
   [[nodiscard]] std::string primary_after(const Error& error);
+  // The next reply from the primary of that term. If that has frozen, throws as soon as the group has
+  // another.
+  const resp::Reply& receive(Client& client, uint64_t term) const;
 
  private:
+  // The address of a primary of a later term than that. Nothing once the time is up, or it is stopped.
+  [[nodiscard]] std::string find_primary(uint64_t term, const std::stop_token& given_up) const;
+
   std::vector<std::string> addresses_;
   ClientOptions options_;
   unsigned changes_ = 0;

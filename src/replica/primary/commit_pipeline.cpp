@@ -4,6 +4,7 @@
 #include <atomic>
 #include <ranges>
 
+#include "io/descriptor_reserve.h"
 #include "page/page_pool.h"
 
 namespace tidemark {
@@ -175,7 +176,9 @@ void CommitPipeline::write_batch(Lock& lock) {
   if (store_.needs_checkpoint_first()) {
     const StoreStats stats = store_.stats();
     if (stats.write_lacked_room && !room_wait_.goes_on(store_)) {
-      failure.emplace(Code::kNoSpace, "the disk is full; free some room, then send the commit again");
+      failure.emplace(Code::kNoSpace, lately_out_of_descriptors()
+                                          ? kOutOfDescriptors
+                                          : "the disk is full; free some room, then send the commit again");
     } else if (stats.write_lacked_room || stats.failure.empty()) {
       const bool helped = store_.maintain();
       helped_ |= helped;

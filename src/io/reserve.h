@@ -4,7 +4,7 @@
 
 #include "io/disk.h"
 
-namespace tidemark::group {
+namespace tidemark {
 
 class Reserve {
  public:
@@ -22,4 +22,4 @@ class Reserve {
   bool whole_ = false;
 };
 
-}  // namespace tidemark::group
+}  // namespace tidemark

@@ -1,10 +1,10 @@
-#include "group/reserve.h"
+#include "io/reserve.h"
 
 #include <random>
 
 #include "base/error.h"
 
-namespace tidemark::group {
+namespace tidemark {
 namespace {
 
 // As far as the disk has room. With noise, since a file system that compresses would keep no room for zeros.
@@ -46,4 +46,4 @@ bool Reserve::give(uint64_t bytes, uint64_t kept) try {
   return false;
 }
 
-}  // namespace tidemark::group
+}  // namespace tidemark
