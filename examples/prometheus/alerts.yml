@@ -11,7 +11,9 @@ groups:
           summary: "{{ $labels.follower }} serves data over 12 hours old. Check its link, or send it a delta file."
 
       - alert: TidemarkFollowerFallingBehind
-        expr: tidemark_fleet_follower_lag_seconds > 300 and tidemark_fleet_follower_last_contact_seconds < 60
+        expr: >-
+          tidemark_fleet_follower_lag_seconds > 300 + tidemark_fleet_follower_pace_seconds
+          and tidemark_fleet_follower_last_contact_seconds < 60 + tidemark_fleet_follower_pace_seconds
         for: 1h
         labels: { severity: warning }
         annotations:

@@ -19,6 +19,10 @@ tests:
       - { series: 'tidemark_fleet_follower_lag_seconds{instance="good", follower="at sea"}', values: 9000+60x70 }
       - series: 'tidemark_fleet_follower_last_contact_seconds{instance="good", follower="at sea"}'
         values: 9000+60x70
+      - { series: 'tidemark_fleet_follower_pace_seconds{instance="bad", follower="slow"}', values: 0+0x70 }
+      - { series: 'tidemark_fleet_follower_pace_seconds{instance="good", follower="hourly"}', values: 3600+0x70 }
+      - { series: 'tidemark_fleet_follower_lag_seconds{instance="good", follower="hourly"}', values: 400+1x70 }
+      - { series: 'tidemark_fleet_follower_last_contact_seconds{instance="good", follower="hourly"}', values: 1+0x70 }
       - { series: 'tidemark_fleet_follower_trouble{instance="bad", state="diverged"}', values: 1+0x70 }
       - { series: 'tidemark_transfers_refused_total{instance="bad"}', values: 0+0x60 1+0x10 }
       - { series: 'tidemark_transfers_refused_total{instance="bad", when="at start"}', values: _x60 1+0x10 }

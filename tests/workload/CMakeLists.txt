@@ -1,1 +1,4 @@
 tidemark_test(workload tidemark_workload)
+
+add_executable(voyage_sql EXCLUDE_FROM_ALL measure/voyage_sql.cpp)
+target_link_libraries(voyage_sql PRIVATE tidemark_workload)

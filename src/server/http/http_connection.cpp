@@ -69,7 +69,7 @@ bool HttpConnection::advance(const std::function<void()>& step) {
   } catch (const Error& error) {
     // With a body unread, the next request cannot be found.
     if (!incoming_->parser.is_done()) framing_.keep_alive = false;
-    respond(error_response(error));
+    respond(error_response(error, framing_));
     incoming_.reset();
     return framing_.keep_alive;
   }
@@ -103,7 +103,9 @@ void HttpConnection::accept_head() {
     framing_.keep_alive = false;
     fail(Code::kInvalid, "the only Transfer-Encoding that is understood is chunked");
   }
-  framing_ = {.keep_alive = parser.keep_alive(), .head_only = head.method == "HEAD"};
+  framing_ = {.keep_alive = parser.keep_alive(),
+              .head_only = head.method == "HEAD",
+              .for_a_person = head.takes_html && !head.path().starts_with("/v1/")};
   if (framing_.head_only) head.method = "GET";
   incoming_->claim.require(parser.head_bytes());
   admit();

@@ -39,7 +39,7 @@ class HttpConnection final : public Connection {
     try {
       work();
     } catch (const Error& error) {
-      respond(error_response(error));
+      respond(error_response(error, framing_));
     }
   }
 

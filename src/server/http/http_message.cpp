@@ -69,11 +69,15 @@ std::string HttpResponse::serialize(HttpFraming framing) const {
   return out;
 }
 
-HttpResponse error_response(const Error& error) {
+HttpResponse error_response(const Error& error, HttpFraming framing) {
   HttpResponse response{.status = status_of(error)};
   response.body = fmt::format(R"({{"error":"{}","message":{}}})"
                               "\n",
                               code_name(error.code()), json_string(error.what()));
+  if (framing.for_a_person) {
+    response.content_type = kTextType;
+    response.body = fmt::format("Tidemark cannot show this page: {}.\n", error.what());
+  }
   if (const auto* own = dynamic_cast<const HttpError*>(&error)) {
     response.status = own->status();
     response.headers = own->headers();

@@ -55,6 +55,7 @@ struct HttpHead {
   std::string authorization;
   std::string content_type;
   bool has_condition = false;  // such as If-Match
+  bool takes_html = false;
 
   [[nodiscard]] Bytes path() const { return Bytes(target).substr(0, target.find('?')); }
 };
@@ -63,6 +64,7 @@ struct HttpHead {
 struct HttpFraming {
   bool keep_alive = false;
   bool head_only = false;
+  bool for_a_person = false;  // a browser has asked for a page
 };
 
 // What JSON has added to a record beyond the framing that a Reader counts for any.
@@ -85,7 +87,7 @@ struct HttpResponse {
   [[nodiscard]] std::string serialize(HttpFraming framing) const;
 };
 
-HttpResponse error_response(const Error& error);
+HttpResponse error_response(const Error& error, HttpFraming framing = {});
 
 // Throws Error(kInvalid) for a bad escape. A plus sign is a space only in a query.
 std::string percent_decode(Bytes text, bool in_query);

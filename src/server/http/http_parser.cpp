@@ -26,6 +26,7 @@ void HttpParser::on_field_impl(Field field, Text name, Text value, Status& /*sta
   if (iequals(name, "Sec-Fetch-Site")) keep_first(head.fetch_site);
   head.has_condition |= field == Field::if_match || field == Field::if_none_match ||
                         field == Field::if_unmodified_since || iequals(name, "Idempotency-Key");
+  if (field == Field::accept) head.takes_html = value.starts_with("text/html");
   if (field == Field::expect) expects_continue = iequals(value, "100-continue");
   if (field == Field::transfer_encoding)
     has_unknown_coding |= std::exchange(has_coding_, true) || !iequals(value, "chunked");
