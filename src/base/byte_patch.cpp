@@ -98,6 +98,18 @@ bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::s
   return patch.size() <= most_bytes;
 }
 
+std::string byte_patch_with(std::span<const ByteCopy> copies, Bytes new_value) {
+  std::string patch;
+  uint64_t sent = 0;
+  uint64_t old_end = 0;
+  for (const auto& [at, from, size] : copies) {
+    put_piece(patch, {new_value.substr(sent, at - sent), from, size}, old_end);
+    sent = at + size;
+  }
+  put_sized(patch, new_value.substr(sent));
+  return patch;
+}
+
 bool apply_byte_patch(Bytes old_value, Bytes patch, size_t most_bytes, std::string& value) {
   value.clear();
   return for_each_piece(patch, [&](const Piece& piece) {

@@ -1,12 +1,22 @@
 // Bytes encoded against older ones: new bytes, and copies from anywhere in the old.
 #pragma once
 
+#include <span>
+
 #include "base/bytes.h"
 
 namespace tidemark {
 
 // False if the patch would have more than `most_bytes`.
 bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::string& patch);
+struct ByteCopy {
+  uint64_t at = 0;    // in the new value
+  uint64_t from = 0;  // in the old
+  uint64_t size = 0;
+};
+// For one who knows what the two have in common. The copies ascend in the new value, and do not overlap
+// there.
+std::string byte_patch_with(std::span<const ByteCopy> copies, Bytes new_value);
 // False if the patch does not fit the old value, or makes more than `most_bytes`. Throws kCorrupt if it is
 // cut.
 [[nodiscard]] bool apply_byte_patch(Bytes old_value, Bytes patch, size_t most_bytes, std::string& value);

@@ -76,6 +76,10 @@ auto fields(Is<RepairRequest> auto& v) { return std::tie(v.serial, v.damage, v.o
 auto fields(Is<RepairReply> auto& v) { return std::tie(v.serial, v.chunk, v.older); }
 auto fields(Is<MendRequest> auto& v) { return std::tie(v.serial, v.floors); }
 auto fields(Is<MendReply> auto& v) { return std::tie(v.serial, v.target, v.chunk); }
+auto fields(Is<PrintRequest> auto& v) {
+  return std::tie(v.serial, v.base, v.ranges, v.most_bytes, v.least_grain);
+}
+auto fields(Is<Prints> auto& v) { return std::tie(v.serial, v.prints, v.last); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
 auto fields(Is<ListMark> auto& v) { return std::tie(v.edition, v.serial); }
 auto fields(Is<ListChanges> auto& v) { return std::tie(v.since, v.fleet); }
@@ -96,6 +100,7 @@ auto fields(Is<SliceSignatures> auto& v) { return std::tie(v.whole, v.signatures
 
 // The fields that follow those, and that a node of 0.3.0 neither sends nor gets.
 auto added(Is<FollowerReport> auto& v) { return std::tie(v.feeds_slices); }
+auto added(Is<BodyStart> auto& v) { return std::tie(v.own); }
 auto added(Is<Pulse> auto& v) { return std::tie(v.signs_slices); }
 auto added(Is<FollowerRow> auto& v) { return std::tie(v.release, v.free_disk_bytes, v.month_bytes, v.slice); }
 

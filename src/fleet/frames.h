@@ -190,6 +190,7 @@ struct BodyStart {
   uint64_t first_chunk = 0;
   uint64_t bytes_before = 0;
   bool repair = false;
+  bool own = false;  // it fits no other base, so a relay does not pass it on
 };
 
 struct Piece {
@@ -238,6 +239,25 @@ struct MendReply {
   uint64_t serial = 0;
   std::optional<Position> target;  // with the first chunk
   std::string chunk;               // packed; empty if the follower cannot go on
+};
+
+// For the prints of the large values that the follower has in those ranges, once it is at that base. The last
+// three are as ValuePrinter takes them.
+struct PrintRequest {
+  uint64_t serial = 0;
+  Point base;
+  std::string ranges;
+  uint64_t most_bytes = 0;
+  uint32_t least_grain = 0;
+};
+
+constexpr size_t kMostPrintsBytes = size_t{256} << 10;
+
+// A part of the follower's answer.
+struct Prints {
+  uint64_t serial = 0;
+  std::string prints;
+  bool last = false;
 };
 
 // From either end.
@@ -335,7 +355,7 @@ using Frame =
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits,
-                 SignRequest, SigningStart, SliceSignatures>;
+                 SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -47,6 +47,9 @@ class PageSource {
     for (const Ref& ref : refs) prefetch(ref);
   }
   [[nodiscard]] virtual Geometry geometry() const = 0;
+  // No large value was written after this version. It is a hint, which spares a search for them.
+  [[nodiscard]] virtual Version newest_large_value() const { return kVersionLimit; }
+  virtual void note_large_value(Version /*birth*/) const {}
 
   // The value of a leaf's cell: the cell's own bytes, or `buffer` after reading a large value into it.
   Bytes value(const Cell& cell, std::string& buffer, Access access) const;

@@ -16,6 +16,7 @@ void free_unsaved(const Ref& ref) {
 }  // namespace
 
 Tip::Tip(PageFile& file, const Ref& root, const Label& label) : file_(file), lifetimes_(file.space()) {
+  file.note_large_value(label.version);  // nothing is known of earlier ones
   move_to(root, label);
   publish(state());
   file.set_newest([this] { return published().snapshot; });

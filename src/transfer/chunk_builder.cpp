@@ -153,6 +153,8 @@ void ChunkBuilder::execute(InstructionReader& reader) {
     case Op::kPatchFields:
     case Op::kPatchBytes:
       return change_held_cell(instruction.op, instruction.record);
+    case Op::kBorrow:
+      return borrow(instruction.record);
     case Op::kCount:
       break;
   }
@@ -264,6 +266,16 @@ void ChunkBuilder::change_held_cell(Op op, const Record& record) {
   if (amender_.active() && !geometry_.is_large(held->key.size(), value.size()))
     return amender_.replace(small_cell(held->key, value, record.stamp));
   add_cell(keep(held->key.str()), value, record.stamp);
+}
+
+void ChunkBuilder::borrow(const Record& record) {
+  const Bytes key = whole_key(record.key);
+  ByteReader reader(record.value);
+  const Bytes origin = reader.sized();
+  const std::string value =
+      patched_value(held_pages_.base_value(origin.empty() ? key : origin), reader.rest());
+  require(geometry_.is_large(key.size(), value.size()), "borrows for a value that is not large");
+  add_cell(key, value, record.stamp);
 }
 
 Cell ChunkBuilder::small_cell(const Key& key, Bytes value, Version stamp) {

@@ -43,6 +43,7 @@ class ChunkBuilder {
   void copy(std::optional<uint64_t> given);
   Bytes whole_key(Bytes rest);
   void change_held_cell(Op op, const Record& record);
+  void borrow(const Record& record);
   void add_cell(Bytes key, Bytes value, Version stamp);
   Cell small_cell(const Key& key, Bytes value, Version stamp);
   // Keeps the bytes while the leaf is open.

@@ -1,12 +1,38 @@
 #include "transfer/delta_size.h"
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 #include <vector>
+
+#include "transfer/changed_values.h"
+#include "transfer/instruction.h"
+#include "transfer/pack/streams.h"
 
 namespace tidemark {
 namespace {
 
 constexpr size_t kSamples = 256;
+// Neighbours, since they pack better together than strangers do.
+constexpr size_t kLeavesPerSample = 4;
+
+std::vector<size_t> changed_children(const Page& page, Version floor) {
+  std::vector<size_t> changed;
+  for (size_t index = 0; index < page.count(); ++index) {
+    if (page.ref(index).birth > floor) changed.push_back(index);
+  }
+  return changed;
+}
+
+// Up to that many of them, evenly spaced.
+std::vector<size_t> spread(const std::vector<size_t>& changed, size_t samples) {
+  std::vector<size_t> taken(std::min(samples, changed.size()));
+  for (size_t i = 0; i < taken.size(); ++i)
+    taken[i] = changed[(2 * i + 1) * changed.size() / (2 * taken.size())];
+  return taken;
+}
+
+size_t share_of(size_t samples, size_t takers) { return (samples + takers - 1) / takers; }
 
 // Spreads the samples evenly over the changed children, and scales up what they find.
 std::optional<double> estimate(const PageSource& pages, const Ref& ref, Version floor, size_t samples) {
@@ -17,25 +43,107 @@ std::optional<double> estimate(const PageSource& pages, const Ref& ref, Version 
     return std::nullopt;
   }
   if (page->is_leaf()) return 1;
-  std::vector<size_t> changed;
-  for (size_t index = 0; index < page->count(); ++index) {
-    if (page->ref(index).birth > floor) changed.push_back(index);
-  }
+  const std::vector<size_t> changed = changed_children(*page, floor);
   const auto count = static_cast<double>(changed.size());
   if (page->level() == 1 || changed.empty()) return 1 + count;
 
-  const size_t taken = std::min(samples, changed.size());
+  const std::vector<size_t> taken = spread(changed, samples);
   double sum = 0;
   double found = 0;
-  for (size_t i = 0; i < taken; ++i) {
-    const Ref child = page->ref(changed[(2 * i + 1) * changed.size() / (2 * taken)]);
-    if (const auto below = estimate(pages, child, floor, (samples + taken - 1) / taken)) {
+  for (const size_t index : taken) {
+    if (const auto below = estimate(pages, page->ref(index), floor, share_of(samples, taken.size()))) {
       sum += *below;
       ++found;
     }
   }
   return found == 0 ? std::nullopt : std::optional(1 + count * sum / found);
 }
+
+// Goes down a level at a time, so that the disk is asked for all of a level's samples together.
+class Sampler {
+ public:
+  Sampler(const PageSource& pages, Version floor) : pages_(pages), floor_(floor) {}
+
+  DeltaSize run(const Ref& root) {
+    for (std::vector<Sample> level{{whole_tree(pages_, root), 1, kSamples}}; !level.empty();) {
+      std::vector<Ref> refs;
+      refs.reserve(level.size());
+      for (const Sample& sample : level) refs.push_back(sample.subtree.ref);
+      pages_.prefetch_all(refs);
+      for (const Sample& sample : std::exchange(level, {})) visit(sample, level);
+    }
+    double bytes = 0;
+    for (auto& [order, stratum] : strata_) {
+      const auto raw = static_cast<double>(stratum.out.bytes());
+      bytes += stratum.raw_in_all / raw * static_cast<double>(pack(stratum.out.take({})).size());
+    }
+    return {.pages = static_cast<uint64_t>(tree_pages_), .bytes = static_cast<uint64_t>(bytes)};
+  }
+
+ private:
+  struct Sample {
+    Subtree subtree;
+    double weight = 1;   // the pages that it stands for
+    size_t samples = 0;  // to take below it
+  };
+  // Pages of about one weight, which are packed together.
+  struct Stratum {
+    InstructionWriter out;
+    double raw_in_all = 0;
+  };
+
+  void visit(const Sample& sample, std::vector<Sample>& below) {
+    const auto& [level, range, ref] = sample.subtree;
+    const PageHandle page = pages_.load(ref, Access::kOnce);
+    Stratum& stratum = strata_[std::ilogb(sample.weight) / 2];
+    const size_t before = stratum.out.bytes();
+    stratum.out.add({.op = Op::kOpen, .bound = Bound::of(range.high, range.low)});
+    if (level == 0) {
+      add_cells(*page, stratum.out);
+    } else {
+      choose_children(sample, *page, below);
+    }
+    stratum.out.add({Op::kClose});
+    stratum.raw_in_all += sample.weight * static_cast<double>(stratum.out.bytes() - before);
+    tree_pages_ += sample.weight;
+  }
+
+  void choose_children(const Sample& parent, const Page& page, std::vector<Sample>& below) const {
+    const std::vector<size_t> changed = changed_children(page, floor_);
+    std::vector<size_t> taken = spread(changed, parent.samples);
+    if (page.level() == 1) {
+      const size_t count = std::min(changed.size(), parent.samples * kLeavesPerSample);
+      const auto run = std::span(changed).subspan((changed.size() - count) / 2, count);
+      taken.assign(run.begin(), run.end());
+    }
+    const double weight =
+        parent.weight * static_cast<double>(changed.size()) / static_cast<double>(taken.size());
+    for (const size_t index : taken) {
+      below.push_back({{}, weight, share_of(parent.samples, taken.size())});
+      enter_child(parent.subtree, page, index, below.back().subtree);
+    }
+  }
+
+  void add_cells(const Page& leaf, InstructionWriter& out) const {
+    size_t held = 0;
+    for (size_t index = 0; index < leaf.count(); ++index) {
+      const bool changed = leaf.stamp(index) > floor_;
+      if (!changed) ++held;
+      if (held > 0 && (changed || index + 1 == leaf.count()))
+        out.add({.op = Op::kCopyCells, .number = std::exchange(held, 0)});
+      if (!changed) continue;
+      const Cell cell = leaf.cell(index);
+      const bool written = cell.value_version() > floor_;
+      out.add({.op = written ? Op::kLiteral : Op::kRestamp,
+               .record = {cell.stamp, cell.key.str(), written && !cell.large() ? cell.value : Bytes()}});
+    }
+  }
+
+  const PageSource& pages_;
+  const Version floor_;
+  std::map<int, Stratum> strata_;
+  double tree_pages_ = 0;
+};
 
 }  // namespace
 
@@ -44,6 +152,18 @@ std::optional<uint64_t> estimate_delta_pages(const Snapshot& target, Version flo
   return estimate(target.pages(), target.root(), floor, kSamples).transform([](double pages) {
     return static_cast<uint64_t>(pages);
   });
+}
+
+DeltaSize estimate_delta(const TargetTree& target, Version floor) {
+  if (target.root.birth <= floor) return {};
+  DeltaSize size = Sampler(*target.pages, floor).run(target.root);
+  // A few leaves can hold most of the bytes in large values, so a sample of leaves would miss them.
+  const ChangedValues values = ChangedValues::find(target, Floors(floor));
+  size.value_pages = values.bytes / target.pages->geometry().page_size + values.count;
+  values.read_samples(target, [&](Bytes /*key*/, Bytes value) {
+    size.bytes += values.bytes / values.samples.size() * estimate_compressed(value) / value.size();
+  });
+  return size;
 }
 
 }  // namespace tidemark

@@ -52,6 +52,8 @@ class Encoder::Walk {
     return chunk;
   }
 
+  void borrow_from(Lender lender) { lender_ = std::move(lender); }
+
   void rest() {
     walk_.rest();
     free_buffers();
@@ -88,7 +90,7 @@ class Encoder::Walk {
   void begin() {
     if (!root_) root_ = whole_tree(*target_.pages, target_.root);
     if (base_) base_tree_.emplace(*base_->pages, std::vector{whole_tree(*base_->pages, base_->root)});
-    leaves_.emplace(*target_.pages, walk_.floors(), base_tree_ ? &*base_tree_ : nullptr, out_);
+    leaves_.emplace(*target_.pages, walk_.floors(), base_tree_ ? &*base_tree_ : nullptr, lender_, out_);
     out_.add({.op = Op::kBegin, .number = root_->level, .record = {0, root_->range.low, root_->range.high}});
     if (is_held(*root_, walk_.floors())) {
       out_.add({.op = Op::kCopyPages, .number = 1});
@@ -196,6 +198,7 @@ class Encoder::Walk {
   Digest empty_leaf_ = empty_leaf_hash(target_.pages->geometry());  // spares reading held leaves
   InstructionWriter out_;
   std::optional<HeldTree> base_tree_;
+  Lender lender_;
   std::optional<LeafEncoder> leaves_;
   SpareThreads threads_;
   uint64_t chunks_ = 0;
@@ -227,7 +230,14 @@ Encoder::Encoder(Encoder&& other) noexcept = default;
 Encoder& Encoder::operator=(Encoder&& other) noexcept = default;
 Encoder::~Encoder() = default;
 
-Chunk Encoder::next(SpareThreads threads) { return walk_->next(threads); }
+void Encoder::borrow_from(Lender lender) { walk_->borrow_from(std::move(lender)); }
+
+Chunk Encoder::next(SpareThreads threads) {
+  Chunk chunk = walk_->next(threads);
+  raw_bytes_ += chunk.raw.size();
+  return chunk;
+}
+
 void Encoder::rest() { walk_->rest(); }
 void Encoder::move_to(TargetTree copy) { walk_->move_to(std::move(copy)); }
 bool Encoder::done() const { return walk_->done(); }

@@ -10,7 +10,7 @@
 #include "store/store.h"
 #include "transfer/chunk.h"
 #include "transfer/floors.h"
-#include "transfer/target_tree.h"
+#include "transfer/lender.h"
 
 namespace tidemark {
 
@@ -38,6 +38,8 @@ class Encoder {
   Encoder& operator=(Encoder&& other) noexcept;
   ~Encoder();
 
+  // Before the first chunk. The body then serves only the lender's base, and no follower of 0.3.0.
+  void borrow_from(Lender lender);
   // Every body has at least one chunk. After an Error, such as LocalDamage, the encoder is spent.
   // The threads read pages, and do not change the chunk.
   Chunk next(SpareThreads threads = {});
@@ -47,6 +49,8 @@ class Encoder {
   // of a subtree.
   void move_to(TargetTree copy);
   [[nodiscard]] bool done() const;
+  // Of its chunks so far.
+  [[nodiscard]] uint64_t raw_bytes() const { return raw_bytes_; }
   // An estimate, from 0 to 1, of how much of the tree has been passed.
   [[nodiscard]] double progress() const;
 
@@ -54,6 +58,7 @@ class Encoder {
   class Walk;
   explicit Encoder(std::unique_ptr<Walk> walk);
   std::unique_ptr<Walk> walk_;
+  uint64_t raw_bytes_ = 0;
 };
 
 }  // namespace tidemark

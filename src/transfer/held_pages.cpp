@@ -115,6 +115,17 @@ Cell HeldPages::next_cell(Bytes key, OpenPage& leaf) {
   return page.cell(index);
 }
 
+// By a path of its own, since the key may lie anywhere.
+std::string HeldPages::base_value(Bytes key) const {
+  const PageSource& pages = draft_.base().pages();
+  HeldTree tree(pages, {whole_tree(pages, base_)});
+  const std::optional<Cell> cell = tree.cell(key);
+  if (!cell || !cell->large()) not_held("large value");
+  std::string value;
+  value_on_path(pages, *cell, value);
+  return value;
+}
+
 void HeldPages::copy_cells(uint64_t count, std::string& cursor, OpenPage& leaf) {
   while (count > 0) {
     const auto [page, first] = find_cell(cursor, leaf);

@@ -21,6 +21,9 @@ class HeldPages {
   // The first cell at or after `key`. It stays valid as long as `leaf` is open.
   Cell next_cell(Bytes key, OpenPage& leaf);
 
+  // Never that of an abandoned body.
+  [[nodiscard]] std::string base_value(Bytes key) const;
+
   // Where the page ends that one of the opening instructions begins at the cursor.
   std::string high_bound(const Instruction& opening, unsigned level, Bytes cursor, Bytes parent_high);
   // The base's page with exactly this range, if nothing else is held. Valid until the next call.

@@ -30,6 +30,7 @@ constexpr Operands operands_of(Op op) {
     case Op::kReplace:
     case Op::kPatchFields:
     case Op::kPatchBytes:
+    case Op::kBorrow:
       return {.record = true};
     default:
       return {};
@@ -45,7 +46,7 @@ constexpr auto kOperands = [] {
 }  // namespace
 
 void put_header(std::string& out, const ChunkHeader& header) {
-  put_fixed(out, kBodyFormat);
+  put_fixed(out, header.borrows ? kBorrowingFormat : kBodyFormat);
   put_varint(out, header.index << 2 | (header.exact_base ? 2 : 0) | (header.last ? 1 : 0));
   put_varint(out, header.pages);
   put_varint(out, header.target);
@@ -56,10 +57,12 @@ void put_header(std::string& out, const ChunkHeader& header) {
 
 ChunkHeader read_header(ByteReader& reader) {
   const auto format = reader.fixed<uint8_t>();
-  if (format != kBodyFormat) {
-    fail(Code::kInvalid, "a chunk has format {}, and this release reads format {}", format, kBodyFormat);
+  if (format != kBodyFormat && format != kBorrowingFormat) {
+    fail(Code::kInvalid, "a chunk has format {}, and this release reads formats {} and {}", format,
+         kBodyFormat, kBorrowingFormat);
   }
   ChunkHeader header;
+  header.borrows = format == kBorrowingFormat;
   const uint64_t position = reader.varint();
   header.index = position >> 2;
   header.exact_base = (position & 2) != 0;
@@ -119,6 +122,7 @@ std::string ChunkParts::join() const {
 
 void InstructionWriter::add(const Instruction& instruction) {
   const Operands operands = operands_of(instruction.op);
+  borrows_ |= instruction.op == Op::kBorrow;
   sections_[kOps].push_back(static_cast<char>(instruction.op));
   if (operands.number != kSections) put_varint(sections_[operands.number], instruction.number);
   if (operands.bound) {
@@ -136,6 +140,7 @@ size_t InstructionWriter::bytes() const {
 
 std::string InstructionWriter::take(const ChunkHeader& header) {
   ChunkParts parts{header};
+  parts.header.borrows = std::exchange(borrows_, false);
   std::ranges::copy(sections_, parts.sections.begin());
   std::string raw = parts.join();
   for (std::string& section : sections_) section.clear();

@@ -10,6 +10,7 @@
 namespace tidemark {
 
 constexpr uint8_t kBodyFormat = 3;
+constexpr uint8_t kBorrowingFormat = 4;  // the same, with Op::kBorrow
 constexpr uint64_t kMaxChunkPages = uint64_t{1} << 16;
 // No chunk has more instructions, nor more fields in its records.
 constexpr size_t kMaxChunkItems = size_t{1} << 22;
@@ -33,6 +34,7 @@ enum class Op : uint8_t {
   kPatchBytes,   // likewise
   kOpenBefore,   // number: hash_tag() of the held page at whose low bound the page ends
   kKeyPrefix,    // number: how many bytes of the cursor go in front of the next record's key
+  kBorrow,       // record, whose value is a sized key of the base (empty for its own) and a byte patch
   kCount,
 };
 
@@ -106,6 +108,7 @@ class InstructionWriter {
 
  private:
   std::array<std::string, kSections> sections_;
+  bool borrows_ = false;
 };
 
 // Throws Error(kCorrupt).

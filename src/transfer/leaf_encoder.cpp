@@ -63,11 +63,12 @@ uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
   }
   if (written != cell.stamp) out_.add({.op = Op::kWritten, .number = cell.stamp - written});
   record.value = value_on_path(*pages_, cell, value_);
-  if (old) {
-    add_against(*old, record);
-  } else {
-    out_.add({.op = Op::kLiteral, .record = record});
+  Op op = old ? patch_against(*old, record.value) : Op::kLiteral;
+  if ((op == Op::kReplace || op == Op::kLiteral) && cell.large() && borrow(record.value)) {
+    op = Op::kBorrow;
+    if (record.key.empty()) record.key = key_;
   }
+  out_.add({.op = op, .record = record});
   return cell.large() ? pages_of_value(cell.large_size, pages_->geometry()) : 0;
 }
 
@@ -83,16 +84,27 @@ Bytes LeafEncoder::without_known_prefix() {
   return bound.rest;
 }
 
-void LeafEncoder::add_against(const Cell& old, Record record) {
+Op LeafEncoder::patch_against(const Cell& old, Bytes& value) {
   const Bytes old_value = value_on_path(base_->pages(), old, old_value_);
   Op op = Op::kReplace;
-  if (field_patcher_.make(old_value, record.value, patch_)) {
+  if (field_patcher_.make(old_value, value, patch_)) {
     op = Op::kPatchFields;
-  } else if (make_byte_patch(old_value, record.value, record.value.size() / 2, patch_)) {
+  } else if (make_byte_patch(old_value, value, old.large() ? value.size() * 7 / 8 : value.size() / 2,
+                             patch_)) {
     op = Op::kPatchBytes;
   }
-  if (op != Op::kReplace) record.value = patch_;
-  out_.add({.op = op, .record = record});
+  if (op != Op::kReplace) value = patch_;
+  return op;
+}
+
+bool LeafEncoder::borrow(Bytes& value) {
+  std::string patch;
+  const std::optional<Bytes> origin = lender_ ? lender_(key_, value, patch) : std::nullopt;
+  if (!origin) return false;
+  patch_.clear();
+  put_sized(patch_, origin == key_ ? Bytes() : *origin);
+  value = patch_ += patch;
+  return true;
 }
 
 }  // namespace tidemark

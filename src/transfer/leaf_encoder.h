@@ -4,15 +4,17 @@
 #include "transfer/floors.h"
 #include "transfer/held_tree.h"
 #include "transfer/instruction.h"
+#include "transfer/lender.h"
 #include "transfer/patch.h"
 
 namespace tidemark {
 
 class LeafEncoder {
  public:
-  // `base` is the receiver's tree, or null if the source does not have it.
-  LeafEncoder(const PageSource& pages, const Floors& floors, HeldTree* base, InstructionWriter& out)
-      : pages_(&pages), floors_(floors), base_(base), out_(out) {}
+  // `base` is the receiver's tree, or null if the source does not have it. The lender may be empty too.
+  LeafEncoder(const PageSource& pages, const Floors& floors, HeldTree* base, const Lender& lender,
+              InstructionWriter& out)
+      : pages_(&pages), floors_(floors), base_(base), lender_(lender), out_(out) {}
 
   // Encodes cells from `next` on, and advances it. Stops after a large value, since a leaf's values together
   // can be far larger than a chunk. Returns the pages that the value counts for.
@@ -27,13 +29,16 @@ class LeafEncoder {
   void add_copies(size_t count, bool ends_leaf);
   uint64_t add_changed(const Cell& cell, Version floor);
   Bytes without_known_prefix();
-  void add_against(const Cell& old, Record record);
+  // Each may put a patch in place of the value. This one says which, or kReplace.
+  Op patch_against(const Cell& old, Bytes& value);
+  bool borrow(Bytes& value);
   // The base's leaf at the cursor, and the first cell there that the cursor has not passed.
   std::pair<const Page&, size_t> base_position();
 
   const PageSource* pages_;
   const Floors& floors_;
   HeldTree* base_;
+  const Lender& lender_;
   InstructionWriter& out_;
   FieldPatcher field_patcher_;
   std::string cursor_;

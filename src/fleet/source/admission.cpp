@@ -10,13 +10,6 @@
 #include "fleet/tree/placement.h"
 
 namespace tidemark {
-namespace {
-
-// A chain holds its head for a whole pace, and encodes for its own followers alone.
-constexpr size_t kMaxPacedChains = 4;
-constexpr Duration kLongestChainPace = std::chrono::seconds(10);
-
-}  // namespace
 
 bool Source::counts_toward_load(const Child& child) const {
   const FleetTuning& tuning = context_.tuning;
@@ -115,10 +108,9 @@ void Source::admit(Child& child, Hello& hello) {
       child.link->send(encode_frame(Report{{*furthest}}));
   }
 
-  const Duration pace = from_millis(hello.pace_ms);
-  const auto chain = chain_for(child, pace);
-  child.feed = std::make_unique<Feed>(context_, *child.link, spools_, chain, *chain_for(child, {}),
-                                      chain->pace() != pace ? pace : Duration::zero(), hello,
+  chain_home_.feeds_0_3 |= child.link->speaks_0_3();
+  const auto chain = chain_for(child, from_millis(hello.pace_ms));
+  child.feed = std::make_unique<Feed>(context_, *child.link, spools_, chain, *chain_for(child, {}), hello,
                                       [this, serial = child.serial](Instant when) {
                                         context_.loop.post_after(when - context_.now(), [this, serial] {
                                           if (Child* woken = find(serial)) woken->feed->pump();
@@ -149,18 +141,27 @@ void Source::spread_list() {
   }
 }
 
+void Source::set_pace(Child& child, Duration pace) {
+  const std::shared_ptr<StepChain> left = child.feed->set_pace(pace, chain_for(child, pace));
+  if (left->pace() != Duration() && left.use_count() == 2) left->forget_followers();
+  sealed();
+}
+
 std::shared_ptr<StepChain> Source::chain_for(const Child& child, Duration pace) {
-  if (clips_for(child)) return slices_.chain(child.slice(), std::min(pace, kLongestChainPace));
-  if (pace == Duration::zero() || pace > kLongestChainPace) return live_;
-  if (!paced_.contains(pace) && paced_.size() == kMaxPacedChains) return live_;
+  pace = chain_pace_for(pace);
+  if (clips_for(child)) return slices_.chain(child.slice(), pace);
+  if (pace == Duration::zero()) return live_;
   auto& chain = paced_[pace];
-  if (!chain) chain = std::make_shared<StepChain>(context_, pace, false, [this] { pump_all(); });
+  if (!chain) chain = std::make_shared<StepChain>(chain_home_, pace, false, [this] { pump_all(); });
   return chain;
 }
 
 void Source::advise() {
   if (children_.empty() || context_.now() < next_advice_) return;
   next_advice_ = context_.now() + context_.tuning.report_interval;
+  chain_home_.feeds_0_3 = std::ranges::any_of(roster_.rows(), [](const FollowerRow& row) {
+    return row.release.empty() && row.state != NodeState::kAbsent;
+  });
   send_slices_to_relays();
   for (Advice& advice : reshape(subtree())) {
     roster_.note(advice);

@@ -14,6 +14,8 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
   BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, std::shared_ptr<BodyTarget> target,
               std::function<void()> walked);
 
+  // As in Encoder.
+  void borrow_from(Lender lender) { encoder_->borrow_from(std::move(lender)); }
   // Walks the tree for one more chunk, with that many threads to help read it.
   void walk(unsigned helpers);
   // As Encoder::rest, unless it is walking.

@@ -87,8 +87,8 @@ void Copier::review() {
 
 void Copier::receive(const BodyStart* start) {
   cut(std::exchange(own_, {}), "this relay no longer receives it");
-  // These fit only what this node has staged or lost.
-  if (start == nullptr || start->repair || start->offer.builds_on_partial) return;
+  // These fit only what this node holds, has staged or has lost.
+  if (start == nullptr || start->own || start->repair || start->offer.builds_on_partial) return;
   const Offer& offer = start->offer;
   if (!offer.target.authentic(context_.replica.database_key())) return;
   own_.body = keep_(

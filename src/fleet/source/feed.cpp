@@ -4,36 +4,31 @@
 
 #include "base/printable.h"
 #include "replica/sliced.h"
-#include "transfer/delta_size.h"
 
 namespace tidemark {
 namespace {
 
 constexpr std::chrono::seconds kLongestBurst(1);
-// Old steps go only over a link that carries them this many times as fast as they were made.
-constexpr int kLeastLinkLead = 4;
-// For a follower that reads its disk: at random for steps, and in key order for a delta.
-constexpr unsigned kGainFromDisk = 2;
-constexpr int kStepsPerSliceDelta = 6;
 // Ten minutes' worth.
 constexpr uint64_t kMostChunksWaitedFor = 2400;
 
 }  // namespace
 
 Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
-           const StepChain& live, Duration spacing, const Hello& hello, std::function<void(Instant)> wake)
+           const StepChain& live, const Hello& hello, std::function<void(Instant)> wake)
     : context_(context),
       link_(link),
       spools_(spools),
       chain_(std::move(chain)),
       live_(live),
-      spacing_(spacing),
+      gate_(from_millis(hello.pace_ms)),
       follower_(hello.follower.row.id),
-      cache_bytes_(hello.cache_bytes),
+      cache_bytes_(link.peer().slice == context.replica.options().slice ? hello.cache_bytes : 0),
       name_(printable(hello.follower.row.name)),
       wake_(std::move(wake)),
       flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)) {
   take(hello.follower);
+  if (link.speaks_0_3() || hello.approach == Approach::kPromoting) next_query_ = Instant::max();
 }
 
 void Feed::take(const FollowerReport& follower) {
@@ -57,7 +52,9 @@ void Feed::take(Ask ask) {
   position_ = want_ ? want_->base : std::nullopt;
   lineage_sent_ = {};
   copy_asked_ = false;
-  steps_preferred_until_ = {};
+  restart_picker();
+  query_.reset();
+  gate_.lift();
   last_body_.reset();
   if (want_ && !want_->partial) spools_.forget_absent(follower_);
   pump();
@@ -74,6 +71,25 @@ void Feed::take(const Ack& ack) {
   pump();
 }
 
+void Feed::take(const Prints& prints) {
+  if (query_) query_->take(prints);
+}
+
+std::shared_ptr<StepChain> Feed::set_pace(Duration pace, std::shared_ptr<StepChain> chain) {
+  gate_.set_pace(pace);
+  if (chain == chain_) return chain;
+  std::swap(chain_, chain);
+  restart_picker();
+  // It joins the new chain by a delta, which had better be short.
+  gate_.lift();
+  return chain;
+}
+
+void Feed::restart_picker() {
+  picker_ =
+      std::make_shared<StepPicker>(context_, *chain_, flow_, cache_bytes_, [this] { wake_(context_.now()); });
+}
+
 // The version that the follower has part of may never come here, and an earlier one is better than none. But
 // that costs it the part, so the more it has, the longer it waits.
 void Feed::source_cut_off(Instant since) {
@@ -88,7 +104,7 @@ void Feed::source_cut_off(Instant since) {
 }
 
 void Feed::pump() {
-  if (active_ && position_ && spacing_ == Duration::zero()) chain_->keep_from(position_->version());
+  if (active_ && position_) chain_->kept().keep_from(position_->version());
   while (active_) {
     if (!link_takes_more()) return;
     if (const Instant allowed = flow_.next_send(); allowed > context_.now()) return wake_at(allowed);
@@ -111,8 +127,12 @@ bool Feed::send_next() {
   // body can one tell whether steps will do for the rest.
   const bool busy = unapplied_.empty() ? !flow_.keeps_up(context_.now())
                                        : unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
-  if (busy && reads_its_disk()) return false;
-  if (const LiveStep* step = want_ ? nullptr : next_step()) return send_step(*step);
+  if ((busy && picker_->reads_its_disk()) || !has_its_turn()) return false;
+  if (position_ && !want_ && !query_) {
+    const auto [step, pending] = picker_->next(position_->point(), gate_.pace());
+    if (pending) return false;
+    if (step != nullptr && can_take(*step)) return send_step(*step);
+  }
   if (!flow_.keeps_up(context_.now())) return false;
   return want_ ? send_first() : send_body(std::nullopt);
 }
@@ -121,10 +141,11 @@ bool Feed::send_next() {
 // followers. They take only what its own data leaves of the link.
 void Feed::pass_steps() {
   if (!has_followers_ || flow_.narrow() || !flow_.link_has_room()) return;
-  if (chain_->pace() != Duration::zero() || spacing_ != Duration::zero() || flow_.capped()) return;
+  if (gate_.pace() != Duration::zero() || flow_.capped()) return;
   for (const LiveStep* step = nullptr;
-       (step = chain_->step_after(steps_sent_)) != nullptr && link_takes_more();) {
-    link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
+       (step = chain_->kept().step_after(steps_sent_)) != nullptr && link_takes_more();) {
+    if (!step->borrows || !link_.speaks_0_3())
+      link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
     steps_sent_ = step->target.version();
   }
 }
@@ -164,57 +185,54 @@ bool Feed::send_first() {
   return true;
 }
 
-const LiveStep* Feed::next_step() {
-  if (!position_ || spacing_ != Duration::zero()) return nullptr;
-  const LiveStep* step = chain_->step_from(position_->point());
-  if (step == nullptr || step->target.header.slice_hash != position_->header.slice_hash) return nullptr;
-  if (!chain_->in_reach(*step) && !prefers_steps_from(*step)) return nullptr;
-  // A step goes out whole, and a body in pieces.
-  if (!flow_.cap_allows(step->frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst)))
-    return nullptr;
-  return step;
+bool Feed::has_its_turn() const {
+  if (!position_ || loading_ || want_ || asked_again_ ||
+      gate_.open(position_->version(), *chain_, context_.now()))
+    return true;
+  return head() && head()->position.lineage->abandons(position_->point());
+}
+
+void Feed::advance_to(const Position& target) {
+  gate_.pass(position_ ? position_->version() : 0, *chain_, context_.now());
+  // As for a new chain.
+  if (!chain_->head() || target.version() > chain_->head()->position.version()) gate_.lift();
+  position_ = target;
+}
+
+bool Feed::can_take(const LiveStep& step) const {
+  return step.target.header.slice_hash == position_->header.slice_hash &&
+         !(link_.speaks_0_3() && (step.borrows || breaks_the_cap(step)));
+}
+
+bool Feed::breaks_the_cap(const LiveStep& step) const {
+  return !flow_.cap_allows(step.frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst));
 }
 
 bool Feed::send_step(const LiveStep& step) {
   if (!token_allows(step.target)) return false;
+  // A frame holds up all behind it, and is lost with the link.
+  const bool thin =
+      !has_followers_ && !link_.speaks_0_3() && (flow_.narrow() || gate_.pace() != Duration::zero());
+  const uint64_t brief = std::max<uint64_t>(context_.tuning.piece_bytes, flow_.bytes_in(kLongestBurst));
+  if (breaks_the_cap(step) || (thin && step.frame->size() > brief)) {
+    auto body = spools_.body_of(step);
+    const Offer offer{step.target, step.base, body->id()};
+    start_body(std::move(body), {.offer = offer, .own = true});
+    return true;
+  }
   const Digest& lineage = step.target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step.target.lineage}));
   send_data(step.frame);
-  position_ = step.target;
+  advance_to(step.target);
   steps_sent_ = std::max(steps_sent_, position_->version());
   return true;
 }
 
-// Steps cost this node nothing and need no staging, and each body is followed by the commits made meanwhile.
-// So a delta has to be far quicker, on the link or at the follower: journal/the-convoy.md.
-bool Feed::prefers_steps_from(const LiveStep& step) {
-  const FleetTuning& tuning = context_.tuning;
-  if (context_.now() < steps_preferred_until_) return true;
-  const std::optional<Backlog> backlog = chain_->backlog_from(step);
-  if (!backlog) return false;
-  // A slice's delta is some three times its paced steps, until it spans many of them.
-  if (step.target.slice && backlog->age <= kStepsPerSliceDelta * chain_->pace()) return true;
-  const Duration allowed = std::max(tuning.in_step_lag, backlog->age / kLeastLinkLead);
-  if (!flow_.waits_to_be_applied() && backlog->bytes > flow_.bytes_in(allowed)) return false;
-  const auto pages =
-      step.target.slice ? std::nullopt : estimate_delta_pages(*chain_->head()->snapshot, step.base.version);
-  const unsigned gain = reads_its_disk() ? kGainFromDisk : tuning.step_pages_per_delta_page;
-  if (pages && *pages * gain < backlog->pages) return false;
-  steps_preferred_until_ = context_.now() + tuning.report_interval;
-  return true;
-}
-
-bool Feed::reads_its_disk() const {
-  return cache_bytes_ != 0 && link_.peer().slice == context_.replica.options().slice &&
-         context_.data_outgrows(cache_bytes_);
-}
-
 bool Feed::send_body(const std::optional<Floors>& floors) {
-  const Duration spacing =
-      loading_ ? std::min(std::max(spacing_, chain_->pace()), context_.tuning.heartbeat) : spacing_;
-  const bool abandoned = position_ && head() && head()->position.lineage->abandons(position_->point());
-  if (last_body_ && context_.now() < *last_body_ + spacing && !abandoned) return false;
+  if (loading_ && last_body_ &&
+      context_.now() < *last_body_ + std::min(gate_.pace(), context_.tuning.heartbeat))
+    return false;
   const bool repair = want_ && want_->damaged();
   Need need = need_of(context_.tuning, head(), position_, held_);
   const Relation relation =
@@ -255,15 +273,35 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
   need.slice = link_.peer().slice;
   need.narrow = flow_.narrow();
   need.round_trip_ms = to_millis(flow_.round_trip());
+  if (!compare_values(need)) return nullptr;
   auto body = spools_.obtain(need, copy_asked_);
   queued_at_ = body ? std::nullopt : std::optional(queued_at_.value_or(context_.now()));
   return body;
 }
 
+bool Feed::compare_values(Need& need) {
+  if (!query_) {
+    const bool has_a_base = position_ && !(need.built && want_->partial->offer.base.none());
+    if (!has_a_base || (fresh_ && want_) || full_at_ || context_.now() < next_query_ ||
+        !ValueQuery::may_help(need))
+      return true;
+    query_ = std::make_shared<ValueQuery>(context_, link_, spools_.print_memory(),
+                                          [this] { wake_(context_.now()); });
+    query_->start(need, position_->point());
+  }
+  if (query_->target()) chain_->kept().keep_from(query_->target()->position.version());
+  if (!query_->done()) return false;
+  // A load that brings new values will most likely bring more.
+  if (query_->fruitless()) next_query_ = context_.now() + context_.tuning.spool_linger;
+  query_->improve(need);
+  return true;
+}
+
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (!token_allows(body->target())) return;
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
-  position_ = body->target();
+  if (const auto query = std::exchange(query_, nullptr)) start.own = query->fruitful();
+  advance_to(body->target());
   copy_asked_ = asked_again_ = false;
   const uint64_t best_speed =
       flow_.narrow() || context_.now() < slow_until_ ? 0 : flow_.most_bytes_per_second();

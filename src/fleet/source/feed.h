@@ -6,28 +6,30 @@
 #include <deque>
 
 #include "fleet/source/body_reader.h"
-#include "fleet/source/flow.h"
+#include "fleet/source/pace_gate.h"
 #include "fleet/source/spools.h"
-#include "fleet/source/step_chain.h"
+#include "fleet/source/step_picker.h"
 
 namespace tidemark {
 
 class Feed {
  public:
-  // `spacing` is the least time between bodies, for a pace that has no chain of its own.
   // `live` is the chain without a pace. `wake` has pump() called at the given time.
   Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
-       const StepChain& live, Duration spacing, const Hello& hello, std::function<void(Instant)> wake);
+       const StepChain& live, const Hello& hello, std::function<void(Instant)> wake);
   Feed(const Feed&) = delete;
 
   void take(Ask ask);
   void take(const Ack& ack);
+  void take(const Prints& prints);
   // Tells it that this source has had no way to newer versions since then.
   void source_cut_off(Instant since);
   void take(const FollowerReport& follower);
   void set_cap(uint64_t max_bytes_per_second) { flow_.set_cap(max_bytes_per_second, context_.now()); }
-  // The next body is due now.
-  void lift_pace() { last_body_.reset(); }
+  // Returns the chain that it had.
+  std::shared_ptr<StepChain> set_pace(Duration pace, std::shared_ptr<StepChain> chain);
+  // Its next turn is due now.
+  void lift_pace() { gate_.lift(); }
   // Sends what can be sent now. Call it when the link has drained, or the chain or a body has changed.
   void pump();
 
@@ -51,8 +53,13 @@ class Feed {
     uint64_t end = 0;  // in the flow's count
   };
 
-  // Null if a body must go instead.
-  const LiveStep* next_step();
+  void restart_picker();
+  [[nodiscard]] bool has_its_turn() const;
+  // The follower will stand there once what is being sent has been applied.
+  void advance_to(const Position& target);
+  // If not, a body must go instead.
+  [[nodiscard]] bool can_take(const LiveStep& step) const;
+  [[nodiscard]] bool breaks_the_cap(const LiveStep& step) const;
   // Each returns whether it sent anything.
   bool send_next();
   bool send_first();
@@ -65,14 +72,13 @@ class Feed {
   [[nodiscard]] const SealedPtr& head() const {
     return loading_ || want_ || asked_again_ ? live_.head() : chain_->head();
   }
-  // For a step that is beyond the ring's reach.
-  bool prefers_steps_from(const LiveStep& step);
-  [[nodiscard]] bool reads_its_disk() const;
   void pass_steps();
   // If not, pump() is called once it does.
   bool link_takes_more();
   // Null if it must wait.
   std::shared_ptr<Body> queue_for(Need need);
+  // Returns false while the follower is being asked about its large values.
+  bool compare_values(Need& need);
   void start_body(std::shared_ptr<Body> body, BodyStart start);
   bool yields_to_own_steps();
   void wake_at(Instant time);
@@ -85,14 +91,15 @@ class Feed {
   const FleetContext& context_;
   Link& link_;
   Spools& spools_;
-  const std::shared_ptr<StepChain> chain_;
+  std::shared_ptr<StepChain> chain_;
   const StepChain& live_;
-  const Duration spacing_;
+  PaceGate gate_;
   const uint64_t follower_;
-  const uint64_t cache_bytes_;
+  const uint64_t cache_bytes_;  // 0 unless the follower holds what this node does
   const std::string name_;
   const std::function<void(Instant)> wake_;
   Flow flow_;
+  std::shared_ptr<StepPicker> picker_;
   bool has_followers_ = false;
   bool loading_ = false;
   std::optional<Version> full_at_;  // the follower's version, if its disk has been full since it reached that
@@ -108,8 +115,9 @@ class Feed {
   std::optional<Position> position_;
   Digest lineage_sent_{};
   Instant asked_;
-  std::optional<Instant> last_body_;  // for this Ask
-  Instant steps_preferred_until_;
+  std::optional<Instant> last_body_;   // for this Ask
+  std::shared_ptr<ValueQuery> query_;  // for the next body
+  Instant next_query_;
   std::optional<Instant> queued_at_;
   Instant next_yielded_chunk_;
   Instant next_excuse_;

@@ -63,6 +63,8 @@ void Flow::take(const Ack& ack, Instant now) {
     const auto unreceived = std::ranges::upper_bound(unapplied_, received_, {}, &SentFrame::end);
     const bool queued =
         unreceived != unapplied_.end() && now - unreceived->sent > round_trip_ + tuning_.in_step_lag;
+    if (unreceived != unapplied_.end() && now - unreceived->sent > round_trip_ + 2 * tuning_.tick)
+      full_speed_ = bytes_per_second_;
     congested_ = (congested_ || queued) && bytes_per_second_ <= kNarrowBytesPerSecond;
   }
   sample_start_ = now;
@@ -86,6 +88,11 @@ bool Flow::keeps_up(Instant now) const {
 }
 
 bool Flow::underfed() const { return in_flight_within(round_trip_); }
+
+double Flow::likely_speed(double usual) const {
+  return std::min(std::max(full_speed_ > 0 ? full_speed_ : usual, bytes_per_second_),
+                  static_cast<double>(most_bytes_per_second()));
+}
 
 bool Flow::narrow() const {
   return congested_ || (capped() && max_bytes_per_second_ <= kNarrowBytesPerSecond);

@@ -37,6 +37,8 @@ class Flow {
   [[nodiscard]] bool underfed() const;
   // What the link has lately carried in such a time.
   [[nodiscard]] uint64_t bytes_in(Duration time) const;
+  // In bytes a second. Until data has had to queue for the link, it is taken to carry at least the `usual`.
+  [[nodiscard]] double likely_speed(double usual) const;
   // Whether the link, or the follower's cap, is so slow that the slowest packing saves time.
   [[nodiscard]] bool narrow() const;
   // Under the follower's cap on bytes.
@@ -67,6 +69,7 @@ class Flow {
   std::deque<SentFrame> unapplied_;
   Instant next_send_;
   double bytes_per_second_ = 0;
+  double full_speed_ = 0;   // when data last queued
   bool congested_ = false;  // data has queued on a narrow link, and none has gone faster since
   std::optional<Instant> sample_start_;
   uint64_t sample_received_ = 0;

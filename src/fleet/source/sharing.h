@@ -7,6 +7,7 @@
 #include "fleet/tuning.h"
 #include "replica/replica.h"
 #include "transfer/floors.h"
+#include "transfer/lender.h"
 
 namespace tidemark {
 
@@ -25,6 +26,7 @@ struct Need {
   bool narrow = false;             // as in Flow
   uint64_t round_trip_ms = 0;      // of the follower's link
   SliceId slice = kWholeDatabase;  // of its token
+  Lender lender;                   // if the follower has said what large values it has
 };
 
 // For a delta if the base is in the head's history, and for a snapshot if it is missing, abandoned or of

@@ -36,7 +36,7 @@ SliceChains::Entry& SliceChains::entry(SliceId id) {
 SliceChains::Lane& SliceChains::lane(Entry& entry, SliceId id, Duration pace) {
   Lane& found = entry.lanes[pace];
   if (!found.chain)
-    found.chain = std::make_shared<StepChain>(context_, pace, false, [this, id] { events_.changed(id); });
+    found.chain = std::make_shared<StepChain>(home_, pace, false, [this, id] { events_.changed(id); });
   return found;
 }
 
@@ -100,7 +100,7 @@ void SliceChains::review(const SealedPtr& whole) {
 bool SliceChains::review(Entry& entry, const SlicePtr& slice, const SealedPtr& whole) {
   const Instant now = context_.now();
   std::erase_if(entry.lanes,
-                [](const auto& each) { return each.first != Duration() && !each.second.followed(); });
+                [](const auto& each) { return each.first != Duration() && !each.second.in_use(); });
   bool followed = false;
   bool due = false;
   for (auto& [pace, lane] : entry.lanes) {
@@ -114,8 +114,8 @@ bool SliceChains::review(Entry& entry, const SlicePtr& slice, const SealedPtr& w
     if (is_due && current && (!lane.target || lane.target->snapshot != whole->snapshot))
       aim(lane, entry.latest());
     lane.chain->advance(lane.target, lane.followed());
-    followed = followed || lane.followed();
-    due = due || (is_due && (lane.followed() || entry.hurried));
+    followed = followed || lane.in_use();
+    due = due || (is_due && (lane.in_use() || entry.hurried));
   }
   if (followed) entry.used = now;
   if (!slice || !whole) return false;
@@ -128,7 +128,7 @@ void SliceChains::aim(Lane& lane, SealedPtr target) {
   const Duration least =
       std::min(tuning.heartbeat * (1 + unpaced_ / kUnpacedPerHeartbeat), tuning.report_interval);
   lane.target = std::move(target);
-  lane.due = next_multiple(context_.now(), std::max(lane.chain->pace(), least));
+  lane.due = next_multiple(context_.now(), std::max(lane.chain->interval(), least));
   lane.chain->lift_pace();
   lane.chain->advance(lane.target, lane.followed());
 }

@@ -16,7 +16,7 @@ class SliceChains {
     std::function<void(const SignRequest&)> request;
   };
 
-  SliceChains(const FleetContext& context, Events events) : context_(context), events_(std::move(events)) {}
+  SliceChains(const ChainHome& home, Events events) : home_(home), events_(std::move(events)) {}
 
   // The one without a pace lasts as long as any other of its slice.
   std::shared_ptr<StepChain> chain(SliceId id, Duration pace);
@@ -45,6 +45,10 @@ class SliceChains {
 
     // A chain's other owners are the feeds that follow it.
     [[nodiscard]] bool followed() const { return chain.use_count() > 1; }
+    // Without a pace, signatures for the absent would come too often.
+    [[nodiscard]] bool in_use() const {
+      return followed() || (chain->pace() != Duration() && chain->serves_the_absent());
+    }
   };
   struct Entry {
     std::map<Duration, Lane> lanes;  // by pace
@@ -66,7 +70,8 @@ class SliceChains {
   void limit_holds();
   void let_go(Version version);
 
-  const FleetContext& context_;
+  const ChainHome& home_;
+  const FleetContext& context_ = home_.context;
   const Events events_;
   std::map<SliceId, Entry> entries_;
   std::map<Version, std::shared_ptr<void>> holds_;

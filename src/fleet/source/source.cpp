@@ -23,7 +23,8 @@ Source::Source(const FleetContext& context, RevocationFile& revocations, Upstrea
       roster_(context),
       fleet_list_(context, [this] { spread_list(); }),
       spools_(context, roster_, [this] { pump_all(); }),
-      live_(std::make_shared<StepChain>(context, Duration::zero(), context.id != 0, [this] { pump_all(); })) {
+      live_(std::make_shared<StepChain>(chain_home_, Duration::zero(), context.id != 0,
+                                        [this] { pump_all(); })) {
   revocations.on_growth([this] { refuse_revoked(); });
 }
 
@@ -87,7 +88,7 @@ void Source::receive(Child& child, const Message& message) try {
       [&]<class T>(T& record) {
         if constexpr (requires { this->handle(child, record); }) {
           handle(child, record);
-        } else if constexpr (std::same_as<T, Ack>) {
+        } else if constexpr (std::same_as<T, Ack> || std::same_as<T, Prints>) {
           child.feed->take(record);
         } else if constexpr (requires { child.copies->take(record); }) {
           if (!child.copies) fail(Code::kCorrupt, "the follower of a slice asked for a copy");
@@ -404,7 +405,9 @@ void Source::tick() {
   }
   std::erase_if(routes_,
                 [&](const auto& route) { return now - route.second.asked > context_.tuning.drop_limit; });
-  std::erase_if(paced_, [](const auto& chain) { return chain.second.use_count() == 1; });
+  std::erase_if(paced_, [](const auto& chain) {
+    return chain.second.use_count() == 1 && !chain.second->serves_the_absent();
+  });
   spools_.tick();
   sealed();
   pump_all();

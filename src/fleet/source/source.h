@@ -177,6 +177,7 @@ class Source {
   // One that has the id of this relay, or of one above it, cannot be fed and so is never reported.
   [[nodiscard]] bool is_clone_in_path(const Hello& hello);
   void admit(Child& child, Hello& hello);
+  void set_pace(Child& child, Duration pace);
   void send_list(Child& child);
   void spread_list();
   std::shared_ptr<StepChain> chain_for(const Child& child, Duration pace);
@@ -208,9 +209,10 @@ class Source {
   Clones clones_{context_};
   OutdatedCallers outdated_{context_};
   Spools spools_;
+  ChainHome chain_home_{context_, spools_.step_room()};
   std::shared_ptr<StepChain> live_;
   std::map<Duration, std::shared_ptr<StepChain>> paced_;
-  SliceChains slices_{context_,
+  SliceChains slices_{chain_home_,
                       {.changed = [this](SliceId id) { pump_slice(id); },
                        .request = [this](const SignRequest& request) { upstream_.take(request); }}};
   Signings signings_{context_, slices_};

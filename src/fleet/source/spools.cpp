@@ -103,10 +103,31 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   Entry& entry = add({context_.environment.random.next() | 1U, std::move(end), std::move(floors)});
   entry.encoder =
       std::make_shared<BodyEncoder>(context_, entry.body, std::move(target), [this] { encode(); });
+  entry.encoder->borrow_from(need.lender);
   entry.shareable = need.shareable;
   entry.recent = need.recent;
   room_for_spills_ = room_for_spills();
   ++bodies_begun_;
+  return entry.body;
+}
+
+std::shared_ptr<Body> Spools::body_of(const LiveStep& step) {
+  const uint64_t id = crc64(*step.frame) | 1U;
+  for (const Entry& entry : entries_) {
+    const Body& body = *entry.body;
+    if (!entry.retired && body.id() == id && body.target().header == step.target.header && body.whole())
+      return entry.body;
+  }
+  Entry& entry = add({id, step.target, Floors(step.base.version)});
+  entry.recent = true;
+  std::vector<std::string> chunks = std::get<Step>(decode_frame(*step.frame)).chunks;
+  for (size_t done = 0; std::string & chunk : chunks) {
+    const size_t size = chunk.size();
+    ++done;
+    entry.body->add(
+        {.last = done == chunks.size(), .permille = static_cast<uint32_t>(1000 * done / chunks.size())}, size,
+        [packed = std::move(chunk)]() mutable { return std::move(packed); });
+  }
   return entry.body;
 }
 
@@ -282,9 +303,10 @@ unsigned Spools::encoding() const { return std::ranges::count_if(entries_, &Entr
 
 void Spools::tick() {
   copier_.review();
+  if (step_room_.in_use()) fit_steps();
   if (entries_.empty()) {
     next_spill_bytes_ = room_for_spills_ = 0;
-    context_.replica.room().note_spools(0);
+    context_.replica.room().note_spools(step_room_.disk_bytes());
     return;
   }
   const uint64_t spare = set_budget();
@@ -386,12 +408,22 @@ void Spools::set_yielding(bool yielding) {
   if (std::exchange(yielding_, yielding) && !yielding) encode();
 }
 
+// Steps that outgrow the data are of no use, since even a snapshot is smaller.
+void Spools::fit_steps() {
+  const uint64_t chosen = context_.tuning.spool_budget_bytes;
+  const uint64_t most =
+      chosen != 0 ? std::min(chosen / 2, chosen - std::min(chosen, space_.disk_bytes() + spilled_bytes()))
+                  : std::max(kLeastBudget, context_.replica.status().store.used_bytes);
+  step_room_.fit_into(std::min(most, context_.replica.measure_room().spools / 2));
+}
+
 uint64_t Spools::set_budget() {
-  context_.replica.room().note_spools(space_.disk_bytes());
-  const uint64_t spare = context_.replica.measure_room().spools;
+  const uint64_t steps = step_room_.disk_bytes();
+  context_.replica.room().note_spools(space_.disk_bytes() + steps);
+  const uint64_t spare = std::max(context_.replica.measure_room().spools, steps) - steps;
   const uint64_t chosen = context_.tuning.spool_budget_bytes;
   // Spills go before chunks, since commits may wait for them.
-  const uint64_t left = chosen - std::min(chosen, spilled_bytes() + next_spill_bytes_);
+  const uint64_t left = chosen - std::min(chosen, steps + spilled_bytes() + next_spill_bytes_);
   space_.budget = std::min(spare, chosen != 0 ? left : std::max(kLeastBudget, tree_bytes_));
   space_.most_on_disk = chosen != 0 ? space_.budget : spare;
   return spare;

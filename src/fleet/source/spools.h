@@ -6,8 +6,9 @@
 #include "fleet/source/body_encoder.h"
 #include "fleet/source/chunk_memory.h"
 #include "fleet/source/copier.h"
+#include "fleet/source/kept_steps.h"
 #include "fleet/source/roster.h"
-#include "fleet/source/sharing.h"
+#include "fleet/source/value_query.h"
 #include "replica/offer.h"
 
 namespace tidemark {
@@ -23,6 +24,8 @@ class Spools {
   [[nodiscard]] std::shared_ptr<Body> find(const Need& need) const;
   // Needs floors. Null if every turn is taken.
   std::shared_ptr<Body> begin(const Need& need);
+  // The step as a body, which goes in pieces and can be resumed.
+  std::shared_ptr<Body> body_of(const LiveStep& step);
   // The primary has the cores and the cache for it. A relay helps out only when it is idle.
   [[nodiscard]] bool can_encode_for_relays() const;
   // The body that a follower has part of, if it can go on there.
@@ -37,7 +40,11 @@ class Spools {
   // A relay needs its processor for live steps: each body gets one chunk a tick.
   void set_yielding(bool yielding);
 
-  [[nodiscard]] uint64_t bytes() const { return space_.bytes + *space_.unreturned + spilled_bytes(); }
+  [[nodiscard]] uint64_t bytes() const {
+    return space_.bytes + *space_.unreturned + spilled_bytes() + step_room_.disk_bytes();
+  }
+  [[nodiscard]] StepRoom& step_room() { return step_room_; }
+  [[nodiscard]] const PrintMemory& print_memory() const { return print_memory_; }
   [[nodiscard]] uint64_t bodies_begun() const { return bodies_begun_; }
   [[nodiscard]] uint64_t bodies_copied() const { return bodies_copied_; }
   [[nodiscard]] Copier& copier() { return copier_; }
@@ -95,14 +102,17 @@ class Spools {
   void relieve_hunger();
   void choose_overtakers();
   void clear_fast_lane();
-  // Returns the most that the disk can spare.
+  // Returns the most that the disk can spare for bodies.
   uint64_t set_budget();
+  void fit_steps();
   void drop_unused();
   void give_back(uint64_t bytes);
   void fit_into(uint64_t spare);
 
   const FleetContext& context_;
   const Roster& roster_;
+  StepRoom step_room_{context_};
+  const PrintMemory print_memory_ = std::make_shared<std::atomic<uint64_t>>(0);
   SpoolSpace space_;
   std::vector<Entry> entries_;  // oldest first
   Copier copier_;

@@ -110,6 +110,7 @@ void Uplink::carry_on() {
 void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   spdlog::info("following {} at {}", printable(welcome.name), call->address);
   mend_answer_.reset();
+  print_answer_.reset();
   call_ = std::move(call);
   call_->owner = this;
   paused_ = false;
@@ -248,6 +249,7 @@ void Uplink::handle(const Answer& answer) {
 }
 
 void Uplink::handle(BodyStart& start) {
+  print_answer_.reset();
   const SealedPtr newest = follower_.newest();
   if (newest && start.offer.base.none() &&
       relate(newest->position, start.offer.target) == Relation::kAbandoned &&
@@ -311,6 +313,13 @@ void Uplink::handle(MendRequest& request) {
   if (call_->link->peer().is_primary) mend_answer_.take(std::move(request), *call_->link);
 }
 
+void Uplink::handle(PrintRequest& request) {
+  print_answer_ = std::make_shared<PrintAnswer>(context_, *call_->link, std::move(request));
+  receiver_.when_applied([weak = std::weak_ptr(print_answer_)] {
+    if (const auto answer = weak.lock()) answer->start();
+  });
+}
+
 void Uplink::closed(Call& call, const Error& error) {
   if (&call == call_.get()) drop_source(error.what(), error.code() == Code::kCorrupt);
 }
@@ -318,6 +327,7 @@ void Uplink::closed(Call& call, const Error& error) {
 void Uplink::drop_source(const std::string& why, bool at_fault) {
   const CallPtr lost = std::exchange(call_, nullptr);
   mend_answer_.reset();
+  print_answer_.reset();
   view_.source.clear();
   view_.trouble = fmt::format("it lost its source, {}: {}", lost->address, why);
   spdlog::warn("lost the source {}, and looking for one: {}", lost->address, why);

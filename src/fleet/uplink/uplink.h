@@ -12,6 +12,7 @@
 #include "fleet/uplink/link_view.h"
 #include "fleet/uplink/mend_answer.h"
 #include "fleet/uplink/month_meter.h"
+#include "fleet/uplink/print_answer.h"
 #include "fleet/uplink/ration.h"
 #include "fleet/uplink/rival_probe.h"
 #include "fleet/uplink/source_finder.h"
@@ -56,6 +57,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(BodyStart& start);
   void handle(const Waiting& /*waiting*/) { excused_ = excused_by_source_ = context_.now(); }
   void handle(MendRequest& request);
+  void handle(PrintRequest& request);
   void handle(const IdBatches& /*batches*/) { call_->send(IdAck{}); }
   void handle(const SigningStart& start) { source_.deliver(start); }
   void handle(const SliceSignatures& signatures) { source_.deliver(signatures); }
@@ -133,6 +135,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   FullDisk full_disk_;
 
   MendAnswer mend_answer_{context_};
+  std::shared_ptr<PrintAnswer> print_answer_;
 
   CallPtr call_;
   std::optional<Inquiry> warning_;  // to a source that has not heard of a jump

@@ -25,6 +25,11 @@ class PageFile final : public PageSource {
   void prefetch(const Ref& ref) const override;
   void prefetch_all(std::span<const Ref> refs) const override;
   [[nodiscard]] Geometry geometry() const override { return geometry_; }
+  [[nodiscard]] Version newest_large_value() const override { return newest_large_value_; }
+  void note_large_value(Version birth) const override {
+    for (Version known = newest_large_value_; known < birth;)
+      newest_large_value_.compare_exchange_weak(known, birth);
+  }
   // Adds the records of a stored page to `use`, and returns them. Throws kCorrupt if damage hides some.
   ChainPlaces count(const Ref& ref, SegmentUse& use, Access access = Access::kOnce);
   // Whether a page that is written twice has one bad copy. With `mend`, the good one is written over it.
@@ -102,6 +107,7 @@ class PageFile final : public PageSource {
   std::atomic<uint64_t> saved_bytes_ = 0;
   alignas(64) mutable std::atomic<uint64_t> pages_read_ = 0;
   mutable std::atomic<uint64_t> bad_reads_ = 0;
+  mutable std::atomic<Version> newest_large_value_ = 0;
   std::atomic<uint64_t> pages_written_ = 0;
   std::atomic<uint64_t> whole_pages_written_ = 0;
   std::atomic<uint64_t> whole_bytes_written_ = 0;

@@ -84,6 +84,7 @@ Ref TreeBuilder::add_value(Bytes value, Version birth, const Ref* held) {
     return old == value;
   };
   if (held != nullptr && held->birth == birth && sound_and(is_held)) return *held;
+  pages_.note_large_value(birth);
   return build_large_value(value, pages_.geometry(), [&](std::span<const Ref> parts, Bytes rest) {
     return keep_([&](Page& page) { PageWriter(page).fill_value(parts, rest); }, birth);
   });

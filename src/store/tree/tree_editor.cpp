@@ -109,6 +109,7 @@ void TreeEditor::put(Bytes key, Bytes value) {
   Cell cell{.key = {key, {}}, .value = value, .stamp = version_};
   if (geometry_.is_large(key.size(), value.size())) {
     cell.large_size = static_cast<uint32_t>(std::exchange(cell.value, {}).size());
+    file_.note_large_value(version_);
     cell.ref = build_large_value(value, geometry_, [&](std::span<const Ref> parts, Bytes rest) {
       Page* page = change_.make_page();
       PageWriter(*page).fill_value(parts, rest);

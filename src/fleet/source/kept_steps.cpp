@@ -1,0 +1,238 @@
+#include "fleet/source/kept_steps.h"
+
+#include "fleet/source/encoding.h"
+#include "transfer/delta_size.h"
+
+namespace tidemark {
+namespace {
+
+// Old steps are kept while their bytes are at most this part of a delta's.
+constexpr double kPromising = 0.5;        // for a follower that is away
+constexpr double kPromisingAtPace = 0.8;  // if that has asked for fewer bytes
+constexpr double kUseful = 1.2;           // for one that awaits them, as the delta may be underestimated
+
+}  // namespace
+
+LiveStep LiveStep::of(const Step& step, LineagePtr lineage, Message frame, SlicePtr slice) {
+  LiveStep live{step.base, {step.target, std::move(lineage), std::move(slice)}, std::move(frame)};
+  try {
+    for (const std::string& chunk : step.chunks) {
+      const ChunkInfo info = describe_chunk(chunk);
+      live.pages += info.pages;
+      live.borrows |= info.borrows;
+    }
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): whoever applies it refuses it
+  }
+  return live;
+}
+
+KeptSteps::KeptSteps(const FleetContext& context, StepRoom& room, Duration pace)
+    : context_(context), room_(room), pace_(pace) {
+  room_.count(1, 0);
+}
+
+KeptSteps::~KeptSteps() { room_.count(-1, -static_cast<int64_t>(memory_bytes_)); }
+
+const LiveStep* KeptSteps::step_from(const Point& base) const {
+  const auto found = steps_.find(base.version);
+  return found == steps_.end() || found->second.step.base != base ? nullptr : &found->second.step;
+}
+
+bool KeptSteps::in_reach(const LiveStep& step) const {
+  return context_.now() - steps_.at(step.base.version).added <= context_.tuning.ring_reach + pace_;
+}
+
+const LiveStep* KeptSteps::step_after(Version version) const {
+  for (auto found = steps_.lower_bound(version); found != steps_.end(); ++found) {
+    const Entry& entry = found->second;
+    if (entry.step.target.version() > version && in_reach(entry.step)) return &entry.step;
+  }
+  return nullptr;
+}
+
+Duration KeptSteps::age_after(Version version) const {
+  const auto next = steps_.lower_bound(version);
+  return next == steps_.end() ? Duration() : context_.now() - next->second.added;
+}
+
+std::deque<KeptSteps::Bundle>::const_iterator KeptSteps::bundle_with(Version base) const {
+  const auto found = std::ranges::upper_bound(filed_, base, {}, &Bundle::target);
+  return found != filed_.end() && found->base <= base && !found->extent.dropped() ? found : filed_.end();
+}
+
+std::optional<Backlog> KeptSteps::backlog(Version from, Version to) const {
+  if (to <= from) return std::nullopt;
+  Backlog backlog;
+  for (Version at = from; at < to;) {
+    Span span;
+    if (const auto entry = steps_.find(at); entry != steps_.end()) {
+      span = entry->second.span();
+    } else if (const auto bundle = bundle_with(at); bundle != filed_.end()) {
+      span = static_cast<const Span&>(*bundle);
+    }
+    // A relay's steps are unchecked, so one may lead backward.
+    if (span.target <= at) return std::nullopt;
+    const double part = static_cast<double>(span.target - at) / static_cast<double>(span.target - span.base);
+    if (at == from) backlog.age = context_.now() - span.added;
+    backlog.bytes += static_cast<uint64_t>(part * static_cast<double>(span.bytes));
+    backlog.pages += static_cast<uint64_t>(part * static_cast<double>(span.pages));
+    at = span.target;
+  }
+  return backlog;
+}
+
+bool KeptSteps::load(Version from, std::move_only_function<void(std::vector<LiveStep>)> done) {
+  const auto bundle = bundle_with(from);
+  if (bundle == filed_.end()) return false;
+  room_.read(bundle->extent, [lineage = bundle->lineage, slice = bundle->slice,
+                              done = std::move(done)](const std::vector<Message>& frames) mutable {
+    std::vector<LiveStep> steps;
+    steps.reserve(frames.size());
+    for (const Message& frame : frames)
+      steps.push_back(LiveStep::of(std::get<Step>(decode_frame(*frame)), lineage, frame, slice));
+    done(std::move(steps));
+  });
+  return true;
+}
+
+void KeptSteps::add(LiveStep step) {
+  if (!filed_.empty() && step.base.version < filed_.back().target) return;
+  if (const auto same = steps_.find(step.base.version); same != steps_.end()) erase(same);
+  memory_bytes_ += step.frame->size();
+  room_.count(0, static_cast<int64_t>(step.frame->size()));
+  const Version base = step.base.version;
+  steps_.emplace(base, Entry{std::move(step), context_.now()});
+}
+
+void KeptSteps::erase(Entries::iterator entry) {
+  memory_bytes_ -= entry->second.step.frame->size();
+  room_.count(0, -static_cast<int64_t>(entry->second.step.frame->size()));
+  steps_.erase(entry);
+}
+
+void KeptSteps::keep_from(Version base) { awaited_[base] = context_.now() + context_.tuning.ring_reach; }
+
+void KeptSteps::note_gap() {
+  unpromising_until_ = std::max(unpromising_until_, context_.now());
+  useless_until_ = std::max(useless_until_, context_.now());
+}
+
+void KeptSteps::clear() {
+  ++clearings_;
+  note_gap();
+  while (!filed_.empty() || !steps_.empty()) drop_oldest();
+}
+
+bool KeptSteps::awaited(const Span& span) const {
+  const auto first = awaited_.lower_bound(span.base);
+  return first != awaited_.end() && first->first < span.target;
+}
+
+bool KeptSteps::stays_anyway(const Span& span) const {
+  const FleetTuning& tuning = context_.tuning;
+  const bool recent = context_.now() - span.added <= std::max(tuning.ring_reach, tuning.ring_keep) + pace_;
+  return (recent && filed_.empty() && memory_bytes_ <= tuning.ring_bytes) ||
+         (awaited(span) && pace_ == Duration() && filed_bytes_ + memory_bytes_ <= tuning.backlog_bytes);
+}
+
+bool KeptSteps::may_stay(const Span& span) const {
+  return span.added > (awaited(span) ? useless_until_ : unpromising_until_);
+}
+
+void KeptSteps::drop_oldest() {
+  unpromising_until_ = std::max(unpromising_until_, oldest().added);
+  if (filed_.empty()) {
+    erase(steps_.begin());
+  } else {
+    filed_bytes_ -= filed_.front().bytes;
+    filed_.pop_front();
+  }
+  approved_bytes_ = std::min(approved_bytes_, filed_bytes_ + memory_bytes_);
+}
+
+void KeptSteps::trim(const SealedPtr& head) {
+  std::erase_if(awaited_, [&](const auto& each) { return each.second <= context_.now(); });
+  for (; !filed_.empty() || !steps_.empty(); drop_oldest()) {
+    const bool lost = !filed_.empty() && filed_.front().extent.dropped();
+    if (lost || (room_.memory_spent() && memory_bytes_ > room_.memory_share())) continue;
+    if (stays_anyway(oldest())) return;
+    if (may_stay(oldest())) break;
+  }
+  const uint64_t bytes = filed_bytes_ + memory_bytes_;
+  if (!head || bytes <= room_.memory_share()) return;
+  if (bytes > approved_bytes_ + approved_bytes_ / 2) weigh(head);
+  if (approved_bytes_ > 0) file_oldest();
+}
+
+void KeptSteps::weigh(const SealedPtr& head) {
+  const Span first = oldest();
+  if (weighing_ || head->position.version() <= first.base) return;
+  const std::optional<Backlog> steps = backlog(first.base, head->position.version());
+  if (!steps) return judge(first, INFINITY);
+  weighing_ = true;
+  context_.offload(
+      context_.workers, [head, floor = first.base] { return estimate_delta(tree_of(*head), floor); },
+      [weak = weak_from_this(), first, bytes = steps->bytes](const std::expected<DeltaSize, Error>& delta) {
+        const auto self = weak.lock();
+        if (!self) return;
+        self->weighing_ = false;
+        // A tree that cannot be read gives no delta at all.
+        self->judge(first, delta ? static_cast<double>(bytes) / static_cast<double>(delta->bytes + 1) : 0);
+      });
+}
+
+// Steps gain the less the longer they go on, so of a long history the newer half may still pay. If even a
+// short one does not, the load is of another kind, and is left alone for a while.
+void KeptSteps::judge(const Span& first, double part_of_delta) {
+  if (part_of_delta <= (awaited(first) ? kUseful : pace_ == Duration() ? kPromising : kPromisingAtPace)) {
+    approved_bytes_ = filed_bytes_ + memory_bytes_;
+    return;
+  }
+  approved_bytes_ = 0;
+  const Duration age = context_.now() - first.added;
+  const Duration rest = 3 * context_.tuning.ring_keep;
+  const Instant middle = first.added + age / 2;
+  unpromising_until_ = std::max(unpromising_until_, age <= rest ? context_.now() + rest : middle);
+  // Another follower may await the very next step.
+  if (part_of_delta > kUseful) useless_until_ = std::max(useless_until_, first.added);
+}
+
+void KeptSteps::file_oldest() {
+  if (filing_ || memory_bytes_ <= room_.memory_share()) return;
+  const FleetTuning& tuning = context_.tuning;
+  const Entry& first = steps_.begin()->second;
+  const Position& like = first.step.target;
+  Bundle bundle{{first.step.base.version, first.step.base.version, first.added}, like.lineage, like.slice};
+  std::vector<Message> frames;
+  const uint64_t enough = std::min<uint64_t>(room_.memory_share() / 2, tuning.chunk_bytes);
+  for (const auto& [base, entry] : steps_) {
+    const LiveStep& step = entry.step;
+    if (bundle.bytes > enough || base != bundle.target || step.target.version() <= base ||
+        step.target.header.lineage_hash != like.header.lineage_hash ||
+        step.target.header.slice_hash != like.header.slice_hash)
+      break;
+    if (in_reach(step) && memory_bytes_ - bundle.bytes <= tuning.ring_bytes / 2) return;
+    frames.push_back(step.frame);
+    bundle.target = step.target.version();
+    bundle.bytes += step.frame->size();
+    bundle.pages += step.pages;
+  }
+  if (frames.empty() || !room_.admits(bundle.bytes)) return;
+  filing_ = true;
+  room_.write(std::move(frames), [weak = weak_from_this(), bundle = std::move(bundle),
+                                  clearings = clearings_](std::optional<StepRoom::Extent> extent) mutable {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->filing_ = false;
+    Entries& steps = self->steps_;
+    if (!extent || clearings != self->clearings_ || steps.empty() || steps.begin()->first != bundle.base)
+      return;
+    while (!steps.empty() && steps.begin()->first < bundle.target) self->erase(steps.begin());
+    bundle.extent = std::move(*extent);
+    self->filed_bytes_ += bundle.bytes;
+    self->filed_.push_back(std::move(bundle));
+    self->file_oldest();
+  });
+}
+
+}  // namespace tidemark

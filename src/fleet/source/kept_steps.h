@@ -1,0 +1,117 @@
+// The steps of one chain. The newest form a ring in memory. Older ones stay for as long as they are a cheaper
+// way to the head than a delta is, and then go to files: journal/kept-steps.md.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "fleet/frames.h"
+#include "fleet/source/step_room.h"
+
+namespace tidemark {
+
+struct LiveStep {
+  // `frame` is that step, encoded.
+  static LiveStep of(const Step& step, LineagePtr lineage, Message frame, SlicePtr slice = {});
+
+  Point base;
+  Position target;
+  Message frame;
+  uint64_t pages = 0;    // that it makes
+  bool borrows = false;  // as in ChunkInfo
+};
+
+// The steps from some version up to the head.
+struct Backlog {
+  Duration age{};  // of the first
+  uint64_t bytes = 0;
+  uint64_t pages = 0;
+};
+
+class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
+ public:
+  KeptSteps(const FleetContext& context, StepRoom& room, Duration pace);
+  KeptSteps(const KeptSteps&) = delete;
+  ~KeptSteps();
+
+  // Null if there is none in memory.
+  [[nodiscard]] const LiveStep* step_from(const Point& base) const;
+  // Whether it is no older than the ring's reach and a pace.
+  [[nodiscard]] bool in_reach(const LiveStep& step) const;
+  // The first within the ring's reach that begins at that version or later, or null.
+  [[nodiscard]] const LiveStep* step_after(Version version) const;
+  // Of the first in memory that begins at that version or later, or 0.
+  [[nodiscard]] Duration age_after(Version version) const;
+  // Nothing if a step on the way is missing, or `to` is not later.
+  [[nodiscard]] std::optional<Backlog> backlog(Version from, Version to) const;
+  // Calls `done` later, with the filed steps around that version, or with none if they cannot be read.
+  // False, and it does not, if none are filed.
+  bool load(Version from, std::move_only_function<void(std::vector<LiveStep>)> done);
+  // Whether it still keeps steps for a follower that left then.
+  [[nodiscard]] bool serves_since(Instant left) const { return left > unpromising_until_; }
+
+  void add(LiveStep step);
+  // A follower will go on from there. That lasts for the ring's reach.
+  void keep_from(Version base);
+  // No step that is here leads to the head any more.
+  void note_gap();
+  void clear();
+  // Drops what is not worth keeping, and files what is.
+  void trim(const SealedPtr& head);
+
+ private:
+  // Consecutive steps.
+  struct Span {
+    Version base = 0;
+    Version target = 0;
+    Instant added;  // the first
+    uint64_t bytes = 0;
+    uint64_t pages = 0;
+  };
+  struct Entry {
+    LiveStep step;
+    Instant added;
+
+    [[nodiscard]] Span span() const {
+      return {step.base.version, step.target.version(), added, step.frame->size(), step.pages};
+    }
+  };
+  struct Bundle : Span {
+    LineagePtr lineage;
+    SlicePtr slice;
+    StepRoom::Extent extent;
+  };
+  using Entries = std::map<Version, Entry>;
+
+  [[nodiscard]] std::deque<Bundle>::const_iterator bundle_with(Version base) const;
+  [[nodiscard]] Span oldest() const {
+    return filed_.empty() ? steps_.begin()->second.span() : static_cast<const Span&>(filed_.front());
+  }
+  [[nodiscard]] bool awaited(const Span& span) const;
+  // For the oldest: whether it stays at any price, and whether it may stay because it saves bytes.
+  [[nodiscard]] bool stays_anyway(const Span& span) const;
+  [[nodiscard]] bool may_stay(const Span& span) const;
+  void drop_oldest();
+  void erase(Entries::iterator entry);
+  void weigh(const SealedPtr& head);
+  void judge(const Span& first, double part_of_delta);
+  void file_oldest();
+
+  const FleetContext& context_;
+  StepRoom& room_;
+  const Duration pace_;
+  std::deque<Bundle> filed_;  // ascending, and before any in memory
+  Entries steps_;             // by base
+  uint64_t filed_bytes_ = 0;
+  uint64_t memory_bytes_ = 0;
+  std::map<Version, Instant> awaited_;  // until then
+  // Steps that were added by then are not kept for followers that are away...
+  Instant unpromising_until_ = Instant::min();
+  Instant useless_until_ = Instant::min();  // ...nor for those that await them
+  uint64_t approved_bytes_ = 0;             // how much was kept when it was last found worth keeping
+  bool weighing_ = false;
+  bool filing_ = false;
+  uint64_t clearings_ = 0;
+};
+
+}  // namespace tidemark

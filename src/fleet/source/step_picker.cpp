@@ -1,0 +1,130 @@
+#include "fleet/source/step_picker.h"
+
+#include "fleet/source/encoding.h"
+
+namespace tidemark {
+namespace {
+
+// A link that carries old steps this many times as fast as they were made is not what holds them up.
+constexpr int kLeastLinkLead = 4;
+// For a follower that reads its disk: at random for steps, and in key order for a delta.
+constexpr unsigned kGainFromDisk = 2;
+constexpr double kSecondsPerDeltaPage = 50e-6;
+// In bytes a second, until a link has shown its speed. A pace is a sign of a thin one.
+constexpr double kUsualLink = 6e6;
+constexpr double kUsualPacedLink = 100e3;
+// A delta's size is known only to about this factor.
+constexpr double kDoubt = 1.2;
+// Sampling a delta takes a moment, so its result lasts this many report intervals.
+constexpr int kReportsPerWeighing = 5;
+
+}  // namespace
+
+StepPicker::Pick StepPicker::next(const Point& at, Duration pace) {
+  const KeptSteps& kept = chain_.kept();
+  const LiveStep* step = kept.step_from(at);
+  if (step != nullptr && kept.in_reach(*step)) {
+    loaded_.clear();
+    return {step};
+  }
+  const std::optional<bool> preferred = prefers_steps(at.version, pace);
+  if (preferred != true) return {.pending = !preferred.has_value()};
+  return step != nullptr ? Pick{step} : from_file(at);
+}
+
+std::optional<bool> StepPicker::prefers_steps(Version from, Duration pace) {
+  const Instant now = context_.now();
+  if (now < preferred_until_ || from < preferred_to_) return true;
+  if (busy_) return std::nullopt;
+  // A relay that has not got beyond it may yet be sent a body that its followers can share.
+  const Version head = chain_.head() ? chain_.head()->position.version() : 0;
+  const std::optional<Backlog> steps = chain_.kept().backlog(from, head);
+  if (!steps) return false;
+  if (pace == Duration() && steps_plainly_do(from, *steps)) {
+    preferred_until_ = now + context_.tuning.report_interval;
+    return true;
+  }
+
+  if (!weights_ || weights_->from != from) {
+    weigh({from, head, *steps});
+    return std::nullopt;
+  }
+  const Weights& known = *weights_;
+  // One that keeps its pace has time, and asked for fewer bytes. The steps are what a shorter pace costs.
+  if (known.steps.age <= 2 * pace) {
+    if (!known.delta ||
+        static_cast<double>(known.steps.bytes) <= kDoubt * static_cast<double>(known.delta->bytes))
+      preferred_to_ = known.to;
+    return from < preferred_to_;
+  }
+  if (known.delta && !steps_are_quicker(known.steps, *known.delta, pace)) return false;
+  preferred_until_ = now + kReportsPerWeighing * context_.tuning.report_interval;
+  return true;
+}
+
+// Steps cost this node nothing and need no staging, and each body is followed by the commits made meanwhile.
+bool StepPicker::steps_plainly_do(Version from, const Backlog& steps) const {
+  const Duration allowed = std::max(context_.tuning.in_step_lag, steps.age / kLeastLinkLead);
+  if (!flow_.waits_to_be_applied() && steps.bytes > flow_.bytes_in(allowed)) return false;
+  if (chain_.head()->position.slice) return true;
+  const auto pages = estimate_delta_pages(*chain_.head()->snapshot, from);
+  return !pages || *pages * step_pages_per_delta_page() >= steps.pages;
+}
+
+// Either way takes as long as the link or the follower does, whichever is slower. The link may be far thinner
+// than is known, so steps must save bytes too.
+bool StepPicker::steps_are_quicker(const Backlog& steps, const DeltaSize& delta, Duration pace) const {
+  const double link = flow_.likely_speed(pace == Duration() ? kUsualLink : kUsualPacedLink);
+  const auto seconds = [&](uint64_t bytes, uint64_t step_pages) {
+    return std::max(static_cast<double>(bytes) / link,
+                    static_cast<double>(step_pages) * kSecondsPerDeltaPage / step_pages_per_delta_page());
+  };
+  return kDoubt * static_cast<double>(steps.bytes) < static_cast<double>(delta.bytes) &&
+         seconds(steps.bytes, steps.pages) <
+             seconds(delta.bytes, delta.pages * step_pages_per_delta_page() + delta.value_pages);
+}
+
+unsigned StepPicker::step_pages_per_delta_page() const {
+  return reads_its_disk() ? kGainFromDisk : context_.tuning.step_pages_per_delta_page;
+}
+
+bool StepPicker::reads_its_disk() const { return cache_bytes_ != 0 && context_.data_outgrows(cache_bytes_); }
+
+void StepPicker::weigh(Weights weights) {
+  busy_ = true;
+  context_.offload(
+      context_.workers,
+      [head = chain_.head(), floor = weights.from] {
+        DeltaSize delta = estimate_delta(tree_of(*head), floor);
+        delta.bytes += encode_frame(BodyStart{.offer = {head->position}})->size();
+        return delta;
+      },
+      [weak = weak_from_this(), weights](const std::expected<DeltaSize, Error>& delta) mutable {
+        const auto self = weak.lock();
+        if (!self) return;
+        if (delta) weights.delta = *delta;
+        self->weights_ = weights;
+        self->busy_ = false;
+        self->ready_();
+      });
+}
+
+StepPicker::Pick StepPicker::from_file(const Point& at) {
+  const auto found = std::ranges::lower_bound(loaded_, at.version, {},
+                                              [](const LiveStep& step) { return step.base.version; });
+  if (found != loaded_.end() && found->base == at && chain_.head() &&
+      chain_.head()->position.includes(found->target.point()))
+    return {&*found};
+  if (busy_) return {.pending = true};
+  if (std::exchange(loaded_for_, at.version) == at.version) return {};
+  busy_ = chain_.kept().load(at.version, [weak = weak_from_this()](std::vector<LiveStep> steps) {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->loaded_ = std::move(steps);
+    self->busy_ = false;
+    self->ready_();
+  });
+  return {.pending = busy_};
+}
+
+}  // namespace tidemark

@@ -1,0 +1,57 @@
+// Chooses for one follower between a chain's old steps and a delta, and fetches the steps that are in files.
+// journal/steps-or-a-delta.md and journal/kept-steps.md have the reasons.
+#pragma once
+
+#include "fleet/source/flow.h"
+#include "fleet/source/step_chain.h"
+#include "transfer/delta_size.h"
+
+namespace tidemark {
+
+class StepPicker : public std::enable_shared_from_this<StepPicker> {
+ public:
+  struct Pick {
+    const LiveStep* step = nullptr;  // valid until the next call. Without one, a body must go...
+    bool pending = false;            // ...unless it is too early to say
+  };
+
+  // `ready` is called when a pending pick is worth asking for again.
+  StepPicker(const FleetContext& context, StepChain& chain, const Flow& flow, uint64_t cache_bytes,
+             std::function<void()> ready)
+      : context_(context), chain_(chain), flow_(flow), cache_bytes_(cache_bytes), ready_(std::move(ready)) {}
+
+  Pick next(const Point& at, Duration pace);
+  [[nodiscard]] bool reads_its_disk() const;
+
+ private:
+  // Of the ways from one version to the head.
+  struct Weights {
+    Version from = 0;
+    Version to = 0;
+    Backlog steps;
+    std::optional<DeltaSize> delta;  // nothing if the tree cannot be read
+  };
+
+  // Nothing while it is being found out.
+  std::optional<bool> prefers_steps(Version from, Duration pace);
+  [[nodiscard]] bool steps_plainly_do(Version from, const Backlog& steps) const;
+  [[nodiscard]] bool steps_are_quicker(const Backlog& steps, const DeltaSize& delta, Duration pace) const;
+  [[nodiscard]] unsigned step_pages_per_delta_page() const;
+  void weigh(Weights weights);
+  Pick from_file(const Point& at);
+
+  const FleetContext& context_;
+  StepChain& chain_;
+  const Flow& flow_;
+  const uint64_t cache_bytes_;
+  const std::function<void()> ready_;
+  bool busy_ = false;
+  std::optional<Weights> weights_;
+  // Steps are preferred until both of these have passed.
+  Instant preferred_until_;
+  Version preferred_to_ = 0;
+  std::vector<LiveStep> loaded_;
+  Version loaded_for_ = 0;
+};
+
+}  // namespace tidemark
