@@ -9,6 +9,8 @@ namespace {
 
 // A range that asks for more than the default is seldom short, and what it reads before moving is wasted.
 constexpr size_t kWalkTrialBytes = 16 * kKiB;
+// One value is only copied, which up to this size takes less than moving to a pool and back.
+constexpr size_t kShortValueBytes = 2 * kMiB;
 constexpr size_t kKeysAhead = 64;
 // The framing of one key or value in a reply.
 constexpr size_t kFramingBytes = 16;
@@ -57,6 +59,7 @@ bool Reader::append_value(const Readable& from, Bytes key, const BeforeValue& be
   admit(from, key);
   add(1, kFramingBytes - 1);
   const auto count = [&](size_t size) {
+    if (lookups_ == 1 && size <= kShortValueBytes) short_bytes_ = std::max(short_bytes_, bytes_ + size);
     make_room(size, 0, kCopiesOfLargeValue);
     add(size, 0);
     if (before) before(size);

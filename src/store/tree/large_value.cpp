@@ -43,13 +43,16 @@ void append_large_part(const PageSource& pages, const Ref& root, size_t size, Va
   if (part.size() == 0) return;
   const PageHandle page = pages.load(root, access);
   const size_t part_bytes = part_bytes_of(size, pages.geometry());
-  for (size_t i = 0; i < page->ref_count(); ++i) {
-    const size_t own = std::min(part_bytes, size);
-    append_large_part(pages, page->ref(i), own, part.within(own), access, out);
-    part = {part.first - std::min(part.first, own), part.end - std::min(part.end, own)};
-    size -= own;
+  const auto from = [&](size_t start) {
+    return ValuePart{part.first - std::min(part.first, start), part.end - std::min(part.end, start)};
+  };
+  const Bytes rest = page->value_bytes();
+  const size_t in_parts = size - rest.size();
+  for (size_t i = part.first / part_bytes; i < page->ref_count() && i * part_bytes < part.end; ++i) {
+    const size_t own = std::min(part_bytes, in_parts - i * part_bytes);
+    append_large_part(pages, page->ref(i), own, from(i * part_bytes).within(own), access, out);
   }
-  out.append(page->value_bytes(), part.first, part.size());
+  out.append(rest, from(in_parts).first, from(in_parts).size());
 }
 
 Bytes PageSource::value(const Cell& cell, std::string& buffer, Access access) const {

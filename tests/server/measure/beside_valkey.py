@@ -43,6 +43,8 @@ ROWS = [
     (f"GETRANGE {LARGE} 500000 500099", PIPED, 500_000),
     (f"APPEND {LARGE} v", ONE, 200),
     (f"APPEND {LARGE} v", MANY, 500),
+    (f"SET {SMALL} v", ONE, 1000),
+    (f"SET {SMALL} v", (16, 1), 10_000),
     (WRITES[0], ONE, 1000),
     (WRITES[0], (16, 1), 10_000),
     (WRITES[0], PIPED, 300_000),
@@ -51,10 +53,24 @@ ROWS = [
 ]
 
 
-def rate(address, words, load, requests):
+def cpu_seconds(process):
+    return (
+        sum(
+            int(task.read_text().split()[0]) for task in Path(f"/proc/{process.pid}/task").glob("*/schedstat")
+        )
+        / 1e9
+    )
+
+
+def measure(address, process, words, load, requests):
+    """Requests a second, and the server's microseconds for each. One client thread often limits the first."""
+    before = cpu_seconds(process)
     options = ["-c", load[0], "-P", load[1], "-n", requests, "-r", LARGE_KEYS if LARGE in words else KEYS]
     said = run_program("redis-benchmark", "-p", address.split(":")[1], "--csv", *options, *words.split())
-    return float(next(csv.DictReader(said.splitlines()))["rps"])
+    return (
+        float(next(csv.DictReader(said.splitlines()))["rps"]),
+        (cpu_seconds(process) - before) * 1e6 / requests,
+    )
 
 
 def fill(address):
@@ -65,19 +81,21 @@ def fill(address):
         client.set(f"large:{number:012}", os.urandom(LARGE_BYTES))
 
 
-def compare(addresses, chosen):
-    for address in addresses:
+def compare(servers, chosen):
+    for address, _ in servers:
         wait_until(lambda: Wire(address).call("PING"), 30)
         fill(address)
-    print("| Request | Clients x depth | Tidemark/s (worst) | Valkey/s (worst) | Ratio |")
+    print("| Request | Clients x depth | Tidemark/s (worst) | Valkey/s (worst) | Ratio | CPU us |")
     for words, load, requests in ROWS:
         if chosen and not any(word in words for word in chosen):
             continue
-        runs = list(zip(*([rate(address, words, load, requests) for address in addresses] for _ in range(3))))
+        both = list(zip(*([measure(*server, words, load, requests) for server in servers] for _ in range(3))))
+        runs = [[rate for rate, _ in each] for each in both]
+        cpu = ", ".join(f"{statistics.median(micros for _, micros in each):.2f}" for each in both)
         ours, theirs = map(statistics.median, runs)
         rates = " | ".join(f"{statistics.median(each):,.0f} ({min(each):,.0f})" for each in runs)
         name = words.replace("__rand_int__", "N")[:32]
-        print(f"| `{name}` | {load[0]} x {load[1]} | {rates} | {ours / theirs:.2f} |", flush=True)
+        print(f"| `{name}` | {load[0]} x {load[1]} | {rates} | {ours / theirs:.2f} | {cpu} |", flush=True)
 
 
 with tempfile.TemporaryDirectory() as scratch:
@@ -86,7 +104,8 @@ with tempfile.TemporaryDirectory() as scratch:
     command = [sys.argv[1], "--port", valkey.split(":")[1], "--dir", scratch, "--save", "", *durable]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as server:
         try:
-            compare([lab.primary().address, valkey], sys.argv[2:])
+            node = lab.primary()
+            compare([(node.address, node.process), (valkey, server)], sys.argv[2:])
         finally:
             server.kill()
             lab.close()
