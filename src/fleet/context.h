@@ -34,13 +34,15 @@ struct FleetContext {
   Executor& loop;     // one thread
   Executor& steps;    // one thread, for live steps, which must not queue behind bodies
   Executor& workers;  // tuning.workers threads
-  Executor& saves;    // a thread for each of the fleet's two lists, since their disks may hang
+  Executor& saves;    // a thread for each of the fleet's three lists, since their disks may hang
   Path directory;
   mutable uint64_t id = 0;  // 0 on a primary. A follower that turns out to be a clone changes it.
   std::string name;
   mutable Revocations revoked;  // that the node enforces; only its RevocationFile changes them
   mutable std::function<void(Bytes)> take_revocations = [](Bytes) {};  // its RevocationFile::merge
   mutable SliceCatalog slices;  // but for the removed; empty on a follower of one
+  // On a member, until it is the primary and has learnt a quorum's. None may be signed meanwhile.
+  mutable bool slices_in_doubt = false;
 
   [[nodiscard]] Instant now() const { return environment.clock.now(); }
   // Whether a node with that cache reads its disk for many of the pages that it needs.

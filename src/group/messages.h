@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <variant>
 
+#include "fleet/slice_news.h"
 #include "group/entry.h"
 #include "history/position.h"
 #include "replica/known_fleet.h"
@@ -189,8 +190,9 @@ struct CopyPiece {
 struct FleetNotes {
   KnownFleet fleet;
   std::string notes;  // FollowerNotes::encode()
+  std::vector<IssuedToken> issued;
 
-  static auto fields(auto& v) { return std::tie(v.fleet, v.notes); }
+  static auto fields(auto& v) { return std::tie(v.fleet, v.notes, v.issued); }
 };
 
 // For one of the primary's damaged pages, as in Damage.
@@ -244,7 +246,7 @@ struct Farewell {
 // New kinds go at the end.
 using Content =
     std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, CopyRequest, CopyPiece,
-                 FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece, Seating, StandFor, Farewell>;
+                 FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece, Seating, StandFor, Farewell, SliceNews>;
 
 struct GroupMessage {
   uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it

@@ -23,12 +23,12 @@ struct SignedSlice {
   [[nodiscard]] Rank rank() const;
 
   [[nodiscard]] std::string encode() const;
-  // Throws Error(kCorrupt) unless that key has signed it.
-  static SignedSlice decode(Bytes encoded, const PublicKey& key);
 };
 
 class SliceCatalog {
  public:
+  using Ranks = std::map<SliceId, SignedSlice::Rank>;
+
   // Null if it has no such slice.
   [[nodiscard]] SlicePtr find(SliceId id) const;
   // Several only if a primary had forgotten a slice when it was given that name again.
@@ -36,16 +36,29 @@ class SliceCatalog {
   [[nodiscard]] const std::map<SliceId, SignedSlice>& all() const { return slices_; }
   // Grows with each change.
   [[nodiscard]] uint64_t changes() const { return changes_; }
+  // The same in catalogs with the same definitions, and 0 without any.
+  [[nodiscard]] uint64_t digest() const { return digest_; }
+  [[nodiscard]] Ranks ranks() const;
+  // What a catalog with those ranks lacks, and what this one lacked at that count of changes.
+  [[nodiscard]] std::vector<const SignedSlice*> later_than(const Ranks& ranks) const;
+  [[nodiscard]] std::vector<const SignedSlice*> added_since(uint64_t changes) const;
 
   // Whether it has neither that definition nor a later one.
   [[nodiscard]] bool lacks(const SignedSlice& definition) const;
   void add(const SignedSlice& definition);
+  // The same for its encoding, unless it was removed. Throws Error(kCorrupt) if that key has not signed it.
+  void take(Bytes encoded, const PublicKey& key, const Revocations& revoked = {});
   void merge(const SliceCatalog& other);
   void drop_removed(const Revocations& revoked);
 
  private:
   std::map<SliceId, SignedSlice> slices_;
+  std::map<SliceId, uint64_t> added_at_;  // by the count of changes
   uint64_t changes_ = 0;
+  uint64_t digest_ = 0;
 };
+
+// Throws Error(kInvalid) if there is none with that name.
+SlicePtr require_slice(const SliceCatalog& catalog, std::string_view name);
 
 }  // namespace tidemark

@@ -28,6 +28,16 @@ void FollowerList::forget(uint64_t id) {
   forgotten.insert(id);
 }
 
+void IssuedToken::encode(std::string& out) const {
+  put_sized(out, name);
+  put_varint(out, slice);
+  put_sized(out, slice_name);
+}
+
+IssuedToken IssuedToken::decode(ByteReader& reader) {
+  return {std::string(reader.sized()), reader.varint(), std::string(reader.sized())};
+}
+
 void KnownFleet::encode(std::string& out) const {
   put_fixed(out, list.mark);
   put_varint(out, list.as_of);
@@ -90,6 +100,8 @@ KnownFleet read_known_fleet(Disk& disk, const Path& directory) {
     if (!reader.done()) known.name = reader.sized();
     if (!reader.done())
       known.addresses_lead = static_cast<AddressesLead>(std::min<uint64_t>(reader.varint(), 2));
+    for (uint64_t left = reader.done() ? 0 : read_count(reader); left > 0; --left)
+      known.issued.insert(IssuedToken::decode(reader));
     return known;
   } catch (const Error& error) {
     spdlog::warn("the list of followers is lost, since {} cannot be read: {}", file.string(), error.what());
@@ -103,6 +115,8 @@ void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& know
   put_sized(content, known.listen);
   put_sized(content, known.name);
   put_varint(content, static_cast<uint64_t>(known.addresses_lead));
+  put_varint(content, known.issued.size());
+  for (const IssuedToken& token : known.issued) token.encode(content);
   replace_file(disk, directory / kFile, kEnvelope.wrap(content));
 }
 

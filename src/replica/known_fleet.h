@@ -59,6 +59,17 @@ struct FollowerList {
 // Where a follower's own addresses have led. Once one has led to a primary, that stays.
 enum class AddressesLead : uint8_t { kUnknown, kOnlyToRelays, kToAPrimary };
 
+// Only for an operator to look up: a token needs no record to be good.
+struct IssuedToken {
+  std::string name;
+  uint64_t slice = 0;
+  std::string slice_name;
+
+  void encode(std::string& out) const;
+  static IssuedToken decode(ByteReader& reader);
+  auto operator<=>(const IssuedToken&) const = default;
+};
+
 struct KnownFleet {
   FollowerList list;
   // The addresses at which it looked for the primary when it was last a follower.
@@ -66,6 +77,7 @@ struct KnownFleet {
   std::string listen;  // only in the file: its own fleet address when it last ran
   std::string name;    // likewise
   AddressesLead addresses_lead = AddressesLead::kUnknown;  // likewise, for `primaries`
+  std::set<IssuedToken> issued;                            // likewise: by this node, or by its group
 
   void encode(std::string& out) const;
   // Throws Error(kCorrupt).

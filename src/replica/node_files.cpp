@@ -2,9 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
+#include "history/signed_header.h"
 #include "store/store.h"
 
 namespace tidemark {
+
+std::array<Path, 2> both_copies(Disk& disk, const ReplicaOptions& options, const PublicKey& key,
+                                std::string_view name) {
+  // Nodes share a state directory, and a path can hold one database after another.
+  const Digest node =
+      sha256({(disk.canonical(options.directory) / "").string(), bytes_of(database_id_of(key))});
+  return {options.directory / name,
+          options.state_directory / fmt::format("{}.{}", to_hex(bytes_of(node).substr(0, 16)), name)};
+}
 
 void require_database(Disk& disk, const Path& directory) {
   if (!disk.exists(directory) || !Store::exists(disk, directory)) {

@@ -2,25 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "history/signed_header.h"
 #include "replica/node_files.h"
 
 namespace tidemark {
-namespace {
-
-// Nodes share a state directory, and a path can hold one database after another.
-std::string name_of_copy(const Path& directory, const PublicKey& key) {
-  return to_hex(bytes_of(sha256({(directory / "").string(), bytes_of(database_id_of(key))})).substr(0, 16)) +
-         ".revocations";
-}
-
-}  // namespace
 
 SavedRevocations::SavedRevocations(Disk& disk, const ReplicaOptions& options, const PublicKey& key)
-    : disk_(disk),
-      key_(key),
-      files_{options.directory / kRevocationsFile,
-             options.state_directory / name_of_copy(disk.canonical(options.directory), key)} {}
+    : disk_(disk), key_(key), files_(both_copies(disk, options, key, kRevocationsFile)) {}
 
 Revocations SavedRevocations::read() const {
   Revocations list;

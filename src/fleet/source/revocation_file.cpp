@@ -55,6 +55,7 @@ void RevocationFile::send_to(Link& link) const {
 }
 
 void RevocationFile::publish() {
+  context_.slices.drop_removed(list_);
   frame_ = encode_frame(Revoked{list_.encode()});
   for (const auto& listener : listeners_) context_.loop.post(listener);
 }

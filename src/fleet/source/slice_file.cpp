@@ -1,0 +1,97 @@
+#include "fleet/source/slice_file.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tidemark {
+namespace {
+
+// Each takes four syncs, for which a stop and a new definition have to wait.
+constexpr size_t kSavedAtOnce = 32;
+
+}  // namespace
+
+SliceFile::SliceFile(const FleetContext& context, RevocationFile& revocations)
+    : context_(context),
+      files_(context.environment.disk, context.replica.options(), context.replica.database_key()),
+      catalog_(context.slices) {
+  const SavedSlices::Found found = files_.read();
+  catalog_.merge(found.catalog);
+  catalog_.drop_removed(context.revoked);
+  on_disk_ = found.catalog.ranks();
+  for (const SliceId id : found.uneven) on_disk_[id] = {};
+  revocations.on_growth([this] { review(); });
+  // Not save(), whose work would outlive a node that fails to open.
+  if (some_unsaved().empty()) saved_changes_ = catalog_.changes();
+}
+
+SliceFile::~SliceFile() {
+  if (const auto written = attempt([&] { files_.write(some_unsaved()); }); !written)
+    spdlog::warn("the slices' latest definitions cannot be saved: {}", written.error().what());
+}
+
+void SliceFile::define(SignedSlice definition, Done<void> done) {
+  TIDEMARK_CHECK(!defining_);
+  defining_.emplace(std::move(definition), std::move(done));
+  save();
+}
+
+void SliceFile::merge(const std::vector<std::string>& definitions) {
+  for (const std::string& each : definitions)
+    catalog_.take(each, context_.replica.database_key(), context_.revoked);
+  if (!definitions.empty()) review();
+}
+
+void SliceFile::review() {
+  save();
+  for (const auto& listener : listeners_) context_.loop.post(listener);
+}
+
+SavedSlices::Changes SliceFile::some_unsaved() const {
+  SavedSlices::Changes changes;
+  for (const auto& [id, definition] : catalog_.all()) {
+    const auto saved = on_disk_.find(id);
+    if (changes.size() < kSavedAtOnce && (saved == on_disk_.end() || saved->second != definition.rank()))
+      changes.emplace(id, definition);
+  }
+  for (const auto& [id, rank] : on_disk_) {
+    if (changes.size() < kSavedAtOnce && !catalog_.all().contains(id)) changes.emplace(id, std::nullopt);
+  }
+  return changes;
+}
+
+void SliceFile::save() {
+  if (saving_ || (saved() && !defining_)) return;
+  SavedSlices::Changes changes = some_unsaved();
+  std::optional<Defining> own = std::exchange(defining_, std::nullopt);
+  if (own) changes[own->definition.slice->id()] = own->definition;
+  if (changes.empty()) {
+    saved_changes_ = catalog_.changes();
+    return;
+  }
+  saving_ = true;
+  context_.offload(
+      context_.saves, [this, changes] { files_.write(changes); },
+      [this, changes, own = std::move(own)](const std::expected<void, Error>& result) mutable {
+        if (own && result && !context_.revoked.removes(own->definition.slice->id()))
+          catalog_.add(own->definition);
+        finish_save(changes, result);
+        if (own) own->done(result);
+      });
+}
+
+void SliceFile::finish_save(const SavedSlices::Changes& changes, const std::expected<void, Error>& result) {
+  // After a failure either copy may have a definition that was refused, which the next save takes back.
+  for (const auto& [id, definition] : changes) {
+    on_disk_[id] = result && definition ? definition->rank() : SignedSlice::Rank();
+    if (result && !definition) on_disk_.erase(id);
+  }
+  saved_changes_.reset();
+  if (!std::exchange(failed_, !result) && !result)
+    spdlog::warn("the slices' definitions cannot be saved yet: {}", result.error().what());
+  context_.loop.post_after(result ? Duration() : context_.tuning.report_interval, [this] {
+    saving_ = false;
+    review();
+  });
+}
+
+}  // namespace tidemark

@@ -1,0 +1,48 @@
+// Keeps FleetContext::slices, and saves each change until that works.
+#pragma once
+
+#include "fleet/source/revocation_file.h"
+#include "replica/saved_slices.h"
+
+namespace tidemark {
+
+class SliceFile {
+ public:
+  SliceFile(const FleetContext& context, RevocationFile& revocations);
+  SliceFile(const SliceFile&) = delete;
+  // The node's executors have stopped by then.
+  ~SliceFile();
+
+  // Each is called, later, when the catalog has changed, and when it has been saved.
+  void on_change(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
+  // For one that this primary has made, one at a time. It holds only once it is durable, or a crash could
+  // take back what followers were sent.
+  void define(SignedSlice definition, Done<void> done);
+  // For those of a peer, which hold at once. Throws Error(kCorrupt) for one that the primary did not sign.
+  void merge(const std::vector<std::string>& definitions);
+  // Whether the whole catalog is durable.
+  [[nodiscard]] bool saved() const { return saved_changes_ == catalog_.changes(); }
+
+ private:
+  struct Defining {
+    SignedSlice definition;
+    Done<void> done;
+  };
+
+  [[nodiscard]] SavedSlices::Changes some_unsaved() const;
+  void review();
+  void save();
+  void finish_save(const SavedSlices::Changes& changes, const std::expected<void, Error>& result);
+
+  const FleetContext& context_;
+  const SavedSlices files_;
+  SliceCatalog& catalog_;
+  SliceCatalog::Ranks on_disk_;
+  std::optional<uint64_t> saved_changes_;
+  std::optional<Defining> defining_;  // until its save begins
+  bool saving_ = false;               // or waiting to try again
+  bool failed_ = false;
+  std::vector<std::function<void()>> listeners_;
+};
+
+}  // namespace tidemark

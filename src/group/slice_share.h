@@ -1,0 +1,46 @@
+// Makes slices' definitions as durable as commits. They can be too large for the config, so the primary
+// exchanges them with each member: a new one counts once a quorum has saved it, and a new primary first
+// learns all that a quorum has.
+#pragma once
+
+#include "fleet/slice_exchange.h"
+#include "fleet/source/slice_file.h"
+#include "group/roster.h"
+
+namespace tidemark::group {
+
+class SliceShare {
+ public:
+  // `roster` gives null on a standby.
+  SliceShare(Core& core, SliceFile& file, std::function<Roster*()> roster)
+      : core_(core), file_(file), roster_(std::move(roster)) {}
+
+  // At each tick, and when the role or the catalog has changed.
+  void review();
+  // From a member in the present term.
+  void take(const Process& from, SliceNews news);
+  // Ends once this primary and a quorum have the same definitions, on disk.
+  void when_agreed(Done<void> done);
+
+ private:
+  struct Peer {
+    std::string address;
+    SliceExchange exchange;
+  };
+
+  void follow_term();
+  Peer& peer_for(const Process& member);
+  [[nodiscard]] bool quorum_agrees(const Roster& roster, bool saved) const;
+  void end_waits(Instant due, const std::expected<void, Error>& result);
+
+  Core& core_;
+  SliceFile& file_;
+  const std::function<Roster*()> roster_;
+  const FleetContext& fleet_ = core_.context.fleet;
+  Term term_ = 0;
+  std::map<RunId, Peer> peers_;  // in that term
+  Instant next_repeat_;
+  std::deque<std::pair<Instant, Done<void>>> waits_;  // each with its deadline
+};
+
+}  // namespace tidemark::group
