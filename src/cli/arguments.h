@@ -62,11 +62,12 @@ inline std::vector<std::string> arguments_as_meant(const CLI::App& root, std::sp
     } else if (equals == word.size() - 1) {
       words.back().pop_back();
       words.emplace_back();
-    } else if (equals == std::string::npos && next != typed.end()) {
-      if (option_named_by(*command, *next) != nullptr) {
-        throw CLI::ValidationError(word, fmt::format("a value must come before {}", *next));
+    } else if (equals == std::string::npos) {
+      for (int left = std::max(option->get_type_size_min(), 1); left > 0 && next != typed.end(); --left) {
+        if (option_named_by(*command, *next) != nullptr)
+          throw CLI::ValidationError(word, fmt::format("a value must come before {}", *next));
+        words.emplace_back(*next++);
       }
-      words.emplace_back(*next++);
     }
   }
   words.insert(words.end(), next, typed.end());

@@ -84,6 +84,18 @@ void add_remote(App& app, Remote& remote) {
   add_access(app, remote);
 }
 
+void add_primary(App& app, Remote& remote) {
+  add_text(app, "address,--address,--primary", "ADDR", remote.address, "The primary's client address");
+  add_access(app, remote);
+}
+
+// An empty name must not pass for the whole database.
+void add_slice(App& app, std::optional<std::string>& slice, const std::string& help) {
+  app.add_option_function<std::string>(
+         "--slice", [&slice](const std::string& name) { slice = name; }, help)
+      ->type_name("NAME");
+}
+
 void add_file(App& app, FileCommand& command, const std::string& help) {
   add_path(app, "file", "FILE", command.file, help)->required();
 }
@@ -319,6 +331,7 @@ void add_recovery_commands(App& root) {
                     "tidemark backup 127.0.0.1:7379 /media/usb/freight.backup");
     add_remote(app, command.remote);
     add_file(app, command, "The backup to write, or - for standard output");
+    add_slice(app, command.slice, "Write only this slice, to seed its followers");
   }
   {
     auto [app, command] = add_command(
@@ -371,17 +384,34 @@ void add_forget_commands(App& root) {
   add_shared(old_primary, replaced);
 }
 
+void add_slice_commands(App& root) {
+  App& slice = *root.add_subcommand("slice", "Define the key ranges that some followers are limited to")
+                    ->require_subcommand(1);
+  auto [set, wanted] = add_command(slice, "set", run_set_slice, "Define a slice, or replace its ranges",
+                                   "tidemark slice set aurora --prefix voyage/0412/ --prefix port/\n"
+                                   "tidemark slice set north --range tariff/DK tariff/NP --address hq:7379");
+  add_text(set, "name", "NAME", wanted.name, "Of the slice")->required();
+  add_primary(set, wanted.remote);
+  add_keys(set, "--prefix", "PREFIX", 1, wanted.prefixes, "The keys that begin so; may be repeated");
+  add_keys(set, "--range", "START END", 2, wanted.bounds,
+           "The keys from START up to, but without, END, which may be '' for no end; may be repeated");
+  auto [list, listed] = add_command(slice, "list", run_list_slices, "Show each slice's ranges and followers",
+                                    "tidemark slice list");
+  add_primary(list, listed.remote);
+  list.add_flag("--json", listed.json, "Print JSON, for programs");
+  auto [remove, removed] =
+      add_command(slice, "remove", run_remove_slice, "Remove a slice, and shut out its tokens for good",
+                  "tidemark slice remove aurora");
+  add_text(remove, "name", "NAME", removed.name, "Of the slice")->required();
+  add_primary(remove, removed.remote);
+}
+
 void add_token_commands(App& root) {
-  App& token =
-      *root.add_subcommand("token", "Issue, revoke or confirm followers' tokens")->require_subcommand(1);
-  const auto add_primary = [](App& app, TokenCommand& command) {
-    add_text(app, "address,--address,--primary", "ADDR", command.remote.address,
-             "The primary's client address");
-    add_access(app, command.remote);
-  };
-  const auto add_shared = [&](App& app, TokenCommand& command) {
+  App& token = *root.add_subcommand("token", "Issue, list, revoke or confirm followers' tokens")
+                    ->require_subcommand(1);
+  const auto add_shared = [](App& app, TokenCommand& command) {
     add_text(app, "name", "NAME", command.name, "Of one follower or a group")->required();
-    add_primary(app, command);
+    add_primary(app, command.remote);
   };
   auto [issue, issued] =
       add_command(token, "issue", run_issue_token, "Make a token",
@@ -389,6 +419,11 @@ void add_token_commands(App& root) {
                   "tidemark token issue depots --address hq:7379 --password-file password -o depots.token");
   add_shared(issue, issued);
   add_path(issue, "-o,--output", "FILE", issued.output, "The token file to write (default standard output)");
+  add_slice(issue, issued.slice, "Its follower holds this slice, and can get nothing else");
+  auto [list, listed] = add_command(token, "list", run_list_tokens,
+                                    "Show the tokens that the primary knows of", "tidemark token list");
+  add_primary(list, listed.remote);
+  list.add_flag("--json", listed.json, "Print JSON, for programs");
   auto [revoke, revoked] =
       add_command(token, "revoke", run_revoke_token, "Shut out every token of a name, for good",
                   "tidemark token revoke aurora");
@@ -396,7 +431,7 @@ void add_token_commands(App& root) {
   auto [confirm, confirmed] = add_command(
       token, "confirm", run_confirm_tokens,
       "Let a restored primary that may have forgotten revocations feed followers", "tidemark token confirm");
-  add_primary(confirm, confirmed);
+  add_primary(confirm, confirmed.remote);
 }
 
 void add_group_commands(App& root) {
@@ -443,6 +478,7 @@ void add_delta_commands(App& root) {
   add_remote(make, made.remote);
   add_path(make, "ticket", "FILE", made.ticket, "The follower's ticket")->required();
   add_file(make, made, "The delta to write");
+  add_slice(make, made.slice, "Refuse a ticket that asks for anything but this slice");
   auto [apply, applied] =
       add_command(delta, "apply", run_apply_delta, "Apply a delta to the running follower",
                   "tidemark delta apply 127.0.0.1:7381 aurora.delta");
@@ -518,6 +554,7 @@ int run_command_line(int argc, const char* const* argv) {
   add_archive_command(root);
   add_give_up_command(root);
   add_token_commands(root);
+  add_slice_commands(root);
   add_forget_commands(root);
   add_group_commands(root);
   add_delta_commands(root);

@@ -123,7 +123,11 @@ struct FileCommand {
   Path file;
 };
 
-struct MakeDeltaCommand : FileCommand {
+struct BackupCommand : FileCommand {
+  std::optional<std::string> slice;
+};
+
+struct MakeDeltaCommand : BackupCommand {
   Path ticket;
 };
 
@@ -135,7 +139,17 @@ struct ForgetCommand {
 struct TokenCommand {
   Remote remote{.address = kPrimaryAddress};
   std::string name;
+  std::optional<std::string> slice;
   Path output = "-";
+  bool json = false;
+};
+
+struct SliceCommand {
+  Remote remote{.address = kPrimaryAddress};
+  std::string name;
+  std::vector<std::string> prefixes;
+  std::vector<std::string> bounds;  // each range's start, and then its end
+  bool json = false;
 };
 
 struct GroupCommand {
@@ -206,7 +220,7 @@ void run_cluster(const ClusterCommand& command);
 void run_status(const StatusCommand& command);
 void run_verify(const Local& local);
 void run_compact(const Local& local);
-void run_backup(const FileCommand& command);
+void run_backup(const BackupCommand& command);
 void run_archive(const ArchiveCommand& command);
 void run_restore(const RestoreCommand& command);
 void run_promote(const PromoteCommand& command);
@@ -214,6 +228,10 @@ void run_forget_follower(const ForgetCommand& command);
 void run_forget_old_primary(const ForgetCommand& command);
 void run_issue_token(const TokenCommand& command);
 void run_revoke_token(const TokenCommand& command);
+void run_list_tokens(const TokenCommand& command);
+void run_set_slice(const SliceCommand& command);
+void run_list_slices(const SliceCommand& command);
+void run_remove_slice(const SliceCommand& command);
 void run_confirm_tokens(const TokenCommand& command);
 void run_switchover(const GroupCommand& command);
 void run_takeover(const TakeoverCommand& command);

@@ -128,6 +128,20 @@ inline Option* add_path(App& app, const std::string& name, const char* kind, Pat
   return app.add_option_function<std::string>(name, set, help)->type_name(kind);
 }
 
+// Each use takes so many words, as they were typed: CLI11 would read lists into brackets and braces.
+inline void add_keys(App& app, const std::string& name, const char* kind, int words,
+                     std::vector<std::string>& keys, const std::string& help) {
+  const auto set = [&app, &keys, name](const CLI::results_t& /*reduced*/) {
+    keys = app.get_option(name)->results();
+    return true;
+  };
+  app.add_option(name, CLI::callback_t(set), help)
+      ->type_size(words)
+      ->take_all()
+      ->allow_extra_args(false)
+      ->type_name(kind);
+}
+
 inline Option* add_addresses(App& app, const std::string& name, std::vector<std::string>& list,
                              const std::string& help) {
   // With CLI11's own delimiter, a lone comma would count as no value, and the next word be taken.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fleet/network.h"
+#include "fleet/slice_news.h"
 #include "history/voucher.h"
 #include "replica/known_fleet.h"
 #include "replica/offer.h"
@@ -355,7 +356,7 @@ using Frame =
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits,
-                 SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints>;
+                 SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -28,6 +28,8 @@ class Core {
   Peers peers;
   std::optional<Registry> registry;  // if there is a coordinator
   Process self;
+  // Whether that run has saved all the slices that this member has.
+  std::function<bool(const Process&)> has_slices;
   const std::string asked_name = self.name;  // by its operator
 
   // Says nothing while a promise has yet to reach the disk.

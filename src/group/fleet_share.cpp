@@ -7,12 +7,15 @@ namespace tidemark::group {
 void FleetShare::tell(const Roster& roster) {
   if (core_.context.now() < std::max(next_, roster.began() + core_.context.tuning.silence)) return;
   next_ = core_.context.now() + core_.context.tuning.fleet_interval;
-  const FleetNotes notes{{.list = root_.source().fleet_list().known().list},
-                         core_.engine.follower_notes().encode()};
+  const KnownFleet& known = root_.source().fleet_list().known();
+  const FleetNotes notes{{.list = known.list},
+                         core_.engine.follower_notes().encode(),
+                         {known.issued.begin(), known.issued.end()}};
   for (const Contact& member : roster.answering()) core_.send(member.fleet_address, notes);
 }
 
 void FleetShare::take(FleetNotes notes) try {
+  root_.source().fleet_list().note_issued(notes.issued);
   root_.source().fleet_list().take({.fleet = std::move(notes.fleet)});
   core_.engine.follower_notes().merge(notes.notes);
 } catch (const Error& error) {

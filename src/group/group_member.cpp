@@ -46,6 +46,7 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
 }
 
 void GroupMember::start() {
+  root_.source().slice_file().on_change([this] { slices_.review(); });
   root_.source().fleet_list().stand_by();
   const auto answering = [this] { return leader_ ? leader_->roster().answering() : std::vector<Contact>(); };
   root_.mender().ask_first({.count = [=] { return answering().size(); },
@@ -83,6 +84,7 @@ void GroupMember::tick() {
   advance();
   if (recorder_) recorder_->tick(leader_ ? &*leader_ : nullptr, heard_primary() != nullptr);
   if (leader_ && serving_) fleet_.tell(leader_->roster());
+  slices_.review();
   trim_entries(core_, leader_ ? &*leader_ : nullptr);
   publish_view();
 }
@@ -225,6 +227,8 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
           if (heard_primary() == nullptr && term == log.term()) takeover_.take(from, content);
         } else if constexpr (std::same_as<T, Farewell>) {
           joining_.take(from, content);
+        } else if constexpr (std::same_as<T, SliceNews>) {
+          if (term == log.term()) slices_.take(from, std::move(content));
         } else if constexpr (std::same_as<T, FleetNotes>) {
           if (standby_ && term == log.term()) fleet_.take(std::move(content));
         }
@@ -308,6 +312,14 @@ void GroupMember::confirm_lead(Done<void> done) {
 void GroupMember::revoke(const std::string& name, Done<void> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));
   if (leader_) leader_->seats().revoke(name, std::move(done));
+}
+
+void GroupMember::settle_slices(Done<Term> done) {
+  if (const auto why = not_primary()) return done(std::unexpected(*why));
+  slices_.when_agreed(
+      [term = core_.log.term(), done = std::move(done)](const std::expected<void, Error>& agreed) mutable {
+        agreed ? done(term) : done(std::unexpected(agreed.error()));
+      });
 }
 
 Error GroupMember::standby_refusal() const {

@@ -9,6 +9,7 @@
 #include "group/member_view.h"
 #include "group/page_exchange.h"
 #include "group/recorder.h"
+#include "group/slice_share.h"
 #include "group/takeover.h"
 
 namespace tidemark::group {
@@ -24,6 +25,7 @@ class GroupMember {
   void takeover(bool force, Done<void> done);
   void remove(const std::string& name, Done<void> done);
   void revoke(const std::string& name, Done<void> done);
+  void settle_slices(Done<Term> done);
   void confirm_lead(Done<void> done);
   // For a standby that is about to stop.
   void say_farewell();
@@ -68,6 +70,8 @@ class GroupMember {
   std::optional<Recorder> recorder_;
   FenceRelay fence_{core_};
   PageExchange pages_{core_, root_};
+  SliceShare slices_{core_, root_.source().slice_file(),
+                     [this] { return leader_ ? &leader_->roster() : nullptr; }};
   FleetShare fleet_{core_, root_};
   // Exactly one of the two.
   std::optional<Leader> leader_;

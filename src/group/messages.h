@@ -244,9 +244,9 @@ struct Farewell {
 };
 
 // New kinds go at the end.
-using Content =
-    std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, CopyRequest, CopyPiece,
-                 FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece, Seating, StandFor, Farewell, SliceNews>;
+using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, CopyRequest,
+                             CopyPiece, FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece,
+                             Seating, StandFor, Farewell, SliceNews>;
 
 struct GroupMessage {
   uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it

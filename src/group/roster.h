@@ -24,7 +24,6 @@ struct Progress {
   uint64_t counted_room = UINT64_MAX;  // toward the quorum's
   Version version = 0;
   std::optional<IdReach> ids;
-  uint64_t slices = 0;  // the digest of those that it has saved
   Index told_shown = 0;
   Instant heeded_since;
   Instant sent;

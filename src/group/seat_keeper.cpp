@@ -57,7 +57,7 @@ std::optional<Config> SeatKeeper::confirming_step() const {
       if (!config.has(id) && !(may_grow && other.fit)) continue;
       // It would stop the commits that a takeover has let go on.
       if (roster_.goes_alone() && roster_.cramped(other)) continue;
-      if (other.slices != core_.context.fleet.slices.digest()) continue;
+      if (!core_.has_slices(other.member)) continue;
       if (auto next = step_for(other.member)) return next;
     }
   }

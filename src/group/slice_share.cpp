@@ -4,6 +4,15 @@
 
 namespace tidemark::group {
 
+SliceShare::SliceShare(Core& core, SliceFile& file, std::function<const Roster*()> roster)
+    : core_(core), file_(file), roster_(std::move(roster)) {
+  core.has_slices = [this](const Process& member) {
+    const auto peer = peers_.find(member.run);
+    return fleet_.slices.all().empty() ||
+           (peer != peers_.end() && peer->second.exchange.saved_there() == fleet_.slices.digest());
+  };
+}
+
 // What a member said in an earlier term does not show what it has taken from a primary since.
 void SliceShare::follow_term() {
   if (std::exchange(term_, core_.log.term()) == term_) return;
@@ -28,13 +37,13 @@ void SliceShare::take(const Process& from, SliceNews news) {
 
 void SliceShare::review() {
   follow_term();
-  Roster* const roster = roster_();
+  const Roster* const roster = roster_();
   if (roster != nullptr) {
     std::set<RunId> heeded;
-    for (auto& [id, other] : roster->others()) {
+    for (const auto& [id, other] : roster->others()) {
       if (!other.answered) continue;
       heeded.insert(other.member.run);
-      other.slices = peer_for(other.member).exchange.saved_there();
+      peer_for(other.member);
     }
     std::erase_if(peers_, [&](const auto& each) { return !heeded.contains(each.first); });
   }

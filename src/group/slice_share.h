@@ -12,8 +12,8 @@ namespace tidemark::group {
 class SliceShare {
  public:
   // `roster` gives null on a standby.
-  SliceShare(Core& core, SliceFile& file, std::function<Roster*()> roster)
-      : core_(core), file_(file), roster_(std::move(roster)) {}
+  SliceShare(Core& core, SliceFile& file, std::function<const Roster*()> roster);
+  SliceShare(const SliceShare&) = delete;
 
   // At each tick, and when the role or the catalog has changed.
   void review();
@@ -35,7 +35,7 @@ class SliceShare {
 
   Core& core_;
   SliceFile& file_;
-  const std::function<Roster*()> roster_;
+  const std::function<const Roster*()> roster_;
   const FleetContext& fleet_ = core_.context.fleet;
   Term term_ = 0;
   std::map<RunId, Peer> peers_;  // in that term

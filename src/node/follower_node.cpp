@@ -15,7 +15,8 @@ class FollowerNode final : public ReplicaNode {
   FollowerNode(Environment environment, Scheduler& scheduler, Network& network,
                const FollowerNodeOptions& options, const std::shared_ptr<Follower>& follower)
       : ReplicaNode(environment, scheduler, network, options, follower, follower->progress().follower_id),
-        follower_(*follower) {}
+        follower_(*follower),
+        identity_(Token::parse(options.token).identity()) {}
   ~FollowerNode() override { stop(); }
 
   // Call one of these two, once.
@@ -56,6 +57,8 @@ class FollowerNode final : public ReplicaNode {
         uplink_ ? uplink_->view()
                 : LinkView{.started = now, .last_contact = now, .trouble = "it is being promoted"};
     NodeStatus status = common_status(uplink_ ? &uplink_->source() : nullptr);
+    if (!status.slice && identity_.slice != kWholeDatabase)
+      status.slice = std::make_shared<const Slice>(identity_.slice, 0, identity_.slice_name, SliceRanges());
     add_link_status(status, link, context());
     if (with_fleet && uplink_) status.fleet = by_name(uplink_->source().rows());
     return status;
@@ -63,6 +66,7 @@ class FollowerNode final : public ReplicaNode {
 
  private:
   Follower& follower_;
+  const Identity identity_;
   std::optional<Uplink> uplink_;
   std::optional<PeerCatchUp> catch_up_;
 };

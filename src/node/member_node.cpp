@@ -3,7 +3,7 @@
 #include "base/printable.h"
 #include "group/group_member.h"
 #include "io/address.h"
-#include "node/replica_node.h"
+#include "node/root_node.h"
 
 namespace tidemark {
 namespace {
@@ -54,12 +54,12 @@ std::vector<std::string> checked_members(const MemberNodeOptions& options) {
   return members;
 }
 
-class MemberNode final : public ReplicaNode {
+class MemberNode final : public RootNode {
  public:
   MemberNode(Environment environment, Scheduler& scheduler, std::unique_ptr<FleetPort> port,
              Coordinator* coordinator, const MemberNodeOptions& options,
              const std::shared_ptr<MemberEngine>& engine)
-      : ReplicaNode(environment, scheduler, *port, options, engine, 0),
+      : RootNode(environment, scheduler, *port, options, engine, 0),
         engine_(*engine),
         has_coordinator_(coordinator != nullptr),
         port_(std::move(port)),
@@ -164,6 +164,11 @@ class MemberNode final : public ReplicaNode {
   }
 
  private:
+  Root& root() override { return root_; }
+  void settle_slices(Done<uint64_t> done) override {
+    context().loop.post([this, done = std::move(done)]() mutable { member_.settle_slices(std::move(done)); });
+  }
+
   // A follower that is made a member keeps its name, but not its id. The member has all that it had.
   void forget_followers_that_joined() {
     if (member_.not_primary()) return;

@@ -13,6 +13,7 @@
 #include "io/environment.h"
 #include "replica/carried/carried.h"
 #include "replica/replica.h"
+#include "status/token_row.h"
 
 namespace tidemark {
 
@@ -52,6 +53,24 @@ class Node {
   virtual void revoke_token(std::string name, Done<void> done) = 0;
   // The hold that keeps it from feeding followers, or 0: see replica/token_hold.h.
   virtual Version token_hold() { return 0; }
+  virtual void list_tokens(Done<std::vector<TokenRow>> done) { done(std::unexpected(no_primary())); }
+
+  // These three need a primary too. A change ends once it is as durable as a commit.
+  virtual void issue_slice_token(const std::string& /*name*/, const std::string& /*slice*/,
+                                 Done<std::string> done) {
+    done(std::unexpected(no_primary()));
+  }
+  virtual void define_slice(const std::string& /*name*/, const SliceRanges& /*ranges*/, Done<void> done) {
+    done(std::unexpected(no_primary()));
+  }
+  virtual void remove_slice(const std::string& /*name*/, Done<void> done) {
+    done(std::unexpected(no_primary()));
+  }
+  // Of those that this node has heard of. The follower of a slice hears of none.
+  virtual void find_slice(const std::string& /*name*/, Done<SlicePtr> done) {
+    done(std::unexpected(no_primary()));
+  }
+  virtual void list_slices(Done<std::vector<SlicePtr>> done) { done(std::unexpected(no_primary())); }
 
   // Both need a primary, and end once it is durable there. The first takes an absent follower off the fleet's
   // list. The second stops a promoted primary from dialling the one that it replaced.

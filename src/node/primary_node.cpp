@@ -1,15 +1,14 @@
-#include "fleet/source/root.h"
-#include "node/replica_node.h"
+#include "node/root_node.h"
 #include "replica/node_files.h"
 
 namespace tidemark {
 namespace {
 
-class PrimaryNode final : public ReplicaNode {
+class PrimaryNode final : public RootNode {
  public:
   PrimaryNode(Environment environment, Scheduler& scheduler, Network& network, const NodeOptions& options,
               const std::shared_ptr<Primary>& primary)
-      : ReplicaNode(environment, scheduler, network, options, primary, 0),
+      : RootNode(environment, scheduler, network, options, primary, 0),
         primary_(*primary),
         root_(context(), primary_, options.fleet_listen) {}
   ~PrimaryNode() override { stop(); }
@@ -60,6 +59,11 @@ class PrimaryNode final : public ReplicaNode {
   }
 
  private:
+  Root& root() override { return root_; }
+  void settle_slices(Done<uint64_t> done) override {
+    once_serving(std::move(done), [](auto& done) { done(1); });
+  }
+
   // Runs `work` on the fleet's loop. It ends `done`, or throws before it has taken that. No node would hear
   // of what a fenced primary does, and one that is starting may turn out to be fenced.
   template <class T, class Work>

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "io/cores.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
@@ -52,6 +53,20 @@ void ReplicaNode::make_delta(std::string ticket, Done<std::unique_ptr<Download>>
   });
 }
 
+void ReplicaNode::find_slice(const std::string& name, Done<SlicePtr> done) {
+  loop_->post([this, name, done = std::move(done)]() mutable {
+    done(attempt([&] { return require_slice(context_.slices, name); }));
+  });
+}
+
+void ReplicaNode::list_slices(Done<std::vector<SlicePtr>> done) {
+  loop_->post([this, done = std::move(done)]() mutable {
+    std::vector<SlicePtr> slices;
+    for (const auto& [id, definition] : context_.slices.all()) slices.push_back(definition.slice);
+    done(std::move(slices));
+  });
+}
+
 void ReplicaNode::stop() {
   loop_->stop();
   steps_->stop();
@@ -68,6 +83,7 @@ NodeStatus ReplicaNode::common_status(const Source* source) const {
   const WireBytes bytes = context_.network.wire_bytes();
   NodeStatus status = replica_->status();
   status.name = context_.name;
+  status.slice = slice_in(status.label);
   status.database_id = to_hex(bytes_of(database_id_of(replica_->database_key())));
   status.fleet_bytes_received = bytes.received;
   status.fleet_bytes_sent = bytes.sent;
@@ -79,6 +95,7 @@ NodeStatus ReplicaNode::common_status(const Source* source) const {
   if (source != nullptr) {
     if (source->token_gate().shut())
       status.state_reason.append(status.state_reason.empty() ? "" : "; ").append(kTokenHoldReason);
+    status.slices = source->slice_file().count();
     status.direct_followers = source->counts().followers;
     status.bodies_encoded = source->counts().bodies_encoded;
     status.bodies_copied = source->counts().bodies_copied;

@@ -16,6 +16,8 @@ class ReplicaNode : public Node {
   Replica& replica() final { return *replica_; }
   void backup(Done<std::unique_ptr<Download>> done) final;
   void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) final;
+  void find_slice(const std::string& name, Done<SlicePtr> done) final;
+  void list_slices(Done<std::vector<SlicePtr>> done) final;
 
  protected:
   ReplicaNode(Environment environment, Scheduler& scheduler, Network& network, const NodeOptions& options,

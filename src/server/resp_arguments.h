@@ -17,6 +17,11 @@ inline bool is_word(Bytes word, Bytes upper) {
   return std::ranges::equal(word, upper, {}, [](char c) { return c >= 'a' && c <= 'z' ? c - 'a' + 'A' : c; });
 }
 
+// Whether the request has that subcommand, and so many words after it.
+inline bool asks(Arguments request, Bytes upper, size_t operands) {
+  return request.size() == 2 + operands && is_word(request[1], upper);
+}
+
 // The start of a client's word, for an error.
 inline std::string shown(Bytes word) { return printable(word.substr(0, 32)); }
 

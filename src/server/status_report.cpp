@@ -9,6 +9,7 @@
 #include "replica/stored_history.h"
 #include "server/group_report.h"
 #include "server/json_text.h"
+#include "server/slice_report.h"
 #include "status/node_status.h"
 #include "text/encodings.h"
 
@@ -56,6 +57,7 @@ Json describe(const FollowerRow& row) {
   return {{"id", fmt::format("{:016x}", row.id)},  // as text, since JavaScript would round it
           {"name", row.name},
           {"token", row.token},
+          {"slice", name_or_null(row.slice)},
           {"source", row.source},
           {"source_id", fmt::format("{:016x}", row.source_id)},
           {"relay", row.relay},
@@ -112,6 +114,8 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"state_reason", status.state_reason},
           {"ready", status.ready},
           {"database_id", status.database_id},
+          {"slice", describe_slice(status.slice)},
+          {"slices", status.slices},
           {"version", status.label.version},
           {"restore_id", status.label.restore_id},
           {"commit_time_ms", status.label.commit_time_ms},
@@ -186,6 +190,7 @@ std::string status_lines(Context& context) {
   Json json = describe(context, status);
   add_group_status(json, status);
   json.erase("members");
+  json["slice"] = status.slice ? status.slice->name() : "";
   std::string lines = "# Tidemark\r\n";
   for (const auto& [name, value] : json) {
     if (!value.is_object()) {

@@ -12,6 +12,8 @@
 
 namespace tidemark {
 
+class Slice;
+
 enum class Role : uint8_t { kPrimary, kFollower, kStandby };
 
 constexpr std::string_view role_name(Role role) {
@@ -29,6 +31,9 @@ struct NodeStatus {
   std::string database_id;   // in hex; empty until a new follower has learnt it
 
   Label label;  // of the version held, shown or not; version 0 if there is none
+  // Null unless it follows one. That has no ranges until it has data.
+  std::shared_ptr<const Slice> slice;
+  uint64_t slices = 0;  // whose definitions it has
   Version sealed_version = 0;
   std::string root_hash;  // of sealed_version, in hex
 

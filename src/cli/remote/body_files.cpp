@@ -55,7 +55,10 @@ void download(const FileCommand& command, std::initializer_list<Bytes> request, 
 
 }  // namespace
 
-void run_backup(const FileCommand& command) { download(command, {"BACKUP"}, "backup"); }
+void run_backup(const BackupCommand& command) {
+  if (command.slice) return download(command, {"BACKUP", "SLICE", *command.slice}, "slice's backup");
+  download(command, {"BACKUP"}, "backup");
+}
 
 void run_ticket(const FileCommand& command) {
   write_whole_file(command.file, connect(command.remote).call({"TICKET"}).text);
@@ -64,7 +67,10 @@ void run_ticket(const FileCommand& command) {
 }
 
 void run_make_delta(const MakeDeltaCommand& command) {
-  download(command, {"DELTA", "MAKE", read_small_file(command.ticket)}, "delta");
+  const std::string ticket = read_small_file(command.ticket);
+  if (command.slice)
+    return download(command, {"DELTA", "MAKE", ticket, "SLICE", *command.slice}, "slice's delta");
+  download(command, {"DELTA", "MAKE", ticket}, "delta");
 }
 
 void run_apply_delta(const FileCommand& command) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cli/remote/connect.h"
+#include "cli/remote/slices.h"
 #include "cli/remote/status_summary.h"
 #include "cli/remote/status_text.h"
 
@@ -35,6 +36,7 @@ void print_node(const Json& node) {
       {"state", text("state")},
       {"reason", text("state_reason")},
       {"database", text("database_id")},
+      {"slice", slice_text(field_of(node, "slice"))},
       {"version", fmt::format("{}, restore id {}", text("version"), text("restore_id"))},
       {"sealed", fmt::format("{} {}", text("sealed_version"), text("root_hash"))},
   };

@@ -2,15 +2,40 @@
 #include <boost/json/parse.hpp>
 
 #include "cli/remote/connect.h"
+#include "cli/remote/status_text.h"
 #include "cli/shell/files.h"
 
 namespace tidemark::cli {
 
 void run_issue_token(const TokenCommand& command) {
-  write_whole_file(command.output,
-                   connect_to_primary(command.remote).call({"TOKEN", "ISSUE", command.name}).text);
-  fmt::print(stderr, "Issued the token {}. Keep it secret, and give it to a follower with --token-file.\n",
-             command.name);
+  Client client = connect_to_primary(command.remote);
+  std::vector<Bytes> words{"TOKEN", "ISSUE", command.name};
+  if (command.slice) words.insert(words.end(), {"SLICE", *command.slice});
+  write_whole_file(command.output, client.call(words).text);
+  fmt::print(stderr, "Issued the token {}{}. Keep it secret, and give it to a follower with --token-file.\n",
+             command.name, command.slice ? " for the slice " + *command.slice : "");
+  if (!command.slice) return;
+  const Json tokens = boost::json::parse(client.call({"TOKEN", "LIST"}).text);
+  for (const Json& other : tokens.as_array()) {
+    if (other.at("name").as_string() != command.name || !other.at("slice").is_null()) continue;
+    fmt::print(
+        stderr,
+        "Warning: a token for the whole database has that name too, and revoking it would revoke this one. "
+        "To replace it, issue one with another name.\n");
+  }
+}
+
+void run_list_tokens(const TokenCommand& command) {
+  const std::string json = connect_to_primary(command.remote).call({"TOKEN", "LIST"}).text;
+  if (command.json) return fmt::print("{}\n", json);
+  Table table{{"TOKEN", "SLICE", "STATE", "FOLLOWERS"}};
+  const Json tokens = boost::json::parse(json);
+  for (const Json& token : tokens.as_array()) {
+    table.push_back({text_of(token.at("name")),
+                     token.at("slice").is_null() ? "(everything)" : text_of(token.at("slice")),
+                     text_of(token.at("state")), text_of(token.at("followers"))});
+  }
+  print_table(table);
 }
 
 void run_revoke_token(const TokenCommand& command) {
@@ -20,7 +45,7 @@ void run_revoke_token(const TokenCommand& command) {
              "Revoked every token named {}, for good. Each relay enforces this once it hears of it.\n",
              command.name);
 
-  // The primary keeps no list of the tokens that it issued, so only this can show a mistyped name.
+  // Any name can be revoked, so this is all that shows a mistyped one.
   const auto status = boost::json::parse(client.call({"STATUS", "FLEET"}).text);
   const auto holders = std::ranges::count_if(status.at("fleet").as_array(), [&](const auto& row) {
     return row.at("token").as_string() == command.name;

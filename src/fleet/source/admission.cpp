@@ -100,6 +100,8 @@ void Source::admit(Child& child, Hello& hello) {
   if (context_.now() - pulsed_ > 2 * context_.tuning.heartbeat) pulse.heartbeat.reset();
   child.link->send(pulse_for(child, encode_frame(pulse)));
   revocations_.send_to(*child.link);
+  child.definitions = slice_file_.exchange_on(*child.link, /*pushes=*/true);
+  slice_file_.tell(child.definitions, *child.link);
   send_list(child);
   if (announced_ && !child.promoting) child.link->send(announced_);
   if (child.promoting) {

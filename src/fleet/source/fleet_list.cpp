@@ -117,6 +117,15 @@ void FleetList::forget(uint64_t id) {
   changed_();
 }
 
+void FleetList::note_issued(const std::vector<IssuedToken>& tokens) {
+  for (const IssuedToken& token : tokens) {
+    if (known_.issued.size() == kMostKnownFollowers || !known_.issued.insert(token).second) continue;
+    unsaved_ = true;
+    next_save_ = {};
+  }
+  save_if_due();
+}
+
 void FleetList::when_saved(Done<void> done) {
   awaiting_save_.push_back(std::move(done));
   unsaved_ = true;

@@ -32,6 +32,7 @@ class FleetList {
   // After enrol(): the token and the follower of the link on which the report came.
   void note_reporter(uint64_t id, std::string_view token, uint64_t link);
   void forget(uint64_t id);
+  void note_issued(const std::vector<IssuedToken>& tokens);
   // Ends once known() as it is now is on disk, or could not be written.
   void when_saved(Done<void> done);
 

@@ -30,13 +30,6 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
   });
 }
 
-std::string Root::issue(std::string_view name) {
-  const Token token = primary_.key().issue(name, context_.environment.random);
-  if (revoked(token.identity()))
-    fail(Code::kInvalid, "the name {} has been revoked for good; choose another", name);
-  return token.text();
-}
-
 void Root::feed(const std::string& address) {
   FleetList& list = source_.fleet_list();
   // Its file is damaged or missing, or the directory is from 0.1.0.

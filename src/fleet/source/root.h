@@ -7,6 +7,7 @@
 #include "fleet/source/slice_signer.h"
 #include "fleet/source/start_mender.h"
 #include "replica/primary/primary.h"
+#include "status/token_row.h"
 
 namespace tidemark {
 
@@ -15,7 +16,12 @@ class Root final : private Upstream {
   Root(const FleetContext& context, Primary& primary, const std::string& address);
 
   // The content of a token file. Throws kInvalid for a name that is bad or revoked.
-  std::string issue(std::string_view name);
+  std::string issue(std::string_view name, const Slice* slice = nullptr);
+  // Those that it has issued, that followers have used, and that are revoked.
+  [[nodiscard]] std::vector<TokenRow> tokens();
+  // What gives the slice of that name those ranges, or nothing if it has them. Throws kInvalid.
+  [[nodiscard]] std::optional<SignedSlice> next_definition(const std::string& name, const SliceRanges& ranges,
+                                                           uint64_t term) const;
   // As RevocationFile::revoke.
   void revoke(std::string_view name) { revocations_.revoke(name, primary_.key()); }
   void when_revocations_saved(Done<void> done) { revocations_.when_saved(std::move(done)); }

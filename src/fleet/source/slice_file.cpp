@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fleet/frames.h"
+
 namespace tidemark {
 namespace {
 
@@ -17,6 +19,7 @@ SliceFile::SliceFile(const FleetContext& context, RevocationFile& revocations)
   const SavedSlices::Found found = files_.read();
   catalog_.merge(found.catalog);
   catalog_.drop_removed(context.revoked);
+  count_ = catalog_.all().size();
   on_disk_ = found.catalog.ranks();
   for (const SliceId id : found.uneven) on_disk_[id] = {};
   revocations.on_growth([this] { review(); });
@@ -41,7 +44,26 @@ void SliceFile::merge(const std::vector<std::string>& definitions) {
   if (!definitions.empty()) review();
 }
 
+std::optional<SliceExchange> SliceFile::exchange_on(const Link& link, bool pushes) const {
+  if (link.peer().slice != kWholeDatabase || context_.replica.options().slice != kWholeDatabase)
+    return std::nullopt;
+  return SliceExchange(catalog_, pushes);
+}
+
+void SliceFile::tell(std::optional<SliceExchange>& exchange, Link& link) const {
+  if (!exchange || link.unsent_bytes() > context_.tuning.window_bytes) return;
+  if (auto news = exchange->next(context_.now(), saved())) link.send(encode_frame(std::move(*news)));
+}
+
+void SliceFile::take(std::optional<SliceExchange>& exchange, SliceNews news) {
+  if (!exchange) fail(Code::kCorrupt, "slices' definitions came on the link of a slice");
+  merge(news.definitions);
+  exchange->take(std::move(news));
+  review();
+}
+
 void SliceFile::review() {
+  count_ = catalog_.all().size();
   save();
   for (const auto& listener : listeners_) context_.loop.post(listener);
 }

@@ -1,6 +1,9 @@
 // Keeps FleetContext::slices, and saves each change until that works.
 #pragma once
 
+#include <atomic>
+
+#include "fleet/slice_exchange.h"
 #include "fleet/source/revocation_file.h"
 #include "replica/saved_slices.h"
 
@@ -22,6 +25,15 @@ class SliceFile {
   void merge(const std::vector<std::string>& definitions);
   // Whether the whole catalog is durable.
   [[nodiscard]] bool saved() const { return saved_changes_ == catalog_.changes(); }
+  // From any thread.
+  [[nodiscard]] size_t count() const { return count_; }
+  void tick() { save(); }
+
+  // For a fleet link. There is none unless both ends hold the whole database.
+  [[nodiscard]] std::optional<SliceExchange> exchange_on(const Link& link, bool pushes) const;
+  void tell(std::optional<SliceExchange>& exchange, Link& link) const;
+  // Throws Error(kCorrupt) as merge() does, or without an exchange.
+  void take(std::optional<SliceExchange>& exchange, SliceNews news);
 
  private:
   struct Defining {
@@ -41,6 +53,7 @@ class SliceFile {
   std::optional<uint64_t> saved_changes_;
   std::optional<Defining> defining_;  // until its save begins
   bool saving_ = false;               // or waiting to try again
+  std::atomic<size_t> count_ = 0;
   bool failed_ = false;
   std::vector<std::function<void()>> listeners_;
 };

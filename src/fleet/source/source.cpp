@@ -11,6 +11,11 @@ namespace {
 constexpr size_t kMaxEvidence = 4;
 
 Refusal revoked(const Identity& identity) {
+  if (identity.slice != kWholeDatabase) {
+    return {Code::kNoAuth,
+            fmt::format("the token {} has been revoked, or its slice {} has been removed; ask for a new one",
+                        identity.name, identity.slice_name)};
+  }
   return {Code::kNoAuth, fmt::format("the token {} has been revoked; ask for a new one", identity.name)};
 }
 
@@ -26,6 +31,7 @@ Source::Source(const FleetContext& context, RevocationFile& revocations, Upstrea
       live_(std::make_shared<StepChain>(chain_home_, Duration::zero(), context.id != 0,
                                         [this] { pump_all(); })) {
   revocations.on_growth([this] { refuse_revoked(); });
+  slice_file_.on_change([this] { spread_definitions(); });
 }
 
 std::string Source::listen(const std::string& address) {

@@ -15,6 +15,7 @@
 #include "fleet/source/report_clock.h"
 #include "fleet/source/roster.h"
 #include "fleet/source/signings.h"
+#include "fleet/source/slice_file.h"
 #include "fleet/source/token_gate.h"
 
 namespace tidemark {
@@ -105,6 +106,8 @@ class Source {
   [[nodiscard]] Copier& copier() { return spools_.copier(); }
   [[nodiscard]] FleetList& fleet_list() { return fleet_list_; }
   [[nodiscard]] const FleetList& fleet_list() const { return fleet_list_; }
+  [[nodiscard]] SliceFile& slice_file() { return slice_file_; }
+  [[nodiscard]] const SliceFile& slice_file() const { return slice_file_; }
   [[nodiscard]] Absentees& absentees() { return absentees_; }
   void drop_row(uint64_t id);
   // A relay shows a follower that has left it until the primary's list says that it is elsewhere.
@@ -134,6 +137,7 @@ class Source {
     bool tied = false;
     bool promoting = false;
     ListMark list_held;
+    std::optional<SliceExchange> definitions;
     ReportClock clock;
     std::deque<WaitingPing> pings;
     bool pinged = false;  // since its last pulse
@@ -191,6 +195,8 @@ class Source {
   [[nodiscard]] bool clips_for(const Child& child) const;
   [[nodiscard]] std::optional<Refusal> slice_refusal(const Child& child, const Hello& hello) const;
   void handle(Child& child, SignRequest& request);
+  void handle(Child& child, SliceNews& news);
+  void spread_definitions();
   void review_slices();
   void pump_slice(SliceId id);
   void await_slice(SliceId id, Version least, Instant deadline, Done<SealedPtr> done);
@@ -203,6 +209,7 @@ class Source {
   RevocationFile& revocations_;
   Upstream& upstream_;
   TokenGate token_gate_{context_, revocations_};
+  SliceFile slice_file_{context_, revocations_};
   Roster roster_;
   Absentees absentees_{context_};
   FleetList fleet_list_;

@@ -16,6 +16,9 @@ bool Source::clips_for(const Child& child) const {
 std::optional<Refusal> Source::slice_refusal(const Child& child, const Hello& hello) const {
   const bool inquires = hello.follower.row.id == 0 || hello.approach == Approach::kPromoting;
   if (inquires && child.slice() == kWholeDatabase) return std::nullopt;
+  // It would be told of other followers.
+  if (hello.approach == Approach::kPromoting && hello.follower.row.id != 0)
+    return Refusal{Code::kNoAuth, "the follower of a slice cannot be promoted"};
   if (const SliceId own = context_.replica.options().slice; own != kWholeDatabase && own != child.slice())
     return Refusal{Code::kInvalid, "it holds only a slice, and feeds only followers of that slice"};
   if (inquires || !clips_for(child) || slices_.latest(child.slice())) return std::nullopt;
@@ -34,6 +37,14 @@ void Source::handle(Child& child, SignRequest& request) {
   child.slices_requested.insert(request.slices.begin(), request.slices.end());
   child.last_sign_request = context_.now();
   if (!request.slices.empty()) upstream_.take(request);
+}
+
+void Source::handle(Child& child, SliceNews& news) { slice_file_.take(child.definitions, std::move(news)); }
+
+void Source::spread_definitions() {
+  for (auto& [serial, child] : children_) {
+    if (child.feed) slice_file_.tell(child.definitions, *child.link);
+  }
 }
 
 void Source::deliver(const SigningStart& start) {
@@ -68,6 +79,8 @@ void Source::deliver(const SliceSignatures& signatures) {
 }
 
 void Source::review_slices() {
+  slice_file_.tick();
+  spread_definitions();
   for (auto& [serial, child] : children_) {
     if (!child.feed || !clips_for(child)) continue;
     if (child.feed->needs_the_newest()) slices_.hurry(child.slice());

@@ -131,6 +131,8 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   told_ = {hello.pace_ms, hello.max_bytes_per_second};
   source_.copier().attach(options_.limits.any() ? nullptr : call_->link.get());
   revocations_.send_to(*call_->link);
+  definitions_ = source_.slice_file().exchange_on(*call_->link, /*pushes=*/false);
+  source_.slice_file().tell(definitions_, *call_->link);
   view_.figures = {};
   ping();
 }
@@ -381,6 +383,7 @@ void Uplink::tick() {
   if (call_) {
     receiver_.acknowledge();
     report(status);
+    source_.slice_file().tell(definitions_, *call_->link);
     watch_own_health(status);
   }
   if (call_ && options_.addresses.size() > 1) rival_probe_.tick(call_->address);

@@ -58,6 +58,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(const Waiting& /*waiting*/) { excused_ = excused_by_source_ = context_.now(); }
   void handle(MendRequest& request);
   void handle(PrintRequest& request);
+  void handle(SliceNews& news) { source_.slice_file().take(definitions_, std::move(news)); }
   void handle(const IdBatches& /*batches*/) { call_->send(IdAck{}); }
   void handle(const SigningStart& start) { source_.deliver(start); }
   void handle(const SliceSignatures& signatures) { source_.deliver(signatures); }
@@ -138,6 +139,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   std::shared_ptr<PrintAnswer> print_answer_;
 
   CallPtr call_;
+  std::optional<SliceExchange> definitions_;
   std::optional<Inquiry> warning_;  // to a source that has not heard of a jump
   Version source_jump_ = 0;         // the latest jump that the source is known to have taken
   Pulse above_;                     // the source's last

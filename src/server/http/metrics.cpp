@@ -71,6 +71,9 @@ void add_node(Exposition& out, const NodeStatus& node) {
   out.gauge("lag_seconds", seconds(node.lag_ms), "How long ago this version was known to be the newest.");
   out.gauge("last_contact_seconds", seconds(node.last_contact_ms), "Since a follower heard from a source.");
   out.gauge("relay_depth", node.depth, "Hops from the primary.");
+  out.gauge("slices", node.slices, "Slices whose definitions this node has.");
+  out.family("slice_ranges", "gauge", "The key ranges that this node holds, if it follows a slice.");
+  if (node.slice) out.sample(label("slice", node.slice->name()), node.slice->ranges().ranges().size());
 }
 
 void add_transfers(Exposition& out, const NodeStatus& node) {
@@ -231,6 +234,13 @@ void add_fleet(Exposition& out, const std::vector<FollowerRow>& fleet) {
                [](const FollowerRow& row) { return seconds(row.lag_ms); });
   per_follower("fleet_follower_last_contact_seconds", "Since a follower was last heard from.",
                [](const FollowerRow& row) { return seconds(row.last_contact_ms); });
+  out.family("fleet_follower_slice", "gauge", "1 for a follower of a slice, with its name.");
+  for (const FollowerRow& row : fleet) {
+    if (!row.slice.empty())
+      out.sample(fmt::format(R"({},id="{:016x}",{})", label("follower", row.name), row.id,
+                             label("slice", row.slice)),
+                 1);
+  }
   out.family("fleet_follower_trouble", "gauge", "1 for a follower that needs an operator, with its state.");
   for (const FollowerRow& row : fleet) {
     if (row.state != NodeState::kNoSpace && row.state != NodeState::kDiverged &&

@@ -87,7 +87,8 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
       {"DAMAGE", "", 0, 0, kOperator, kOther, &Self::damage},
       {"GIVEUP", "page ...", 1, kAny, kOperator, kOther, &Self::give_up},
       {"FORGET", "FOLLOWER name|OLD-PRIMARY", 1, 2, kOperator, kOther, &Self::forget},
-      {"TOKEN", "ISSUE name|REVOKE name|CONFIRM", 1, 2, kOperator, kOther, &Self::token},
+      {"TOKEN", "ISSUE name [SLICE slice]|REVOKE name|LIST|CONFIRM", 1, 4, kOperator, kOther, &Self::token},
+      {"SLICE", "SET name ...|GET name|REMOVE name|LIST", 1, kAny, kOperator, kOther, &Self::slice},
   });
 
   const auto* command =

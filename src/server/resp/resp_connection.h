@@ -140,6 +140,7 @@ class RespConnection final : public Connection {
   void ticket(Arguments request);
   void delta(Arguments request);
   void token(Arguments request);
+  void slice(Arguments request);
   void forget(Arguments request);
   void damage(Arguments request);
   void give_up(Arguments request);

@@ -1,7 +1,6 @@
-// The RESP commands behind the operator's tools: status, backups, delta files, tokens and damage.
+// The RESP commands behind the operator's tools: status, backups, delta files and damage.
 #include "base/printable.h"
 #include "replica/primary/lost_page.h"
-#include "replica/token_hold.h"
 #include "server/resp/resp_connection.h"
 #include "server/status_report.h"
 #include "status/node_status.h"
@@ -87,21 +86,18 @@ void RespConnection::next(Arguments /*request*/) {
 void RespConnection::ticket(Arguments /*request*/) { resp::put_bulk(out(), context().node.ticket()); }
 
 void RespConnection::delta(Arguments request) {
-  const auto asks = [&](Bytes word, size_t operands) {
-    return is_word(request[1], word) && request.size() == 2 + operands;
-  };
-  if (asks("MAKE", 1)) {
+  if (asks(request, "MAKE", 1)) {
     start_download([&](auto done) { context().node.make_delta(std::string(request[2]), std::move(done)); });
-  } else if (asks("BEGIN", 0)) {
+  } else if (asks(request, "BEGIN", 0)) {
     upload_.reset();
     upload_ = context().node.apply_delta();
     resp::put_status(out(), "OK");
-  } else if (!asks("WRITE", 1) && !asks("FINISH", 0)) {
+  } else if (!asks(request, "WRITE", 1) && !asks(request, "FINISH", 0)) {
     fail(Code::kInvalid,
          "syntax error; write DELTA MAKE ticket, DELTA BEGIN, DELTA WRITE bytes or DELTA FINISH");
   } else if (!upload_) {
     fail(Code::kInvalid, "no delta is being applied; send DELTA BEGIN first");
-  } else if (asks("WRITE", 1)) {
+  } else if (asks(request, "WRITE", 1)) {
     Claim claim(context().budget);
     claim.set(request[2].size());  // in place of the input's
     upload_->write(
@@ -130,25 +126,6 @@ void RespConnection::forget(Arguments request) {
     context().node.forget_old_primary(resume_with<void>(std::move(reply)));
   } else {
     fail(Code::kInvalid, "syntax error; write FORGET FOLLOWER name or FORGET OLD-PRIMARY");
-  }
-}
-
-void RespConnection::token(Arguments request) {
-  Node& node = context().node;
-  const bool named = request.size() == 3;
-  const auto revoke = [&](std::string name) {
-    auto reply = or_error<void>([this] { resp::put_status(out(), "OK"); });
-    node.revoke_token(std::move(name), resume_with<void>(std::move(reply)));
-  };
-  if (named && is_word(request[1], "ISSUE")) {
-    auto reply = or_error<std::string>([this](const std::string& token) { resp::put_bulk(out(), token); });
-    node.issue_token(std::string(request[2]), resume_with<std::string>(std::move(reply)));
-  } else if (named && is_word(request[1], "REVOKE")) {
-    revoke(std::string(request[2]));
-  } else if (!named && is_word(request[1], "CONFIRM")) {
-    revoke(end_of_hold(node.token_hold()));
-  } else {
-    fail(Code::kInvalid, "syntax error; write TOKEN ISSUE name, TOKEN REVOKE name or TOKEN CONFIRM");
   }
 }
 
