@@ -68,7 +68,9 @@ struct FollowerRow {
   uint64_t bytes_sent = 0;
   TransferProgress transfer;
   LinkFigures link;  // from its source
-  // A node of 0.3.0 reports none of these three, and passes none on.
+  // A node of 0.3.0 reports none of these, and passes none on.
+  uint64_t pace_ms = 0;
+  bool moved = false;  // this is its last report to a source that it has left for another
   std::string release;
   std::optional<uint64_t> free_disk_bytes;
   std::optional<uint64_t> month_bytes;  // on its link this month, both ways
