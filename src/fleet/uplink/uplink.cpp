@@ -111,6 +111,12 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   spdlog::info("following {} at {}", printable(welcome.name), call->address);
   mend_answer_.reset();
   print_answer_.reset();
+  if (call_ && call_->address != call->address && !call_->link->speaks_0_3()) {
+    FollowerReport farewell = describe(publish());
+    farewell.row.state = NodeState::kAbsent;
+    farewell.row.moved = true;
+    call_->send(Report{{std::move(farewell)}});
+  }
   call_ = std::move(call);
   call_->owner = this;
   paused_ = false;
