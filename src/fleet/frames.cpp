@@ -102,7 +102,9 @@ auto fields(Is<SliceSignatures> auto& v) { return std::tie(v.whole, v.signatures
 auto added(Is<FollowerReport> auto& v) { return std::tie(v.feeds_slices); }
 auto added(Is<BodyStart> auto& v) { return std::tie(v.own); }
 auto added(Is<Pulse> auto& v) { return std::tie(v.signs_slices); }
-auto added(Is<FollowerRow> auto& v) { return std::tie(v.release, v.free_disk_bytes, v.month_bytes, v.slice); }
+auto added(Is<FollowerRow> auto& v) {
+  return std::tie(v.pace_ms, v.moved, v.release, v.free_disk_bytes, v.month_bytes, v.slice);
+}
 
 template <class T>
 constexpr T kLargest = std::numeric_limits<T>::max();
