@@ -8,7 +8,8 @@ namespace tidemark::server {
 void LagHistory::record(const NodeStatus& status, uint64_t unix_ms) {
   std::vector<uint64_t> lags;
   for (const FollowerRow& row : status.fleet) {
-    if (row.state != NodeState::kAbsent && row.state != NodeState::kOffline) lags.push_back(row.lag_ms);
+    if (row.state != NodeState::kAbsent && row.state != NodeState::kOffline)
+      lags.push_back(row.lag_ms - std::min(row.lag_ms, row.pace_ms));
   }
   std::ranges::sort(lags);
   const auto percentile = [&](size_t percent) {

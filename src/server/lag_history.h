@@ -14,7 +14,7 @@ class LagHistory {
  public:
   static constexpr std::chrono::seconds kInterval{5};
 
-  // Samples the connected followers in the status, the node itself included if it is one.
+  // Samples how far each connected follower lags beyond its pace.
   void record(const NodeStatus& status, uint64_t unix_ms);
   [[nodiscard]] std::string to_json() const;
 

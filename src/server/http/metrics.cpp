@@ -232,6 +232,8 @@ void add_fleet(Exposition& out, const std::vector<FollowerRow>& fleet) {
                &FollowerRow::month_bytes);
   per_follower("fleet_follower_lag_seconds", "A follower's lag, which grows while it is absent.",
                [](const FollowerRow& row) { return seconds(row.lag_ms); });
+  per_follower("fleet_follower_pace_seconds", "A follower's pace, as its budget now has it.",
+               [](const FollowerRow& row) { return seconds(row.pace_ms); });
   per_follower("fleet_follower_last_contact_seconds", "Since a follower was last heard from.",
                [](const FollowerRow& row) { return seconds(row.last_contact_ms); });
   out.family("fleet_follower_slice", "gauge", "1 for a follower of a slice, with its name.");
