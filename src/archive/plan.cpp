@@ -11,7 +11,7 @@ constexpr PointId kHour = 3'600'000;
 constexpr PointId kDay = 24 * kHour;
 
 // The work of a restore is counted in pages of a backup.
-constexpr double kWorkPerDeltaPage = 1.5;
+constexpr double kWorkPerDeltaPage = 0.8;
 constexpr double kWorkPerFile = 1000;
 // Of a plain backup's work, what the deltas may add. The rest is slack, since the next one's is not known.
 constexpr double kDeltasShare = 0.7;
@@ -47,7 +47,7 @@ Spending spending_since(const Points& points, PointId base) {
   return spent;
 }
 
-// How many of a chain's deltas to keep, so that one in place of the rest may free a third of the budget. That
+// How many of a chain's deltas to keep, so that one in place of the rest may free a fifth of the budget. That
 // one is no smaller than the largest that it replaces.
 std::optional<size_t> deltas_to_keep(const std::vector<double>& work, double budget) {
   double kept_work = std::reduce(work.begin(), work.end());
@@ -55,8 +55,8 @@ std::optional<size_t> deltas_to_keep(const std::vector<double>& work, double bud
   for (size_t kept = work.size(); kept-- > 0;) {
     kept_work -= work[kept];
     largest = std::max(largest, work[kept]);
-    const bool splits_equals = kept > 0 && work[kept - 1] < 1.25 * largest;
-    if (kept + 1 < work.size() && !splits_equals && kept_work + largest <= budget * 2 / 3) return kept;
+    const bool splits_equals = kept > 0 && work[kept - 1] < 2 * largest;
+    if (kept + 1 < work.size() && !splits_equals && kept_work + largest <= budget * 4 / 5) return kept;
   }
   return std::nullopt;
 }
@@ -85,7 +85,7 @@ PointId choose_parent(const Points& points, PointId head) {
   const Spending spent = spending_since(points, base.id);
   const double base_bytes = base.bytes * plain_work / base_work;
   auto kept = deltas_to_keep(work, budget);
-  const bool base_is_due = !kept || (*kept == 0 && chain[1]->bytes > base_bytes / 2);
+  const bool base_is_due = !kept || (*kept == 0 && chain[1]->bytes > base_bytes / 4);
   if (base_is_due && base_bytes <= kMostRepeats * spent.fresh) return 0;
   if (!kept) kept = deltas_to_keep(work, total);
   const bool may_merge = spent.repeated <= kMostRepeats * spent.fresh || work.size() >= kLongestChain;

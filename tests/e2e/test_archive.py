@@ -79,6 +79,33 @@ def test_every_point_is_exactly_its_version(lab, primary):
     lab.run("verify", archiver.files()[0])
 
 
+def test_points_go_on_beside_a_large_file_and_outlast_kills(lab, primary):
+    for part in range(4):
+        primary.put({f"bulk/{part}/{i}": os.urandom(1000) for i in range(2000)})
+    archiver = lab.archiver(primary, "--every", "20ms")
+    archiver.reach(primary.version())
+    rounds = itertools.count()
+
+    def has_third_base():
+        turn = next(rounds)
+        primary.put({f"bulk/{turn % 4}/{i}": os.urandom(1000) for i in range(turn % 7, 2000, 7)})
+        if turn % 25 == 24:
+            archiver.kill()
+            archiver.start()
+        return [file.suffix for file in archiver.files()].count(".backup") >= 3
+
+    wait_until(has_third_base)
+    archiver.reach(primary.version())
+    archiver.stop()
+    lab.run("verify", archiver.directory)
+    for file in archiver.files()[-12:]:
+        lab.run(
+            "restore", "copy", "--state-dir", "state", "--from", archiver.directory, "--at", version_of(file)
+        )
+        assert f"version {version_of(file)}," in lab.run("verify", "copy", "--state-dir", "state").stdout
+    assert restored(lab, primary, archiver.directory) == (primary.version(), primary.contents())
+
+
 def test_an_idle_database_adds_no_files_and_is_not_old(lab, primary):
     archiver = lab.archiver(primary)
     archiver.reach(primary.version())
