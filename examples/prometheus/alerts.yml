@@ -146,3 +146,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.group }} keeps changing its primary. Check the members' links, disks and logs."
+
+  - name: tidemark-archive
+    rules:
+      - alert: TidemarkArchiveOld
+        expr: tidemark_archive_age_seconds > 60
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} gets no new points, so a mistake could not be undone. Its log says why."
+
+      - alert: TidemarkArchiveDamaged
+        expr: tidemark_archive_damaged_files > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has points that cannot be restored. Run tidemark verify on it, and check its disk."

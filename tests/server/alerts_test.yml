@@ -86,3 +86,15 @@ tests:
           - { labels: '{alertname="TidemarkEtcdDown", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkStandbysApart", group="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkPrimaryKeepsChanging", group="bad"}', value: 1 }
+  - interval: 1m
+    input_series:
+      - { series: 'tidemark_archive_age_seconds{instance="bad"}', values: 70+60x5 }
+      - { series: 'tidemark_archive_age_seconds{instance="good"}', values: 10+0x5 }
+      - { series: 'tidemark_archive_damaged_files{instance="bad"}', values: 1+0x5 }
+      - { series: 'tidemark_archive_damaged_files{instance="good"}', values: 0+0x5 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TidemarkArchiveOld", instance="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkArchiveDamaged", instance="bad"}', value: 1 }

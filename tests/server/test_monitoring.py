@@ -18,7 +18,8 @@ def test_metrics_pass_promtool_and_are_documented(lab):
     wait_until(lambda: fetch(primary, "/v1/status").json["fleet"])
     assert fetch(primary, "/v1/status").json["fleet"][0]["name"] == ODD_NAME
 
-    texts = [fetch(node, "/metrics").body.decode() for node in (primary, follower, member)]
+    archiver = lab.archiver(primary)
+    texts = [fetch(node, "/metrics").body.decode() for node in (primary, follower, member, archiver)]
     cert, key = lab.certificate("hq")
     secure = lab.primary("--tls-cert", cert, "--tls-key", key, name="secure", http=True)
     texts.append(fetch(secure, "/metrics", tls=ssl.create_default_context(cafile=cert)).body.decode())
@@ -28,7 +29,7 @@ def test_metrics_pass_promtool_and_are_documented(lab):
     assert "\ntidemark_commit_duration_seconds_count 1\n" in texts[0]
     assert f"\ntidemark_version {primary.version()}\n" in texts[1]
 
-    offered = set(re.findall(r"# TYPE (\w+)", texts[0] + texts[2] + texts[-1]))
+    offered = set(re.findall(r"# TYPE (\w+)", texts[0] + texts[2] + texts[3] + texts[-1]))
     assert set(re.findall(r"tidemark_\w+", RULES.read_text())) <= offered
     assert set(re.findall(r"`(tidemark_\w+)", (ROOT / "docs" / "monitoring.md").read_text())) == offered
 
