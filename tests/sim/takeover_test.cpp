@@ -120,15 +120,19 @@ TEST_F(Takeover, EndsOnTheChosenMemberThoughTheFirstSwitchoverFails) {
 
 // The third seat is away by then, so the heir could go on alone.
 TEST_F(Takeover, PassesNobodyOverWhenItIsHandedBack) {
+  settings.round_trip = 50ms;  // or the seat would be confirmed again between two reports
   settings.members = 3;
   settings.etcd = true;
   Region& region = begin();
   const auto [behind, ahead] = lose_primary_with_one_standby_behind(region);
   std::optional<bool> taken;
   behind->node()->takeover(true, [&](const auto& result) { taken = result.has_value(); });
-  ASSERT_TRUE(region.run_until([&] { return region.primary() == ahead; }));
+  const uint64_t term = group_of(*ahead).term;
+  ASSERT_TRUE(region.run_until([&] { return group_of(*ahead).term > term; }));
   region.coordinator.down = true;
   region.run_for(6s);
+  ASSERT_EQ(region.primary(), ahead);
+  ASSERT_EQ(std::ranges::count(group_of(*behind).members, Seat::kAway, &GroupRow::seat), 1);
   region.coordinator.down = false;
   EXPECT_FALSE(region.run_until([&] { return !row_of(*ahead, *ahead).counts; }, 3s));
   region.run_for(5s);
