@@ -41,6 +41,9 @@ each point in deltas + bases, and then the longest chain's pages over the base's
 
 The first row was my first guess. It kept an old base too long, and paid for a large delta from it again and again.
 
+One real run of the chosen plan, at 2 GB for 120 s with another seed: an age of 10.4 s, 0.36 of the log, and restores of 1.39, 1.57 and 1.66 times a
+plain backup's, for chains of up to 1.85 times the base's pages. Commit p99 was 2.86, 2.08 and 0.94 ms before, with and after. Neither run was long enough for a second base.
+
 With random keys at 2 GB one delta changes a quarter of the pages, and is as large as the log. No ladder meets both targets there. The plan bounds the
 room, in the model at five times the deltas', and chains reach five times the base's pages. Merging a chain as a stream, so that each page is built
 once, would lift that. It needs another rebuilder: this one finds held pages from the root down, and a base is built from the leaves up.
