@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { chromium } from "playwright-core";
 import { checkGroup } from "./group_page.mjs";
+import { checkChoices, checkWords } from "./page_choices.mjs";
 import { hourOfLag, largeFleet } from "./large_fleet.mjs";
 
 const [executablePath, scenario, url, ...rest] = process.argv.slice(2);
@@ -44,6 +45,9 @@ const scenarios = {
     await screenshot("group");
   },
 
+  choices: () => checkChoices(page, url),
+  words: () => checkWords(page, url),
+
   async namesakes(primaryPid, shipPid, deadPid, relayUrl) {
     const rows = (state) => page.locator(`tbody [data-state="${state}"]`);
     await page.goto(url);
@@ -67,7 +71,11 @@ const scenarios = {
 
     process.kill(Number(primaryPid), "SIGSTOP");
     await page.getByText("The node has not answered").waitFor();
-    assert.doesNotMatch(await page.locator("#notices").textContent(), /Timeout/, "before the request ends");
+    assert.doesNotMatch(
+      await page.locator("#notices").textContent(),
+      /took too long/,
+      "before the request ends",
+    );
     assert.equal(await page.locator('.state[data-state="serving"]').count(), 0);
     assert.equal(await rows("unknown").count(), 3);
     await screenshot("hung");

@@ -21,6 +21,11 @@ export function largeFleet(primary) {
       lag_ms: 40 + ((n * 37) % 200),
       last_contact_ms: (n * 53) % 900,
       bytes_received: n * 7_654_321,
+      pace_ms: 0,
+      month_bytes: n * 3_654_321,
+      free_disk_bytes: (20 + (n % 70)) * 1e9,
+      software_version: primary.software_version,
+      slice: relays ? null : `voyage-${n % 200}`,
       transfer: IDLE,
     };
     if (!relays && n % 11 === 0)

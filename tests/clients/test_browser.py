@@ -87,6 +87,14 @@ def test_twelve_hundred_followers(lab):
     browse("largeFleet", f"http://{lab.primary(http=True).http_address}/")
 
 
+def test_the_page_shows_just_what_was_chosen(lab):
+    browse("choices", f"http://{lab.primary(http=True).http_address}/")
+
+
+def test_the_page_says_in_words_why_it_shows_nothing(lab):
+    browse("words", f"http://{lab.primary(http=True).http_address}/")
+
+
 def test_a_group(lab):
     browse("group", f"http://{lab.primary(http=True).http_address}/")
 

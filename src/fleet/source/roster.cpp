@@ -45,6 +45,18 @@ bool Roster::is_overdue(const Entry& entry, Instant now) const {
   return now - entry.heard > context_.tuning.absent_after + from_millis(entry.follower.quiet_ms);
 }
 
+bool Roster::has_left(const Entry& entry) const {
+  const bool is_primary = context_.id == 0;
+  const FollowerReport* follower = &entry.follower;
+  for (unsigned hops = 0; !is_primary && hops <= kDeepestRelay; ++hops) {
+    if (follower->row.moved) return true;
+    const auto parent = entries_.find(follower->parent);
+    if (parent == entries_.end()) break;
+    follower = &parent->second.follower;
+  }
+  return false;
+}
+
 FollowerReport Roster::aged(const Entry& entry, Instant now) const {
   FollowerReport follower = entry.follower;
   follower.row.last_contact_ms = to_millis(now - entry.heard);
@@ -67,10 +79,13 @@ std::vector<FollowerRow> Roster::take_absent() {
   const Instant now = context_.now();
   const std::scoped_lock lock(mutex_);
   std::vector<FollowerRow> rows;
+  std::vector<uint64_t> overdue;
   for (const auto& [id, entry] : entries_) {
-    if (is_overdue(entry, now)) rows.push_back(row_of(entry, now));
+    if (!is_overdue(entry, now)) continue;
+    overdue.push_back(id);
+    if (!has_left(entry)) rows.push_back(row_of(entry, now));
   }
-  for (const FollowerRow& row : rows) entries_.erase(row.id);
+  for (const uint64_t id : overdue) entries_.erase(id);
   return rows;
 }
 
@@ -196,7 +211,9 @@ std::vector<FollowerRow> Roster::rows() const {
   const std::scoped_lock lock(mutex_);
   std::vector<FollowerRow> rows;
   rows.reserve(entries_.size());
-  for (const auto& [id, entry] : entries_) rows.push_back(row_of(entry, now));
+  for (const auto& [id, entry] : entries_) {
+    if (!has_left(entry)) rows.push_back(row_of(entry, now));
+  }
   return rows;
 }
 

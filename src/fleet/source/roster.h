@@ -23,7 +23,7 @@ class Roster {
   std::optional<FollowerReport> mark_absent(uint64_t id);
   // What has changed since the last call, to be reported upward.
   std::vector<FollowerReport> take_changes();
-  // Removes those that have long been absent, and returns their rows.
+  // Removes those that have long been absent, and returns the rows of those that have not moved.
   std::vector<FollowerRow> take_absent();
   void erase(uint64_t id);
 
@@ -59,6 +59,8 @@ class Roster {
     return from_millis(follower.quiet_ms) + from_millis(follower.round_trip_ms);
   }
   [[nodiscard]] bool is_overdue(const Entry& entry, Instant now) const;
+  // Whether it, or a relay above it, has said that it has moved away from this relay's subtree.
+  [[nodiscard]] bool has_left(const Entry& entry) const;
   [[nodiscard]] FollowerRow row_of(const Entry& entry, Instant now) const;
   [[nodiscard]] FollowerReport aged(const Entry& entry, Instant now) const;
   [[nodiscard]] TreeNode node_of(const Entry& entry, Instant now) const;

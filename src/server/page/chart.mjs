@@ -9,11 +9,10 @@ const HEIGHT = 170;
 const MARGIN = { left: 52, right: 30, top: 8, bottom: 22 };
 const LEVELS = [10, 100, 1e3, 10e3, 60e3, 600e3, 3600e3, 86400e3, 30 * 86400e3, 3650 * 86400e3];
 
-/** @type {(lines: Series[], width: number) => Element[]} */
-export function chartView(lines, width) {
+/** @type {(lines: Series[], width: number, ifEmpty: string) => Element[]} */
+export function chartView(lines, width, ifEmpty) {
   const points = lines.flatMap((line) => line.points);
-  if (points.every(([, lag]) => lag === null))
-    return [element("p", { class: "empty" }, "No follower has been connected in the last hour.")];
+  if (points.every(([, lag]) => lag === null)) return [element("p", { class: "empty" }, ifEmpty)];
   const end = Math.max(...points.map(([time]) => time));
   const start = Math.min(end - 60e3, ...points.map(([time]) => time));
   const highest = Math.max(1e3, ...points.map(([, lag]) => lag ?? 0));

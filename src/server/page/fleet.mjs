@@ -4,7 +4,7 @@ import { chartView } from "./chart.mjs";
 import { element, show } from "./dom.mjs";
 import { STATES, bytes, count, lag, stateBadge, stateName, transferProgress } from "./format.mjs";
 import { groupNotices, groupView } from "./group.mjs";
-import { asShown, findBranch, relayTree } from "./model.mjs";
+import { asShown, findBranch, isConnected, lateMs, relayTree } from "./model.mjs";
 import { PAGE_ROWS, pagingView, tableView } from "./table.mjs";
 import { treeView } from "./tree.mjs";
 
@@ -15,9 +15,17 @@ import { treeView } from "./tree.mjs";
 const POLL_MS = 2000;
 const OVERDUE_MS = 4000;
 const PATIENCE_MS = 20000;
+const STANDBY_HAS_NONE = "A standby feeds no follower. The primary's page shows the fleet.";
 
 const search = /** @type {HTMLInputElement} */ (document.getElementById("search"));
-const chosen = { state: "", branch: "", follower: "", page: 0, order: { column: "State", reversed: false } };
+const chosen = {
+  state: "",
+  branch: "",
+  follower: "",
+  square: "",
+  page: 0,
+  order: { column: "State", reversed: false },
+};
 /** @type {Status | undefined} */
 let answer;
 let answeredAt = Date.now();
@@ -50,6 +58,7 @@ function drawNode(node) {
       "dl",
       {},
       fact("Role", node.role),
+      fact("Slice", node.slice && element("bdi", {}, node.slice.name)),
       fact("Version", count(node.version)),
       fact("Lag", follows && lag(node)),
       fact("Source", node.source),
@@ -77,8 +86,17 @@ function drawStates(fleet) {
   show("states", tiles);
 }
 
-/** @type {(fleet: Follower[]) => void} */
-function drawChart(fleet) {
+/** @type {(node: Status) => string} */
+function whyNoLags(node) {
+  if (node.role === "standby") return STANDBY_HAS_NONE;
+  if (history.length === 0 || node.fleet.some(isConnected))
+    return "The first lags will show in a few seconds.";
+  const since = new Date(history[0].time_ms).toLocaleTimeString("en-GB");
+  return `This node has seen no connected follower since ${since}, when its record begins.`;
+}
+
+/** @type {(node: Status) => void} */
+function drawChart(node) {
   /** @type {(name: string, kind: "worst" | "p99" | "median") => import("./chart.mjs").Series} */
   const series = (name, kind) => ({
     name,
@@ -86,7 +104,7 @@ function drawChart(fleet) {
     points: history.map((sample) => [sample.time_ms, sample.followers > 0 ? sample[`${kind}_ms`] : null]),
   });
   const lines = [series("Worst", "worst"), series("99th percentile", "p99"), series("Median", "median")];
-  const one = fleet.find((row) => row.id === chosen.follower);
+  const one = node.fleet.find((row) => row.id === chosen.follower);
   if (one) {
     lines.push({
       name: one.name,
@@ -94,7 +112,7 @@ function drawChart(fleet) {
       points: [...lagsByTime].map(([time, lags]) => [time, lags.get(one.id) ?? null]),
     });
   }
-  show("chart", chartView(lines, document.getElementById("chart")?.clientWidth ?? 0));
+  show("chart", chartView(lines, document.getElementById("chart")?.clientWidth ?? 0, whyNoLags(node)));
 }
 
 /** How old the last answer is, if the next has failed or is late, and otherwise 0. */
@@ -121,23 +139,36 @@ function draw() {
   );
   if (!status) return;
   const tree = relayTree(status);
+  // A choice that is no longer on the page must not come back by itself.
+  if (!findBranch(tree, chosen.branch)) chosen.branch = "";
   const words = search.value.toLowerCase().split(/\s+/);
   const matching = new Set(
     status.fleet.filter((row) => {
-      const text = [row.name, row.source, row.token, row.relay, row.state, stateName(row.state)]
+      const text = [
+        row.name,
+        row.source,
+        row.token,
+        row.slice,
+        row.software_version,
+        row.relay,
+        row.state,
+        stateName(row.state),
+      ]
         .join("\n")
         .toLowerCase();
-      return inState(row, chosen.state) && words.every((word) => text.includes(word));
+      const found = chosen.square ? row.id === chosen.square : words.every((word) => text.includes(word));
+      return found && inState(row, chosen.state);
     }),
   );
   const rows = (findBranch(tree, chosen.branch)?.below ?? status.fleet).filter((row) => matching.has(row));
   chosen.page = Math.max(0, Math.min(chosen.page, Math.ceil(rows.length / PAGE_ROWS) - 1));
-  const nothing = status.fleet.length > 0 ? "No follower matches." : "This node feeds no follower.";
+  const hasNone = status.role === "standby" ? STANDBY_HAS_NONE : "This node feeds no follower.";
+  const nothing = status.fleet.length > 0 ? "No follower matches." : hasNone;
 
   drawNode(status);
   show("group", groupView(status, overdue > 0));
   drawStates(status.fleet);
-  drawChart(status.fleet);
+  drawChart(status);
   show("tree", treeView(tree, matching, chosen.branch));
   show("paging", pagingView(rows.length, chosen.page));
   show(
@@ -154,20 +185,34 @@ function draw() {
  */
 const addressOf = (path) => new URL(path, location.origin + location.pathname);
 
-/** @type {(path: string) => Promise<any>} */
+/** @type {(words: string) => (error: Error) => never} */
+const explainAs = (words) => (error) => {
+  throw error.name === "TimeoutError"
+    ? new Error("it took too long", { cause: "timeout" })
+    : new Error(words);
+};
+
+/**
+ * Its errors are in words for the operator.
+ * @type {(path: string) => Promise<any>}
+ */
 async function get(path) {
   const response = await fetch(addressOf(path), {
     signal: AbortSignal.timeout(PATIENCE_MS),
+  }).catch(explainAs("it cannot be reached"));
+  if (response.ok)
+    return response.json().catch(explainAs("its answer was cut short, or came from something else"));
+  const refusal = await response.json().catch(() => undefined);
+  throw new Error(refusal?.message ?? `the request was refused with status ${response.status}`, {
+    cause: response.status,
   });
-  if (!response.ok) throw new Error(`HTTP ${response.status}`, { cause: response.status });
-  return response.json();
 }
 
 /** @type {(fleet: Follower[]) => void} */
 function rememberLags(fleet) {
   const now = history.at(-1)?.time_ms;
   if (now === undefined) return;
-  lagsByTime.set(now, new Map(fleet.map((row) => [row.id, row.lag_ms])));
+  lagsByTime.set(now, new Map(fleet.map((row) => [row.id, lateMs(row)])));
   for (const time of lagsByTime.keys()) if (time < history[0].time_ms) lagsByTime.delete(time);
 }
 
@@ -199,9 +244,10 @@ async function poll() {
     failure = "";
     signedOut = false;
   } catch (error) {
+    const { cause, message } = /** @type {Error} */ (error);
     // A request that was held back ends by its time running out.
-    if (error instanceof Error && error.name !== "TimeoutError") signedOut = error.cause === 401;
-    failure = ` (${error})`;
+    if (cause !== "timeout") signedOut = cause === 401;
+    failure = `: ${message}`;
   }
   setTimeout(poll, POLL_MS);
   draw();
@@ -220,6 +266,7 @@ document.addEventListener("click", ({ target }) => {
       search.value =
         (answer && asShown(answer, 0))?.fleet.find((row) => row.id === chosen.follower)?.name ?? "";
       chosen.state = chosen.branch = "";
+      chosen.square = chosen.follower;
     }
   } else {
     chosen.page = Number(page ?? 0);
@@ -228,6 +275,7 @@ document.addEventListener("click", ({ target }) => {
 });
 search.addEventListener("input", () => {
   chosen.page = 0;
+  chosen.square = "";
   draw();
 });
 addEventListener("resize", draw);

@@ -17,7 +17,12 @@
  * @property {number} version
  * @property {number} lag_ms
  * @property {number} last_contact_ms
+ * @property {number} pace_ms
  * @property {number} bytes_received
+ * @property {number | null} month_bytes
+ * @property {number | null} free_disk_bytes
+ * @property {string | null} software_version
+ * @property {string | null} slice
  * @property {Transfer} transfer
  */
 /**
@@ -34,6 +39,7 @@
  * @property {number} lag_ms
  * @property {number | null} free_disk_bytes
  * @property {number} damaged_ranges
+ * @property {{name: string} | null} slice
  * @property {Transfer} transfer
  * @property {Follower[]} fleet
  * @property {import("./group.mjs").Group} [group]
@@ -66,9 +72,18 @@ export function asShown(status, overdueMs) {
   return { ...status, state: known(status.state), lag_ms: status.lag_ms + overdueMs, fleet };
 }
 
+/**
+ * A follower that keeps its pace is not late, however long that is.
+ * @type {(row: Follower) => number}
+ */
+export const lateMs = (row) => Math.max(0, row.lag_ms - row.pace_ms);
+
+/** @type {(row: Follower) => boolean} */
+export const isConnected = ({ state }) => state !== "absent" && state !== "offline";
+
 /** @type {(status: Status) => Branch[]} */
 export function relayTree(status) {
-  const connected = status.fleet.filter(({ state }) => state !== "absent" && state !== "offline");
+  const connected = status.fleet.filter(isConnected);
   const placed = new Set();
   /** @type {Map<string, Follower[]>} */
   const bySource = new Map();

@@ -2,6 +2,7 @@
 // The table of followers, a page at a time.
 import { element } from "./dom.mjs";
 import { STATES, bytes, count, duration, lag, stateBadge, transferProgress } from "./format.mjs";
+import { lateMs } from "./model.mjs";
 
 /** @typedef {import("./model.mjs").Follower} Follower */
 /** @typedef {{column: string, reversed: boolean}} Order */
@@ -10,16 +11,30 @@ import { STATES, bytes, count, duration, lag, stateBadge, transferProgress } fro
  * @property {(row: Follower) => import("./dom.mjs").Child} cell
  * @property {(a: Follower, b: Follower) => number} compare
  * @property {boolean} [numeric]
+ * @property {(row: Follower) => boolean} [needed] It is left out unless some row needs it.
  */
 
 export const PAGE_ROWS = 100;
 const alphabet = new Intl.Collator("en", { numeric: true });
 
-/** @type {(field: "lag_ms" | "last_contact_ms" | "version" | "bytes_received", write: (n: number, row: Follower) => string) => Column} */
+/** @type {(field: "last_contact_ms" | "version", write: (n: number, row: Follower) => string) => Column} */
 const figure = (field, write) => ({
   cell: (row) => write(row[field], row),
   compare: (a, b) => b[field] - a[field],
   numeric: true,
+});
+
+/** @type {(field: "month_bytes" | "free_disk_bytes") => Column} */
+const size = (field) => ({
+  cell: ({ [field]: amount }) => (amount === null ? "unknown" : bytes(amount)),
+  compare: (a, b) => (b[field] ?? -1) - (a[field] ?? -1),
+  numeric: true,
+});
+
+/** @type {(field: "slice" | "software_version", missing: string) => Column} */
+const label = (field, missing) => ({
+  cell: (row) => element("bdi", {}, row[field] ?? missing),
+  compare: (a, b) => alphabet.compare(a[field] ?? "", b[field] ?? ""),
 });
 
 /** @type {(row: Follower) => number} */
@@ -40,7 +55,7 @@ const COLUMNS = {
     cell: (row) => stateBadge(row.state),
     compare: (a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state),
   },
-  Lag: figure("lag_ms", (_, row) => lag(row)),
+  Lag: { cell: lag, compare: (a, b) => lateMs(b) - lateMs(a), numeric: true },
   Version: figure("version", (version, row) => {
     if (!row.second_hand) return count(version);
     return version === 0 ? "unknown" : `≥ ${count(version)}`;
@@ -50,8 +65,21 @@ const COLUMNS = {
     compare: (a, b) => alphabet.compare(a.source, b.source),
   },
   "Last contact": figure("last_contact_ms", (ms, row) => (row.second_hand ? "≤ " : "") + duration(ms)),
-  Received: figure("bytes_received", bytes),
-  Transfer: { cell: (row) => transferProgress(row.transfer), compare: (a, b) => progress(a) - progress(b) },
+  Pace: {
+    cell: (row) => row.pace_ms > 0 && duration(row.pace_ms),
+    compare: (a, b) => b.pace_ms - a.pace_ms,
+    numeric: true,
+    needed: (row) => row.pace_ms > 0,
+  },
+  "This month": size("month_bytes"),
+  "Free disk": size("free_disk_bytes"),
+  Slice: { ...label("slice", ""), needed: (row) => Boolean(row.slice) },
+  Release: label("software_version", "unknown"),
+  Transfer: {
+    cell: (row) => transferProgress(row.transfer),
+    compare: (a, b) => progress(a) - progress(b),
+    needed: (row) => row.transfer.kind !== "none",
+  },
 };
 
 /** @type {(rows: Follower[], order: Order, page: number, chosen: string) => Element} */
@@ -60,7 +88,7 @@ export function tableView(rows, order, page, chosen) {
   const sorted = rows.toSorted(
     (a, b) => sign * COLUMNS[order.column].compare(a, b) || COLUMNS.Name.compare(a, b),
   );
-  const columns = Object.entries(COLUMNS);
+  const columns = Object.entries(COLUMNS).filter(([, { needed }]) => !needed || rows.some(needed));
   const heads = columns.map(([title, { numeric = false }]) => {
     const direction = order.reversed === numeric ? "ascending" : "descending";
     return element(

@@ -2,6 +2,7 @@
 // The relay tree: a line for each node that feeds others, and under it a square for each that it feeds.
 import { element } from "./dom.mjs";
 import { count, duration, lag, stateName } from "./format.mjs";
+import { lateMs } from "./model.mjs";
 
 /** @typedef {import("./model.mjs").Branch} Branch */
 /** @typedef {import("./model.mjs").Follower} Follower */
@@ -19,7 +20,7 @@ export function treeView(branches, shown, chosen) {
 
   /** @type {(branch: Branch) => Element} */
   function item(branch) {
-    const worst = branch.below.reduce((most, row) => Math.max(most, row.lag_ms), 0);
+    const worst = branch.below.reduce((most, row) => Math.max(most, lateMs(row)), 0);
     return element(
       "li",
       {},
