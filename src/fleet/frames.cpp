@@ -50,6 +50,7 @@ auto fields(Is<Refusal> auto& v) { return std::tie(v.code, v.reason, v.position)
 auto fields(Is<Welcome> auto& v) { return std::tie(v.protocol, v.name); }
 auto fields(Is<Redirect> auto& v) { return std::tie(v.addresses); }
 auto fields(Is<Move> auto& v) { return std::tie(v.follower, v.advice); }
+auto fields(Is<Rest> auto& v) { return std::tie(v.offer, v.chunk, v.byte, v.or_nothing); }
 auto fields(Is<Ask> auto& v) { return std::tie(v.serial, v.want, v.held, v.fresh); }
 auto fields(Is<Answer> auto& v) { return std::tie(v.serial, v.position); }
 auto fields(Is<NewLimits> auto& v) { return std::tie(v.pace_ms, v.max_bytes_per_second); }
@@ -59,6 +60,7 @@ auto fields(Is<ListNews> auto& v) { return std::tie(v.list, v.heard_unix_ms, v.l
 auto fields(Is<Report> auto& v) { return std::tie(v.followers, v.date); }
 auto fields(Is<Ping> auto& v) { return std::tie(v.stamp); }
 auto fields(Is<Proof> auto& v) { return std::tie(v.stamp, v.heartbeat, v.waited_ms, v.link); }
+auto fields(Is<Dating> auto& v) { return std::tie(v.heartbeat); }
 auto fields(Is<Question> auto& v) { return std::tie(v.evidence, v.challenge); }
 auto fields(Is<Pulse> auto& v) {
   return std::tie(v.heartbeat, v.path, v.follow_state, v.hurry, v.round_trip_ms, v.clones, v.trouble, v.stamp,
@@ -100,8 +102,10 @@ auto fields(Is<SliceSignatures> auto& v) { return std::tie(v.whole, v.signatures
 
 // The fields that follow those, and that a node of 0.3.0 neither sends nor gets.
 auto added(Is<FollowerReport> auto& v) { return std::tie(v.feeds_slices); }
-auto added(Is<BodyStart> auto& v) { return std::tie(v.own); }
+auto added(Is<BodyStart> auto& v) { return std::tie(v.own, v.first_byte); }
 auto added(Is<Pulse> auto& v) { return std::tie(v.signs_slices); }
+auto added(Is<Ask> auto& v) { return std::tie(v.rest); }
+auto added(Is<Ack> auto& v) { return std::tie(v.filed); }
 auto added(Is<FollowerRow> auto& v) {
   return std::tie(v.pace_ms, v.moved, v.release, v.free_disk_bytes, v.month_bytes, v.slice);
 }
@@ -255,6 +259,12 @@ Frame get_frame(Input& reader, size_t kind) {
 
 }  // namespace
 
+std::optional<Rest> Ask::resumed() const {
+  if (!want) return std::nullopt;
+  if (rest || !want->partial) return rest;
+  return Rest{want->partial->offer, want->partial->chunks};
+}
+
 void Protocol::encode(std::string& out) { put_varint(out, kGreetingLayout); }
 
 Protocol Protocol::decode(ByteReader& reader) {
@@ -291,8 +301,10 @@ std::string plain_text(std::string_view words) {
   return text;
 }
 
+bool is_stalled(const Link& link) { return link.unsent_bytes() > kStalledBytes; }
+
 void send_unless_stalled(Link& link, Message message) {
-  if (link.unsent_bytes() <= kStalledBytes) link.send(std::move(message));
+  if (!is_stalled(link)) link.send(std::move(message));
 }
 
 }  // namespace tidemark

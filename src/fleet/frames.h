@@ -36,7 +36,7 @@ struct FollowerReport {
   uint32_t children = 0;
   uint32_t bodies = 0;         // that it is encoding
   uint64_t round_trip_ms = 0;  // summed over the links from the primary
-  uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets a pulse for each ping
+  uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets one pulse for each ping
   uint64_t run = 0;       // as in Hello
   bool anchored = false;  // its addresses lead to a relay, below which it must stay
   bool feeds_slices = false;
@@ -44,12 +44,29 @@ struct FollowerReport {
 
 // From a follower.
 
+// Where a body goes on.
+struct Rest {
+  Offer offer;
+  uint64_t chunk = 0;
+  uint64_t byte = 0;  // of that chunk
+  // The follower is still staging what came before, so its want is out of date. No other body will do.
+  bool or_nothing = false;
+};
+
 // Replaces any earlier one. Without a want, the source sends no data.
 struct Ask {
   uint64_t serial = 0;
   std::optional<Want> want;
   Version held = 0;
   bool fresh = false;  // the last body did not rebuild, so no stored one will do
+  std::optional<Rest> rest;
+
+  // That, or else where the want's partial body goes on.
+  [[nodiscard]] std::optional<Rest> resumed() const;
+  // Drops what that peer would misunderstand.
+  void suit(const Link& link) {
+    if (rest && rest->or_nothing && link.speaks_0_3()) want.reset();
+  }
 };
 
 // Travels up to the primary.
@@ -94,6 +111,7 @@ struct Ack {
   uint64_t received = 0;
   uint64_t applied = 0;
   uint64_t round_trip_ms = 0;
+  uint64_t filed = 0;  // and so out of the follower's memory, though perhaps not applied
 };
 
 // When a report was made, by the follower's steady clock, and what ties that clock to the source's.
@@ -191,7 +209,8 @@ struct BodyStart {
   uint64_t first_chunk = 0;
   uint64_t bytes_before = 0;
   bool repair = false;
-  bool own = false;  // it fits no other base, so a relay does not pass it on
+  uint64_t first_byte = 0;  // of that chunk
+  bool own = false;         // it fits no other base, so a relay does not pass it on
 };
 
 struct Piece {
@@ -214,6 +233,11 @@ struct Proof {
   Heartbeat heartbeat;
   uint64_t waited_ms = 0;
   LinkFigures link;
+};
+
+// For a quiet follower, after its data: the last heartbeat that this data includes.
+struct Dating {
+  Heartbeat heartbeat;
 };
 
 struct RepairRequest {
@@ -356,7 +380,7 @@ using Frame =
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits,
-                 SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews>;
+                 SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews, Dating>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
@@ -365,6 +389,7 @@ Frame decode_frame(Bytes bytes);
 // A peer's words, made fit for one line of a log or of INFO.
 std::string plain_text(std::string_view words);
 
+[[nodiscard]] bool is_stalled(const Link& link);
 // For frames that are sent again and again: dropped while the link is stalled, so that no queue grows.
 void send_unless_stalled(Link& link, Message message);
 

@@ -7,6 +7,7 @@
 // Network. A link has no thread of its own.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string>
@@ -22,6 +23,12 @@ namespace tidemark {
 using Message = std::shared_ptr<const std::string>;
 
 constexpr size_t kMaxMessageBytes = size_t{20} << 20;
+
+// A link that breaks wastes the frame and the TLS record that it was in. So these begin at about two packets,
+// and grow with what it has carried.
+constexpr size_t affordable_to_lose(uint64_t carried, size_t most) {
+  return std::min<uint64_t>(std::max<uint64_t>(carried / 64, 2800), most);
+}
 
 struct LinkEvents {
   // Only for a dialled link; an accepted one is open already.

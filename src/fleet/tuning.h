@@ -12,11 +12,13 @@ struct FleetTuning {
   using Millis = std::chrono::milliseconds;
 
   // Links
-  Duration tick = Millis(100);              // how often timeouts are looked at
-  Duration heartbeat = Millis(250);         // between a source's pulses
-  Duration silence_limit = Millis(1500);    // plus four round trips: then a follower looks for another source
-  Duration drop_limit = Millis(20'000);     // a silent link is closed after this long
-  Duration redial = Millis(200);            // after a failed dial; twice this while one is unanswered
+  Duration tick = Millis(100);            // how often timeouts are looked at
+  Duration heartbeat = Millis(250);       // between a source's pulses
+  Duration silence_limit = Millis(1500);  // plus four round trips: then a follower looks for another source
+  Duration drop_limit = Millis(20'000);   // for a call that gets no further
+  Duration stall_limit =
+      Millis(90'000);             // a silent link is closed after this long; a satellite's can stall for 70 s
+  Duration redial = Millis(200);  // after a failed dial; twice this while one is unanswered
   Duration report_interval = Millis(1000);  // of status up the tree
   Duration absent_after = Millis(10'000);
   Duration in_step_lag = Millis(2000);
@@ -37,7 +39,8 @@ struct FleetTuning {
   // Bodies
   size_t chunk_bytes = size_t{1} << 20;   // of a chunk before packing
   size_t piece_bytes = size_t{64} << 10;  // the largest frame of a body
-  size_t window_bytes = size_t{8} << 20;  // the most that is sent and not yet applied
+  size_t window_bytes = size_t{8} << 20;  // the most that is sent, and neither applied nor in a file
+  Duration inbox_sync = Millis(2000);     // what a power loss may cost of that file
   Duration encode_lead = Millis(200);     // the next body begins this long before the link would fall idle
   uint64_t spool_budget_bytes = 0;        // 0: the size of the tree, and at least 64 MiB
   uint64_t spool_memory_bytes = uint64_t{128} << 20;  // for chunks that are being made, or find no room

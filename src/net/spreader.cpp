@@ -10,6 +10,10 @@ constexpr Duration kLongRoundTrip = std::chrono::milliseconds(400);
 // More than a busy host or a delayed acknowledgement adds to a short way.
 constexpr Duration kNewRoundTrip = std::chrono::milliseconds(60);
 constexpr size_t kFirstInvitation = 15;
+// Until a link has shown about 400 kbit/s it may be a metered one, and earns each side connection by carrying
+// many times what its handshake takes.
+constexpr Duration kLongestPacketTime = std::chrono::milliseconds(30);
+constexpr uint64_t kBytesPerHandshake = 100'000;
 // Less than a body keeps waiting.
 constexpr size_t kBacklogBytes = 128 << 10;
 // Most of a new connection's first window.
@@ -204,13 +208,14 @@ Spreader::Member* Spreader::next_sender() {
 void Spreader::write_segment(Member& member, std::string& out) {
   const size_t packets = is_spread() ? std::min(member.sending.room(), room_on_link())
                                      : std::max(member.sending.room(), kLeastPackets);
-  const size_t size =
-      std::clamp<size_t>(packets * member.sending.reading().packet_bytes, 512, TlsConnection::kRecordBytes) -
-      kTlsOverhead - Note::kOverhead;
+  const size_t size = std::clamp<size_t>(packets * member.sending.reading().packet_bytes, 512,
+                                         affordable_to_lose(bytes_sent_, TlsConnection::kRecordBytes)) -
+                      kTlsOverhead - Note::kOverhead;
   if (writer_.empty()) end_is_due_ = false;
   std::string bytes;
   mailbox_->count_sent(writer_.fill(bytes, size));
   bytes_in_period_ += bytes.size();
+  bytes_sent_ += bytes.size();
   window_.sent(member.sending.wrote(bytes.size() + kTlsOverhead + Note::kOverhead));
   invite(connections_wanted(), out);
   Note{Note::Kind::kSegment, next_segment_++, bytes}.append_to(out);
@@ -241,15 +246,18 @@ void Spreader::look_again() {
 // Some, if the connections' windows hold back a link that has room. Its losses are then not congestion.
 size_t Spreader::connections_wanted() const {
   if (writer_.empty() || window_.full() || window_.round_trip() < kLeastRoundTrip) return 0;
-  if (members_.size() + invited_ == 1 && window_.round_trip() >= kLongRoundTrip) return kFirstInvitation;
+  const size_t carried = window_.most_carried();
+  const bool wide = carried * kLongestPacketTime >= window_.round_trip();
+  if (wide && members_.size() + invited_ == 1 && window_.round_trip() >= kLongRoundTrip)
+    return kFirstInvitation;
   if (packets_in_flight() + kLeastPackets > window_.packets() ||
       std::ranges::any_of(members_, &Member::can_send))
     return 0;
   // They take three round trips to join, so much data does not wait for the first loss.
-  const size_t carried = window_.most_carried();
   if (!lost_packets_ && (carried < kFirstPacketsThrough || !writer_.holds(kBacklogBytes))) return 0;
   // Too many handshakes at once would choke a narrow link.
-  return std::min(kFirstInvitation + 2 * (members_.size() - 1), carried * 3 / 2);
+  const size_t wanted = std::min(kFirstInvitation + 2 * (members_.size() - 1), carried * 3 / 2);
+  return wide ? wanted : std::min<uint64_t>(wanted, (bytes_sent_ - sent_at_invitation_) / kBytesPerHandshake);
 }
 
 void Spreader::invite(size_t wanted, std::string& out) {
@@ -263,6 +271,7 @@ void Spreader::invite(size_t wanted, std::string& out) {
     context_.spreaders[id_] = weak_from_this();
   }
   invited_ += count;
+  sent_at_invitation_ = bytes_sent_;
   lost_packets_ = quiet_ = false;
   invited_at_ = std::chrono::steady_clock::now();
   Note{Note::Kind::kInvite, id_, std::string(1, static_cast<char>(count))}.append_to(out);

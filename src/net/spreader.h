@@ -72,6 +72,8 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   uint64_t next_segment_ = 0;
   size_t invited_ = 0;  // and not yet joined
   Instant invited_at_;
+  uint64_t bytes_sent_ = 0;
+  uint64_t sent_at_invitation_ = 0;
   Instant period_start_ = std::chrono::steady_clock::now();
   uint64_t bytes_in_period_ = 0;
   Duration waited_in_period_{};

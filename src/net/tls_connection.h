@@ -108,6 +108,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   [[nodiscard]] const std::string& peer_address() const { return peer_address_; }
   [[nodiscard]] PeerRelease release();
   [[nodiscard]] bool is_side();
+  // The size for the next record.
+  [[nodiscard]] size_t record_bytes() const { return affordable_to_lose(wire_bytes_.sent, kRecordBytes); }
   [[nodiscard]] const std::string& congestion_control() const { return congestion_control_; }
   // It stays open until the owner's closed() has returned.
   [[nodiscard]] int socket() { return stream_.next_layer().native_handle(); }

@@ -56,7 +56,7 @@ class MainEnd final : public TlsConnection::Owner {
     if (spreader_ && writer_.empty()) {
       spreader_->fill(main, out);
     } else {
-      being_written_ = writer_.fill(out, TlsConnection::kRecordBytes);
+      being_written_ = writer_.fill(out, main.record_bytes());
     }
   }
   void closed(TlsConnection& /*main*/, const Error& reason) override {

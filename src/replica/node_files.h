@@ -13,6 +13,7 @@ constexpr std::string_view kRevocationsFile = "revocations";
 constexpr std::string_view kSlicesDirectory = "slices";
 constexpr std::string_view kMemberFile = "member";
 constexpr std::string_view kIncomingFile = "incoming.delta";
+constexpr std::string_view kInboxFile = "inbox";
 constexpr std::string_view kSpoolDirectory = "spool";
 
 // That name in the node's directory, and its copy in the state directory.

@@ -11,6 +11,18 @@ bool take_flag(ByteReader& reader) { return reader.fixed<uint8_t>() != 0; }
 
 }  // namespace
 
+bool Offer::same_body(const Offer& other) const {
+  return target.header == other.target.header && base == other.base && body_id == other.body_id &&
+         builds_on_partial == other.builds_on_partial;
+}
+
+bool Want::could_take(const Offer& offer) const {
+  if (partial && partial->offer.same_body(offer)) return true;
+  if (!base) return offer.base.none();
+  const bool gains = offer.target.version() > base->version() || damaged();
+  return gains && (offer.base.none() || offer.base == base->point());
+}
+
 void Offer::encode(std::string& out) const {
   put_fixed(out, kOfferFormat);
   target.encode(out);

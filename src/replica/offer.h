@@ -21,6 +21,7 @@ struct Offer {
   uint64_t body_id = 0;
   bool builds_on_partial = false;  // the body was encoded with Partial::floors
 
+  [[nodiscard]] bool same_body(const Offer& other) const;
   void encode(std::string& out) const;
   static Offer decode(ByteReader& reader);
 };
@@ -40,6 +41,8 @@ struct Want {
 
   // If so, a body is wanted even when the source has the very same version.
   [[nodiscard]] bool damaged() const { return base && floors != Floors(base->version()); }
+  // Whether a body that was offered earlier still leads on from here.
+  [[nodiscard]] bool could_take(const Offer& offer) const;
 
   void encode(std::string& out) const;
   static Want decode(ByteReader& reader);
@@ -66,6 +69,7 @@ struct Outcome {
   std::string reason;      // in words, for a refusal or a failure
   bool garbled = false;    // with kBadBody: a chunk could not be unpacked
   bool part_kept = false;  // with kBadBody: the chunks before the bad one were sound, and stay staged
+  bool saved = false;      // with kTaken: the body so far would outlast a crash
 };
 
 }  // namespace tidemark

@@ -32,7 +32,8 @@ class Encoder::Walk {
        std::optional<Subtree> root = {})
       : target_(std::move(target)),
         base_(std::move(base)),
-        limits_{std::min(limits.bytes, kLargestByteLimit), std::min(limits.pages, kLargestPageLimit)},
+        limits_{std::min(limits.bytes, kLargestByteLimit), std::min(limits.pages, kLargestPageLimit),
+                limits.first_bytes},
         root_(std::move(root)),
         walk_(*target_.pages, std::move(floors)) {}
 
@@ -48,6 +49,7 @@ class Encoder::Walk {
     const ChunkInfo info{pages_, walk_.path().empty(), static_cast<uint32_t>(1000 * progress())};
     const ChunkHeader header{info, chunks_++, target_.version, base_.has_value(), check()};
     Chunk chunk{info, out_.take(header)};
+    limits_.first_bytes = std::max(limits_.first_bytes, (raw_bytes_ += chunk.raw.size()) / 8);
     if (chunk.raw.size() > 2 * limits_.bytes) free_buffers();
     return chunk;
   }
@@ -80,7 +82,9 @@ class Encoder::Walk {
   }
 
  private:
-  [[nodiscard]] bool full() const { return out_.bytes() >= limits_.bytes || pages_ >= limits_.pages; }
+  [[nodiscard]] bool full() const {
+    return out_.bytes() >= std::min(limits_.bytes, limits_.first_bytes) || pages_ >= limits_.pages;
+  }
 
   void free_buffers() {
     out_.shrink();
@@ -193,6 +197,7 @@ class Encoder::Walk {
   bool moved_ = false;  // since the last chunk
   std::optional<TargetTree> base_;
   ChunkLimits limits_;
+  size_t raw_bytes_ = 0;
   std::optional<Subtree> root_;
   ChangedPages walk_;
   Digest empty_leaf_ = empty_leaf_hash(target_.pages->geometry());  // spares reading held leaves

@@ -18,6 +18,8 @@ namespace tidemark {
 struct ChunkLimits {
   size_t bytes = size_t{1} << 20;  // before packing
   size_t pages = 4096;
+  // If it is less than `bytes`, chunks begin this small, and grow to an eighth of those before them.
+  size_t first_bytes = SIZE_MAX;
 };
 
 class Encoder {

@@ -1,6 +1,6 @@
 // A delta that fits the cache is built there, and keeps every promise of one that is staged.
-#include "replica/node_files.h"
 #include "replica/rig.h"
+#include "store/directory.h"
 
 namespace tidemark {
 namespace {
@@ -20,7 +20,7 @@ class DeltaInMemory : public Rig {
   }
 
   uint64_t pages_written() { return ship_a.node().status().store.pages_written; }
-  bool has_file() { return ship_a.disk.exists(ship_a.options.directory / kReceivedFile); }
+  bool stages() { return ship_a.disk.exists(ship_a.options.directory / kStagingFile); }
   void lose_power() {
     ship_a.lose_power();
     start_follower(ship_a);
@@ -28,7 +28,7 @@ class DeltaInMemory : public Rig {
   }
   void expect_level() {
     EXPECT_EQ(ship_a.data(), head.data());
-    EXPECT_FALSE(has_file());
+    EXPECT_FALSE(stages());
     expect_sound(ship_a);
   }
 
@@ -40,7 +40,7 @@ TEST_F(DeltaInMemory, WritesNoPageBeforeItIsShownAndSurvivesAPowerLoss) {
   const uint64_t before = pages_written();
   ASSERT_EQ(send(ship_a, delta, 0, delta.chunks.size() - 1), Verdict::kTaken);
   EXPECT_EQ(pages_written(), before);
-  EXPECT_TRUE(has_file());
+  EXPECT_FALSE(stages());
   ASSERT_EQ(send(ship_a, delta, delta.chunks.size() - 1), Verdict::kApplied);
   lose_power();
   expect_level();
@@ -52,7 +52,7 @@ TEST_F(DeltaInMemory, BuildsOnTheUnsavedPagesOfTheOneBefore) {
   write(3000);
   const Body next = body_for(want(ship_a), head);
   ASSERT_EQ(send(ship_a, next, 0, half), Verdict::kTaken);
-  EXPECT_TRUE(has_file());
+  EXPECT_FALSE(stages());
   world.scheduler.run_for(3 * ship_a.options.store.checkpoint_interval);
   EXPECT_EQ(pages_written(), before);
   ASSERT_EQ(send(ship_a, next, half), Verdict::kApplied);
@@ -68,8 +68,8 @@ TEST_F(DeltaInMemory, OnUnsavedPagesSurvivesAStop) {
   ship_a.stop();
   start_follower(ship_a);
   vouch(head, ship_a);
-  EXPECT_EQ(want(ship_a).partial.value().chunks, half);
-  ASSERT_EQ(send(ship_a, next, half), Verdict::kApplied);
+  EXPECT_FALSE(want(ship_a).partial);
+  ASSERT_EQ(send(ship_a, next), Verdict::kApplied);
   expect_level();
 }
 
@@ -88,20 +88,10 @@ TEST_F(DeltaInMemory, GoesOnInMemoryIfTheLinkIsLostWhileItIsStillSmall) {
   start_follower(ship_a);
   vouch(head, ship_a);
   ASSERT_EQ(send(ship_a, delta, 0, 1), Verdict::kTaken);
-  EXPECT_FALSE(has_file());
+  EXPECT_FALSE(stages());
   EXPECT_EQ(want(ship_a).partial.value().chunks, 1);
   ASSERT_EQ(send(ship_a, delta, 1, half), Verdict::kTaken);
-  EXPECT_TRUE(has_file());
-  ASSERT_EQ(send(ship_a, delta, half), Verdict::kApplied);
-  expect_level();
-}
-
-TEST_F(DeltaInMemory, GoesOnAtTheNextChunkAfterAPowerLoss) {
-  ASSERT_EQ(send(ship_a, delta, 0, half), Verdict::kTaken);
-  for (int losses = 0; losses < 2; ++losses) {
-    lose_power();
-    EXPECT_EQ(want(ship_a).partial.value().chunks, half);
-  }
+  EXPECT_FALSE(stages());
   ASSERT_EQ(send(ship_a, delta, half), Verdict::kApplied);
   expect_level();
 }
@@ -133,9 +123,9 @@ TEST_F(DeltaInMemory, IsStagedOnceItOutgrowsTheCache) {
   write(10'000, Values::kNoise);
   const Body large = body_for(want(ship_a), head);
   ASSERT_EQ(send(ship_a, large, 0, 2), Verdict::kTaken);
-  EXPECT_TRUE(has_file());
+  EXPECT_FALSE(stages());
   ASSERT_EQ(send(ship_a, large, 2, large.chunks.size() - 1), Verdict::kTaken);
-  EXPECT_FALSE(has_file());
+  EXPECT_TRUE(stages());
   ASSERT_EQ(send(ship_a, large, large.chunks.size() - 1), Verdict::kApplied);
   expect_level();
 }

@@ -180,21 +180,6 @@ TEST_F(Golden, DISABLED_WriteClearedPage) {
   save(head, Path(out) / "cleared");
 }
 
-TEST_F(Golden, DISABLED_WriteReceivedChunks) {
-  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
-  ASSERT_NE(out, nullptr);
-  ship_a.options.tuning.deltas_in_memory = true;
-  write(kKeysPerStep);
-  join(ship_a);
-  write(kKeys, Values::kNoise);
-  const Body delta = body_for(want(ship_a), head);
-  ASSERT_EQ(send(ship_a, delta, 0, delta.chunks.size() - 1), Verdict::kTaken);
-  want(ship_a);
-  ASSERT_TRUE(ship_a.disk.exists(ship_a.options.directory / kReceivedFile));
-  save(head, Path(out) / "received" / "primary");
-  save(ship_a, Path(out) / "received" / "follower");
-}
-
 TEST_F(Golden, ADeltaGoesOnFromItsReceivedChunks) {
   for (const Path& sample : samples_of("received")) {
     lay_out(head, sample / "primary");

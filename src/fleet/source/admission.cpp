@@ -59,9 +59,9 @@ std::optional<Redirect> Source::turn_away(const Child& child, const Hello& hello
       .avoid = hello.avoid,
       .feeds_the_source = std::ranges::find(pulse_.path, row.id) != pulse_.path.end(),
       .gains_nothing_now = row.version > here || (row.version == here && !row.source.empty())};
-  if (const std::optional<Want>& want = hello.ask.want; want && want->partial) {
+  if (const std::optional<Rest> rest = hello.ask.resumed()) {
     if (const auto last = roster_.source_of(row.id); last != context_.id) applicant.resumes_at = last;
-    if (spools_.resumable(*want->partial)) applicant.resumes_at = context_.id;
+    if (spools_.resumable({rest->offer, rest->chunk, Floors()})) applicant.resumes_at = context_.id;
   }
 
   const FleetTree tree = subtree(row.id);
@@ -132,14 +132,22 @@ void Source::send_list(Child& child) {
   if (child.link->unsent_bytes() > context_.tuning.window_bytes) return;
   const bool cut_off = pulse_.follow_state == FollowState::kCutOff && !child.promoting;
   if (auto changes = fleet_list_.changes_since(child.list_held, cut_off)) {
-    child.list_held = changes->fleet.list.mark;
-    child.link->send(encode_frame(std::move(*changes)));
+    const ListMark mark = changes->fleet.list.mark;
+    Message frame = encode_frame(std::move(*changes));
+    // A quiet follower earns the changes to its first list by its pings.
+    if (child.follower.quiet_ms != 0 && child.list_held.edition != 0) {
+      child.list_waits = frame->size() > child.list_credit;
+      if (child.list_waits) return;
+      child.list_credit -= frame->size();
+    }
+    child.list_held = mark;
+    child.link->send(std::move(frame));
   }
 }
 
 void Source::spread_list() {
   for (auto& [serial, child] : children_) {
-    if (child.feed) send_list(child);
+    if (child.feed && (!child.list_waits || child.follower.quiet_ms == 0)) send_list(child);
   }
 }
 

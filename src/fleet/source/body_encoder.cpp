@@ -23,13 +23,12 @@ Chunk next_clipped_chunk(Encoder& encoder, const TargetTree& whole, const Slice&
 }  // namespace
 
 BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body,
-                         std::shared_ptr<BodyTarget> target, std::function<void()> walked)
+                         std::shared_ptr<BodyTarget> target, ChunkLimits limits, std::function<void()> walked)
     : context_(context),
       body_(std::move(body)),
       target_(std::move(target)),
       walked_(std::move(walked)),
-      encoder_(std::make_shared<Encoder>(target_->tree(), body_->floors(),
-                                         ChunkLimits{.bytes = context.tuning.chunk_bytes})) {
+      encoder_(std::make_shared<Encoder>(target_->tree(), body_->floors(), limits)) {
   auto let_go = [&loop = context.loop, weak = std::weak_ptr(body_)] {
     loop.post([weak] {
       if (const auto held = weak.lock()) held->let_go();

@@ -12,7 +12,7 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
  public:
   // `walked` is called after each walk.
   BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, std::shared_ptr<BodyTarget> target,
-              std::function<void()> walked);
+              ChunkLimits limits, std::function<void()> walked);
 
   // As in Encoder.
   void borrow_from(Lender lender) { encoder_->borrow_from(std::move(lender)); }

@@ -14,6 +14,8 @@ class BodyReader {
   BodyReader(const BodyReader&) = delete;
   ~BodyReader() { bookmark_->left = context_.now(); }
 
+  // The follower has this much of the first chunk, which must be ready and longer.
+  void skip(uint64_t bytes) { offset_ = bytes; }
   // Nothing if the chunk is not ready yet, or is lost(). `idle` says that the link has nothing else to carry.
   std::optional<Piece> next(size_t most_bytes, bool idle);
   [[nodiscard]] bool lost() const { return !body_->has_or_awaits(bookmark_->next); }

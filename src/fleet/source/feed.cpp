@@ -44,6 +44,7 @@ void Feed::take(Ask ask) {
   serial_ = ask.serial;
   asked_again_ = std::exchange(asked_, context_.now()) != Instant();
   active_ = ask.want.has_value();
+  rest_ = ask.resumed();
   want_ = std::move(ask.want);
   if (want_ && want_->partial && slice_id_of(want_->partial->offer.target.slice) != link_.peer().slice)
     want_->partial.reset();
@@ -56,18 +57,18 @@ void Feed::take(Ask ask) {
   query_.reset();
   gate_.lift();
   last_body_.reset();
-  if (want_ && !want_->partial) spools_.forget_absent(follower_);
+  if (want_ && !rest_) spools_.forget_absent(follower_);
   pump();
 }
 
 void Feed::take(const Ack& ack) {
   if (ack.serial != serial_) return;
+  const uint64_t settled = flow_.settled();
   flow_.take(ack, context_.now());
-  while (!unapplied_.empty() && unapplied_.front().end <= flow_.applied()) {
-    const SentChunk passed = std::move(unapplied_.front());
-    unapplied_.pop_front();
-    passed.reader->pass(passed.chunk);
-  }
+  for (auto sent = std::ranges::upper_bound(unapplied_, settled, {}, &SentChunk::end);
+       sent != unapplied_.end() && sent->end <= flow_.settled(); ++sent)
+    sent->reader->pass(sent->chunk);
+  while (!unapplied_.empty() && unapplied_.front().end <= flow_.applied()) unapplied_.pop_front();
   pump();
 }
 
@@ -150,23 +151,37 @@ void Feed::pass_steps() {
   }
 }
 
+std::optional<bool> Feed::send_rest(const Rest& rest) {
+  const Offer& offer = rest.offer;
+  if (fresh_ || offer.body_id == kNoBodyId || slice_id_of(offer.target.slice) != link_.peer().slice ||
+      (head() && relate(offer.target, head()->position) == Relation::kAbandoned))
+    return std::nullopt;
+  if (auto body = spools_.resumable({offer, rest.chunk, Floors()})) {
+    // A relay may itself have yet to receive that chunk.
+    const Body::Part* part = body->part(rest.chunk);
+    const uint64_t byte = part != nullptr && rest.byte < part->size ? rest.byte : 0;
+    spdlog::info("resuming the transfer to {} at chunk {}, byte {}", name_, rest.chunk, byte);
+    start_body(std::move(body), {.offer = offer, .first_chunk = rest.chunk, .first_byte = byte});
+    return true;
+  }
+  const CopyRequest copy{
+      .round_trip_ms = to_millis(flow_.round_trip()), .resumed = offer, .chunk = rest.chunk};
+  if (rest.chunk > 0 && !offer.target.slice && spools_.copier().awaits(copy, copy_asked_))
+    return wait_for_body();
+  return std::nullopt;
+}
+
 // The first transfer after an Ask must fit whatever the follower has staged or lost.
 bool Feed::send_first() {
+  if (const auto sent = rest_ ? send_rest(*rest_) : std::nullopt) return *sent;
+  if (rest_ && rest_->or_nothing) {
+    active_ = false;
+    link_.send(encode_frame(BodyLost{}));
+    return false;
+  }
   if (const std::optional<Partial>& partial = want_->partial) {
     const SealedPtr& target = head();
     const Relation relation = target ? relate(partial->offer.target, target->position) : Relation::kAhead;
-    const bool same_body = !fresh_ && relation != Relation::kAbandoned && partial->offer.body_id != kNoBodyId;
-    if (auto body = same_body ? spools_.resumable(*partial) : nullptr) {
-      spdlog::info("resuming the transfer to {} at chunk {}", name_, partial->chunks);
-      start_body(std::move(body), {.offer = partial->offer, .first_chunk = partial->chunks});
-      return true;
-    }
-
-    const CopyRequest rest{
-        .round_trip_ms = to_millis(flow_.round_trip()), .resumed = partial->offer, .chunk = partial->chunks};
-    if (same_body && partial->chunks > 0 && !partial->offer.target.slice &&
-        spools_.copier().awaits(rest, copy_asked_))
-      return wait_for_body();
     if (relation == Relation::kAhead) return false;
     if (relation == Relation::kSame || relation == Relation::kAncestor) {
       auto body = queue_for({.head = target,
@@ -307,6 +322,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
       flow_.narrow() || context_.now() < slow_until_ ? 0 : flow_.most_bytes_per_second();
   sending_ = std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk,
                                           flow_.narrow(), best_speed);
+  sending_->skip(start.first_byte);
   spools_.forget_absent(follower_);
   link_.send(encode_frame(std::move(start)));
   want_.reset();

@@ -43,6 +43,9 @@ class Feed {
   // Tells the follower now and then that its data is being made. Returns false.
   bool wait_for_body();
 
+  // Where the follower will stand once it has applied all that is on its way.
+  [[nodiscard]] Version version_sent() const { return position_ ? position_->version() : 0; }
+
   // Since when it has been refused a body for want of an encoder.
   [[nodiscard]] std::optional<Instant> queued_at() const { return queued_at_; }
 
@@ -63,6 +66,8 @@ class Feed {
   // Each returns whether it sent anything.
   bool send_next();
   bool send_first();
+  // Nothing if that body cannot be had.
+  std::optional<bool> send_rest(const Rest& rest);
   bool send_step(const LiveStep& step);
   // `floors` are those of a body that must be made for this follower alone.
   bool send_body(const std::optional<Floors>& floors);
@@ -107,6 +112,7 @@ class Feed {
   uint64_t serial_ = 0;
   bool active_ = false;
   std::optional<Want> want_;  // until the first transfer for it begins
+  std::optional<Rest> rest_;  // likewise
   bool fresh_ = false;
   bool asked_again_ = false;  // as a paced relay does for one below it that cannot serve without
   bool copy_asked_ = false;   // for the next body

@@ -18,7 +18,7 @@ Flow::Flow(const FleetTuning& tuning, uint64_t max_bytes_per_second, Duration ro
     : tuning_(tuning), max_bytes_per_second_(max_bytes_per_second), round_trip_(round_trip) {}
 
 void Flow::restart() {
-  sent_ = received_ = applied_ = 0;
+  sent_ = received_ = applied_ = filed_ = 0;
   unapplied_.clear();
   sample_start_.reset();
 }
@@ -46,12 +46,13 @@ void Flow::set_cap(uint64_t max_bytes_per_second, Instant now) {
 }
 
 void Flow::take(const Ack& ack, Instant now) {
-  if (ack.received > sent_ || ack.applied > ack.received || ack.received < received_ ||
+  if (ack.received > sent_ || std::max(ack.applied, ack.filed) > ack.received || ack.received < received_ ||
       ack.applied < applied_) {
     fail(Code::kCorrupt, "an acknowledgement does not match what was sent");
   }
   received_ = ack.received;
   applied_ = ack.applied;
+  filed_ = std::max(filed_, ack.filed);
   round_trip_ = from_millis(ack.round_trip_ms);
   while (!unapplied_.empty() && unapplied_.front().end <= applied_) unapplied_.pop_front();
 
@@ -104,8 +105,9 @@ bool Flow::cap_allows(size_t bytes, Duration time) const {
 }
 
 size_t Flow::piece_bytes() const {
-  if (max_bytes_per_second_ == 0) return tuning_.piece_bytes;
-  return std::min<uint64_t>(tuning_.piece_bytes, std::max<uint64_t>(kLeastPiece, max_bytes_per_second_ / 10));
+  const size_t most = affordable_to_lose(sent_, tuning_.piece_bytes);
+  if (max_bytes_per_second_ == 0) return most;
+  return std::min<uint64_t>(most, std::max<uint64_t>(kLeastPiece, max_bytes_per_second_ / 10));
 }
 
 }  // namespace tidemark

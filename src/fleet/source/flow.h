@@ -25,8 +25,10 @@ class Flow {
   [[nodiscard]] uint64_t sent() const { return sent_; }
   [[nodiscard]] uint64_t received() const { return received_; }
   [[nodiscard]] uint64_t applied() const { return applied_; }
+  // Applied, or in the follower's file.
+  [[nodiscard]] uint64_t settled() const { return std::max(applied_, filed_); }
   // Whether the follower has room for another chunk.
-  [[nodiscard]] bool window_open(uint64_t window_bytes) const { return sent_ - applied_ < window_bytes; }
+  [[nodiscard]] bool window_open(uint64_t window_bytes) const { return sent_ - settled() < window_bytes; }
   // Whether what was sent is nearly through. Only then is the next target chosen, so that it is fresh.
   [[nodiscard]] bool link_has_room() const;
   // Whether the follower has applied all that is not recent. Until then, a body would go stale in its queue.
@@ -66,6 +68,7 @@ class Flow {
   uint64_t sent_ = 0;
   uint64_t received_ = 0;
   uint64_t applied_ = 0;
+  uint64_t filed_ = 0;
   std::deque<SentFrame> unapplied_;
   Instant next_send_;
   double bytes_per_second_ = 0;

@@ -285,6 +285,7 @@ void Source::pump_all() {
                            [](const Feed* feed) { return feed->queued_at().value_or(Instant::max()); });
   for (Feed* feed : feeds) feed->pump();
   for (auto& [serial, child] : children_) {
+    if (child.feed) date_data(child);
     if (child.copies) child.copies->pump();
   }
   counts_.bodies_copied = spools_.bodies_copied();
@@ -342,7 +343,8 @@ void Source::forget_forwarded() {
 
 void Source::broadcast(const Pulse& pulse) {
   copier().set_follow_state(pulse);
-  const bool news = pulse.follow_state != pulse_.follow_state;
+  const bool news = pulse.follow_state != pulse_.follow_state || pulse.hurry != pulse_.hurry;
+  if (pulse.heartbeat && listening_) remember(*pulse.heartbeat);
   pulse_ = pulse;
   clones_.name_in(pulse_);
   pulsed_ = context_.now();
@@ -354,7 +356,7 @@ void Source::broadcast(const Pulse& pulse) {
   const Version sealed = version();
   const bool unsealed = context_.id == 0 && pulse.heartbeat && pulse.heartbeat->newest.version > sealed;
   for (auto& [serial, child] : children_) {
-    const bool pinged = std::exchange(child.pinged, false);
+    const bool pinged = !awaits_proof(child) && std::exchange(child.pinged, false);
     if (child.feed && (pinged || news || child.follower.quiet_ms == 0))
       send_unless_stalled(*child.link, pulse_for(child, pinged ? full : brief));
     // With a long --seal-interval it would otherwise take the link for broken.
@@ -405,7 +407,8 @@ void Source::tick() {
   for (auto& [serial, child] : children_) {
     if (refusal && child.feed) close(child, *refusal);
     if (child.feed && pulse_.follow_state == FollowState::kCutOff) child.feed->source_cut_off(last_fed_);
-    if (now - child.heard <= context_.tuning.drop_limit + from_millis(child.follower.quiet_ms)) continue;
+    const Duration limit = child.feed ? context_.tuning.stall_limit : context_.tuning.drop_limit;
+    if (now - child.heard <= limit + from_millis(child.follower.quiet_ms)) continue;
     if (child.feed) spdlog::info("follower {} has gone silent", printable(child.follower.row.name));
     close(child);
   }

@@ -141,6 +141,10 @@ class Source {
     ReportClock clock;
     std::deque<WaitingPing> pings;
     bool pinged = false;  // since its last pulse
+    // For a quiet one.
+    Version dated = 0;
+    uint64_t list_credit = 2048;  // in bytes
+    bool list_waits = false;      // for more of that
     std::set<SliceId> slices_requested;
     Instant last_sign_request;
     bool in_signing = false;
@@ -175,6 +179,11 @@ class Source {
   std::optional<Refusal> refusal_of_all();
   void refuse_revoked();
   void pump_all();
+
+  // In pings.cpp.
+  void remember(const Heartbeat& heartbeat);
+  void date_data(Child& child);
+  [[nodiscard]] bool awaits_proof(const Child& child) const;
 
   // In admission.cpp.
   [[nodiscard]] std::optional<Redirect> turn_away(const Child& child, const Hello& hello);
@@ -227,6 +236,7 @@ class Source {
   Message announced_;
   Pulse pulse_;
   Instant pulsed_;
+  std::deque<Heartbeat> heartbeats_;  // the latest first
   Instant awake_ = context_.now();
   Instant stalled_;  // the start and the end of this node's last long pause
   Instant resumed_;

@@ -18,6 +18,14 @@ constexpr uint64_t kLeastBudget = uint64_t{64} << 20;
 constexpr uint64_t kChunksPerBody = 4;
 constexpr uint64_t kMostHeldMemory = uint64_t{64} << 20;
 
+// Only whole chunks count toward another body, as after this node restarts. Nothing has shown the link's
+// speed yet, but the slowest links are the longest.
+ChunkLimits chunk_limits(const FleetTuning& tuning, const Need& need) {
+  const uint64_t slowness = std::max<uint64_t>(need.round_trip_ms / 100, need.narrow ? 4 : 1);
+  return {.bytes = tuning.chunk_bytes,
+          .first_bytes = std::max(tuning.chunk_bytes / slowness, size_t{64} << 10)};
+}
+
 }  // namespace
 
 Spools::Spools(const FleetContext& context, const Roster& roster, std::function<void()> changed)
@@ -101,8 +109,8 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
     floors = Floors(shared_floor(base, need.head->position, others));
   }
   Entry& entry = add({context_.environment.random.next() | 1U, std::move(end), std::move(floors)});
-  entry.encoder =
-      std::make_shared<BodyEncoder>(context_, entry.body, std::move(target), [this] { encode(); });
+  entry.encoder = std::make_shared<BodyEncoder>(context_, entry.body, std::move(target),
+                                                chunk_limits(context_.tuning, need), [this] { encode(); });
   entry.encoder->borrow_from(need.lender);
   entry.shareable = need.shareable;
   entry.recent = need.recent;

@@ -15,7 +15,7 @@ Duration doubled(Duration duration, unsigned times) {
 }  // namespace
 
 SourceVerdict judge_source(const SourceFacts& facts, const FleetTuning& tuning) {
-  if (facts.silence > tuning.drop_limit) return {.course = Course::kDrop, .reason = "it has gone silent"};
+  if (facts.silence > tuning.stall_limit) return {.course = Course::kDrop, .reason = "it has gone silent"};
   if (facts.silence > tuning.silence_limit + 4 * facts.round_trip + facts.at_stake) return {Course::kSearch};
   // It takes no data now, but a later version may fit.
   if (facts.state == NodeState::kNoSpace || facts.state == NodeState::kFailed) {

@@ -22,7 +22,7 @@ void ChunkUnpacker::add(Arrival arrival) {
 }
 
 void ChunkUnpacker::clear() {
-  for (const auto& item : queue_) raw_bytes_ -= item->raw.size();
+  for (const auto& item : queue_) raw_bytes_ -= item->chunk.raw.size();
   queue_.clear();
   started_ = 0;
   ++generation_;
@@ -39,8 +39,10 @@ void ChunkUnpacker::advance() {
     const std::shared_ptr<Item> item = queue_.front();
     if (item->error) {
       if (handed_over_ > 0) return;
-      ++garbled_;
       clear();
+      if (item->error->code() == Code::kIo)
+        return finished_({Verdict::kSkipped, item->error->what()}, item->arrival.mark);
+      ++garbled_;
       return finished_({.verdict = Verdict::kBadBody, .reason = item->error->what(), .garbled = true},
                        item->arrival.mark);
     }
@@ -59,16 +61,20 @@ void ChunkUnpacker::advance() {
 void ChunkUnpacker::unpack_item(const std::shared_ptr<Item>& item) {
   ++unpacking_;
   context_.offload(
-      context_.workers, [item] { return unpack(item->arrival.bytes); },
-      [this, item, generation = generation_](std::expected<std::string, Error> raw) {
+      context_.workers,
+      [chunk = *item->arrival.chunk] {
+        std::string packed = chunk.read();
+        return ArrivedChunk{unpack(packed), std::move(packed)};
+      },
+      [this, item, generation = generation_](std::expected<ArrivedChunk, Error> chunk) {
         --unpacking_;
         if (generation == generation_) {
           item->unpacked = true;
-          if (raw) {
-            raw_bytes_ += raw->size();
-            item->raw = std::move(*raw);
+          if (chunk) {
+            raw_bytes_ += chunk->raw.size();
+            item->chunk = std::move(*chunk);
           } else {
-            item->error = raw.error();
+            item->error = chunk.error();
           }
         }
         advance();
@@ -78,7 +84,8 @@ void ChunkUnpacker::unpack_item(const std::shared_ptr<Item>& item) {
 void ChunkUnpacker::hand_over(Item& item) {
   Arrival& arrival = item.arrival;
   ++handed_over_;
-  auto done = [this, size = item.raw.size(), mark = arrival.mark, generation = generation_](Outcome outcome) {
+  auto done = [this, size = item.chunk.raw.size(), mark = arrival.mark,
+               generation = generation_](Outcome outcome) {
     context_.loop.post([=, this, outcome = std::move(outcome)]() mutable {
       --handed_over_;
       raw_bytes_ -= size;
@@ -89,8 +96,7 @@ void ChunkUnpacker::hand_over(Item& item) {
   if (!arrival.step.empty())
     return follower_.receive_step({std::move(arrival.offer), std::move(arrival.step), arrival.shows_base},
                                   std::move(done));
-  follower_.receive(std::move(arrival.offer), arrival.index, {std::move(item.raw), std::move(arrival.bytes)},
-                    std::move(done));
+  follower_.receive(std::move(arrival.offer), arrival.index, std::move(item.chunk), std::move(done));
 }
 
 }  // namespace tidemark

@@ -5,8 +5,7 @@
 #include <deque>
 #include <functional>
 
-#include "fleet/context.h"
-#include "replica/follower/follower.h"
+#include "fleet/uplink/inbox.h"
 
 namespace tidemark {
 
@@ -15,9 +14,9 @@ class ChunkUnpacker {
   struct Arrival {
     OfferPtr offer;
     uint64_t index = 0;
-    std::string bytes;
+    Inbox::ChunkPtr chunk;
     uint64_t mark = 0;              // the caller's, given back with the outcome
-    std::vector<std::string> step;  // in place of `bytes`: a live step, which the engine unpacks
+    std::vector<std::string> step;  // in place of `chunk`: a live step, which the engine unpacks
     bool shows_base = false;        // as in PackedStep
   };
 
@@ -36,7 +35,7 @@ class ChunkUnpacker {
   struct Item {
     Arrival arrival;
     bool unpacked = false;
-    std::string raw;
+    ArrivedChunk chunk;
     std::optional<Error> error;
   };
 

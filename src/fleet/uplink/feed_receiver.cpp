@@ -25,31 +25,81 @@ FeedReceiver::FeedReceiver(const FleetContext& context, Follower& follower, Even
     : context_(context),
       follower_(follower),
       events_(std::move(events)),
+      inbox_(context,
+             [this](uint64_t mark) {
+               counts_.filed = std::max(counts_.filed, counted_to(mark));
+               acknowledge(context_.tuning.window_bytes / 4);
+             }),
       unpacker_(context, follower,
                 [this](const Outcome& outcome, uint64_t mark) { finished(outcome, mark); }) {}
 
+void FeedReceiver::recover() {
+  recovering_ = true;
+  inbox_.recover(follower_, [this](const std::vector<Inbox::ChunkPtr>& chunks) {
+    recovering_ = false;
+    mark_ += chunks.size() + 1;
+    for (const Inbox::ChunkPtr& chunk : chunks) stage(chunk);
+    for (Task& task : std::exchange(after_recovery_, {})) when_applied(std::move(task));
+  });
+}
+
 void FeedReceiver::prepare_ask(std::move_only_function<void(Ask)> done) {
-  unpacker_.when_idle([this, done = std::move(done)]() mutable {
-    follower_.want([this, done = std::move(done)](Want want) mutable {
-      context_.loop.post([this, done = std::move(done), want = std::move(want)]() mutable {
-        const NodeStatus status = follower_.status();
-        const SealedPtr newest = follower_.newest();
-        Ask ask{.serial = ++last_serial_, .held = newest ? newest->position.version() : 0, .fresh = fresh_};
-        if (status.takes_data && !abstains_) ask.want = std::move(want);
-        if (ask.want && !ask.want->base && forked()) {
-          ask.want.reset();
-          ++failures_;
-        }
-        if (ask.want && bad_bodies_ >= kBadBodiesBeforeSnapshot) ask_for_snapshot(ask);
-        done(std::move(ask));
-      });
+  when_applied([this, done = std::move(done)]() mutable { ask_engine(false, std::move(done)); });
+}
+
+void FeedReceiver::prepare_ask_soon(std::move_only_function<void(Ask)> done) {
+  const auto ask = [this, waiting = std::make_shared<decltype(done)>(std::move(done))](bool staging) {
+    if (*waiting) ask_engine(staging, std::exchange(*waiting, nullptr));
+  };
+  when_applied(std::bind_front(ask, false));
+  if (!recovering_ && !inbox_.has_backlog()) return;
+  context_.loop.post_after(context_.tuning.report_interval, [this, ask] {
+    if (recovering_ || inbox_.has_backlog()) ask(true);
+  });
+}
+
+void FeedReceiver::when_applied(Task task) {
+  recovering_ ? after_recovery_.push_back(std::move(task)) : unpacker_.when_idle(std::move(task));
+}
+
+void FeedReceiver::when_durable(const std::function<void()>& task) {
+  inbox_.flush([this, task](bool has_all) { has_all ? task() : when_applied(task); });
+}
+
+void FeedReceiver::ask_engine(bool staging, std::move_only_function<void(Ask)> done) {
+  follower_.want([this, staging, done = std::move(done)](Want want) mutable {
+    context_.loop.post([this, staging, done = std::move(done), want = std::move(want)]() mutable {
+      done(ask_for(std::move(want), staging));
     });
   });
 }
 
+// Each Ask opens a new window, so one that found memory full would let it grow without end.
+bool FeedReceiver::can_ask_for_rest() const {
+  return inbox_.unfinished() != nullptr && !rest_lost_ &&
+         inbox_.backlog_in_memory() < context_.tuning.window_bytes;
+}
+
+Ask FeedReceiver::ask_for(Want want, bool staging) {
+  const SealedPtr newest = follower_.newest();
+  Ask ask{.serial = ++last_serial_, .held = newest ? newest->position.version() : 0, .fresh = fresh_};
+  if (const InboxChunk* next = inbox_.unfinished();
+      next != nullptr && !staging && !in_body_ && !want.could_take(*next->offer))
+    inbox_.give_up_rest();
+  if (!follower_.status().takes_data || abstains_ || (staging && !can_ask_for_rest())) return ask;
+  if (!want.base && forked()) {
+    ++failures_;
+    return ask;
+  }
+  ask.want = std::move(want);
+  if (bad_bodies_ >= kBadBodiesBeforeSnapshot) ask_for_snapshot(ask);
+  if (const InboxChunk* next = inbox_.unfinished(); next != nullptr && !rest_lost_)
+    ask.rest = Rest{*next->offer, next->index, next->memory->size(), staging};
+  return ask;
+}
+
 void FeedReceiver::expect(const Ask& ask) {
   stop_taking();
-  unpacker_.clear();
   expected_ = ask.serial;
   holding_ = !ask.want;
   slice_ = ask.want && ask.want->base ? ask.want->base->slice : nullptr;
@@ -62,8 +112,8 @@ void FeedReceiver::stop_taking() {
   holding_ = false;
   expected_.reset();
   lineage_.reset();
-  if (std::exchange(body_, nullptr)) events_.body_began(nullptr);
-  std::string().swap(chunk_);  // an assignment would keep its memory
+  if (std::exchange(in_body_, false)) events_.body_began(nullptr);
+  chunk_began_.reset();
   transfer_ = {};
   arrived_.clear();
 }
@@ -81,13 +131,14 @@ void FeedReceiver::take(NewLineage& lineage) {
 
 void FeedReceiver::take(Step& step, const Message& message) {
   if (!taking_) return;
-  if (!lineage_ || body_ || step.chunks.empty() || step.base.none())
+  if (!lineage_ || in_body_ || step.chunks.empty() || step.base.none())
     fail(Code::kCorrupt, "a step is out of place");
   const Position target{step.target, lineage_, slice_};
   events_.step_arrived(LiveStep::of(step, lineage_, message, slice_));
   count(message->size());
+  inbox_.give_up_rest();
   unpacker_.add({.offer = std::make_shared<const Offer>(Offer{target, step.base}),
-                 .mark = counts_.received,
+                 .mark = mark_,
                  .step = std::move(step.chunks),
                  .shows_base = events_.must_show(step.base)});
 }
@@ -101,57 +152,74 @@ void FeedReceiver::take(StepToPass& passed) {
 
 void FeedReceiver::take(BodyStart& start) {
   if (!taking_) return;
-  if (body_) fail(Code::kCorrupt, "a body begins inside another");
+  if (in_body_) fail(Code::kCorrupt, "a body begins inside another");
+  if (!inbox_.begin(start))
+    return finished({Verdict::kSkipped, "the body does not go on where it stopped"}, 0);
+  in_body_ = true;
+  slice_ = start.offer.target.slice;
+  rest_lost_ = false;
   events_.body_began(&start);
-  body_ = std::make_shared<const Offer>(std::move(start.offer));
-  slice_ = body_->target.slice;
-  index_ = start.first_chunk;
-  const TransferKind kind = body_->base.none() ? TransferKind::kSnapshot
-                            : start.repair     ? TransferKind::kRepair
-                                               : TransferKind::kDelta;
-  transfer_ = {.kind = kind, .target = body_->target.version(), .bytes_done = start.bytes_before};
+  if (start.first_byte != 0) events_.piece_arrived({.bytes = *inbox_.unfinished()->memory});
+  const TransferKind kind = start.offer.base.none() ? TransferKind::kSnapshot
+                            : start.repair          ? TransferKind::kRepair
+                                                    : TransferKind::kDelta;
+  bytes_before_ = start.bytes_before + start.first_byte;
+  transfer_ = {.kind = kind, .target = start.offer.target.version(), .bytes_done = bytes_before_};
   transfer_began_ = context_.now();
 }
 
 void FeedReceiver::take(Piece& piece, const Message& message) {
   if (!taking_) return;
-  if (!body_ || chunk_.size() + piece.bytes.size() > kMaxChunkBytes)
+  if (!in_body_ || inbox_.unfinished()->memory->size() + piece.bytes.size() > kMaxChunkBytes)
     fail(Code::kCorrupt, "a piece is out of place");
   count(message->size());
   events_.piece_arrived(piece);
   last_piece_ = context_.now();
-  if (chunk_.empty()) chunk_began_ = last_piece_;
-  chunk_ += piece.bytes;
+  chunk_began_ = chunk_began_.value_or(last_piece_);
   transfer_.bytes_done += piece.bytes.size();
   transfer_.bytes_total = piece.body_bytes;
   const uint64_t permille =
       piece.body_bytes == 0 ? piece.permille : transfer_.bytes_done * 1000 / piece.body_bytes;
   transfer_.permille = std::min<uint64_t>(permille, 1000);
-  if (!piece.ends_chunk) return;
-  OfferPtr offer = body_;
-  if (piece.ends_body) {
-    body_.reset();
-    arrived_.push_back({counts_.received, transfer_, transfer_began_, context_.now()});
+  const Inbox::ChunkPtr chunk = inbox_.add(piece, mark_);
+  if (!chunk) return;
+  chunk_began_.reset();
+  if (chunk->ends_body) {
+    in_body_ = false;
+    arrived_.push_back({mark_, transfer_, transfer_began_, context_.now()});
   }
-  unpacker_.add({std::move(offer), index_++, std::exchange(chunk_, {}), counts_.received});
+  stage(chunk);
+}
+
+void FeedReceiver::stage(const Inbox::ChunkPtr& chunk) {
+  unpacker_.add({chunk->offer, chunk->index, chunk, chunk->mark});
+}
+
+bool FeedReceiver::trickling() const {
+  const auto reports =
+      static_cast<uint64_t>((context_.now() - transfer_began_) / context_.tuning.report_interval);
+  return in_body_ && transfer_.bytes_done - bytes_before_ < reports * context_.tuning.piece_bytes;
 }
 
 void FeedReceiver::count(size_t bytes) {
+  mark_ += bytes;
   counts_.received += bytes;
   const uint64_t window = kMostWindows * context_.tuning.window_bytes;
-  if (counts_.received - counts_.applied > window + 2 * kMaxChunkBytes) {
+  if (counts_.received - std::max(counts_.applied, counts_.filed) > window + 2 * kMaxChunkBytes) {
     fail(Code::kCorrupt, "it sent more than the window allows");
   }
   last_progress_ = context_.now();
   acknowledge(context_.tuning.piece_bytes);
 }
 
+uint64_t FeedReceiver::owed_bytes() const {
+  if (!taking_) return 0;
+  return std::max({counts_.received - acknowledged_.received, counts_.applied - acknowledged_.applied,
+                   counts_.filed - acknowledged_.filed});
+}
+
 void FeedReceiver::acknowledge(uint64_t least_bytes) {
-  const uint64_t owed =
-      std::max(counts_.received - acknowledged_.received, counts_.applied - acknowledged_.applied);
-  if (!taking_ || owed < least_bytes) return;
-  acknowledged_ = counts_;
-  events_.acknowledge(counts_);
+  if (owed_bytes() >= least_bytes) events_.acknowledge(take_acknowledgement());
 }
 
 void FeedReceiver::finish_body() {
@@ -163,7 +231,7 @@ void FeedReceiver::finish_body() {
               body.transfer.target, transfer_name(body.transfer.kind), body.transfer.bytes_done,
               to_millis(body.ended - body.began), to_millis(context_.now() - body.ended));
   arrived_.pop_front();
-  if (arrived_.empty() && !body_) transfer_ = {};
+  if (arrived_.empty() && !in_body_) transfer_ = {};
 }
 
 void FeedReceiver::finished(const Outcome& outcome, uint64_t mark) {
@@ -178,15 +246,17 @@ void FeedReceiver::finished(const Outcome& outcome, uint64_t mark) {
     failures_ = outcome.part_kept || verdict == Verdict::kNoSpace ? 1 : failures_ + 1;
     stop_taking();
     unpacker_.clear();
+    inbox_.clear();
     return events_.failed(outcome);
   }
   // Whatever was wrong, the body now under way was encoded after it.
   fresh_ = false;
   if (verdict == Verdict::kApplied) failures_ = bad_bodies_ = 0;
   if (!arrived_.empty() && arrived_.front().mark == mark) finish_body();
-  counts_.applied = std::max(counts_.applied, mark);
+  inbox_.taken(mark, outcome.saved);
+  counts_.applied = std::max(counts_.applied, counted_to(mark));
   // In the middle of a body, a source that is short of spool space may be waiting for just this.
-  const bool drained = body_ && counts_.applied == counts_.received;
+  const bool drained = in_body_ && counts_.applied == counts_.received;
   acknowledge(drained ? 1 : std::min(context_.tuning.piece_bytes, context_.tuning.window_bytes / 4));
 }
 

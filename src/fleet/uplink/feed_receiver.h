@@ -24,8 +24,13 @@ class FeedReceiver {
 
   FeedReceiver(const FleetContext& context, Follower& follower, Events events);
 
+  // Takes up what had arrived when the node last ran. Call it first, if at all.
+  void recover();
   // Gives what to ask for, once all that has arrived has been applied. No data may be taken meanwhile.
   void prepare_ask(std::move_only_function<void(Ask)> done);
+  // The same, but it does not wait long for a body to be staged. It then asks only for the rest of that body,
+  // or for nothing.
+  void prepare_ask_soon(std::move_only_function<void(Ask)> done);
   // That Ask has been sent. Data that comes before its Answer is dropped.
   void expect(const Ask& ask);
   void stop_taking();
@@ -34,7 +39,11 @@ class FeedReceiver {
   // Meanwhile each Ask is for nothing.
   void abstain(bool abstains) { abstains_ = abstains; }
   // Runs the task once all that has arrived has been applied.
-  void when_applied(Task task) { unpacker_.when_idle(std::move(task)); }
+  void when_applied(Task task);
+  // The source has no more of the body that it was sending.
+  void body_lost() { rest_lost_ = true; }
+  // Runs the task once all that has arrived would outlast a restart.
+  void when_durable(const std::function<void()>& task);
 
   // Each throws Error(kCorrupt) for a frame that is out of place.
   void take(const Answer& answer);
@@ -45,6 +54,9 @@ class FeedReceiver {
   void take(Piece& piece, const Message& message);
   // Sends an acknowledgement if at least this many bytes lack one.
   void acknowledge(uint64_t least_bytes = 1);
+  [[nodiscard]] uint64_t owed_bytes() const;
+  // For a caller that sends it itself.
+  Ack take_acknowledgement() { return acknowledged_ = counts_; }
 
   [[nodiscard]] bool taking() const { return taking_; }
   // The last Ask had no want, because the follower cannot write or cannot use what it would get.
@@ -57,8 +69,12 @@ class FeedReceiver {
   [[nodiscard]] Instant last_progress() const { return unpacker_.idle() ? last_progress_ : context_.now(); }
   // How long it took to receive the part of a chunk that it has.
   [[nodiscard]] Duration time_in_chunk() const {
-    return chunk_.empty() ? Duration() : last_piece_ - chunk_began_;
+    return chunk_began_ ? last_piece_ - *chunk_began_ : Duration();
   }
+  // Whether a body is arriving at less than a piece for each report.
+  [[nodiscard]] bool trickling() const;
+  // Whether an Ask that is prepared now can want anything.
+  [[nodiscard]] bool can_ask() const { return !recovering_ && (!inbox_.has_backlog() || can_ask_for_rest()); }
   [[nodiscard]] unsigned failures_in_a_row() const { return failures_; }
   // Refusals that the engine does not see.
   [[nodiscard]] uint64_t refusals() const { return unpacker_.garbled(); }
@@ -72,20 +88,33 @@ class FeedReceiver {
     Instant ended;
   };
 
+  void ask_engine(bool staging, std::move_only_function<void(Ask)> done);
+  [[nodiscard]] Ask ask_for(Want want, bool staging);
+  [[nodiscard]] bool can_ask_for_rest() const;
+  void stage(const Inbox::ChunkPtr& chunk);
   void count(size_t bytes);
+  // What is counted for this Ask, up to that mark.
+  [[nodiscard]] uint64_t counted_to(uint64_t mark) const {
+    return counts_.received - std::min(counts_.received, mark_ - mark);
+  }
   void finish_body();
   void finished(const Outcome& outcome, uint64_t mark);
 
   const FleetContext& context_;
   Follower& follower_;
   const Events events_;
+  Inbox inbox_;
   ChunkUnpacker unpacker_;
+  bool recovering_ = false;
+  std::vector<Task> after_recovery_;
+  uint64_t mark_ = 0;  // grows with all that arrives, for whatever Ask
 
   uint64_t last_serial_ = 0;
   std::optional<uint64_t> expected_;
   bool taking_ = false;
   bool holding_ = false;
   bool abstains_ = false;
+  bool rest_lost_ = false;
   bool fresh_ = false;
   unsigned failures_ = 0;
   unsigned bad_bodies_ = 0;
@@ -97,13 +126,12 @@ class FeedReceiver {
 
   LineagePtr lineage_;
   SlicePtr slice_;  // of the steps to come, since only a body changes it
-  OfferPtr body_;
-  uint64_t index_ = 0;
-  std::string chunk_;
-  Instant chunk_began_;
+  bool in_body_ = false;
+  std::optional<Instant> chunk_began_;
   Instant last_piece_;
   TransferProgress transfer_;
   Instant transfer_began_;
+  uint64_t bytes_before_ = 0;  // that it had then
   std::deque<Arrived> arrived_;
 };
 

@@ -28,6 +28,7 @@ std::optional<Instant> Freshness::take(const Proof& proof, Moment now) {
   pings_.erase(pings_.begin(), ping + 1);
   // Nothing shows whether this node's clock has stood still since it heard another run.
   if (proof_ && proof_->heartbeat.run != proof.heartbeat.run) forget_dates();
+  proof_before_ = proof_;
   proof_ = {proof.heartbeat, sent.after(std::min(from_millis(proof.waited_ms), now.steady - sent.steady))};
   sight(proof.heartbeat, proof_->at, now);
   return sent.steady;
@@ -38,20 +39,30 @@ bool Freshness::take(const Heartbeat& heartbeat, Moment now) {
     return false;
   last_ = {heartbeat, now};
   check_clocks(heartbeat, now);
-  if (const auto date = date_of(heartbeat)) sight(heartbeat, *date, now);
+  if (const auto date = date_of(heartbeat, proof_)) sight(heartbeat, *date, now);
   return true;
 }
 
+void Freshness::take_earlier(const Heartbeat& heartbeat, Moment now) {
+  check_clocks(heartbeat, now);
+  const auto date = date_of(heartbeat, proof_).or_else([&] { return date_of(heartbeat, proof_before_); });
+  if (!date || ahead_.size() == kMaxSightings) return;
+  const auto later = std::ranges::find_if(
+      ahead_, [&](const Sighting& each) { return each.heartbeat.uptime_ms > heartbeat.uptime_ms; });
+  ahead_.insert(later, {heartbeat, *date});
+  settle(now);
+}
+
 // If the primary's clock has stood still, the date is too early, which is safe.
-std::optional<Moment> Freshness::date_of(const Heartbeat& heartbeat) const {
-  if (!proof_ || proof_->heartbeat.run != heartbeat.run || heartbeat.uptime_ms < proof_->heartbeat.uptime_ms)
+std::optional<Moment> Freshness::date_of(const Heartbeat& heartbeat, const std::optional<Sighting>& proof) {
+  if (!proof || proof->heartbeat.run != heartbeat.run || heartbeat.uptime_ms < proof->heartbeat.uptime_ms)
     return std::nullopt;
-  return proof_->at.after(from_millis(heartbeat.uptime_ms - proof_->heartbeat.uptime_ms));
+  return proof->at.after(from_millis(heartbeat.uptime_ms - proof->heartbeat.uptime_ms));
 }
 
 // A heartbeat from the future means that this node's clocks stood still, or that the primary's ran ahead.
 void Freshness::check_clocks(const Heartbeat& heartbeat, Moment now) {
-  const auto date = date_of(heartbeat);
+  const auto date = date_of(heartbeat, proof_);
   if (!date || date->age_at(now) >= -kTolerance) return;
   forget_dates();
   pings_.clear();
@@ -59,6 +70,7 @@ void Freshness::check_clocks(const Heartbeat& heartbeat, Moment now) {
 
 void Freshness::forget_dates() {
   proof_.reset();
+  proof_before_.reset();
   ahead_.clear();
   current_at_.reset();
 }

@@ -19,6 +19,8 @@ class Freshness {
   std::optional<Instant> take(const Proof& proof, Moment now);
   // For an authentic heartbeat. Returns false if it is no later than one already taken.
   bool take(const Heartbeat& heartbeat, Moment now);
+  // For an authentic one that may have been overtaken.
+  void take_earlier(const Heartbeat& heartbeat, Moment now);
   void reach(const Position& held, Moment now);
 
   // The version held was the primary's newest at this moment or later.
@@ -32,7 +34,7 @@ class Freshness {
     Moment at;
   };
 
-  [[nodiscard]] std::optional<Moment> date_of(const Heartbeat& heartbeat) const;
+  static std::optional<Moment> date_of(const Heartbeat& heartbeat, const std::optional<Sighting>& proof);
   void check_clocks(const Heartbeat& heartbeat, Moment now);
   void forget_dates();
   void sight(const Heartbeat& heartbeat, Moment at, Moment now);
@@ -41,6 +43,7 @@ class Freshness {
   std::deque<Moment> pings_;       // unanswered
   std::optional<Sighting> last_;   // with the time of its arrival
   std::optional<Sighting> proof_;  // the latest
+  std::optional<Sighting> proof_before_;
   std::deque<Sighting> ahead_;
   std::optional<Position> held_;
   std::optional<Moment> current_at_;

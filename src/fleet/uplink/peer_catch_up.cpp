@@ -110,7 +110,9 @@ void PeerCatchUp::greet(const CallPtr& call, const Hello& hello) {
 void PeerCatchUp::take(MendReply& reply) {
   if (reply.target && !offer_) offer_ = std::make_shared<const Offer>(std::move(*reply.target), base_);
   if (!offer_ || reply.chunk.empty()) fail(Code::kCorrupt, "it cannot read its own copy");
-  unpacker_.add({offer_, chunks_++, std::move(reply.chunk)});
+  const auto chunk = std::make_shared<InboxChunk>();
+  *chunk->memory = std::move(reply.chunk);
+  unpacker_.add({offer_, chunks_++, chunk});
 }
 
 void PeerCatchUp::applied(const Outcome& outcome) {

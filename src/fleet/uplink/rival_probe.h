@@ -20,6 +20,9 @@ class RivalProbe {
   RivalProbe(const FleetContext& context, const std::vector<std::string>& addresses, Pauses pauses,
              Found found);
 
+  void set_pauses(Pauses pauses) {
+    if (std::exchange(pauses_, pauses).answered > pauses.answered) look_again(pauses.answered);
+  }
   // Begins the visits that are due, but for one to `except`.
   void tick(std::string_view except = {});
   // What was found may be out of date, so every address is due within that time.
@@ -36,7 +39,7 @@ class RivalProbe {
   void visit(Post& post);
 
   const FleetContext& context_;
-  const Pauses pauses_;
+  Pauses pauses_;
   const Found found_;
   std::vector<Post> posts_;  // never resized
 };

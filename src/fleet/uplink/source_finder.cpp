@@ -60,8 +60,9 @@ void SourceFinder::probe(const std::string& current, bool patient) {
 
 void SourceFinder::content() {
   failing_since_.reset();
+  if (context_.now() - greeted_ > context_.tuning.absent_after) thrift_.forgive();
   if (!next_look_home_ || context_.now() < *next_look_home_) return;
-  next_look_home_ = context_.now() + context_.jittered(context_.tuning.drop_limit);
+  next_look_home_ = context_.now() + context_.jittered(thrift_.stretch(context_.tuning.drop_limit));
   probe({}, true);
 }
 
@@ -173,7 +174,8 @@ void SourceFinder::dial() {
     return;
   }
   std::erase_if(resting_, [&](const auto& each) { return each.second <= now; });
-  if (resting_.contains(lead->address)) return dial_after(context_.tuning.redial);
+  const bool rests = lead->approach != Approach::kRedirected && thrift_.rests(kind_of(lead->address));
+  if (mute_ || rests || resting_.contains(lead->address)) return dial_after(context_.tuning.redial);
   // The oldest dial is kept, in case the link is just very slow.
   if (dials_.size() == kMaxDials) dials_.erase(dials_.begin() + 1);
   dials_.push_back(Call::dial(context_, std::move(lead->address), lead->approach, *this));
@@ -181,7 +183,14 @@ void SourceFinder::dial() {
   const Duration redial = context_.tuning.redial;
   if (lead->approach == Approach::kRemembered) return dial_after(redial / 4);
   const Duration handshake = lead->approach == Approach::kRedirected ? 3 * round_trip_ : round_trip_;
-  dial_after(context_.jittered(std::max(2 * redial, std::min(handshake, 2 * context_.tuning.silence_limit))));
+  const Duration usual = std::max(2 * redial, std::min(handshake, 2 * context_.tuning.silence_limit));
+  dial_after(std::max(context_.jittered(usual), least_pause_after(*dials_.back(), false)));
+}
+
+Duration SourceFinder::least_pause_after(const Call& call, bool failed) const {
+  if (!searching() || kind_of(call.address).empty()) return {};
+  return thrift_.between_dials(context_.now() - began_, failed) / std::ssize(addresses_) -
+         (context_.now() - call.dialled);
 }
 
 void SourceFinder::opened(Call& call) {
@@ -210,6 +219,7 @@ void SourceFinder::opened(Call& call) {
 
 void SourceFinder::greet(Hello hello) {
   hello.approach = greeting_->approach;
+  hello.ask.suit(*greeting_->link);
   // Relays that are in step get the first turn.
   const bool listed = greeting_->approach == Approach::kConfigured && listed_.contains(greeting_->address);
   const bool choosy =
@@ -221,8 +231,7 @@ void SourceFinder::greet(Hello hello) {
   for (const Shunned& each : shunned_) hello.avoid.push_back(each.address);
   // The primary may not know yet that the last source is dead. It is still wanted if it has half of a body.
   const bool just_lost = is_young_search(context_.now() - began_, context_.tuning);
-  if (!last_.empty() && just_lost && !(hello.ask.want && hello.ask.want->partial))
-    hello.avoid.push_back(last_);
+  if (!last_.empty() && just_lost && !hello.ask.resumed()) hello.avoid.push_back(last_);
   greeting_->send(hello);
   hello_ = std::move(hello);
   greeted_ = context_.now();
@@ -250,7 +259,7 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
   const Hello hello = *std::exchange(hello_, std::nullopt);
   next_look_home_.reset();
   if (call.approach == Approach::kConfigured && listed_.contains(call.address))
-    next_look_home_ = context_.now() + context_.jittered(context_.tuning.drop_limit);
+    next_look_home_ = context_.now() + context_.jittered(thrift_.stretch(context_.tuning.drop_limit));
   listed_.clear();
   failing_since_.reset();
   reset();
@@ -284,6 +293,7 @@ void SourceFinder::add_leads(const Redirect& redirect) {
 }
 
 void SourceFinder::end_greeting(Duration delay) {
+  rebuffed(greeting_->address);
   greeting_.reset();
   hello_.reset();
   client_.carry_on();
@@ -305,7 +315,8 @@ void SourceFinder::closed(Call& call, const Error& error) {
   const Duration delay =
       !leads_.empty() || (first_round && !greeting) ? Duration() : context_.jittered(pause);
   if (greeting) return end_greeting(delay);
-  if (dials_.empty()) dial_after(delay);
+  if (error.code() != Code::kIo && error.code() != Code::kTimeout) rebuffed(call.address);
+  if (dials_.empty()) dial_after(std::max(delay, least_pause_after(call, error.code() != Code::kTimeout)));
 }
 
 }  // namespace tidemark

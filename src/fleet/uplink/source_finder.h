@@ -7,6 +7,7 @@
 #include <set>
 
 #include "fleet/uplink/call.h"
+#include "fleet/uplink/thrift.h"
 
 namespace tidemark {
 
@@ -44,6 +45,13 @@ class SourceFinder final : private Call::Owner {
   void stop();
   // Keeps away from that relay for a while.
   void shun(const std::string& address, bool only_unready = false);
+  // A source that had welcomed it has been of no use after all.
+  void rebuffed(const std::string& address) { thrift_.rebuffed(kind_of(address)); }
+  // While it is `mute`, it dials nobody.
+  void restrain(Duration pace, bool mute) {
+    thrift_.set_pace(pace);
+    mute_ = mute;
+  }
   // Pass it each frame of the source that it has found.
   void note_frame(const Call& call, const Frame& frame);
 
@@ -79,6 +87,11 @@ class SourceFinder final : private Call::Owner {
   void end_greeting(Duration delay);
   void add_leads(const Redirect& redirect);
   void reset();
+  // The addresses that it was not given are too many to rest one by one.
+  [[nodiscard]] std::string kind_of(const std::string& address) const {
+    return std::ranges::find(addresses_, address) != addresses_.end() ? address : "";
+  }
+  [[nodiscard]] Duration least_pause_after(const Call& call, bool failed) const;
   [[nodiscard]] bool shuns(const std::string& address) const;
   [[nodiscard]] bool remembers() const { return !last_.empty() && !shuns(last_); }
 
@@ -88,6 +101,8 @@ class SourceFinder final : private Call::Owner {
   const bool tied_;
   const KnownFleet& fleet_;
 
+  Thrift thrift_{context_};
+  bool mute_ = false;
   Mode mode_ = Mode::kIdle;
   bool patient_ = false;
   bool met_primary_ = false;

@@ -12,7 +12,6 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kLongestPath = 64;
-constexpr Duration kTroubleLogInterval = std::chrono::minutes(1);
 constexpr std::string_view kDivergedAdvice =
     "It keeps its data. Promote the most advanced follower, or restore the primary explicitly";
 
@@ -26,21 +25,14 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
       revocations_(context),
       source_(context, revocations_, *this),
       receiver_(context, follower,
-                {.acknowledge =
-                     [this](Ack ack) {
-                       ack.round_trip_ms = to_millis(call_->round_trip);
-                       call_->link->send(encode_frame(ack));
-                     },
+                {.acknowledge = [this](const Ack& ack) { call_->link->send(encode_ack(ack)); },
                  .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
                  .body_began = [this](const BodyStart* start) { source_.forward(start); },
                  .piece_arrived = [this](const Piece& piece) { source_.copier().receive(piece); },
                  .must_show = [this](const Point& point) { return source_.awaits(point); },
                  .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
       finder_(context, *this, options_.addresses, options_.tied, source_.fleet_list().known()),
-      rival_probe_(context, options_.addresses,
-                   {.unanswered = std::max(context.tuning.drop_limit, options_.limits.pace),
-                    .answered = std::max(3 * context.tuning.drop_limit, options_.limits.pace)},
-                   std::bind_front(&Uplink::found_elsewhere, this)),
+      rival_probe_(context, options_.addresses, {}, std::bind_front(&Uplink::found_elsewhere, this)),
       view_{.month_bytes = meter_.bytes(),
             .started = context.now(),
             .last_contact = context.now(),
@@ -71,25 +63,24 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
     review_ration();
     sealed();
     spread_jump();
+    receiver_.recover();
     finder_.search({}, false);
     context_.repeat(context_.tuning.tick, [this] { tick(); });
   });
 }
 
-// On a slow disk that is a whole window, which may be most of what a short contact brought.
 void Uplink::finish(Task done) {
-  if (receiver_.transfer().kind == TransferKind::kNone) return done();
   const auto once = [task = std::make_shared<Task>(std::move(done))] {
     if (*task) std::exchange(*task, nullptr)();
   };
   finishing_ = true;
-  receiver_.when_applied(once);
+  receiver_.when_durable(once);
   context_.loop.post_after(context_.tuning.finish_limit, once);
 }
 
 void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
   if (call_ && !std::exchange(paused_, true)) call_->link->pause_reading();
-  receiver_.prepare_ask([this, done = std::move(done)](Ask ask) mutable {
+  receiver_.prepare_ask_soon([this, done = std::move(done)](Ask ask) mutable {
     // A base shows the source its header.
     const Question question = own_question(!ask.want || !ask.want->base);
     done({.run = run_,
@@ -124,14 +115,13 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   date_.reset();
   source_jump_ = 0;
   rival_probe_.look_again();
-  wire_received_ = 0;
-  if (std::exchange(next_look_, std::nullopt)) ++futile_moves_;
-  last_report_ = {};
+  watch_.begin_link();
+  chatter_.begin_link();
+  beyond_primary_ = false;
   view_.last_contact = context_.now();
   view_.source = call_->address;
   view_.trouble.clear();
-  trouble_logged_.clear();
-  next_trouble_log_ = {};
+  trouble_log_.end();
   ++ask_token_;
   receiver_.expect(hello.ask);
   told_ = {hello.pace_ms, hello.max_bytes_per_second};
@@ -140,7 +130,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   definitions_ = source_.slice_file().exchange_on(*call_->link, /*pushes=*/false);
   source_.slice_file().tell(definitions_, *call_->link);
   view_.figures = {};
-  ping();
+  call_->send(ping());
 }
 
 void Uplink::vouched(const Voucher& voucher) {
@@ -150,7 +140,7 @@ void Uplink::vouched(const Voucher& voucher) {
 }
 
 void Uplink::refused(const Call& call, const Refusal& refusal) {
-  if (std::exchange(last_refusal_, refusal.code) != refusal.code) next_trouble_log_ = {};
+  trouble_log_.refused(refusal.code);
   set_trouble(fmt::format("{} refused it: {}", call.address, plain_text(refusal.reason)));
   if (refusal.position) hear_of(*refusal.position);
   if (!call.link->peer().is_primary) return;
@@ -170,13 +160,7 @@ void Uplink::unreachable(const std::string& address, const Error& error, bool al
 }
 
 void Uplink::set_trouble(std::string trouble) {
-  // The cause can change at every dial, for weeks.
-  const Instant now = context_.now();
-  if (trouble != trouble_logged_ && (view_.trouble.empty() || now >= next_trouble_log_)) {
-    spdlog::warn("no source, and trying again: {}", trouble);
-    trouble_logged_ = trouble;
-    next_trouble_log_ = now + kTroubleLogInterval;
-  }
+  trouble_log_.note(trouble, context_.now());
   view_.trouble = std::move(trouble);
 }
 
@@ -190,7 +174,10 @@ void Uplink::set_divergence(std::string divergence) {
 
 void Uplink::received(Call& call, Frame& frame, const Message& message) {
   view_.last_contact = context_.now();
+  chatter_.hear();
   if (finishing_) return;
+  // Before a dial that has waited out the same stall takes this link's place.
+  if (finder_.searching()) finder_.stop();
   finder_.note_frame(call, frame);
   std::visit(
       [&]<class T>(T& record) {
@@ -204,7 +191,9 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           source_.copier().take(record);
         } else if constexpr (std::same_as<T, BodyLost>) {
           // It counts as no failure here, and the next body may be lost as quickly.
-          if (receiver_.taking()) ask_again(context_.tuning.redial);
+          if (!receiver_.taking()) return;
+          receiver_.body_lost();
+          ask_again(context_.tuning.redial);
         } else if constexpr (std::same_as<T, Voucher>) {
           vouched(record);
         } else if constexpr (std::same_as<T, Redirect>) {
@@ -283,11 +272,12 @@ void Uplink::handle(Pulse& pulse) {
   const Instant now = context_.now();
   if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, moment())) {
     newest_above_ = pulse.heartbeat->newest.version;
-    view_.hears_primary_until = now + quiet() + context_.tuning.silence_limit + 4 * call_->round_trip;
+    view_.hears_primary_until =
+        now + chatter_.quiet() + context_.tuning.silence_limit + 4 * call_->round_trip;
   } else {
     pulse.heartbeat.reset();
     // A promotion must hear from a quiet follower sooner than its next report.
-    if (pulse.follow_state == FollowState::kCutOff && quiet() > Duration())
+    if (pulse.follow_state == FollowState::kCutOff && chatter_.quiet() > Duration())
       view_.hears_primary_until = std::min(view_.hears_primary_until, now);
   }
   // It is on the running primary's own branch, though the source may have answered before it could say so.
@@ -296,7 +286,7 @@ void Uplink::handle(Pulse& pulse) {
       pulse.heartbeat->newest.version >= held.version)
     view_.divergence.clear();
   const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > held.version;
-  if (pulse.follow_state != FollowState::kInStep || (pulse.heartbeat && !behind)) excused_ = now;
+  if (pulse.follow_state != FollowState::kInStep || (pulse.heartbeat && !behind)) watch_.excuse();
   if (std::ranges::find(pulse.clones, run_) != pulse.clones.end()) take_new_id();
   if (const uint64_t sign = sign_of_life(run_); std::ranges::find(pulse.clones, sign) != pulse.clones.end())
     call_->send(Question{.challenge = Challenge{sign, context_.id}});
@@ -304,8 +294,14 @@ void Uplink::handle(Pulse& pulse) {
   if (const auto news = std::exchange(pulse.list_news, {})) source_.fleet_list().take(*news);
   if (const auto stamp = std::exchange(pulse.stamp, {}))
     date_ = ReportDate{.pulse_stamp = *stamp, .pulse_read_ms = to_millis(now.time_since_epoch())};
+  if (pulse.follow_state != above_.follow_state ||
+      pulse.heartbeat.has_value() != above_.heartbeat.has_value())
+    chatter_.rouse();
+  // A relay may have had no primary to pass this node's base to, or another one than now.
+  beyond_primary_ = pulse.heartbeat && (pulse.heartbeat->newest.epoch != held.epoch ||
+                                        pulse.heartbeat->newest.version < held.version);
   above_ = std::move(pulse);
-  last_pulse_above_ = now;
+  watch_.pulsed();
   view_.depth = above_.path.size() + 1;
   if (above_.hurry != 0) report(publish());
   pulse_down(above_.heartbeat);
@@ -343,7 +339,10 @@ void Uplink::drop_source(const std::string& why, bool at_fault) {
   ++ask_token_;
   receiver_.stop_taking();
   source_.copier().attach(nullptr);
-  if (at_fault) finder_.shun(lost->address);
+  if (at_fault) {
+    finder_.shun(lost->address);
+    finder_.rebuffed(lost->address);
+  }
   // A link that fails as soon as it opens must not be redialled in a tight loop.
   const FleetTuning& tuning = context_.tuning;
   const bool brief = context_.now() - lost->dialled < tuning.report_interval;
@@ -374,8 +373,9 @@ void Uplink::ask_again(Duration least_delay) {
   receiver_.stop_taking();
   context_.loop.post_after(delay, [this, token = ++ask_token_] {
     if (token != ask_token_) return;
-    receiver_.prepare_ask([this, token](const Ask& ask) {
+    receiver_.prepare_ask_soon([this, token](Ask ask) {
       if (token != ask_token_) return;
+      ask.suit(*call_->link);
       call_->link->send(encode_frame(ask));
       receiver_.expect(ask);
     });
@@ -387,8 +387,8 @@ void Uplink::tick() {
   if (call_) review_source();
   const NodeStatus status = publish();
   if (call_) {
-    receiver_.acknowledge();
     report(status);
+    if (receiver_.owed_bytes() > 0 && chatter_.time_to_acknowledge()) receiver_.acknowledge();
     source_.slice_file().tell(definitions_, *call_->link);
     watch_own_health(status);
   }
@@ -422,7 +422,7 @@ void Uplink::watch_own_health(const NodeStatus& status) {
     receiver_.want_fresh();
   }
   if (!ration_.takes_data()) return;
-  if (receiver_.holding() && follower_.status().takes_data) return ask_again();
+  if (receiver_.holding() && receiver_.can_ask() && follower_.status().takes_data) return ask_again();
   if (full || status.state == NodeState::kFailed) return;
   const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;
   const bool urgent = keeps_a_follower_loading() || status.damaged_ranges > 0;

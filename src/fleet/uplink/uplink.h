@@ -6,6 +6,7 @@
 
 #include "fleet/source/source.h"
 #include "fleet/tree/source_choice.h"
+#include "fleet/uplink/chatter.h"
 #include "fleet/uplink/feed_receiver.h"
 #include "fleet/uplink/freshness.h"
 #include "fleet/uplink/full_disk.h"
@@ -16,6 +17,8 @@
 #include "fleet/uplink/ration.h"
 #include "fleet/uplink/rival_probe.h"
 #include "fleet/uplink/source_finder.h"
+#include "fleet/uplink/source_watch.h"
+#include "fleet/uplink/trouble_log.h"
 
 namespace tidemark {
 
@@ -32,7 +35,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
  public:
   Uplink(const FleetContext& context, Follower& follower, UplinkOptions options);
 
-  // Before a stop: takes no more, and waits a bounded time for what has arrived of a body to be applied.
+  // Before a stop: takes no more, and waits a bounded time for what has arrived of a body to be durable.
   void finish(Task done);
   void set_limits(const LinkLimits& limits);
 
@@ -55,7 +58,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(Pulse& pulse);
   void handle(const Refusal& refusal);
   void handle(BodyStart& start);
-  void handle(const Waiting& /*waiting*/) { excused_ = excused_by_source_ = context_.now(); }
+  void handle(const Waiting& /*waiting*/) { watch_.awaits_a_body(); }
   void handle(MendRequest& request);
   void handle(PrintRequest& request);
   void handle(SliceNews& news) { source_.slice_file().take(definitions_, std::move(news)); }
@@ -74,20 +77,17 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
 
   // Whether to keep the source, in uplink_review.cpp.
   void review_source();
-  [[nodiscard]] SourceFacts source_facts(NodeState state) const;
-  void look_around(const SourceVerdict& verdict);
 
   // In uplink_limits.cpp.
   void review_ration();
   void tell_limits();
 
   // In uplink_pings.cpp.
-  // How long it lets the link be silent while it is in step, beyond the usual.
-  [[nodiscard]] Duration quiet() const;
-  void ping();
-  void seek_proof() override { proof_wanted_ = true; }
+  [[nodiscard]] Ping ping() { return {freshness_.stamp(moment())}; }
+  void seek_proof() override { chatter_.want_proof(); }
   void handle(const Ping& echo);
   void handle(const Proof& proof);
+  void handle(const Dating& dating);
   void check_signature(const Heartbeat& heartbeat) const;
   [[nodiscard]] Moment moment() const { return Moment::now(context_.environment.clock); }
 
@@ -112,6 +112,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   [[nodiscard]] uint64_t run() const override { return run_; }
   void sealed();
   void take_new_id();
+  [[nodiscard]] Message encode_ack(Ack ack) const;
   void report(const NodeStatus& status);
   void pulse_down(const std::optional<Heartbeat>& heartbeat);
   [[nodiscard]] FollowerReport describe(const NodeStatus& status) const;
@@ -134,6 +135,9 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   RivalProbe rival_probe_;
   Freshness freshness_;
   FullDisk full_disk_;
+  Chatter chatter_{context_};
+  SourceWatch watch_{context_};
+  TroubleLog trouble_log_;
 
   MendAnswer mend_answer_{context_};
   std::shared_ptr<PrintAnswer> print_answer_;
@@ -143,35 +147,21 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   std::optional<Inquiry> warning_;  // to a source that has not heard of a jump
   Version source_jump_ = 0;         // the latest jump that the source is known to have taken
   Pulse above_;                     // the source's last
-  Instant last_pulse_above_;
   std::optional<ReportDate> date_;  // for reports to this source
   Version newest_above_ = 0;        // that any source has told of
+  bool beyond_primary_ = false;     // as that pulse had it
   bool paused_ = false;
   bool finishing_ = false;
-  uint64_t wire_received_ = 0;
   uint64_t ask_token_ = 0;  // only the newest delayed Ask is sent
-  Instant excused_;         // when the source last had a reason to send nothing
-  Instant excused_by_source_;
   Instant next_repair_;
   Version vouched_ = 0;  // as the last voucher named it
   std::optional<Instant> loading_below_since_;
-  Instant idle_;  // when it last had nothing to apply
-  std::optional<Instant> next_look_;
-  unsigned looks_ = 0;
-  unsigned futile_moves_ = 0;
   bool answering_repair_ = false;
-  bool proof_wanted_ = false;
 
   bool new_id_taken_ = false;
-  Instant last_report_;
   Instant last_pulse_down_;
-  // Its state, children and bodies, and its version if it is quiet or hurried.
-  std::tuple<NodeState, unsigned, unsigned, Version> reported_{};
 
   LinkView view_;
-  std::string trouble_logged_;
-  Instant next_trouble_log_;
-  std::optional<Code> last_refusal_;
   uint64_t bases_refused_ = 0;
   Point abandoned_;  // the last base counted for that reason
   mutable std::mutex mutex_;

@@ -3,19 +3,6 @@
 
 namespace tidemark {
 
-// A long pace is chosen to save bytes. But a relay's followers need their pulses.
-Duration Uplink::quiet() const {
-  return (options_.listen.empty() || ration_.spending != Spending::kWithin) &&
-                 ration_.pace > 10 * context_.tuning.report_interval
-             ? std::min(ration_.pace / 4, kLongestQuiet)
-             : Duration();
-}
-
-void Uplink::ping() {
-  proof_wanted_ = false;
-  call_->send(Ping{freshness_.stamp(moment())});
-}
-
 void Uplink::handle(const Ping& echo) {
   const Duration taken = context_.now().time_since_epoch() - from_millis(echo.stamp);
   call_->round_trip = std::clamp(taken, Duration::zero(), call_->round_trip);
@@ -29,6 +16,12 @@ void Uplink::handle(const Proof& proof) {
     meter_.hear_date(proof.heartbeat.unix_ms);
     source_.prove(proof.heartbeat, *asked, from_millis(proof.waited_ms));
   }
+  share_view();
+}
+
+void Uplink::handle(const Dating& dating) {
+  check_signature(dating.heartbeat);
+  freshness_.take_earlier(dating.heartbeat, moment());
   share_view();
 }
 

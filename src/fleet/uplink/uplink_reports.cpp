@@ -12,7 +12,7 @@ LinkView Uplink::view() const {
 void Uplink::share_view() {
   view_.current_at = freshness_.current_at();
   view_.committed_at = freshness_.committed_at();
-  view_.pace = options_.limits.pace + std::min(quiet(), options_.limits.pace);
+  view_.pace = options_.limits.pace + std::min(chatter_.quiet(), options_.limits.pace);
   view_.ration = ration_;
   view_.month_bytes = meter_.bytes();
   view_.monthly_budget = options_.limits.monthly_bytes;
@@ -94,7 +94,7 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
           .children = source_.load(),
           .bodies = source_.bodies(),
           .round_trip_ms = call_ ? to_millis(call_->round_trip) : 0,
-          .quiet_ms = to_millis(quiet()),
+          .quiet_ms = to_millis(chatter_.quiet()),
           .run = run_,
           .anchored = finder_.anchored(),
           .feeds_slices = gets_slices_signed()};
@@ -113,30 +113,35 @@ void Uplink::take_new_id() {
   });
 }
 
+Message Uplink::encode_ack(Ack ack) const {
+  ack.round_trip_ms = to_millis(call_->round_trip);
+  return encode_frame(ack);
+}
+
 void Uplink::report(const NodeStatus& status) {
   const Instant now = context_.now();
   if (date_) date_->made_ms = to_millis(now.time_since_epoch());
-  Report report{source_.roster().take_changes(), date_};
-  const std::tuple summary(status.state, source_.load(), source_.bodies(),
-                           quiet() > Duration() || above_.hurry != 0 ? view_.held : 0);
-  const bool settled = status.state == NodeState::kInStep && view_.transfer.kind == TransferKind::kNone &&
-                       !follower_.challenge();
-  const Duration interval = std::max(context_.tuning.report_interval, settled ? quiet() : Duration());
-  const bool due = now - last_report_ >= interval - context_.tuning.tick / 2;
-  if (std::exchange(reported_, summary) != summary || due) report.followers.push_back(describe(status));
-  if (!report.followers.empty()) call_->send(report);
-  if (due || proof_wanted_) ping();
-  if (!due) return;
+  const Duration quiet = chatter_.quiet();
+  const bool challenges = follower_.challenge().has_value();
+  const Chatter::Due due =
+      chatter_.take_due({status.state, source_.load(), source_.bodies(),
+                         quiet > Duration() || above_.hurry != 0 ? view_.held : 0, quiet},
+                        view_.last_contact, challenges || !above_.heartbeat);
+  Report report{.date = date_};
+  if (due.report || quiet == Duration::zero()) report.followers = source_.roster().take_changes();
+  if (due.report) report.followers.push_back(describe(status));
+  std::vector<Message> frames;
+  if (!report.followers.empty()) frames.push_back(encode_frame(report));
+  if (due.ping) frames.push_back(encode_frame(ping()));
+  if (!frames.empty() && !is_stalled(*call_->link)) {
+    if (receiver_.owed_bytes() > 0) frames.push_back(encode_ack(receiver_.take_acknowledgement()));
+    call_->link->send_together(std::move(frames));
+  }
+  if (!due.question) return;
 
-  last_report_ = now;
-  // A relay may have had no primary to pass its base to, or another one than now.
-  const Point held = follower_.progress().held;
-  const bool beyond_primary = above_.heartbeat && (above_.heartbeat->newest.epoch != held.epoch ||
-                                                   above_.heartbeat->newest.version < held.version);
   // The evidence is in the witness, which can be busy with the disk.
-  if (status.state == NodeState::kInStep && !follower_.challenge() && !beyond_primary && !jump_ahead())
-    return;
-  if (const Question question = own_question(beyond_primary);
+  if (status.state == NodeState::kInStep && !challenges && !beyond_primary_ && !jump_ahead()) return;
+  if (const Question question = own_question(beyond_primary_);
       question.challenge || !question.evidence.empty())
     call_->send(question);
 }
@@ -159,7 +164,8 @@ void Uplink::pulse_down(const std::optional<Heartbeat>& heartbeat) {
   pulse.heartbeat = heartbeat;
   pulse.signs_slices = gets_slices_signed();
   // A relay without a source has no ancestors, so any node outside its subtree may become its follower.
-  if (!call_) pulse.path.clear();
+  const Duration silence = last_pulse_down_ - view_.last_contact - chatter_.allowed_silence();
+  if (!call_ || silence > context_.tuning.drop_limit) pulse.path.clear();
   pulse.path.push_back(context_.id);
   pulse.follow_state = state == NodeState::kInStep ? FollowState::kInStep
                        : fed && advancing          ? FollowState::kCatchingUp

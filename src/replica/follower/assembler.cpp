@@ -16,11 +16,6 @@ constexpr uint64_t kLoneStepMemory = uint64_t{32} << 20;
 constexpr size_t kFirstLookPages = 1024;
 constexpr unsigned kMostLookGrowths = 8;
 
-bool same_body(const Offer& a, const Offer& b) {
-  return a.target.header == b.target.header && a.base == b.base && a.body_id == b.body_id &&
-         a.builds_on_partial == b.builds_on_partial;
-}
-
 }  // namespace
 
 Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const ReplicaOptions& options,
@@ -64,7 +59,7 @@ Outcome Assembler::take(const OfferPtr& offer, uint64_t index, ArrivedChunk chun
   return guarded([&]() -> Outcome {
     if (index == 0) {
       if (auto refusal = begin(offer)) return *refusal;
-    } else if (!body_ || body_->complete || index != body_->chunks || !same_body(*body_->offer, *offer)) {
+    } else if (!body_ || body_->complete || index != body_->chunks || !body_->offer->same_body(*offer)) {
       return {Verdict::kSkipped, "the chunk is not the next of the body that is being received"};
     }
     const ChunkInfo info = describe_chunk(chunk.raw);
@@ -119,7 +114,7 @@ size_t Assembler::compose(std::span<const PackedStep> steps) {
 
 Outcome Assembler::pause() {
   return guarded([&] {
-    if (!body_ || body_->complete || build_in_memory(*body_, 0)) return Outcome();
+    if (!body_ || body_->complete || build_in_memory(*body_)) return Outcome();
     body_->pausing = true;
     stage(*body_);
     if (staging()) body_->staged->save();
@@ -276,10 +271,9 @@ bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool
 Outcome Assembler::advance(Body& body) {
   const bool small =
       !building() && !body.must_stage && fits_the_log(body.bytes, body.pages, store_.room_bytes(), true);
-  if (!small && build_in_memory(body, options_.tuning.save_bytes - 1))
-    return {body_ ? Verdict::kTaken : Verdict::kApplied};
+  if (!small && build_in_memory(body)) return {body_ ? Verdict::kTaken : Verdict::kApplied};
   if (!small) stage(body);
-  if (!body.complete) return {Verdict::kTaken};
+  if (!body.complete) return {.saved = body.staged && body.staged->saved()};
 
   const OfferPtr offer = body.offer;
   const uint64_t restore_id = restore_ids_(offer->target);
@@ -337,7 +331,8 @@ void Assembler::save_if_abandoned(const Draft& draft, const Ref& root, const Pos
   saved_abandoned_();
 }
 
-void Assembler::stage(Body& body) try {
+void Assembler::stage(Body& body) {
+  const bool was_in_memory = body.in_memory != nullptr;
   leave_memory(body);
   if (!body.staged && body.waiting.empty()) return;
   if (!body.staged) body.staged = std::make_unique<StagedBody>(store_, *body.offer);
@@ -346,15 +341,10 @@ void Assembler::stage(Body& body) try {
     body.staged->apply(raw.empty() ? Bytes(unpack(packed)) : raw, threads_);
   }
   body.bytes = body.pages = 0;
-  body.staged->save(body.complete ? UINT64_MAX : body.has_file ? 0 : options_.tuning.save_bytes - 1);
-  remove_file(body);
-} catch (const Error&) {
-  remove_file(body);  // its room may be what is lacking
-  throw;
+  body.staged->save(body.complete ? UINT64_MAX : was_in_memory ? 0 : options_.tuning.save_bytes - 1);
 }
 
 void Assembler::drop_body() {
-  if (body_) remove_file(*body_);
   body_.reset();
   if (!store_.has_staging()) return;
   try {

@@ -1,6 +1,6 @@
 // Turns offers and their chunks into the store's tip, or refuses them and leaves no trace.
-// A small body becomes a step in the log, which the caller syncs. A large one is staged in the data file, or
-// built in memory if it fits, and can be resumed after a crash. One thread at a time uses an assembler.
+// A small body becomes a step in the log, which the caller syncs. A large one is staged in the data file,
+// where it outlasts a crash, or built in memory if it fits. One thread at a time uses an assembler.
 #pragma once
 
 #include <deque>
@@ -69,7 +69,6 @@ class Assembler {
     bool complete = false;
     bool pausing = false;     // pause() has failed, so retry() repeats that
     bool must_stage = false;  // and the waiting chunks may be packed only
-    bool has_file = false;    // of received chunks
     std::unique_ptr<BodyInMemory> in_memory;
     std::unique_ptr<StagedBody> staged;
   };
@@ -81,9 +80,8 @@ class Assembler {
   Outcome advance(Body& body);
   [[nodiscard]] bool fits_in_memory(const Body& body) const;
   // False if the body has to be staged instead, which also tells what was wrong.
-  bool build_in_memory(Body& body, uint64_t unsaved_bytes);
+  bool build_in_memory(Body& body);
   static void leave_memory(Body& body);
-  void remove_file(Body& body);
   [[nodiscard]] std::string step_for(const Position& target, const LoggedChunks& bodies,
                                      uint64_t restore_id) const;
   void log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id);

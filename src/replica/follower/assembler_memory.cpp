@@ -3,6 +3,8 @@
 
 #include "replica/follower/assembler.h"
 #include "replica/stored_history.h"
+#include "store/directory.h"
+#include "transfer/body_file.h"
 
 namespace tidemark {
 namespace {
@@ -10,16 +12,35 @@ namespace {
 // A body in memory also keeps its packed chunks, outside the cache, and a restart rebuilds from them.
 constexpr uint64_t kCacheBytesPerPackedByte = 32;
 
+struct ReceivedChunks {
+  Offer offer;
+  std::vector<std::string> packed;
+};
+
+// Releases up to 0.3.0 kept such a delta's chunks in a file of their own.
+std::optional<ReceivedChunks> take_received_chunks(Disk& disk, const Path& directory) {
+  std::optional<ReceivedChunks> received;
+  try {
+    if (!disk.exists(directory / kReceivedFile)) return std::nullopt;
+    const auto file = disk.open(directory / kReceivedFile, Open::kRead);
+    disk.remove(directory / kReceivedFile);
+    BodyFileReader reader(source_from(*file), BodyFileKind::kDelta);
+    ByteReader header(reader.header());
+    received.emplace(Offer::decode(header));
+    while (auto chunk = reader.next()) received->packed.push_back(std::move(*chunk));
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it has no end mark, so reading always ends here
+  }
+  return received;
+}
+
 }  // namespace
 
 // They are staged when the follower next asks for data, so that its start is not held up.
 void Assembler::resume_received() {
-  auto received = read_received_chunks(disk_, options_.directory);
-  if (!received) return;
-  if (body_ || received->packed.empty() || refusal_of(received->offer))
-    return remove_received_chunks(disk_, options_.directory);
+  auto received = take_received_chunks(disk_, options_.directory);
+  if (!received || body_ || received->packed.empty() || refusal_of(received->offer)) return;
   body_ = std::make_unique<Body>(std::make_shared<const Offer>(received->offer), received->packed.size());
-  body_->must_stage = body_->has_file = true;
+  body_->must_stage = true;
   for (std::string& packed : received->packed) body_->waiting.push_back({.packed = std::move(packed)});
 }
 
@@ -40,24 +61,18 @@ bool Assembler::fits_in_memory(const Body& body) const {
              store_.room_bytes();
 }
 
-bool Assembler::build_in_memory(Body& body, uint64_t unsaved_bytes) try {
+bool Assembler::build_in_memory(Body& body) try {
   if (!fits_in_memory(body)) return false;
   const OfferPtr offer = body.offer;
-  body.has_file = true;
-  if (!body.in_memory)
-    body.in_memory = std::make_unique<BodyInMemory>(disk_, options_.directory, store_, *offer);
+  if (!body.in_memory) body.in_memory = std::make_unique<BodyInMemory>(store_, *offer);
   for (; !body.waiting.empty(); body.waiting.pop_front())
     body.in_memory->apply(body.waiting.front().raw, body.waiting.front().packed);
-  if (!body.complete) {
-    body.in_memory->save(unsaved_bytes);
-    return true;
-  }
+  if (!body.complete) return true;
 
   const uint64_t restore_id = restore_ids_(offer->target);
   body.in_memory->finish(
       [&](const LoggedChunks& chunks) { return step_for(offer->target, chunks, restore_id); },
       label_for(key_, offer->target, restore_id));
-  remove_file(body);
   reach(*offer, restore_id);
   return true;
 } catch (const Error&) {
@@ -65,15 +80,11 @@ bool Assembler::build_in_memory(Body& body, uint64_t unsaved_bytes) try {
 }
 
 void Assembler::leave_memory(Body& body) {
-  body.must_stage = body.must_stage || body.has_file;
   const auto built = std::move(body.in_memory);
   if (!built) return;
+  body.must_stage = true;
   for (std::string& packed : built->take_chunks() | std::views::reverse)
     body.waiting.push_front({.packed = std::move(packed)});
-}
-
-void Assembler::remove_file(Body& body) {
-  if (std::exchange(body.has_file, false)) remove_received_chunks(disk_, options_.directory);
 }
 
 }  // namespace tidemark

@@ -1,35 +1,22 @@
 // A delta that is rebuilt in memory as it arrives, and ends as one step in the log. Its pages are compressed
-// by a later checkpoint, once the version is shown. Until its end, a file of its chunks outlasts a crash.
+// by a later checkpoint, once the version is shown. Until its end, none of it is durable here.
 #pragma once
 
 #include "replica/logged_step.h"
 #include "replica/offer.h"
-#include "transfer/body_file.h"
 #include "transfer/rebuilder.h"
 
 namespace tidemark {
 
-struct ReceivedChunks {
-  Offer offer;
-  std::vector<std::string> packed;
-};
-
-// As much as is sound of what a BodyInMemory left in that directory.
-std::optional<ReceivedChunks> read_received_chunks(Disk& disk, const Path& directory);
-// A file that stays does no harm, since it is checked like any body.
-void remove_received_chunks(Disk& disk, const Path& directory);
-
 // After any error it is good only for take_chunks().
 class BodyInMemory {
  public:
-  BodyInMemory(Disk& disk, const Path& directory, Store& store, const Offer& offer);
+  BodyInMemory(Store& store, const Offer& offer);
   BodyInMemory(const BodyInMemory&) = delete;
   ~BodyInMemory() { store_.discard_step(); }
 
   // Takes `packed` unless it throws, as Rebuilder::apply does.
   void apply(Bytes raw, std::string& packed);
-  // Makes the chunks durable, if there are more than this many unpacked bytes to lose.
-  void save(uint64_t unsaved_bytes = 0);
   // Logs the step, and moves the tip to it. Throws kCorrupt if the root is not the signed one.
   void finish(const std::function<std::string(const LoggedChunks&)>& encode, const Label& label);
   std::vector<std::string> take_chunks() { return std::move(chunks_); }
@@ -43,13 +30,10 @@ class BodyInMemory {
  private:
   Store& store_;
   const SignedHeader target_;
-  const std::unique_ptr<File> file_;
-  BodyFileWriter writer_;
   Rebuilder rebuilder_;
   std::vector<std::string> chunks_;
   uint64_t packed_bytes_ = 0;
   uint64_t pages_ = 0;
-  uint64_t unsaved_bytes_ = 0;
 };
 
 }  // namespace tidemark

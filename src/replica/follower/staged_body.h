@@ -33,6 +33,7 @@ class StagedBody {
   [[nodiscard]] const Offer& offer() const { return offer_; }
   [[nodiscard]] uint64_t chunks() const { return rebuilder_.chunks(); }
   [[nodiscard]] const Draft& draft() const { return staging_; }
+  [[nodiscard]] bool saved() const { return unsaved_bytes_ == 0; }
   [[nodiscard]] bool done() const { return rebuilder_.done(); }
   [[nodiscard]] Ref root() const { return rebuilder_.root(); }
   [[nodiscard]] uint64_t pages() const;

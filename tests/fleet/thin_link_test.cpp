@@ -1,0 +1,179 @@
+// Links that are thin, metered, or often cut.
+#include "fleet/fleet_rig.h"
+#include "fleet/uplink/ration.h"
+#include "replica/node_files.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+constexpr Duration kDay = 24h;
+
+class ThinLink : public Fleet {
+ protected:
+  uint64_t bytes_of(const Host& host) { return received(host) + network.wire_bytes(host.name).sent; }
+  static bool has_inbox(Host& host) { return host.disk.exists(host.options.directory / kInboxFile); }
+  void use_chunks_of(size_t bytes) {
+    stop(first);
+    first.options.fleet.chunk_bytes = bytes;
+    start_primary(first);
+  }
+  // Returns the bytes that it takes to get in step, if every contact ends so after 40 kB.
+  uint64_t catch_up(Host& ship, const std::function<void()>& end_contact) {
+    network.set_conditions(ship.name, {.bytes_per_second = 1000, .delay = 10ms});
+    const uint64_t before = received(ship);
+    start(ship);
+    for (int contacts = 0; contacts < 20 && ship.version() != first.version(); ++contacts) {
+      const uint64_t limit = received(ship) + 40'000;
+      EXPECT_TRUE(within(2min, [&] { return received(ship) > limit || ship.version() == first.version(); }));
+      if (ship.version() != first.version()) end_contact();
+    }
+    EXPECT_EQ(ship.version(), first.version());
+    const uint64_t bytes = received(ship) - before;
+    network.set_conditions(ship.name, {});
+    expect_all_exact();
+    EXPECT_TRUE(within(1s, [&] { return !has_inbox(ship); }));
+    return bytes;
+  }
+  Host& add_ship(Duration pace) {
+    add("ship").options.pace = pace;
+    return hosts.back();
+  }
+};
+
+TEST_F(ThinLink, ContactsShorterThanAChunkAddUp) {
+  use_chunks_of(1 << 20);
+  load(2000);
+  Host& ship = add_ship(1min);
+  EXPECT_LT(catch_up(ship, [&] { network.cut(ship.name); }), 1.2 * 200'000);
+}
+
+TEST_F(ThinLink, PartOfAChunkOutlastsAPowerLoss) {
+  use_chunks_of(1 << 20);
+  load(2000);
+  Host& ship = add_ship(1min);
+  EXPECT_LT(catch_up(ship, [&] { lose_power(ship), start(ship); }), 1.3 * 200'000);
+}
+
+TEST_F(ThinLink, ADeltaInMemoryOutlastsStopsAndPowerLosses) {
+  load(2000);
+  Host& ship = add_ship(1min);
+  ship.options.replica.deltas_in_memory = true;
+  ship.options.replica.step_bytes = 4096;
+  ship.options.store.cache_bytes = 16 << 20;
+  stop(join(ship));
+  run_for(1min);
+  load(2000);
+  bool gently = false;
+  const auto restart = [&] {
+    (gently = !gently) ? stop_gracefully(ship) : lose_power(ship);
+    start(ship);
+  };
+  EXPECT_LT(catch_up(ship, restart), 1.3 * 200'000);
+}
+
+TEST_F(ThinLink, ADamagedInboxCostsOnlyWhatFollowsTheDamage) {
+  use_chunks_of(1 << 20);
+  load(2000);
+  Host& ship = add_ship(1min);
+  const auto damage = [&] {
+    stop_gracefully(ship);
+    const auto file = ship.disk.open(ship.options.directory / kInboxFile, Open::kExisting);
+    file->write(file->size() - 100, "rot");
+    start(ship);
+  };
+  EXPECT_LT(catch_up(ship, damage), 1.3 * 200'000);
+  EXPECT_EQ(ship.status().transfers_refused, 0);
+}
+
+TEST_F(ThinLink, AStallOf70SecondsEndsNoLink) {
+  Host& ship = join(add("ship"));
+  unsigned hellos = 0;
+  tamper<Hello>([&](const auto& /*from*/, const auto& /*to*/, Hello& /*hello*/) { ++hellos; });
+  network.isolate("ship");
+  run_for(70s);
+  network.rejoin("ship");
+  write();
+  EXPECT_TRUE(in_step(ship));
+  EXPECT_EQ(hellos, 0);
+}
+
+TEST_F(ThinLink, APacedFollowersLagIsNeitherUnderstatedNorMuchOverItsPace) {
+  load(2000);
+  Host& ship = join(add_ship(10s));
+  run_for(1s);
+  std::map<Version, Instant> committed;
+  for (int tick = 0; tick < 300; ++tick) {
+    const Version version = write();
+    committed[version] = first.clock.now();
+    run_for(200ms);
+    if (tick < 100) continue;
+    const NodeStatus status = ship.status();
+    ASSERT_EQ(status.state, NodeState::kInStep);
+    ASSERT_LT(status.lag_ms, 11'000);
+    if (const auto missed = committed.upper_bound(status.label.version); missed != committed.end()) {
+      ASSERT_GE(status.lag_ms, (first.clock.now() - missed->second) / 1ms);
+    }
+  }
+}
+
+TEST_F(ThinLink, AShipLeavesARelayWithoutPowerWithinAPace) {
+  Host& relay = join(add_relay("relay"));
+  Host& ship = add_ship(10s);
+  ship.options.primaries = {relay.address(), first.address()};
+  join(ship);
+  run_for(21s);
+  ASSERT_EQ(ship.status().source, relay.address());
+  lose_power(relay);
+  EXPECT_TRUE(within(8s, [&] { return ship.status().source == first.address(); }));
+}
+
+TEST_F(ThinLink, NoSingleClockBeginsAMonth) {
+  load(2000);
+  Host& ship = add("ship");
+  ship.options.monthly_bytes = 1'000'000'000;
+  join(ship);
+  run_for(1s);
+  const uint64_t used = ship.status().month_bytes;
+  ASSERT_GT(used, 200'000);
+  for (Host* host : {&ship, &first}) {
+    for (const Duration error : {400 * kDay, -400 * kDay, Duration()}) {
+      lose_power(ship);
+      host->clock.wall_error = error;
+      start(ship);
+      run_for(3s);
+      EXPECT_GT(ship.status().month_bytes, used);
+    }
+  }
+  ship.clock.wall_error = first.clock.wall_error = 32 * kDay;
+  run_for(3s);
+  EXPECT_LT(ship.status().month_bytes, 10'000);
+}
+
+TEST_F(ThinLink, ABudgetStopsATransferAndMoreLetsItGoOn) {
+  load(6000);
+  Host& ship = add("ship");
+  ship.options.monthly_bytes = 400'000;
+  start(ship);
+  run_for(1h);
+  EXPECT_EQ(ship.version(), 0);
+  EXPECT_GT(bytes_of(ship), 350'000);
+  EXPECT_LE(bytes_of(ship), 400'000);
+  ship.node->set_limits({});
+  EXPECT_TRUE(in_step(ship));
+  EXPECT_LT(bytes_of(ship), 800'000);
+}
+
+TEST(Ration, ThePaceSettlesWhereTheBudgetLastsTheMonth) {
+  const LinkLimits limits{.pace = 1s, .monthly_bytes = 3'000'000'000};
+  double used = 0;
+  for (Duration left = 31 * kDay; left > 1h; left -= 1min) {
+    const Ration ration = ration_of(limits, static_cast<uint64_t>(used), left);
+    ASSERT_TRUE(ration.takes_data());
+    ASSERT_LT(ration.pace, 5min);
+    used += 60 * (700 + 4000 / std::sqrt(static_cast<double>(ration.pace / 1s)));
+  }
+  EXPECT_GT(used, 2.9e9);
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
