@@ -14,6 +14,7 @@ void Uplink::share_view() {
   view_.committed_at = freshness_.committed_at();
   view_.pace = options_.limits.pace + std::min(chatter_.quiet(), options_.limits.pace);
   view_.ration = ration_;
+  view_.month = meter_.month();
   view_.month_bytes = meter_.bytes();
   view_.monthly_budget = options_.limits.monthly_bytes;
   view_.transfer = receiver_.transfer();
@@ -86,6 +87,7 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
                   .bytes_received = bytes.received,
                   .bytes_sent = bytes.sent,
                   .transfer = view_.transfer,
+                  .pace_ms = status.pace_ms,
                   .release = std::string(release_name()),
                   .free_disk_bytes = status.free_disk_bytes,
                   .month_bytes = meter_.bytes()},
