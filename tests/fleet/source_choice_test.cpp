@@ -26,7 +26,9 @@ TEST_F(Judging, ASilentSourceIsReplacedAndAtLastDropped) {
   EXPECT_EQ(course(), Course::kStay);
   facts.silence = 2s;
   EXPECT_EQ(course(), Course::kSearch);
-  facts.silence = 21s;
+  facts.silence = 75s;
+  EXPECT_EQ(course(), Course::kSearch);
+  facts.silence = 91s;
   EXPECT_EQ(course(), Course::kDrop);
 }
 

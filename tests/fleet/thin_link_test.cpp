@@ -165,9 +165,11 @@ TEST_F(ThinLink, ABudgetStopsATransferAndMoreLetsItGoOn) {
 
 TEST(Ration, ThePaceSettlesWhereTheBudgetLastsTheMonth) {
   const LinkLimits limits{.pace = 1s, .monthly_bytes = 3'000'000'000};
+  Rationer rationer;
   double used = 0;
   for (Duration left = 31 * kDay; left > 1h; left -= 1min) {
-    const Ration ration = ration_of(limits, static_cast<uint64_t>(used), left);
+    const Ration ration =
+        rationer.decide(limits, static_cast<uint64_t>(used), left, Instant(32 * kDay - left));
     ASSERT_TRUE(ration.takes_data());
     ASSERT_LT(ration.pace, 5min);
     used += 60 * (700 + 4000 / std::sqrt(static_cast<double>(ration.pace / 1s)));

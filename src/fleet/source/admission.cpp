@@ -121,7 +121,7 @@ void Source::admit(Child& child, Hello& hello) {
   child.awaits_a_relay = context_.id == 0 && clips_for(child) && hello.approach < Approach::kInsisting;
   if (child.slice() == kWholeDatabase && context_.replica.options().slice == kWholeDatabase)
     child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.follower.row.id);
-  ++counts_.followers;
+  count_followers();
   sealed();
   handle(child, hello.ask);
 }

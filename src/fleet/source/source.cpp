@@ -259,9 +259,18 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
     if (const auto absent = back ? std::nullopt : roster_.mark_absent(id)) upstream_.take(*absent);
     child.feed.reset();
     child.copies.reset();
-    --counts_.followers;
+    count_followers();
   }
   context_.loop.post([this, serial = child.serial] { children_.erase(serial); });
+}
+
+// A link that has long been silent is kept in case it is only stalled, but its follower is likely elsewhere.
+void Source::count_followers() {
+  counts_.followers = std::ranges::count_if(children_, [&](const auto& each) {
+    const Child& child = each.second;
+    return child.feed &&
+           context_.now() - child.heard <= context_.tuning.drop_limit + from_millis(child.follower.quiet_ms);
+  });
 }
 
 void Source::refuse_revoked() {
@@ -412,6 +421,7 @@ void Source::tick() {
     if (child.feed) spdlog::info("follower {} has gone silent", printable(child.follower.row.name));
     close(child);
   }
+  count_followers();
   std::erase_if(routes_,
                 [&](const auto& route) { return now - route.second.asked > context_.tuning.drop_limit; });
   std::erase_if(paced_, [](const auto& chain) {

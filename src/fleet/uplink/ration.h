@@ -25,6 +25,17 @@ struct Ration {
   [[nodiscard]] std::string reason() const;
 };
 
-Ration ration_of(const LinkLimits& limits, uint64_t month_bytes, Duration month_left);
+// While spending is ahead of the month, the pace doubles until the follower takes no more than it can afford
+// for the rest of it. It halves again when that leaves room.
+class Rationer {
+ public:
+  // Call it often.
+  Ration decide(const LinkLimits& limits, uint64_t month_bytes, Duration month_left, Instant now);
+
+ private:
+  Duration pace_{};
+  Instant since_;            // that pace has been tried...
+  uint64_t bytes_then_ = 0;  // ...from this count
+};
 
 }  // namespace tidemark

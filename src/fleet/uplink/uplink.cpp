@@ -73,8 +73,12 @@ void Uplink::finish(Task done) {
   const auto once = [task = std::make_shared<Task>(std::move(done))] {
     if (*task) std::exchange(*task, nullptr)();
   };
-  finishing_ = true;
-  receiver_.when_durable(once);
+  // The link hands over what it holds a few frames at a time.
+  const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;
+  context_.loop.post_after(in_transfer ? context_.tuning.tick : Duration(), [this, once] {
+    finishing_ = true;
+    receiver_.when_durable(once);
+  });
   context_.loop.post_after(context_.tuning.finish_limit, once);
 }
 

@@ -126,6 +126,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   UplinkOptions options_;
   const uint64_t run_;
   MonthMeter meter_{context_};
+  Rationer rationer_;
   Ration ration_;
   NewLimits told_;  // to the source
   RevocationFile revocations_;

@@ -21,8 +21,8 @@ void Uplink::set_limits(const LinkLimits& limits) {
 
 void Uplink::review_ration() {
   meter_.tick(options_.limits.monthly_bytes);
-  const Ration before =
-      std::exchange(ration_, ration_of(options_.limits, meter_.bytes(), meter_.time_left()));
+  const Ration before = std::exchange(
+      ration_, rationer_.decide(options_.limits, meter_.bytes(), meter_.time_left(), context_.now()));
   if (ration_.pace != before.pace || !ration_.takes_data()) watch_.excuse();
   if (ration_.takes_data() != before.takes_data()) {
     receiver_.abstain(!ration_.takes_data());
