@@ -101,6 +101,14 @@ def test_the_convoy_says_what_limited_its_slowest_ship(lab):
     assert int(figures["steady.depth"]) >= 2 and "limited by" in output
 
 
+def test_ships_at_sea_hold_their_slices_and_their_bytes_are_counted(lab):
+    fleet = ("--followers=4", "--returning=3", "--pace=1s", "--link=1/100", "--shifts=3")
+    figures, output = bench(lab, "at-sea", *SMALL, *fleet, "--seconds=3", "--hold=2")
+    assert (figures["snapshots"], figures["wrong"], figures["result"]) == ("0", "0", "ok")
+    assert 0 < float(figures["mean_kbit_s"]) <= float(figures["most_kbit_s"])
+    assert float(figures["return_over_log"]) > 0 and "3 compared with the primary" in output
+
+
 needs_root = pytest.mark.skipif(
     os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="needs root and loop devices"
 )

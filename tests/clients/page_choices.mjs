@@ -22,7 +22,7 @@ export async function checkChoices(page, url) {
 
   await page.locator('#tree i[title^="depot-1:"]').click();
   assert.deepEqual(await names(), ["depot-1"]);
-  await page.getByLabel("Search").fill("depot");
+  await page.getByLabel("Search").fill("depot-");
   assert.equal((await names()).length, 2);
   await page.getByLabel("Search").fill("");
 

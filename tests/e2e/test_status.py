@@ -1,5 +1,6 @@
 """What status says of followers is true, and is marked where it is only a bound."""
 
+import json
 import os
 import time
 
@@ -84,3 +85,63 @@ def test_the_lag_of_connected_followers_counts_only_those(lab):
     wait_until(lambda: row_of(relay, ship)["state"] == "offline")
     wait_until(lambda: counted(relay)[-1] == 0)
     assert set(counted(ship)) == {0}
+
+
+def test_status_of_many_nodes_shows_those_that_answer(lab):
+    north, south = lab.primary(name="north"), lab.primary(name="south")
+    ship = lab.follower(north, name="aurora")
+    wait_until(lambda: [row["state"] for row in north.status()["fleet"]] == ["in_step"])
+    [row] = north.status()["fleet"]
+    assert row["software_version"] == north.status()["software_version"]
+    assert row["free_disk_bytes"] > 0 and row["month_bytes"] > 0
+
+    addresses = (north.address, south.address, ship.address)
+    heading, *lines = lab.run("status", *addresses).stdout.splitlines()
+    assert [line.split()[0:3:2] for line in lines] == [
+        list(pair) for pair in zip(addresses, ("primary", "primary", "follower"))
+    ]
+    assert sorted(lines[0][heading.index("IN STEP") :].split()[:4]) == ["0", "0", "0", "1"]
+
+    south.stop()
+    shown = lab.run("status", *addresses, expect=1)
+    assert "NO ANSWER" in shown.stdout.splitlines()[2] and "aurora" in shown.stdout
+    assert "1 of 3 nodes" in shown.stderr
+    nodes = json.loads(lab.run("status", "--json", *addresses, expect=1).stdout)
+    assert [(node["address"], "error" in node) for node in nodes] == list(
+        zip(addresses, (False, True, False))
+    )
+
+
+def test_a_relay_never_lists_a_follower_that_has_moved_as_absent(lab):
+    primary = lab.primary("--max-children", 1)
+    relay = lab.follower(primary, name="relay", relay=True)
+    relay.wait_state("in_step")
+    wait_until(lambda: row_of(primary, relay).get("state") == "in_step")
+    ship = lab.follower(primary, name="ship")
+    wait_until(lambda: row_of(relay, ship))
+    primary.stop()
+    primary.options = []
+    primary.start()
+
+    def has_left():
+        row = row_of(relay, ship)
+        assert row.get("state") != "absent"
+        return not row
+
+    wait_until(has_left)
+    wait_until(lambda: row_of(primary, ship).get("depth") == 1)
+
+
+def test_the_chart_leaves_out_the_lag_that_a_pace_allows(lab):
+    primary = lab.primary(http=True)
+    ship = lab.follower(primary, "--pace", "10s")
+    ship.wait_state("in_step")
+    skipped = len(fetch(primary, "/v1/lag").json) + 1
+
+    def samples():
+        primary.put({"a": os.urandom(8)})
+        later = fetch(primary, "/v1/lag").json[skipped:]
+        return later if len(later) >= 3 else None
+
+    lags = sorted(sample["worst_ms"] for sample in wait_until(samples) if sample["followers"] == 1)
+    assert row_of(primary, ship)["pace_ms"] == 10_000 and lags[0] == 0
