@@ -71,8 +71,9 @@ void add_local(App& app, Local& local) {
 }
 
 void add_access(App& app, Remote& remote) {
-  add_path(app, "--password-file,--read-password-file", "FILE", remote.password_file,
-           "Holds the node's password");
+  Option* password = add_path(app, "--password-file,--read-password-file", "FILE", remote.password_file,
+                              "Holds the node's password, or the user's");
+  add_text(app, "--user", "NAME", remote.user, "A user of the node")->needs(password);
   app.add_flag("--tls", remote.tls, "Use TLS, trusting the system's authorities");
   add_path(app, "--tls-ca,--tls-cert", "FILE", remote.tls_ca,
            "Use TLS, trusting this authority or certificate");
@@ -110,6 +111,8 @@ void add_serving(App& app, Serving& serving, NodeOptions& node) {
   add_path(app, "--password-file", "FILE", serving.password_file, "Holds the password for everything");
   add_path(app, "--read-password-file", "FILE", serving.read_password_file,
            "Holds a password for reads only");
+  add_path(app, "--users-file", "FILE", serving.users_file, "Named users, each with its keys and rights");
+  app.add_flag("--plain-reads", server.plain_reads, "Serve GET and its kin as a follower or a standby");
   add_time(app, "--password-grace", server.password_grace, "How long an old password lasts after SIGHUP");
   add_path(app, "--tls-cert", "FILE", server.tls_cert, "A PEM certificate: clients must then use TLS");
   add_path(app, "--tls-key", "FILE", server.tls_key, "The certificate's key");

@@ -24,6 +24,7 @@ struct Local {
 // How to reach a running node.
 struct Remote {
   std::string address;
+  std::string user = "default";
   Path password_file;
   bool tls = false;
   Path tls_ca;
@@ -35,6 +36,7 @@ struct Serving {
   ServerOptions server;
   Path password_file;
   Path read_password_file;
+  Path users_file;
   Proxy proxy;
   Path proxy_password_file;
   std::string congestion_control = "bbr";

@@ -15,7 +15,7 @@ constexpr auto kExitCodeHelp =
     "  2  a bad option, file or directory\n"
     "  3  damaged data\n"
     "  4  no disk space\n"
-    "  5  a missing or wrong password\n"
+    "  5  a missing or wrong password, or a user without the right\n"
     "  6  the node's role or state does not allow it";
 
 constexpr int exit_code(Code code) {

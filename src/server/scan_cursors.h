@@ -2,6 +2,8 @@
 // connection, so the server keeps the keys. journal/scan-cursors.md has the alternatives. Thread-safe.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <string>
@@ -31,11 +33,16 @@ class ScanCursors {
     size_t bytes_ = 0;
   };
 
-  std::mutex mutex_;
-  uint64_t last_;
-  // Apart, so that a fast scan does not push out the cursor of a slow one.
-  Shelf unused_;
-  Shelf used_;
+  struct alignas(64) Shard {
+    std::mutex mutex;
+    // Apart, so that a fast scan does not push out the cursor of a slow one.
+    Shelf unused;
+    Shelf used;
+  };
+  static constexpr size_t kShards = 16;
+
+  std::array<Shard, kShards> shards_;
+  std::atomic<uint64_t> last_;
 };
 
 }  // namespace tidemark::server

@@ -21,6 +21,7 @@ ServerOptions with_passwords(const Serving& serving) {
   ServerOptions options = serving.server;
   options.password = read_password(serving.password_file);
   options.read_password = read_password(serving.read_password_file);
+  if (!serving.users_file.empty()) options.users = read_small_file(serving.users_file);
   return options;
 }
 

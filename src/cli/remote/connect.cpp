@@ -8,7 +8,8 @@ namespace tidemark::cli {
 
 ClientOptions client_options(const Remote& remote) {
   const Duration timeout = remote.timeout == Duration{} ? std::chrono::years(10) : remote.timeout;
-  return {.password = read_password(remote.password_file),
+  return {.user = remote.user,
+          .password = read_password(remote.password_file),
           .tls = remote.tls,
           .tls_ca_file = remote.tls_ca,
           .timeout = std::chrono::ceil<std::chrono::milliseconds>(timeout)};

@@ -34,7 +34,7 @@ bool leads(const std::string& address, uint64_t after_term, ClientOptions option
     for (client.send(words); !client.wait_for_reply(kPause);) check();
     return client.receive();
   };
-  if (!password.empty()) call({"AUTH", password});
+  if (!password.empty()) call({"AUTH", options.user, password});
   auto info = Client::parse_info(call({"INFO"}).text);
   return info["role"] == "primary" && info["state"] != "loading" &&
          std::strtoull(info["term"].c_str(), nullptr, 10) > after_term;
