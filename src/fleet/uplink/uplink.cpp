@@ -25,7 +25,10 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
       revocations_(context),
       source_(context, revocations_, *this),
       receiver_(context, follower,
-                {.acknowledge = [this](const Ack& ack) { call_->link->send(encode_ack(ack)); },
+                {.acknowledge =
+                     [this](const Ack& ack) {
+                       if (!finishing_) call_->link->send(encode_ack(ack));
+                     },
                  .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
                  .body_began = [this](const BodyStart* start) { source_.forward(start); },
                  .piece_arrived = [this](const Piece& piece) { source_.copier().receive(piece); },
@@ -73,12 +76,11 @@ void Uplink::finish(Task done) {
   const auto once = [task = std::make_shared<Task>(std::move(done))] {
     if (*task) std::exchange(*task, nullptr)();
   };
-  // The link hands over what it holds a few frames at a time.
+  // Without acknowledgements little more comes, but the link hands over what it holds a few frames at a time.
+  finishing_ = true;
   const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;
-  context_.loop.post_after(in_transfer ? context_.tuning.tick : Duration(), [this, once] {
-    finishing_ = true;
-    receiver_.when_durable(once);
-  });
+  context_.loop.post_after(in_transfer ? context_.tuning.tick : Duration(),
+                           [this, once] { receiver_.when_durable(once); });
   context_.loop.post_after(context_.tuning.finish_limit, once);
 }
 
@@ -179,7 +181,6 @@ void Uplink::set_divergence(std::string divergence) {
 void Uplink::received(Call& call, Frame& frame, const Message& message) {
   view_.last_contact = context_.now();
   chatter_.hear();
-  if (finishing_) return;
   // Before a dial that has waited out the same stall takes this link's place.
   if (finder_.searching()) finder_.stop();
   finder_.note_frame(call, frame);

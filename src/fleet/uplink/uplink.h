@@ -35,7 +35,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
  public:
   Uplink(const FleetContext& context, Follower& follower, UplinkOptions options);
 
-  // Before a stop: takes no more, and waits a bounded time for what has arrived of a body to be durable.
+  // Before a stop: asks for no more, and waits a bounded time for what has arrived of a body to be durable.
   void finish(Task done);
   void set_limits(const LinkLimits& limits);
 

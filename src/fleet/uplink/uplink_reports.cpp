@@ -136,7 +136,8 @@ void Uplink::report(const NodeStatus& status) {
   if (!report.followers.empty()) frames.push_back(encode_frame(report));
   if (due.ping) frames.push_back(encode_frame(ping()));
   if (!frames.empty() && !is_stalled(*call_->link)) {
-    if (receiver_.owed_bytes() > 0) frames.push_back(encode_ack(receiver_.take_acknowledgement()));
+    if (receiver_.owed_bytes() > 0 && !finishing_)
+      frames.push_back(encode_ack(receiver_.take_acknowledgement()));
     call_->link->send_together(std::move(frames));
   }
   if (!due.question) return;

@@ -1,4 +1,5 @@
 // What nodes read from disk. Each target puts the input in place of one file, and starts an engine there.
+#include "fleet/uplink/inbox_file.h"
 #include "fuzz/targets/specimen.h"
 #include "replica/carried/carried.h"
 #include "replica/node_files.h"
@@ -103,6 +104,24 @@ void resume_from_chunks(Bytes input) {
   if (!want.partial) fail(Code::kCorrupt, "it kept none of the chunks");
 }
 
+Samples inbox_samples() {
+  Copy copy(Specimen::get().staging);
+  const auto follower = copy.open_follower();
+  const Want want = copy.await<Want>([&](auto done) { follower->want(std::move(done)); });
+  InboxFile file(copy.disk, kDataDirectory / kInboxFile, want.partial.value().offer);
+  file.append({.ends_chunk = true, .bytes = "a whole chunk"});
+  file.append({.chunk = 1, .bytes = "part of one"});
+  return {read_file(copy.disk, kDataDirectory / kInboxFile)};
+}
+
+void open_inbox(Bytes input) {
+  Copy copy(Specimen::get().staging);
+  replace_file(copy.disk, kDataDirectory / kInboxFile, input);
+  InboxFile::Found found;
+  InboxFile file(copy.disk, kDataDirectory / kInboxFile, found);
+  for (const auto& [part, extent] : found.chunks) file.read(extent);
+}
+
 auto sample(std::string Specimen::* file) {
   return [=] { return Samples{Specimen::get().*file}; };
 }
@@ -124,6 +143,7 @@ Targets file_targets() {
       {"witness", file_of(&Specimen::follower, ".witness")},
       {"staging", file_of(&Specimen::staging, "/staging")},
       {"chunks", {sample(&Specimen::delta_file), resume_from_chunks}},
+      {"inbox", {inbox_samples, open_inbox}},
       {"backup", {sample(&Specimen::backup), restore_backup}},
       {"ticket", {sample(&Specimen::ticket), answer_ticket}},
       {"delta", {sample(&Specimen::delta_file), apply_delta_file}},
