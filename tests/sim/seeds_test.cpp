@@ -30,6 +30,16 @@ TEST_F(Seeds, Ships) {
   for (uint64_t seed = 0; seed < 8; ++seed) EXPECT_NO_THROW(run_ships_seed(seed)) << "seed " << seed;
 }
 
+TEST_F(Seeds, Slices) {
+  Tally all;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    for (const auto& [event, count] : run_slices_seed(seed)) all[event] += count;
+  }
+  for (const char* event : {"slices checked", "chunks searched for secrets", "ships fed by another"})
+    EXPECT_GT(all[event], 0) << event;
+}
+
 TEST_F(Seeds, ThatOnceFailed) {
   EXPECT_NO_THROW(run_cluster_seed(483077));    // megabytes in 512-byte chunks, under long stalls
   EXPECT_NO_THROW(run_cluster_seed(9057418));   // the same in a load that waits for followers

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/printable.h"
+#include "store/changes.h"
 #include "transfer/fixture.h"
 #include "transfer/held_tree.h"
 #include "transfer/slice_change.h"
@@ -46,6 +47,23 @@ class Holder {
       store->apply_step("step", build);
     }
     expect_slice_of(whole);
+  }
+
+  // Even for ranges that it has gained since.
+  void expect_changes_since(const Snapshot& earlier) {
+    Model model = contents(earlier);
+    std::erase_if(model, [&](const auto& entry) { return !slice_.contains(entry.first); });
+    for (const KeyRange& range : slice_.ranges()) {
+      const Changes changes = list_changes(*store->current(), {earlier.version(), range}, Access::kKeep);
+      for (const auto& [kind, key, value] : changes.list) {
+        if (kind == Change::Kind::kPut) {
+          model[key] = value;
+        } else {
+          model.erase(model.lower_bound(key), value.empty() ? model.end() : model.lower_bound(value));
+        }
+      }
+    }
+    EXPECT_TRUE(model == contents(*store->current()));
   }
 
   // Returns the old ranges.
@@ -159,6 +177,7 @@ TEST(ClippedTree, AChangeOfSliceIsOneBodyWhichResumesTowardLaterVersions) {
     holder.take(drain(Encoder(clipped(whole, after), Floors(0))), whole, true);
     for (int change = 0; change < 6 && !HasFailure(); ++change) {
       SCOPED_TRACE(change);
+      const SnapshotPtr earlier = whole;
       const Version base = whole->version();
       if (history.below(3) != 0) whole = history.advance(1U << history.below(6));
       if (history.below(8) != 0) after = random_slice(history, {whole});
@@ -184,6 +203,7 @@ TEST(ClippedTree, AChangeOfSliceIsOneBodyWhichResumesTowardLaterVersions) {
         holder.store->finish_staging({rebuilder.root(), whole->label()});
         holder.expect_slice_of(whole);
       }
+      holder.expect_changes_since(*earlier);
       if (history.below(2) == 0) continue;
       holder.store->checkpoint();
       holder.store.crash_and_reopen();

@@ -35,7 +35,7 @@ Samples streams() {
 }
 
 // A running node, and a peer with a token that sends it the input's frames, each after its size.
-void converse(Bytes input, bool with_primary) {
+void converse(Bytes input, bool with_primary, const std::optional<Token>& slice_token = {}) {
   using namespace std::chrono_literals;
   const sim::Settings settings;
   const sim::Founding& founding = sim::Founding::of(settings.geometry);
@@ -43,12 +43,14 @@ void converse(Bytes input, bool with_primary) {
   SimNetwork network(world.scheduler, 1);
   sim::Machine machine("node", settings, world.scheduler, network, 1, [](sim::Machine&) {});
   machine.is_primary = with_primary;
+  machine.slice_token = slice_token;
   machine.options.fleet_listen = machine.address();
   machine.options.primaries = {"peer:1"};
   if (with_primary) machine.disk.copy_tree(Specimen::get().primary, "/", "/");
 
   const auto executor = world.scheduler.make_executor("peer", 1);
-  const auto peer = network.attach("peer", with_primary ? founding.follower_token : founding.primary_token);
+  const auto peer = network.attach(
+      "peer", with_primary ? slice_token.value_or(founding.follower_token) : founding.primary_token);
   std::unique_ptr<Link> link;
   const auto listener = peer->listen("peer:1", *executor, [&](auto accepted) { link = std::move(accepted); });
   machine.start();
@@ -160,6 +162,12 @@ Targets fleet_targets() {
        {[] { return Samples{Specimen::get().upward}; }, [](Bytes input) { converse(input, true); }}},
       {"uplink",
        {[] { return Samples{Specimen::get().downward}; }, [](Bytes input) { converse(input, false); }}},
+      {"slice_source",
+       {[] { return Samples{Specimen::get().slice_upward}; },
+        [](Bytes input) { converse(input, true, Specimen::get().slice_token); }}},
+      {"slice_uplink",
+       {[] { return Samples{Specimen::get().slice_downward}; },
+        [](Bytes input) { converse(input, false, Specimen::get().slice_token); }}},
       {"stream", {streams, parse_stream}},
       {"proof",
        {[] { return Samples{Receiver::get().proof}; },

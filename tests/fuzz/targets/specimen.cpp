@@ -10,6 +10,29 @@ namespace {
 
 using namespace std::chrono_literals;
 
+void collect_slices(Specimen& specimen, sim::Cluster& cluster) {
+  const std::vector<std::string>& keys = cluster.history.keys();
+  define_slice(cluster, "voyage", SliceRanges({{keys[3], keys[6]}, {keys[9], keys[11]}}));
+  sim::Machine& ship = add_ship(cluster, "voyage");
+  specimen.slice_token = ship.slice_token;
+  ship.options.source = cluster.follower().address();
+  std::map<char, int> seen;
+  cluster.network.set_tamper([&](const auto& from, const auto& to, const Message& message) {
+    if (from == ship.name) put_sized(specimen.slice_upward, *message);
+    if (to == ship.name && ship.life() == 1) put_sized(specimen.slice_downward, *message);
+    if (++seen[message->front()] <= 2) specimen.frames.push_back(*message);
+    return std::vector{message};
+  });
+  cluster.start(ship);
+  cluster.converge();
+  cluster.stop(ship, sim::Stop::kClean);
+  define_slice(cluster, "voyage", SliceRanges({{keys[4], keys[14]}}));
+  specimen.slice_upward.clear();
+  cluster.start(ship);
+  cluster.run_for(500ms);
+  cluster.network.set_tamper({});
+}
+
 void collect(Specimen& specimen) {
   spdlog::set_level(spdlog::level::off);
   sim::Settings settings{.keys = 150, .followers = 2, .relays = 1};
@@ -51,10 +74,10 @@ void collect(Specimen& specimen) {
   cluster.writer.resume();
   cluster.run_for(100ms);
   cluster.converge();
+  collect_slices(specimen, cluster);
   specimen.primary.copy_tree(cluster.primary().disk, "/", "/");
   write_scrub_note(specimen.primary, sim::kDataDirectory, {.resume_at = "m", .damaged = {"", "t"}});
   specimen.follower.copy_tree(cluster.follower().disk, "/", "/");
-  cluster.network.set_tamper({});
 }
 
 }  // namespace

@@ -14,6 +14,10 @@ struct Specimen {
   // The first frames of a link from an empty follower to the primary and back, each after its size.
   std::string upward;
   std::string downward;
+  // The same for the follower of a slice, as that changes.
+  std::optional<Token> slice_token;
+  std::string slice_upward;
+  std::string slice_downward;
   std::string backup;
   std::string ticket;
   std::string delta_file;

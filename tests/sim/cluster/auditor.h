@@ -40,6 +40,9 @@ class Auditor {
   void forget_floor(const std::string& node) { nodes_[node].at_least = 0; }
 
   [[nodiscard]] Version newest_acknowledged() const { return acknowledged_; }
+  [[nodiscard]] std::optional<StateId> state_at(Version version) const {
+    return states_.contains(version) ? std::optional(states_.at(version)) : std::nullopt;
+  }
   [[nodiscard]] bool has_jumped() const { return branches_.size() > 1; }
   [[nodiscard]] bool may_lack_ids() const { return has_jumped() || log_harmed_; }
   // Of the newest history: whether it is past this commit.

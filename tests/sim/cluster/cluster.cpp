@@ -5,6 +5,7 @@
 #include <set>
 
 #include "replica/offline/offline.h"
+#include "replica/stored_history.h"
 
 namespace tidemark::sim {
 
@@ -33,10 +34,8 @@ Cluster::Cluster(uint64_t seed, Settings chosen)
       history(random.bits(), settings.geometry, settings.keys) {
   scheduler.set_timing(settings.timing);
   for (size_t index = 0; index <= settings.followers; ++index) {
-    Machine& machine = machines.emplace_back(fmt::format("m{}", index), settings, scheduler, network,
-                                             random.bits(), [this](Machine& ran) { ran_.push_back(&ran); });
+    Machine& machine = add_machine();
     if (index <= settings.relays) machine.options.fleet_listen = machine.address();
-    machine.options.primaries = {machines.front().address()};
   }
   set_primary(machines.front());
   primary().is_primary = true;
@@ -44,6 +43,13 @@ Cluster::Cluster(uint64_t seed, Settings chosen)
   for (Machine& machine : machines) start(machine);
   writer.resume();
   if (settings.readers_keep_versions) read_at_random();
+}
+
+Machine& Cluster::add_machine() {
+  Machine& machine = machines.emplace_back(fmt::format("m{}", machines.size()), settings, scheduler, network,
+                                           random.bits(), [this](Machine& ran) { ran_.push_back(&ran); });
+  machine.options.primaries = {machines.front().address()};
+  return machine;
 }
 
 Cluster::~Cluster() {
@@ -83,6 +89,10 @@ void Cluster::notice_crash(Machine& machine) {
           std::chrono::milliseconds(random.skewed(1, 2000)));
 }
 
+std::optional<StateId> Cluster::identify(const Snapshot& snapshot) const {
+  return slice_in(snapshot.label()) ? auditor.state_at(snapshot.version()) : history.identify(snapshot);
+}
+
 void Cluster::observe(Machine& machine) {
   const SnapshotPtr snapshot = view(machine);
   if (!snapshot || !machine.audited) return;
@@ -91,7 +101,7 @@ void Cluster::observe(Machine& machine) {
   const Seen before = std::exchange(seen_[&machine], now);
   if (before == now) return;
   std::optional<StateId> state;
-  excusing(machine, [&] { state = history.identify(*snapshot); });
+  excusing(machine, [&] { state = identify(*snapshot); });
   if (spdlog::should_log(spdlog::level::debug)) {
     note("shown", fmt::format("{} version {} restore {} commit {}", machine.name, label.version,
                               label.restore_id, state.value_or(0)));
@@ -106,6 +116,16 @@ void Cluster::observe(Machine& machine) {
 bool Cluster::audit(Machine& machine, const Snapshot& snapshot, bool whole) {
   ++tally["reads checked"];
   return excusing(machine, [&] {
+    const SlicePtr slice = slice_in(snapshot.label());
+    expect(
+        slice_id_of(slice) == (machine.slice_token ? machine.slice_token->identity().slice : kWholeDatabase),
+        "{} shows other keys than its token is for", machine.name);
+    if (slice) {
+      const auto known = identify(snapshot);
+      ++tally[known ? "slices checked" : "slices of unknown versions"];
+      if (known) history.check_slice(snapshot, *known, slice->ranges());
+      return;
+    }
     const StateId state = history.identify(snapshot);
     auditor.found(snapshot.version(), state);
     whole ? history.check_all(snapshot, state) : history.check_some(snapshot, state);

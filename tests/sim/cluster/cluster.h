@@ -19,6 +19,8 @@ class Cluster {
   void run_for(Duration duration);
   bool run_until(const std::function<bool()>& done, Duration limit = std::chrono::minutes(2));
 
+  // A follower, not started yet.
+  Machine& add_machine();
   // Does nothing if it runs already. If a fault keeps it from opening, it tries again later.
   void start(Machine& machine);
   // It stays down until start().
@@ -81,6 +83,8 @@ class Cluster {
   bool each_gained_since(Furthest& furthest);
   void after_step();
   void notice_crash(Machine& machine);
+  // A slice may lack the key that tells, so it is known only from a whole copy of its version.
+  std::optional<StateId> identify(const Snapshot& snapshot) const;
   void observe(Machine& machine);
   void read_at_random();
 

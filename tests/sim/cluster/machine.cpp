@@ -46,14 +46,15 @@ void Machine::boot() {
   ++life_;
   const Founding& founding = Founding::of(settings_.geometry);
   process_.emplace(scheduler_, [this] { ran_(*this); });
-  attachment_ = network_.attach(name, is_primary ? founding.primary_token : founding.follower_token);
+  const Token& token = slice_token ? *slice_token : founding.follower_token;
+  attachment_ = network_.attach(name, is_primary ? founding.primary_token : token);
   options.directory = kDataDirectory;
   options.state_directory = kStateDirectory;
   if (options.name.empty()) options.name = name;
   options.store = settings_.store;
   options.replica = settings_.replica;
   options.fleet = settings_.fleet;
-  options.token = founding.follower_token.text();
+  options.token = token.text();
 }
 
 void Machine::start() {

@@ -66,6 +66,7 @@ class Machine {
   // With either, it is a member of a group, and has the primary's key.
   Coordinator* coordinator = nullptr;
   std::vector<std::string> members;
+  std::optional<Token> slice_token;  // in place of the usual follower's
   bool trust_disk = false;
   GroupTuning group_tuning;
   FollowerNodeOptions options;  // the directories, sizes and intervals come from the settings

@@ -69,6 +69,7 @@ Tally Nemesis::run() {
   }
   cluster_.run_for(random_.between({}, longest_gap));
   settle();
+  if (leak_check_) settle_slices();
   for (Machine& machine : cluster_.machines) {
     const uint64_t taken = machine.extra_snapshots();
     expect(snapshots_excused_ || cluster_.auditor.has_jumped() || taken == 0,
@@ -169,5 +170,11 @@ void Nemesis::verify(Machine& machine) {
 }
 
 Tally run_cluster_seed(uint64_t seed) { return Nemesis(seed).run(); }
+
+Tally run_slices_seed(uint64_t seed) {
+  Nemesis nemesis(seed);
+  nemesis.launch_ships();
+  return nemesis.run();
+}
 
 }  // namespace tidemark::sim

@@ -3,12 +3,15 @@
 
 #include "sim/cluster/cluster.h"
 #include "sim/cluster/lag_check.h"
+#include "sim/cluster/leak_check.h"
 
 namespace tidemark::sim {
 
 class Nemesis {
  public:
   explicit Nemesis(uint64_t seed);
+  // Adds followers of slices, and changes their slices during the run.
+  void launch_ships();
   Tally run();
 
  private:
@@ -65,6 +68,12 @@ class Nemesis {
   void wipe(Machine& machine);
   void restore_a_backup(Machine& machine);
   void replace_primary(Machine& machine);
+  // Slices.
+  void change_a_slice(Machine& machine);
+  void move_on_board(Machine& machine);
+  void restore_a_ship(Machine& ship);
+  bool define_slice(const std::string& name);
+  void settle_slices();
 
   // Stops the machine and ends the faults of its disk, so that it can be worked on.
   void take_down(Machine& machine);
@@ -86,6 +95,8 @@ class Nemesis {
   SeededRandom& random_ = cluster_.random;
   std::map<const Machine*, Record> records_;
   std::vector<std::string> backups_;
+  std::optional<LeakCheck> leak_check_;
+  std::map<std::string, SliceRanges> slices_;  // as last asked for
   bool calm_ = false;
   bool snapshots_excused_ = false;
 };

@@ -195,7 +195,9 @@ void Nemesis::wipe(Machine& machine) {
 }
 
 void Nemesis::restore_a_backup(Machine& machine) {
-  if (auto backup = take_backup(cluster_, random_.pick(cluster_.machines)))
+  if (machine.slice_token) return restore_a_ship(machine);
+  Machine& source = random_.pick(cluster_.machines);
+  if (auto backup = source.slice_token ? std::nullopt : take_backup(cluster_, source))
     backups_.push_back(std::move(*backup));
   if (backups_.empty()) return;
   cluster_.run_for(draw_span() / 8);
@@ -215,7 +217,7 @@ void Nemesis::restore_a_backup(Machine& machine) {
 
 void Nemesis::replace_primary(Machine& machine) {
   Machine& old = cluster_.primary();
-  if (machine.is_primary || cluster_.version(machine) == 0) return;
+  if (machine.is_primary || machine.slice_token || cluster_.version(machine) == 0) return;
   take_down(old);
   // Time for the followers to notice, as an operator usually leaves them.
   if (random_.chance(0.7)) cluster_.run_for(3 * cluster_.settings.fleet.silence_limit);

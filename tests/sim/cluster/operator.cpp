@@ -167,6 +167,24 @@ bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vect
   return true;
 }
 
+bool define_slice(Cluster& cluster, const std::string& name, const SliceRanges& ranges) {
+  Machine& primary = cluster.primary();
+  if (primary.node() == nullptr) return false;
+  cluster.note("slices defined", name);
+  return await<void>(cluster, primary,
+                     [&](auto done) { primary.node()->define_slice(name, ranges, std::move(done)); })
+      .has_value();
+}
+
+Machine& add_ship(Cluster& cluster, const std::string& slice) {
+  Machine& primary = cluster.primary();
+  const auto token = await<std::string>(
+      cluster, primary, [&](auto done) { primary.node()->issue_slice_token(slice, slice, std::move(done)); });
+  Machine& ship = cluster.add_machine();
+  ship.slice_token = Token::parse(token.value().value());
+  return ship;
+}
+
 void replace_data(Cluster& cluster, Machine& machine, const SimDisk& copy) {
   cluster.note("old disks", machine.name);
   if (machine.is_primary) cluster.auditor.log_harmed();

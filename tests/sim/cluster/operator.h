@@ -21,6 +21,10 @@ bool confirm_tokens(Cluster& cluster);
 // Without `peers`, not even an empty list, nobody is asked and nothing is refused for what others hold.
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers);
 
+bool define_slice(Cluster& cluster, const std::string& name, const SliceRanges& ranges);
+// A new machine with a token for that slice, not started yet.
+Machine& add_ship(Cluster& cluster, const std::string& slice);
+
 // The data directory alone: its witness stays.
 void replace_data(Cluster& cluster, Machine& machine, const SimDisk& copy);
 void wipe_data(Cluster& cluster, Machine& machine);

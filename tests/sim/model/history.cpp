@@ -148,6 +148,10 @@ void History::check_all(const Snapshot& snapshot, StateId id) const {
   check_range(snapshot, id, 0, keys_.size(), Direction::kForward);
 }
 
+void History::check_slice(const Snapshot& snapshot, StateId id, const SliceRanges& slice) const {
+  check_range(snapshot, id, 0, keys_.size(), Direction::kForward, &slice);
+}
+
 void History::check_some(const Snapshot& snapshot, StateId id) {
   for (int i = 0; i < 2; ++i) {
     const size_t key = draw_key();
@@ -161,12 +165,12 @@ void History::check_some(const Snapshot& snapshot, StateId id) {
               random_.chance(0.5) ? Direction::kForward : Direction::kBackward);
 }
 
-void History::check_range(const Snapshot& snapshot, StateId id, size_t low, size_t high,
-                          Direction direction) const {
+void History::check_range(const Snapshot& snapshot, StateId id, size_t low, size_t high, Direction direction,
+                          const SliceRanges* slice) const {
   const std::vector<const std::string*>& values = entries_[id].values;
   std::vector<size_t> wanted;
   for (size_t key = low; key < high; ++key) {
-    if (values[key] != nullptr) wanted.push_back(key);
+    if (values[key] != nullptr && (slice == nullptr || slice->contains(keys_[key]))) wanted.push_back(key);
   }
   if (direction == Direction::kBackward) std::ranges::reverse(wanted);
   size_t matched = 0;

@@ -10,6 +10,7 @@
 #include "store/commit.h"
 #include "store/snapshot.h"
 #include "support/seeded_random.h"
+#include "transfer/slice_ranges.h"
 
 namespace tidemark::sim {
 
@@ -39,12 +40,16 @@ class History {
 
   [[nodiscard]] const Entry& operator[](StateId id) const { return entries_[id]; }
   [[nodiscard]] size_t size() const { return entries_.size(); }
+  // Sorted.
+  [[nodiscard]] const std::vector<std::string>& keys() const { return keys_; }
   // True of a state and itself.
   [[nodiscard]] bool leads_to(StateId earlier, StateId later) const;
 
   // These throw Violation for a wrong answer, and let an Error from the snapshot through.
   [[nodiscard]] StateId identify(const Snapshot& snapshot) const;
   void check_all(const Snapshot& snapshot, StateId id) const;
+  // It must hold no other key either.
+  void check_slice(const Snapshot& snapshot, StateId id, const SliceRanges& slice) const;
   // A few point reads, and a short scan in either direction.
   void check_some(const Snapshot& snapshot, StateId id);
 
@@ -56,7 +61,8 @@ class History {
   void put(Entry& entry, size_t key);
   size_t draw_key();
   std::string draw_value(const std::string* old);
-  void check_range(const Snapshot& snapshot, StateId id, size_t low, size_t high, Direction direction) const;
+  void check_range(const Snapshot& snapshot, StateId id, size_t low, size_t high, Direction direction,
+                   const SliceRanges* slice = nullptr) const;
 
   SeededRandom random_;
   Geometry geometry_;

@@ -1,0 +1,304 @@
+// Followers of slices, on the primary, on relays and behind one another.
+#include "fleet/fleet_rig.h"
+#include "replica/stored_history.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+KeyRange keys(int from, int to) { return {TestStore::key(from), TestStore::key(to)}; }
+
+class Slices : public Fleet {
+ protected:
+  void define(const std::string& name, const std::vector<KeyRange>& ranges) {
+    ranges_[name] = SliceRanges(ranges);
+    ASSERT_TRUE(world.await<bool>([&](auto done) {
+      primary->node->define_slice(name, ranges_[name],
+                                  [done](const auto& result) { done(result.has_value()); });
+    }));
+  }
+
+  Host& add_ship(const std::string& name, const std::string& slice, Duration pace = {}) {
+    Host& ship = add(name);
+    ship.options.pace = pace;
+    ship.options.token = world
+                             .await<std::expected<std::string, Error>>(
+                                 [&](auto done) { primary->node->issue_slice_token(name, slice, done); })
+                             .value();
+    slice_of_[name] = slice;
+    return ship;
+  }
+
+  static Host& tie(Host& host, const Host& source) {
+    host.options.source = source.address();
+    return host;
+  }
+
+  bool has_its_ranges(const Host& ship) {
+    const SlicePtr held = slice_in(ship.status().label);
+    return held && held->ranges() == ranges_[slice_of_[ship.name]];
+  }
+
+  // Ends the churn.
+  void expect_exact(const Host& ship, Duration limit = 30s) {
+    churn(0);
+    run_for(100ms);
+    ASSERT_TRUE(within(limit, [&] { return has_its_ranges(ship); })) << ship.status().state_reason;
+    ASSERT_TRUE(in_step(ship, limit)) << ship.name << ": " << ship.status().state_reason;
+    Model expected = contents(*primary->node->replica().view());
+    std::erase_if(expected,
+                  [&](const auto& entry) { return !ranges_[slice_of_[ship.name]].contains(entry.first); });
+    EXPECT_TRUE(contents(*ship.node->replica().view()) == expected) << ship.name;
+    EXPECT_EQ(ship.status().transfers_refused, 0) << ship.name;
+  }
+
+ private:
+  std::map<std::string, SliceRanges> ranges_;
+  std::map<std::string, std::string> slice_of_;
+};
+
+TEST_F(Slices, ANewOneIsServedAtOnceAndShowsEachCommitSoon) {
+  load(2000);
+  define("a", {keys(100, 200), keys(900, 950)});
+  Host& ship = add_ship("ship", "a");
+  start(ship);
+  EXPECT_TRUE(in_step(ship, 500ms));
+  EXPECT_LT(received(ship), 30'000);
+  for (int i = 0; i < 20; ++i) {
+    const Version version = write(20);
+    ASSERT_TRUE(within(500ms, [&] { return ship.version() == version; }));
+  }
+  expect_exact(ship);
+  EXPECT_EQ(primary->status().bodies_encoded, 1);
+}
+
+TEST_F(Slices, SignaturesGoOnlyToTheRelaysThatNeedThem) {
+  load(2000);
+  define("a", {keys(100, 200)});
+  define("unused", {keys(300, 400)});
+  Host& upper = join(add_relay("upper"));
+  Host& lower = join(tie(add_relay("lower"), upper));
+  join(tie(add_relay("other"), upper));
+  std::set<std::string> reached;
+  tamper<SliceSignatures>([&](const auto&, const std::string& to, const SliceSignatures& frame) {
+    reached.insert(to);
+    EXPECT_EQ(frame.signatures.size(), 1);
+  });
+  churn(5);
+  Host& ship = join(tie(add_ship("ship", "a"), lower));
+  EXPECT_FALSE(within(20s, [&] { return ship.status().lag_ms > 1000; }));
+  expect_exact(ship);
+  EXPECT_EQ(reached, (std::set<std::string>{"upper", "lower"}));
+  EXPECT_EQ(lower.status().bodies_encoded, 1);
+}
+
+TEST_F(Slices, ACrowdSpreadsOverTheRelaysAndEachGetsItsOwn) {
+  load(2000);
+  const std::array relays{&join(add_relay("relay0")), &join(add_relay("relay1"))};
+  std::vector<Host*> ships;
+  for (int i = 0; i < 16; ++i) {
+    const std::string slice = fmt::format("v{}", i / 2);
+    if (i % 2 == 0) define(slice, {keys(0, 10), keys(50 * i, 50 * i + 150)});
+    ships.push_back(&add_ship(fmt::format("ship{}", i), slice, std::array{0s, 1s, 10s}[i % 3]));
+  }
+  churn(5);
+  run_for(2s);
+  for (Host* ship : ships) start(*ship);
+  ASSERT_TRUE(all_in_step(300s));
+  for (const Host* ship : ships) network.isolate(ship->name);
+  run_for(25s);
+  for (const Host* ship : ships) network.rejoin(ship->name);
+  for (const Host* ship : ships) expect_exact(*ship);
+  EXPECT_EQ(primary->status().direct_followers, 2);
+  for (const Host* relay : relays) EXPECT_GT(relay->status().direct_followers, 1);
+}
+
+TEST_F(Slices, AShipLeavesThePrimaryForARelayAndNobodyIsSentToIt) {
+  define("a", {keys(100, 200)});
+  Host& ship = add_ship("ship", "a");
+  ship.options.fleet_listen = ship.address();
+  join(ship);
+  for (int i = 0; i < 5; ++i) join(add(fmt::format("depot{}", i)));
+  EXPECT_EQ(primary->status().direct_followers, 6);
+  const Host& relay = join(add_relay("relay"));
+  EXPECT_TRUE(within(10s, [&] { return ship.status().source == relay.address(); }));
+}
+
+TEST_F(Slices, AReturningShipGetsOneDeltaAndThenSteps) {
+  load(4000);
+  define("a", {keys(1900, 4000)});
+  Host& relay = join(add_relay("relay"));
+  Host& ship = join(tie(add_ship("ship", "a", 10s), relay));
+  stop(ship);
+  load(4000);
+  churn(1);
+  run_for(1min);
+  const uint64_t bodies = relay.status().bodies_encoded;
+  network.set_conditions("ship", {.bytes_per_second = 16'000, .delay = 350ms});
+  start(ship);
+  EXPECT_FALSE(in_step(ship, 13s));
+  EXPECT_TRUE(in_step(ship, 15s));
+  expect_exact(ship);
+  EXPECT_EQ(relay.status().bodies_encoded, bodies + 1);
+}
+
+TEST_F(Slices, ARelayFeedsAReturningShipWhileThePrimaryIsDown) {
+  load(2000);
+  define("a", {keys(100, 900)});
+  join(add_relay("relay"));
+  run_for(2s);
+  Host& ship = join(add_ship("ship", "a", 10s));
+  run_for(2s);
+  stop(ship);
+  churn(1);
+  run_for(1min);
+  const Version version = primary->version();
+  run_for(11s);
+  lose_power(first);
+  run_for(1min);
+  start(ship);
+  EXPECT_TRUE(within(1min, [&] { return ship.version() >= version; }));
+}
+
+TEST_F(Slices, AChangeBringsOnlyWhatWasAddedAndShowsTheOldSliceUntilThen) {
+  load(6000);
+  define("a", {keys(0, 1000), keys(2000, 4000)});
+  Host& ship = join(add_ship("ship", "a"));
+  stop(ship);
+  define("a", {keys(5000, 6000)});
+  write(20);
+  define("a", {keys(500, 1000), keys(2000, 4500)});
+  network.set_conditions("ship", {.bytes_per_second = 16'000, .delay = 50ms});
+  const uint64_t before = received(ship);
+  start(ship);
+  run_for(2s);
+  EXPECT_EQ(contents(*ship.node->replica().view()).size(), 3000);
+  ASSERT_TRUE(within(10s, [&] { return has_its_ranges(ship); }));
+  EXPECT_LT(received(ship) - before, 75'000);
+  expect_exact(ship);
+  define("a", {});
+  expect_exact(ship, 2s);
+  define("a", {{"", ""}});
+  expect_exact(ship, 2min);
+  EXPECT_EQ(ship.status().snapshots_applied, 0);
+}
+
+TEST_F(Slices, AChangeGoesOnAfterBothEndsHaveLostPower) {
+  load(6000);
+  define("a", {keys(3000, 6000)});
+  Host& ship = join(add_ship("ship", "a"));
+  run_for(1s);
+  network.set_conditions("ship", kSlowLink);
+  define("a", {keys(0, 5000)});
+  ASSERT_TRUE(within(10s, [&] { return ship.status().transfer.bytes_done > 200'000; }));
+  lose_power(ship);
+  lose_power(first);
+  start_primary(first);
+  write(20);
+  const uint64_t before = received(ship);
+  start(ship);
+  expect_exact(ship);
+  EXPECT_LT(received(ship) - before, 170'000);
+}
+
+TEST_F(Slices, AShipFeedsASecondComputerAndNobodyElse) {
+  load(2000);
+  define("a", {keys(100, 900)});
+  define("b", {keys(100, 200)});
+  Host& ship = add_ship("ship", "a", 1s);
+  ship.options.fleet_listen = ship.address();
+  join(ship);
+  churn(3);
+  Host& second = join(tie(add_ship("second", "a"), ship));
+  Host& third = tie(add_ship("third", "a"), ship);
+  const std::array strangers{&tie(add_ship("other", "b"), ship), &tie(add("depot"), ship)};
+  for (Host* stranger : strangers) start(*stranger);
+  run_for(5s);
+  define("a", {keys(500, 1200)});
+  run_for(5s);
+  expect_exact(second);
+  network.isolate("primary");
+  stop(ship);
+  start(ship);
+  start(third);
+  EXPECT_TRUE(within(30s, [&] { return third.status().root_hash == second.status().root_hash; }));
+  for (const Host* stranger : strangers) {
+    EXPECT_EQ(stranger->version(), 0);
+    EXPECT_TRUE(stranger->status().state_reason.contains("only a slice")) << stranger->status().state_reason;
+  }
+}
+
+TEST_F(Slices, AShipCannotResumeAnotherFollowersBody) {
+  load(2000);
+  define("a", {keys(100, 110)});
+  define("b", {keys(500, 1500)});
+  Host& ship = join(add_ship("ship", "a"));
+  const SlicePtr own = slice_in(ship.status().label);
+  std::vector<Offer> offers;
+  tamper<BodyStart>([&](const auto&, const auto&, const BodyStart& start) {
+    offers.insert(offers.end(), 2, start.offer);
+    if (start.offer.target.slice) offers.back().target.slice = own;
+  });
+  join(add("depot"));
+  join(add_ship("other", "b"));
+  ASSERT_EQ(offers.size(), 4);
+  for (const Offer& offer : offers) {
+    stop(ship);
+    tamper<Hello>([&](const auto&, const auto&, Hello& hello) {
+      hello.ask.want->partial = Partial{.offer = offer, .floors = Floors()};
+    });
+    const uint64_t before = received(ship);
+    start(ship);
+    run_for(1s);
+    EXPECT_LT(received(ship) - before, 10'000);
+  }
+}
+
+TEST_F(Slices, ARelayPassesOnNoForgedSignature) {
+  define("a", {keys(100, 900)});
+  Host& relay = join(add_relay("relay"));
+  Host& ship = join(tie(add_ship("ship", "a"), relay));
+  tamper<SliceSignatures>(
+      [](const auto&, const auto&, SliceSignatures& frame) { frame.signatures.at(0).signature[0] ^= 1U; });
+  const Version version = write(50);
+  run_for(3s);
+  EXPECT_LT(ship.version(), version);
+  network.set_tamper({});
+  expect_exact(ship);
+}
+
+TEST_F(Slices, AChangeDoesNotWaitForALongPace) {
+  define("a", {keys(100, 900)});
+  Host& ship = join(add_ship("ship", "a", 1h));
+  churn(1);
+  run_for(30s);
+  define("a", {keys(500, 1200)});
+  EXPECT_TRUE(within(2s, [&] { return has_its_ranges(ship); }));
+}
+
+TEST_F(Slices, AShipIsNotToldTheKeysOfThePrimarysDamagedPage) {
+  define("a", {keys(100, 900)});
+  Host& relay = join(add_relay("relay"));
+  Host& ship = tie(add_ship("ship", "a"), relay);
+  std::string told;
+  tamper<Pulse>([&](const std::string& from, const auto&, Pulse& pulse) {
+    if (from == "primary") pulse.trouble = "its keys from SECRET on answer CORRUPT";
+    if (from == "relay") told += pulse.trouble;
+  });
+  run_for(1s);
+  start(ship);
+  run_for(5s);
+  EXPECT_FALSE(told.empty() || told.contains("SECRET")) << told;
+}
+
+TEST_F(Slices, ARelayWithAPaceSaysThatItFeedsNone) {
+  define("a", {keys(100, 900)});
+  Host& relay = add_relay("relay");
+  relay.options.pace = 5s;
+  join(relay);
+  Host& ship = tie(add_ship("ship", "a"), relay);
+  start(ship);
+  EXPECT_TRUE(within(5s, [&] { return ship.status().state_reason.contains("has a pace"); }));
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test

@@ -1,0 +1,74 @@
+// Followers of slices, which meet the same faults as the others.
+#include "replica/stored_history.h"
+#include "sim/cluster/nemesis.h"
+#include "sim/cluster/operator.h"
+
+namespace tidemark::sim {
+
+using namespace std::chrono_literals;
+
+bool Nemesis::define_slice(const std::string& name) {
+  slices_[name] = leak_check_->draw_ranges();
+  return sim::define_slice(cluster_, name, slices_[name]);
+}
+
+void Nemesis::launch_ships() {
+  leak_check_.emplace(cluster_);
+  faults_.insert(faults_.end(),
+                 {&Nemesis::change_a_slice, &Nemesis::change_a_slice, &Nemesis::move_on_board});
+  // These count on any follower to mend the primary.
+  std::erase(faults_, &Nemesis::damage_what_a_follower_holds);
+  std::erase(faults_, &Nemesis::damage_what_no_follower_holds);
+  expect(cluster_.run_until([&] { return cluster_.version(cluster_.primary()) != 0; }),
+         "the primary does not serve");
+  for (size_t left = random_.between(1, 4); left > 0; --left) {
+    const std::string slice = fmt::format("voyage{}", random_.below(3));
+    expect(slices_.contains(slice) || define_slice(slice), "slice {} cannot be defined", slice);
+    Machine& ship = add_ship(cluster_, slice);
+    if (random_.chance(0.5)) ship.options.fleet_listen = ship.address();
+    if (random_.chance(0.5)) ship.options.pace = 2 * draw_span();
+    cluster_.start(ship);
+  }
+}
+
+void Nemesis::change_a_slice(Machine& /*machine*/) {
+  define_slice(std::next(slices_.begin(), static_cast<ptrdiff_t>(random_.below(slices_.size())))->first);
+}
+
+void Nemesis::move_on_board(Machine& machine) {
+  for (const Machine& first : cluster_.machines) {
+    if (&first == &machine || !machine.slice_token) return;
+    if (!first.slice_token || first.options.fleet_listen.empty() ||
+        first.slice_token->identity().slice != machine.slice_token->identity().slice)
+      continue;
+    cluster_.note("ships fed by another", machine.name);
+    machine.options.source = first.address();
+    return stop(machine);
+  }
+}
+
+void Nemesis::restore_a_ship(Machine& ship) {
+  const auto backup = take_backup(cluster_, ship);
+  if (!backup) return;
+  cluster_.run_for(draw_span() / 8);
+  take_down(ship);
+  expect(restore(cluster_, ship, backup), "{} cannot be restored", ship.name);
+  bring_back(ship);
+}
+
+// On the idle primary, so that no commit carries the change along.
+void Nemesis::settle_slices() {
+  for (const auto& [name, ranges] : slices_) expect(define_slice(name), "slice {} cannot be changed", name);
+  const auto has_its_ranges = [&](Machine& ship) {
+    if (!ship.slice_token) return true;
+    const SnapshotPtr shown = cluster_.view(ship);
+    return shown && slice_in(shown->label())->ranges() == slices_[ship.slice_token->identity().slice_name];
+  };
+  for (int left = 600; left > 0 && !std::ranges::all_of(cluster_.machines, has_its_ranges); --left)
+    cluster_.run_for(500ms);
+  expect(std::ranges::all_of(cluster_.machines, has_its_ranges) && cluster_.converge(),
+         "a change of slice did not arrive:{}", cluster_.describe());
+  leak_check_->expect_no_leak();
+}
+
+}  // namespace tidemark::sim
