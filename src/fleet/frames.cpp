@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <concepts>
 #include <limits>
+#include <ranges>
 
 #include "fleet/context.h"
 #include "fleet/frame_layout.h"
@@ -157,6 +158,14 @@ void put(Output& out, const T& value) {
   } else if constexpr (Optional<T>) {
     put(out, value.has_value());
     if (value) put(out, *value);
+  } else if constexpr (Is<T, std::vector<SignedHeader>>) {
+    // A relay passes on its followers' evidence, and a node of 0.3.0 would end the link at a slice's header.
+    const auto is_sent = [&](const SignedHeader& header) { return !out.for_0_3 || !header.slice_hash; };
+    put(out, std::ranges::count_if(value, is_sent));
+    for (const SignedHeader& header : value | std::views::filter(is_sent)) {
+      out.has_added |= header.slice_hash.has_value();
+      put(out, header);
+    }
   } else if constexpr (List<T>) {
     put(out, value.size());
     for (const auto& item : value) put(out, item);

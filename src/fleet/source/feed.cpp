@@ -204,7 +204,8 @@ bool Feed::has_its_turn() const {
   if (!position_ || loading_ || want_ || asked_again_ ||
       gate_.open(position_->version(), *chain_, context_.now()))
     return true;
-  return head() && head()->position.lineage->abandons(position_->point());
+  return head() && (head()->position.lineage->abandons(position_->point()) ||
+                    head()->position.header.slice_hash != position_->header.slice_hash);
 }
 
 void Feed::advance_to(const Position& target) {
