@@ -13,7 +13,6 @@ BodyReader::BodyReader(const FleetContext& context, std::shared_ptr<Body> body, 
                                      .best_speed = best_speed})) {}
 
 std::optional<Piece> BodyReader::next(size_t most_bytes, bool idle) {
-  last_asked_ = context_.now();
   const Body::Part* part = body_->part(bookmark_->next);
   if (part == nullptr) {
     if (idle && !std::exchange(waited_, true) && bookmark_->ahead < body_->most_ahead()) {

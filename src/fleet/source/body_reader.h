@@ -12,8 +12,7 @@ class BodyReader {
   BodyReader(const FleetContext& context, std::shared_ptr<Body> body, uint64_t follower, uint64_t first_chunk,
              bool narrow, uint64_t best_speed = 0);
   BodyReader(const BodyReader&) = delete;
-  // A link that was long stalled has had part of that while already.
-  ~BodyReader() { bookmark_->left = std::min(context_.now(), last_asked_ + context_.tuning.drop_limit); }
+  ~BodyReader() { bookmark_->left = context_.now(); }
 
   // The follower has this much of the first chunk, which must be ready and longer.
   void skip(uint64_t bytes) { offset_ = bytes; }
@@ -29,6 +28,9 @@ class BodyReader {
 
   // The chunk that the next piece is of.
   [[nodiscard]] uint64_t chunk() const { return bookmark_->next; }
+  [[nodiscard]] Rest rest() const {
+    return {{.target = body_->target(), .body_id = body_->id()}, chunk(), offset_};
+  }
   [[nodiscard]] bool between_chunks() const { return offset_ == 0; }
   [[nodiscard]] Body& body() const { return *body_; }
 
@@ -36,7 +38,6 @@ class BodyReader {
   const FleetContext& context_;
   const std::shared_ptr<Body> body_;
   const Body::BookmarkPtr bookmark_;
-  Instant last_asked_ = context_.now();
   uint64_t offset_ = 0;
   bool waited_ = true;  // for this chunk. Every link is idle at first, which says nothing about its speed.
 };

@@ -104,7 +104,22 @@ void Feed::source_cut_off(Instant since) {
     want_->partial.reset();
 }
 
+void Feed::set_silent(bool silent) {
+  if (std::exchange(silent_, silent) == silent) return;
+  const std::optional<Rest> rest = silent && sending_ ? sending_->rest() : std::exchange(set_aside_, {});
+  if (silent) {
+    leave_bodies();
+    set_aside_ = rest;
+  } else if (auto body = rest ? spools_.resumable({rest->offer, rest->chunk, Floors()}) : nullptr) {
+    read_from(std::move(body), rest->chunk, rest->byte);
+  } else if (rest) {
+    active_ = false;
+    link_.send(encode_frame(BodyLost{}));
+  }
+}
+
 void Feed::pump() {
+  if (silent_) return;
   if (active_ && position_) chain_->kept().keep_from(position_->version());
   while (active_) {
     if (!link_takes_more()) return;
@@ -319,14 +334,18 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (const auto query = std::exchange(query_, nullptr)) start.own = query->fruitful();
   advance_to(body->target());
   copy_asked_ = asked_again_ = false;
-  const uint64_t best_speed =
-      flow_.narrow() || context_.now() < slow_until_ ? 0 : flow_.most_bytes_per_second();
-  sending_ = std::make_shared<BodyReader>(context_, std::move(body), follower_, start.first_chunk,
-                                          flow_.narrow(), best_speed);
-  sending_->skip(start.first_byte);
-  spools_.forget_absent(follower_);
+  read_from(std::move(body), start.first_chunk, start.first_byte);
   link_.send(encode_frame(std::move(start)));
   want_.reset();
+}
+
+void Feed::read_from(std::shared_ptr<Body> body, uint64_t chunk, uint64_t byte) {
+  const uint64_t best_speed =
+      flow_.narrow() || context_.now() < slow_until_ ? 0 : flow_.most_bytes_per_second();
+  sending_ =
+      std::make_shared<BodyReader>(context_, std::move(body), follower_, chunk, flow_.narrow(), best_speed);
+  sending_->skip(byte);
+  spools_.forget_absent(follower_);
 }
 
 bool Feed::send_piece() {
@@ -390,6 +409,7 @@ bool Feed::wait_for_body() {
 
 void Feed::leave_bodies() {
   unapplied_.clear();
+  set_aside_.reset();
   sending_.reset();
 }
 

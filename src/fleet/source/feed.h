@@ -25,6 +25,8 @@ class Feed {
   // Tells it that this source has had no way to newer versions since then.
   void source_cut_off(Instant since);
   void take(const FollowerReport& follower);
+  // Meanwhile it sends nothing, and its body is kept only as for a follower that has left.
+  void set_silent(bool silent);
   void set_cap(uint64_t max_bytes_per_second) { flow_.set_cap(max_bytes_per_second, context_.now()); }
   // Returns the chain that it had.
   std::shared_ptr<StepChain> set_pace(Duration pace, std::shared_ptr<StepChain> chain);
@@ -85,6 +87,7 @@ class Feed {
   // Returns false while the follower is being asked about its large values.
   bool compare_values(Need& need);
   void start_body(std::shared_ptr<Body> body, BodyStart start);
+  void read_from(std::shared_ptr<Body> body, uint64_t chunk, uint64_t byte);
   bool yields_to_own_steps();
   void wake_at(Instant time);
   void send_data(Message frame);
@@ -130,6 +133,8 @@ class Feed {
   Instant slow_until_;  // its link has held up the fast lane
   Instant wake_asked_;
   std::shared_ptr<BodyReader> sending_;
+  bool silent_ = false;
+  std::optional<Rest> set_aside_;  // what it was sending then
   std::deque<SentChunk> unapplied_;
 };
 

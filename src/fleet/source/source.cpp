@@ -265,12 +265,13 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
 }
 
 // A link that has long been silent is kept in case it is only stalled, but its follower is likely elsewhere.
+bool Source::is_silent(const Child& child) const {
+  return context_.now() - child.heard > context_.tuning.drop_limit + from_millis(child.follower.quiet_ms);
+}
+
 void Source::count_followers() {
-  counts_.followers = std::ranges::count_if(children_, [&](const auto& each) {
-    const Child& child = each.second;
-    return child.feed &&
-           context_.now() - child.heard <= context_.tuning.drop_limit + from_millis(child.follower.quiet_ms);
-  });
+  counts_.followers = std::ranges::count_if(
+      children_, [&](const auto& each) { return each.second.feed && !is_silent(each.second); });
 }
 
 void Source::refuse_revoked() {
@@ -416,6 +417,7 @@ void Source::tick() {
   for (auto& [serial, child] : children_) {
     if (refusal && child.feed) close(child, *refusal);
     if (child.feed && pulse_.follow_state == FollowState::kCutOff) child.feed->source_cut_off(last_fed_);
+    if (child.feed) child.feed->set_silent(is_silent(child));
     const Duration limit = child.feed ? context_.tuning.stall_limit : context_.tuning.drop_limit;
     if (now - child.heard <= limit + from_millis(child.follower.quiet_ms)) continue;
     if (child.feed) spdlog::info("follower {} has gone silent", printable(child.follower.row.name));

@@ -177,6 +177,7 @@ class Source {
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
   [[nodiscard]] Pulse full_pulse() const;
   std::optional<Refusal> refusal_of_all();
+  [[nodiscard]] bool is_silent(const Child& child) const;
   void count_followers();
   void refuse_revoked();
   void pump_all();
