@@ -102,8 +102,10 @@ BackupSource source_of(Disk& disk, const Path& directory, const Points& points, 
     if (!point.has_lists || merged.contains(point.lists)) continue;
     try {
       const SignedFile file = open_file(disk, directory, point);
-      if (file.target().header.database == chain.back()->position.header.database)
+      if (file.target().header.database == chain.back()->position.header.database) {
         source.revocations.merge(file.revocations(), file.header().key);
+        file.add_slices_to(source.slices);
+      }
       merged.insert(point.lists);
     } catch (const Error& error) {
       spdlog::warn("{}", error.what());

@@ -6,6 +6,7 @@
 #include "replica/follower/abandoned_records.h"
 #include "replica/follower/follower_store.h"
 #include "replica/node_files.h"
+#include "replica/slice_bounds.h"
 #include "replica/stored_history.h"
 
 namespace tidemark::group {
@@ -48,6 +49,7 @@ void MemberEngine::open_store(bool replaceable) {
         history && history->key != database_key())
       fail(Code::kInvalid, "{} holds another database than the key's", directory.string());
     replace_store([&] { return std::make_unique<Store>(environment(), directory, settings); });
+    require_whole(slice_in(store().current()->label()), directory.string());
   } catch (const Error& error) {
     if (error.code() != Code::kCorrupt) throw;
     if (!replaceable)

@@ -56,7 +56,7 @@ class FollowerNode final : public ReplicaNode {
     const LinkView link =
         uplink_ ? uplink_->view()
                 : LinkView{.started = now, .last_contact = now, .trouble = "it is being promoted"};
-    NodeStatus status = common_status(uplink_ ? &uplink_->source() : nullptr);
+    NodeStatus status = common_status();
     if (!status.slice && identity_.slice != kWholeDatabase)
       status.slice = std::make_shared<const Slice>(identity_.slice, 0, identity_.slice_name, SliceRanges());
     add_link_status(status, link, context());
@@ -65,6 +65,8 @@ class FollowerNode final : public ReplicaNode {
   }
 
  private:
+  Source* source() override { return uplink_ ? &uplink_->source() : nullptr; }
+
   Follower& follower_;
   const Identity identity_;
   std::optional<Uplink> uplink_;

@@ -140,7 +140,7 @@ class MemberNode final : public RootNode {
   }
 
   NodeStatus status(bool with_fleet) override {
-    NodeStatus status = common_status(&root_.source());
+    NodeStatus status = common_status();
     group::MemberView view = member_.view();
     status.role = view.primary ? Role::kPrimary : Role::kStandby;
     status.state = member_state(status, view, context().tuning);

@@ -37,10 +37,19 @@ class Node {
 
   // The whole of a sealed version, at or past every commit acknowledged so far, as a backup file.
   virtual void backup(Done<std::unique_ptr<Download>> done) = 0;
+  // The same for one slice, from a node that has heard of it.
+  virtual void back_up_slice(const std::string& /*name*/, Done<std::unique_ptr<Download>> done) {
+    done(std::unexpected(no_primary()));
+  }
   // A follower's base, as the content of a ticket file. Throws kInvalid on a primary.
   virtual std::string ticket() = 0;
   // The delta file from a ticket's base to this node's version, or a snapshot if the base is no ancestor.
   virtual void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) = 0;
+  // The same, but only for a ticket of that slice.
+  virtual void make_slice_delta(const std::string& /*name*/, const std::string& /*ticket*/,
+                                Done<std::unique_ptr<Download>> done) {
+    done(std::unexpected(no_primary()));
+  }
   // Throws kInvalid on a primary.
   virtual std::unique_ptr<Upload> apply_delta() = 0;
 

@@ -53,7 +53,7 @@ class PrimaryNode final : public RootNode {
   }
 
   NodeStatus status(bool with_fleet) override {
-    NodeStatus status = common_status(&root_.source());
+    NodeStatus status = common_status();
     if (with_fleet) status.fleet = by_name(root_.rows());
     return status;
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "io/cores.h"
+#include "replica/carried/ticket.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
@@ -41,15 +42,47 @@ ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network&
       context_{environment, tuning_, network,           *replica_, *loop_,      *steps_,
                *workers_,   *saves_, options.directory, id,        options.name} {}
 
+FileSource ReplicaNode::file_source() {
+  return {context_.revoked, context_.slices, [this](SliceId id, Done<SealedPtr> done) {
+            // So that it has every commit that was acknowledged before.
+            replica_->seal_current(
+                [this, id, done = std::move(done)](const std::expected<SealedPtr, Error>& sealed) mutable {
+                  if (!sealed) return done(sealed);
+                  loop_->post([this, id, done = std::move(done)]() mutable {
+                    source()->seal_slice(id, std::move(done));
+                  });
+                });
+          }};
+}
+
+void ReplicaNode::back_up_slice(const std::string& name, Done<std::unique_ptr<Download>> done) {
+  find_slice(name, [this, done = std::move(done)](const std::expected<SlicePtr, Error>& slice) mutable {
+    if (!slice) return done(std::unexpected(slice.error()));
+    start_backup(*replica_, *workers_, file_source(), std::move(done), (*slice)->id());
+  });
+}
+
 void ReplicaNode::backup(Done<std::unique_ptr<Download>> done) {
   loop_->post([this, done = std::move(done)]() mutable {
-    start_backup(*replica_, *workers_, context_.revoked, std::move(done));
+    start_backup(*replica_, *workers_, file_source(), std::move(done));
   });
 }
 
 void ReplicaNode::make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) {
   loop_->post([this, ticket = std::move(ticket), done = std::move(done)]() mutable {
-    start_delta_file(*replica_, *workers_, ticket, context_.revoked, std::move(done));
+    start_delta_file(*replica_, *workers_, ticket, file_source(), std::move(done));
+  });
+}
+
+void ReplicaNode::make_slice_delta(const std::string& name, const std::string& ticket,
+                                   Done<std::unique_ptr<Download>> done) {
+  loop_->post([this, name, ticket, done = std::move(done)]() mutable {
+    const auto checked = attempt([&] {
+      if (Ticket::decode(ticket, replica_->database_key()).slice !=
+          require_slice(context_.slices, name)->id())
+        fail(Code::kInvalid, "the ticket asks for other keys than those of the slice {}", name);
+    });
+    checked ? make_delta(ticket, std::move(done)) : done(std::unexpected(checked.error()));
   });
 }
 
@@ -79,7 +112,7 @@ void ReplicaNode::stop() {
   }
 }
 
-NodeStatus ReplicaNode::common_status(const Source* source) const {
+NodeStatus ReplicaNode::common_status() {
   const WireBytes bytes = context_.network.wire_bytes();
   NodeStatus status = replica_->status();
   status.name = context_.name;
@@ -92,7 +125,7 @@ NodeStatus ReplicaNode::common_status(const Source* source) const {
     status.sealed_version = newest->position.version();
     status.root_hash = to_hex(bytes_of(newest->position.header.root_hash));
   }
-  if (source != nullptr) {
+  if (const Source* source = this->source()) {
     if (source->token_gate().shut())
       status.state_reason.append(status.state_reason.empty() ? "" : "; ").append(kTokenHoldReason);
     status.slices = source->slice_file().count();

@@ -16,6 +16,9 @@ class ReplicaNode : public Node {
   Replica& replica() final { return *replica_; }
   void backup(Done<std::unique_ptr<Download>> done) final;
   void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) final;
+  void back_up_slice(const std::string& name, Done<std::unique_ptr<Download>> done) final;
+  void make_slice_delta(const std::string& name, const std::string& ticket,
+                        Done<std::unique_ptr<Download>> done) final;
   void find_slice(const std::string& name, Done<SlicePtr> done) final;
   void list_slices(Done<std::vector<SlicePtr>> done) final;
 
@@ -26,10 +29,15 @@ class ReplicaNode : public Node {
   // A derived destructor calls this first, so that no task uses its members.
   void stop();
   [[nodiscard]] const FleetContext& context() const { return context_; }
-  // The fields that do not depend on the role. `source` may be null.
-  [[nodiscard]] NodeStatus common_status(const Source* source) const;
+  // Null while it is being promoted.
+  virtual Source* source() = 0;
+  // The fields that do not depend on the role.
+  [[nodiscard]] NodeStatus common_status();
 
  private:
+  // On the loop.
+  FileSource file_source();
+
   const std::shared_ptr<Replica> replica_;
   const FleetTuning tuning_;
   const std::unique_ptr<Executor> loop_;

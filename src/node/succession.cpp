@@ -9,6 +9,7 @@
 #include "group/leave.h"
 #include "group/member_files.h"
 #include "node/replica_node.h"
+#include "replica/saved_slices.h"
 #include "replica/token_hold.h"
 
 namespace tidemark {
@@ -64,6 +65,8 @@ class Succession {
     began_at_ = plan_.kept.version;
     std::set<Sought> named;
     for (const std::string& address : options_.peers) named.insert({.address = address});
+    const SavedSlices saved_slices(disk_, replica_, key_.public_key());
+    findings_.slices = saved_slices.read().catalog;
     findings_ = ask({.plan = plan_, .sought = named, .seeks_listed = true, .patience = fleet_.patience});
 
     for (int fetches = 0; fetches < kMostFetches; ++fetches) {
@@ -78,6 +81,7 @@ class Succession {
       findings_.add(ask_again());
     }
     refuse_if_forbidden(plan_);
+    saved_slices.add(findings_.slices);
     return {findings_.highest_signed(), findings_.revoked, may_have_forgotten_revocations()};
   }
 
@@ -95,6 +99,7 @@ class Succession {
   }
 
   [[nodiscard]] Findings ask(Survey::Errand errand) const {
+    errand.slices = findings_.slices;
     Findings findings;
     std::atomic<bool> finished = false;
     // It must stop first, and outlive the survey's links.

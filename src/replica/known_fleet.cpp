@@ -7,7 +7,6 @@
 namespace tidemark {
 namespace {
 
-constexpr std::string_view kFile = "fleet";
 constexpr Envelope kEnvelope{"TIDEFLET", 2, 1};
 
 // The layout is that of 0.3.0, whose nodes are sent it too. What only they use is written as zeros.
@@ -89,7 +88,7 @@ KnownFleet KnownFleet::decode(ByteReader& reader) {
 }
 
 KnownFleet read_known_fleet(Disk& disk, const Path& directory) {
-  const Path file = directory / kFile;
+  const Path file = directory / kKnownFleetFile;
   try {
     if (!disk.exists(file)) return {};
     const auto content = read_wrapped(disk, file, kEnvelope);
@@ -117,7 +116,7 @@ void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& know
   put_varint(content, static_cast<uint64_t>(known.addresses_lead));
   put_varint(content, known.issued.size());
   for (const IssuedToken& token : known.issued) token.encode(content);
-  replace_file(disk, directory / kFile, kEnvelope.wrap(content));
+  replace_file(disk, directory / kKnownFleetFile, kEnvelope.wrap(content));
 }
 
 }  // namespace tidemark

@@ -85,6 +85,7 @@ struct KnownFleet {
   bool operator==(const KnownFleet&) const = default;
 };
 
+constexpr std::string_view kKnownFleetFile = "fleet";
 // A missing file reads as one with no list, and so does a damaged one, which is logged.
 KnownFleet read_known_fleet(Disk& disk, const Path& directory);
 void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& known);

@@ -60,7 +60,8 @@ Target build_step(Draft& draft, Bytes step, const std::optional<StepHashing>& ha
                      hashed && about.pages >= hashing->shared_pages ? hashing->threads : SpareThreads());
   }
   if (!rebuilder->done()) fail(Code::kCorrupt, "a body ends before its root");
-  return {rebuilder->root(), label_for(history.key, {header, history.lineage, history.slice}, restore_id)};
+  return {rebuilder->root(),
+          label_for(history.key, {header, history.lineage, history.slice}, restore_id, draft.base().label())};
 }
 
 void require_signed_root(const Ref& root, const SignedHeader& header) {

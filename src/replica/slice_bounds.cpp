@@ -25,4 +25,18 @@ void require_inside(const Label& label, const KeyRange& range) {
     refuse(*slice, "that range reaches");
 }
 
+void require_held_since(const Label& label, const KeyRange& range, Version since) {
+  const auto history = since != 0 && slice_in(label) ? StoredHistory::of(label) : std::nullopt;
+  if (const Version added = history ? history->added.latest_in(range) : 0; since < added)
+    fail(Code::kOutside, "that range reached outside this node's slice until version {}; start again from 0",
+         added);
+}
+
+void require_whole(const SlicePtr& slice, std::string_view holder) {
+  if (!slice) return;
+  fail(Code::kInvalid,
+       "{} holds only the slice {}, and a primary or a member needs the whole database; nothing was changed",
+       holder, slice->name());
+}
+
 }  // namespace tidemark

@@ -30,6 +30,7 @@ std::shared_ptr<const std::string> StoredHistory::encode() const {
     slice->encode(encoded);
     put_fixed(out, slice->hash());
     put_sized(out, encoded);
+    added.encode(out);
   }
   put_fixed(out, key.bytes);
   lineage->encode(out);
@@ -44,6 +45,7 @@ std::optional<StoredHistory> StoredHistory::of(const Label& label) {
   }
   ByteReader reader(*label.history);
   StoredHistory history{.slice = read_format_and_slice(reader)};
+  if (history.slice) history.added = AddedRanges::decode(reader);
   history.key.bytes = reader.fixed<decltype(history.key.bytes)>();
   history.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
   if (!reader.done()) {
@@ -60,11 +62,16 @@ void require_on_history(const Label& label, Version version) {
        "version {} was dropped from history, as by a restore or promotion; start again from 0", version);
 }
 
-Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id) {
+Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id, const Label& before) {
+  StoredHistory history{key, position.lineage, position.header, position.slice};
+  if (auto last = position.slice ? StoredHistory::of(before) : std::nullopt; last && last->slice) {
+    history.added = std::move(last->added);
+    history.added.note_change(*last->slice, *position.slice, position.version());
+  }
   return {.version = position.version(),
           .commit_time_ms = position.header.commit_time_ms,
           .restore_id = restore_id,
-          .history = StoredHistory{key, position.lineage, position.header, position.slice}.encode()};
+          .history = history.encode()};
 }
 
 SlicePtr slice_in(const Label& label) {

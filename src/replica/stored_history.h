@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "history/position.h"
+#include "replica/added_ranges.h"
 #include "store/snapshot.h"
 
 namespace tidemark {
@@ -14,6 +15,7 @@ struct StoredHistory {
   // A follower's always has one. A primary's has one only for the version at which it last stopped cleanly.
   std::optional<SignedHeader> header;
   SlicePtr slice;  // never without a header
+  AddedRanges added;
 
   // Needs the header.
   [[nodiscard]] Position position() const { return {*header, lineage, slice}; }
@@ -25,7 +27,9 @@ struct StoredHistory {
 // Throws kAbandoned unless a version, which is not past the label's, is 0 or on its history.
 void require_on_history(const Label& label, Version version);
 
-Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id);
+// The follower of a slice must give the label that this one follows.
+Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id,
+                const Label& before = {});
 
 // The slice to which the label's tree is clipped. Quick enough for each read.
 SlicePtr slice_in(const Label& label);

@@ -11,7 +11,7 @@ namespace tidemark {
 
 constexpr std::string_view kTokenHoldReason =
     "the primary feeds nobody, since its restore may have forgotten revocations. Repeat any later "
-    "'tidemark token revoke', then run 'tidemark token confirm'";
+    "'tidemark token revoke' or change of a slice, then run 'tidemark token confirm'";
 
 // The names to revoke.
 std::string start_of_hold(Version hold);

@@ -174,6 +174,7 @@ Changes Reader::changes(const Snapshot& snapshot, ChangesQuery query, size_t mos
   }
   require_on_history(snapshot.label(), query.since);
   admit(snapshot, query.range);
+  require_held_since(snapshot.label(), query.range, query.since);
   query.most_bytes = most_bytes;
   query.limit = std::min(query.limit, kMaxChanges);
   // Each may lie in another leaf, and is held both in the list and in the reply.

@@ -62,6 +62,12 @@ class Diff {
       fail(Code::kInvalid, "{} is of database {}, and the node of database {}", command_.backup.string(), own,
            database_);
     }
+    // Every key outside would pass for one to delete.
+    if (const SlicePtr& slice = backup.position().slice; slice && !slice->ranges().covers(range_)) {
+      fail(Code::kOutside,
+           "{} holds only the slice {}, and that range reaches outside it; give --start and --end",
+           command_.backup.string(), slice->name());
+    }
     return backup;
   }
 

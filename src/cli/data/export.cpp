@@ -1,8 +1,14 @@
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <deque>
+
 #include "cli/data/pin_keeper.h"
 #include "cli/data/resume_note.h"
 #include "cli/records/record.h"
 #include "cli/remote/connect.h"
 #include "cli/remote/lasting_client.h"
+#include "cli/remote/slices.h"
+#include "cli/remote/status_text.h"
 #include "cli/shell/progress.h"
 #include "io/spare_threads.h"
 
@@ -26,6 +32,8 @@ class Exporter {
                                 to_hex(bytes_of(sha256({command_.start}))), command_.end),
              .next_key = command_.start,
              .holder = system_environment().random.next()};
+    slice_ = slice_to_export();
+    if (!slice_.is_null()) done_.job += to_hex(bytes_of(sha256({serialize(slice_)})));
     const bool resumed = command_.resume && load_note();
     PinKeeper keeper(new_client(), done_.holder, command_.pin);
     if (!resumed) {
@@ -37,6 +45,7 @@ class Exporter {
     }
     version_ = fmt::to_string(done_.version);
     try {
+      plan_ranges();
       write_file(resumed);
     } catch (const Error& error) {
       // Without a note, nothing can go on from here. A silent node would only keep us waiting again.
@@ -47,6 +56,22 @@ class Exporter {
   }
 
  private:
+  // Null for one with bounds, which must lie within any slice.
+  Json slice_to_export() {
+    if (!command_.start.empty() || !command_.end.empty()) return nullptr;
+    return field_of(boost::json::parse(clients_[0].call({"STATUS"}).text), "slice");
+  }
+
+  // After the pin, whose ranges are those that the node had both before and after it.
+  void plan_ranges() {
+    if (slice_to_export() != slice_) fail(Code::kOutside, "the node's slice has just changed: run it again");
+    if (slice_.is_null()) return ranges_.push_back({done_.next_key, command_.end});
+    for (const KeyRange& range : ranges_of(slice_)) {
+      if (!range.ends_by(done_.next_key))
+        ranges_.push_back({std::max(range.low, done_.next_key), range.high});
+    }
+  }
+
   void write_file(bool resumed) {
     OutputFile file(command_.output, resumed ? std::optional(done_.bytes) : std::nullopt);
     if (!resumed) {
@@ -54,10 +79,13 @@ class Exporter {
       file.write(format_.header);
     }
     const bool is_whole = !resumed && command_.start.empty() && command_.end.empty();
-    copy_records(file, is_whole ? figure("store_tree_bytes") + figure("store_unsaved_bytes") : 0);
+    if (!ranges_.empty())
+      copy_records(file, is_whole ? figure("store_tree_bytes") + figure("store_unsaved_bytes") : 0);
     file.finish();
     if (file.is_regular()) std::filesystem::remove(note_path_);
-    progress_.finish(fmt::format("Exported {} records of version {}", done_.records, version_), file.size());
+    const std::string part = slice_.is_null() ? "" : ", only of the slice " + text_of(slice_.at("name"));
+    progress_.finish(fmt::format("Exported {} records of version {}{}", done_.records, version_, part),
+                     file.size());
   }
 
   [[nodiscard]] LastingClient new_client() const { return {command_.remote.address, options_}; }
@@ -81,7 +109,8 @@ class Exporter {
   }
 
   void request_next(LastingClient& client) {
-    client.ask({"AT", version_, "RANGE", done_.next_key, command_.end, "LIMIT", kKeysPerRequest});
+    done_.next_key = ranges_.front().low;
+    client.ask({"AT", version_, "RANGE", done_.next_key, ranges_.front().high, "LIMIT", kKeysPerRequest});
   }
 
   // `expected_bytes` estimates the keys and values, or is zero.
@@ -96,11 +125,13 @@ class Exporter {
     for (size_t turn = 0, more = 1; more != 0; turn ^= 1) {
       const resp::Reply& reply = clients_[turn].answer();
       const auto& words = reply.elements.at(2).elements;
-      more = reply.elements.at(3).integer;
-      if (more != 0) {
-        done_.next_key = std::string(words.at(words.size() - 2).text) + '\0';
-        request_next(clients_[turn ^ 1]);
+      if (reply.elements.at(3).integer != 0) {
+        ranges_.front().low = std::string(words.at(words.size() - 2).text) + '\0';
+      } else {
+        ranges_.pop_front();
       }
+      more = ranges_.size();
+      if (more != 0) request_next(clients_[turn ^ 1]);
       text.clear();
       for (size_t index = 0; index + 1 < words.size(); index += 2) {
         format_.append(text, words[index].text, words[index + 1].text);
@@ -134,6 +165,8 @@ class Exporter {
   std::array<LastingClient, 2> clients_;
   Path note_path_;
   ExportNote done_;
+  Json slice_;
+  std::deque<KeyRange> ranges_;  // that are left
   Instant next_note_;
   bool has_note_ = false;
   std::string version_;

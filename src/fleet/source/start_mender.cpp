@@ -81,7 +81,8 @@ void StartMender::handle(uint64_t serial, const Hello& hello) {
         header.signed_by(primary_.database_key()))
       evidence_ = header;
   }
-  if (busy || !want || !want->base || revocations_.covers(callers_.at(serial).link->peer()))
+  const Identity& caller = callers_.at(serial).link->peer();
+  if (busy || !want || !want->base || caller.slice != kWholeDatabase || revocations_.covers(caller))
     return dismiss(serial);
   std::erase_if(unjudged_, [&](const Helper& each) { return each.serial == serial; });
   unjudged_.push_back(

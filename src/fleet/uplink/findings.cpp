@@ -66,6 +66,7 @@ void add_holders(Words& words, const JumpPlan& plan, const Findings& findings) {
 
 void Findings::add(Findings later) {
   revoked = std::move(later.revoked);
+  slices.merge(later.slices);
   for (SurveyedNode& node : later.nodes) {
     std::erase_if(nodes, [&](const SurveyedNode& each) {
       return each == node && each.highest_signed <= node.highest_signed;
@@ -77,7 +78,8 @@ void Findings::add(Findings later) {
 std::vector<SurveyedNode> Findings::sources(const JumpPlan& plan) const {
   std::vector<SurveyedNode> ahead;
   std::ranges::copy_if(nodes, std::back_inserter(ahead), [&](const SurveyedNode& node) {
-    return node.position && plan.fetches(*node.position);
+    return node.position && !node.position->slice && node.identity.slice == kWholeDatabase &&
+           plan.fetches(*node.position);
   });
   std::ranges::stable_sort(ahead, {}, [](const SurveyedNode& node) {
     return std::tuple(node.position->lineage->latest_jump(), node.position->version(), !node.address.empty());

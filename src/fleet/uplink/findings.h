@@ -2,6 +2,7 @@
 // is lost: any node may be missing, and one that answers may be a clone or an old copy.
 #pragma once
 
+#include "history/slice_catalog.h"
 #include "replica/offline/jump_plan.h"
 
 namespace tidemark {
@@ -29,6 +30,7 @@ struct Findings {
   std::vector<Sought> awaited;  // they have not answered, or a source still feeds them
   FollowerList list;            // the newest that any node had
   Revocations revoked;
+  SliceCatalog slices;
 
   // Of a later survey. What was shown before still counts.
   void add(Findings later);

@@ -57,7 +57,10 @@ void Survey::opened(Call& call) {
 void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
   if (const auto* revoked = std::get_if<Revoked>(&frame)) {
     revoked_.merge(revoked->list, errand_.plan.key);
+  } else if (auto* news = std::get_if<SliceNews>(&frame)) {
+    take(call, std::move(*news));
   } else if (call.address.empty()) {
+    if (exchanges_.contains(&call)) return;
     Doorway::turn_away(call);
     closed(call, Error(Code::kLoading, "it has said all"));
   } else {
@@ -117,6 +120,19 @@ void Survey::take(SurveyedNode& node, const Position& position) const {
   node.highest_signed = std::max(node.highest_signed, position.version());
 }
 
+void Survey::take(const Call& call, SliceNews news) {
+  // A question names every slice.
+  if (call.link->peer().slice != kWholeDatabase || revoked_.covers(call.link->peer())) return;
+  for (const std::string& each : news.definitions) errand_.slices.take(each, errand_.plan.key);
+  SliceExchange& exchange = exchanges_.try_emplace(&call, errand_.slices, /*pushes=*/false).first->second;
+  news.asks.reset();
+  exchange.take(std::move(news));
+  if (const auto question = exchange.next(environment_.clock.now(), /*saved=*/false);
+      question && question->asks)
+    return call.send(*question);
+  exchanges_.erase(&call);
+}
+
 void Survey::greet(const CallPtr& call, const Hello& hello) {
   const Identity& identity = call->link->peer();
   // One of the addresses may lead back here.
@@ -148,6 +164,7 @@ void Survey::greet(const CallPtr& call, const Hello& hello) {
 }
 
 void Survey::closed(Call& call, const Error& error) {
+  exchanges_.erase(&call);
   if (std::erase_if(welcomed_, [&](const CallPtr& each) { return each.get() == &call; }) > 0) return;
   spdlog::debug("cannot ask {}: {}", call.address, error.what());
   Peer& peer = peers_.at(call.address);
@@ -190,11 +207,11 @@ bool Survey::may_learn_more(Instant now) const {
     const Peer& peer = each.second;
     return peer.answered ? early && !peer.settled : !peer.redial;
   };
-  return std::ranges::any_of(peers_, busy) || !findings(now).awaited.empty();
+  return !exchanges_.empty() || std::ranges::any_of(peers_, busy) || !findings(now).awaited.empty();
 }
 
 Findings Survey::findings(Instant now) const {
-  Findings found{.list = list_, .revoked = revoked_};
+  Findings found{.list = list_, .revoked = revoked_, .slices = errand_.slices};
   std::set<std::string> addresses;
   std::set<std::pair<uint64_t, std::string>> names;
   for (const auto& [address, peer] : peers_) {

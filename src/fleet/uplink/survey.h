@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "fleet/slice_exchange.h"
 #include "fleet/uplink/doorway.h"
 #include "fleet/uplink/findings.h"
 
@@ -20,6 +21,7 @@ class Survey final : private Call::Owner {
     bool seeks_listed = false;     // too: those of this node's list and of any newer one, and strangers
     std::optional<Position> jump;  // to leave with each node
     Duration patience{};
+    SliceCatalog slices;  // that it need not ask for
   };
 
   // Runs on `loop`, which must stop before the survey is destroyed.
@@ -45,6 +47,7 @@ class Survey final : private Call::Owner {
   void closed(Call& call, const Error& error) override;
   void take(Peer& peer, Frame& frame);
   void take(SurveyedNode& node, const Position& position) const;
+  void take(const Call& call, SliceNews news);
   void greet(const CallPtr& call, const Hello& hello);
   void tick();
   [[nodiscard]] bool may_learn_more(Instant now) const;
@@ -60,7 +63,8 @@ class Survey final : private Call::Owner {
   const Instant began_ = environment_.clock.now();
   FollowerList list_ = errand_.plan.known.list;
   Revocations revoked_ = errand_.plan.revoked;
-  std::map<std::string, Peer> peers_;  // by address
+  std::map<const Call*, SliceExchange> exchanges_;  // with those that may have later definitions
+  std::map<std::string, Peer> peers_;               // by address
   std::map<Caller, SurveyedNode> callers_;
   std::set<Caller> settled_callers_;  // those that no source feeds
   std::vector<CallPtr> welcomed_;

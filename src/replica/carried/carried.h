@@ -2,7 +2,7 @@
 // `workers` runs the reading and packing. Stop it, and drop each Download and Upload, before the replica.
 #pragma once
 
-#include "history/credentials.h"
+#include "history/slice_catalog.h"
 #include "replica/follower/follower.h"
 
 namespace tidemark {
@@ -32,11 +32,20 @@ class Upload {
   virtual void finish(Done<Version> done) = 0;
 };
 
-void start_backup(Replica& replica, Executor& workers, const Revocations& revocations,
-                  Done<std::unique_ptr<Download>> done);
+// What a node's files take from its part in the fleet.
+struct FileSource {
+  Revocations revocations;
+  SliceCatalog slices;
+  // As Source::seal_slice(). It is called at once, and only for one of `slices`.
+  std::function<void(SliceId, Done<SealedPtr>)> seal_slice;
+};
+
+// Of all that the node holds, or of one slice.
+void start_backup(Replica& replica, Executor& workers, FileSource source,
+                  Done<std::unique_ptr<Download>> done, std::optional<SliceId> slice = {});
 std::string make_ticket(Follower& follower);
-// A snapshot, if the ticket's base was abandoned or it has none.
-void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, const Revocations& revocations,
+// A snapshot, if the ticket's base was abandoned or it has none. Only an archive is sent the lists.
+void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, FileSource source,
                       Done<std::unique_ptr<Download>> done);
 // The file is kept in `directory`, the follower's own, until it is applied.
 std::unique_ptr<Upload> accept_delta_file(Follower& follower, Executor& workers, Disk& disk,

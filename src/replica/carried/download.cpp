@@ -6,6 +6,8 @@
 #include "replica/body_header.h"
 #include "replica/carried/carried.h"
 #include "replica/carried/ticket.h"
+#include "replica/file_lists.h"
+#include "replica/sliced.h"
 #include "transfer/body_file.h"
 #include "transfer/encoder.h"
 
@@ -15,6 +17,7 @@ namespace {
 constexpr size_t kChunksAhead = 8;
 // A chunk is as large as its largest value.
 constexpr size_t kBytesAhead = size_t{8} << 20;
+constexpr size_t kBytesOfDefinitions = size_t{512} << 10;  // in one piece
 // Unpacking and checking pages takes longer than encoding them.
 constexpr size_t kReadingHelpers = 3;
 
@@ -22,13 +25,15 @@ constexpr size_t kReadingHelpers = 3;
 class Export : public std::enable_shared_from_this<Export> {
  public:
   Export(Replica& replica, Executor& workers, const Sealed& target, BodyFileKind kind, const Point& base,
-         Floors floors, Bytes revocations, Effort effort)
+         Floors floors, Bytes lists, const SliceCatalog& slices, Effort effort)
       : replica_(replica),
         workers_(workers),
         effort_(effort),
-        encoder_(std::make_unique<Encoder>(target.snapshot, std::move(floors))),
+        encoder_(std::make_unique<Encoder>(tree_of(target), std::move(floors))),
         writer_([this](Bytes bytes) { unsent_.append(bytes); }, kind,
-                BodyHeader{replica.database_key(), {target.position, base}}.encode().append(revocations)) {}
+                BodyHeader{replica.database_key(), {target.position, base}}.encode().append(lists)) {
+    for (const auto& [id, definition] : slices.all()) definitions_.push_back(definition);
+  }
 
   void start(Version version) {
     const auto let_go = [weak = weak_from_this()] {
@@ -69,6 +74,8 @@ class Export : public std::enable_shared_from_this<Export> {
     std::optional<std::expected<Download::Piece, Error>> answer;
     if (reader_ && failure_) {
       answer = std::unexpected(*failure_);
+    } else if (reader_ && !definitions_.empty()) {
+      answer = take_definitions();
     } else if (reader_ && !slots_.empty() && slots_.front().packed) {
       answer = take_piece();
     }
@@ -81,6 +88,12 @@ class Export : public std::enable_shared_from_this<Export> {
     auto reader = std::exchange(reader_, nullptr);
     lock.unlock();
     reader(std::move(*answer));
+  }
+
+  Download::Piece take_definitions() {
+    for (; !definitions_.empty() && unsent_.size() < kBytesOfDefinitions; definitions_.pop_back())
+      writer_.append(definitions_.back().encode());
+    return {std::exchange(unsent_, {})};
   }
 
   Download::Piece take_piece() {
@@ -125,7 +138,8 @@ class Export : public std::enable_shared_from_this<Export> {
   const Effort effort_;
   std::mutex mutex_;
   std::shared_ptr<void> hold_;
-  std::unique_ptr<Encoder> encoder_;  // null while a worker has it, and at the end
+  std::unique_ptr<Encoder> encoder_;      // null while a worker has it, and at the end
+  std::vector<SignedSlice> definitions_;  // that are still to go
   std::deque<Slot> slots_;
   size_t bytes_ahead_ = 0;
   std::string unsent_;
@@ -173,39 +187,71 @@ Effort effort_for(BodyFileKind kind, const Ticket& ticket) {
   return kind == BodyFileKind::kBackup ? Effort::kFast : Effort::kBest;
 }
 
-void start_export(Replica& replica, Executor& workers, BodyFileKind kind, std::string ticket,
-                  std::string revocations, Done<std::unique_ptr<Download>> done) {
-  replica.seal_current([&replica, &workers, kind, ticket = std::move(ticket),
-                        revocations = std::move(revocations),
-                        done = std::move(done)](std::expected<SealedPtr, Error> sealed) mutable {
+Want want_for(const Ticket& ticket, const Position& target) {
+  if (!proves_base(ticket, target)) return {};
+  Want want = ticket.want;
+  if (want.base && want.base->header.slice_hash != target.header.slice_hash)
+    want.floors = floors_across_slices(*want.base, target, want.floors).value_or(Floors());
+  return want;
+}
+
+std::unique_ptr<Download> open_export(Replica& replica, Executor& workers, BodyFileKind kind,
+                                      const Ticket& asked, const FileSource& source,
+                                      const Sealed& target) try {
+  const SliceCatalog none;
+  const SliceCatalog& slices = target.position.slice ? none : source.slices;
+  const std::string lists =
+      FileLists{source.revocations.encode(), slices.all().size(), slices.digest()}.encode();
+  const Want want = want_for(asked, target.position);
+  const bool with_lists =
+      kind == BodyFileKind::kBackup || (asked.archived && (!want.base || asked.archived != sha256({lists})));
+  const Point base = want.base ? want.base->point() : Point();
+  return std::make_unique<ExportDownload>(
+      std::make_shared<Export>(replica, workers, target, kind, base, want.floors,
+                               with_lists ? lists : Bytes(), with_lists ? slices : none,
+                               effort_for(kind, asked)),
+      target.position.version());
+} catch (const LocalDamage& damage) {
+  replica.suspect(damage.key());
+  throw;
+}
+
+void start_export(Replica& replica, Executor& workers, BodyFileKind kind, const Ticket& asked,
+                  FileSource source, Done<std::unique_ptr<Download>> done) {
+  const SliceId own = replica.options().slice;
+  const bool clips = asked.slice != own;
+  if (clips && !source.slices.find(asked.slice)) {
+    return done(std::unexpected(Error(
+        Code::kInvalid, own != kWholeDatabase
+                            ? "this node holds only a slice, and the ticket is not for that"
+                            : "the ticket's slice has been removed, or this node has not heard of it yet")));
+  }
+  const auto seal_slice = source.seal_slice;
+  auto open = [&replica, &workers, kind, asked, source = std::move(source),
+               done = std::move(done)](const std::expected<SealedPtr, Error>& sealed) mutable {
     if (!sealed) return done(std::unexpected(sealed.error()));
-    const Sealed& target = **sealed;
-    done(attempt([&]() -> std::unique_ptr<Download> {
-      const Ticket asked =
-          kind == BodyFileKind::kDelta ? Ticket::decode(ticket, replica.database_key()) : Ticket();
-      const Want want = proves_base(asked, target.position) ? asked.want : Want();
-      const bool lists = kind == BodyFileKind::kBackup ||
-                         (asked.archived && (!want.base || asked.archived != sha256({revocations})));
-      const Point base = want.base ? want.base->point() : Point();
-      return std::make_unique<ExportDownload>(
-          std::make_shared<Export>(replica, workers, target, kind, base, want.floors,
-                                   lists ? revocations : Bytes(), effort_for(kind, asked)),
-          target.position.version());
-    }));
+    done(attempt([&] { return open_export(replica, workers, kind, asked, source, **sealed); }));
+  };
+  if (!clips) return replica.seal_current(std::move(open));
+  // Clipping reads the disk.
+  seal_slice(asked.slice, [&workers, open = std::move(open)](std::expected<SealedPtr, Error> sealed) mutable {
+    workers.post([open = std::move(open), sealed = std::move(sealed)]() mutable { open(sealed); });
   });
 }
 
 }  // namespace
 
-void start_backup(Replica& replica, Executor& workers, const Revocations& revocations,
-                  Done<std::unique_ptr<Download>> done) {
-  start_export(replica, workers, BodyFileKind::kBackup, {}, revocations.encode(), std::move(done));
+void start_backup(Replica& replica, Executor& workers, FileSource source,
+                  Done<std::unique_ptr<Download>> done, std::optional<SliceId> slice) {
+  start_export(replica, workers, BodyFileKind::kBackup, {.slice = slice.value_or(replica.options().slice)},
+               std::move(source), std::move(done));
 }
 
-void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, const Revocations& revocations,
+void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, FileSource source,
                       Done<std::unique_ptr<Download>> done) {
-  start_export(replica, workers, BodyFileKind::kDelta, std::string(ticket), revocations.encode(),
-               std::move(done));
+  const auto asked = attempt([&] { return Ticket::decode(ticket, replica.database_key()); });
+  if (!asked) return done(std::unexpected(asked.error()));
+  start_export(replica, workers, BodyFileKind::kDelta, *asked, std::move(source), std::move(done));
 }
 
 std::string make_ticket(Follower& follower) {
@@ -215,7 +261,8 @@ std::string make_ticket(Follower& follower) {
     want.floors = Floors(held->position.version());
     for (const Damage& damage : follower.damage()) want.floors.set(damage.range, 0);
   }
-  return Ticket{want}.encode(database_id_of(follower.database_key()));
+  return Ticket{.want = want, .slice = follower.options().slice}.encode(
+      database_id_of(follower.database_key()));
 }
 
 }  // namespace tidemark

@@ -7,9 +7,10 @@ namespace tidemark {
 
 struct Ticket {
   Want want;
-  // Only in an archive's: the hash of the revocations that it holds, as they were encoded. The file's header
+  // Only in an archive's: the hash of the FileLists that it holds, as they were encoded. The file's header
   // then has the node's list, as a backup's does, unless that is the same and the body is a delta.
   std::optional<Digest> archived;
+  SliceId slice = kWholeDatabase;  // of its token
 
   [[nodiscard]] std::string encode(const DatabaseId& database) const;
   // Throws kCorrupt if it is damaged, and kInvalid unless it is a ticket of that database.

@@ -3,6 +3,7 @@
 #include "base/attempt.h"
 #include "replica/body_header.h"
 #include "replica/carried/carried.h"
+#include "replica/file_lists.h"
 #include "replica/node_files.h"
 #include "transfer/body_file.h"
 #include "transfer/chunk.h"
@@ -70,6 +71,8 @@ class Import : public std::enable_shared_from_this<Import> {
     reader_ = std::make_unique<BodyFileReader>(source_from(file()), BodyFileKind::kDelta);
     ByteReader fields(reader_->header());
     offer_ = std::make_shared<const Offer>(BodyHeader::decode(fields).offer);
+    for (uint64_t left = FileLists::decode(fields.rest()).slices; left > 0 && reader_->next(); --left) {
+    }
     turn_ = follower_.reserve_for_file();
     if (!turn_) fail(Code::kInvalid, "another delta file is being applied; wait for it to end");
   }

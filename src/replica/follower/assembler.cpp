@@ -318,7 +318,9 @@ void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
   const Position& target = body.offer->target;
   save_if_abandoned(body.staged->draft(), body.staged->root(), target);
   try {
-    store_.finish_staging({body.staged->root(), label_for(key_, target, restore_id)}, /*keeps_reserve=*/true);
+    store_.finish_staging(
+        {body.staged->root(), label_for(key_, target, restore_id, store_.stage().base().label())},
+        /*keeps_reserve=*/true);
   } catch (const Error&) {
     // If the staging is gone, the target is the tip and only publishing failed, which the next sync repeats.
     if (store_.has_staging()) throw;

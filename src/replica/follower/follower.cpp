@@ -6,6 +6,7 @@
 #include "replica/follower/assembler.h"
 #include "replica/follower/follower_store.h"
 #include "replica/follower/show_gate.h"
+#include "replica/follower/slice_directory.h"
 #include "replica/follower/stall.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
@@ -181,8 +182,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   void recover_store() {
     open_store([&] {
-      return open_follower_store(environment(), options().directory, store_options(), database_key(),
-                                 witness());
+      return open_store_for_token(environment(), options(), store_options(), database_key(), witness());
     });
   }
 

@@ -26,10 +26,12 @@ BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads thre
   for (SignedFile& file : files_) {
     if (!file.revocations().empty()) revocations_.merge(file.revocations(), key());
     const uint64_t pages = file.check([&](uint64_t read) { report((checked + read) / kCheckShare); });
+    file.add_slices_to(slices_);
     if (checked > 0) delta_pages_ += pages;
     checked += file.size();
   }
   revocations_.merge(source.revocations.encode(), key());
+  slices_.merge(source.slices);
 }
 
 DirectoryReport BackupFile::verify(Environment environment, const Path& scratch, const Visitor& on_record) {

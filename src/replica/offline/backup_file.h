@@ -17,6 +17,7 @@ class BackupFile {
   [[nodiscard]] const PublicKey& key() const { return files_.back().header().key; }
   [[nodiscard]] const Position& position() const { return files_.back().target(); }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
+  [[nodiscard]] const SliceCatalog& slices() const { return slices_; }
   // Only without deltas. Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root
   // hash, by when `on_record` has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
   DirectoryReport verify(Environment environment, const Path& scratch, const Visitor& on_record = {});
@@ -38,6 +39,7 @@ class BackupFile {
   SpareThreads threads_;
   RestoreProgress progress_;
   Revocations revocations_;
+  SliceCatalog slices_;
 };
 
 }  // namespace tidemark

@@ -2,7 +2,7 @@
 
 #include <concepts>
 
-#include "history/credentials.h"
+#include "history/slice_catalog.h"
 
 namespace tidemark {
 
@@ -13,6 +13,7 @@ struct BackupSource {
   Path backup;
   std::vector<Path> deltas;
   Revocations revocations;  // besides those in the files
+  SliceCatalog slices;      // likewise
 };
 
 }  // namespace tidemark

@@ -14,6 +14,8 @@
 #include "replica/offline/offline.h"
 #include "replica/primary/follower_notes.h"
 #include "replica/saved_revocations.h"
+#include "replica/saved_slices.h"
+#include "replica/slice_bounds.h"
 #include "replica/stored_history.h"
 #include "replica/token_hold.h"
 #include "store/directory.h"
@@ -83,6 +85,7 @@ class StoppedNode {
 
   // For going on from that version of a backup.
   [[nodiscard]] JumpPlan plan(const Position& backup) const {
+    require_whole(backup.slice, "the backup");
     JumpPlan plan = plan_keeping({backup.lineage, backup.version()});
     // The witness knows all that the log held, unless there was a successor.
     plan.doubt = led_to(plan.kept) ? "" : "no witness of this primary shows that the backup has every commit";
@@ -91,7 +94,10 @@ class StoppedNode {
   }
 
   // For going on from the data.
-  [[nodiscard]] JumpPlan plan() const { return plan_keeping({lineage_, held_.version}); }
+  [[nodiscard]] JumpPlan plan() const {
+    if (store_) require_whole(slice_in(label()), options_.directory.string());
+    return plan_keeping({lineage_, held_.version});
+  }
 
   // One that is to abandon commits, or whose data alone was put back, is meant to go back. But nobody can
   // tell how old a copy of the whole machine is.
@@ -181,6 +187,7 @@ class StoppedNode {
                               {backup.position().header.page_size});
     // Before the data, so that no interruption leaves a node that serves revoked tokens.
     SavedRevocations(environment_.disk, options_, key_).add(backup.revocations());
+    SavedSlices(environment_.disk, options_, key_).add(backup.slices());
     store_->finish_staging({backup.stage_into(*store_), label});
   }
 
@@ -390,6 +397,7 @@ Promoted promote_directory(Environment environment, const ReplicaOptions& option
   StoppedNode stopped(environment, options);
   const StoredHistory history = open_with_data(stopped, options.directory);
   require_same_database(key.public_key(), "the key", history.key, options.directory.string());
+  require_whole(history.slice, options.directory.string());
   stopped.end_replay();
   const Version from = stopped.version();
   Label label = stopped.label();

@@ -37,7 +37,7 @@ SignedFile::SignedFile(Disk& disk, Path path, BodyFileKind kind) : path_(std::mo
     const BodyFileReader reader(source_from(*file_), kind_);
     ByteReader fields(reader.header());
     header_ = BodyHeader::decode(fields);
-    revocations_ = fields.rest();
+    lists_ = FileLists::decode(fields.rest());
   } catch (const Error& error) {
     blame(error);
   }
@@ -45,10 +45,26 @@ SignedFile::SignedFile(Disk& disk, Path path, BodyFileKind kind) : path_(std::mo
     fail(Code::kCorrupt, "the header of the {} {} is not signed by its database", what, path_.string());
 }
 
+BodyFileReader SignedFile::past_slices(SliceCatalog* into) const {
+  BodyFileReader reader(source_from(*file_), kind_);
+  for (uint64_t left = lists_.slices; left > 0; --left) {
+    const auto definition = reader.next();
+    if (!definition) fail(Code::kCorrupt, "it ends before its slices do");
+    if (into != nullptr) into->take(*definition, header_.key);
+  }
+  return reader;
+}
+
+void SignedFile::add_slices_to(SliceCatalog& catalog) const try {
+  if (lists_.slices != 0) past_slices(&catalog);
+} catch (const Error& error) {
+  blame(error);
+}
+
 uint64_t SignedFile::check(const BytesRead& progress) try {
   // The system's cache has a sound copy of a file that was just written, whatever the disk kept.
   file_->drop_cached_copy();
-  BodyFileReader reader(source_from(*file_), kind_);
+  BodyFileReader reader = past_slices();
   uint64_t pages = 0;
   while (const auto packed = reader.next()) {
     pages += describe_chunk(*packed).pages;
@@ -62,7 +78,7 @@ uint64_t SignedFile::check(const BytesRead& progress) try {
 
 Ref SignedFile::rebuild(Draft& draft, SpareThreads unpackers, SpareThreads builders,
                         const BytesRead& progress) try {
-  BodyFileReader reader(source_from(*file_), kind_);
+  BodyFileReader reader = past_slices();
   Rebuilder rebuilder(draft);
   std::deque<UnpackingChunk> unpacking;
   for (bool more = true; more || !unpacking.empty();) {

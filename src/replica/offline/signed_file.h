@@ -1,8 +1,10 @@
 // One backup or delta file on a disk. Every error names it.
 #pragma once
 
+#include "history/slice_catalog.h"
 #include "io/spare_threads.h"
 #include "replica/body_header.h"
+#include "replica/file_lists.h"
 #include "store/draft.h"
 #include "transfer/body_file.h"
 
@@ -21,18 +23,21 @@ class SignedFile {
   [[nodiscard]] const BodyHeader& header() const { return header_; }
   [[nodiscard]] const Position& target() const { return header_.offer.target; }
   // As Revocations::encode() gave them, or empty.
-  [[nodiscard]] const std::string& revocations() const { return revocations_; }
+  [[nodiscard]] const std::string& revocations() const { return lists_.revocations; }
 
   // Reads all of it from the device, and checks its checksums. Returns the pages that its body makes.
   uint64_t check(const BytesRead& progress);
   // After check(). What Ticket::archived is for the lists that it carries, if it has them.
   [[nodiscard]] std::optional<Digest> hash_of_lists() const {
-    return revocations_.empty() ? std::nullopt : std::optional(sha256({revocations_}));
+    return lists_.revocations.empty() ? std::nullopt : std::optional(sha256({lists_.encode()}));
   }
+  void add_slices_to(SliceCatalog& catalog) const;
   // Returns the root, checked against the signed one.
   Ref rebuild(Draft& draft, SpareThreads unpackers, SpareThreads builders, const BytesRead& progress);
 
  private:
+  // It stands at the first chunk.
+  BodyFileReader past_slices(SliceCatalog* into = nullptr) const;
   [[noreturn]] void blame(const Error& error) const;
 
   Path path_;
@@ -40,7 +45,7 @@ class SignedFile {
   std::unique_ptr<File> file_;
   uint64_t size_ = 0;
   BodyHeader header_;
-  std::string revocations_;
+  FileLists lists_;
 };
 
 }  // namespace tidemark

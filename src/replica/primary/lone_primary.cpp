@@ -9,6 +9,7 @@
 #include "replica/primary/mending.h"
 #include "replica/primary/primary.h"
 #include "replica/primary/spare_header.h"
+#include "replica/slice_bounds.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
@@ -116,6 +117,7 @@ class LonePrimary final : public Primary {
     spare_header_.put_back_if_needed();
     try {
       replace_store([&] { return std::make_unique<Store>(environment(), options().directory, settings); });
+      require_whole(slice_in(store().current()->label()), options().directory.string());
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt) throw;
       start_.damage = StoreDamage::kWhole;

@@ -72,7 +72,9 @@ Commit rebuild_lost_page(Store& store, const PublicKey& key, const Lineage& line
                          Bytes proof) {
   ByteReader reader(proof);
   const SignedHeader older = SignedHeader::decode(reader);
-  if (!older.signed_by(key) || !lineage.contains(older.point) || older.point.version >= page.birth)
+  // A slice's root would prove that no key lies outside it.
+  if (older.slice_hash || !older.signed_by(key) || !lineage.contains(older.point) ||
+      older.point.version >= page.birth)
     fail(Code::kCorrupt, "version {} is not an earlier one of this history", older.point.version);
   Records records = read_proven_range(reader.rest(), page.range, older.root_hash, store.geometry());
   if (!store.read_old_commits(

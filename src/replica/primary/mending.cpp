@@ -70,7 +70,7 @@ bool Mending::continues_log(const Position& follower) const {
 }
 
 Mending::Need Mending::need_from(const Position& follower) {
-  if (done_ || !follower.authentic(key_)) return {};
+  if (done_ || follower.slice || !follower.authentic(key_)) return {};
   std::vector<Damage> damage = store_.damage();
   if (held().includes(follower.point())) {
     heard_ = true;
@@ -94,7 +94,8 @@ void Mending::graft(const Damage& page, const std::vector<std::string>& chunks) 
 }
 
 void Mending::begin_delta(const Position& target) {
-  if (done_ || !target.authentic(key_) || target.version() <= held().version() || !continues_log(target))
+  if (done_ || target.slice || !target.authentic(key_) || target.version() <= held().version() ||
+      !continues_log(target))
     fail(Code::kCorrupt, "version {} is not what this primary lacks", target.version());
   rebuilder_.reset();
   store_.discard_staging();

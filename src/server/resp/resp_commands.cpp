@@ -80,10 +80,11 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
 
       {"INFO", "", 0, kAny, kAnyUser, kOther, &Self::info},
       {"STATUS", "[FLEET|MEMORY]", 0, 1, kAnyUser, kOther, &Self::status},
-      {"BACKUP", "", 0, 0, kOperator, kOther, &Self::backup},
+      {"BACKUP", "[SLICE name]", 0, 2, kOperator, kOther, &Self::backup},
       {"NEXT", "", 0, 0, kOperator, kOther, &Self::next},
       {"TICKET", "", 0, 0, kOperator, kOther, &Self::ticket},
-      {"DELTA", "MAKE ticket | BEGIN | WRITE bytes | FINISH", 1, 2, kOperator, kOther, &Self::delta},
+      {"DELTA", "MAKE ticket [SLICE name] | BEGIN | WRITE bytes | FINISH", 1, 4, kOperator, kOther,
+       &Self::delta},
       {"DAMAGE", "", 0, 0, kOperator, kOther, &Self::damage},
       {"GIVEUP", "page ...", 1, kAny, kOperator, kOther, &Self::give_up},
       {"FORGET", "FOLLOWER name|OLD-PRIMARY", 1, 2, kOperator, kOther, &Self::forget},

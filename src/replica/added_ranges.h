@@ -1,0 +1,23 @@
+// When the follower of a slice gained each of the ranges that it has not had from the start.
+#pragma once
+
+#include "history/slice.h"
+#include "page/ref.h"
+
+namespace tidemark {
+
+class AddedRanges {
+ public:
+  void note_change(const Slice& before, const Slice& after, Version version);
+  // The latest version that brought any part of it, or 0.
+  [[nodiscard]] Version latest_in(const KeyRange& range) const;
+
+  void encode(std::string& out) const;
+  // Throws Error(kCorrupt).
+  static AddedRanges decode(ByteReader& reader);
+
+ private:
+  std::vector<std::pair<Version, KeyRange>> added_;  // oldest first
+};
+
+}  // namespace tidemark
