@@ -71,15 +71,15 @@ const COLUMNS = {
     numeric: true,
     needed: (row) => row.pace_ms > 0,
   },
-  "This month": size("month_bytes"),
-  "Free disk": size("free_disk_bytes"),
-  Slice: { ...label("slice", ""), needed: (row) => Boolean(row.slice) },
-  Release: label("software_version", "unknown"),
   Transfer: {
     cell: (row) => transferProgress(row.transfer),
     compare: (a, b) => progress(a) - progress(b),
     needed: (row) => row.transfer.kind !== "none",
   },
+  "This month": size("month_bytes"),
+  "Free disk": size("free_disk_bytes"),
+  Slice: { ...label("slice", ""), needed: (row) => Boolean(row.slice) },
+  Release: label("software_version", "unknown"),
 };
 
 /** @type {(rows: Follower[], order: Order, page: number, chosen: string) => Element} */
