@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import redis
 
-from harness import records, wait_until
+from harness import free_address, records, wait_until
 from harness.wire import fetch
 
 
@@ -238,8 +238,7 @@ def test_no_earlier_release_takes_a_slices_token(lab, release):
     assert ship.status()["version"] == 0
     assert "joined" not in old.log()
     ship.stop()
-    ship.binary = old.binary
-    assert "use a newer Tidemark" in lab.refusal_to_start(ship)
+    assert "use a newer Tidemark" in lab.run(*ship.command()[1:], binary=old.binary, expect=2).stderr
 
 
 def test_a_slice_never_passes_for_the_database(lab, hq):
@@ -293,11 +292,12 @@ def test_a_ship_without_a_link_is_seeded_and_updated_by_files(lab, hq, secrets):
     define(lab, hq, "unheard-of/", name="borealis")
     relay = lab.follower(hq, relay=True)
     relay.wait_state("in_step")
+    wait_until(lambda: len(defined_on(relay)) == 2)
     lab.run("backup", relay.address, "seed", "--slice", "aurora")
-    ship = board(lab, hq, source=lab.member("nobody").address, start=False)
+    ship = board(lab, hq, source=free_address(), start=False)
     lab.run_on(ship, "restore", "--from", "seed")
     expect_to_hold(lab, ship.start(), hq, "a/", "c/")
-    empty = board(lab, hq, name="empty", source=lab.member("none").address)
+    empty = board(lab, hq, name="empty", source=free_address())
 
     hq.put(cargo("a/", 50, seed=2) | cargo("b/", 50, seed=2))
     define(lab, hq, "a/", "b/")
@@ -370,6 +370,18 @@ def test_definitions_outlast_a_crash_a_lost_folder_and_a_restore(lab, hq):
     lab.run_on(spare, "restore", "--from", "backup", "--force")
     assert defined_on(spare.start()) == {"aurora": ["a/", "c/"]}
     assert "change of a slice" in spare.status()["state_reason"]
+
+
+def test_an_archive_keeps_the_latest_definitions_and_takes_no_slice(lab, hq, ship):
+    assert "only a slice" in lab.run("archive", ship.address, "of-ship", expect=2).stderr
+    archiver = lab.archiver(hq)
+    first = archiver.reach(hq.version())
+    define(lab, hq, "b/")
+    archiver.reach(hq.put({"a/new": "1"}))
+    for at in ((), ("--at", first)):
+        copy = lab.follower(hq, source=free_address(), start=False)
+        lab.run_on(copy, "restore", "--from", archiver.directory, *at)
+        assert defined_on(copy.start()) == {"aurora": ["b/"]}
 
 
 @pytest.mark.parametrize("relays", [True, False])

@@ -47,6 +47,7 @@ def _parse() -> argparse.Namespace:
     )
     run.add_argument("--only-primary", action="store_true", help="name no relay in followers' --primary")
     run.add_argument("--no-etcd", action="store_true", help="give the group a list of members, as a pair has")
+    run.add_argument("--ship", action="store_true", help="add a follower whose slice keeps changing")
     run.add_argument("--page-size", type=int, default=4096)
     run.add_argument("--hold", type=float, default=2, help="seconds that a typical fault lasts")
     run.add_argument("--gap", type=float, default=0.5, help="seconds between faults")
@@ -95,6 +96,7 @@ def _run(options: argparse.Namespace) -> Record:
         seed=options.seed,
         relays=options.relays,
         followers=options.followers,
+        ship=options.ship,
         names_relays=not options.only_primary,
         keyspace=_keyspace(options),
         commits_per_s=options.rate,

@@ -69,7 +69,7 @@ class StateCheck:
         self._replay_writer()
         for head in self._keys[:: self._keyspace.keys_per_lane]:
             self._model.enter_era(head, self._lineage.starts[-1])
-        for stream in [*map(node_stream, self._record.setup().nodes), "exports"]:
+        for stream in [*map(node_stream, self._record.setup().nodes), "exports", "ship"]:
             for event in self._record.events(stream):
                 if isinstance(event, Read):
                     self._check_read(stream, event)

@@ -36,6 +36,8 @@ def check(record: Record) -> Report:
     if not report.checked["commits: ok"]:
         report.fail(math.inf, "converge", "nothing was ever committed")
 
+    for _ in record.events("ship"):
+        report.checked["reads of a slice"] += 1
     for event in record.events("run"):
         if isinstance(event, Finding):
             report.fail(*event)

@@ -29,6 +29,7 @@ from .keyspace import Keyspace
 from .quiet_points import EXACT_HEAP, QuietPoints
 from .record import Fault, Finding, Record, Setup
 from .recorder import Recorder
+from .ship import Ship
 from .stage import Stage
 from .usage import sample_usage
 
@@ -122,6 +123,7 @@ class Plan:
     etcd: bool = True  # A pair has none.
     relays: int = 2
     followers: int = 2
+    ship: bool = False  # Whether a slice has a follower too. Not every fault allows for one.
     names_relays: bool = True  # Whether --primary has every relay too.
     keyspace: Keyspace = Keyspace(2, 200, 32)
     commits_per_s: int = 500
@@ -161,12 +163,18 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
     record.begin(setup._replace(http={node.name: node.http_address for node in fleet.nodes}, logs_read=True))
     recorder = Recorder(record)  # It forks, so it comes before any thread.
     done = threading.Event()
+    stage = Stage(fleet, record, recorder.survey, plan.hold_s)
+    ship = Ship(stage) if plan.ship else None
     try:
         fleet.create(plan.page_size)
         threading.Thread(target=sample_usage, args=(fleet, root / "usage.csv", done), daemon=True).start()
         threading.Thread(target=_note_ended_pins, args=(fleet, record, done), daemon=True).start()
-        _inflict(Stage(fleet, record, recorder.survey, plan.hold_s), plan)
+        if ship:
+            ship.start()
+        _inflict(stage, plan)
         recorder.finish(plan.patience_s)
+        if ship:
+            ship.finish()
         for node in fleet.nodes:
             node.stop()
             fleet.run("verify", *node.directories)
@@ -174,6 +182,8 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
         record.append("run", Finding(time.monotonic(), failure.promise, str(failure)))
     finally:
         done.set()
+        if ship:
+            ship.stop()
         fleet.destroy()
         recorder.stop()
     return record

@@ -31,6 +31,18 @@ def test_the_promises_hold_under_faults(tmp_path, plan):
     shutil.rmtree(tmp_path)
 
 
+@pytest.mark.parametrize("members", [1, 2])
+def test_a_slice_that_changes_keeps_the_promises_under_faults(tmp_path, members):
+    faults = "kill kill_all stop pause cut bad_link wipe old_copy restore_primary promote".split()
+    if members > 1:
+        faults = [name for name in driver.GROUP_UNPRIVILEGED if name not in driver.NEED_ETCD][:6]
+    plan = driver.Plan(faults, seed=40, members=members, followers=1, ship=True, gap_s=1)
+    report = check(driver.run(BINARY, tmp_path, plan))
+    assert not report.broken, f"{report}\nThe record and the nodes' logs are in {tmp_path}"
+    assert report.checked["reads of a slice"] > 50 and report.checked["faults: slice-change"] > 1
+    shutil.rmtree(tmp_path)
+
+
 def test_commits_in_flight_outlive_their_ids(tmp_path):
     report = check(driver.run(BINARY, tmp_path, driver.Plan(["lost_ids"], seed=41020)))
     assert not report.broken, f"{report}\nThe record and the nodes' logs are in {tmp_path}"

@@ -100,7 +100,7 @@ void Source::receive(Child& child, const Message& message) try {
           if (!child.copies) fail(Code::kCorrupt, "the follower of a slice asked for a copy");
           child.copies->take(record);
         } else if constexpr (std::same_as<T, RepairReply>) {
-          upstream_.take(std::move(record));
+          if (child.slice() == kWholeDatabase) upstream_.take(std::move(record));
         } else if constexpr (std::same_as<T, Revoked>) {
           revocations_.merge(record.list);
         } else {
@@ -201,7 +201,11 @@ void Source::handle(Child& child, Report& report) {
       continue;
     }
     if (follower.row.id == 0) continue;
-    if (child.slice() != kWholeDatabase) follower.row.slice = child.link->peer().slice_name;
+    if (child.slice() != kWholeDatabase) {
+      // Those are the only whole followers whose ids it is told.
+      if (std::ranges::count(pulse_.path, follower.row.id) != 0) continue;
+      follower.row.slice = child.link->peer().slice_name;
+    }
     follower.row.last_contact_ms = to_millis(from_millis(follower.row.last_contact_ms) + age);
     clones_.see(follower);
     if (roster_.update(follower)) upstream_.take(follower);

@@ -318,6 +318,11 @@ void Uplink::handle(const Refusal& refusal) {
   refused(*call, refusal);
 }
 
+void Uplink::handle(SliceNews& news) {
+  source_.slice_file().take(definitions_, std::move(news));
+  source_.slice_file().tell(definitions_, *call_->link);
+}
+
 void Uplink::handle(MendRequest& request) {
   if (call_->link->peer().is_primary) mend_answer_.take(std::move(request), *call_->link);
 }

@@ -61,7 +61,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(const Waiting& /*waiting*/) { watch_.awaits_a_body(); }
   void handle(MendRequest& request);
   void handle(PrintRequest& request);
-  void handle(SliceNews& news) { source_.slice_file().take(definitions_, std::move(news)); }
+  void handle(SliceNews& news);
   void handle(const IdBatches& /*batches*/) { call_->send(IdAck{}); }
   void handle(const SigningStart& start) { source_.deliver(start); }
   void handle(const SliceSignatures& signatures) { source_.deliver(signatures); }

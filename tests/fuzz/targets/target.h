@@ -39,6 +39,7 @@ Targets member_targets();
 Targets etcd_targets();
 Targets import_targets();
 Targets archive_targets();
+Targets slice_targets();
 
 inline Targets all_targets() {
   Targets all = client_targets();
@@ -51,6 +52,7 @@ inline Targets all_targets() {
   all.merge(etcd_targets());
   all.merge(import_targets());
   all.merge(archive_targets());
+  all.merge(slice_targets());
   return all;
 }
 
