@@ -77,6 +77,8 @@ struct Connection {
   tcp::socket far;
   Pipe up;
   Pipe down;
+  std::array<char, 1> peeked{};
+  bool connected = false;
   bool silent = false;
 };
 
@@ -159,6 +161,18 @@ class Relay : public std::enable_shared_from_this<Relay> {
     }
   }
 
+  // A proxy stops calling when its own caller gives up.
+  awaitable<void> connect(ConnectionPtr connection, tcp::endpoint endpoint) {
+    if (target_.empty()) {
+      connection->near.async_receive(asio::buffer(connection->peeked), tcp::socket::message_peek,
+                                     [connection](boost::system::error_code ended, size_t /*size*/) {
+                                       if (ended && !connection->connected) connection->close();
+                                     });
+    }
+    co_await connection->far.async_connect(endpoint, use_awaitable);
+    connection->connected = true;
+  }
+
   awaitable<void> open(ConnectionPtr connection) {
     std::string target = target_;
     if (target_.empty()) {
@@ -173,7 +187,7 @@ class Relay : public std::enable_shared_from_this<Relay> {
     const tcp::endpoint endpoint = resolve(strand_, target);
     connection->far.open(endpoint.protocol());
     if (via_.empty()) connection->far.set_option(tcp::socket::receive_buffer_size(kSocketBufferBytes));
-    if (!connection->silent) co_await connection->far.async_connect(endpoint, use_awaitable);
+    if (!connection->silent) co_await connect(connection, endpoint);
     if (target_.empty() && !connection->silent) {
       asio::write(connection->near, asio::buffer(std::string_view("HTTP/1.1 200 OK\r\n\r\n")));
     }
