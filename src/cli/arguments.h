@@ -59,11 +59,14 @@ inline std::vector<std::string> arguments_as_meant(const CLI::App& root, std::sp
       if (!named.empty()) command = named.front();
     } else if (is_flag(*option)) {
       if (equals != std::string::npos) check_flag_value(word.substr(0, equals), word.substr(equals + 1));
-    } else if (equals == word.size() - 1) {
-      words.back().pop_back();
-      words.emplace_back();
-    } else if (equals == std::string::npos) {
-      for (int left = std::max(option->get_type_size_min(), 1); left > 0 && next != typed.end(); --left) {
+    } else {
+      if (equals == word.size() - 1) {
+        words.back().pop_back();
+        words.emplace_back();
+      }
+      const int given = equals == std::string::npos ? 0 : 1;
+      for (int left = std::max(option->get_type_size_min(), 1) - given; left > 0 && next != typed.end();
+           --left) {
         if (option_named_by(*command, *next) != nullptr)
           throw CLI::ValidationError(word, fmt::format("a value must come before {}", *next));
         words.emplace_back(*next++);

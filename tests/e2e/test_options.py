@@ -146,8 +146,9 @@ def test_no_option_takes_an_empty_value_for_the_next_word_or_for_true(lab):
             continue
         assert "a value must come" in lab.run(*command, name, "--config=x", expect=2).stderr, (command, name)
         if name != "--config":
+            rest = ["end"] if kind == "START" else []
             for empty in ("", ","):
-                said = lab.run(*command, f"{name}={empty}", "--config=missing.toml", expect=2).stderr
+                said = lab.run(*command, f"{name}={empty}", *rest, "--config=missing.toml", expect=2).stderr
                 assert "cannot read missing.toml" in said, (command, name)
 
 

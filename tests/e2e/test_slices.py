@@ -89,9 +89,9 @@ def test_a_ship_answers_for_its_ranges_and_for_nothing_else(lab, hq, ship):
     expect_to_hold(lab, ship, hq, "a/", "c/")
     assert ship.call("READ", "a/new", "a/none")[2] == [b"1", None]
     for request in (
-        "READ b/new", "READ a/new zzz", "RANGE a/ c0", "RANGE a a0 LIMIT 1", "RANGE a/ b REV", "CHANGES 0 a/ c0",
+        "READ b/new", "READ a/new zzz", "RANGE a/ c0", "RANGE a a0 LIMIT 1", "RANGE a/ b REV",
         "GET b/new", "MGET a/new b/new", "EXISTS b/new", "STRLEN b/new", "TYPE b/new", "TTL b/new",
-        "GETRANGE b/new 0 1", "KEYS *", "KEYS b/*", "SCAN 0", "SCAN 0 MATCH b/*",
+        "GETRANGE b/new 0 1", "KEYS *", "KEYS b/*", "SCAN 0", "SCAN 0 MATCH b/*", "CHANGES 0 a/ c0",
     ):  # fmt: skip
         expect_outside(ship, *request.split())
     assert ship.call("KEYS", "a/n*") == [b"a/new"]
@@ -153,6 +153,7 @@ def test_ranges_are_taken_as_typed_and_mistakes_are_refused(lab, hq, ship):
     for words, complaint in (
         (("slice", "set", "x", "--prefix", ""), "is empty"),
         (("slice", "set", "x", "--range", "a"), "a value must come"),
+        (("slice", "set", "x", "--range="), "a value must come"),
         (("slice", "set", "x y", "--prefix", "a"), "letters, digits"),
         (("slice", "set", "x", *(f"--prefix={n}/" for n in range(257))), "at most 256"),
         (("slice", "remove", "y"), "no slice named y"),
@@ -422,6 +423,22 @@ def test_a_definition_outlasts_the_primary_of_a_pair_that_confirmed_it(lab):
     pair.wait_whole()
     standby.kill()
     assert defined_on(primary) == {"aurora": ["a/", "b/"]}
+
+
+def test_definitions_outlast_the_wiping_of_every_member_in_turn(lab):
+    group = lab.pair(size=3)
+    define(lab, group.primary(), "a/")
+    key = shutil.copy(group.members[0].key_file, lab.directory / "key")
+    for member in group.members:
+        member.kill()
+        shutil.rmtree(member.directory)
+        shutil.rmtree(member.state_dir)
+        if "--key-file" not in member.options:
+            member.options += ["--key-file", str(key)]
+        member.start()
+        group.wait_whole()
+        assert (member.directory / "slices").exists()
+    assert defined_on(group.primary()) == {"aurora": ["a/"]}
 
 
 def test_a_pair_without_its_standby_confirms_no_definition(lab):

@@ -6,7 +6,7 @@ import time
 from contextlib import suppress
 from dataclasses import replace
 
-from .fleet import Unexpected
+from .fleet import Fleet, Unexpected
 from .keyspace import digest, key_bytes, key_number
 from .record import Finding, Read, Span
 from .resp import Connection, Refusal, Word
@@ -91,7 +91,7 @@ class Ship:
                 if self._random.random() < 0.2:
                     stage.note(self._node, "ship-kill")
                     self._node.kill()
-                    stage.fleet.start(self._node, pace=self._random.choice(["", "500ms"]))
+                    Fleet.start(stage.fleet, self._node, pace=self._random.choice(["", "500ms"]))
         except Exception as failure:
             promise = failure.promise if isinstance(failure, Unexpected) else "protocol"
             stage.record.append("run", Finding(time.monotonic(), promise, repr(failure)))

@@ -8,6 +8,7 @@
 #include <boost/asio/write.hpp>
 
 #include "history/certificate.h"
+#include "history/slice.h"
 #include "io/address.h"
 #include "net/network_rig.h"
 #include "net/tls_connection.h"
@@ -113,8 +114,10 @@ TEST(Tls, ATokenCannotMintTokensOrPoseAsThePrimary) {
   X509_set_issuer_name(in_own_name.get(), X509_get_subject_name(parts.certificate.get()));
   X509_sign(in_own_name.get(), parts.key.get(), nullptr);
   const OwnedCertificate look_alike = authority_certificate(key.get());
+  const Slice slice(1, 1, "voyage", {});
+  const OwnedCertificate for_a_slice = token_certificate("minted", 7, key.get(), parts.key.get(), &slice);
 
-  for (X509* forged : {in_primarys_name.get(), in_own_name.get(), look_alike.get()}) {
+  for (X509* forged : {in_primarys_name.get(), in_own_name.get(), look_alike.get(), for_a_slice.get()}) {
     asio::io_context io;
     asio::ssl::context tls(make_tls_context(relay).release());
     ASSERT_EQ(SSL_CTX_use_cert_and_key(tls.native_handle(), forged, key.get(), nullptr, 1), 1);
