@@ -20,4 +20,4 @@ forbids gaps, and a stock iterator then survives a restart or a takeover. The co
 others are abandoned starts over without being told, and would never end if that happened at every call. Numbers start at random, so one of an earlier run is unknown.
 
 The first version had one lock. With 50 clients pipelining `SCAN 0` on four cores it made 635,000 calls a second to Valkey's 909,000, at 3.1 us of processor each.
-It now has 16 shards; redis-requests.md has the figure.
+It now has 16 shards, whose gain has not been measured.

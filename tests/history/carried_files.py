@@ -57,8 +57,8 @@ def export(stage: Stage) -> None:
     with path.open() as file:
         pairs = [(json_field(row, "key"), digest(json_field(row, "value"))) for row in map(json.loads, file)]
     path.unlink()
-    keys = [key_number(key) for key, _ in pairs if key != PROBE_KEY]
-    digests = [value for key, value in pairs if key != PROBE_KEY]
+    keys = [key_number(key) for key, _ in pairs if not key.startswith(PROBE_KEY)]
+    digests = [value for key, value in pairs if not key.startswith(PROBE_KEY)]
     span = Span(0, stage.record.setup().keyspace.size, len(keys), False, False)
     stage.record.append(
         "exports", Read(began, time.monotonic(), "export", version, 0, None, keys, digests, span)

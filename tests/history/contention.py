@@ -85,6 +85,33 @@ def _race(stage: Stage, draw: random.Random, over_http: bool, seen: Observed) ->
                     raise Unexpected("order", f"a commit after version {after} got {reply}")
             done = _view(link)[0]
             seen.conflicts += [Conflict(c.operations, c.after, min(c.before, done)) for c in unbounded]
+            _transact(link, draw, seen)
+
+
+def _transact(link: Connection, draw: random.Random, seen: Observed) -> None:
+    """What a transaction of Redis's requests has read or watched becomes the conditions of its commit."""
+    watched, swapped, claimed, taken, written = draw.choices(_KEYS, k=5)
+    value = draw.randbytes(4).hex()
+
+    def found(key: str, old: bytes | None) -> tuple[str, ...]:
+        return ("IFABSENT", key) if old is None else ("IF", key, old.decode())
+
+    requests = [["WATCH", watched], ["GET", watched], ["MULTI"], ["SET", swapped, value, "GET"]]
+    requests += [
+        ["SET", claimed, value, "NX", "GET"],
+        ["GETDEL", taken],
+        ["COMMIT", "PUT", written, value],
+        ["EXEC"],
+    ]
+    link.send(b"".join(map(encode, requests)))
+    _, first, *_, replies = [link.receive() for _ in requests]
+    if isinstance(replies, Refusal):
+        raise Unexpected("protocol", f"a transaction was refused: {replies}")
+    if replies:
+        operations = [found(watched, first), found(swapped, replies[0]), ("PUT", swapped, value)]
+        operations += [found(claimed, replies[1]), *[("PUT", claimed, value)] * (replies[1] is None)]
+        operations += [found(taken, replies[2]), ("DEL", taken), ("PUT", written, value)]
+        seen.commits.append((replies[3], operations))
 
 
 def _draw_commit(draw: random.Random, content: Content) -> Operations:

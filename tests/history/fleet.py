@@ -201,6 +201,7 @@ class Fleet:
                 "--primary",
                 sources,
             ]
+            words += ["--plain-reads"]
             words += ["--advertise", node.fleet_address] if node.relays else []
             words += ["--pace", pace or "300ms"] if pace or node is self.nodes[-1] else []
         words += ["--proxy", node.proxy] if node.proxy else []

@@ -66,7 +66,7 @@ class GroupFleet(Fleet):
             *("--fleet-listen", f"127.0.0.1:{node.fleet_port}", "--advertise", node.fleet_address),
             *(("--etcd", self._etcd_urls[node.name]) if self.has_etcd else ("--members", addresses)),
             *("--group", "history", "--key-file", self.key),
-            *("--proxy", node.proxy),
+            *("--proxy", node.proxy, "--plain-reads"),
         ]
         with (node.home / "log").open("ab") as log:
             node.process = subprocess.Popen(

@@ -96,6 +96,7 @@ class Reader:
             self._read_together,
             self._read_pipelined,
             self._read_over_http,
+            self._read_plainly,
         ]
         if self._setup.in_group(self._node):
             # Its role holds for these connections, as it closes them on stepping down.
@@ -113,7 +114,7 @@ class Reader:
                 next_pin = time.monotonic() + (0.7 if self._feeds_others(link) else _PIN_MS / 1000 + 0.5)
             next_status = time.monotonic() + _STATUS_EVERY_S
             while time.monotonic() < next_status:
-                self._random.choices(requests, [8, 6, 3, 1, 1, 1, 1, 1])[0](self._random.choice(links))
+                self._random.choices(requests, [8, 6, 3, 1, 1, 1, 1, 1, 2])[0](self._random.choice(links))
                 time.sleep(1 / self._setup.reads_per_s)
 
     def _feeds_others(self, link: Connection) -> bool:
@@ -157,6 +158,24 @@ class Reader:
         # Both are held to the first one's version.
         joined = [*replies[0][:2], replies[0][2] + replies[1][2]]
         self._note_values(sent, "MULTI", None, groups[0] + groups[1], joined)
+
+    def _read_plainly(self, link: Connection) -> None:
+        """Redis's reads of one key must agree with each other, and with the version that LASTREAD gives."""
+        keys = self._draw_keys()
+        names = list(map(key_bytes, keys))
+        reads: list[list[Word]] = [[verb, names[0]] for verb in ("GET", "EXISTS", "STRLEN")]
+        reads += [["GETRANGE", names[0], 1, -1], ["KEYS", b"".join(b"\\%c" % byte for byte in names[0])]]
+        reads = [["MULTI"], ["MGET", *names], *reads, ["EXEC"], ["LASTREAD"]]
+        sent = time.monotonic()
+        link.send(b"".join(map(encode, reads)))
+        replies, last_read = [link.receive() for _ in reads][-2:]
+        if isinstance(replies, Refusal) or isinstance(last_read, Refusal):
+            return
+        self._note_values(sent, "MGET", None, keys, [*last_read, replies[0]])
+        value = replies[0][0]
+        there, text = int(value is not None), value or b""
+        if replies[1:] != [value, there, len(text), text[1:], names[:there]]:
+            self._note(Finding(sent, "P2", f"{self._node}'s reads of key {keys[0]} disagree: {replies[1:]}"))
 
     def _read_pipelined(self, link: Connection) -> None:
         """Long reads among short ones, which a server might be tempted to run out of order."""

@@ -1,4 +1,4 @@
-"""Draws one writer's commits: puts, deletes, range deletes, conditions and large values."""
+"""Draws one writer's commits: puts, deletes, range deletes, additions, conditions and large values."""
 
 import random
 from dataclasses import dataclass, field
@@ -81,7 +81,10 @@ class Workload:
         middle = len(words)
         for _ in range(1 + int(chance() ** 3 * 6)):
             key, kind = head + 1 + int(chance() * width), chance()
-            if kind < 0.84:
+            if kind < 0.05:
+                words.extend(("DEL", key_bytes(key), *("ADD", key_bytes(key), -self._count) * 2))
+                operations.append(("PUT", key, digest(b"%d" % (-2 * self._count))))
+            elif kind < 0.84:
                 with_value("PUT", key, self._value(key, name))
             elif kind < 0.97:
                 key_only("DEL", key)

@@ -5,7 +5,8 @@ import time
 from collections import deque
 from multiprocessing.synchronize import Event as Flag
 
-from .keyspace import digest, key_bytes
+from .counter import Counter
+from .keyspace import PROBE_KEY, digest, key_bytes
 from .record import Commit, Event, Finding, Race, Read, Record, Refused, Resend, writer_stream
 from .resp import Connection, Refusal, encode
 from .survey import Survey, jumps_of
@@ -36,6 +37,7 @@ class Writer:
         self._era_was_newest = time.monotonic()
         self._pending: deque[Draft] = deque()
         self._repeatable: deque[tuple[Draft, int]] = deque(maxlen=200)
+        self._counter = Counter(b"%s-count-%d" % (PROBE_KEY, index))
         self._events: list[Event] = []
 
     def run(self, give_up: Flag) -> None:
@@ -67,6 +69,8 @@ class Writer:
             if isinstance(reply, Refusal) or max(jumps_of(link), default=0) != era:
                 raise ConnectionError("not the primary of this era")
             harms = sum(f.kind == "damage-files" and f.node == node for f in self._record.faults())
+            if era != self._era:
+                self._counter.forget()
             if era != self._era or harms != self._harms:
                 self._era, self._harms = era, harms
                 for _ in range(20):
@@ -114,7 +118,7 @@ class Writer:
         return count
 
     def _exchange(self, link: Connection, node: str) -> None:
-        """Sends the pending commits. Some batches end with a rival and a copy of the last, or with a read."""
+        """Sends the pending commits. Some end with a rival and a copy of the last, a read or counts."""
         batch = list(self._pending)
         for draft in batch:
             draft.sends += 1
@@ -127,6 +131,8 @@ class Writer:
         batch[-1].sends += bool(rival)
         heads = [draft.head for draft in batch[-4:]] if self._random.random() < 0.1 else []
         extras += [encode(["READ", *map(key_bytes, heads)])] if heads else []
+        counts = self._random.random() < 0.1
+        extras += [self._counter.requests()] if counts else []
         newest = self._survey.newest_version()
         floor = newest if self._survey.era_of(newest) == self._era else 0
         link.send(b"".join([draft.request for draft in batch] + extras))
@@ -160,6 +166,8 @@ class Writer:
         if heads and not isinstance(read := link.receive(), Refusal):
             now, digests = time.monotonic(), list(map(digest, read[2]))
             self._events.append(Read(now, now, "READ after commits", read[0], read[1], floor, heads, digests))
+        if counts:
+            self._events += [Finding(time.monotonic(), "P1", text) for text in self._counter.receive(link)]
 
     def _repeat_acknowledged(self, link: Connection) -> None:
         if self._repeatable:

@@ -1,0 +1,185 @@
+"""What Redis's requests do here that a comparison with Redis cannot show."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.wire import Wire, encode, fetch
+
+pytestmark = pytest.mark.sanitized
+MIB = 1 << 20
+PLAIN_READS = [
+    "GET a",
+    "MGET a",
+    "EXISTS a",
+    "STRLEN a",
+    "GETRANGE a 0 1",
+    "TYPE a",
+    "TTL a",
+    "SCAN 0",
+    "KEYS *",
+]
+
+
+@pytest.fixture
+def wire(primary):
+    return Wire(primary.address)
+
+
+def pipeline(wire, *requests):
+    wire.send(b"".join(encode(*(each.split() if isinstance(each, str) else each)) for each in requests))
+    return [wire.reply() for _ in requests]
+
+
+def transaction(wire, *requests):
+    return pipeline(wire, "MULTI", *requests, "EXEC")[-1]
+
+
+def test_only_the_primary_serves_plain_reads_unless_the_operator_chooses(lab):
+    pair = lab.pair()
+    primary, (standby,) = pair.primary(), pair.standbys()
+    strict, plain = lab.follower(primary), lab.follower(primary, "--plain-reads")
+    version = primary.put({"a": "1"})
+    for node in strict, standby, plain:
+        node.wait_version(version)
+        assert Wire(node.address).call("WATCH", "a").startswith("READONLY")
+    for node in strict, standby:
+        for refusal in pipeline(Wire(node.address), *PLAIN_READS):
+            assert refusal.startswith("ERR") and "--plain-reads" in refusal and "READ" in refusal
+        assert transaction(Wire(node.address), "GET a").startswith("EXECABORT")
+    wire = Wire(plain.address)
+    assert pipeline(wire, *PLAIN_READS) == pipeline(Wire(primary.address), *PLAIN_READS)
+    assert wire.call("LASTREAD") == [version, plain.restore_id()]
+    refused, value = pipeline(wire, "INCR a", "GET a")
+    assert refused.startswith("READONLY") and value == b"1"
+
+    waiting = Wire(standby.address)
+    lab.run("switchover", primary.address)
+    assert waiting.call("GET", "a") == b"1" and "--plain-reads" in Wire(primary.address).call("GET", "a")
+
+
+def test_lastread_names_the_version_of_the_last_read(wire):
+    assert wire.call("LASTREAD") is None
+    first = wire.call("COMMIT", "PUT", "a", 1)
+    assert pipeline(wire, "GET a", "SET a 2", "VERSION", "LASTREAD")[-1] == [first, 0]
+    assert pipeline(wire, "SET a 3", "GET a", "SET a 4", "LASTREAD")[1::2] == [b"3", [first + 2, 0]]
+    assert pipeline(wire, ["MGET", *["a"] * 1000], "LASTREAD")[-1] == [first + 3, 0]
+    replies = transaction(wire, "LASTREAD", "INCR a", "GET a", "LASTREAD")
+    assert replies == [[first + 3, 0], 5, b"5", [first + 4, 0]]
+
+
+def test_a_mixed_transaction_is_one_commit_or_none(wire):
+    before = wire.call("COMMIT", "PUT", "a", 1, "PUT", "c", 3)
+    replies = transaction(wire, "READ a", "INCR b", "COMMIT DELRANGE c d", ["RANGE", "", "", "REV"])
+    assert replies == [[before, 0, [b"1"]], 1, before + 1, [before + 1, 0, [b"b", b"1", b"a", b"1"], 0]]
+    assert transaction(wire, "INCR a", "COMMIT IF a 1").startswith("CONFLICT")
+    for other in "CHANGES 0 a b", f"AT {before} READ a", "COMMIT ID x SINCE 1 PUT a 9":
+        assert transaction(wire, other, "INCR a").startswith("EXECABORT")
+    assert pipeline(wire, "SETNX a 7", "GETDEL absent", "SET absent 1 XX") == [0, None, None]
+    assert wire.call("READ", "a") == [before + 1, 0, [b"1"]]
+
+
+@pytest.mark.parametrize(
+    "meanwhile, runs",
+    [
+        (["SET k 1", "DEL k"], False),
+        (["COMMIT PUT k 1 DEL k"], False),
+        (["MULTI", "INCR k", "GETDEL k", "EXEC"], False),
+        (["SET k 1", "COMMIT DELRANGE j l"], False),
+        (["SET j 1", "SET l 1", "DEL j l k", "COMMIT DELRANGE a b"], True),
+    ],
+)
+def test_watch_sees_a_key_come_and_go_but_not_its_neighbours(primary, wire, meanwhile, runs):
+    wire.call("WATCH", "k")
+    pipeline(Wire(primary.address), *meanwhile)
+    assert transaction(wire, "SET done 1") == (["OK"] if runs else None)
+
+
+@pytest.mark.parametrize("members", [1, 2])
+def test_each_count_of_a_contended_counter_goes_to_one_client(lab, members):
+    node = lab.primary() if members == 1 else lab.pair().primary()
+
+    def count(_):
+        wire = Wire(node.address)
+        return [reply for _ in range(10) for reply in pipeline(wire, *["INCR n"] * 50)]
+
+    with ThreadPoolExecutor(8) as pool:
+        assert sorted(sum(pool.map(count, range(8)), [])) == list(range(1, 4001))
+
+
+def test_a_resent_addition_counts_once_after_a_takeover(lab):
+    pair = lab.pair()
+    request = ["COMMIT", "ID", "once", "SINCE", pair.primary().version(), "ADD", "n", -5]
+    version = pair.primary().call(*request)
+    lab.run("switchover", pair.primary().address)
+    assert pair.primary().call(*request) == version and pair.primary().read("n") == b"-5"
+
+
+def test_an_addition_over_http(lab):
+    node = lab.primary(http=True)
+
+    def add(key, amount):
+        return fetch(
+            node, "/v1/commit", body={"operations": [{"op": "add", "key": key, "amount": amount}]}
+        ).status
+
+    node.put({"text": "x"})
+    assert [add("n", amount) for amount in (7, "-2", 1.5, 2**63, "x", 2**63 - 1)] == [
+        200,
+        200,
+        400,
+        400,
+        400,
+        409,
+    ]
+    assert add("text", 1) == 409 and node.contents() == {b"n": b"5", b"text": b"x"}
+
+
+def test_a_scan_gives_each_lasting_key_whatever_happens_between_its_calls(primary):
+    lasting = {b"%s/%04d" % (b"same" * 10, number) for number in range(0, 2000, 2)}
+    primary.put(dict.fromkeys(lasting, "") | {"other": ""})
+    draw, seen, cursor = random.Random(1), [], 0
+    for calls in range(10_000):
+        wire = Wire(primary.address)
+        request = ["SCAN", cursor, "MATCH", "same*", "COUNT", 20]
+        (text, keys), (_, again) = pipeline(wire, request, request)
+        cursor = int(float(text))
+        assert keys == again and cursor == int(text) and (len(keys) == 20 or not cursor)
+        seen += keys
+        if not cursor:
+            break
+        passing = [b"%s/%04d" % (b"same" * 10, draw.randrange(1, 2000, 2)) for _ in range(200)]
+        pipeline(wire, *(["SET", key, ""] for key in passing[:100]), ["DEL", *passing[100:]])
+        if calls == 5:
+            assert seen == sorted(set(seen))
+            primary.stop()
+            primary.start()
+    assert not cursor and lasting <= set(seen) and b"other" not in seen
+
+
+def test_appends_to_a_large_value_stop_at_its_limit(wire):
+    wire.call("SET", "log", b"x" * (16 * MIB - 3))
+    replies = pipeline(wire, *["APPEND log y"] * 4, "GETRANGE log -5 -1")
+    assert replies[:3] == [16 * MIB - 2, 16 * MIB - 1, 16 * MIB]
+    assert replies[3].startswith("ERR string exceeds") and replies[4] == b"xxyyy"
+
+
+def test_replies_that_the_writer_makes_stay_within_the_budget(lab):
+    wire = Wire(lab.primary("--max-buffer-mb", 16).address)
+    wire.call("SET", "large", b"x" * MIB)
+    assert transaction(wire, "INCR n", *["GET large"] * 30).startswith("NOSPACE")
+    assert transaction(wire, "INCR n", "GET large") == [1, b"x" * MIB]
+
+
+def test_a_transaction_that_writes_cannot_scan_for_long(primary, wire):
+    primary.put({number: "" for number in range(1000)})
+    assert "100000 keys" in transaction(wire, "INCR n", *["KEYS *x"] * 101)
+    assert transaction(wire, "GET n", *["KEYS *x"] * 101) == [None, *[[]] * 101]
+
+
+@pytest.mark.parametrize("words", ["EXPIRE a 5", "SETEX a 5 v", "SET a v NX PX 5", "HSET h f v"])
+def test_expiry_and_other_types_are_refused_in_words(wire, words):
+    refusal = wire.call(*words.split())
+    assert refusal.startswith("ERR") and "expir" in refusal and "GET" in refusal
+    assert transaction(wire, "SET a 1", words).startswith("EXECABORT") and wire.call("KEYS", "*") == []
