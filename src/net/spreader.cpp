@@ -183,7 +183,6 @@ void Spreader::read_all(Instant now) {
     if (member.sending.busy()) read(member, now);
   }
   window_.take(std::exchange(progress_, {}), now);
-  overflowed_ |= window_.full();
 }
 
 size_t Spreader::packets_in_flight() const {
@@ -194,31 +193,21 @@ size_t Spreader::packets_in_flight() const {
 
 size_t Spreader::room_on_link() const { return window_.room(packets_in_flight()); }
 
-bool Spreader::is_wide() const { return window_.most_carried() * kLongestPacketTime >= window_.round_trip(); }
-
-// One connection keeps twice what a link holds in flight. On a narrow one that overflows the queue, and all
-// that has arrived behind a gap is wasted when the link breaks.
-size_t Spreader::room_for_one() const {
-  if (is_wide() || !overflowed_) return SIZE_MAX;
-  return room_on_link();
-}
-
 // If not, the main connection goes by its own window, as any other does.
 bool Spreader::is_spread() const { return members_.size() > 1 && window_.round_trip() >= kLeastRoundTrip; }
 
 // The first that can send at once, since whatever waits in one connection holds up all that follows. So no
 // more are used than the link needs, and each has packets behind a lost one, which spares it a timeout.
 Spreader::Member* Spreader::next_sender() {
-  if (!is_spread()) return room_for_one() > 0 ? &members_.front() : nullptr;
+  if (!is_spread()) return &members_.front();
   if (room_on_link() < kLeastPackets) return nullptr;
   const auto next = std::ranges::find_if(members_, &Member::can_send);
   return next == members_.end() ? nullptr : &*next;
 }
 
 void Spreader::write_segment(Member& member, std::string& out) {
-  const size_t packets = is_spread()
-                             ? std::min(member.sending.room(), room_on_link())
-                             : std::min(std::max(member.sending.room(), kLeastPackets), room_for_one());
+  const size_t packets = is_spread() ? std::min(member.sending.room(), room_on_link())
+                                     : std::max(member.sending.room(), kLeastPackets);
   const size_t size = std::clamp<size_t>(packets * member.sending.reading().packet_bytes, 512,
                                          affordable_to_lose(bytes_sent_, TlsConnection::kRecordBytes)) -
                       kTlsOverhead - Note::kOverhead;
@@ -258,7 +247,7 @@ void Spreader::look_again() {
 size_t Spreader::connections_wanted() const {
   if (writer_.empty() || window_.full() || window_.round_trip() < kLeastRoundTrip) return 0;
   const size_t carried = window_.most_carried();
-  const bool wide = is_wide();
+  const bool wide = carried * kLongestPacketTime >= window_.round_trip();
   if (wide && members_.size() + invited_ == 1 && window_.round_trip() >= kLongRoundTrip)
     return kFirstInvitation;
   if (packets_in_flight() + kLeastPackets > window_.packets() ||

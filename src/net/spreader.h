@@ -49,8 +49,6 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   void read_all(Instant now);
   [[nodiscard]] size_t packets_in_flight() const;
   [[nodiscard]] size_t room_on_link() const;
-  [[nodiscard]] bool is_wide() const;
-  [[nodiscard]] size_t room_for_one() const;
   [[nodiscard]] bool is_spread() const;
   Member* next_sender();
   void write_segment(Member& member, std::string& out);
@@ -81,7 +79,6 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   Duration waited_in_period_{};
   bool lost_packets_;   // since the last invitation, in this period
   bool quiet_ = false;  // in the last period
-  bool overflowed_ = false;
   bool end_is_due_ = false;
   bool closed_ = false;
 };

@@ -182,7 +182,7 @@ void SourceFinder::dial() {
 
   const Duration redial = context_.tuning.redial;
   if (lead->approach == Approach::kRemembered) return dial_after(redial / 4);
-  const Duration handshake = lead->approach == Approach::kRedirected ? 3 * round_trip_ : 2 * round_trip_;
+  const Duration handshake = lead->approach == Approach::kRedirected ? 3 * round_trip_ : round_trip_;
   const Duration usual = std::max(2 * redial, std::min(handshake, 2 * context_.tuning.silence_limit));
   dial_after(std::max(context_.jittered(usual), least_pause_after(*dials_.back(), false)));
 }
