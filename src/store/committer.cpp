@@ -316,8 +316,8 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       return false;
     }
     note_commit(commit, *edits, label.version, record, new_ids);
-    if (edits == &computed && (computed_bytes_ += computed.encoded().size()) >= kMostComputedBytes)
-      results.resize(i + 1);
+    if (edits == &computed) computed_bytes_ += computed.encoded().size();
+    if (computed_bytes_ >= kMostComputedBytes) results.resize(i + 1);
     label.commit_time_ms = time_ms;
     ++label.version;
     // After the copy, which has brought the commit into this core's cache far faster than parsing would.

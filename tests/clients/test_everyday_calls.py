@@ -59,6 +59,7 @@ def test_redis_benchmark_and_a_scan_with_redis_cli(node):
     said = run_program("redis-benchmark", *login, *"-t set,get,incr,mset -n 500 -c 5 -r 300 --csv".split())
     rows = csv.DictReader(line for line in said.splitlines() if "Could not fetch server CONFIG" not in line)
     assert [row["test"].split()[0] for row in rows] == ["SET", "GET", "INCR", "MSET"]
+    login += ("--no-auth-warning",)
     counters = run_program("redis-cli", *login, "--scan", "--pattern", "counter:*").split()
     assert sum(map(int, node.call("MGET", *counters))) == 500
     assert run_program("redis-cli", *login, "--scan").encode().split() == node.call("KEYS", "*")
