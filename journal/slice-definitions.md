@@ -18,8 +18,8 @@ every relay, and outlive a takeover, a promotion and a restore. The limits allow
 - **The number** is the larger of the last number and the version, plus the term. The version puts it after what a jump has
   forgotten. The term puts it after a definition that a deposed primary made and no quorum saved. Taking a version by an empty
   commit would be simpler, but `slice set` would then make versions that no client wrote.
-- **One file for each slice.** One file for all would make defining 2,000 quadratic. Defining 2,000, 50 of them with 256 ranges,
-  and bringing them to a new relay took 9 s in all on a busy machine. The full 1 GB was not tried.
+- **One file for each slice.** One file for all would make defining 2,000 quadratic. In one run on a busy machine, 2,000 of 256 short
+  prefixes took 13 s to define from Python, 0.7 s to reach a new relay's memory, 0.8 s to restart with, and 5 s to back up and restore. The full 1 GB was not tried.
 - **Issued tokens** are only noted in the primary's list of its fleet, and sent to standbys. Signing each into the catalog would
   have made `token issue` need a quorum and disk room, for a list that decides nothing.
 

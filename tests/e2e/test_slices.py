@@ -313,6 +313,7 @@ def test_a_ship_without_a_link_is_seeded_and_updated_by_files(lab, hq, secrets):
     ship.stop()
     lab.run_on(ship, "restore", "--from", "own")
     expect_to_hold(lab, ship.start(), hq, "a/", "b/")
+    ship.kill()
     files = [lab.directory / name for name in ("seed", "ship.delta", "empty.delta", "own")]
     assert not traces([*secrets, b"unheard-of"], ship.directory, ship.state_dir, *files)
 
@@ -333,12 +334,14 @@ def test_a_whole_follower_is_turned_into_a_slice(lab, hq, secrets):
     lab.run("token", "issue", "ship", "--slice", "aurora", hq.address, "-o", token)
     lab.run("token", "revoke", "whole", hq.address)
     hq.stop()
-    ship.start()
-    assert not traces(outside, ship.directory, ship.state_dir)
     with pytest.raises(redis.BusyLoadingError):
-        ship.version()
+        ship.start().version()
+    ship.kill()
+    assert not traces(outside, ship.directory, ship.state_dir)
+    ship.start()
     expect_to_hold(lab, ship, wait_to_serve(hq.start()), "a/", "c/")
     assert ship.version() >= version and ship.restore_id() == restore_id
+    ship.kill()
     assert not traces(outside, ship.directory, ship.state_dir)
 
 

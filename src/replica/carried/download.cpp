@@ -188,7 +188,7 @@ Effort effort_for(BodyFileKind kind, const Ticket& ticket) {
 }
 
 Want want_for(const Ticket& ticket, const Position& target) {
-  if (!proves_base(ticket, target)) return {};
+  if (!proves_base(ticket, target)) return Want();
   Want want = ticket.want;
   if (want.base && want.base->header.slice_hash != target.header.slice_hash)
     want.floors = floors_across_slices(*want.base, target, want.floors).value_or(Floors());
@@ -243,8 +243,9 @@ void start_export(Replica& replica, Executor& workers, BodyFileKind kind, const 
 
 void start_backup(Replica& replica, Executor& workers, FileSource source,
                   Done<std::unique_ptr<Download>> done, std::optional<SliceId> slice) {
-  start_export(replica, workers, BodyFileKind::kBackup, {.slice = slice.value_or(replica.options().slice)},
-               std::move(source), std::move(done));
+  start_export(replica, workers, BodyFileKind::kBackup,
+               {.want = Want(), .slice = slice.value_or(replica.options().slice)}, std::move(source),
+               std::move(done));
 }
 
 void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, FileSource source,

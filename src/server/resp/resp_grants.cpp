@@ -63,8 +63,8 @@ void RespConnection::slice(Arguments request) {
     return resume_with<void>(or_error<void>([this] { resp::put_status(out(), "OK"); }));
   };
   if (is_word(request[1], "SET") && request.size() > 2) {
-    SliceRanges ranges = parse_ranges(request.subspan(3));
-    node.define_slice(std::string(request[2]), std::move(ranges), reply_ok());
+    const SliceRanges ranges = parse_ranges(request.subspan(3));
+    node.define_slice(std::string(request[2]), ranges, reply_ok());
   } else if (asks(request, "REMOVE", 1)) {
     node.remove_slice(std::string(request[2]), reply_ok());
   } else if (asks(request, "GET", 1)) {
