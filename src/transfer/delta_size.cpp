@@ -161,8 +161,9 @@ DeltaSize estimate_delta(const TargetTree& target, Version floor) {
   const ChangedValues values = ChangedValues::find(target, Floors(floor));
   size.value_pages = values.bytes / target.pages->geometry().page_size + values.count;
   values.read_samples(target, [&](Bytes /*key*/, Bytes value) {
-    size.bytes += values.bytes / values.samples.size() * estimate_compressed(value) / value.size();
+    size.value_bytes += values.bytes / values.samples.size() * estimate_compressed(value) / value.size();
   });
+  size.bytes += size.value_bytes;
   return size;
 }
 

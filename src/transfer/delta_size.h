@@ -15,6 +15,7 @@ struct DeltaSize {
   uint64_t pages = 0;        // as above
   uint64_t value_pages = 0;  // of large values
   uint64_t bytes = 0;        // packed
+  uint64_t value_bytes = 0;  // the part of those that large values take
 };
 
 // Reads about a thousand of those pages, and packs what has changed in them. It counts the large values

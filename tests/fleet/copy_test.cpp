@@ -184,6 +184,8 @@ TEST_F(Copies, ARecentDeltaIsCopiedOnlyIfItIsLarge) {
 TEST_F(Copies, ARelayThatReadsItsDiskEncodesNoDeltaHoweverSmall) {
   load(kKeys);
   add_relay("relay").options.store.cache_bytes = 128 << 10;
+  // Or it would send the step that it had kept.
+  hosts.back().options.fleet.ring_bytes = hosts.back().options.fleet.backlog_bytes = 1;
   Host& ship = add_ship(join(hosts.back()));
   stop(ship);
   encoded_before = {first.status().bodies_encoded, encoded_by_followers()};

@@ -71,6 +71,36 @@ TEST_F(Slices, ANewOneIsServedAtOnceAndShowsEachCommitSoon) {
   EXPECT_EQ(primary->status().bodies_encoded, 1);
 }
 
+TEST_F(Slices, NeitherALongerPaceNorAnAbsenceCostsMoreBytes) {
+  Commit commit;
+  std::vector<std::string> values(4000);
+  for (int i = 0; i < 4000; ++i) commit.put(TestStore::key(i), values[i] = world.random.bytes(400));
+  const auto apply = [&] {
+    world.await<std::vector<CommitResult>>(
+        [&](auto done) { primary->node->commit({std::exchange(commit, {})}, done); });
+    run_for(2s);
+  };
+  apply();
+  const Host& relay = join(add_relay("relay"));
+  define("a", {keys(0, 2000)});
+  define("b", {keys(0, 2000)});
+  const Host& soon = join(tie(add_ship("soon", "a", 10s), relay));
+  const Host& late = join(tie(add_ship("late", "a", 2min), relay));
+  const Host& away = join(tie(add_ship("away", "b", 10s), relay));
+  run_for(2s);
+  network.isolate("away");
+  const std::array before{received(soon), received(late), received(away)};
+  for (int i = 0; i < 4000; ++i) {
+    const int key = i * 37 % 4000;
+    commit.put(TestStore::key(key), values[key].replace(100, 8, world.random.bytes(8)));
+    if (i % 40 == 39) apply();
+  }
+  network.rejoin("away");
+  for (const Host* ship : {&soon, &late, &away}) expect_exact(*ship, 2min);
+  EXPECT_LE(received(late) - before[1], received(soon) - before[0]);
+  EXPECT_LE(received(away) - before[2], (received(soon) - before[0]) * 11 / 10);
+}
+
 TEST_F(Slices, SignaturesGoOnlyToTheRelaysThatNeedThem) {
   load(2000);
   define("a", {keys(100, 200)});

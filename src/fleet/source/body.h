@@ -51,6 +51,7 @@ class Body : public std::enable_shared_from_this<Body> {
     Floors floors;
     uint64_t first_chunk = 0;
     uint64_t bytes_before = 0;  // that chunk
+    bool own = false;           // as in BodyStart
   };
 
   struct Part {
@@ -84,6 +85,7 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] uint64_t id() const { return plan_.id; }
   [[nodiscard]] const Position& target() const { return plan_.target; }
   [[nodiscard]] const Floors& floors() const { return plan_.floors; }
+  [[nodiscard]] bool own() const { return plan_.own; }
   // Of all its chunks. Nothing while too few are ready to tell.
   [[nodiscard]] std::optional<uint64_t> estimated_bytes() const;
 

@@ -145,6 +145,8 @@ bool Feed::send_next() {
                                        : unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
   if ((busy && picker_->reads_its_disk()) || !has_its_turn()) return false;
   if (position_ && !want_ && !query_) {
+    if (!loading_ && live_.head() && position_->version() <= live_.head()->position.version())
+      chain_->hurry_to(position_->version());
     const auto [step, pending] = picker_->next(position_->point(), gate_.pace());
     if (pending) return false;
     if (step != nullptr && can_take(*step)) return send_step(*step);
@@ -248,7 +250,7 @@ bool Feed::send_step(const LiveStep& step) {
   if (breaks_the_cap(step) || (thin && step.frame->size() > brief)) {
     auto body = spools_.body_of(step);
     const Offer offer{step.target, step.base, body->id()};
-    start_body(std::move(body), {.offer = offer, .own = true});
+    start_body(std::move(body), {.offer = offer});
     return true;
   }
   const Digest& lineage = step.target.header.lineage_hash;
@@ -331,7 +333,8 @@ bool Feed::compare_values(Need& need) {
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (!token_allows(body->target())) return;
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
-  if (const auto query = std::exchange(query_, nullptr)) start.own = query->fruitful();
+  query_.reset();
+  start.own = body->own();
   advance_to(body->target());
   copy_asked_ = asked_again_ = false;
   read_from(std::move(body), start.first_chunk, start.first_byte);

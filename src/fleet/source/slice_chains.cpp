@@ -109,6 +109,7 @@ bool SliceChains::review(Entry& entry, const SlicePtr& slice, const SealedPtr& w
     if (lane.target && lane.target->position.point() == whole->position.point() &&
         lane.target->snapshot != whole->snapshot)
       lane.target = std::make_shared<const Sealed>(whole->snapshot, lane.target->position);
+    if (lane.chain->hurried() && lane.chain->head() == lane.target) lane.due = {};
     const bool is_due = !lane.target || now >= lane.due;
     const bool current = entry.latest() && entry.latest()->position.point() == whole->position.point();
     if (is_due && current && (!lane.target || lane.target->snapshot != whole->snapshot))

@@ -108,7 +108,10 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
     for (const FollowerRow& row : roster_.rows()) others.push_back(row.version);
     floors = Floors(shared_floor(base, need.head->position, others));
   }
-  Entry& entry = add({context_.environment.random.next() | 1U, std::move(end), std::move(floors)});
+  Entry& entry = add({.id = context_.environment.random.next() | 1U,
+                      .target = std::move(end),
+                      .floors = std::move(floors),
+                      .own = need.lender != nullptr});
   entry.encoder = std::make_shared<BodyEncoder>(context_, entry.body, std::move(target),
                                                 chunk_limits(context_.tuning, need), [this] { encode(); });
   entry.encoder->borrow_from(need.lender);
@@ -126,7 +129,7 @@ std::shared_ptr<Body> Spools::body_of(const LiveStep& step) {
     if (!entry.retired && body.id() == id && body.target().header == step.target.header && body.whole())
       return entry.body;
   }
-  Entry& entry = add({id, step.target, Floors(step.base.version)});
+  Entry& entry = add({.id = id, .target = step.target, .floors = Floors(step.base.version), .own = true});
   entry.recent = true;
   std::vector<std::string> chunks = std::get<Step>(decode_frame(*step.frame)).chunks;
   for (size_t done = 0; std::string & chunk : chunks) {

@@ -37,7 +37,7 @@ void StepChain::advance(const SealedPtr& newest, bool following) {
                       (now - *last_followed_ <= context_.tuning.ring_reach || serves_the_absent());
   const bool chains = head_ && newest_ && relate(head_->position, newest_->position) == Relation::kAncestor;
   if (wanted && chains) {
-    if (now >= due_) encode_step();
+    if (now >= due_ || hurried()) encode_step();
     return;
   }
   skip_to_newest();

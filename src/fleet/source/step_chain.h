@@ -43,6 +43,9 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   void advance(const SealedPtr& newest, bool following);
   // The next step is due now.
   void lift_pace() { due_ = {}; }
+  // A follower has got that far by other means. It will join by a delta, so the next step is due now.
+  void hurry_to(Version version) { hurried_to_ = std::max(hurried_to_, version); }
+  [[nodiscard]] bool hurried() const { return head_ && head_->position.version() < hurried_to_; }
   void add(LiveStep step);
   void forget_steps() { kept_->clear(); }
 
@@ -66,6 +69,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   SealedPtr newest_;
   bool encoding_ = false;
   Instant due_;
+  Version hurried_to_ = 0;
   std::optional<Instant> last_followed_;
   const std::shared_ptr<KeptSteps> kept_ = std::make_shared<KeptSteps>(context_, home_.room, pace_);
   uint64_t churn_bytes_ = 0;

@@ -1,12 +1,14 @@
 #include "fleet/source/value_query.h"
 
 #include "replica/sliced.h"
+#include "transfer/delta_size.h"
 
 namespace tidemark {
 namespace {
 
-// About a tenth of what a changed leaf costs in a delta. Fewer bytes than this for each are not worth the
-// loss of a shared body.
+// Of the delta's bytes. Less is not worth the loss of a shared body.
+constexpr double kLeastSaving = 0.5;
+// What a changed leaf costs in a delta at the least.
 constexpr uint64_t kLeastBytesPerLeaf = 32;
 
 }  // namespace
@@ -40,31 +42,39 @@ void ValueQuery::start(const Need& need, const Point& base) {
   hold_ = context_.replica.hold(target_->position.version(), std::move(let_go), true);
   context_.offload(
       context_.workers,
-      [target = target_, floors = *need.floors] { return ChangedValues::find(tree_of(*target), floors); },
-      [weak = weak_from_this(), base](std::expected<ChangedValues, Error> changed) {
+      [target = target_, floors = *need.floors, least = context_.tuning.piece_bytes / 4] {
+        const TargetTree tree = tree_of(*target);
+        Survey survey{ChangedValues::find(tree, floors)};
+        if (survey.changed.bytes < least + kLeastBytesPerLeaf * survey.changed.leaves) return survey;
+        const DeltaSize delta = estimate_delta(tree, floors.lowest());
+        survey.share = static_cast<double>(delta.value_bytes) / static_cast<double>(delta.bytes);
+        return survey;
+      },
+      [weak = weak_from_this(), base](std::expected<Survey, Error> survey) {
         const auto self = weak.lock();
         if (!self) return;
-        if (changed) self->changed_ = std::move(*changed);
+        if (survey) self->survey_ = std::move(*survey);
         self->ask(base);
       });
 }
 
 void ValueQuery::ask(const Point& base) {
   const FleetTuning& tuning = context_.tuning;
-  if (changed_.bytes < tuning.piece_bytes / 4 + kLeastBytesPerLeaf * changed_.leaves) return finish();
+  if (survey_.share < kLeastSaving) return finish();
+  ChangedValues& changed = survey_.changed;
   // Each takes at most half of what is left, so a crowd gets coarser prints before it gets none.
   const uint64_t room =
       (tuning.spool_memory_bytes - std::min(tuning.spool_memory_bytes, memory_->load())) / 2;
   unsigned grain = kFinestGrain;
-  const auto needed = [&] { return ValuePrints::memory_for(changed_.count, changed_.bytes, grain); };
+  const auto needed = [&] { return ValuePrints::memory_for(changed.count, changed.bytes, grain); };
   while (needed() > room && grain < kCoarsestGrain) ++grain;
   if (needed() > 4 * room) return finish();
   held_ = std::make_shared<HeldValues>(memory_, std::min(room, 4 * needed() + tuning.piece_bytes), grain);
   serial_ = context_.environment.random.next();
   answer_due_ = context_.now() + 6 * tuning.drop_limit;
-  link_.send(encode_frame(
-      PrintRequest{serial_, base, std::exchange(changed_.own_keys, {}) + std::exchange(changed_.gaps, {}),
-                   changed_.worth_reading(), grain}));
+  link_.send(encode_frame(PrintRequest{serial_, base,
+                                       std::exchange(changed.own_keys, {}) + std::exchange(changed.gaps, {}),
+                                       changed.worth_reading(), grain}));
 }
 
 void ValueQuery::take(const Prints& prints) {
@@ -83,14 +93,15 @@ void ValueQuery::try_samples() {
   }
   context_.offload(
       context_.workers,
-      [target = target_, held = held_, changed = std::move(changed_)] {
+      [target = target_, held = held_, survey = std::move(survey_)] {
+        const ChangedValues& changed = survey.changed;
         double saved = 0;
         std::string patch;
         changed.read_samples(tree_of(*target), [&](Bytes key, Bytes value) {
           if (held->prints.make_patch(key, value, patch))
             saved += 1 - static_cast<double>(patch.size()) / static_cast<double>(value.size());
         });
-        return saved > static_cast<double>(changed.samples.size()) / 5;
+        return survey.share * saved >= kLeastSaving * static_cast<double>(changed.samples.size());
       },
       [weak = weak_from_this()](const std::expected<bool, Error>& fruitful) {
         const auto self = weak.lock();

@@ -31,12 +31,15 @@ class ValueQuery : public std::enable_shared_from_this<ValueQuery> {
   // Once it is done. Leaves the need as it is if patches would save little.
   void improve(Need& need) const;
   [[nodiscard]] const SealedPtr& target() const { return target_; }
-  [[nodiscard]] bool fruitful() const { return fruitful_; }
   // Whether it troubled the follower for nothing.
   [[nodiscard]] bool fruitless() const { return held_ && !fruitful_; }
 
  private:
   struct HeldValues;
+  struct Survey {
+    ChangedValues changed;
+    double share = 0;  // that they have of the delta's packed bytes
+  };
 
   void ask(const Point& base);
   void try_samples();
@@ -48,7 +51,7 @@ class ValueQuery : public std::enable_shared_from_this<ValueQuery> {
   const std::function<void()> ready_;
   SealedPtr target_;  // null if its old pages were needed back
   std::shared_ptr<void> hold_;
-  ChangedValues changed_;
+  Survey survey_;
   uint64_t serial_ = 0;
   Instant answer_due_ = Instant::max();
   std::shared_ptr<HeldValues> held_;

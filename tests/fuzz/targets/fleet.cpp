@@ -5,6 +5,7 @@
 #include "net/note.h"
 #include "sim/model/history.h"
 #include "support/sim_environment.h"
+#include "transfer/changed_values.h"
 #include "transfer/encoder.h"
 #include "transfer/range_proof.h"
 #include "transfer/rebuilder.h"
@@ -88,6 +89,13 @@ class Receiver {
   Samples bodies;
   Samples packed;
 
+  std::string print(Bytes input) {
+    return ValuePrinter(TargetTree::of(store_->current()), std::string(input), 1 << 20, kFinestGrain)
+        .next(SIZE_MAX);
+  }
+  Samples ranges;
+  Samples prints;
+
  private:
   // Nothing if the body is refused.
   std::optional<Digest> root_from(Bytes input, SpareThreads threads) {
@@ -132,6 +140,12 @@ class Receiver {
       source->commit(std::array{history[history[state].parent].commit, history[state].commit});
       const SnapshotPtr target = source->sync();
       add(Encoder(target, base));
+      const ChangedValues changed = ChangedValues::find(TargetTree::of(target), Floors(base->version()));
+      const auto held = std::make_shared<ValuePrints>(kFinestGrain);
+      held->add(prints.emplace_back(print(ranges.emplace_back(changed.own_keys + changed.gaps))));
+      Encoder borrowing(target, Floors(base->version()));
+      borrowing.borrow_from(lender_by_prints(held));
+      add(std::move(borrowing));
       add(Encoder(target, Floors(base->version()), {.bytes = 400}));
     }
     add(Encoder(base, Floors()));
@@ -173,6 +187,16 @@ Targets fleet_targets() {
        {[] { return Samples{Receiver::get().proof}; },
         [](Bytes input) { Receiver::get().check_proof(input); }}},
       {"body", {[] { return Receiver::get().bodies; }, [](Bytes input) { Receiver::get().rebuild(input); }}},
+      {"print_ranges",
+       {[] { return Receiver::get().ranges; }, [](Bytes input) { Receiver::get().print(input); }}},
+      {"prints",
+       {[] { return Receiver::get().prints; },
+        [](Bytes input) {
+          ValuePrints prints(kFinestGrain);
+          prints.add(input);
+          std::string patch;
+          if (!input.empty()) prints.make_patch(ByteReader(input).sized(), input, patch);
+        }}},
       {"packed", {[] { return Receiver::get().packed; }, unpack}},
   };
 }

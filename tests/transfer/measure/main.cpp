@@ -4,6 +4,8 @@
 #include <ctime>
 
 #include "support/measuring.h"
+#include "transfer/changed_values.h"
+#include "transfer/delta_size.h"
 #include "transfer/encoder.h"
 #include "transfer/rebuilder.h"
 #include "workload/yardstick.h"
@@ -24,6 +26,7 @@ struct Options {
   unsigned live_seconds = 10;
   bool values_from_base = true;
   bool cold = false;
+  bool other_ways = false;
 };
 
 double seconds_on(clockid_t clock) {
@@ -61,6 +64,7 @@ class Run {
       chill(primary_, "primary");
       chill(follower_, "follower");
     }
+    if (options_.other_ways) compare_ways(commit_group(), follower_->current());
     stage("catch-up", base);
     for (const unsigned step_ms : options_.step_ms) {
       for (const unsigned composed : options_.composed) follow(step_ms, composed);
@@ -130,6 +134,38 @@ class Run {
     return {root, target.label()};
   }
 
+  void compare_ways(const SnapshotPtr& newest, const SnapshotPtr& held) const {
+    static_cast<void>(newest->root_hash());
+    const TargetTree target = TargetTree::of(newest);
+    const TargetTree base = TargetTree::of(held);
+    const auto megabytes = [&](Encoder encoder, Lender lender) {
+      Cost cost;
+      for (encoder.borrow_from(std::move(lender)); !encoder.done();) next_chunk(encoder, cost);
+      return fmt::format("{:8.3f} MB; encode {:.3f} s", static_cast<double>(cost.packed_bytes) / 1e6,
+                         cost.encode);
+    };
+    double sampling = 0;
+    const DeltaSize guess = timed(sampling, [&] { return estimate_delta(target, base.version); });
+    fmt::print("estimated      {:8.3f} MB; {:.3f} s\n", static_cast<double>(guess.bytes) / 1e6, sampling);
+    fmt::print("exact base     {}\n",
+               megabytes(Encoder(target, base, options_.limits), lender_by_base(target, base)));
+
+    const ChangedValues changed = ChangedValues::find(target, Floors(base.version));
+    if (changed.count == 0) return;
+    const std::string ranges = changed.own_keys + changed.gaps;
+    const auto prints = std::make_shared<ValuePrints>(kFinestGrain);
+    size_t answered = 0;
+    double printing = 0;
+    for (ValuePrinter printer(base, ranges, changed.worth_reading(), kFinestGrain); !printer.done();) {
+      const std::string part = timed(printing, [&] { return printer.next(SIZE_MAX); });
+      prints->add(part);
+      answered += part.size();
+    }
+    fmt::print("by prints      {}; asked in {} bytes, answered in {} and {:.3f} s\n",
+               megabytes(Encoder(target, Floors(base.version), options_.limits), lender_by_prints(prints)),
+               ranges.size(), answered, printing);
+  }
+
   void stage(Bytes name, Version floor) {
     const SnapshotPtr target = commit_group();
     static_cast<void>(target->root_hash());
@@ -150,6 +186,8 @@ class Run {
     static_cast<void>(target->root_hash());
     Encoder encoder = options_.values_from_base ? Encoder(target, base, options_.limits)
                                                 : Encoder(target, Floors(base->version()), options_.limits);
+    if (options_.values_from_base)
+      encoder.borrow_from(lender_by_base(TargetTree::of(target), TargetTree::of(base)));
     while (!encoder.done()) chunks.push_back(next_chunk(encoder, cost));
   }
 
@@ -220,6 +258,8 @@ int main(int argc, char** argv) {
   app.add_option("--live-seconds", options.live_seconds);
   app.add_flag("!--no-base", options.values_from_base, "Encode live steps by stamps alone");
   app.add_flag("--cold", options.cold, "Read the catch-up's pages from the disk, and report elapsed time");
+  app.add_flag("--other-ways", options.other_ways,
+               "Also size the catch-up by a sample, with its base, and by prints");
   CLI11_PARSE(app, argc, argv);
   tidemark::Run(options).measure();
   std::filesystem::remove_all(options.directory);
