@@ -1,10 +1,9 @@
-# Slices: clipping the tree
+# Slices: clipping the tree, and feeding it to ships
 
 A ship needs about 0.5% of a region, but every follower holds and receives all of it: 65 to 80 GB of disk, and 490 to
 1,780 GB a month. A slice is a set of key ranges, and its follower is to hold those keys and no others.
 
-So far there is only the core, which no program uses: `SliceRanges`, `clip`, and the exact-base `Encoder` for two
-`TargetTree`s, all in `src/transfer`. The [plan](#the-plan) for the rest is at the end.
+The first half is about `clip`, in `src/transfer`. The second is about [the way from the primary to a ship](#feeding-them).
 
 ## Options
 
@@ -83,38 +82,65 @@ of about 43, took a quarter less time.
 - I expected evenly spaced shipments to make a typical slice. They hardly change, so the `freight` rows show little but
   the fixed cost. I added `uniform` for a busy slice. Neither says what a ship's link will carry: that needs keys laid out by voyage.
 - I expected encoding to grow with the number of ranges. At a 10 s pace the changed leaves hide it.
-- "Floor 0 on what was added" does not change a slice. See trap 7.
+- "Floor 0 on what was added" does not change a slice. See [its floors](#floors-for-a-change-of-slice).
 
-## The plan
+## Feeding them
 
-This comes from reading the code. Only the floors of trap 7 were tried. Paths are under `src`.
+A relay can send a slice only at a version that the primary has signed for that slice, and that the relay still holds.
+[docs/fleet.md](../docs/fleet.md#feeding-slices) has the rules. Only the last option was built; the others' figures are estimates.
 
-**First, one slice from end to end.**
+| Who picks the version | Outcome |
+|---|---|
+| The primary signs every slice at a fixed tick, as first planned | At 10 s, one slice without a pace feels broken. At 1 s, 300 slices cost each relay 180 kbit/s, and 2,000 of 256 ranges cost the primary four cores, with no ship connected. |
+| The relay names a version that it holds | The primary would keep every sealed version for as long as a relay can lag: about 100 MB for each second. |
+| The relay asks, and the primary signs the version that it sent last | Chosen. The cost follows the slices that are fed and their paces, and the primary keeps nothing. |
 
-1. `history/signed_header`: a second format, with a signing purpose of its own, that adds the slice's id, its
-   definition's number and `SliceRanges::hash()`. Whole headers keep their bytes. `most_pages` can be the real tree's plus
-   the pages made, which `clip` would have to return. That tells a ship the region's size, so round it up.
-2. `history/position` and `replica/stored_history`: carry the ranges as the lineage is carried, checked by `authentic()`.
-   In the `Label` they switch with the root, so a pin keeps its own. `replica/logged_step` logs them when they change.
-3. A new file in `fleet/source` clips and signs at each tick, off the loop, for a lone primary and a group's alike. A new
-   frame in `fleet/frames.h` takes the signatures to relays.
-4. `Source::admit` in `fleet/source/admission.cpp` gives a slice's token a `Feed` on that slice's `StepChain`.
-   `StepChain` and `BodyTarget` call `clip`. A holder passes on its own tree **without** clipping it again. A holder
-   always begins with a snapshot, since even an empty database's clipped tree differs from an empty store.
+- **No race.** `SigningStart` takes the same links as the steps, ahead of any later one. So the relay has not passed that
+  version, and need only not compose across it. One that passes it in a body asks again.
+- **No root hash travels.** The relay makes the header with the primary's own function, so a bad signature is found before a ship
+  could blame this relay for it.
+- **One grid.** A held version costs what has changed since, however many slices use it. So slices fall due at multiples
+  of their pace, and not a pace after their last step. Past 16 held versions, the two least used are merged.
+- **A reserve** of the slices that a relay has fed lets a returning ship's delta start at once, from a version that its chain
+  goes on from. I wanted a reserve of all slices, but one ship would then cost the primary 4 s in 10 at the limits.
+- **Placement by a hash** of the ship's and the relay's ids. Counts come a second too late for a crowd, and the hash leads a ship
+  back to its reserve. Hashing the slice would put 1,000 followers of one slice on one relay.
+- **Bodies clip again for each chunk,** and share the whole version and its spill file. So no clipped tree waits for a link.
+- **A relay with a pace feeds no slice,** and says so. Its versions are chosen by its source, after the primary has let them go.
+- **A relay that restarts while the primary is down** has no signed version, and feeds no slice until the primary is back.
 
-| Trap | Files | Change |
-|---|---|---|
-| 1. Outside is not absent | `base/error`, `server/reader.cpp`, `server/change_watch`, `library/database.cpp`, `cli/data/{export,diff}.cpp` | Add `OUTSIDE`. RESP and HTTP both read through `Reader`'s `append_value`, `scan` and `changes`: ask `contains` or `covers` there, of the snapshot's own ranges. The library reads snapshots directly, and needs the same. A blocked `CHANGES` must wake when its range is dropped. An unbounded export goes range by range under one pin. |
-| 2. Never the database | `history/position.cpp`, `node/succession.cpp`, `replica/offline/restore.cpp`, `group/member_engine_start.cpp`, `library/local_store.cpp`, `fleet/uplink/{peer_catch_up,mend_answer}.cpp`, `fleet/source/{repair,start_mender}.cpp` | `relate` gets an answer for other ranges, before `kSame`. `includes` stays by point, so a slice's version still fences. Refuse a slice's label wherever a store opens for writing, and never choose its holder to fetch or mend from. Decide by the header: a slice of everything has the real root. |
-| 3. Sharing | `fleet/source/{sharing,spools,copy_feed,copier,feed}.cpp`, `replica/carried/{download,upload}.cpp` | `Body::Plan`, `Offer`, `Partial` and `BodyHeader` all hold a `Position`, so they get the slice from step 2. `extra_cost`, `may_end_at` and `Spools::resumable` must compare it; look for every comparison by `point()` or `version()`. Check once more in `Feed`, as a step or body leaves, that its slice is the token's. `admit` gives every child a `CopyFeed` and the fleet's list: a slice gets neither. |
-| 4. Tokens | `history/{certificate,credentials}`, `net/tls_context.cpp`, `cli/remote/tokens.cpp` | `identity_of` reads only the name and serial, so an old relay would ignore any other plain field. Use a **critical** extension: `tls_context.cpp` sets no callback and does not ignore those, so OpenSSL should refuse it. The new callback admits that one alone. Test with the released programs. Name a random id, or a removed slice's tokens would revive with its name. Refuse `Approach::kPromoting` from such a token. |
-| 5. Ticks | `replica/follower/applier.cpp`, `fleet/source/{step_chain,admission}.cpp`, `replica/hold_budget.h`, `fleet/tree` | A tick must end a live step, and be marked on it, since the signatures come later. The applier ends a composed run there. All slices share one hold on the last two ticks' snapshots, outside `paced_`. A relay that crossed a tick by a body waits for the next. `place` must send a ship only to relays that can clip or hold that slice, and nobody else to a ship. |
-| 6. Definitions | `replica/saved_revocations`, `fleet/source/revocation_file`, `group/seat_keeper`, `fleet/uplink/survey`, `replica/offline/backup_file`, `node/succession.cpp` | Take the revocations' route, with one signed and numbered record for each slice, removals included. They cannot travel as one list: the limits allow 1 GB, and a backup's first record holds 16 MiB. Order them by epoch and then number. A restore can bring back a wider or removed slice, so it needs the tokens' hold (`replica/token_hold`). |
-| 7. Changing | a new file in `transfer`, `replica/offer`, `replica/follower/assembler.cpp`, `server/reader.cpp`, `replica/offline/compact` | Use the floors below. `Want` brings the ship's signed old ranges, so the source keeps no old definitions. The assembler must take a newer definition at the same version, and drop work staged for other ranges. **Added keys have old stamps**, so `CHANGES` from before the switch would miss them: refuse it for those ranges. Only the offline `compact` is made to erase dropped text. |
-| 8. Each range by itself | `transfer/clipped_tree` | Done. |
-| 9. Key layout | `workload`, `bench/scenarios`, the manual | Write a copy of each record under its voyage's prefix, for `at-sea`. Each range costs up to 8 µs, 6 bytes and 4 pages a tick beside its data. |
+### What it costs
 
-Also open: repairing and resuming a holder are untested, and `SliceRanges::decode` needs a target in `tests/fuzz`.
+One run each, on four cores of a machine with a load of 20 to 40. The ships are those of the busiest voyages, on
+`0.128/700,loss:0.5,queue:1000`, at a pace of 10 s and 15,000 commits/s.
+
+| `bench at-sea`, two relays | 12 ships, 1,000 MB | 40 ships, 2,000 MB |
+|---|---:|---:|
+| Mean and busiest ship, kbit/s | 14.9, 20.8 | 12.5, 22.5 |
+| Lag: 99th percentile, most | 11.9 s, 13.7 s | 12.4 s, 15.9 s |
+| Seeding all, on fast links | 2.2 s | 13.3 s |
+| Slowest return after a shift | 28.1 s | not run |
+| Bytes over the log's: live, on return | 0.29, 0.20 | not run |
+
+The slowest return took 2.5 s to join, none to its first byte, 15.9 s for its delta and 9.4 s for the steps since.
+
+With a light load, one relay, ships at 10 s and one more without a pace, the fleet's loop and workers took:
+
+| Slices defined | Ships | Primary, cores | Relay, cores | Relay's peak memory | A commit shows without a pace: median, most |
+|---|---:|---:|---:|---:|---:|
+| 300 of 2 ranges | 250 | 0.010 | 0.048 | 86 MB | 0.18 s, 0.45 s |
+| 2,000 of 256 ranges | 100 | 0.018 | 0.058 | 119 MB | 0.19 s, 0.41 s |
+
+Feeding all 2,000 at once was not measured.
+
+### What I had not expected
+
+- **A pulse gave outside keys away.** It carries the primary's trouble, which names the bounds of a damaged page.
+- **A primary mended itself from a ship,** and lost every other key. The simulator found it in one of 700 runs, before
+  mending refused slices. Since then 2,000 runs have passed. With the secret keys let into the slices, 19 of 20 fail.
+- **Packing steps harder gains nothing:** 12,992 bytes for 13,040, over 200 steps. Nearly all of a step is numbers, which zstd never sees.
+- **The lag's tail is open.** The busiest step is 25 kB, or 1.6 s of its link, and packing a mean one takes 1.6 ms. My guess for the
+  rest is a slow start after 8 idle seconds, and a lost packet. I did not trace it.
 
 ### Floors for a change of slice
 
@@ -130,5 +156,7 @@ version. A failure is a refused body or a wrong root.
 
 The third rule reopens the edges, whose bounds move without a new birth, while nearly all their cells are still copied.
 The fourth is for a dropped first range: the cursor starts at the empty key, so the first cell copy would take a dropped cell.
-With it every result passed `verify`. These floors break the precondition of `Floors::set`, that bounds be those of held
-pages. They were tried only as logged steps, not staged, resumed or beside damage.
+The encoder now applies that rule itself, since only it knows the first key. These floors break the precondition of `Floors::set`, that
+bounds be those of held pages, so they are tested by themselves: 3,600 random changes, half of them staged and broken off up to three times.
+A ship reports only what it has built, and the source adds the rest, since a highest possible key takes 1,024 bytes.
+If the slice changes again meanwhile and the spool is gone, the staged part is lost.
