@@ -12,6 +12,8 @@ constexpr size_t kMaxPayloadBytes = size_t{1} << 30;
 // A sync that overwrites is twice as fast as one that grows the file, so old files are reused, and a new one
 // is grown ahead with zeros.
 constexpr uint64_t kGrowthBytes = uint64_t{64} << 10;
+// A file that has this much grows by as much, so that few syncs of a busy log pay for it.
+constexpr uint64_t kMostGrowthBytes = uint64_t{512} << 10;
 // A write that ended inside a block which the kernel no longer caches would have to read that block first.
 constexpr size_t kBlockBytes = 4096;
 // A larger record takes several writes, so the buffer that stays is small.
@@ -19,7 +21,7 @@ constexpr size_t kBufferBytes = size_t{256} << 10;
 // A thousand keys or more, whose reads keep a disk busy. The pages that a run replaces stay until it ends.
 constexpr size_t kRunBytes = size_t{256} << 10;
 
-// Each write ends with zeros from its record's end to here. They show that the log ends cleanly.
+// The last record is followed by zeros up to here. They show that the log ends cleanly.
 uint64_t end_of_zeros(uint64_t record_end) {
   return (record_end + sizeof(RecordHeader) + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
 }
@@ -235,7 +237,7 @@ void Log::write_unproven_again(File& file, LogOffset file_start) {
 void Log::resume_last_segment() {
   file_ = disk_.open(segment_path(stem_, segments_.back()), Open::kExisting);
   file_start_ = segments_.back();
-  file_bytes_ = end_ - file_start_;
+  zeros_until_ = file_bytes_ = end_ - file_start_;
   write_unproven_again(*file_, file_start_);
   health_.insist([&] {
     file_->truncate(file_bytes_);
@@ -262,6 +264,7 @@ void Log::begin_segment() {
   file_ = std::move(file);
   file_start_ = end_;
   file_bytes_ = bytes;
+  zeros_until_ = 0;
   segments_.push_back(file_start_);
 }
 
@@ -273,13 +276,20 @@ void Log::append_parts(std::span<const Bytes> payload) {
 
   const RecordCoder::Frame frame = coder_.frame(payload, end_, synced_);
   const size_t size = frame.header.size();
-  const uint64_t growth = std::min(kGrowthBytes, segment_bytes_ / 4);
   const uint64_t offset = end_ - file_start_;
-  const bool grows = offset + size > file_bytes_ && size < growth / 4;
   const bool follows_own_record = offset > 0 && file_bytes_ > offset;
-  write_record(payload, frame, end_of_zeros(offset + size + (grows ? growth : 0)));
+  write_record(payload, frame, end_of_write(offset, size));
   if (follows_own_record) require_no_hole_before(offset);
   end_ += size;
+}
+
+uint64_t Log::end_of_write(uint64_t offset, size_t size) const {
+  const uint64_t end = offset + size;
+  if (end_of_zeros(end) <= zeros_until_) return end;
+  const uint64_t growth = std::max(std::min(kGrowthBytes, segment_bytes_ / 4),
+                                   std::min({kMostGrowthBytes, offset, segment_bytes_ / 16}));
+  const bool grows = end_of_zeros(end) > file_bytes_ && size < growth / 4;
+  return end_of_zeros(grows ? std::max(end, std::min<uint64_t>(end + growth, segment_bytes_)) : end);
 }
 
 // A file that was cut short just before a write has its size again, and zeros for the last record's check
@@ -323,10 +333,11 @@ void Log::write_record(std::span<const Bytes> payload, const RecordCoder::Frame&
       file_->truncate(offset);
       file_->sync();
     });
-    file_bytes_ = offset;
+    zeros_until_ = file_bytes_ = offset;
     throw;
   }
   file_bytes_ = std::max(file_bytes_, until);
+  zeros_until_ = std::max(zeros_until_, until);
 }
 
 void Log::sync() {
@@ -389,7 +400,7 @@ void Log::erase_before(LogOffset start) {
     if (*first < start) erase_range(*file, 0, start - *first);
     file->sync();
   }
-  file_bytes_ = end_ - file_start_;
+  zeros_until_ = file_bytes_ = end_ - file_start_;
 }
 
 }  // namespace tidemark

@@ -78,6 +78,7 @@ class Log {
   void resume_last_segment();
   void begin_segment();
   std::optional<Path> take_file_before(const LogOffset& limit, size_t kept = 0);
+  [[nodiscard]] uint64_t end_of_write(uint64_t offset, size_t size) const;
   void write_record(std::span<const Bytes> payload, const RecordCoder::Frame& frame, uint64_t until);
   void require_no_hole_before(uint64_t offset);
 
@@ -91,6 +92,7 @@ class Log {
   std::unique_ptr<File> file_;  // the last segment, if there is one
   LogOffset file_start_ = 0;
   uint64_t file_bytes_ = 0;
+  uint64_t zeros_until_ = 0;  // in the file, from the last record on
   std::mutex segments_mutex_;
   std::deque<LogOffset> segments_;
   LogOffset needed_from_ = 0;
