@@ -40,6 +40,8 @@ class ClientLoop {
         Member& member = *static_cast<Member*>(events[index].data.ptr);
         const resp::Reply* reply = member.client.try_receive_in_place();
         if (reply == nullptr) continue;
+        for (size_t left = member.conversation->replies(); left > 1; --left)
+          reply = &member.client.receive_in_place();
         const double time = now();
         member.conversation->hear(*reply);
         if (time >= end) {

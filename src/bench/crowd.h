@@ -16,6 +16,8 @@ class Conversation {
   virtual ~Conversation() = default;
   // Valid until the reply has been heard.
   virtual Bytes next_request() = 0;
+  // How many that request gets. It hears the last.
+  [[nodiscard]] virtual size_t replies() const { return 1; }
   virtual void hear(const resp::Reply& reply) = 0;
 };
 

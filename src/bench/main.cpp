@@ -227,6 +227,8 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_group()
       .with("--etcd-leader", &Options::etcd_leader,
             "Also measure this running etcd, and leave 100,000 keys in it")
+      .with("--valkey", &Options::valkey_threads,
+            "Take turns with valkey-server from PATH, which gets this many I/O threads")
       .with_given_nodes();
   add("takeover", "The pause in commits when a group changes its primary, after --seconds of calm", takeover,
       {.trace = {.size_mb = 100},

@@ -45,6 +45,7 @@ struct Options {
   std::vector<std::string> given_followers;  // ADDR or GROUP=ADDR
   std::vector<std::string> given_members;    // besides the primary
   std::string etcd_leader;
+  unsigned valkey_threads = 0;  // none for no Valkey
   bool loaded = false;
   uint64_t skip = 0;
 

@@ -1,6 +1,7 @@
 """Each scenario, on a tiny database: it must end with its figures, and must fail when it should."""
 
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -90,6 +91,15 @@ def test_a_running_group_is_measured_through_a_fault_from_outside(lab, group):
 def test_a_group_s_commits_are_measured_beside_etcd_s(lab):
     figures, _ = bench(lab, "commits", *SMALL, "--members=3", "--seconds=0.5", "--clients=40")
     assert float(figures["per_second"]) > 0 and float(figures["etcd_per_second"]) > 0
+
+
+def test_commits_take_turns_with_valkey(lab, tmp_path, monkeypatch):
+    # Debian's Redis stands in. Under any other name, this program is the server.
+    (tmp_path / "valkey-server").symlink_to(shutil.which("redis-check-rdb"))
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    figures, _ = bench(lab, "commits", *SMALL, "--valkey=1", "--seconds=0.4", "--clients=8")
+    own, valkeys = float(figures["per_second"]), float(figures["valkey_per_second"])
+    assert own > 0 and float(figures["over_valkey"]) == pytest.approx(own / valkeys, rel=0.05, abs=0.01)
 
 
 def test_the_convoy_says_what_limited_its_slowest_ship(lab):
