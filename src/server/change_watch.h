@@ -1,12 +1,11 @@
 // The clients that wait for a change in a range. To the node they are one waiter, so however many there are,
-// a new version costs it one call. A thread of the watch's own then looks at each range, and rests long
-// enough between such sweeps to use a tenth of a core at most.
+// a new version costs it one call. A thread of the watch's own then looks at the ranges that it touches, and
+// rests long enough between such sweeps to use a tenth of a core at most.
 #pragma once
-
-#include <vector>
 
 #include "io/executor.h"
 #include "node/node.h"
+#include "server/ranges_in_order.h"
 
 namespace tidemark::server {
 
@@ -26,22 +25,20 @@ class ChangeWatch {
     KeyRange range;
     Done<bool> done;
     std::optional<uint64_t> restore_id;
-
-    void end(bool read_now) {
-      if (done) std::exchange(done, nullptr)(read_now);
-    }
   };
 
   // Null if the node shows none.
   [[nodiscard]] SnapshotPtr view() const;
-  static void look(Waiter& waiter, const SnapshotPtr& view);
-  void sweep_after(Version version, Duration rest);
+  static bool must_read(Waiter& waiter, const SnapshotPtr& view);
+  void end(const std::shared_ptr<Waiter>& waiter, bool read_now);
+  void sweep_after(const Label& swept, Duration rest);
   void sweep();
 
   Node& node_;
   // Shared with the node's callback, which may outlive the watch.
   std::shared_ptr<Executor> thread_ = system_scheduler().make_executor("changes", 1);
-  std::vector<std::shared_ptr<Waiter>> waiters_;  // a sweep is planned unless it is empty
+  RangesInOrder<Waiter> waiters_;
+  std::optional<Label> swept_;  // set while a sweep is planned; no waiter has a change up to there
 };
 
 }  // namespace tidemark::server
