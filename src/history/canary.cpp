@@ -21,9 +21,9 @@ CanaryFate compare(Disk& disk, const Path& file, const Canary& canary) {
   return same ? CanaryFate::kTouched : CanaryFate::kGone;
 }
 
-Canary make_at(Disk& disk, const Path& file) {
+Canary make_at(Disk& disk, const Path& file, bool durable) {
   disk.remove(file);
-  disk.open(file, Open::kCreate);
+  if (const auto made = disk.open(file, Open::kCreate); durable) made->sync();
   return {stamp_in(disk.times(file)), disk.identity(file)};
 }
 
@@ -43,26 +43,19 @@ bool has_canary_since(Disk& disk, const Path& witness, uint64_t unix_micros) {
 
 Canary make_canary(Disk& disk, const Path& witness, const Canary& kept) {
   const auto [one, other] = places(witness);
-  // Where times are coarse, both can have the same.
-  const bool keeps_one = compare(disk, one, kept) != CanaryFate::kGone &&
-                         (kept.identity == 0 || !disk.exists(other) || disk.identity(other) != kept.identity);
-  const Path& file = keeps_one ? other : one;
+  const Path& file = compare(disk, one, kept) == CanaryFate::kGone ? one : other;
   // Where a new file gets the identity of one that was removed, so would a copy.
-  const uint64_t removed = kept.identity == 0 ? make_at(disk, file).identity : 0;
-  Canary made = make_at(disk, file);
+  const uint64_t removed = kept.identity == 0 ? make_at(disk, file, false).identity : 0;
+  Canary made = make_at(disk, file, true);
   if (made.identity == removed) made.identity = 0;
+  disk.sync_directory(witness.parent_path());
   return made;
 }
 
-void sync_canaries(Disk& disk, const Path& witness) {
+void remove_canaries(Disk& disk, const Path& witness, const Canary& kept) {
   for (const Path& file : places(witness)) {
-    if (disk.exists(file)) disk.open(file, Open::kExisting)->sync();
+    if (compare(disk, file, kept) == CanaryFate::kGone) disk.remove(file);
   }
-  disk.sync_directory(witness.parent_path());
-}
-
-void remove_canaries(Disk& disk, const Path& witness) {
-  for (const Path& file : places(witness)) disk.remove(file);
   disk.sync_directory(witness.parent_path());
 }
 

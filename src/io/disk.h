@@ -3,7 +3,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -17,9 +16,6 @@
 namespace tidemark {
 
 using Path = std::filesystem::path;
-
-// Tallies are ordered by their first number, then by the second, then by the third.
-using FileTally = std::array<uint64_t, 3>;
 
 class File {
  public:
@@ -50,11 +46,11 @@ class File {
   virtual bool discard(uint64_t offset, uint64_t size) = 0;
   // A hint, which does not wait, that the range will be read soon.
   virtual void prefetch(uint64_t offset, uint64_t size) = 0;
-  // It only grows, and stays when the file is overwritten, even by a tool that copies its attributes. It is
-  // nothing on a file system that has no extended attributes. Raising it is durable, and returns false where
-  // there is no room or right for one.
-  virtual bool raise_tally(const FileTally& /*tally*/) { return false; }
-  virtual std::optional<FileTally> tally() { return std::nullopt; }
+  // A number that only grows, and that stays when the file is overwritten, even by a tool that copies its
+  // attributes. It is durable. It is nothing on a file system that has no extended attributes, and
+  // stays behind where there is no room or right for one.
+  virtual void raise_tally(uint64_t /*tally*/) {}
+  virtual std::optional<uint64_t> tally() { return std::nullopt; }
   // Takes the file's exclusive lock until it is closed. False if another holder has it. Readers share it.
   virtual bool try_lock() = 0;
 };

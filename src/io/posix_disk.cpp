@@ -164,13 +164,11 @@ class PosixFile final : public File {
     if (size != 0) prefetcher_.add(offset, size);
   }
 
-  bool raise_tally(const FileTally& tally) override {
-    if (!tidemark::raise_tally(fd_, path_, tally)) return false;
-    sync_entries();
-    return true;
+  void raise_tally(uint64_t tally) override {
+    if (tidemark::raise_tally(fd_, path_, tally)) sync_entries();
   }
 
-  std::optional<FileTally> tally() override { return tally_of(fd_, path_); }
+  std::optional<uint64_t> tally() override { return tally_of(fd_, path_); }
 
   bool try_lock() override {
     // NFS gives an exclusive lock only to a writer.

@@ -21,10 +21,8 @@ bool doubt(WitnessRecord& witnessed) {
 }
 
 TEST(Witness, KeepsEveryChangeThroughAPowerLossAndFailedWritesAndSyncs) {
-  for (uint64_t seed = 1; seed <= 600; ++seed) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
     SimEnvironment world(seed);
-    const bool tallies = seed > 300;
-    world.disk.set_keeps_tallies(tallies);
     Version written = 1;
     {
       WitnessFile witness(world.disk, "/state", "/db");
@@ -37,7 +35,7 @@ TEST(Witness, KeepsEveryChangeThroughAPowerLossAndFailedWritesAndSyncs) {
         ++written;
         EXPECT_FALSE(witness.trouble());
         if (!world.random.chance(0.7)) continue;
-        world.disk.fault_after(tallies ? 0 : world.random.below(3), DiskFault::kError);
+        world.disk.fault_after(world.random.below(3), DiskFault::kError);
         EXPECT_EQ(code_thrown_by([&] { update(witness, advance); }), Code::kIo);
         EXPECT_TRUE(witness.trouble());
       }
@@ -224,7 +222,6 @@ enum Fault : uint8_t { kKill = 1, kPowerLoss = 2, kFailedWrite = 4, kFailedSync 
 bool loses_a_state(uint64_t seed, unsigned faults) {
   SimEnvironment world(seed);
   SimDisk& disk = world.disk;
-  disk.set_keeps_tallies(seed > 200);
   auto& random = world.random;
   std::optional<WitnessFile> witness(std::in_place, disk, "/state", "/db");
   const Path path = witness->path();
@@ -286,7 +283,7 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
 TEST(Witness, LosesNothingThatItOwesUnderMixedFaults) {
   for (unsigned faults = 1; faults < 32; ++faults) {
     if ((faults & (kKill | kPowerLoss)) == 0) continue;
-    for (uint64_t seed = 1; seed <= 400; ++seed)
+    for (uint64_t seed = 1; seed <= 200; ++seed)
       ASSERT_FALSE(loses_a_state(seed, faults)) << faults << " " << seed;
   }
 }
