@@ -90,7 +90,7 @@ class Receiver {
   Samples packed;
 
   std::string print(Bytes input) {
-    return ValuePrinter(TargetTree::of(store_->current()), std::string(input), 1 << 20, kFinestGrain)
+    return ValuePrinter(TargetTree::of(store_->sync()), std::string(input), 1 << 20, kFinestGrain)
         .next(SIZE_MAX);
   }
   Samples ranges;
@@ -125,11 +125,18 @@ class Receiver {
       Store::create(world_, directory, kGeometry, {.version = 1});
       store.emplace(world_, directory, StoreOptions());
     };
+    const auto document = [](double edition) {
+      std::string text = std::to_string(edition);
+      for (int i = 0; i < 1000; ++i) text += std::to_string(i);
+      Commit commit;
+      commit.put("document", text);
+      return commit;
+    };
     std::optional<Store> source;
     open(source, "/source");
     open(store_, "/receiver");
     sim::StateId state = history.draw_load(0, false, 1);
-    for (Store* each : {&*source, &*store_}) each->commit({&history[state].commit, 1});
+    for (Store* each : {&*source, &*store_}) each->commit(std::array{history[state].commit, document(0)});
     store_->checkpoint();
     const SnapshotPtr base = source->sync();
     base_root_ = base->root_hash();
@@ -137,7 +144,8 @@ class Receiver {
     proven_ = read_proven_range(proof, {}, base_root_, kGeometry);
     for (const double share : {0.02, 0.1, 0.5}) {
       state = history.draw_commit(history.draw_load(state, false, share), false);
-      source->commit(std::array{history[history[state].parent].commit, history[state].commit});
+      source->commit(
+          std::array{history[history[state].parent].commit, history[state].commit, document(share)});
       const SnapshotPtr target = source->sync();
       add(Encoder(target, base));
       const ChangedValues changed = ChangedValues::find(TargetTree::of(target), Floors(base->version()));
