@@ -59,7 +59,8 @@ std::optional<Redirect> Source::turn_away(const Child& child, const Hello& hello
       .avoid = hello.avoid,
       .feeds_the_source = std::ranges::find(pulse_.path, row.id) != pulse_.path.end(),
       .gains_nothing_now = row.version > here || (row.version == here && !row.source.empty())};
-  if (const std::optional<Rest> rest = hello.ask.resumed()) {
+  // One that has nothing of its body yet loses nothing elsewhere, and a crowd of them must not settle here.
+  if (const std::optional<Rest> rest = hello.ask.resumed(); rest && (rest->chunk > 0 || rest->byte > 0)) {
     if (const auto last = roster_.source_of(row.id); last != context_.id) applicant.resumes_at = last;
     if (spools_.resumable({rest->offer, rest->chunk, Floors()})) applicant.resumes_at = context_.id;
   }
