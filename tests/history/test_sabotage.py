@@ -19,7 +19,7 @@ exec {binary} "${{words[@]}}"
 SABOTAGE = {
     "the proxy is bypassed": ("drop --proxy", "cut", "proxy"),
     "the pace is ignored": ("drop --pace", "pace", "relays"),
-    "staged pages are forgotten": ('rm -f "$2/staging"', "resume", "resume"),
+    "staged pages are forgotten": ('rm -f "$2/staging" "$2/inbox"', "resume", "resume"),
     "absent followers are forgotten": ('rm -f "$2/followers" "$2/fleet" "$2/fleet.ids"', "tree", "status"),
 }
 

@@ -34,7 +34,8 @@ class Supervisor {
     int signal = 0;
     for (bool ready = false; signal == 0 && !all_have_failed();) {
       review();
-      if (!ready && (ready = std::ranges::all_of(children(), &FollowerChild::tried))) tell_systemd_ready();
+      if (std::ranges::all_of(children(), &FollowerChild::tried) && !std::exchange(ready, true))
+        tell_systemd_ready();
       signal = signals_.attend([this] { reload(); });
     }
     plan_.followers.clear();
@@ -86,7 +87,7 @@ class Supervisor {
       if (child.listen(now)) counts_.note(directory, child.use().last.month, child.use().last.month_bytes);
       if (child.wanted()) {
         shares.emplace_back(&child, child.own());
-        directories.insert(directory);
+        if (child.running()) directories.insert(directory);
       } else if (child.exit_code() != 0) {
         exit_code_ = child.exit_code();
       }

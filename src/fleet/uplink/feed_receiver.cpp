@@ -94,7 +94,7 @@ Ask FeedReceiver::ask_for(Want want, bool staging) {
   ask.want = std::move(want);
   if (bad_bodies_ >= kBadBodiesBeforeSnapshot) ask_for_snapshot(ask);
   if (const InboxChunk* next = inbox_.unfinished(); next != nullptr && !rest_lost_)
-    ask.rest = Rest{*next->offer, next->index, next->memory->size(), staging};
+    ask.rest = Rest{*next->offer, next->index, next->size(), staging};
   return ask;
 }
 
@@ -159,7 +159,11 @@ void FeedReceiver::take(BodyStart& start) {
   slice_ = start.offer.target.slice;
   rest_lost_ = false;
   events_.body_began(&start);
-  if (start.first_byte != 0) events_.piece_arrived({.bytes = *inbox_.unfinished()->memory});
+  if (start.first_byte != 0) {
+    rest_lost_ = true;  // if the read throws, the next link must not ask for this rest again
+    events_.piece_arrived({.bytes = inbox_.unfinished()->read()});
+    rest_lost_ = false;
+  }
   const TransferKind kind = start.offer.base.none() ? TransferKind::kSnapshot
                             : start.repair          ? TransferKind::kRepair
                                                     : TransferKind::kDelta;
@@ -170,7 +174,7 @@ void FeedReceiver::take(BodyStart& start) {
 
 void FeedReceiver::take(Piece& piece, const Message& message) {
   if (!taking_) return;
-  if (!in_body_ || inbox_.unfinished()->memory->size() + piece.bytes.size() > kMaxChunkBytes)
+  if (!in_body_ || inbox_.unfinished()->size() + piece.bytes.size() > kMaxChunkBytes)
     fail(Code::kCorrupt, "a piece is out of place");
   count(message->size());
   events_.piece_arrived(piece);

@@ -8,6 +8,8 @@ namespace tidemark {
 namespace {
 
 constexpr uint64_t kWritesPerWindow = 8;
+// Of an unfinished chunk, in the file and in memory. Only one with a large value is longer.
+constexpr uint64_t kMostKeptTwice = 1200 << 10;
 
 }  // namespace
 
@@ -82,7 +84,7 @@ bool Inbox::begin(const BodyStart& start) {
   const InboxChunk* open = unfinished();
   const bool goes_on =
       open != nullptr && open->offer->same_body(start.offer) && open->index == start.first_chunk;
-  if (goes_on && start.first_byte == open->memory->size()) return true;
+  if (goes_on && start.first_byte == open->size()) return true;
   if (start.first_byte != 0) return false;
   const OfferPtr offer = goes_on ? open->offer : std::make_shared<const Offer>(start.offer);
   if (open != nullptr && (goes_on || offer->builds_on_partial)) {
@@ -201,11 +203,11 @@ void Inbox::gather_parts(Job& job) const {
   auto next = std::ranges::partition_point(chunks_, [](const ChunkPtr& chunk) { return !chunk->memory; });
   for (; next != chunks_.end() && (*next)->offer == job.offer; ++next) {
     const InboxChunk& chunk = **next;
-    if (!chunk.whole && chunk.written == chunk.memory->size()) break;
-    job.writes.push_back(
-        {*next,
-         chunk.mark,
-         {chunk.index, chunk.written, chunk.whole, chunk.ends_body, chunk.memory->substr(chunk.written)}});
+    if (!chunk.whole && chunk.written == chunk.size()) break;
+    job.writes.push_back({*next,
+                          chunk.mark,
+                          {chunk.index, chunk.written, chunk.whole, chunk.ends_body,
+                           chunk.memory->substr(chunk.written - chunk.dropped)}});
   }
 }
 
@@ -238,6 +240,11 @@ void Inbox::finish(const Job& job, const std::expected<void, Error>& result) {
     chunk->extent = {std::exchange(chunk->file, file_) ? chunk->extent.begin : extent->begin, extent->end};
     chunk->written += part.bytes.size();
     if (!job.saves && !unsaved_since_) unsaved_since_ = context_.now();
+    if (!chunk->whole && chunk->written - chunk->dropped > kMostKeptTwice) {
+      chunk->memory = std::make_shared<std::string>(*chunk->memory, chunk->written - chunk->dropped);
+      chunk->dropped = chunk->written;
+      chunk->dropped_end = extent->end;
+    }
     if (!part.ends_chunk) continue;
     chunk->memory.reset();
     filed_(mark);

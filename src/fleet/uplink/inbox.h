@@ -14,7 +14,12 @@ namespace tidemark {
 
 struct InboxChunk {
   // A copy of a whole one may be read on any thread. Throws kIo.
-  [[nodiscard]] std::string read() const { return memory ? *memory : file->read(extent); }
+  [[nodiscard]] std::string read() const {
+    if (!memory) return file->read(extent);
+    return dropped == 0 ? *memory : file->read({extent.begin, dropped_end}) + *memory;
+  }
+  // Of one that is not whole.
+  [[nodiscard]] uint64_t size() const { return dropped + memory->size(); }
 
   OfferPtr offer;
   uint64_t index = 0;
@@ -26,6 +31,9 @@ struct InboxChunk {
   std::shared_ptr<InboxFile> file;
   InboxFile::Extent extent;
   uint64_t written = 0;
+  // The first bytes of a large one are only in the file, up to that offset, and `memory` has the rest.
+  uint64_t dropped = 0;
+  uint64_t dropped_end = 0;
 };
 
 class Inbox {

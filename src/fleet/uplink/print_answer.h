@@ -7,6 +7,21 @@
 
 namespace tidemark {
 
+// An answer cannot be resumed, and a body can. So a follower whose link keeps dropping soon stops answering
+// for its version, and is sent the values whole.
+class PrintTries {
+ public:
+  bool admit(Point base) {
+    constexpr unsigned kMostTries = 3;
+    tries_ = std::exchange(base_, base) == base ? tries_ + 1 : 1;
+    return tries_ <= kMostTries;
+  }
+
+ private:
+  Point base_;
+  unsigned tries_ = 0;
+};
+
 class PrintAnswer : public std::enable_shared_from_this<PrintAnswer> {
  public:
   // Dropping it ends the answer, and must come before the link's end.

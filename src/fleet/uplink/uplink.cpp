@@ -328,6 +328,10 @@ void Uplink::handle(MendRequest& request) {
 }
 
 void Uplink::handle(PrintRequest& request) {
+  if (!print_tries_.admit(request.base)) {
+    print_answer_.reset();
+    return call_->link->send(encode_frame(Prints{.serial = request.serial, .last = true}));
+  }
   print_answer_ = std::make_shared<PrintAnswer>(context_, *call_->link, std::move(request));
   receiver_.when_applied([weak = std::weak_ptr(print_answer_)] {
     if (const auto answer = weak.lock()) answer->start();

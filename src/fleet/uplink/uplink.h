@@ -141,6 +141,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   TroubleLog trouble_log_;
 
   MendAnswer mend_answer_{context_};
+  PrintTries print_tries_;
   std::shared_ptr<PrintAnswer> print_answer_;
 
   CallPtr call_;

@@ -132,9 +132,7 @@ def sea():
     while time.time() - began < (SECONDS or 100):
         lag = max(lag, ship.status()["lag_ms"])
         time.sleep(0.2)
-    print(
-        f"{(link.bytes - before) / 125 / (time.time() - began):.1f} kbit/s for 8 of values; lag {lag} ms"
-    )
+    print(f"{(link.bytes - before) / 125 / (time.time() - began):.1f} kbit/s for 8 of values; lag {lag} ms")
 
 
 CASE, SECONDS = sys.argv[1], int(sys.argv[2]) if sys.argv[2:] else 0
