@@ -450,3 +450,19 @@ def test_a_pair_without_its_standby_confirms_no_definition(lab):
     standby.kill()
     with pytest.raises(redis.ResponseError, match="majority"):
         primary.call("SLICE", "SET", "aurora", "PREFIX", "a/")
+
+
+def test_turning_into_a_slice_erases_what_had_arrived_of_a_transfer(lab, hq):
+    values = [os.urandom(20_000) for _ in range(200)]
+    hq.put({f"0secret/{number}": value for number, value in enumerate(values)})
+    outside = [value[1000:1032] for value in values]
+    token = lab.directory / "ship.token"
+    lab.run("token", "issue", "whole", hq.address, "-o", token)
+    ship = lab.follower(hq, "--max-rate", "50kB", name="ship", token_file=token)
+    wait_until(lambda: traces(outside, ship.directory / "inbox"), "a part of the snapshot")
+    ship.kill()
+    lab.run("token", "issue", "ship", "--slice", "aurora", hq.address, "-o", token)
+    hq.kill()
+    ship.start().wait_state("loading")
+    ship.stop()
+    assert not traces(outside, ship.directory, ship.state_dir)

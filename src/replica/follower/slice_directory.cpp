@@ -23,7 +23,7 @@ void erase_side_files(Disk& disk, const ReplicaOptions& node, const PublicKey& k
   SpareHeader(disk, node.directory, witness).remove();
   remove_spools(disk, node.directory);
   for (const std::string_view name :
-       {kMarkFile, kIncomingFile, kKnownFleetFile, std::string_view(FollowerNotes::kFile)})
+       {kMarkFile, kIncomingFile, kInboxFile, kKnownFleetFile, std::string_view(FollowerNotes::kFile)})
     disk.remove(node.directory / name);
   disk.sync_directory(node.directory);
 }
