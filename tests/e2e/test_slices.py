@@ -466,3 +466,13 @@ def test_turning_into_a_slice_erases_what_had_arrived_of_a_transfer(lab, hq):
     ship.start().wait_state("loading")
     ship.stop()
     assert not traces(outside, ship.directory, ship.state_dir)
+
+
+def test_a_slices_backup_does_not_replace_a_primary_whose_key_is_elsewhere(lab, hq):
+    lab.run("backup", hq.address, "seed", "--slice", "aurora")
+    contents = hq.contents()
+    hq.stop()
+    key = hq.key_file.rename(lab.directory / "key")
+    assert "only the slice aurora" in lab.run_on(hq, "restore", "--from", "seed", expect=2).stderr
+    key.rename(hq.key_file)
+    assert wait_to_serve(hq.start()).contents() == contents

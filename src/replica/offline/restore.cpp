@@ -343,6 +343,8 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   StoppedNode stopped(environment, options, checks.accept_member);
   stopped.open_if_possible(backup.key(), "the backup");
   stopped.identify(backup.key());
+  // Even without its key, a primary's directory may have the only copy of the other keys.
+  if (stopped.standing().record().primary && stopped.has_store()) require_whole(position.slice, "the backup");
   Label label = label_for(backup.key(), position, stopped.new_restore_id());
   const Approval approval = key ? checks.approve(stopped.plan(position)) : Approval();
   if (key) label = stopped.go_on_from(label, approval, checks.abandon);
