@@ -145,3 +145,5 @@ Ten of the fifteen pass as first written. The rules make the set-up of the other
 | One takes over beside its clone | The same | `pair/cut_off_member_takes_over_beside_its_clone`, new |
 | The survivor's old disk; `--force` or `--trust-disk` on an old disk; two of three go back | A follower keeps the lost commits, and fences the primary. | `pair/follower_keeps_what_the_members_lost`, new |
 | A snapshot is resumed with its memory | | None. To the others it looks like `--trust-disk` on an old disk. |
+
+The sabotage "staged pages are forgotten" now also deletes `inbox`, since that file alone let a follower resume. Its check is unchanged, and had no second reader.
