@@ -2,6 +2,7 @@
 commit must not be acknowledged, nor any other. CONTROL=1 claims nothing.
 """
 import glob
+import os
 import signal
 import struct
 import time
@@ -21,6 +22,8 @@ newest = max(range(0, len(witness), 4096), key=lambda slot: struct.unpack_from("
 epoch = witness[newest + 44 : newest + 52]
 assert any(epoch)
 site.standby.proc.send_signal(signal.SIGSTOP)
+# Its threads run on until one of them has taken the signal.
+os.waitid(os.P_PID, site.standby.proc.pid, os.WSTOPPED)
 client = Client(site.first.port)
 client.send("COMMIT", "PUT", "cargo", "aboard")
 held = bytes(16) if CONTROL else epoch + struct.pack("<Q", version + 1)
