@@ -5,6 +5,7 @@
 #include <set>
 
 #include "replica/alarm.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
@@ -29,6 +30,8 @@ uint64_t data_bytes(const StoreStats& stats) {
   return stats.file_bytes - std::min(stats.file_bytes, stats.held_disk_bytes);
 }
 
+std::optional<Digest> slice_of(const Snapshot& snapshot) { return slice_hash_of(slice_in(snapshot.label())); }
+
 }  // namespace
 
 bool HoldBudget::Pin::has_ended(Instant now) const {
@@ -40,11 +43,13 @@ void HoldBudget::pin(const SnapshotPtr& snapshot, Duration ttl) {
   const std::lock_guard lock(mutex_);
   if (!pins_.contains(snapshot->version())) require_room();
   Pin& pin = pins_[snapshot->version()];
+  if (pin.snapshot && slice_of(*pin.snapshot) != slice_of(*snapshot)) pin.earlier.push_back(pin.snapshot);
   pin.snapshot = snapshot;
   pin.expiry = std::max(pin.expiry, deadline_in(clock_, ttl));
 }
 
-SnapshotPtr HoldBudget::pinned(Version version, Duration renewal, std::optional<uint64_t> holder) {
+SnapshotPtr HoldBudget::pinned(Version version, const IsEnough& is_enough, Duration renewal,
+                               std::optional<uint64_t> holder) {
   const std::lock_guard lock(mutex_);
   const auto found = pins_.find(version);
   if (found == pins_.end() || found->second.has_ended(clock_.now())) {
@@ -58,6 +63,11 @@ SnapshotPtr HoldBudget::pinned(Version version, Duration renewal, std::optional<
     pin.holders[*holder] = expiry;
   } else {
     pin.expiry = std::max(pin.expiry, expiry);
+  }
+  // They agree on the keys that they share, and an earlier one has held those for longer.
+  for (const SnapshotPtr& earlier : pin.earlier) {
+    const SlicePtr slice = slice_in(earlier->label());
+    if (is_enough && (!slice || is_enough(slice->ranges()))) return earlier;
   }
   return pin.snapshot;
 }

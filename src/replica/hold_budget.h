@@ -6,8 +6,12 @@
 
 #include "io/executor.h"
 #include "replica/options.h"
+#include "transfer/slice_ranges.h"
 
 namespace tidemark {
+
+// Whether a slice with these ranges can answer a read.
+using IsEnough = std::function<bool(const SliceRanges& held)>;
 
 class HoldBudget {
  public:
@@ -15,7 +19,8 @@ class HoldBudget {
 
   // These three are as in Replica.
   void pin(const SnapshotPtr& snapshot, Duration ttl);
-  SnapshotPtr pinned(Version version, Duration renewal, std::optional<uint64_t> holder);
+  SnapshotPtr pinned(Version version, const IsEnough& is_enough, Duration renewal,
+                     std::optional<uint64_t> holder);
   std::shared_ptr<void> hold(Version version, Task let_go, bool transfer);
 
   // The present pins keep this version too, for the parts that have just been mended in it. If the budget is
@@ -36,7 +41,8 @@ class HoldBudget {
  private:
   struct Pin {
     SnapshotPtr snapshot;
-    Instant expiry;  // for all who gave no number
+    std::vector<SnapshotPtr> earlier;  // of this version too, pinned before the node's slice changed
+    Instant expiry;                    // for all who gave no number
     std::map<uint64_t, Instant> holders;
     std::vector<SnapshotPtr> lenders;
     std::vector<SnapshotPtr> mended_copies;

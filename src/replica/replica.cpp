@@ -99,9 +99,10 @@ SnapshotPtr Replica::pin(Duration ttl) {
   return snapshot;
 }
 
-SnapshotPtr Replica::pinned(Version version, Duration renewal, std::optional<uint64_t> holder) {
+SnapshotPtr Replica::pinned(Version version, const IsEnough& is_enough, Duration renewal,
+                            std::optional<uint64_t> holder) {
   if (!showing()) throw refusal();
-  return hold_budget_.pinned(version, renewal, holder);
+  return hold_budget_.pinned(version, is_enough, renewal, holder);
 }
 
 void Replica::wait_version(Version version, Duration timeout, Done<Label> done) {

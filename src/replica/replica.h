@@ -42,8 +42,9 @@ class Replica {
   // Keeps view() readable through pinned() for `ttl`. Throws kNoSpace if the budget for old pages is spent.
   SnapshotPtr pin(Duration ttl);
   // Also keeps it for at least `renewal` from now. That replaces what `holder` asked for before.
-  // Throws kExpired.
-  SnapshotPtr pinned(Version version, Duration renewal = {}, std::optional<uint64_t> holder = {});
+  // `is_enough` chooses among the slices that were pinned at that version. Throws kExpired.
+  SnapshotPtr pinned(Version version, const IsEnough& is_enough = {}, Duration renewal = {},
+                     std::optional<uint64_t> holder = {});
   // Ends with a version at or past the one given, or with kTimeout, kAbandoned or kFenced.
   void wait_version(Version version, Duration timeout, Done<Label> done);
 

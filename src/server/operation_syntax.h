@@ -18,13 +18,14 @@ struct OperationSyntax {
 };
 
 inline const OperationSyntax* find_operation(Bytes word) {
-  static constexpr std::array<OperationSyntax, 6> kOperations = {{
+  static constexpr std::array<OperationSyntax, 7> kOperations = {{
       {"PUT", Operation::Kind::kPut, "key", "value"},
       {"DEL", Operation::Kind::kErase, "key", ""},
       {"DELRANGE", Operation::Kind::kEraseRange, "start", "end"},
       {"IF", Operation::Kind::kRequire, "key", "value"},
       {"IFABSENT", Operation::Kind::kRequireAbsent, "key", ""},
       {"ADD", Operation::Kind::kAdd, "key", "amount"},
+      {"IFUNWRITTEN", Operation::Kind::kRequireUnwritten, "key", "version"},
   }};
   for (const OperationSyntax& syntax : kOperations) {
     if (is_word(word, syntax.word)) return &syntax;

@@ -66,7 +66,8 @@ void User::require_operations(Bytes operations) const {
   for (ByteReader reader(operations); !reader.done();) {
     const Operation operation = read_operation(reader);
     const auto& [kind, key, value] = operation;
-    const bool condition = kind == Kind::kRequire || kind == Kind::kRequireAbsent;
+    const bool condition =
+        kind == Kind::kRequire || kind == Kind::kRequireAbsent || kind == Kind::kRequireUnwritten;
     if (condition || kind == Kind::kAdd) require_readable(key);
     if (condition) continue;
     require(Right::kWrite);

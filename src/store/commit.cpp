@@ -28,14 +28,19 @@ void Commit::add(const Operation& operation) {
     fail(Code::kInvalid, "a value has {} bytes; the limit is 16 MiB", operation.value.size());
   } else if (operation.kind == Kind::kAdd && !to_integer(operation.value)) {
     fail(Code::kInvalid, "the amount to add must be an integer of 64 bits, such as 5 or -12");
+  } else if (operation.kind == Kind::kRequireUnwritten && to_integer(operation.value).value_or(-1) < 0) {
+    fail(Code::kInvalid, "a condition's version must be a whole number");
   }
   const size_t bytes = std::max<size_t>(operation.key.size() + operation.value.size(), 1);
   if (payload_bytes_ + bytes > kMaxCommitBytes) {
     fail(Code::kInvalid, "the commit is over the limit of 64 MiB; split it");
   }
   payload_bytes_ += bytes;
-  adds_ |= operation.kind == Kind::kAdd;
-  ++counts_[static_cast<size_t>(operation.kind == Kind::kAdd ? Kind::kPut : operation.kind)];
+  Kind counted = operation.kind;
+  if (counted == Kind::kAdd) counted = Kind::kPut;
+  if (counted == Kind::kRequireUnwritten) counted = Kind::kRequire;
+  computed_ |= counted != operation.kind;
+  ++counts_[static_cast<size_t>(counted)];
   constexpr size_t kFraming = 8;
   if (const size_t needed = encoded_.size() + bytes + kFraming; encoded_.capacity() < needed) {
     // Doubling the largest commit holds up its thread for most of a second, and pages not yet used cost
@@ -62,7 +67,7 @@ void Commit::set_id(Bytes token) { id_ = load_fixed<CommitId>(bytes_of(sha256({t
 
 Operation read_operation(ByteReader& reader) {
   const auto kind = reader.fixed<Operation::Kind>();
-  if (kind > Operation::Kind::kAdd) fail(Code::kCorrupt, "a commit has an unknown operation");
+  if (kind > Operation::Kind::kRequireUnwritten) fail(Code::kCorrupt, "a commit has an unknown operation");
   const Bytes key = reader.sized();
   return {kind, key, reader.sized()};
 }

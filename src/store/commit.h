@@ -16,8 +16,17 @@ namespace tidemark {
 constexpr size_t kMaxCommitBytes = size_t{64} << 20;  // of keys and values
 
 struct Operation {
-  // The log has no kAdd, but the put that it came to.
-  enum class Kind : uint8_t { kPut, kErase, kEraseRange, kRequire, kRequireAbsent, kClearPage, kAdd };
+  // The log has no kAdd, but the put that it came to, and no kRequireUnwritten. Both have a decimal value.
+  enum class Kind : uint8_t {
+    kPut,
+    kErase,
+    kEraseRange,
+    kRequire,
+    kRequireAbsent,
+    kClearPage,
+    kAdd,
+    kRequireUnwritten
+  };
   Kind kind;
   Bytes key;    // or a range's start
   Bytes value;  // or a range's end, which for a page follows its birth
@@ -77,9 +86,9 @@ class Commit {
   [[nodiscard]] std::optional<Version> since() const { return since_; }
   [[nodiscard]] Bytes encoded() const { return encoded_; }
   [[nodiscard]] Procedure* procedure() const { return procedure_.get(); }
-  // Whether its edits depend on what it reads.
-  [[nodiscard]] bool is_computed() const { return adds_ || procedure_; }
-  // A kAdd counts as a kPut.
+  // Whether the log gets the edits that it comes to, and not its operations.
+  [[nodiscard]] bool is_computed() const { return computed_ || procedure_; }
+  // A kAdd counts as a kPut, and a kRequireUnwritten as a kRequire.
   [[nodiscard]] size_t count(Operation::Kind kind) const { return counts_[static_cast<size_t>(kind)]; }
   [[nodiscard]] size_t size() const { return std::reduce(counts_.begin(), counts_.end(), size_t{0}); }
   // Also those within an addition or a procedure.
@@ -93,7 +102,7 @@ class Commit {
   std::optional<Version> since_;
   size_t payload_bytes_ = 0;
   std::array<uint32_t, 6> counts_{};
-  bool adds_ = false;
+  bool computed_ = false;
   std::shared_ptr<Procedure> procedure_;
   std::shared_ptr<void> receipt_;
 };

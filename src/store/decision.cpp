@@ -62,6 +62,9 @@ std::optional<Error> Decision::run(Bytes operations, size_t conditions) {
 
 bool Decision::holds(const Operation& condition) const {
   if (condition.kind == Kind::kRequireAbsent) return !value_size(condition.key, Access::kKeep);
+  if (condition.kind == Kind::kRequireUnwritten)
+    return !surely_written_after(condition.key,
+                                 static_cast<Version>(to_integer(condition.value).value_or(0)));
   std::string value;
   return append_value(condition.key, Access::kKeep, {}, value) && value == condition.value;
 }
@@ -134,6 +137,13 @@ bool Decision::written_after(Bytes key, Version version) const {
   if (there) return written > version;
   return erases_.in_erased_range(key, version) ||
          (written > version && erases_.may_have_erased(key, version));
+}
+
+bool Decision::surely_written_after(Bytes key, Version version) const {
+  if (last_edit(key) != nullptr) return true;
+  const auto [there, written] = tree_.last_write(key);
+  if (there) return written > version;
+  return erases_.in_erased_range(key, version) || erases_.has_erased(key, version);
 }
 
 Commit Decision::edits() const {

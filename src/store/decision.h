@@ -58,6 +58,8 @@ class Decision final : public Readable {
   // Stops after that many conditions.
   std::optional<Error> run(Bytes operations, size_t conditions);
   [[nodiscard]] bool holds(const Operation& condition) const;
+  // As written_after(), for a version of any age. Of an absent key it says so only with cause.
+  [[nodiscard]] bool surely_written_after(Bytes key, Version version) const;
   void take_version();
   void erase_range(const Operation& operation);
   // Null if it is as in the tree, and otherwise a put or an erase.

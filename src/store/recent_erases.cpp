@@ -28,12 +28,16 @@ bool RecentErases::in_erased_range(Bytes key, Version after) const {
       ranges_, [&](const auto& each) { return each.second > after && each.first.contains(key); });
 }
 
-bool RecentErases::may_have_erased(Bytes key, Version after) const {
-  if (forgotten_ > after) return true;
+bool RecentErases::has_erased(Bytes key, Version after) const {
   if (slots_.empty()) return false;
   const size_t hash = std::hash<Bytes>()(key);
   const Slot& slot = slots_[hash % kSlots];
-  return slot.others > after || (slot.hash == hash && slot.last > after);
+  return slot.hash == hash && slot.last > after;
+}
+
+bool RecentErases::may_have_erased(Bytes key, Version after) const {
+  return forgotten_ > after || has_erased(key, after) ||
+         (!slots_.empty() && slots_[std::hash<Bytes>()(key) % kSlots].others > after);
 }
 
 }  // namespace tidemark

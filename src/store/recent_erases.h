@@ -13,7 +13,8 @@ class RecentErases {
   // Takes the erase of a key that was there, of a range or of a page.
   void note(const Operation& erase, Version version);
   [[nodiscard]] bool in_erased_range(Bytes key, Version after) const;
-  // Otherwise.
+  // Otherwise: whether it still knows of such an erase, and whether it cannot rule one out.
+  [[nodiscard]] bool has_erased(Bytes key, Version after) const;
   [[nodiscard]] bool may_have_erased(Bytes key, Version after) const;
 
  private:

@@ -287,7 +287,7 @@ def test_a_window_is_undone_and_later_writes_stay(lab, primary):
     wanted = {key: value for key, value in primary.contents().items() if key.startswith(b"t/")}
     primary.call("COMMIT", "DELRANGE", "t/00100", "t/29000")
     churn(primary, archiver, 12)  # so that the two points are on different branches of the ladder
-    bad_keys = [b"t/new", b"t/large", b"t/\xff", b"t/00001", b"t/00002", b"t/00003", b"t/00004"]
+    bad_keys = [b"t/new", b"t/large", b"t/\xff", b"t/00001", b"t/00002", b"t/00003", b"t/00004", b"t/00005"]
     bad = archiver.reach(primary.put(dict.fromkeys(bad_keys, b"\xfebad")))
 
     later = {b"t/%05d" % i: b"later" for i in range(200, 24_000, 2)} | {b"t/00001": b"\xfebad"}
@@ -296,15 +296,15 @@ def test_a_window_is_undone_and_later_writes_stay(lab, primary):
     words = ("--at", good, "--until", bad, "--start", "t/", "--end", "t0", "-o", "undo.jsonl")
     said = lab.run("diff", primary.address, archiver.directory, *words).stderr
     assert "undoes every write" in said and f"{len(later) + 1} written since" in said
-    meanwhile = {b"t/00003": b"meanwhile", b"t/00101": b"meanwhile"}
-    primary.put(meanwhile)
-    primary.call("COMMIT", "DEL", "t/00004")
+    meanwhile = {b"t/00003": b"meanwhile", b"t/00101": b"meanwhile", b"t/00005": b"\xfebad"}
+    primary.put(meanwhile | {b"t/00103": b"passing"})
+    primary.call("COMMIT", "DEL", "t/00004", "DEL", "t/00103")
     wanted |= {key: value for key, value in primary.contents().items() if key < b"t/"} | later | meanwhile
-    del wanted[b"t/00002"], wanted[b"t/00004"]
+    del wanted[b"t/00002"], wanted[b"t/00004"], wanted[b"t/00103"]
 
     for _ in range(2):
         said = lab.run("import", primary.address, "undo.jsonl", "--state-dir", "state").stderr
-        assert "skipped 3 that" in said and all(f"Skipped t/00{n}" in said for n in ("003", "004", "101"))
+        assert "skipped 5 that" in said and all(f"Skipped t/{n:05}" in said for n in (3, 4, 5, 101, 103))
         assert primary.contents() == wanted
 
 
@@ -319,14 +319,14 @@ def test_diff_without_a_window_goes_back_to_the_point(lab, primary):
 def test_a_window_that_ends_in_a_quiet_time_leaves_the_next_write(lab, primary):
     archiver = lab.archiver(primary)
     good = archiver.reach(primary.version())
-    archiver.reach(primary.put({"t/bad": "1"}))
+    bad = archiver.reach(primary.put({"t/bad": "1"}))
     until, began = now(), time.monotonic()
     wait_until(lambda: time.monotonic() - began - 0.01 > archiver.metric("age_seconds"))
     archiver.reach(primary.put({"t/good": "1"}))
     lines = lab.run(
         "diff", primary.address, archiver.directory, "--at", good, "--until", until, "--start", "t"
     ).stdout
-    assert json.loads(lines) == {"key": "t/bad", "deleted": True, "if_value": "1"}
+    assert json.loads(lines) == {"key": "t/bad", "deleted": True, "if_value": "1", "if_unwritten_since": bad}
 
 
 def test_guarded_and_plain_records_apply_in_order_and_resume(lab):

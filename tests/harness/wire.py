@@ -38,7 +38,7 @@ class Wire:
         kind, text = chr(line[0]), line[1:-2].decode()
         if kind in "+-":
             return text if kind == "+" else Refusal(text)
-        if kind == "_" or int(text) < 0:
+        if kind == "_" or (kind in "$*" and text == "-1"):
             return None
         if kind == "$":
             return self.input.read(int(text) + 2)[:-2]

@@ -80,6 +80,32 @@ def test_a_mixed_transaction_is_one_commit_or_none(wire):
     assert wire.call("READ", "a") == [before + 1, 0, [b"1"]]
 
 
+def test_a_read_between_writes_reports_no_version(wire):
+    before = wire.call("COMMIT", "PUT", "a", 0, "PUT", "b", 0)
+    reads = "READ a b", "LASTREAD", "RANGE a b", "VERSION"
+    replies = transaction(wire, *reads, "SET a 1", *reads, "INCR b", *reads)
+    versions = [reply[0] for reply in replies if isinstance(reply, list)]
+    assert versions == [before] * 4 + [None] * 4 + [before + 1] * 4
+    assert replies[5] == [None, 0, [b"1", b"0"]]
+    assert transaction(wire, "SET a 2", "GET a", "SET a 3")[1] == b"2" and wire.call("LASTREAD") == [None, 0]
+
+
+def test_negative_integers_are_not_nil(wire):
+    assert pipeline(wire, "DECR n", "TTL n", "TTL absent", "GET absent") == [-1, -1, -2, None]
+
+
+@pytest.mark.parametrize("members", [1, 2])
+def test_a_condition_on_a_version_sees_a_write_that_changed_nothing(lab, members):
+    wire = Wire((lab.primary() if members == 1 else lab.pair().primary()).address)
+    version = wire.call("COMMIT", "PUT", "kept", 1, "PUT", "same", 1)
+    pipeline(wire, "SET same 1", "SET passing 1", "DEL passing", "SET ranged 1", "COMMIT DELRANGE r s")
+    keys = "kept", "absent", "same", "passing", "ranged"
+    replies = pipeline(wire, *(f"COMMIT IFUNWRITTEN {key} {version} PUT {key} 2" for key in keys))
+    assert [str(reply).startswith("CONFLICT") for reply in replies] == [False, False, True, True, True]
+    assert wire.call("MGET", *keys) == [b"2", b"2", b"1", None, None]
+    assert wire.call("COMMIT", "IFUNWRITTEN", "kept", -1).startswith("ERR")
+
+
 @pytest.mark.parametrize(
     "meanwhile, runs",
     [

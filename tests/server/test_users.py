@@ -24,7 +24,8 @@ GET secret, GET audit/1, GET motd2, MGET app/1 secret, READ secret, EXISTS secre
 GETRANGE secret 0 1, TYPE secret, TTL secret, RANGE app/ b, AT {version} READ secret,
 AT {version} RANGE a z, CHANGES 0 app/ b, CHANGES {version} s t BLOCK 99999, AT {version} CHANGES 0 s t,
 SET secret 2, SET rates/1 2, SET audit/1 2 GET, MSET app/1 2 secret 2, MSETNX app/2 2 new 2, SETNX new 2,
-APPEND rates/1 2, INCR rates/1, INCR audit/1, GETSET audit/1 2, GETDEL audit/1, GETDEL rates/1,
+APPEND rates/1 2, APPEND audit/1 2, COMMIT IFUNWRITTEN audit/1 1,
+INCR rates/1, INCR audit/1, GETSET audit/1 2, GETDEL audit/1, GETDEL rates/1,
 DEL app/1 secret, UNLINK secret, COMMIT IF secret 1 PUT app/1 2, COMMIT IFABSENT audit/2,
 COMMIT ADD secret 1, COMMIT DELRANGE app/ app0, BACKUP, TOKEN ISSUE x, DELTA BEGIN, GIVEUP x,
 GROUP TAKEOVER
@@ -73,7 +74,7 @@ def test_no_request_reaches_beyond_a_users_keys(node):
     assert wire.call("KEYS", "*") == [b"app/1", b"motd", b"rates/1"]
     client = redis.Redis("127.0.0.1", node.port, username="app", password="app-pw")
     assert list(client.scan_iter(count=1)) == wire.call("KEYS", "*")
-    for request in "INCR app/1", "GET rates/1", "APPEND audit/1 x", "RANGE app/ app0", "CHANGES 0 app/ app0":
+    for request in "INCR app/1", "GET rates/1", "SET audit/1 x", "RANGE app/ app0", "CHANGES 0 app/ app0":
         assert not isinstance(wire.call(*request.split()), Refusal), request
 
 

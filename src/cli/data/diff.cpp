@@ -88,7 +88,7 @@ class Diff {
     const auto delete_before = [&](std::optional<Bytes> key) {
       for (const auto* now = live.front(); now != nullptr && (!key || now->first < *key);
            now = live.front()) {
-        file_.add(now->first, std::nullopt, now->second);
+        file_.add(now->first, std::nullopt, now->second, live.version());
         live.pop();
       }
     };
@@ -98,7 +98,7 @@ class Diff {
       const auto* next = live.front();
       const RecordValue now =
           next != nullptr && next->first == key ? RecordValue(next->second) : std::nullopt;
-      if (now != value) file_.add(key, value, now);
+      if (now != value) file_.add(key, value, now, live.version());
       if (now) live.pop();
       return true;
     });
@@ -159,7 +159,7 @@ class Diff {
       const RecordValue wanted = value_of(old_cell, old_buffer);
       const RecordValue written = value_of(new_cell, new_buffer);
       if (wanted == written) return;
-      if (!later.touch(key, written.has_value())) return file_.add(key, wanted, written);
+      if (!later.touch(key, written.has_value())) return file_.add(key, wanted, written, after.version());
       ++left;
     };
     if (diff_cells(after.pages(), before.root(), after.root(), take) > 0)

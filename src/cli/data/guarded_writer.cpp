@@ -11,10 +11,14 @@ constexpr size_t kCommitRecords = 4096;
 
 }  // namespace
 
-bool GuardedWriter::put(Bytes key, RecordValue value, RecordValue expected) {
-  records_.push_back(
-      {std::string(key), std::optional<std::string>(value), std::optional<std::string>(expected)});
-  bytes_ += key.size() + value.value_or("").size() + expected.value_or("").size();
+bool GuardedWriter::put(Bytes key, RecordValue value, const Guard& guard) {
+  Record& record = records_.emplace_back(std::string(key), std::optional<std::string>(value));
+  std::vector<std::string>& words = record.conditions;
+  if (guard.unwritten_since) words = {"IFUNWRITTEN", record.key, std::to_string(*guard.unwritten_since)};
+  if (guard.value) words.insert(words.end(), {*guard.value ? "IF" : "IFABSENT", record.key});
+  if (guard.value && *guard.value) words.emplace_back(**guard.value);
+  bytes_ += key.size() + value.value_or("").size();
+  for (const std::string& word : words) bytes_ += word.size();
   return bytes_ >= kCommitBytes || records_.size() >= kCommitRecords;
 }
 
@@ -36,9 +40,8 @@ Version GuardedWriter::commit() {
 
 void GuardedWriter::send(std::span<const Record> records) {
   std::vector<Bytes> words{"COMMIT"};
-  for (const auto& [key, value, expected] : records) {
-    words.insert(words.end(), {expected ? "IF" : "IFABSENT", Bytes(key)});
-    if (expected) words.emplace_back(*expected);
+  for (const auto& [key, value, conditions] : records) {
+    words.insert(words.end(), conditions.begin(), conditions.end());
     words.insert(words.end(), {value ? "PUT" : "DEL", Bytes(key)});
     if (value) words.emplace_back(*value);
   }
@@ -63,7 +66,7 @@ void GuardedWriter::report(const std::vector<const Record*>& refused) {
     const Reply& now = reply.at(2).at(0);
     if (now.is_nil() ? !record->value : record->value == now.text) continue;
     ++skipped_;
-    say(fmt::format("Skipped {}, which has changed since the diff.\n",
+    say(fmt::format("Skipped {}, which has been written since the diff.\n",
                     without_controls(repaired_utf8(record->key))));
   }
 }

@@ -4,7 +4,6 @@
 
 #include "cli/records/record.h"
 #include "cli/remote/lasting_client.h"
-#include "page/ref.h"
 
 namespace tidemark::cli {
 
@@ -13,7 +12,7 @@ class GuardedWriter {
   explicit GuardedWriter(LastingClient& primary) : primary_(primary) {}
 
   // Returns whether it is time to commit().
-  bool put(Bytes key, RecordValue value, RecordValue expected);
+  bool put(Bytes key, RecordValue value, const Guard& guard);
   // Returns the last version that it made, or 0. No other request may be under way.
   Version commit();
 
@@ -24,7 +23,7 @@ class GuardedWriter {
   struct Record {
     std::string key;
     std::optional<std::string> value;
-    std::optional<std::string> expected;
+    std::vector<std::string> conditions;  // as words of COMMIT
   };
 
   void send(std::span<const Record> records);

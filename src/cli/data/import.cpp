@@ -130,7 +130,7 @@ class Importer {
   }
 
   void take(Bytes key, RecordValue value, const Guard& guard) {
-    if (guard) check_sizes(key, guard->value_or(""));
+    if (guard.value) check_sizes(key, guard.value->value_or(""));
     check_sizes(key, value.value_or(""));
     is_taking_ = true;
     const RecordPrefix before = read_;
@@ -140,7 +140,7 @@ class Importer {
       if (read_.records == known.records && read_ != known) fail_changed_input();
     }
     if (read_.records > earlier_.committed.records) {
-      guard ? take_guarded(key, value, *guard, before) : take_plain(key, value, before);
+      guard ? take_guarded(key, value, guard, before) : take_plain(key, value, before);
     }
     if (file_.bytes_read() != reported_bytes_)
       progress_.update(reported_bytes_ = file_.bytes_read(), file_.fraction());
@@ -160,10 +160,10 @@ class Importer {
   }
 
   // Its condition must see every record before it.
-  void take_guarded(Bytes key, RecordValue value, RecordValue expected, const RecordPrefix& before) {
+  void take_guarded(Bytes key, RecordValue value, const Guard& guard, const RecordPrefix& before) {
     if (sorter_) commit_sorted(before);
     if (guarded_->empty()) writer_->finish({.committed = before});
-    if (guarded_->put(key, value, expected)) commit_guarded(read_);
+    if (guarded_->put(key, value, guard)) commit_guarded(read_);
   }
 
   void commit_guarded(const RecordPrefix& reached) {

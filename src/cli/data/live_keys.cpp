@@ -10,6 +10,7 @@ constexpr Bytes kKeysPerRequest = "10000";
 void LiveRecords::fetch() {
   const resp::Reply& reply = client_.call({"RANGE", rest_.low, rest_.high, "LIMIT", kKeysPerRequest});
   const auto& words = reply.elements.at(2).elements;
+  version_ = static_cast<Version>(reply.elements.at(0).integer);
   fetched_.clear();
   next_ = 0;
   for (size_t i = 0; i + 1 < words.size(); i += 2) fetched_.emplace_back(words[i].text, words[i + 1].text);

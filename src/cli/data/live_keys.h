@@ -19,6 +19,8 @@ class LiveRecords {
     return next_ < fetched_.size() ? &fetched_[next_] : nullptr;
   }
   void pop() { ++next_; }
+  // At which the last front() was read.
+  [[nodiscard]] Version version() const { return version_; }
 
  private:
   void fetch();
@@ -27,6 +29,7 @@ class LiveRecords {
   KeyRange rest_;
   std::vector<std::pair<std::string, std::string>> fetched_;
   size_t next_ = 0;
+  Version version_ = 0;
   bool more_ = true;
 };
 

@@ -2,14 +2,16 @@
 
 namespace tidemark::cli {
 
-void UndoFile::add(Bytes key, RecordValue wanted, RecordValue now) {
+void UndoFile::add(Bytes key, RecordValue wanted, RecordValue now, Version version) {
   ++(!wanted ? added_ : now ? changed_ : missing_);
   line_ = '{';
   append_json_member(line_, kFieldNames[kKey], key);
   if (wanted) add_member(kFieldNames[kValue], *wanted);
   if (!wanted) line_ += fmt::format(R"(,"{}":true)", kDeletedField);
+  // The value too, for a restore may abandon that version before the import.
   if (guarded_ && now) add_member(kFieldNames[kIfValue], *now);
   if (guarded_ && !now) line_ += fmt::format(R"(,"{}":true)", kIfAbsentField);
+  if (guarded_) line_ += fmt::format(R"(,"{}":{})", kIfUnwrittenField, version);
   output_.write(line_ += "}\n");
 }
 

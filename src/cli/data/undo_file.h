@@ -7,11 +7,11 @@ namespace tidemark::cli {
 
 class UndoFile {
  public:
-  // If `guarded`, an import applies each line only while the key is as it is now.
+  // If `guarded`, an import applies each line only if nobody has written the key meanwhile.
   UndoFile(const Path& path, bool guarded) : output_(path), guarded_(guarded) {}
 
-  // The two differ.
-  void add(Bytes key, RecordValue wanted, RecordValue now);
+  // The two differ. The key has had `now` since that version, or longer.
+  void add(Bytes key, RecordValue wanted, RecordValue now, Version version);
   // Returns the outcome, in words.
   std::string finish();
   [[nodiscard]] uint64_t bytes() const { return output_.size(); }

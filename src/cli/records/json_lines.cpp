@@ -69,6 +69,7 @@ class LineParser {
     bool deleted = false;
     bool gap = false;
     bool if_absent = false;
+    std::optional<Version> unwritten_since;
     for (const auto [name, value] : object) {
       const bool is_true = value.is_bool() && value.get_bool().value_unsafe();
       if (const auto field = field_named(name, kIfValueBase64)) {
@@ -82,6 +83,9 @@ class LineParser {
       } else if (same_name(name, kIfAbsentField)) {
         if (!value.is_bool()) throw BadRecord("if_absent must be true or false");
         if_absent = is_true;
+      } else if (same_name(name, kIfUnwrittenField)) {
+        if (!value.is_int64() || value.get(unwritten_since.emplace()) != simdjson::SUCCESS)
+          throw BadRecord("if_unwritten_since must be a version, as a whole number");
       } else if (same_name(name, kDeletedField) && is_true) {
         deleted = true;
       } else if (name == kGapField && is_true) {
@@ -95,7 +99,7 @@ class LineParser {
     const bool has_value = fields[kValue] || fields[kValueBase64];
     if (gap && !has_value) return;
     if (deleted && has_value) ignored_.add(kDeletedField);
-    decoder_.deliver(fields, deleted && !has_value, if_absent);
+    decoder_.deliver(fields, deleted && !has_value, if_absent, unwritten_since);
   }
 
  private:
@@ -127,8 +131,10 @@ class JsonPiece {
       put_fixed(records_, line_count_);
       put_sized(records_, key);
       put_value(value);
-      put_fixed(records_, guard.has_value());
-      if (guard) put_value(*guard);
+      put_fixed(records_, guard.value.has_value());
+      if (guard.value) put_value(*guard.value);
+      put_fixed(records_, guard.unwritten_since.has_value());
+      if (guard.unwritten_since) put_fixed(records_, *guard.unwritten_since);
     };
     LineParser parser(keep, ignored_);
     try {
@@ -152,7 +158,10 @@ class JsonPiece {
       line = first_line + reader.fixed<uint32_t>();
       const Bytes key = reader.sized();
       const RecordValue value = take_value(reader);
-      sink(key, value, reader.fixed<bool>() ? Guard(std::in_place, take_value(reader)) : Guard());
+      Guard guard;
+      if (reader.fixed<bool>()) guard.value.emplace(take_value(reader));
+      if (reader.fixed<bool>()) guard.unwritten_since = reader.fixed<Version>();
+      sink(key, value, guard);
     }
     line = first_line + line_count_;
     if (!fault_.empty()) throw BadRecord(fault_);

@@ -77,13 +77,14 @@ std::optional<Field> field_named(Bytes name, Field last) {
   return {};
 }
 
-void RecordDecoder::deliver(const Fields& fields, bool deleted, bool if_absent) {
+void RecordDecoder::deliver(const Fields& fields, bool deleted, bool if_absent,
+                            std::optional<Version> unwritten_since) {
   const Bytes key = decode(fields, kKey, kKeyBase64, key_);
-  Guard guard;
+  Guard guard{.unwritten_since = unwritten_since};
   if (fields[kIfValue] || fields[kIfValueBase64])
-    guard.emplace(decode(fields, kIfValue, kIfValueBase64, expected_));
-  if (guard && if_absent) throw BadRecord("both if_value and if_absent are given: keep one");
-  if (if_absent) guard.emplace();
+    guard.value.emplace(decode(fields, kIfValue, kIfValueBase64, expected_));
+  if (guard.value && if_absent) throw BadRecord("both if_value and if_absent are given: keep one");
+  if (if_absent) guard.value.emplace();
   sink_(key, deleted ? RecordValue() : decode(fields, kValue, kValueBase64, value_), guard);
 }
 

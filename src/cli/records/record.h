@@ -8,6 +8,7 @@
 
 #include "cli/shell/files.h"
 #include "page/geometry.h"
+#include "page/ref.h"
 #include "text/encodings.h"
 
 namespace tidemark::cli {
@@ -17,8 +18,13 @@ constexpr size_t kMaxRecordText = 7 * kMaxValueBytes;
 
 // Nothing for a key that is to be deleted.
 using RecordValue = std::optional<Bytes>;
-// If there is one, the record applies only while its key has that value, or none.
-using Guard = std::optional<RecordValue>;
+// The conditions on a record's key, under which it applies.
+struct Guard {
+  std::optional<RecordValue> value;  // that it has, or none
+  std::optional<Version> unwritten_since;
+
+  explicit operator bool() const { return value || unwritten_since; }
+};
 // Takes one record. If it throws BadRecord, the reader adds the line.
 using RecordSink = std::function<void(Bytes key, RecordValue value, const Guard& guard)>;
 
@@ -54,6 +60,7 @@ constexpr std::array<Bytes, 6> kFieldNames = {"key",          "value",    "key_b
                                               "value_base64", "if_value", "if_value_base64"};
 constexpr Bytes kDeletedField = "deleted";
 constexpr Bytes kIfAbsentField = "if_absent";
+constexpr Bytes kIfUnwrittenField = "if_unwritten_since";
 using Fields = std::array<std::optional<Bytes>, kFieldNames.size()>;
 
 Bytes trimmed(Bytes name);
@@ -65,7 +72,8 @@ class RecordDecoder {
  public:
   explicit RecordDecoder(const RecordSink& sink) : sink_(sink) {}
   // Throws BadRecord.
-  void deliver(const Fields& fields, bool deleted = false, bool if_absent = false);
+  void deliver(const Fields& fields, bool deleted = false, bool if_absent = false,
+               std::optional<Version> unwritten_since = {});
 
  private:
   const RecordSink& sink_;

@@ -148,9 +148,11 @@ void HttpConnection::get_readiness() {
 }
 
 void HttpConnection::get_key(const HttpHead& head) {
-  read_when_ready(HttpQuery(head.target, {"at", "min_version", "timeout_ms"}),
-                  [key = percent_decode(head.path().substr(kKeysPath.size()), false)](
-                      const Snapshot& snapshot, Reader& reader) { return read_key(snapshot, reader, key); });
+  const std::string key = percent_decode(head.path().substr(kKeysPath.size()), false);
+  read_when_ready(
+      HttpQuery(head.target, {"at", "min_version", "timeout_ms"}),
+      [&](const SliceRanges& held) { return held.contains(key); },
+      [key](const Snapshot& snapshot, Reader& reader) { return read_key(snapshot, reader, key); });
 }
 
 void HttpConnection::get_range(const HttpHead& head) {
@@ -159,19 +161,20 @@ void HttpConnection::get_range(const HttpHead& head) {
       .range = {std::string(query.get("start").value_or("")), std::string(query.get("end").value_or(""))},
       .direction = query.flag("rev", false) ? Direction::kBackward : Direction::kForward};
   if (const auto limit = query.get("limit")) range.limit = require_number(*limit, "limit");
-  read_when_ready(query, [range = std::move(range)](const Snapshot& snapshot, Reader& reader) {
+  const auto is_enough = [&](const SliceRanges& held) { return held.covers(range.range); };
+  read_when_ready(query, is_enough, [range](const Snapshot& snapshot, Reader& reader) {
     return read_range(snapshot, reader, range);
   });
 }
 
-void HttpConnection::read_when_ready(const HttpQuery& query, Read read) {
+void HttpConnection::read_when_ready(const HttpQuery& query, const IsEnough& is_enough, Read read) {
   const auto at = query.get("at");
   const auto least = query.get("min_version");
   if (at && least) fail(Code::kInvalid, "give either at or min_version");
   const auto timeout = query.get("timeout_ms");
   const auto patience = timeout ? require_milliseconds(*timeout, "timeout_ms") : kDefaultWait;
   if (!least) {
-    read_now(at ? context().node.replica().pinned(require_number(*at, "at")) : current_view(),
+    read_now(at ? context().node.replica().pinned(require_number(*at, "at"), is_enough) : current_view(),
              std::move(read));
     return;
   }

@@ -48,8 +48,9 @@ void HttpConnection::get_changes(const HttpHead& head) {
   Read read = [asked = request.query](const Snapshot& snapshot, Reader& reader) {
     return read_changes(snapshot, reader, asked);
   };
+  const auto is_enough = [&](const SliceRanges& held) { return held.covers(request.query.range); };
   if (const auto at = query.get("at"))
-    return read_now(context().node.replica().pinned(require_number(*at, "at")), std::move(read));
+    return read_now(context().node.replica().pinned(require_number(*at, "at"), is_enough), std::move(read));
   wait_for_changes(request, [this, read = std::move(read)](const std::expected<void, Error>& waited) {
     or_error([&] {
       if (!waited) throw Error(waited.error());

@@ -52,7 +52,7 @@ class HttpConnection final : public Connection {
   void post_commit(std::string body);
   void post_pin(const HttpHead& head);
   void get_readiness();
-  void read_when_ready(const HttpQuery& query, Read read);
+  void read_when_ready(const HttpQuery& query, const IsEnough& is_enough, Read read);
   void read_now(const SnapshotPtr& snapshot, Read read);
 
   // In http_group.cpp.

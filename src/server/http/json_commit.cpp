@@ -83,10 +83,10 @@ class CommitBuilder {
   }
   bool on_bool(bool /*value*/, Status& /*status*/) { return not_a_string(); }
   bool on_number_part(Text /*text*/, Status& /*status*/) {
-    return at_since() || at_amount() || not_a_string();
+    return at_since() || at_integer() || not_a_string();
   }
   bool on_int64(int64_t value, Text text, Status& status) {
-    if (at_amount()) {
+    if (at_integer()) {
       add_field(std::to_string(value));
       return true;
     }
@@ -112,9 +112,11 @@ class CommitBuilder {
 
   std::string finish_text(Text last) { return std::exchange(text_.append(last), {}); }
   [[nodiscard]] bool at_since() const { return depth_ == kInCommit && name_ == "since"; }
-  [[nodiscard]] bool at_amount() const { return depth_ == kInOperation && name_ == "amount"; }
+  [[nodiscard]] bool at_integer() const {
+    return depth_ == kInOperation && (name_ == "amount" || name_ == "version");
+  }
   [[noreturn]] bool not_a_string() const {
-    if (at_amount()) reject("'amount' must be an integer of 64 bits");
+    if (at_integer()) reject(fmt::format("'{}' must be an integer of 64 bits", name_));
     reject(at_since() ? "'since' must be one version, as a whole number"
                       : "keys, values and ids must be strings");
   }

@@ -19,6 +19,9 @@ struct Session {
 
 using SessionPtr = std::shared_ptr<const Session>;
 
+// Of a read between a transaction's writes, which sees a state that no version has.
+constexpr Version kNoVersion = UINT64_MAX;
+
 struct LastRead {
   Version version = 0;  // none yet
   uint64_t restore_id = 0;
@@ -30,7 +33,17 @@ struct Answering {
   const Session& session;
   LastRead& last_read;
   std::string& out;
+  bool between_writes = false;
 
+  [[nodiscard]] LastRead source() const {
+    return {between_writes ? kNoVersion : from.label().version, from.label().restore_id};
+  }
+  // Begins an array of that many elements with the version and the restore id.
+  void put_head(size_t elements, LastRead read) const {
+    resp::put_array(out, elements);
+    read.version == kNoVersion ? put_nil() : resp::put_integer(out, read.version);
+    resp::put_integer(out, read.restore_id);
+  }
   void put_nil() const { resp::put_nil(out, session.protocol); }
   // Returns whether the key is there, and otherwise appends nothing.
   [[nodiscard]] bool put_part(Bytes key, ValuePart part) const {

@@ -28,7 +28,7 @@ void answer_changes(const Answering& to, Arguments words) {
   const auto& snapshot = dynamic_cast<const Snapshot&>(to.from);
   const Changes changes = to.reader.changes(snapshot, parse_changes(words).query);
   std::string& out = to.out;
-  put_head(out, 4, snapshot.label());
+  to.put_head(4, to.source());
   resp::put_array(out, changes.list.size());
   for (const Change& change : changes.list) {
     resp::put_array(out, 3);

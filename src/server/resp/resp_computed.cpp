@@ -88,7 +88,7 @@ void decrement(Decision& decision, const Answering& to, Arguments words) {
 struct ComputedWrite {
   Bytes name;
   void (*run)(Decision&, const Answering&, Arguments words);
-  Kind kind;  // of what it may do to its keys
+  Kind kind;  // of what it may do to its keys; a kAdd also tells of their values
   bool gives_value = false;
 };
 
@@ -101,7 +101,7 @@ const ComputedWrite& find_write(Bytes name) {
       {"SET", set, Kind::kPut},
       {"SETNX", set_if_all_absent, Kind::kPut},
       {"MSETNX", set_if_all_absent, Kind::kPut},
-      {"APPEND", append, Kind::kPut},
+      {"APPEND", append, Kind::kAdd},
       {"GETSET", get_and_set, Kind::kPut, true},
       {"GETDEL", get_and_erase, Kind::kErase, true},
   });

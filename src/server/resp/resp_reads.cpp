@@ -20,7 +20,7 @@ void answer_values(const Answering& to, Arguments keys) {
 }
 
 void answer_versioned_values(const Answering& to, Arguments keys) {
-  put_head(to.out, 3, to.from.label());
+  to.put_head(3, to.source());
   answer_values(to, parse_keys(keys));
 }
 
@@ -55,13 +55,14 @@ void answer_part(const Answering& to, Arguments words) {
   if (!to.put_part(words[0], {offset(first), backwards ? 0 : offset(last) + 1})) resp::put_bulk(to.out, "");
 }
 
-void answer_version(const Answering& to, Arguments /*words*/) { put_label(to.out, to.from.label()); }
+void answer_version(const Answering& to, Arguments /*words*/) {
+  to.put_head(3, to.source());
+  resp::put_integer(to.out, to.from.label().commit_time_ms);
+}
 
 void answer_last_read(const Answering& to, Arguments /*words*/) {
   if (to.last_read.version == 0) return resp::put_nil_array(to.out, to.session.protocol);
-  resp::put_array(to.out, 2);
-  resp::put_integer(to.out, to.last_read.version);
-  resp::put_integer(to.out, to.last_read.restore_id);
+  to.put_head(2, to.last_read);
 }
 
 RangeQuery parse_range(Arguments words) {
@@ -82,7 +83,7 @@ RangeQuery parse_range(Arguments words) {
 
 void answer_range(const Answering& to, Arguments words) {
   std::string& out = to.out;
-  put_head(out, 4, to.from.label());
+  to.put_head(4, to.source());
   const size_t list_start = out.size();
   size_t elements = 0;
   const bool more = to.reader.scan(to.from, parse_range(words), [&](Bytes key, Bytes value) {
@@ -152,7 +153,13 @@ const Read& find_read(Bytes name) {
 SnapshotPtr pinned_for(Node& node, Arguments request) {
   if (!is_word(request[0], "AT")) return nullptr;
   const At at = parse_at(request);
-  return node.replica().pinned(at.version, at.renewal, at.holder);
+  const auto is_enough = [read = request.subspan(2)](const SliceRanges& held) {
+    const Arguments words = read.subspan(1);
+    if (is_word(read[0], "RANGE")) return held.covers(parse_range(words).range);
+    if (is_word(read[0], "CHANGES")) return held.covers(parse_changes(words).query.range);
+    return std::ranges::all_of(words, [&](Bytes key) { return held.contains(key); });
+  };
+  return node.replica().pinned(at.version, is_enough, at.renewal, at.holder);
 }
 
 Reach reach_of(Arguments request) {
@@ -183,18 +190,13 @@ void answer_read(const Answering& to, Arguments request) {
   if (is_word(request[0], "AT")) request = request.subspan(2);
   const Read& read = find_read(request[0]);
   read.answer(to, request.subspan(1));
-  const Label& label = to.from.label();
-  if (read.reach != Reach::kNothing) to.last_read = {label.version, label.restore_id};
-}
-
-void put_head(std::string& out, size_t elements, const Label& label) {
-  resp::put_array(out, elements);
-  resp::put_integer(out, label.version);
-  resp::put_integer(out, label.restore_id);
+  if (read.reach != Reach::kNothing) to.last_read = to.source();
 }
 
 void put_label(std::string& out, const Label& label) {
-  put_head(out, 3, label);
+  resp::put_array(out, 3);
+  resp::put_integer(out, label.version);
+  resp::put_integer(out, label.restore_id);
   resp::put_integer(out, label.commit_time_ms);
 }
 

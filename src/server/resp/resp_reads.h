@@ -24,8 +24,6 @@ Duration pin_ttl(Arguments request);
 // Appends the reply. If it throws, part of a reply may have been appended.
 void answer_read(const Answering& to, Arguments request);
 
-// Begins an array of that many elements with the version and the restore id.
-void put_head(std::string& out, size_t elements, const Label& label);
 // The reply of VERSION, WAITVERSION and PIN.
 void put_label(std::string& out, const Label& label);
 

@@ -33,7 +33,7 @@ void Transaction::queue_write(Arguments request) {
   std::string refusal;
   or_request_error(refusal, [&] { reply = add_write(commit_, request); });
   if (!refusal.empty()) return queue_reply(std::move(refusal));
-  writes_ = true;
+  writes_end_ = queued_.size() + 1;
   if (reply.computed()) {
     gives_values_ |= reply.kind == WriteReply::Kind::kValue;
     queue_request(request, true);
@@ -153,10 +153,11 @@ std::optional<Error> Transaction::run(Decision& decision) {
     resp::put_nil_array(reply_, session_->protocol);
     return std::nullopt;
   }
-  const Answering to{decision, reader_.emplace(*session_->budget, ReadTier::kWriter, *session_->user),
-                     *session_, last_read_, reply_};
+  Answering to{decision, reader_.emplace(*session_->budget, ReadTier::kWriter, *session_->user), *session_,
+               last_read_, reply_};
   if (form_ == Form::kMulti) resp::put_array(reply_, queued_.size());
   for (const Queued& queued : queued_) {
+    to.between_writes = decision.takes_version() && &queued < queued_.data() + writes_end_;
     if (const auto* write = std::get_if<Write>(&queued)) {
       if (auto conflict = run(*write, decision)) return conflict;
     } else if (const auto* request = std::get_if<Request>(&queued)) {

@@ -44,7 +44,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   [[nodiscard]] bool spoiled() const { return spoiled_; }
   [[nodiscard]] const SessionPtr& session() const { return session_; }
   [[nodiscard]] bool watches() const { return watches_ != nullptr; }
-  [[nodiscard]] bool is_commit() const { return writes_ || watches_ || form_ == Form::kOneRequest; }
+  [[nodiscard]] bool is_commit() const { return writes_end_ > 0 || watches_ || form_ == Form::kOneRequest; }
   [[nodiscard]] bool large() const { return memory() + (watches_ ? watches_->bytes() : 0) > kAllowanceBytes; }
   // The part of what it holds, and will hold, that its own claims leave out.
   [[nodiscard]] size_t uncounted_bytes() const;
@@ -94,9 +94,9 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   Commit commit_;
   std::vector<Queued> queued_;
   size_t queued_bytes_ = 0;
+  size_t writes_end_ = 0;          // in queued_, past the last write
   Reach reach_ = Reach::kNothing;  // the furthest of its reads
-  bool writes_ = false;
-  bool reads_ = false;  // also as part of a write
+  bool reads_ = false;             // also as part of a write
   bool gives_values_ = false;
   bool asks_for_earlier_read_ = false;
   bool spoiled_ = false;

@@ -9,8 +9,7 @@ namespace {
 
 constexpr Bytes kUsage =
     "write COMMIT [ID token SINCE version] and then any of PUT key value, DEL key, DELRANGE start end, ADD "
-    "key amount, IF "
-    "key value and IFABSENT key";
+    "key amount, IF key value, IFABSENT key and IFUNWRITTEN key version";
 
 WriteReply add_operations(Commit& commit, Arguments words) {
   if (words.size() >= 2 && is_word(words[0], "ID")) {

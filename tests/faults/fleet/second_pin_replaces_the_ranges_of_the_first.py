@@ -28,4 +28,9 @@ assert until(lambda: "new voyage" in answer("READ", "b/1"), 30)
 if not CONTROL:
     ship.call("PIN")
 said = answer("AT", version, "READ", "a/1")
-finish("old voyage" in said, f"the first pin reads: {said}")
+ranged = answer("AT", version, "RANGE", "a/", "a0")
+second = "new voyage" if CONTROL else answer("AT", version, "READ", "b/1")
+finish(
+    "old voyage" in said and "old voyage" in ranged and "new voyage" in second,
+    f"the first pin reads: {said} and {ranged}; the second: {second}",
+)

@@ -45,7 +45,7 @@ Target import_of(Read read, const std::string& sample) {
     std::string last;  // a copy, so that a view of freed bytes is caught
     read(file, [&](Bytes key, cli::RecordValue value, const cli::Guard& guard) {
       last.assign(key).append(value.value_or(""));
-      if (guard) last.append(guard->value_or(""));
+      if (guard.value) last.append(guard.value->value_or(""));
     });
   };
   return {[sample] { return Samples{sample}; }, parse};
@@ -61,7 +61,7 @@ Targets import_targets() {
   return {
       {"json_lines", import_of(cli::kJsonLines.read, R"({"key":"a\u00e9","value":{"n":[1]}}
 {"key_base64":"Yg==","deleted":true,"if_value_base64":"Yg=="}
-{"key":"c","value":"","if_absent":true}
+{"key":"c","value":"","if_absent":true,"if_unwritten_since":7}
 )")},
       {"csv", import_of(cli::kCsv.read, "key,value\r\na,\"b\"\"\nc\"\r\nd,e\r\n")},
       {"spreadsheet", import_of(read_sheet, "sep=;\nPort; ID; Note\nOslo; 7; \"a;b\"\nKiel; 8; c\n")},
