@@ -33,12 +33,16 @@ class Link {
 
 // A TCP relay, which needs no privileges but flatters: no congestion control meets its losses. A lost packet
 // holds up its stream for a round trip, and a silenced connection never recovers.
-// With `via`, it reaches each target's port at that host instead.
+// With `via`, it reaches each target's port at that host instead. With `device`, it calls through that one.
 std::unique_ptr<Link> make_stream_link(const std::string& listen, const std::string& target,
-                                       const std::string& via = {});
+                                       const std::string& via = {}, const std::string& device = {});
 
 // Carries IP packets, so the kernel's own TCP meets the delay and the losses. Only in a private network, and
 // only to ports that listen on every address.
 std::unique_ptr<Link> make_packet_link(const std::string& target);
+
+// The same as a proxy to other machines. Its packets leave from `network`.2, so the system must forward and
+// masquerade them.
+std::unique_ptr<Link> make_routed_link(const std::string& listen, const std::string& network, unsigned mtu);
 
 }  // namespace tidemark::bench

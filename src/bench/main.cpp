@@ -36,11 +36,10 @@ class Scenario {
     return *this;
   }
   Scenario& with_link() {
-    if (body_ != nullptr) {
-      app_->add_option("--link-kind", options_.link_kind,
-                       "The default is packets, where the system allows them")
-          ->check(CLI::IsMember({"packets", "stream"}));
-    }
+    app_->add_option("--link-kind", options_.link_kind,
+                     body_ == nullptr ? "With packets, this machine must forward and masquerade them"
+                                      : "The default is packets, where the system allows them")
+        ->check(CLI::IsMember({"packets", "stream"}));
     return with("--link", &Options::link,
                 "fast, ship, lossy-ship, geostationary or Mbit/ms, and changes as in 20/250,loss:1");
   }
@@ -55,6 +54,11 @@ class Scenario {
         .with("--paced", &Options::paced, "Commit at full load meanwhile, not as fast as the primary can")
         .with("--lead-in", &Options::lead_in_seconds,
               "Do so only for this many seconds at the end, which then give the calm latency");
+  }
+  Scenario& with_lead_in() {
+    return with(
+        "--lead-in", &Options::lead_in_seconds,
+        "Seconds of full load that end it; before them, commits go as fast as they can. 0 for real time");
   }
   Scenario& with_depots() { return with("--followers", &Options::followers, "Other followers, which stay"); }
   Scenario& with_computers() {
@@ -277,7 +281,13 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--followers", &Options::followers, "Followers to start; those that stay are relays")
       .with("--returning", &Options::returning, "How many of them are ships")
       .with("--shifts", &Options::shifts, "The last ship's time away")
-      .with("--kill-relays", &Options::relay_kill_fraction, "Kill this fraction of them during the return")
+      .with_lead_in()
+      .with("--kill-relays", &Options::relay_kill_fraction, "Freeze this fraction of them during the return")
+      .with("--kill-primary", &Options::kill_primary, "And the primary of a group")
+      .with("--at-sea", &Options::at_sea,
+            "Further ships that hold slices, as in at-sea; needs --workload voyages")
+      .with_group()
+      .with("--member", &Options::given_members, "With --primary, the running standbys")
       .with_hold()
       .with_seconds()
       .with_given_nodes();
@@ -292,8 +302,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--followers", &Options::followers, "Followers to start; those that stay are relays")
       .with("--returning", &Options::returning, "How many of them are ships")
       .with("--shifts", &Options::shifts, "The last ship's time away")
-      .with("--lead-in", &Options::lead_in_seconds,
-            "Seconds of full load that end it; before them, commits go as fast as they can. 0 for real time")
+      .with_lead_in()
       .with_computers()
       .with_hold()
       .with_seconds()
@@ -310,8 +319,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--returning", &Options::returning, "How many of them are ships")
       .with("--pace", &Options::ship_pace, "The ships'")
       .with("--shifts", &Options::shifts, "The last ship's time away")
-      .with("--lead-in", &Options::lead_in_seconds,
-            "Seconds of full load that end it; before them, commits go as fast as they can. 0 for real time")
+      .with_lead_in()
       .with("--kill-relays", &Options::relay_kill_fraction, "Freeze this fraction of them during the return")
       .with_group()
       .with_hold()
@@ -324,6 +332,9 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       {.link = "ship", .listen = "127.0.0.1:0"})
       .with("--listen", &Options::listen, "Where to take connections")
       .with("--to", &Options::target, "Where they lead; without it, an HTTP proxy for a follower's --proxy")
+      .with("--network", &Options::network, "The first three numbers of a packet link's own addresses")
+      .with("--mtu", &Options::mtu,
+            "Its largest packet; larger ones than 1500 spare the machines' processors")
       .with_link();
 }
 

@@ -65,6 +65,8 @@ struct Options {
 
   unsigned returning = 0;
   bool slices = false;  // each ship holds one voyage
+  unsigned at_sea = 0;  // further ships, which do
+  std::string sea_link = "0.128/700,loss:0.5,queue:1000";
   std::string ship_pace = "10s";
   double relay_kill_fraction = 0;
   bool kill_primary = false;
@@ -78,6 +80,8 @@ struct Options {
 
   std::string listen;
   std::string target;
+  std::string network = "10.200.0";
+  unsigned mtu = 1500;
 };
 
 }  // namespace tidemark::bench

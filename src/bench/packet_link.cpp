@@ -1,8 +1,10 @@
-// One TUN device. Each packet is held, and written back with its two addresses swapped, which keeps its
-// checksums right. So a call to the device's far address arrives at the same port of this host.
+// One TUN device. Each packet is held, and written back with the device's near and far address exchanged. So
+// a call to the far address arrives at the same port of this host, and one to another host leaves from there.
+#include <arpa/inet.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/uio.h>
 
 #include <array>
 #include <atomic>
@@ -13,6 +15,7 @@
 #include <random>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "bench/clock.h"
 #include "bench/link.h"
@@ -23,7 +26,7 @@
 namespace tidemark::bench {
 namespace {
 
-constexpr size_t kLargestPacket = 1500;
+constexpr size_t kUsualPacket = 1500;
 constexpr double kLongestWaitSeconds = 0.05;
 
 struct Headers {
@@ -33,7 +36,7 @@ struct Headers {
 
 struct Packet {
   Headers headers;
-  std::array<char, kLargestPacket - sizeof(Headers)> rest;
+  std::string rest;
 
   [[nodiscard]] size_t size() const { return ntohs(headers.ip.tot_len); }
   [[nodiscard]] size_t payload() const { return size() - sizeof(iphdr) - size_t{4} * headers.tcp.doff; }
@@ -45,9 +48,18 @@ uint16_t checksum(const auto& value, uint32_t sum = 0) {
   return static_cast<uint16_t>(~sum);
 }
 
-// What a host answers to a connection that it does not know. The addresses have been swapped already.
+// Both checksums cover the addresses, and are mended as in RFC 1624.
+void replace_address(Headers& headers, uint32_t& address, uint32_t with) {
+  const std::array<uint32_t, 2> change{~address, with};
+  headers.ip.check = checksum(change, static_cast<uint16_t>(~headers.ip.check));
+  headers.tcp.check = checksum(change, static_cast<uint16_t>(~headers.tcp.check));
+  address = with;
+}
+
+// What a host answers to a connection that it does not know.
 Headers reset_for(const Headers& packet) {
   Headers reset{.ip = packet.ip, .tcp = {}};
+  std::swap(reset.ip.saddr, reset.ip.daddr);
   reset.ip.tot_len = htons(sizeof reset);
   reset.ip.check = 0;
   reset.ip.check = checksum(reset.ip);
@@ -74,8 +86,14 @@ std::string next_prefix() {
 class PacketLink final : public Link {
  public:
   explicit PacketLink(const std::string& target)
-      : proxy_(target.empty() ? make_stream_link("127.0.0.1:0", "", prefix_ + ".2") : nullptr),
+      : prefix_(next_prefix()),
+        proxy_(target.empty() ? make_stream_link("127.0.0.1:0", "", prefix_ + ".2") : nullptr),
         address_(proxy_ ? proxy_->address() : Address{prefix_ + ".2", Address::parse(target).port}.text()) {}
+  PacketLink(const std::string& listen, std::string prefix, unsigned mtu)
+      : prefix_(std::move(prefix)),
+        mtu_(mtu),
+        proxy_(make_stream_link(listen, "", "", tunnel_.name)),
+        address_(proxy_->address()) {}
 
   [[nodiscard]] std::string address() const override { return address_; }
   void set_shape(LinkShape shape) override {
@@ -103,20 +121,24 @@ class PacketLink final : public Link {
   };
 
   void run(const std::stop_token& stop) {
+    std::string rest(mtu_, 0);
     while (!stop.stop_requested()) {
-      Packet packet{};
-      const bool arrived = ::read(tunnel_.get(), &packet, sizeof packet) > 0;
-      if (arrived && packet.headers.ip.version == 4 && packet.headers.ip.protocol == IPPROTO_TCP)
-        take(packet);
+      Headers headers{};
+      const std::array<iovec, 2> parts{{{&headers, sizeof headers}, {rest.data(), rest.size()}}};
+      const ssize_t size = ::readv(tunnel_.packets.get(), parts.data(), parts.size());
+      const bool arrived = size > 0;
+      if (std::cmp_greater_equal(size, sizeof headers) && headers.ip.version == 4 &&
+          headers.ip.protocol == IPPROTO_TCP)
+        take({headers, rest.substr(0, size - sizeof headers)});
       const double wait = std::min(deliver(up_), deliver(down_));
       if (arrived) continue;
-      pollfd input{.fd = tunnel_.get(), .events = POLLIN};
+      pollfd input{.fd = tunnel_.packets.get(), .events = POLLIN};
       const timespec limit{.tv_nsec = static_cast<long>(wait * 1e9)};
       ::ppoll(&input, 1, &limit, nullptr);
     }
   }
 
-  void take(Packet& packet) {
+  void take(Packet packet) {
     const std::scoped_lock lock(mutex_);
     const double time = now();
     if (state_ == LinkState::kSilent) return;
@@ -124,21 +146,24 @@ class PacketLink final : public Link {
       last_drop_ = time;
       connections_.clear();
     }
-    iphdr& ip = packet.headers.ip;
-    std::swap(ip.saddr, ip.daddr);
     const tcphdr& tcp = packet.headers.tcp;
     if (tcp.syn != 0 && tcp.ack == 0 && state_ == LinkState::kUp) connections_.emplace(tcp.source, tcp.dest);
     const bool upward = connections_.contains({tcp.source, tcp.dest});
     if (upward || connections_.contains({tcp.dest, tcp.source}))
-      return carry(upward ? up_ : down_, packet, time);
+      return carry(upward ? up_ : down_, std::move(packet), time);
     if (tcp.rst != 0) return;
     const Headers reset = reset_for(packet.headers);
-    std::ignore = ::write(tunnel_.get(), &reset, sizeof reset);
+    std::ignore = ::write(tunnel_.packets.get(), &reset, sizeof reset);
   }
 
   // A packet that is lost on the way has used the bottleneck all the same.
-  void carry(Direction& direction, const Packet& packet, double time) {
+  void carry(Direction& direction, Packet packet, double time) {
     if (direction.busy_until - time > shape_.queue_ms / 1e3) return;
+    iphdr& ip = packet.headers.ip;
+    for (uint32_t* address : {&ip.saddr, &ip.daddr}) {
+      if (*address == near_ || *address == far_)
+        replace_address(packet.headers, *address, *address == near_ ? far_ : near_);
+    }
     packet_bytes_ += packet.size();
     direction.busy_until = std::max(direction.busy_until, time);
     if (shape_.mbit_per_second > 0)
@@ -149,21 +174,27 @@ class PacketLink final : public Link {
       direction.jitter_drawn = time;
     }
     direction.under_way.emplace_back(direction.busy_until + shape_.round_trip_ms / 2e3 + direction.jitter,
-                                     packet);
+                                     std::move(packet));
   }
 
   // Returns how long until there is more to deliver.
   double deliver(Direction& direction) {
     for (; !direction.under_way.empty(); direction.under_way.pop_front()) {
-      const auto& [arrival, packet] = direction.under_way.front();
+      auto& [arrival, packet] = direction.under_way.front();
       if (const double wait = arrival - now(); wait > 0) return std::min(wait, kLongestWaitSeconds);
-      if (::write(tunnel_.get(), &packet, packet.size()) > 0) direction.delivered += packet.payload();
+      const std::array<iovec, 2> parts{
+          {{&packet.headers, sizeof(Headers)}, {packet.rest.data(), packet.rest.size()}}};
+      if (::writev(tunnel_.packets.get(), parts.data(), parts.size()) > 0)
+        direction.delivered += packet.payload();
     }
     return kLongestWaitSeconds;
   }
 
-  const std::string prefix_ = next_prefix();
-  const Descriptor tunnel_ = open_tunnel(prefix_);
+  const std::string prefix_;
+  const unsigned mtu_ = kUsualPacket;
+  const uint32_t near_ = ::inet_addr((prefix_ + ".1").c_str());
+  const uint32_t far_ = ::inet_addr((prefix_ + ".2").c_str());
+  const Tunnel tunnel_ = open_tunnel(prefix_, mtu_);
   const std::unique_ptr<Link> proxy_;
   const std::string address_;
   Direction up_;
@@ -183,6 +214,10 @@ class PacketLink final : public Link {
 
 std::unique_ptr<Link> make_packet_link(const std::string& target) {
   return std::make_unique<PacketLink>(target);
+}
+
+std::unique_ptr<Link> make_routed_link(const std::string& listen, const std::string& network, unsigned mtu) {
+  return std::make_unique<PacketLink>(listen, network, mtu);
 }
 
 }  // namespace tidemark::bench

@@ -76,7 +76,7 @@ std::string default_congestion_control() {
   return name;
 }
 
-Descriptor open_tunnel(const std::string& prefix) {
+Tunnel open_tunnel(const std::string& prefix, unsigned mtu) {
   Descriptor tunnel(::open(kTunnels, O_RDWR | O_CLOEXEC | O_NONBLOCK));
   ifreq device{};
   device.ifr_flags = IFF_TUN | IFF_NO_PI;
@@ -87,8 +87,10 @@ Descriptor open_tunnel(const std::string& prefix) {
   // ship.
   device.ifr_qlen = 20'000;
   ::ioctl(any_socket().get(), SIOCSIFTXQLEN, &device);
+  device.ifr_mtu = static_cast<int>(mtu);
+  configure(SIOCSIFMTU, device);
   bring_up(device);
-  return tunnel;
+  return {std::move(tunnel), std::data(device.ifr_name)};
 }
 
 }  // namespace tidemark::bench

@@ -15,6 +15,10 @@ std::optional<std::string> enter_private_network();
 std::string default_congestion_control();
 
 // A TUN device whose own address is `prefix`.1, and which is handed the packets for `prefix`.2.
-Descriptor open_tunnel(const std::string& prefix);
+struct Tunnel {
+  Descriptor packets;
+  std::string name;
+};
+Tunnel open_tunnel(const std::string& prefix, unsigned mtu);
 
 }  // namespace tidemark::bench

@@ -33,12 +33,19 @@ Rig::Rig(const Options& options, Report& report)
     : options(options),
       report(report),
       deployment(options),
-      ledger(one_key_in(options), options.slices ? workload::kPortsPrefix.size() : 0),
+      ledger(one_key_in(options), options.workload == "voyages" ? workload::kPortsPrefix.size() : 0),
       feed(workload::make(options.workload, options.trace), ledger,
            resends(options) ? fmt::format("{}-", getpid()) : ""),
       committer(primary().endpoint, feed, ledger, timeline, resends(options)),
       primary_size(primary().directory),
       shape_(workload::make(options.workload, options.trace)) {}
+
+void Rig::follow_the_group() {
+  std::vector<Endpoint> members;
+  for (const NodeUnderTest* member : deployment.members()) members.push_back(member->endpoint);
+  committer.follow(finder.emplace(std::move(members)));
+  await(options.give_up_seconds, [&] { return finder->latest().term > 0; });
+}
 
 uint64_t Rig::commits_away() const { return static_cast<uint64_t>(shift_commits() * options.shifts); }
 

@@ -13,6 +13,8 @@ class Rig {
  public:
   Rig(const Options& options, Report& report);
 
+  // Commits go to whichever member is the primary from now on.
+  void follow_the_group();
   // Returns the bytes of keys and values sent.
   double load();
   // Starts this many followers, and returns them once they serve the primary's version.
@@ -30,6 +32,7 @@ class Rig {
   void conclude();
 
   NodeUnderTest& primary() { return deployment.primary(); }
+  const Endpoint& leader() { return finder ? finder->endpoint() : primary().endpoint; }
   [[nodiscard]] double rate() const { return options.rate > 0 ? options.rate : shape_->full_rate(); }
   [[nodiscard]] double shift_commits() const { return static_cast<double>(shape_->shift_commits()); }
   [[nodiscard]] uint64_t commits_away() const;

@@ -7,6 +7,7 @@
 
 #include "bench/clock.h"
 #include "bench/sockets.h"
+#include "io/descriptor.h"
 #include "workload/random.h"
 
 namespace tidemark::bench {
@@ -87,13 +88,14 @@ using ConnectionPtr = std::shared_ptr<Connection>;
 // Everything but the byte counts belongs to the strand.
 class Relay : public std::enable_shared_from_this<Relay> {
  public:
-  Relay(const std::string& listen, std::string target, std::string via)
+  Relay(const std::string& listen, std::string target, std::string via, std::string device)
       : strand_(asio::make_strand(threads())),
         acceptor_(strand_, resolve(strand_, listen)),
         address_(Address{Address::parse(listen).host, acceptor_.local_endpoint().port()}.text()),
         drop_timer_(strand_),
         target_(std::move(target)),
-        via_(std::move(via)) {
+        via_(std::move(via)),
+        device_(std::move(device)) {
     acceptor_.set_option(tcp::socket::receive_buffer_size(kSocketBufferBytes));
   }
 
@@ -186,7 +188,13 @@ class Relay : public std::enable_shared_from_this<Relay> {
     if (!via_.empty()) target = Address{via_, Address::parse(target).port}.text();
     const tcp::endpoint endpoint = resolve(strand_, target);
     connection->far.open(endpoint.protocol());
-    if (via_.empty()) connection->far.set_option(tcp::socket::receive_buffer_size(kSocketBufferBytes));
+    if (!device_.empty()) {
+      checked(setsockopt(connection->far.native_handle(), SOL_SOCKET, SO_BINDTODEVICE, device_.data(),
+                         device_.size()),
+              "call through " + device_);
+    } else if (via_.empty()) {
+      connection->far.set_option(tcp::socket::receive_buffer_size(kSocketBufferBytes));
+    }
     if (!connection->silent) co_await connect(connection, endpoint);
     if (target_.empty() && !connection->silent) {
       asio::write(connection->near, asio::buffer(std::string_view("HTTP/1.1 200 OK\r\n\r\n")));
@@ -255,6 +263,7 @@ class Relay : public std::enable_shared_from_this<Relay> {
   asio::steady_timer drop_timer_;
   const std::string target_;
   const std::string via_;
+  const std::string device_;
   LinkShape shape_;
   LinkState state_ = LinkState::kUp;
   double up_since_ = 0;
@@ -288,8 +297,8 @@ class StreamLink final : public Link {
 }  // namespace
 
 std::unique_ptr<Link> make_stream_link(const std::string& listen, const std::string& target,
-                                       const std::string& via) {
-  return std::make_unique<StreamLink>(std::make_shared<Relay>(listen, target, via));
+                                       const std::string& via, const std::string& device) {
+  return std::make_unique<StreamLink>(std::make_shared<Relay>(listen, target, via, device));
 }
 
 }  // namespace tidemark::bench

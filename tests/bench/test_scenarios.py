@@ -111,6 +111,13 @@ def test_the_convoy_says_what_limited_its_slowest_ship(lab):
     assert int(figures["steady.depth"]) >= 2 and "limited by" in output
 
 
+def test_a_convoy_outlasts_its_groups_primary(lab):
+    fleet = ("--followers=3", "--returning=1", "--members=3", "--kill-primary")
+    figures, output = bench(lab, "convoy", *SMALL, *fleet, "--seconds=1", "--hold=4")
+    assert (figures["snapshots"], figures["wrong"], figures["result"]) == ("0", "0", "ok")
+    assert "on 6 of 6 nodes" in output
+
+
 def test_ships_at_sea_hold_their_slices_and_their_bytes_are_counted(lab):
     fleet = ("--followers=4", "--returning=3", "--pace=1s", "--link=1/100", "--shifts=3")
     figures, output = bench(lab, "at-sea", *SMALL, *fleet, "--seconds=3", "--hold=2")

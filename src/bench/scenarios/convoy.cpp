@@ -1,7 +1,7 @@
 // A fleet is seeded under full load. Its ships leave one by one, and return together. The benchmark does that
 // to processes of its own. With given followers it says what is due, and sees from their status when it is
 // done. A crowd is the same on the field case's computers, where the ships are fed by a few relays.
-// At sea, each ship holds a slice.
+// At sea, each ship holds a slice, and a convoy may have such ships too.
 #include <cmath>
 #include <csignal>
 
@@ -13,13 +13,20 @@
 namespace tidemark::bench {
 namespace {
 
-constexpr double kProbesPerSecond = 2000;       // over the whole fleet
+constexpr double kProbesPerSecond = 2000;       // over each kind of follower
 constexpr double kMostAskedOften = 250;         // followers, for their status
 constexpr double kDepartureShare = 60.0 / 216;  // of a shift: a minute at 2,000 MB
 constexpr double kLongestDeparture = 60;
 constexpr double kOperatorSeconds = 1800;    // for what is done from outside
 constexpr double kVictimsLastSeconds = 1.5;  // into the return
 constexpr double kRoundTripsToJoin = 3;      // TCP, TLS, and the hello
+
+using Seconds = std::vector<std::optional<double>>;
+using Prefixes = std::vector<std::string>;
+
+Prefixes slice_of(unsigned ship) {
+  return {std::string(workload::kPortsPrefix), workload::voyage_prefix(ship % workload::kVoyages)};
+}
 
 class Convoy {
  public:
@@ -34,9 +41,13 @@ class Convoy {
 
   void run() {
     if (own_) add_followers();
+    give_slices();
     if (rig_.deployment.followers(kShipGroup).empty())
       fail(Code::kInvalid, "a convoy needs ships: give --returning, or --follower ship=ADDR");
+    if (options_.kill_primary && (rig_.deployment.members().size() < 3 || options_.no_etcd))
+      fail(Code::kInvalid, "--kill-primary needs a group of three or more, with etcd");
     rig_.load();
+    if (options_.kill_primary) rig_.follow_the_group();
     rig_.committer.start(rig_.rate());
     observe();
     rig_.pass_time(1);  // so that each watcher has commits to wait for
@@ -46,14 +57,16 @@ class Convoy {
     report_.step("steady");
     const double settled = now();
     rig_.committer.take_latencies();
-    if (options_.slices) traffic_.begin_steady();
+    traffic_.begin_steady();
     rig_.pass_time(options_.seconds);
+    traffic_.end_steady();
     if (options_.slices) report_cost_of_slices(settled);
     report_.figure("commits", "{}", rig_.committer.take_latencies().summary());
     figures_.steady(settled, now());
     leave();
     come_back();
     revive_victims();
+    if (options_.kill_primary) revive_primary();
     limit_disks({});
   }
 
@@ -65,14 +78,22 @@ class Convoy {
       const bool victim = index * victims % relays < victims;
       rig_.deployment.add_follower(std::string(victim ? kVictimGroup : "depot"), Route::kRelay);
     }
-    for (unsigned index = 0; index < options_.returning; ++index) {
-      std::vector<std::string> slice;
-      if (options_.slices)
-        slice = {std::string(workload::kPortsPrefix), workload::voyage_prefix(index % workload::kVoyages)};
-      NodeUnderTest& ship =
-          rig_.deployment.add_follower(std::string(kShipGroup), Route::kLinkToAnywhere, slice);
-      if (options_.slices) ship.command.push_back("--pace=" + options_.ship_pace);
-    }
+    for (unsigned index = 0; index < options_.returning; ++index)
+      add_ship(kShipGroup, options_.slices ? slice_of(index) : Prefixes());
+    for (unsigned index = 0; index < options_.at_sea; ++index) add_ship(kSeaGroup, slice_of(index));
+  }
+
+  void add_ship(std::string_view group, const Prefixes& slice) {
+    NodeUnderTest& ship = rig_.deployment.add_follower(std::string(group), Route::kLinkToAnywhere, slice);
+    if (!slice.empty()) ship.command.push_back("--pace=" + options_.ship_pace);
+  }
+
+  void give_slices() {
+    for (unsigned index = 0; NodeUnderTest * ship : rig_.deployment.followers(kSeaGroup))
+      ship->endpoint.slice = slice_of(index++);
+    const auto sliced = [](const NodeUnderTest* node) { return !node->endpoint.slice.empty(); };
+    if (options_.workload != "voyages" && std::ranges::any_of(rig_.deployment.followers(), sliced))
+      fail(Code::kInvalid, "only the workload voyages has slices");
   }
 
   void limit_disks(DiskSpeed speed) const {
@@ -86,17 +107,20 @@ class Convoy {
   }
 
   void observe() {
-    const std::vector<NodeUnderTest*> nodes = rig_.deployment.followers();
     // As in the field case, since the readers' cold keys take the disk's operations.
     const double least = seeding_ == Seeding::kAtOnce ? 0.05 : 0.02;
-    const double interval = std::max(least, static_cast<double>(nodes.size()) / kProbesPerSecond);
-    const double rarer =
-        std::max(options_.slices ? 3.0 : 1.0, static_cast<double>(nodes.size()) / kMostAskedOften);
-    for (NodeUnderTest* node : nodes) {
-      StatusLog& log = logs_.emplace_back(node->endpoint, rarer * (node->group == kShipGroup ? 0.1 : 0.5));
-      followers_.push_back({node, &rig_.watch(*node, interval), &log});
-      if (followers_.back().is_ship()) ships_.push_back(followers_.back());
-      if (followers_.back().is_victim()) victims_.push_back(followers_.back());
+    for (NodeUnderTest* node : rig_.deployment.followers()) {
+      if (node->group == "member") continue;
+      Observed follower{node};
+      const auto alike =
+          static_cast<double>(rig_.deployment.followers(follower.is_ship() ? node->group : "").size());
+      const double rarer = std::max(follower.has_slice() ? 3.0 : 1.0, alike / kMostAskedOften);
+      follower.log = &logs_.emplace_back(node->endpoint, rarer * (follower.is_ship() ? 0.1 : 0.5));
+      follower.watcher = &rig_.watch(*node, std::max(least, alike / kProbesPerSecond));
+      followers_.push_back(follower);
+      if (follower.is_ship()) ships_.push_back(follower);
+      if (follower.has_slice()) sliced_.push_back(follower);
+      if (follower.is_victim()) victims_.push_back(follower);
     }
   }
 
@@ -150,7 +174,6 @@ class Convoy {
   }
 
   void report_cost_of_slices(double since) {
-    traffic_.end_steady();
     const double cores = primary_.cores(since, now()) - cores_without_slices_;
     report_.figure("the slices cost", "{:.2f} of the primary's cores, beside {:.2f}", cores,
                    cores_without_slices_);
@@ -161,6 +184,9 @@ class Convoy {
   void seed() {
     if (seeding_ == Seeding::kSlices) return seed_slices();
     const std::span<const Observed> all(followers_);
+    for (const Observed& ship : sliced_) {
+      if (own_) rig_.deployment.define_slice(*ship.node);
+    }
     if (std::ranges::all_of(all, [](const Observed& each) { return each.log->at(now()).time > 0; })) {
       report_.step("the followers are running already, so their seeding is not measured");
       start(all);
@@ -189,17 +215,16 @@ class Convoy {
   }
 
   void await_links() {
-    const LinkShape shape = parse_link_shape(options_.link);
     report_.step("{}slow the ships' links to {}", cue(), options_.link);
     for (const Observed& ship : ships_) {
-      if (own_) ship.node->link->set_shape(shape);
+      if (own_) ship.node->link->set_shape(ship.link(options_));
     }
     wait_until(kOperatorSeconds, "the ships' links to be slowed", [&] {
       return std::ranges::all_of(ships_, [&](const Observed& ship) {
-        return ship.log->at(now()).round_trip_ms >= 0.8 * shape.round_trip_ms || own_;
+        return ship.log->at(now()).round_trip_ms >= 0.8 * ship.link(options_).round_trip_ms || own_;
       });
     });
-    rig_.pass_time(options_.slices ? options_.seconds / 3 : 2 * LagRecord::kInStepLag);
+    rig_.pass_time(sliced_.empty() ? 2 * LagRecord::kInStepLag : options_.seconds / 3);
   }
 
   void leave() {
@@ -270,18 +295,39 @@ class Convoy {
     figures_.bystanders("away", left_, from);
     report_.step("the ships returned at {:.2f} s, {:.2f} to {:.2f} shifts behind", from, least_away,
                  most_away);
-    if (own_ && !victims_.empty()) {
+    if (own_ && (!victims_.empty() || options_.kill_primary)) {
       rig_.pass_time(from + kVictimsLastSeconds - now());
-      // A machine that loses power closes no connection, and a ship at sea is slow to notice that.
-      for (const Observed& victim : victims_)
-        options_.slices ? victim.node->process->signal(SIGSTOP) : victim.node->kill();
+      // A machine that loses power closes no connection, and its followers are slow to notice that.
+      for (const Observed& victim : victims_) victim.node->process->signal(SIGSTOP);
+      if (options_.kill_primary) rig_.primary().process->signal(SIGSTOP);
     }
     const auto seconds = rig_.await_in_step(watchers, from);
-    figures_.returned(from, seconds);
-    report_.figure("commits, with the hold", "{}", rig_.committer.take_latencies().summary());
+    const auto seconds_of = [&](const std::vector<Observed>& some) {
+      Seconds found;
+      for (const Observed& ship : some)
+        found.push_back(seconds.at(std::ranges::find(watchers, ship.watcher) - watchers.begin()));
+      return found;
+    };
+    for (const std::string_view group : {kShipGroup, kSeaGroup}) {
+      std::vector<Observed> alike = ships_;
+      std::erase_if(alike, [&](const Observed& ship) { return ship.node->group != group; });
+      figures_.returned(from, alike, seconds_of(alike));
+    }
+    const Histogram commits = rig_.committer.take_latencies();
+    report_.figure("commits, with the hold", "{}", commits.summary());
+    report_.headline("return.commit_max_ms", commits.max() * 1e3, 0);
     figures_.bystanders("return", from, now());
     figures_.tree("end");
-    if (options_.slices) traffic_.compare_with_logs(from, seconds);
+    if (!sliced_.empty()) traffic_.compare_with_logs(from, seconds_of(sliced_));
+  }
+
+  void revive_primary() {
+    report_.step("{}start the lost primary again", cue());
+    if (own_) {
+      rig_.primary().kill();
+      rig_.primary().start();
+    }
+    rig_.deployment.lead_from_first_member();
   }
 
   void revive_victims() {
@@ -302,9 +348,10 @@ class Convoy {
   std::deque<StatusLog> logs_;
   std::vector<Observed> followers_;
   std::vector<Observed> ships_;
+  std::vector<Observed> sliced_;
   std::vector<Observed> victims_;
   ConvoyReport figures_{rig_, primary_, followers_};
-  ShipTraffic traffic_{rig_, ships_};
+  ShipTraffic traffic_{rig_, sliced_};
   double cores_without_slices_ = 0;
   double left_ = 0;
 };
@@ -314,9 +361,6 @@ class Convoy {
 void convoy(Rig& rig) { Convoy(rig, Convoy::Seeding::kMeasured).run(); }
 void crowd(Rig& rig) { Convoy(rig, Convoy::Seeding::kAtOnce).run(); }
 
-void at_sea(Rig& rig) {
-  if (rig.options.workload != "voyages") fail(Code::kInvalid, "only the workload voyages has slices");
-  Convoy(rig, Convoy::Seeding::kSlices).run();
-}
+void at_sea(Rig& rig) { Convoy(rig, Convoy::Seeding::kSlices).run(); }
 
 }  // namespace tidemark::bench

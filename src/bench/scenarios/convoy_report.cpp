@@ -21,6 +21,7 @@ void ConvoyReport::steady(double from, double to) {
   Histogram lags;
   Spread cores;
   for (const Observed& follower : followers_) {
+    if (follower.node->group == kSeaGroup) continue;
     lags.merge(follower.watcher->lags(from, to));
     cores.add(follower.log->cores(from, to), follower.log->name());
   }
@@ -82,14 +83,14 @@ void ConvoyReport::bystanders(std::string_view stretch, double from, double to) 
   report_.headline(fmt::format("{}.others_longest_s", stretch), late.empty() ? 0 : late.begin()->first, 1);
 }
 
-void ConvoyReport::returned(double from, const std::vector<std::optional<double>>& seconds) {
+void ConvoyReport::returned(double from, const std::vector<Observed>& ships,
+                            const std::vector<std::optional<double>>& seconds) {
   Spread times;
   Spread megabytes;
   double snapshots = 0;
   std::multimap<double, const Observed*, std::greater<>> slowest;
   auto next = seconds.begin();
-  for (const Observed& ship : followers_) {
-    if (!ship.is_ship()) continue;
+  for (const Observed& ship : ships) {
     const std::optional<double> taken = *next++;
     if (!taken) report_.problem(fmt::format("{} did not get in step", ship.log->name()));
     const double to = taken ? from + *taken : now();
@@ -100,13 +101,15 @@ void ConvoyReport::returned(double from, const std::vector<std::optional<double>
   }
   if (slowest.empty()) return;
   const double to = slowest.begin()->first;
-  report_.figure("seconds to get in step", "{}", times.summary(2));
+  const std::string& group = ships.front().node->group;
+  const std::string prefix = group == kShipGroup ? "" : group + ".";
+  report_.figure(prefix + "seconds to get in step", "{}", times.summary(2));
   report_.figure("MB to a ship", "{}", megabytes.summary(2));
   report_.figure("snapshots to ships", "{}", snapshots);
-  report_.headline("median_s", times.quantile(0.5));
-  report_.headline("slowest_s", times.quantile(1));
-  report_.headline("most_mb", megabytes.quantile(1));
-  report_.headline("snapshots", snapshots, 0);
+  report_.headline(prefix + "median_s", times.quantile(0.5));
+  report_.headline(prefix + "slowest_s", times.quantile(1));
+  report_.headline(prefix + "most_mb", megabytes.quantile(1));
+  report_.headline(prefix + "snapshots", snapshots, 0);
   for (const auto& [end, ship] : slowest | std::views::take(kShipsExplained)) explain(*ship, from, end);
 
   Spread cores;
@@ -114,7 +117,7 @@ void ConvoyReport::returned(double from, const std::vector<std::optional<double>
     if (!relay.is_ship()) cores.add(relay.log->cores(from, to), relay.log->name());
   }
   report_.figure("a relay's cores", "{}", cores.summary(3));
-  primary_cost("return", from, to);
+  primary_cost(prefix + "return", from, to);
 }
 
 // Splits the ship's time where its status changed, and names the part that took longest.
@@ -138,7 +141,7 @@ void ConvoyReport::explain(const Observed& ship, double from, double to) {
     arrived = std::max(began, sample->time);
   }
 
-  const double rate = parse_link_shape(rig_.options.link).mbit_per_second;
+  const double rate = ship.link(rig_.options).mbit_per_second;
   const double link_seconds = rate > 0 ? bytes * 8 / 1e6 / rate : 0;
   const bool at_link_speed = arrived - began <= kLinkBound * link_seconds;
   const std::pair<double, std::string_view> parts[] = {
@@ -166,7 +169,7 @@ void ConvoyReport::explain(const Observed& ship, double from, double to) {
 }
 
 const StatusLog* ConvoyReport::relay_at(const std::string& address) const {
-  const auto status = boost::json::parse(rig_.primary().endpoint.connect().call({"STATUS", "FLEET"}).text);
+  const auto status = boost::json::parse(rig_.leader().connect().call({"STATUS", "FLEET"}).text);
   for (const boost::json::value& row : status.at("fleet").as_array()) {
     if (address.empty() || row.at("relay").as_string() != address) continue;
     for (const Observed& follower : followers_) {

@@ -8,6 +8,7 @@
 namespace tidemark::bench {
 
 constexpr std::string_view kShipGroup = "ship";
+constexpr std::string_view kSeaGroup = "sea";        // ships with slices, in a convoy of others
 constexpr std::string_view kVictimGroup = "victim";  // relays that are lost during the return
 
 struct Observed {
@@ -15,7 +16,11 @@ struct Observed {
   Watcher* watcher = nullptr;
   StatusLog* log = nullptr;
 
-  [[nodiscard]] bool is_ship() const { return node->group == kShipGroup; }
+  [[nodiscard]] bool is_ship() const { return node->group == kShipGroup || node->group == kSeaGroup; }
+  [[nodiscard]] bool has_slice() const { return !node->endpoint.slice.empty(); }
+  [[nodiscard]] LinkShape link(const Options& options) const {
+    return parse_link_shape(node->group == kSeaGroup ? options.sea_link : options.link);
+  }
   [[nodiscard]] bool is_victim() const { return node->group == kVictimGroup; }
 };
 
@@ -26,8 +31,9 @@ class ConvoyReport {
 
   // Lag, cores, the primary's cost and the tree, for a stretch in which everybody is there.
   void steady(double from, double to);
-  // `seconds` has each ship's time to get in step, in the order of the followers.
-  void returned(double from, const std::vector<std::optional<double>>& seconds);
+  // `seconds` has each ship's time to get in step. The ships are all of one group.
+  void returned(double from, const std::vector<Observed>& ships,
+                const std::vector<std::optional<double>>& seconds);
   // Of the followers that neither left nor were lost.
   void bystanders(std::string_view stretch, double from, double to);
   void primary_cost(std::string_view stretch, double from, double to);

@@ -8,11 +8,14 @@ namespace tidemark::bench {
 
 void ShipTraffic::begin_steady() {
   steady_.from = now();
-  for (const Observed& ship : ships_) packet_bytes_.push_back(ship.node->link->packet_bytes());
+  for (const Observed& ship : ships_) {
+    if (ship.node->link) packet_bytes_.push_back(ship.node->link->packet_bytes());
+  }
 }
 
 void ShipTraffic::end_steady() {
   steady_.to = now();
+  if (packet_bytes_.empty()) return;  // The links are on other machines.
   Spread rates;
   for (size_t index = 0; index < ships_.size(); ++index) {
     const NodeUnderTest& ship = *ships_[index].node;

@@ -138,10 +138,7 @@ void takeover(Rig& rig) {
   rig.load();
   if (options.primary.empty()) rig.seed(options.followers, "follower", Route::kRelay);
   rig.await_caught_up(rig.deployment.followers());
-  std::vector<Endpoint> members;
-  for (const NodeUnderTest* node : rig.deployment.members()) members.push_back(node->endpoint);
-  rig.committer.follow(rig.finder.emplace(std::move(members)));
-  await(options.give_up_seconds, [&] { return rig.finder->latest().term > 0; });
+  rig.follow_the_group();
   const double snapshots = snapshots_of_followers(rig);
   rig.committer.start(rig.rate());
   rig.report.step("{:.0f} commits a second; {} s of calm, then {} trials", rig.rate(), options.seconds,
