@@ -161,6 +161,8 @@ void add_following(App& app, FollowerCommand& command) {
   add_serving(app, command.serving, node);
   add_text(app, "--advertise", "ADDR", node.advertise, "Where others reach --fleet-listen");
   add_text(app, "--source", "ADDR", node.source, "Take data only from this fleet address");
+  add_text(app, "--convert-to", "SLICE", node.convert_to,
+           "If the token is for this slice, or for 'everything', erase a copy that is not");
   add_time(app, "--pace", node.pace, "The least time between steps: more lag for fewer bytes");
   add_rate(app, "--max-rate", node.max_bytes_per_second,
            "The most to receive in a second, such as 500kB or 10Mbit");
@@ -482,6 +484,7 @@ void add_delta_commands(App& root) {
   add_path(make, "ticket", "FILE", made.ticket, "The follower's ticket")->required();
   add_file(make, made, "The delta to write");
   add_slice(make, made.slice, "Refuse a ticket that asks for anything but this slice");
+  make.add_flag("--trust", made.trust, "Take an unsigned ticket, as followers before release 0.4.0 write");
   auto [apply, applied] =
       add_command(delta, "apply", run_apply_delta, "Apply a delta to the running follower",
                   "tidemark delta apply 127.0.0.1:7381 aurora.delta");

@@ -131,6 +131,7 @@ struct BackupCommand : FileCommand {
 
 struct MakeDeltaCommand : BackupCommand {
   Path ticket;
+  bool trust = false;
 };
 
 struct ForgetCommand {

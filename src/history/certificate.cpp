@@ -165,6 +165,22 @@ OwnedKey key_from_pem(Bytes text) {
   return key;
 }
 
+OwnedCertificate certificate_from_pem(Bytes text, const PublicKey& issuer) {
+  static OpensslWork work("read a certificate");
+  const OwnedKey key = work.make([&] {
+    return OwnedKey(
+        EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, issuer.bytes.data(), issuer.bytes.size()));
+  });
+  OwnedCertificate certificate;
+  const bool sound = work.ask(
+      [&] {
+        certificate = read_parts(text).certificate;
+        return certificate && X509_verify(certificate.get(), key.get()) == 1;
+      },
+      [] { return belong_together(read_parts(a_good_token())); });
+  return sound ? std::move(certificate) : nullptr;
+}
+
 OwnedCertificate authority_certificate(EVP_PKEY* authority) {
   return certify(kAuthorityName, 1, authority, authority, "critical,CA:TRUE,pathlen:0");
 }

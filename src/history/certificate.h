@@ -20,6 +20,8 @@ std::string to_pem(const EVP_PKEY* key);
 std::string to_pem(const X509* certificate);
 // Null if the text has no whole, unencrypted private key.
 OwnedKey key_from_pem(Bytes text);
+// Null unless the text has a certificate that this key has signed.
+OwnedCertificate certificate_from_pem(Bytes text, const PublicKey& issuer);
 
 // Signed by itself, and the same every time for one key.
 OwnedCertificate authority_certificate(EVP_PKEY* authority);

@@ -15,6 +15,7 @@ constexpr std::string_view kFileFormat = "1.";
 constexpr std::string_view kSliceTokenFormat = "2.";
 constexpr uint8_t kRevocationsFormat = 1;
 constexpr std::string_view kRevocationPurpose = "revocation";
+constexpr std::string_view kRemovalPrefix = ".slice.";
 
 // Neither a certificate nor a TLS handshake, which the same key signs, can begin like this.
 std::string signed_text(std::string_view purpose, Bytes message) {
@@ -77,6 +78,25 @@ Token Token::parse(Bytes text) {
   return token;
 }
 
+std::string Token::attest(std::string_view purpose, Bytes message) const {
+  const TokenParts parts = TokenParts::parse(text_);
+  const EVP_PKEY* key = parts.key.get();
+  std::string attestation;
+  put_fixed(attestation,
+            ed25519::sign(secret_of(key), public_key_of(key).bytes, signed_text(purpose, message)));
+  return attestation + to_pem(parts.certificate.get());
+}
+
+std::optional<Identity> signer_of(Bytes attestation, std::string_view purpose, Bytes message,
+                                  const PublicKey& database_key) {
+  ByteReader reader(attestation);
+  const auto signature = reader.fixed<Signature>();
+  const OwnedCertificate certificate = certificate_from_pem(reader.rest(), database_key);
+  if (!certificate || !public_key_of(X509_get0_pubkey(certificate.get())).verify(purpose, message, signature))
+    return std::nullopt;
+  return identity_of(certificate.get(), database_key);
+}
+
 PrimaryKey::PrimaryKey(const Secret& secret)
     : secret_(secret), public_key_(public_key_of(key_from_secret(secret).get())) {}
 
@@ -114,7 +134,7 @@ Token PrimaryKey::own_token() const {
   return assemble(authority.get(), authority.get(), key.get());
 }
 
-std::string removal_of(uint64_t slice) { return fmt::format(".slice.{:x}", slice); }
+std::string removal_of(uint64_t slice) { return fmt::format("{}{:x}", kRemovalPrefix, slice); }
 
 void Revocations::revoke(std::string_view name, const PrimaryKey& key) {
   require_valid_name(name);
@@ -147,6 +167,11 @@ bool Revocations::covers(const Identity& identity) const {
 
 bool Revocations::removes(uint64_t slice) const {
   return slice != kWholeDatabase && names_.contains(removal_of(slice));
+}
+
+bool Revocations::removes_any() const {
+  const auto first = names_.lower_bound(kRemovalPrefix);
+  return first != names_.end() && first->starts_with(kRemovalPrefix);
 }
 
 std::string Revocations::encode() const { return static_cast<char>(kRevocationsFormat) + entries_; }

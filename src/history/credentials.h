@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -48,6 +49,8 @@ class Token {
   [[nodiscard]] const std::string& text() const { return text_; }
   [[nodiscard]] const PublicKey& database_key() const { return database_key_; }
   [[nodiscard]] const Identity& identity() const { return identity_; }
+  // Its certificate and a signature, for signer_of().
+  [[nodiscard]] std::string attest(std::string_view purpose, Bytes message) const;
 
  private:
   Token() = default;
@@ -56,6 +59,10 @@ class Token {
   PublicKey database_key_;
   Identity identity_;
 };
+
+// The holder of a token of that database who attested the message, if one did.
+std::optional<Identity> signer_of(Bytes attestation, std::string_view purpose, Bytes message,
+                                  const PublicKey& database_key);
 
 // The content of primary.key.
 class PrimaryKey {
@@ -97,6 +104,7 @@ class Revocations {
 
   [[nodiscard]] bool covers(const Identity& identity) const;
   [[nodiscard]] bool removes(uint64_t slice) const;
+  [[nodiscard]] bool removes_any() const;
   [[nodiscard]] const std::set<std::string, std::less<>>& names() const { return names_; }
   [[nodiscard]] std::string encode() const;
 

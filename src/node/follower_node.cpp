@@ -16,7 +16,7 @@ class FollowerNode final : public ReplicaNode {
                const FollowerNodeOptions& options, const std::shared_ptr<Follower>& follower)
       : ReplicaNode(environment, scheduler, network, options, follower, follower->progress().follower_id),
         follower_(*follower),
-        identity_(Token::parse(options.token).identity()) {}
+        token_(Token::parse(options.token)) {}
   ~FollowerNode() override { stop(); }
 
   // Call one of these two, once.
@@ -31,7 +31,7 @@ class FollowerNode final : public ReplicaNode {
               std::move_only_function<void(std::vector<CommitResult>)> done) override {
     done(std::vector(commits.size(), CommitResult{.error = read_only()}));
   }
-  std::string ticket() override { return make_ticket(follower_); }
+  std::string ticket() override { return make_ticket(follower_, &token_); }
   std::unique_ptr<Upload> apply_delta() override {
     return accept_delta_file(follower_, context().workers, context().environment.disk, context().directory);
   }
@@ -57,8 +57,8 @@ class FollowerNode final : public ReplicaNode {
         uplink_ ? uplink_->view()
                 : LinkView{.started = now, .last_contact = now, .trouble = "it is being promoted"};
     NodeStatus status = common_status();
-    if (!status.slice && identity_.slice != kWholeDatabase)
-      status.slice = std::make_shared<const Slice>(identity_.slice, 0, identity_.slice_name, SliceRanges());
+    if (const Identity& own = token_.identity(); !status.slice && own.slice != kWholeDatabase)
+      status.slice = std::make_shared<const Slice>(own.slice, 0, own.slice_name, SliceRanges());
     add_link_status(status, link, context());
     if (with_fleet && uplink_) status.fleet = by_name(uplink_->source().rows());
     return status;
@@ -68,7 +68,7 @@ class FollowerNode final : public ReplicaNode {
   Source* source() override { return uplink_ ? &uplink_->source() : nullptr; }
 
   Follower& follower_;
-  const Identity identity_;
+  const Token token_;
   std::optional<Uplink> uplink_;
   std::optional<PeerCatchUp> catch_up_;
 };
@@ -78,6 +78,8 @@ std::unique_ptr<FollowerNode> open_node(Environment environment, Scheduler& sche
   const Token token = Token::parse(options.token);
   ReplicaOptions replica = replica_options(options);
   replica.slice = token.identity().slice;
+  replica.converts =
+      options.convert_to == (replica.slice == kWholeDatabase ? "everything" : token.identity().slice_name);
   return std::make_unique<FollowerNode>(environment, scheduler, network, options,
                                         Follower::open(environment, scheduler, std::move(replica),
                                                        token.database_key(), options.name, purpose));

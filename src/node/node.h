@@ -44,12 +44,7 @@ class Node {
   // A follower's base, as the content of a ticket file. Throws kInvalid on a primary.
   virtual std::string ticket() = 0;
   // The delta file from a ticket's base to this node's version, or a snapshot if the base is no ancestor.
-  virtual void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) = 0;
-  // The same, but only for a ticket of that slice.
-  virtual void make_slice_delta(const std::string& /*name*/, const std::string& /*ticket*/,
-                                Done<std::unique_ptr<Download>> done) {
-    done(std::unexpected(no_primary()));
-  }
+  virtual void make_delta(std::string ticket, TicketTerms terms, Done<std::unique_ptr<Download>> done) = 0;
   // Throws kInvalid on a primary.
   virtual std::unique_ptr<Upload> apply_delta() = 0;
 

@@ -36,6 +36,8 @@ struct FollowerNodeOptions : NodeOptions, LinkLimits {
   std::string token;                   // the content of the token file
   std::string advertise;               // where others reach fleet_listen; empty for fleet_listen itself
   std::string source;                  // if set, the only node that it takes data from
+  // The name of the token's slice, or "everything". Only then is a copy of other keys erased.
+  std::string convert_to;
 };
 
 // Members reach each other at their fleet addresses. An empty name stands for that address.

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "io/cores.h"
-#include "replica/carried/ticket.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
@@ -68,21 +67,9 @@ void ReplicaNode::backup(Done<std::unique_ptr<Download>> done) {
   });
 }
 
-void ReplicaNode::make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) {
-  loop_->post([this, ticket = std::move(ticket), done = std::move(done)]() mutable {
-    start_delta_file(*replica_, *workers_, ticket, file_source(), std::move(done));
-  });
-}
-
-void ReplicaNode::make_slice_delta(const std::string& name, const std::string& ticket,
-                                   Done<std::unique_ptr<Download>> done) {
-  loop_->post([this, name, ticket, done = std::move(done)]() mutable {
-    const auto checked = attempt([&] {
-      if (Ticket::decode(ticket, replica_->database_key()).slice !=
-          require_slice(context_.slices, name)->id())
-        fail(Code::kInvalid, "the ticket asks for other keys than those of the slice {}", name);
-    });
-    checked ? make_delta(ticket, std::move(done)) : done(std::unexpected(checked.error()));
+void ReplicaNode::make_delta(std::string ticket, TicketTerms terms, Done<std::unique_ptr<Download>> done) {
+  loop_->post([this, ticket = std::move(ticket), terms = std::move(terms), done = std::move(done)]() mutable {
+    start_delta_file(*replica_, *workers_, ticket, file_source(), std::move(done), terms);
   });
 }
 

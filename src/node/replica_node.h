@@ -15,10 +15,8 @@ class ReplicaNode : public Node {
  public:
   Replica& replica() final { return *replica_; }
   void backup(Done<std::unique_ptr<Download>> done) final;
-  void make_delta(std::string ticket, Done<std::unique_ptr<Download>> done) final;
+  void make_delta(std::string ticket, TicketTerms terms, Done<std::unique_ptr<Download>> done) final;
   void back_up_slice(const std::string& name, Done<std::unique_ptr<Download>> done) final;
-  void make_slice_delta(const std::string& name, const std::string& ticket,
-                        Done<std::unique_ptr<Download>> done) final;
   void find_slice(const std::string& name, Done<SlicePtr> done) final;
   void list_slices(Done<std::vector<SlicePtr>> done) final;
 

@@ -63,6 +63,7 @@ struct ReplicaOptions {
   StoreOptions store;    // the sizes and intervals; the engine sets the hooks
   ReplicaTuning tuning;
   SliceId slice = kWholeDatabase;  // that a follower's token names
+  bool converts = false;           // whether a copy that is not for that token may be erased
 };
 
 }  // namespace tidemark

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -214,6 +215,7 @@ def test_a_removed_slices_tokens_get_nothing_though_its_name_returns(lab, hq, sh
 
     ship.stop()
     lab.run("token", "issue", "ship", "--slice", "aurora", hq.address, "-o", token)
+    ship.options += ["--convert-to", "aurora"]
     expect_to_hold(lab, ship.start(), hq, "b/")
 
 
@@ -333,6 +335,7 @@ def test_a_whole_follower_is_turned_into_a_slice(lab, hq, secrets):
     assert "another name" in lab.run("token", "issue", "whole", "--slice", "aurora", hq.address).stderr
     lab.run("token", "issue", "ship", "--slice", "aurora", hq.address, "-o", token)
     lab.run("token", "revoke", "whole", hq.address)
+    ship.options += ["--convert-to", "aurora"]
     hq.stop()
     with pytest.raises(redis.BusyLoadingError):
         ship.start().version()
@@ -343,6 +346,72 @@ def test_a_whole_follower_is_turned_into_a_slice(lab, hq, secrets):
     assert ship.version() >= version and ship.restore_id() == restore_id
     ship.kill()
     assert not traces(outside, ship.directory, ship.state_dir)
+
+
+def test_a_wrong_token_erases_nothing(lab, hq, ship):
+    define(lab, hq, "b/", name="borealis")
+    depot = lab.follower(hq)
+    depot.wait_version(hq.version())
+    lab.run("token", "issue", "other", "--slice", "borealis", hq.address, "-o", "other.token")
+    lab.run("token", "issue", "whole", hq.address, "-o", "whole.token")
+    contents = hq.contents()
+    hq.stop()
+    for node, token, more in (
+        (ship, "other.token", ()),
+        (ship, "other.token", ("--convert-to", "aurora")),
+        (ship, "whole.token", ()),
+        (depot, "other.token", ("--convert-to", "everything")),
+    ):
+        node.stop()
+        words = node.command()[1:]
+        words[words.index("--token-file") + 1] = token
+        assert "Check --token-file" in lab.run(*words, *more, expect=2).stderr
+        node.start().wait_version(1)
+    assert exported(lab, ship) == cargo("a/") | cargo("c/")
+    assert depot.contents() == contents
+
+    ship.stop()
+    shutil.copy(lab.directory / "whole.token", lab.directory / "ship.token")
+    ship.options += ["--convert-to", "everything"]
+    ship.start().wait_version(wait_to_serve(hq.start()).version())
+    assert ship.contents() == contents
+
+
+def ticket_file(content, envelope=1):
+    wrapped = b"TIDETCKT" + struct.pack("<I", envelope) + content
+    crc = 0xFFFFFFFF
+    for byte in wrapped:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return wrapped + struct.pack("<I", crc ^ 0xFFFFFFFF)
+
+
+def test_a_ticket_gets_no_more_than_its_token_may_have(lab, hq):
+    def answer(ticket, *options, expect=2):
+        (lab.directory / "ticket").write_bytes(ticket)
+        return lab.run("delta", "make", hq.address, "ticket", "delta", *options, expect=expect).stderr
+
+    own = board(lab, hq, source=free_address()).call("TICKET")
+    whole = lab.follower(hq, source=free_address()).call("TICKET")
+    signed = own.index(b"-----BEGIN") - 64
+    everything, signature = own[12 : signed - 8], own[signed:-4]
+    assert ticket_file(own[12:-4], envelope=2) == own
+    assert "was changed" in answer(ticket_file(everything + signature))
+    assert "was changed" in answer(ticket_file(whole[12 : signed - 8 + 64] + signature[64:]))
+    assert "not signed" in answer(ticket_file(everything))
+    assert "not signed" in answer(ticket_file(everything + bytes(32)))
+    assert "not signed" in answer(ticket_file(everything + bytes(8), envelope=2))
+    assert "other keys" in answer(whole, "--slice", "aurora")
+    assert not (lab.directory / "delta").exists()
+    answer(own, expect=0)
+    answer(whole, expect=0)
+    answer(ticket_file(everything), "--trust", expect=0)
+
+    lab.run("token", "revoke", "ship", hq.address)
+    assert "revoked" in answer(own)
+    lab.run("slice", "remove", "aurora", hq.address)
+    assert "not signed" in answer(ticket_file(everything))
 
 
 def test_a_slices_token_erases_nothing_that_may_be_the_only_copy(lab, hq):

@@ -58,7 +58,10 @@ class PausedNode final : public Node {
 
   void backup(Done<std::unique_ptr<Download>> /*done*/) override { unused(); }
   std::string ticket() override { unused(); }
-  void make_delta(std::string /*ticket*/, Done<std::unique_ptr<Download>> /*done*/) override { unused(); }
+  void make_delta(std::string /*ticket*/, TicketTerms /*terms*/,
+                  Done<std::unique_ptr<Download>> /*done*/) override {
+    unused();
+  }
   std::unique_ptr<Upload> apply_delta() override { unused(); }
   void issue_token(std::string /*name*/, Done<std::string> /*done*/) override { unused(); }
   void revoke_token(std::string /*name*/, Done<void> /*done*/) override { unused(); }

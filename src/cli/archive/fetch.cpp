@@ -54,6 +54,7 @@ class Pieces {
 
 struct NodeFacts {
   DatabaseId database{};
+  bool knows_slices = false;  // it is of release 0.4.0 or later
   bool holds_slice = false;
   Duration lag{};
 };
@@ -62,7 +63,8 @@ NodeFacts facts_in(const std::string& status) try {
   constexpr double kLongestLagMs = 1e12;
   const boost::json::object fields = boost::json::parse(status).as_object();
   const std::string id = boost::algorithm::unhex(std::string(fields.at("database_id").as_string()));
-  return {ByteReader(id).fixed<DatabaseId>(), fields.contains("slice") && !fields.at("slice").is_null(),
+  return {ByteReader(id).fixed<DatabaseId>(), fields.contains("slice"),
+          fields.contains("slice") && !fields.at("slice").is_null(),
           std::chrono::milliseconds(
               std::llround(std::clamp(fields.at("lag_ms").to_number<double>(), 0.0, kLongestLagMs)))};
 } catch (const std::exception&) {
@@ -107,7 +109,9 @@ Fetched Fetcher::fetch_here(const archive::Writer& writer, const archive::Order&
                     fmt::format("{} holds only a slice; give a node that holds everything", remote_.address));
   }
   members_.emplace(client, options);
-  client.call({"DELTA", "MAKE", order.ticket(node.database)});
+  const std::string ticket = order.ticket(node.database);
+  node.knows_slices ? client.call({"DELTA", "MAKE", ticket, "TRUST"})
+                    : client.call({"DELTA", "MAKE", ticket});
   return {writer.receive(order, Pieces(client)), node.lag};
 }
 

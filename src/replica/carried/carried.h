@@ -43,10 +43,15 @@ struct FileSource {
 // Of all that the node holds, or of one slice.
 void start_backup(Replica& replica, Executor& workers, FileSource source,
                   Done<std::unique_ptr<Download>> done, std::optional<SliceId> slice = {});
-std::string make_ticket(Follower& follower);
+std::string make_ticket(Follower& follower, const Token* signer = nullptr);
+// What the operator says of a ticket. Without that, it gets no more than the token that signed it may have.
+struct TicketTerms {
+  std::optional<std::string> slice;  // it must be for the slice of that name
+  bool trusted = false;              // it need not be signed
+};
 // A snapshot, if the ticket's base was abandoned or it has none. Only an archive is sent the lists.
 void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, FileSource source,
-                      Done<std::unique_ptr<Download>> done);
+                      Done<std::unique_ptr<Download>> done, const TicketTerms& terms = {});
 // The file is kept in `directory`, the follower's own, until it is applied.
 std::unique_ptr<Upload> accept_delta_file(Follower& follower, Executor& workers, Disk& disk,
                                           const Path& directory);

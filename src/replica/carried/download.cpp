@@ -239,6 +239,21 @@ void start_export(Replica& replica, Executor& workers, BodyFileKind kind, const 
   });
 }
 
+void check_right(const Ticket& ticket, const TicketTerms& terms, const FileSource& source) {
+  if (terms.slice && ticket.slice != require_slice(source.slices, *terms.slice)->id())
+    fail(Code::kInvalid, "the ticket asks for other keys than those of the slice {}", *terms.slice);
+  if (ticket.signer && source.revocations.covers(*ticket.signer))
+    fail(Code::kInvalid, "the ticket's token {} has been revoked, or its slice removed", ticket.signer->name);
+  // Until there is a slice, every follower may have everything.
+  const bool limits_anyone =
+      ticket.slice != kWholeDatabase || !source.slices.all().empty() || source.revocations.removes_any();
+  if (!ticket.signer && !terms.trusted && limits_anyone) {
+    fail(Code::kInvalid,
+         "the ticket is not signed, so the holder of a slice could have written it. If you know that it is "
+         "from a follower of release 0.3.0 or older, give --trust");
+  }
+}
+
 }  // namespace
 
 void start_backup(Replica& replica, Executor& workers, FileSource source,
@@ -249,13 +264,17 @@ void start_backup(Replica& replica, Executor& workers, FileSource source,
 }
 
 void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, FileSource source,
-                      Done<std::unique_ptr<Download>> done) {
-  const auto asked = attempt([&] { return Ticket::decode(ticket, replica.database_key()); });
+                      Done<std::unique_ptr<Download>> done, const TicketTerms& terms) {
+  const auto asked = attempt([&] {
+    Ticket decoded = Ticket::decode(ticket, replica.database_key());
+    check_right(decoded, terms, source);
+    return decoded;
+  });
   if (!asked) return done(std::unexpected(asked.error()));
   start_export(replica, workers, BodyFileKind::kDelta, *asked, std::move(source), std::move(done));
 }
 
-std::string make_ticket(Follower& follower) {
+std::string make_ticket(Follower& follower, const Token* signer) {
   Want want;
   if (const SealedPtr held = follower.newest()) {
     want.base = held->position;
@@ -263,7 +282,7 @@ std::string make_ticket(Follower& follower) {
     for (const Damage& damage : follower.damage()) want.floors.set(damage.range, 0);
   }
   return Ticket{.want = want, .slice = follower.options().slice}.encode(
-      database_id_of(follower.database_key()));
+      database_id_of(follower.database_key()), signer);
 }
 
 }  // namespace tidemark

@@ -6,15 +6,17 @@ namespace {
 constexpr Envelope kTicketEnvelope{"TIDETCKT"};
 // A release that would answer it with the whole database refuses it.
 constexpr Envelope kSliceTicketEnvelope{kTicketEnvelope.magic, 2, 1};
+constexpr std::string_view kPurpose = "ticket";
 
 }  // namespace
 
-std::string Ticket::encode(const DatabaseId& database) const {
+std::string Ticket::encode(const DatabaseId& database, const Token* token) const {
   std::string content(bytes_of(database));
   want.encode(content);
-  if (slice != kWholeDatabase) return kSliceTicketEnvelope.wrap(content.append(bytes_of(slice)));
+  if (slice != kWholeDatabase) put_fixed(content, slice);
   if (archived) put_fixed(content, *archived);
-  return kTicketEnvelope.wrap(content);
+  if (token != nullptr) content += token->attest(kPurpose, content);
+  return (slice == kWholeDatabase ? kTicketEnvelope : kSliceTicketEnvelope).wrap(content);
 }
 
 Ticket Ticket::decode(Bytes file, const PublicKey& key) {
@@ -28,10 +30,15 @@ Ticket Ticket::decode(Bytes file, const PublicKey& key) {
   Ticket ticket{Want::decode(reader)};
   if (const auto& base = ticket.want.base; base && !base->authentic(key))
     fail(Code::kInvalid, "the ticket's base is not signed");
-  if (content->format == kSliceTicketEnvelope.format) {
-    ticket.slice = reader.fixed<SliceId>();
-  } else if (!reader.done()) {
-    ticket.archived = reader.fixed<Digest>();
+  if (content->format == kSliceTicketEnvelope.format) ticket.slice = reader.fixed<SliceId>();
+  if (const Bytes rest = reader.rest(); rest.size() == sizeof(Digest)) {
+    ticket.archived = ByteReader(rest).fixed<Digest>();
+  } else if (!rest.empty()) {
+    ticket.signer =
+        signer_of(rest, kPurpose, content->content.substr(0, content->content.size() - rest.size()), key);
+    if (!ticket.signer) fail(Code::kInvalid, "the ticket was changed after its follower had signed it");
+    if (ticket.signer->slice != ticket.slice)
+      fail(Code::kInvalid, "the ticket asks for other keys than its token may have");
   }
   if (const auto& base = ticket.want.base; base && slice_id_of(base->slice) != ticket.slice)
     fail(Code::kInvalid, "the ticket asks for other keys than its follower holds");

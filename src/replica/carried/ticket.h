@@ -11,8 +11,9 @@ struct Ticket {
   // then has the node's list, as a backup's does, unless that is the same and the body is a delta.
   std::optional<Digest> archived;
   SliceId slice = kWholeDatabase;  // of its token
+  std::optional<Identity> signer;  // after decode(), unless it is an archive's or from before release 0.4.0
 
-  [[nodiscard]] std::string encode(const DatabaseId& database) const;
+  [[nodiscard]] std::string encode(const DatabaseId& database, const Token* token = nullptr) const;
   // Throws kCorrupt if it is damaged, and kInvalid unless it is a ticket of that database.
   static Ticket decode(Bytes file, const PublicKey& key);
 };

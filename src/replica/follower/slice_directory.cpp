@@ -56,6 +56,12 @@ std::unique_ptr<Store> open_store_for_token(Environment environment, const Repli
          "{}. It is not known to be a follower's copy, so it is not erased: check --state-dir, or empty it",
          mismatch);
   }
+  if (foreign && !node.converts) {
+    fail(Code::kInvalid,
+         "{}. Check --token-file. To erase this copy and start again, give --convert-to with the name of the "
+         "token's slice, or 'everything' if it has none",
+         mismatch);
+  }
   if (const Path file = newest_abandoned_file(disk, directory);
       node.slice != kWholeDatabase && !file.empty()) {
     fail(

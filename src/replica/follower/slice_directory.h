@@ -7,7 +7,8 @@
 namespace tidemark {
 
 // As open_follower_store(), and erases all that the token may not hold. The witness stays, so the follower
-// shows nothing until it is back at its version. Throws kInvalid rather than erase what may be the only copy.
+// shows nothing until it is back at its version. Throws kInvalid rather than erase a version
+// unasked, or what may be the only copy.
 std::unique_ptr<Store> open_store_for_token(Environment environment, const ReplicaOptions& node,
                                             const StoreOptions& options, const PublicKey& key,
                                             Witness& witness);

@@ -89,20 +89,20 @@ void RespConnection::next(Arguments /*request*/) {
 void RespConnection::ticket(Arguments /*request*/) { resp::put_bulk(out(), context().node.ticket()); }
 
 void RespConnection::delta(Arguments request) {
-  if (asks(request, "MAKE", 3) && is_word(request[3], "SLICE")) {
-    start_download([&](auto done) {
-      context().node.make_slice_delta(std::string(request[4]), std::string(request[2]), std::move(done));
-    });
-  } else if (asks(request, "MAKE", 1)) {
-    start_download([&](auto done) { context().node.make_delta(std::string(request[2]), std::move(done)); });
+  const bool limited = asks(request, "MAKE", 3) && is_word(request[3], "SLICE");
+  const bool trusted = asks(request, "MAKE", 2) && is_word(request[3], "TRUST");
+  if (limited || trusted || asks(request, "MAKE", 1)) {
+    const TicketTerms terms{limited ? std::optional(std::string(request[4])) : std::nullopt, trusted};
+    start_download(
+        [&](auto done) { context().node.make_delta(std::string(request[2]), terms, std::move(done)); });
   } else if (asks(request, "BEGIN", 0)) {
     upload_.reset();
     upload_ = context().node.apply_delta();
     resp::put_status(out(), "OK");
   } else if (!asks(request, "WRITE", 1) && !asks(request, "FINISH", 0)) {
-    fail(
-        Code::kInvalid,
-        "syntax error; write DELTA MAKE ticket [SLICE name], DELTA BEGIN, DELTA WRITE bytes or DELTA FINISH");
+    fail(Code::kInvalid,
+         "syntax error; write DELTA MAKE ticket [SLICE name | TRUST], DELTA BEGIN, DELTA WRITE bytes or "
+         "DELTA FINISH");
   } else if (!upload_) {
     fail(Code::kInvalid, "no delta is being applied; send DELTA BEGIN first");
   } else if (asks(request, "WRITE", 1)) {
