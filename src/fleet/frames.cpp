@@ -86,6 +86,7 @@ auto fields(Is<Prints> auto& v) { return std::tie(v.serial, v.prints, v.last); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
 auto fields(Is<ListMark> auto& v) { return std::tie(v.edition, v.serial); }
 auto fields(Is<ListChanges> auto& v) { return std::tie(v.since, v.fleet); }
+auto fields(Is<Partial> auto& v) { return std::tie(v.offer, v.chunks, v.floors); }
 auto fields(Is<CopyRequest> auto& v) {
   return std::tie(v.serial, v.base, v.held, v.narrow, v.round_trip_ms, v.resumed, v.chunk);
 }
@@ -106,6 +107,8 @@ auto added(Is<FollowerReport> auto& v) { return std::tie(v.feeds_slices); }
 auto added(Is<BodyStart> auto& v) { return std::tie(v.own, v.first_byte); }
 auto added(Is<Pulse> auto& v) { return std::tie(v.signs_slices); }
 auto added(Is<Ask> auto& v) { return std::tie(v.rest); }
+auto added(Is<CopyRequest> auto& v) { return std::tie(v.rest, v.joins_crowds); }
+auto added(Is<CopyStart> auto& v) { return std::tie(v.builds_on, v.for_a_crowd); }
 auto added(Is<Ack> auto& v) { return std::tie(v.filed); }
 auto added(Is<FollowerRow> auto& v) {
   return std::tie(v.pace_ms, v.moved, v.release, v.free_disk_bytes, v.month_bytes, v.slice);

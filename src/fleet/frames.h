@@ -303,6 +303,8 @@ struct CopyRequest {
   uint64_t round_trip_ms = 0;  // of the link of the follower that needs it
   std::optional<Offer> resumed;
   uint64_t chunk = 0;
+  std::optional<Partial> rest;  // asks for a body that builds on this
+  bool joins_crowds = false;    // as in Need
 };
 
 struct CopyStart {
@@ -312,6 +314,8 @@ struct CopyStart {
   Version floor = 0;
   uint64_t first_chunk = 0;
   uint64_t bytes_before = 0;
+  std::optional<Partial> builds_on;  // with the body's own floors
+  bool for_a_crowd = false;
 };
 
 // The relay takes the chunks before this one.
