@@ -22,7 +22,7 @@ TEST_F(HoldsTest, KeepsAPinForItsTime) {
   const Model before = contents(*head.node().pin(60s));
   write(100);
   world.scheduler.run_for(50s);
-  head.node().pinned(version, 20s);
+  head.node().pinned(version, {}, 20s);
   world.scheduler.run_for(15s);
   EXPECT_EQ(contents(*head.node().pinned(version)), before);
   world.scheduler.run_for(10s);
@@ -33,13 +33,13 @@ TEST_F(HoldsTest, KeepsAPinForItsTime) {
 TEST_F(HoldsTest, AHolderShortensItsOwnShareOfAPinAlone) {
   const Version version = write(100);
   head.node().pin(10s);
-  head.node().pinned(version, 1h, 1);
-  head.node().pinned(version, 1h, 2);
+  head.node().pinned(version, {}, 1h, 1);
+  head.node().pinned(version, {}, 1h, 2);
   write(100);
-  head.node().pinned(version, 1ms, 1);
+  head.node().pinned(version, {}, 1ms, 1);
   world.scheduler.run_for(20s);
-  head.node().pinned(version, 10s);
-  head.node().pinned(version, 1ms, 2);
+  head.node().pinned(version, {}, 10s);
+  head.node().pinned(version, {}, 1ms, 2);
   world.scheduler.run_for(5s);
   EXPECT_EQ(head.node().pinned(version)->version(), version);
   world.scheduler.run_for(10s);
@@ -89,7 +89,7 @@ TEST_F(HoldsTest, TheDefaultBudgetRefusesNewcomersAndEndsNoPinOrBackup) {
   holds.review({.held_memory_bytes = kPlenty}, {{pinned, kPlenty / 16}}, kPlenty);
   holds.review({.held_memory_bytes = kPlenty}, {{pinned, kPlenty / 16}}, kPlenty);
   EXPECT_FALSE(ended);
-  EXPECT_EQ(holds.pinned(pinned, {}, {})->version(), pinned);
+  EXPECT_EQ(holds.pinned(pinned, {}, {}, {})->version(), pinned);
   EXPECT_EQ(code_thrown_by([&] { holds.pin(head.node().view(), 1h); }), Code::kNoSpace);
 }
 
