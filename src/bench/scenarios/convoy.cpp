@@ -202,9 +202,11 @@ class Convoy {
     report_.figure("one follower seeded in", "{:.1f} s", alone_to - alone_from);
     report_.headline("seed_one_s", alone_to - alone_from, 1);
     if (all.size() == 1) return;
-    // Or the others would find its snapshot ready.
-    wait_until(kOperatorSeconds, "the primary to drop its snapshot",
-               [&] { return rig_.primary().info()["spool_bytes"] == "0"; });
+    // Or the others would find its snapshot ready. Steps that are kept for paced followers stay.
+    const double snapshot = all.front().log->at(now()).bytes_received;
+    wait_until(kOperatorSeconds, "the primary to drop its snapshot", [&] {
+      return std::strtod(rig_.primary().info()["spool_bytes"].c_str(), nullptr) < snapshot / 2;
+    });
 
     report_.step("{}start the other {} followers", cue(), all.size() - 1);
     const auto [from, to] = start(all.subspan(1));
