@@ -68,3 +68,19 @@ under that limit. A machine that is resumed with its memory keeps its very epoch
 Its skip lands anywhere between its last version and the clock, by when it starts. To be clear of that, the successor would have to keep its versions
 at the clock for ever, where the next replaced primary's skip would land. Jumps that leave room only delay the meeting. Sets of numbers that are
 disjoint for ever must be handed out in advance, which rival promotions cannot do. It is part of the limit for a primary that is cut off.
+
+## No disk can say that it is new
+
+The hour after `init` was a hole, and a founder and the library never skipped. The rule is now that whoever has only a disk's word skips. What was left to
+decide is how a new database can still count from 2, as the quick start says.
+
+| Option | Verdict |
+|---|---|
+| The first start skips too | The simplest, and safe. But every program written from the quick start would wait for a version that is `ABANDONED`. |
+| A shorter time after `init` | No. It only narrows the hole. |
+| The boot id in the witness | No. A volume can be rolled back with no reboot. |
+| **A flag in shared memory, which `init` raises and the first commit takes** | Chosen. No snapshot of a volume has it, and losing it costs only a skip. The library needs none, since the process that makes a database knows that it did. |
+| The same flag from each run to the next, so that a plain restart skips nothing | No. Move the volume to another machine, run, roll back and return: the first machine's flag is still up, and it counts on into the numbers of the second. |
+
+That last case also threatens the flag of `init`. But there the numbers can be handed out in advance: a first commit without the flag goes above 2^49, which
+a run from 2 cannot reach for 17 years.

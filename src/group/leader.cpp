@@ -294,6 +294,7 @@ bool Leader::should_give_way() const {
 
 void Leader::tick() {
   const Instant now = core_.context.now();
+  roster_.excuse_own_stall();
   roster_.forget_those_gone();
   log_.note_urgent(roster_.waits_for(core_.self.id));
   for (auto& [id, other] : roster_.others()) {

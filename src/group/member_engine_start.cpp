@@ -124,9 +124,9 @@ Version MemberEngine::found_group() {
   witness().apply(event::FoundedGroup());
   in_group_ = true;
   const Label label = store().sync()->label();
-  const auto skip = witness().standing().skip_after(label.version);
-  if (!skip) return label.version;
-  open_epoch(label, *skip);
+  const Skip skip = skip_at_start(label);
+  if (skip.up_to <= label.version) return label.version;
+  open_epoch(label, skip);
   applier_->measure_ids();
   return store().sync()->version();
 }

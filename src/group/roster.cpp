@@ -64,6 +64,13 @@ void Roster::forget_those_gone() {
   });
 }
 
+void Roster::excuse_own_stall() {
+  const Instant now = core_.context.now();
+  const Duration stall = now - std::exchange(ticked_, now) - tuning_.heartbeat;
+  if (stall <= Duration()) return;
+  for (auto& [id, other] : others_) other.able = std::min(other.able + stall, now);
+}
+
 void Roster::review_alone() {
   const Config& config = log_.config();
   if (alone_ != Alone::kNo && config.is_majority(config.count(Seat::kConfirmed))) {

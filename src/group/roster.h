@@ -29,7 +29,7 @@ struct Progress {
   Instant sent;
   Instant beaten_past;
   Instant heard;
-  Instant able;                        // when a run of its seat last said that it can sync
+  Instant able;                        // when a run of its seat last said that it can sync, plus our stalls
   Instant promised;                    // when the last stamp that came back was made
   std::optional<Duration> round_trip;  // the shortest
   Brake brake;
@@ -56,6 +56,8 @@ class Roster {
   // The caller must append an entry next.
   Progress& turn_to(const Process& process);
   void forget_those_gone();
+  // At each tick. While this member's loop stood still it asked nothing, so that time is no other's silence.
+  void excuse_own_stall();
 
   // Whether it commits without the others.
   [[nodiscard]] bool alone() const { return alone_ == Alone::kYes; }
@@ -136,6 +138,7 @@ class Roster {
   const GroupTuning& tuning_;
   const Index opening_;
   const Instant began_;
+  Instant ticked_ = began_;
   std::map<MemberId, Progress> others_;
   // It was appended while all the heeded runs were there. Answers from before it could add up to a full house
   // whose runs never were at one time.

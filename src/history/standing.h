@@ -120,10 +120,8 @@ class Standing {
   [[nodiscard]] bool same_directory(uint64_t key_stamp) const;
   // For a primary whose last version is this one.
   [[nodiscard]] std::optional<Skip> skip_after(Version version) const;
-  // Likewise, for the first commit of a lone primary's run. It made that version at `made_ms`.
+  // Likewise, for a run that has only its disk's word for that. The version was made at `made_ms`.
   [[nodiscard]] Skip skip_at_start(Version version, uint64_t made_ms, Draw draw) const;
-  // Whether a start now is the first of a database that was just made, which alone skips nothing.
-  [[nodiscard]] bool is_new(Version version, uint64_t made_ms, uint64_t now_ms) const;
   // For a library that as_library() lets serve.
   [[nodiscard]] std::optional<Skip> skip_in_library(const LibraryFacts& facts) const;
 

@@ -144,13 +144,6 @@ Skip Standing::skip_at_start(Version version, uint64_t made_ms, Draw draw) const
   return {std::max(version + count, std::min(owed.up_to + count, most)), owed.forgets_ids};
 }
 
-// So that a new database counts from 2. A snapshot from before its first start passes for one, but not for
-// long.
-bool Standing::is_new(Version version, uint64_t made_ms, uint64_t now_ms) const {
-  constexpr uint64_t kNewForMs = 3'600'000;
-  return version == 1 && record_.key_stamp == 0 && record_.log_end == 0 && now_ms < made_ms + kNewForMs;
-}
-
 std::optional<Skip> Standing::skip_in_library(const LibraryFacts& facts) const {
   // Conflicts take no version, and their ids are gone.
   if (record_.shown.version == facts.version && facts.log_end < record_.log_end)

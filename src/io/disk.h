@@ -95,6 +95,10 @@ class Disk {
   uint64_t free_bytes_plus(const Path& directory, uint64_t spare) {
     return room_in(free_bytes(directory)) + spare;
   }
+  // A flag in the machine's memory. It outlasts the process, but not a reboot, and no snapshot of a volume
+  // brings it back. Raising may fail in silence. Of all who lower it, at most one is told that it was up.
+  virtual void raise_flag(const std::string& /*name*/) {}
+  virtual bool lower_flag(const std::string& /*name*/) { return false; }
   // Why it refuses all changes to the node's files, and what to do about it. Empty while it does not.
   [[nodiscard]] virtual std::string failure() const { return {}; }
 };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -302,6 +303,12 @@ class PosixDisk final : public Disk {
     if (TEMP_FAILURE_RETRY(::statvfs(or_current(directory).c_str(), &figures)) != 0) return std::nullopt;
     return free_bytes_by(figures);
   }
+
+  void raise_flag(const std::string& name) override {
+    if (const int flag = ::shm_open(name.c_str(), O_CREAT | O_EXCL | O_RDONLY, 0600); flag >= 0)
+      ::close(flag);
+  }
+  bool lower_flag(const std::string& name) override { return ::shm_unlink(name.c_str()) == 0; }
 
   [[nodiscard]] std::string failure() const override { return guard_ != nullptr ? guard_->failure() : ""; }
 

@@ -50,6 +50,7 @@ std::vector<CommitResult> CommitGroups::write_some(std::span<const Commit> commi
   for (;;) {
     try {
       store_.make_room();
+      local_.begin_commits();
       return store_.commit(commits);
     } catch (const Error& error) {
       if (error.code() != Code::kNoSpace) throw;

@@ -5,13 +5,13 @@
 #include <atomic>
 #include <mutex>
 
-#include "store/store.h"
+#include "library/local_store.h"
 
 namespace tidemark {
 
 class CommitGroups {
  public:
-  explicit CommitGroups(Store& store) : store_(store) {}
+  explicit CommitGroups(LocalStore& local) : local_(local) {}
 
   // Returns once the result is durable, a conflict included. If the store fails, the whole group has its
   // error.
@@ -27,7 +27,8 @@ class CommitGroups {
   std::vector<CommitResult> write_some(std::span<const Commit> commits);
   std::vector<CommitResult> make_durable(std::span<const Commit> commits);
 
-  Store& store_;
+  LocalStore& local_;
+  Store& store_ = local_.store();
   std::mutex turn_mutex_;  // held to write and sync, while the next group fills
   std::mutex open_mutex_;  // guards open_, and the commits of the group that it names
   std::shared_ptr<Group> open_;

@@ -220,7 +220,7 @@ class Database::Impl {
 
   std::shared_ptr<OwnedStore> owned_;
   Store& store_ = owned_->local().store();
-  CommitGroups groups_{store_};
+  CommitGroups groups_{owned_->local()};
   std::unique_ptr<Executor> upkeep_;
 };
 

@@ -49,7 +49,9 @@ LocalStore::LocalStore(const Path& directory, const LocalStoreOptions& options)
   const Environment environment{*disk_, system.clock, system.random};
   if (options.create_if_missing && !Store::exists(*disk_, directory_)) {
     Store::require_no_remains(posix_disk(), directory_);
-    Store::create(environment, directory_, {}, {.version = 1});
+    Store::create(environment, directory_, {},
+                  {.version = 1, .commit_time_ms = system.clock.unix_micros() / 1000});
+    owes_skip_ = false;
   }
   const Store::Saved saved = Store::peek(posix_disk(), directory_);
   if (!made_by_library(saved.label))
@@ -94,8 +96,12 @@ void LocalStore::review_files(bool last) {
   }
 }
 
+Standing LocalStore::standing() const {
+  return witness_ ? witness_->standing() : Standing(database_, std::nullopt);
+}
+
 void LocalStore::settle_start(const LocalStoreOptions& options) {
-  const Standing standing = witness_ ? witness_->standing() : Standing(database_, std::nullopt);
+  const Standing standing = this->standing();
   const Version held = store_->current()->version();
   const LogGap gap = store_->log_gap().value_or(LogGap());
   LibraryFacts facts{
@@ -113,20 +119,38 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
   store_->end_replay();
   facts.log_end = store_->log_end();
 
+  const std::optional<Skip> skip = standing.skip_in_library(facts);
   if (lost) {
     // No witness may know how far it had got.
     move_on({fresh_version(std::max(held, standing.highest_version()), system_environment().clock), true});
-  } else if (const auto skip = standing.skip_in_library(facts)) {
-    move_on(*skip);
+  } else if (skip) {
+    skip_at_start(*skip);
   }
+  if (lost || skip) store_->sync();
   if (witness_) witness_->apply(event::LibraryOpened{store_->current()->version(), store_->log_end()});
+}
+
+void LocalStore::begin_commits() {
+  const std::lock_guard lock(skip_mutex_);
+  if (owes_skip_) skip_at_start({});
+}
+
+void LocalStore::skip_at_start(const Skip& least) {
+  const Label label = store_->current()->label();
+  move_on({standing()
+               .skip_at_start(std::max(label.version, least.up_to), label.commit_time_ms,
+                              Draw::from(system_environment()))
+               .up_to,
+           least.forgets_ids});
 }
 
 void LocalStore::move_on(const Skip& skip) {
   Label label = store_->current()->label();
   label.version = skip.up_to + 1;
+  // Or the next skip would count the same time again.
+  label.commit_time_ms = std::max(label.commit_time_ms, system_environment().clock.unix_micros() / 1000);
   store_->relabel(label, skip.forgets_ids ? Leap::kJump : Leap::kSkip);
-  store_->sync();
+  owes_skip_ = false;
 }
 
 void LocalStore::bear_witness(const Snapshot& snapshot) {

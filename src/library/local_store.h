@@ -1,6 +1,8 @@
 // The store of a library's directory, with a node's safeguards: guarded files, and a witness.
 #pragma once
 
+#include <mutex>
+
 #include "history/witness.h"
 #include "io/file_guard.h"
 #include "store/store.h"
@@ -32,12 +34,16 @@ class LocalStore {
   [[nodiscard]] Store& store() const { return *store_; }
   // The last version before the commits that were given up at opening, or 0 if none were.
   [[nodiscard]] Version lost_after() const { return lost_after_; }
+  // Call it before each write of commits. The first skips the versions that a forgotten run may have used.
+  void begin_commits();
   // Call it every half second.
   void review_files(bool last = false);
 
  private:
   void open_witness(const LocalStoreOptions& options);
   void settle_start(const LocalStoreOptions& options);
+  [[nodiscard]] Standing standing() const;
+  void skip_at_start(const Skip& least);
   void move_on(const Skip& skip);
   void bear_witness(const Snapshot& snapshot);
 
@@ -48,6 +54,8 @@ class LocalStore {
   std::optional<Witness> witness_;
   DatabaseId database_{};
   Version lost_after_ = 0;
+  std::mutex skip_mutex_;
+  bool owes_skip_ = true;
   std::unique_ptr<Store> store_;
 };
 

@@ -33,24 +33,27 @@ TEST_F(LostCommits, AnOlderCopyIsRefusedUntilItIsAcceptedAndThenReusesNoVersion)
 }
 
 TEST_F(LostCommits, AConflictThatAnOlderCopyLacksIsNotTakenForANewCommit) {
-  const uint64_t since = put("a");
+  // In one run, since the skip of another would be a version that the copy lacks.
+  std::optional<Database> database(std::in_place, directory_);
+  const uint64_t since = database->commit(Batch().put("a", "1"));
   fs::copy(directory_, old_);
-  const auto claim = [&] {
-    Database(directory_).commit(Batch().require_absent("a").put("a", "2").set_id("x", since));
-  };
+  const auto claim = [&] { database->commit(Batch().require_absent("a").put("a", "2").set_id("x", since)); };
   EXPECT_THAT(claim, fails_with(Kind::kConflict));
+  database.reset();
   put_back();
   Database(directory_).commit(Batch().erase("a"));
+  database.emplace(directory_);
   EXPECT_THAT(claim, fails_with(Kind::kUnknown));
 }
 
 TEST_F(LostCommits, MovingCopyingAndStartingAnewRaiseNoAlarm) {
   const uint64_t version = put("a");
   fs::copy(directory_, old_);
-  EXPECT_EQ(put("b"), version + 1);
+  const uint64_t later = put("b");
+  EXPECT_GT(later, version);
   EXPECT_EQ(Database(old_).view().version(), version);
   fs::rename(directory_, scratch_ / "moved");
-  EXPECT_EQ(Database(scratch_ / "moved").view().version(), version + 1);
+  EXPECT_EQ(Database(scratch_ / "moved").view().version(), later);
   EXPECT_EQ(put("c"), version);
   put("d");
   fs::remove_all(directory_);
@@ -60,7 +63,7 @@ TEST_F(LostCommits, MovingCopyingAndStartingAnewRaiseNoAlarm) {
 TEST_F(LostCommits, AProgramWithNoPlaceForAWitnessStillOpens) {
   std::ofstream(scratch_ / "state") << "not a directory";
   const uint64_t version = put("a");
-  EXPECT_EQ(put("b"), version + 1);
+  EXPECT_GT(put("b"), version);
   EXPECT_THROW(put("c", {.state_directory = scratch_ / "state"}), DatabaseError);
 }
 

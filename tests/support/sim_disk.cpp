@@ -249,9 +249,20 @@ std::optional<uint64_t> SimDisk::free_bytes(const Path& directory) {
   return room();
 }
 
+void SimDisk::raise_flag(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  flags_.insert(name);
+}
+
+bool SimDisk::lower_flag(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  return flags_.erase(name) != 0;
+}
+
 void SimDisk::crash(std::optional<double> chance_to_last) {
   const std::scoped_lock lock(mutex_);
   restart();
+  flags_.clear();
   const auto draw_chance = [&] {
     return chance_to_last ? *chance_to_last : random_.pick(std::array{0.0, 0.0, 0.5, 0.5, 0.9, 1.0});
   };

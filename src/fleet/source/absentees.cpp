@@ -15,6 +15,11 @@ void Absentees::add(FollowerRow row) {
   entries_.erase(evictions_.next(entries_, &Entry::added));
 }
 
+void Absentees::erase(uint64_t id) {
+  const std::scoped_lock lock(mutex_);
+  entries_.erase(id);
+}
+
 void Absentees::erase_if(const std::function<bool(uint64_t, Duration)>& gone) {
   const Instant now = context_.now();
   const std::scoped_lock lock(mutex_);

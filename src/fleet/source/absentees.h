@@ -16,6 +16,7 @@ class Absentees {
 
   // Its lag and last contact are as of now, and grow from here.
   void add(FollowerRow row);
+  void erase(uint64_t id);
   // `gone` is told the id, and how long ago it was added.
   void erase_if(const std::function<bool(uint64_t, Duration)>& gone);
   // Those rows, and one for each absentee that they lack.

@@ -398,7 +398,7 @@ bool Source::send_to_one(const Frame& frame, uint64_t turn) {
 
 void Source::drop_row(uint64_t id) {
   roster_.erase(id);
-  absentees_.erase_if([&](uint64_t each, Duration /*age*/) { return each == id; });
+  absentees_.erase(id);
 }
 
 void Source::review_absentees() {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "history/new_database.h"
 #include "history/witness.h"
 #include "io/read_only_disk.h"
 #include "replica/logged_step.h"
@@ -48,6 +49,7 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
   replace_file(disk, directory / kKeyFile, key.text());
   replace_file(disk, directory / kFirstTokenFile, key.issue("join", environment.random).text());
   Witness(witness, database).apply(event::Created{lineage->point_at(1)});
+  mark_as_new(disk, key);
   return database;
 }
 

@@ -150,8 +150,6 @@ class LonePrimary final : public Primary {
       const SnapshotPtr data = store().current();
       if (store().log_end() < witness().standing().record().log_end)
         spdlog::warn("the log has lost its end, and the commit IDs in it; a resend gets UNKNOWN");
-      new_database_ = witness().standing().is_new(data->version(), data->label().commit_time_ms,
-                                                  environment().clock.unix_micros() / 1000);
       witness().apply(event::PrimaryStarted{data->version(), store().log_end(), start_.key_stamp});
       bear_witness(*data);
       moves_witness_ = true;
@@ -178,16 +176,9 @@ class LonePrimary final : public Primary {
     const uint64_t wanted = epochs_wanted_;
     if (epochs_logged_ == wanted) return;
     const Label label = (epochs_logged_ == 0 ? store().current() : store().sync())->label();
-    const Standing standing = witness().standing();
-    const bool may_be_rolled_back = epochs_logged_ == 0 && !new_database_;
-    const Skip skip = may_be_rolled_back ? standing.skip_at_start(label.version, label.commit_time_ms,
-                                                                  Draw::from(environment()))
-                                         : standing.skip_after(label.version).value_or(Skip());
-    open_epoch(label, skip);
+    open_epoch(label, epochs_logged_ == 0 ? skip_at_start(label)
+                                          : witness().standing().skip_after(label.version).value_or(Skip()));
     epochs_logged_ = wanted;
-    if (skip.up_to > label.version)
-      spdlog::info("skipping versions {} to {}, so that none is given out twice", label.version + 1,
-                   skip.up_to);
   }
 
   // A replaced primary can have skipped beyond this one, whose commits must not get those versions again.
@@ -299,7 +290,6 @@ class LonePrimary final : public Primary {
   bool fenced_ = false;
   Version began_at_ = 0;
   std::atomic<bool> has_committed_ = false;
-  bool new_database_ = false;
   std::atomic<bool> moves_witness_ = false;
   std::optional<SignedHeader> left_header_;  // for bear_witness() alone
   std::unique_ptr<Mending> mending_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "history/new_database.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
@@ -27,19 +28,34 @@ std::optional<Position> Primary::place_at(const Label& label) {
   return place_;
 }
 
+Skip Primary::skip_at_start(const Label& label) {
+  // The machine that made the database may yet be given this snapshot, and count from 2. Its versions take
+  // 17 years to get here.
+  constexpr Version kBeyondTheNew = Version{1} << 49;
+  const Standing standing = witness().standing();
+  const bool first = label.version == 1;
+  new_database_ = first && (new_database_ || claim_as_new(environment().disk, key_));
+  if (new_database_) return standing.skip_after(label.version).value_or(Skip());
+  return standing.skip_at_start(first ? kBeyondTheNew : label.version, label.commit_time_ms,
+                                Draw::from(environment()));
+}
+
 Version Primary::open_epoch(Label label, const Skip& skip) {
   const auto place = place_at(label);
   TIDEMARK_CHECK(place);
+  const Version last = label.version;
   const auto lineage = std::make_shared<const Lineage>(
-      place->lineage->with_run(environment().random.next(), label.version, skip.up_to));
+      place->lineage->with_run(environment().random.next(), last, skip.up_to));
   const Version first = lineage->epochs().back().first;
   label.history = StoredHistory{database_key(), lineage}.encode();
-  if (skip.up_to > label.version) {
+  if (skip.up_to > last) {
     label.version = first;
     // Or the next skip would count the same time again.
     label.commit_time_ms = std::max(label.commit_time_ms, environment().clock.unix_micros() / 1000);
   }
   store().relabel(label, skip.forgets_ids ? Leap::kJump : Leap::kSkip);
+  if (skip.up_to > last)
+    spdlog::info("skipping versions {} to {}, so that none is given out twice", last + 1, skip.up_to);
   return first;
 }
 

@@ -68,6 +68,9 @@ class Primary : public Replica {
   // The point and lineage of the current version, or of that label's.
   std::optional<Position> current_place();
   std::optional<Position> place_at(const Label& label);
+  // What a run leaves out after that label, if only its disk says that no later version was given out.
+  // For the store's writer.
+  Skip skip_at_start(const Label& label);
   // Logs a new epoch after the tip, which has that label. Returns its first version.
   Version open_epoch(Label label, const Skip& skip);
   // Each time that it begins to serve as the primary. For the fleet's loop.
@@ -98,6 +101,7 @@ class Primary : public Replica {
 
   const PrimaryKey key_;
   FollowerNotes notes_;
+  bool new_database_ = false;
   uint64_t run_ = 0;
   Instant run_began_;
 

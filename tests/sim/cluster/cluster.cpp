@@ -39,7 +39,7 @@ Cluster::Cluster(uint64_t seed, Settings chosen)
   }
   set_primary(machines.front());
   primary().is_primary = true;
-  primary().disk.copy_tree(*Founding::of(settings.geometry).disk, "/", "/");
+  Founding::of(settings.geometry).install(primary().disk);
   for (Machine& machine : machines) start(machine);
   writer.resume();
   if (settings.readers_keep_versions) read_at_random();

@@ -1,5 +1,6 @@
 #include "sim/cluster/machine.h"
 
+#include "history/new_database.h"
 #include "replica/offline/offline.h"
 #include "support/witnessed.h"
 
@@ -17,6 +18,11 @@ const Founding& Founding::of(Geometry geometry) {
                  Founding{std::move(disk), key, key.own_token(), key.issue("fleet", random)});
   }
   return made.at(geometry.page_size);
+}
+
+void Founding::install(SimDisk& on) const {
+  on.copy_tree(*disk, "/", "/");
+  mark_as_new(on, key);
 }
 
 Machine::Machine(std::string name, const Settings& settings, SimScheduler& scheduler, SimNetwork& network,

@@ -17,6 +17,8 @@ inline const Path kStateDirectory = "/state";
 // size.
 struct Founding {
   static const Founding& of(Geometry geometry);
+  // As if `init` had run there.
+  void install(SimDisk& on) const;
 
   std::unique_ptr<SimDisk> disk;
   PrimaryKey key;

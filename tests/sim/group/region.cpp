@@ -46,7 +46,7 @@ Region::Region(uint64_t seed, RegionSettings chosen)
     if (!settings.etcd) member.members = addresses;
   }
   while (followers.size() < settings.followers) add(followers, 'f').options.primaries = addresses;
-  members.front().disk.copy_tree(*Founding::of(settings.geometry).disk, "/", "/");
+  Founding::of(settings.geometry).install(members.front().disk);
   for (Machine& machine : members) start(machine);
   for (Machine& machine : followers) start(machine);
 }

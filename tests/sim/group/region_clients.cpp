@@ -1,5 +1,6 @@
 // Each commit writes a key of its own, so the keys show which were made and the versions whether any was made
 // twice.
+#include "replica/stored_history.h"
 #include "sim/group/region.h"
 
 namespace tidemark::sim {
@@ -118,8 +119,13 @@ void Region::check_content(const Snapshot& snapshot) {
   expect(made.size() == acknowledged_.size(), "{} commits have {} versions", made.size(),
          acknowledged_.size());
   expect(snapshot.get(kCounter).value_or("0") == std::to_string(counted), "the counter is not {}", counted);
-  expect(snapshot.version() == 1 + made.size(), "{} commits took {} versions", made.size(),
-         snapshot.version() - 1);
+  Version taken = snapshot.version() - 1;
+  const Lineage lineage = StoredHistory::of(snapshot.label()).value().lineage->up_to(snapshot.version());
+  for (size_t next = 1; next < lineage.epochs().size(); ++next) {
+    if (const Epoch& epoch = lineage.epochs()[next - 1]; epoch.id == Epoch::kSkipped)
+      taken -= lineage.epochs()[next].first - epoch.after;
+  }
+  expect(taken == made.size(), "{} commits took {} versions", made.size(), taken);
 }
 
 }  // namespace tidemark::sim
