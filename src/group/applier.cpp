@@ -289,7 +289,11 @@ void Applier::apply_next(Lock& lock) {
   lock.unlock();
   std::optional<Error> failure;
   try {
-    for (const EntryPtr& entry : entries) apply_entry(hooks_.store(), *entry, store_epoch_);
+    for (size_t i = 0; i < entries.size(); ++i) {
+      apply_entry(hooks_.store(), *entries[i], store_epoch_);
+      // A short entry can copy large values, by appending to them.
+      if (hooks_.store().needs_checkpoint_first()) entries.resize(i + 1);
+    }
   } catch (const Error& error) {
     failure = error;
   }
