@@ -90,6 +90,17 @@ TEST(Dialling, TheOldRelayGetsATurnOnlyInALongSearchThatNoPrimaryHasAnswered) {
   EXPECT_EQ(choose_dial(facts, kTuning).approach, Approach::kTied);
 }
 
+TEST(Dialling, InALongSearchThePrimaryIsDialledJustBeforeEachOfTheOthers) {
+  SearchFacts facts{.addresses = 3, .had_relay = true, .searched = 4s, .primary = 1};
+  std::vector<std::optional<size_t>> dialled;
+  for (; facts.turn < 6; ++facts.turn) {
+    const NextDial next = choose_dial(facts, kTuning);
+    dialled.push_back(next.address);
+    EXPECT_EQ(next.head_start, next.address == 1);
+  }
+  EXPECT_EQ(dialled, (std::vector<std::optional<size_t>>{1, 2, 1, std::nullopt, 1, 0}));
+}
+
 TEST_F(Judging, AFollowerThatCannotWriteStillLeavesACutOffRelay) {
   facts.follow_state = FollowState::kCutOff;
   for (const NodeState state : {NodeState::kNoSpace, NodeState::kFailed}) {

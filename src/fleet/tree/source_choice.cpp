@@ -56,7 +56,13 @@ NextDial choose_dial(const SearchFacts& facts, const FleetTuning& tuning) {
   if (is_young_search(facts.searched, tuning)) return {facts.turn % facts.addresses};
   // Its own link may have been down, or the primary may be. Either way its old relay will do.
   const bool or_relay = facts.had_relay && facts.redirects == 0;
-  const size_t turn = facts.turn % (facts.addresses + (or_relay ? 1 : 0));
+  const size_t choices = facts.addresses + (or_relay ? 1 : 0);
+  size_t turn = facts.turn % choices;
+  // Only the primary can spread a crowd over the tree, so it is dialled just before each of the others.
+  if (facts.primary && facts.redirects == 0 && choices > 1) {
+    if (facts.turn % 2 == 0) return {.address = facts.primary, .head_start = true};
+    turn = (*facts.primary + 1 + facts.turn / 2 % (choices - 1)) % choices;
+  }
   if (turn == facts.addresses) return {};
   return {turn, facts.redirects >= kRedirectsBeforeInsisting ? Approach::kInsisting : Approach::kConfigured};
 }

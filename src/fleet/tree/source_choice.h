@@ -48,12 +48,14 @@ struct SearchFacts {
   bool had_relay = false;  // which has not failed it
   Duration searched{};
   size_t turn = 0;
-  unsigned redirects = 0;  // by those addresses, in this search
+  unsigned redirects = 0;         // by those addresses, in this search
+  std::optional<size_t> primary;  // the address that last led to one, unless dials must be few
 };
 
 struct NextDial {
   std::optional<size_t> address;  // without one, the relay that it had
   Approach approach = Approach::kConfigured;
+  bool head_start = false;  // the next dial follows closely
 };
 
 NextDial choose_dial(const SearchFacts& facts, const FleetTuning& tuning);

@@ -7,7 +7,7 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kMaxDials = 6;
+constexpr size_t kMaxDials = 12;
 constexpr size_t kMaxShunned = 16;
 constexpr size_t kMaxLeads = 8;
 constexpr size_t kMostListedInAProbe = 32;
@@ -32,6 +32,7 @@ void SourceFinder::search(const std::string& last, bool silent, Duration delay) 
   failures_ = redirects_ = 0;
   const auto configured = std::ranges::find(addresses_, last);
   last_ = configured == addresses_.end() ? last : "";
+  turn_ = primary_.value_or(turn_);
   if (configured != addresses_.end()) turn_ = configured - addresses_.begin() + (silent ? 1 : 0);
   if (remembers() && !silent) leads_.push_back({last_, Approach::kRemembered});
   if (!greeting_) dial_after(delay);
@@ -160,9 +161,10 @@ std::optional<SourceFinder::Lead> SourceFinder::next_lead() {
                                      .had_relay = remembers(),
                                      .searched = context_.now() - began_,
                                      .turn = turn_++,
-                                     .redirects = redirects_},
+                                     .redirects = redirects_,
+                                     .primary = thrift_.paced() ? std::nullopt : primary_},
                                     context_.tuning);
-  return Lead{next.address ? addresses_[*next.address] : last_, next.approach};
+  return Lead{next.address ? addresses_[*next.address] : last_, next.approach, next.head_start};
 }
 
 void SourceFinder::dial() {
@@ -181,7 +183,7 @@ void SourceFinder::dial() {
   dials_.push_back(Call::dial(context_, std::move(lead->address), lead->approach, *this));
 
   const Duration redial = context_.tuning.redial;
-  if (lead->approach == Approach::kRemembered) return dial_after(redial / 4);
+  if (lead->approach == Approach::kRemembered || lead->head_start) return dial_after(redial / 4);
   const Duration handshake = lead->approach == Approach::kRedirected ? 3 * round_trip_ : round_trip_;
   const Duration usual = std::max(2 * redial, std::min(handshake, 2 * context_.tuning.silence_limit));
   dial_after(std::max(context_.jittered(usual), least_pause_after(*dials_.back(), false)));
@@ -211,6 +213,8 @@ void SourceFinder::opened(Call& call) {
     }
   }
   dials_.clear();
+  // Or one that has become useless would always answer first.
+  if (primary_ && call.address == addresses_[*primary_]) primary_.reset();
   round_trip_ = call.round_trip;
   client_.prepare_hello([this, timer = ++timer_](Hello hello) {
     if (timer == timer_) greet(std::move(hello));
@@ -255,7 +259,7 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
   const auto* welcome = std::get_if<Welcome>(&frame);
   if (welcome == nullptr) fail(Code::kCorrupt, "it did not answer the hello");
 
-  call.round_trip = std::min(call.round_trip, context_.now() - greeted_);
+  note_answer();
   const Hello hello = *std::exchange(hello_, std::nullopt);
   next_look_home_.reset();
   if (call.approach == Approach::kConfigured && listed_.contains(call.address))
@@ -266,7 +270,16 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
   client_.joined(std::exchange(greeting_, nullptr), hello, *welcome);
 }
 
+void SourceFinder::note_answer() {
+  // The dial's own figure may include a wait for the link to come back.
+  round_trip_ = greeting_->round_trip = std::min(greeting_->round_trip, context_.now() - greeted_);
+  const auto configured = std::ranges::find(addresses_, greeting_->address);
+  if (configured != addresses_.end() && greeting_->link->peer().is_primary)
+    primary_ = configured - addresses_.begin();
+}
+
 void SourceFinder::redirected(Redirect redirect) {
+  if (!redirect.addresses.empty()) note_answer();
   // A relay's address may lead to some other node, and so back here.
   if (greeting_->approach != Approach::kRedirected) redirected_by_.clear();
   redirected_by_.push_back(greeting_->address);

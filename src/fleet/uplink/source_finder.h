@@ -66,6 +66,7 @@ class SourceFinder final : private Call::Owner {
   struct Lead {
     std::string address;
     Approach approach = Approach::kConfigured;
+    bool head_start = false;
   };
   struct Shunned {
     std::string address;
@@ -83,6 +84,8 @@ class SourceFinder final : private Call::Owner {
   // Each in turn, and one for each second since the last, up to `most`.
   void add_listed(size_t most, const std::string& except = {});
   void greet(Hello hello);
+  // The call that is being greeted has given a useful answer.
+  void note_answer();
   void redirected(Redirect redirect);
   void end_greeting(Duration delay);
   void add_leads(const Redirect& redirect);
@@ -110,6 +113,7 @@ class SourceFinder final : private Call::Owner {
   std::string last_;
   std::deque<Lead> leads_;
   std::map<std::string, Instant> resting_;  // until then, addresses of a release that it cannot speak with
+  std::optional<size_t> primary_;           // the configured address at which one last answered
   size_t turn_ = 0;
   size_t failures_ = 0;
   unsigned redirects_ = 0;                  // by configured addresses, in this search

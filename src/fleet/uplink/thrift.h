@@ -18,6 +18,7 @@ class Thrift {
   explicit Thrift(const FleetContext& context) : context_(context) {}
 
   void set_pace(Duration pace) { pace_ = pace; }
+  [[nodiscard]] bool paced() const { return pace_ != Duration(); }
   [[nodiscard]] Duration stretch(Duration usual) const { return stretched(usual, pace_); }
 
   // The least time between dials to one address, which still uses a link within 10 s of its return. The
