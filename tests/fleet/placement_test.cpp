@@ -185,6 +185,29 @@ TEST_F(Shape, ThePrimaryRelievesARelayThatHasNoneBelowIt) {
   EXPECT_EQ(node(2).load, 2);
 }
 
+TEST_F(Shape, NoBranchIsMovedForAFollowerThatIsOnlyCatchingUp) {
+  add(1, 0);
+  add(2, 0);
+  add(3, 1);
+  add(4, 2);
+  TreeNode& ship = add(5, 0, 0);
+  ship.follow_state = FollowState::kCatchingUp;
+  ship.movable = false;
+  EXPECT_EQ(settle(), 0);
+  ship.follow_state = FollowState::kInStep;
+  ship.movable = true;
+  EXPECT_EQ(settle(), 1);
+  EXPECT_NE(ship.parent, 0);
+}
+
+TEST_F(Shape, ASourceTakesOnlySoManyForTheRestOfTheirBodies) {
+  const Applicant orphan{.id = 9, .needs_a_body = true, .resumes_at = 0};
+  for (uint64_t id = 1; id <= 3; ++id) add(id, 0);
+  EXPECT_THAT(sent_to(orphan), ElementsAre(0));
+  add(4, 0);
+  EXPECT_THAT(sent_to(orphan), ElementsAre(1, 2, 3));
+}
+
 TEST_F(Shape, OneMoveLiftsAWholeBranch) {
   chain(4);
   const std::vector<Advice> advice = reshape(tree());

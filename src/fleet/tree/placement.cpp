@@ -121,7 +121,10 @@ Placement place(const FleetTree& tree, const Applicant& applicant) {
   const PlacedNode& source = tree.source();
   if (applicant.approach == Approach::kPromoting) return {.taken = true};
   if (applicant.feeds_the_source) return {};
-  if (applicant.approach >= Approach::kInsisting || applicant.resumes_at == source.id) return {.taken = true};
+  // Any relay can get a copy of the rest, which for the orphans of a whole fleet is worth the round trips.
+  const bool resumes_here = applicant.resumes_at == source.id &&
+                            (applicant.has_slice || source.load < 2 * uint64_t{source.capacity});
+  if (applicant.approach >= Approach::kInsisting || resumes_here) return {.taken = true};
   if (!is_of_use(source.follow_state, applicant)) return {};
   if (applicant.has_slice) {
     Placement placement;

@@ -43,6 +43,11 @@ std::optional<Relocation> shed_from(const FleetTree& tree, const PlacedNode& sou
   const auto children = tree.children(source);
   const auto child = std::ranges::min_element(children, {}, rank);
   if (child == children.end() || !child->movable) return std::nullopt;
+  // Those that are catching up can go once they have, so no branch is moved in their place.
+  const size_t passing = std::ranges::count_if(children, [](const PlacedNode& other) {
+    return other.follow_state == FollowState::kCatchingUp && other.load == 0;
+  });
+  if (child->load > 0 && !source.lossy && source.load <= source.capacity + passing) return std::nullopt;
   const Applicant applicant{.id = child->id, .patient = true, .round_trip_ms = child->round_trip_ms};
   auto sources = choose_sources(tree, applicant, &source == &tree.source());
   if (sources.empty()) return std::nullopt;
