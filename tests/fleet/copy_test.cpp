@@ -28,10 +28,16 @@ class Copies : public Fleet {
     for (int i = 0; i < count; ++i) write(4, kKeys);
     run_for(1200ms);
   }
-  // One by one, within a tenth of the time that they are away.
-  void send_ships_away() {
+  // Ships that call the primary, which has no room for them.
+  void add_free_ships(int count) {
+    load(kKeys);
+    for (int i = 0; i < 3; ++i) join(add_relay(fmt::format("relay{}", i)));
+    for (int i = 0; i < count; ++i) ships.push_back(&join(add(fmt::format("ship{}", i))));
+  }
+  // One by one over that many commits, and then for a thousand.
+  void send_ships_away(int leaving = 100) {
     for (Host* ship : ships) {
-      commit(100 / static_cast<int>(ships.size()));
+      commit(leaving / static_cast<int>(ships.size()));
       stop(*ship);
       network.set_conditions(ship->name, kSlowLink);
     }
@@ -82,6 +88,30 @@ TEST_F(Copies, ACrowdSharesOneBodyThatCrossesEachLinkOnce) {
   expect_all_exact();
 }
 
+TEST_F(Copies, ShipsThatLeftFarApartShareOneBodyIfTheyReturnTogether) {
+  add_free_ships(8);
+  send_ships_away(320);
+  start_ships();
+  ASSERT_TRUE(all_in_step());
+  EXPECT_EQ(encoded(), Encoded(1, 0));
+  expect_all_exact();
+}
+
+TEST_F(Copies, AShipThatReturnsAloneDoesNotPayForTheOthers) {
+  add_free_ships(8);
+  send_ships_away(320);
+  const auto bytes_to_return = [&](Host& ship) {
+    start(ship);
+    EXPECT_TRUE(in_step(ship));
+    const uint64_t bytes = ship.status().fleet_bytes_received;
+    run_for(5s);
+    return bytes;
+  };
+  const uint64_t latest = bytes_to_return(*ships.back());
+  EXPECT_LT(latest, 0.95 * bytes_to_return(*ships.front()));
+  EXPECT_EQ(encoded(), Encoded(2, 0));
+}
+
 TEST_F(Copies, ASnapshotFlowsThroughEveryLevelAtOnce) {
   load(kKeys);
   churn(1);
@@ -127,6 +157,88 @@ TEST_F(Copies, ACopyThatBreaksOffIsTakenUpWhereItStopped) {
   network.cut("upper");
   ASSERT_TRUE(in_step(ship, 20s));
   EXPECT_LT(ship.status().fleet_bytes_received, 1.15 * first.status().spool_bytes);
+  expect_all_exact();
+}
+
+TEST_F(Copies, NobodyBelowARelayNoticesThatItsCopyBrokeOff) {
+  grow();
+  Host& ship = add_ship(*left);
+  send_ships_away();
+  network.set_conditions("upper", {.bytes_per_second = 60'000});
+  int lost = 0;
+  tamper<BodyLost>([&](const auto&, const auto&, BodyLost&) { ++lost; });
+  start(ship);
+  ASSERT_TRUE(within(10s, [&] { return ship.status().transfer.permille > 400; }));
+  network.cut("upper");
+  ASSERT_TRUE(in_step(ship, 20s));
+  EXPECT_EQ(lost, 0);
+  EXPECT_EQ(left->status().bodies_copied, 1);
+  EXPECT_EQ(encoded(), Encoded(1, 0));
+  expect_all_exact();
+}
+
+TEST_F(Copies, ARelayThatHasJustBeenCutOffWaitsForACopyButNotForEver) {
+  grow();
+  add_ship(*left);
+  add_ship(*right);
+  send_ships_away();
+  network.isolate("primary");
+  run_for(2s);
+  start(*ships[0]);
+  run_for(1s);
+  network.rejoin("primary");
+  ASSERT_TRUE(in_step(*ships[0]));
+  EXPECT_EQ(encoded(), Encoded(1, 0));
+
+  run_for(2min);
+  network.isolate("primary");
+  start(*ships[1]);
+  EXPECT_TRUE(within(15s, [&] { return ships[1]->version() == first.version(); }));
+}
+
+TEST_F(Copies, TheRestOfABodyThatWentWithThePrimaryIsMadeOnceForAll) {
+  grow();
+  for (Host* relay : {upper, left, right}) {
+    stop(*relay);
+    relay->options.fleet.relay_delta_pages = 100;
+    join(*relay);
+  }
+  for (int i = 0; i < 4; ++i) add_ship(i % 2 == 0 ? *left : *right);
+  send_ships_away();
+  network.set_conditions("upper", {.bytes_per_second = 60'000});
+  start_ships();
+  ASSERT_TRUE(within(10s, [&] { return ships[0]->status().transfer.permille > 500; }));
+  const uint64_t whole = first.status().spool_bytes;
+  write(4, kKeys);
+  lose_power(first);
+  run_for(1s);
+  start_primary(first);
+  write(4, kKeys);
+  ASSERT_TRUE(all_in_step(20s));
+  EXPECT_EQ(encoded().second, 0);
+  EXPECT_LE(first.status().bodies_encoded, 2) << "one is for the relays";
+  for (const Host* ship : ships) EXPECT_LT(ship->status().fleet_bytes_received, 1.2 * whole);
+  expect_all_exact();
+}
+
+TEST_F(Copies, ARelaysStepsLeadAcrossARestartOfThePrimary) {
+  grow();
+  Host& ship = add_ship(*left);
+  send_ships_away();
+  network.set_conditions(ship.name, {.bytes_per_second = 50'000, .delay = 50ms});
+  start(ship);
+  ASSERT_TRUE(within(10s, [&] { return ship.status().transfer.bytes_total > 0; }));
+  write();
+  write();  // too soon after the first to be sealed
+  lose_power(first);
+  start_primary(first);
+  ASSERT_TRUE(in_step(*left));
+  ASSERT_EQ(first.status().bodies_encoded, 1);
+  commit(10);
+  ASSERT_LT(ship.status().transfer.permille, 500);
+  ASSERT_TRUE(in_step(ship, 20s));
+  EXPECT_EQ(encoded().second, 0);
+  EXPECT_EQ(first.status().bodies_encoded, 1);
   expect_all_exact();
 }
 
@@ -233,6 +345,21 @@ TEST_F(Copies, ASpoiltCopyCostsNoSnapshot) {
   expect_all_exact();
   EXPECT_EQ(ship.status().snapshots_applied, 0);
   EXPECT_GT(ship.status().transfers_refused, 0);
+}
+
+TEST(Floors, ServeOnlyWhereNoneIsHigher) {
+  const auto built_up_to = [](const char* key, Version base) {
+    Floors floors(base);
+    floors.set({"", key}, 9);
+    return floors;
+  };
+  EXPECT_TRUE(built_up_to("c", 3).serve(built_up_to("c", 3)));
+  EXPECT_TRUE(built_up_to("c", 3).serve(built_up_to("d", 4)));
+  EXPECT_FALSE(built_up_to("d", 3).serve(built_up_to("c", 4)));
+  EXPECT_FALSE(built_up_to("c", 4).serve(built_up_to("d", 3)));
+  Floors damaged(3);
+  damaged.set({"e", "f"}, 0);
+  EXPECT_FALSE(Floors(3).serve(damaged));
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 
 #include "fleet/context.h"
 #include "fleet/source/spool_file.h"
+#include "replica/offer.h"
 #include "transfer/chunk.h"
 #include "transfer/floors.h"
 
@@ -52,6 +53,9 @@ class Body : public std::enable_shared_from_this<Body> {
     uint64_t first_chunk = 0;
     uint64_t bytes_before = 0;  // that chunk
     bool own = false;           // as in BodyStart
+    // Both as in CopyStart.
+    std::optional<Partial> builds_on;
+    bool for_a_crowd = false;
   };
 
   struct Part {
@@ -86,6 +90,8 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] const Position& target() const { return plan_.target; }
   [[nodiscard]] const Floors& floors() const { return plan_.floors; }
   [[nodiscard]] bool own() const { return plan_.own; }
+  [[nodiscard]] const std::optional<Partial>& builds_on() const { return plan_.builds_on; }
+  [[nodiscard]] bool for_a_crowd() const { return plan_.for_a_crowd; }
   // Of all its chunks. Nothing while too few are ready to tell.
   [[nodiscard]] std::optional<uint64_t> estimated_bytes() const;
 

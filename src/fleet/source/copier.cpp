@@ -14,40 +14,80 @@ Copier::Copier(const FleetContext& context, Keep keep, std::function<void()> ans
 
 void Copier::attach(Link* link) {
   link_ = link;
-  for (const auto& [serial, copy] : std::exchange(copies_, {})) cut(copy, "this relay lost its source");
-  settle();
+  for (const auto& [serial, copy] : std::exchange(copies_, {})) adrift_.push_back({copy.body});
+  pending_.reset();
+  context_.loop.post([this] {
+    review();
+    answered_();
+  });
 }
 
 void Copier::set_follow_state(const Pulse& pulse) {
   cut_off_ = pulse.follow_state == FollowState::kCutOff;
   round_trip_ms_ = pulse.round_trip_ms;
+  if (link_ != nullptr && !cut_off_) last_fed_ = context_.now();
 }
 
-bool Copier::awaits(CopyRequest request, bool& asked) {
+// A silence is noticed, a group chooses a primary, and the relay that was cut off finds it.
+Duration Copier::patience(bool long_body) const {
+  return (long_body ? 3 : 1) * context_.tuning.silence_limit + 4 * from_millis(round_trip_ms_);
+}
+
+bool Copier::awaits(CopyRequest request, CopyWait& wait, bool long_body) {
   // A relay on a ship serves those on board faster than its own link could.
   const bool nearer = round_trip_ms_ <= to_millis(from_millis(request.round_trip_ms)) + kRoundTripSlackMs;
-  if (link_ == nullptr || !nearer || (cut_off_ && !request.resumed)) return false;
-  if (answer_due_) return true;
-  if (std::exchange(asked, true) || copies_.size() >= kMostCopies) return false;
+  const Instant now = context_.now();
+  wait.since = wait.since.value_or(now);
+  if (!nearer || (wait.answered && *wait.answered) || now - *wait.since > patience(long_body)) return false;
+  const bool may_heal = long_body && last_fed_ && now - *last_fed_ <= patience(long_body);
+  if (link_ == nullptr) return may_heal;
+  if ((cut_off_ && !request.resumed && !may_heal) || (request.rest && link_->speaks_0_3())) return false;
+  if (pending_) return true;
+  if (copies_.size() >= kMostCopies) return false;
   request.serial = ++serial_;
-  answer_due_ = context_.now() + context_.tuning.silence_limit + 4 * from_millis(round_trip_ms_);
+  wait.answered = pending_ = std::make_shared<bool>(false);
+  answer_due_ = now + patience(long_body);
   link_->send(encode_frame(std::move(request)));
   return true;
 }
 
 void Copier::settle() {
-  if (std::exchange(answer_due_, std::nullopt)) context_.loop.post([this] { answered_(); });
+  if (!pending_) return;
+  *std::exchange(pending_, nullptr) = true;
+  context_.loop.post([this] {
+    review();
+    answered_();
+  });
+}
+
+std::shared_ptr<Body> Copier::take_up(const CopyStart& start) {
+  for (auto each = adrift_.begin(); each != adrift_.end(); ++each) {
+    auto body = each->body.lock();
+    if (!body || !body->open() || body->id() != start.body_id || body->added() != start.first_chunk) continue;
+    adrift_.erase(each);
+    return body;
+  }
+  return nullptr;
 }
 
 void Copier::take(CopyStart& start) {
   if (link_ == nullptr || copies_.contains(start.serial)) fail(Code::kCorrupt, "a copy begins out of place");
-  if (!answer_due_ || start.serial != serial_) return link_->send(encode_frame(CopyEnd{start.serial}));
+  if (!pending_ || start.serial != serial_) return link_->send(encode_frame(CopyEnd{start.serial}));
   if (!start.target.authentic(context_.replica.database_key()))
     fail(Code::kCorrupt, "the target of a copy is not signed");
-  copies_[start.serial].body = keep_(
-      {start.body_id, std::move(start.target), Floors(start.floor), start.first_chunk, start.bytes_before},
-      Origin::kCopied);
-  answer_due_.reset();
+  std::shared_ptr<Body> body = take_up(start);
+  if (!body) {
+    body = keep_({.id = start.body_id,
+                  .target = std::move(start.target),
+                  .floors = start.builds_on ? start.builds_on->floors : Floors(start.floor),
+                  .first_chunk = start.first_chunk,
+                  .bytes_before = start.bytes_before,
+                  .builds_on = start.builds_on,
+                  .for_a_crowd = start.for_a_crowd},
+                 Origin::kCopied);
+  }
+  copies_[start.serial].body = body;
+  *std::exchange(pending_, nullptr) = true;
   review();
   answered_();
 }
@@ -67,7 +107,16 @@ void Copier::take(const CopyEnd& end) {
 }
 
 void Copier::review() {
-  if (answer_due_ && context_.now() > *answer_due_) settle();
+  if (context_.now() > answer_due_) settle();
+  adrift_.remove_if([&](Adrift& copy) {
+    const auto body = copy.body.lock();
+    if (!body || !body->open()) return true;
+    const Offer offer{.target = body->target(), .body_id = body->id()};
+    if (awaits({.round_trip_ms = round_trip_ms_, .resumed = offer, .chunk = body->added()}, copy.wait))
+      return false;
+    body->cut("this relay lost its source");
+    return true;
+  });
   for (auto each = copies_.begin(); each != copies_.end();) {
     auto& [serial, copy] = *each;
     const auto body = copy.body.lock();
@@ -87,8 +136,7 @@ void Copier::review() {
 
 void Copier::receive(const BodyStart* start) {
   cut(std::exchange(own_, {}), "this relay no longer receives it");
-  // These fit only what this node holds, has staged or has lost.
-  if (start == nullptr || start->own || start->repair || start->offer.builds_on_partial) return;
+  if (start == nullptr) return;
   const Offer& offer = start->offer;
   if (!offer.target.authentic(context_.replica.database_key())) return;
   own_.body = keep_(

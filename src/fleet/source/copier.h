@@ -3,6 +3,7 @@
 // them for themselves.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "fleet/frames.h"
@@ -12,20 +13,27 @@ namespace tidemark {
 
 enum class Origin : uint8_t { kEncoded, kCopied, kReceived /* for this node itself */ };
 
+// One follower's wait for a copy.
+struct CopyWait {
+  std::optional<Instant> since;
+  std::shared_ptr<const bool> answered;  // of the last request that went out for it
+};
+
 class Copier {
  public:
   // `keep` makes an empty body among the node's spools. `answered` is called when awaits() may have changed.
   using Keep = std::function<std::shared_ptr<Body>(Body::Plan, Origin)>;
   Copier(const FleetContext& context, Keep keep, std::function<void()> answered);
 
-  // The link to this relay's source, or null if copies cannot come by it. Those under way are cut short.
+  // The link to this relay's source, or null if copies cannot come by it. Those under way go on by the next.
   void attach(Link* link);
   // From this node's own pulses.
   void set_follow_state(const Pulse& pulse);
 
-  // Asks for a copy, unless the caller has `asked` already or is better served here. Returns whether it
+  // Asks for a copy, unless the caller has been answered already or is better served here. Returns whether it
   // should wait. One request is out at a time, since its answer often serves the next as well.
-  bool awaits(CopyRequest request, bool& asked);
+  // Encoding a `long_body` would make this relay late, so for that it waits while the tree above it heals.
+  bool awaits(CopyRequest request, CopyWait& wait, bool long_body = true);
   // Each throws Error(kCorrupt) for a frame that is out of place.
   void take(CopyStart& start);
   void take(const CopyPiece& piece);
@@ -44,6 +52,15 @@ class Copier {
     uint64_t until = 0;  // as last granted
   };
 
+  // A copy whose link has gone.
+  struct Adrift {
+    std::weak_ptr<Body> body;
+    CopyWait wait;
+  };
+
+  [[nodiscard]] Duration patience(bool long_body) const;
+  // Null unless that start goes on with one that is adrift.
+  std::shared_ptr<Body> take_up(const CopyStart& start);
   static void add_piece(Incoming& incoming, Body& body, const Piece& piece);
   static void cut(const Incoming& incoming, std::string_view why);
   void settle();
@@ -55,7 +72,10 @@ class Copier {
   bool cut_off_ = true;
   uint64_t round_trip_ms_ = 0;  // to the primary
   uint64_t serial_ = 0;
-  std::optional<Instant> answer_due_;    // to request serial_
+  std::optional<Instant> last_fed_;  // when it last had a link that led to the primary
+  std::shared_ptr<bool> pending_;    // as in CopyWait, until request serial_ is answered
+  Instant answer_due_;
+  std::list<Adrift> adrift_;
   std::map<uint64_t, Incoming> copies_;  // by serial
   Incoming own_;
 };

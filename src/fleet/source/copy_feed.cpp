@@ -48,16 +48,25 @@ void CopyFeed::begin(Copy& copy) {
   }
   Need need = need_of(context_.tuning, chain_.head(), request.base, request.held);
   need.narrow = request.narrow;
+  need.joins_crowds = request.joins_crowds;
+  if (request.rest) {
+    const bool in_history = need.head && need.head->position.includes(request.rest->offer.target.point());
+    need.floors = in_history ? std::optional(request.rest->floors) : std::nullopt;
+    need.built = request.rest->offer.target;
+    need.rest = request.rest;
+    need.shareable = need.recent = false;
+  }
   auto body =
       request.resumed ? spools_.resumable({*request.resumed, request.chunk, Floors()}) : spools_.find(need);
-  if (!body && spools_.copier().awaits(request, copy.asked)) return;
+  if (!body && spools_.copier().awaits(request, copy.wait, !need.recent)) return;
   if (!body && !request.resumed && need.floors && spools_.can_encode_for_relays()) body = spools_.begin(need);
   if (!body) return end(copy);
 
   const uint64_t first = request.resumed ? request.chunk : 0;
   const Body::Part* part = body->part(first);
   link_.send(encode_frame(CopyStart{request.serial, body->target(), body->id(), body->floors().lowest(),
-                                    first, part != nullptr ? part->bytes_before : 0}));
+                                    first, part != nullptr ? part->bytes_before : 0, body->builds_on(),
+                                    body->for_a_crowd()}));
   copy.reader = std::make_unique<BodyReader>(context_, std::move(body), relay_, first, request.narrow);
 }
 

@@ -24,7 +24,7 @@ class CopyFeed {
  private:
   struct Copy {
     CopyRequest request;
-    bool asked = false;  // of this node's own source
+    CopyWait wait;  // for this node's own source
     std::unique_ptr<BodyReader> reader;
     uint64_t until = 0;
     bool ended = false;

@@ -52,7 +52,7 @@ void Feed::take(Ask ask) {
   held_ = steps_sent_ = ask.held;
   position_ = want_ ? want_->base : std::nullopt;
   lineage_sent_ = {};
-  copy_asked_ = false;
+  next_copy_ = resumed_copy_ = {};
   restart_picker();
   query_.reset();
   gate_.lift();
@@ -162,7 +162,7 @@ void Feed::pass_steps() {
   if (gate_.pace() != Duration::zero() || flow_.capped()) return;
   for (const LiveStep* step = nullptr;
        (step = chain_->kept().step_after(steps_sent_)) != nullptr && link_takes_more();) {
-    if (!step->borrows || !link_.speaks_0_3())
+    if (!step->was_a_body && (!step->borrows || !link_.speaks_0_3()))
       link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
     steps_sent_ = step->target.version();
   }
@@ -183,7 +183,7 @@ std::optional<bool> Feed::send_rest(const Rest& rest) {
   }
   const CopyRequest copy{
       .round_trip_ms = to_millis(flow_.round_trip()), .resumed = offer, .chunk = rest.chunk};
-  if (rest.chunk > 0 && !offer.target.slice && spools_.copier().awaits(copy, copy_asked_))
+  if (rest.chunk > 0 && !offer.target.slice && spools_.copier().awaits(copy, resumed_copy_))
     return wait_for_body();
   return std::nullopt;
 }
@@ -204,9 +204,10 @@ bool Feed::send_first() {
       auto body = queue_for({.head = target,
                              .floors = floors_for_the_rest(*want_),
                              .built = partial->offer.target,
+                             .rest = fresh_ || partial->offer.body_id == kNoBodyId ? std::nullopt : partial,
                              .shareable = false});
       if (!body) return wait_for_body();
-      spdlog::info("resuming the transfer to {} toward version {}", name_, target->position.version());
+      spdlog::info("resuming the transfer to {} toward version {}", name_, body->target().version());
       const Offer offer{body->target(), partial->offer.base, body->id(), true};
       start_body(std::move(body), {.offer = offer});
       return true;
@@ -230,6 +231,7 @@ void Feed::advance_to(const Position& target) {
   // As for a new chain.
   if (!chain_->head() || target.version() > chain_->head()->position.version()) gate_.lift();
   position_ = target;
+  next_copy_ = {};
 }
 
 bool Feed::can_take(const LiveStep& step) const {
@@ -280,6 +282,7 @@ bool Feed::send_body(const std::optional<Floors>& floors) {
   need.shareable = !floors && !own_delta;
   need.recent = need.recent || level;
   need.slice = link_.peer().slice;
+  need.joins_crowds = !flow_.narrow();
   // With nothing newer here, there may still be a body that this relay is receiving.
   const bool due = need.floors.has_value();
   asked_again_ = asked_again_ && due;
@@ -306,8 +309,10 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
   need.slice = link_.peer().slice;
   need.narrow = flow_.narrow();
   need.round_trip_ms = to_millis(flow_.round_trip());
+  need.joins_crowds = !need.narrow;
   if (!compare_values(need)) return nullptr;
-  auto body = spools_.obtain(need, copy_asked_);
+  if (full_at_ || need.narrow || need.lender || need.slice != kWholeDatabase) need.rest.reset();
+  auto body = spools_.obtain(need, next_copy_);
   queued_at_ = body ? std::nullopt : std::optional(queued_at_.value_or(context_.now()));
   return body;
 }
@@ -336,7 +341,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   query_.reset();
   start.own = body->own();
   advance_to(body->target());
-  copy_asked_ = asked_again_ = false;
+  asked_again_ = false;
   read_from(std::move(body), start.first_chunk, start.first_byte);
   link_.send(encode_frame(std::move(start)));
   want_.reset();

@@ -118,7 +118,8 @@ class Feed {
   std::optional<Rest> rest_;  // likewise
   bool fresh_ = false;
   bool asked_again_ = false;  // as a paced relay does for one below it that cannot serve without
-  bool copy_asked_ = false;   // for the next body
+  CopyWait next_copy_;
+  CopyWait resumed_copy_;
   Version held_ = 0;
   Version steps_sent_ = 0;  // to take or to pass on
   std::optional<Position> position_;

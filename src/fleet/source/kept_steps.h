@@ -17,8 +17,9 @@ struct LiveStep {
   Point base;
   Position target;
   Message frame;
-  uint64_t pages = 0;    // that it makes
-  bool borrows = false;  // as in ChunkInfo
+  uint64_t pages = 0;       // that it makes
+  bool borrows = false;     // as in ChunkInfo
+  bool was_a_body = false;  // the relays below have been sent it as that
 };
 
 // The steps from some version up to the head.

@@ -9,6 +9,11 @@ namespace {
 constexpr double kStalenessWeight = 3;
 // The rest of the extra cost is left for the body to grow stale.
 constexpr double kMostFloorCost = 0.75 * kMostExtraCost;
+// With what shared_floor adds, this stays below kMostExtraCostInACrowd.
+constexpr double kMostSpreadOfACrowd = 0.25;
+constexpr size_t kLeastCrowd = 4;
+// The followers of a body that breaks off have come about equally far.
+constexpr uint64_t kMostChunksRepeated = 16;
 // About a quarter of a second of encoding.
 constexpr uint64_t kMostRecentCommits = 250'000;
 
@@ -23,6 +28,13 @@ double cost_of(const Position& newest, Version floor, Version base, Version targ
 bool has_the_keys(const Need& need, const Position& target) {
   return slice_id_of(target.slice) == need.slice &&
          (!need.head || need.head->position.header.slice_hash == target.header.slice_hash);
+}
+
+// Whether a follower that gets there is still in the history of this node.
+bool leads_to_head(const Need& need, const Position& target) {
+  const Relation to_head = need.head ? relate(target, need.head->position) : Relation::kAhead;
+  return to_head == Relation::kAncestor || to_head == Relation::kSame || to_head == Relation::kAhead ||
+         to_head == Relation::kSuperseding;
 }
 
 }  // namespace
@@ -68,11 +80,8 @@ std::optional<double> extra_cost(const Need& need, Version floor, const Position
                  : from_base != Relation::kAncestor || floor > need.base->version()) {
     return std::nullopt;
   }
-  const Relation to_head = need.head ? relate(target, need.head->position) : Relation::kAhead;
-  const bool behind = to_head == Relation::kAncestor;
-  if (!behind && to_head != Relation::kSame && to_head != Relation::kAhead &&
-      to_head != Relation::kSuperseding)
-    return std::nullopt;
+  if (!leads_to_head(need, target)) return std::nullopt;
+  const bool behind = need.head && relate(target, need.head->position) == Relation::kAncestor;
   const Position& newest = behind ? need.head->position : target;
   if (floor != 0) return cost_of(newest, floor, need.base->version(), target.version());
   // Only a version past the jump, and past any skip beyond its own, shows a follower that this was abandoned.
@@ -87,6 +96,30 @@ bool may_end_at(const Need& need, const Position& target) {
   if (need.built) return target.includes(need.built->point()) && need.head->position.includes(target.point());
   const auto cost = need.base ? extra_cost(need, need.base->version(), target, 0) : std::nullopt;
   return cost && *cost <= kMostExtraCost - kMostFloorCost;
+}
+
+bool serves_the_rest(const Need& need, const Partial& builds_on, const Position& target) {
+  if (!need.rest || target.version() <= need.held || !has_the_keys(need, target)) return false;
+  const Partial& held = *need.rest;
+  if (builds_on.offer.body_id != held.offer.body_id || !builds_on.floors.serve(held.floors) ||
+      !target.includes(held.offer.target.point()) || !leads_to_head(need, target))
+    return false;
+  const Version floor = builds_on.floors.lowest();
+  const Version base = held.floors.lowest();
+  return held.chunks <= builds_on.chunks + kMostChunksRepeated && (floor != 0 || base == 0) &&
+         cost_of(target, floor, base, target.version()) <= kMostExtraCostInACrowd;
+}
+
+std::optional<Version> crowds_base(Version base, const Position& target, std::span<const Version> callers) {
+  Version earliest = base;
+  size_t alike = 0;
+  for (const Version other : callers) {
+    const auto [low, high] = std::minmax(other, base);
+    if (cost_of(target, low, high, target.version()) > kMostSpreadOfACrowd) continue;
+    earliest = std::min(earliest, other);
+    ++alike;
+  }
+  return alike >= kLeastCrowd ? std::optional(earliest) : std::nullopt;
 }
 
 Version shared_floor(Version base, const Position& target, std::span<const Version> others) {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "fleet/tuning.h"
+#include "replica/offer.h"
 #include "replica/replica.h"
 #include "transfer/floors.h"
 #include "transfer/lender.h"
@@ -13,6 +14,8 @@ namespace tidemark {
 
 // The most that sharing may add to a follower's bytes, as a part of a body of its own.
 constexpr double kMostExtraCost = 0.2;
+// The same in a crowd, where each further body would cross every link of the tree.
+constexpr double kMostExtraCostInACrowd = 0.5;
 
 // A follower's need for a body.
 struct Need {
@@ -21,6 +24,8 @@ struct Need {
   Version held = 0;                // no earlier target is of use
   std::optional<Floors> floors;    // of a body that is made here; nothing if the head is of no use
   std::optional<Position> built;   // the target of the part that those floors build on
+  std::optional<Partial> rest;     // that part, if a body that others have asked for may build on it
+  bool joins_crowds = true;        // its bytes are not so dear that it must keep to the lower extra cost
   bool shareable = true;           // the floors are just the base, or 0, and any stored body will do
   bool recent = false;             // the base is so new that the body is short
   bool narrow = false;             // as in Flow
@@ -45,6 +50,12 @@ std::optional<double> extra_cost(const Need& need, Version floor, const Position
 
 // Whether a new body for that need may end at this earlier target instead of the head.
 bool may_end_at(const Need& need, const Position& target);
+
+// Whether a body that ends at `target`, and builds on that part of another, serves a need for the rest.
+bool serves_the_rest(const Need& need, const Partial& builds_on, const Position& target);
+
+// If enough of those who have just asked were away about as long as `base`, the earliest of their versions.
+std::optional<Version> crowds_base(Version base, const Position& target, std::span<const Version> callers);
 
 // The floor for a new delta from `base`: the earliest of the other followers' versions that costs it little.
 Version shared_floor(Version base, const Position& target, std::span<const Version> others);

@@ -344,10 +344,18 @@ void Source::forward(LiveStep step) {
   if (listening_) live_->add(std::move(step));
 }
 
-// Followers may be sent here while a snapshot arrives, but none is while this relay is behind.
 void Source::forward(const BodyStart* start) {
-  const bool of_use = listening_ && start != nullptr && (start->offer.base.none() || !children_.empty());
-  copier().receive(of_use ? start : nullptr);
+  // These fit only what this node holds, has staged or has lost.
+  if (!listening_ || (start != nullptr && (start->own || start->repair || start->offer.builds_on_partial)))
+    start = nullptr;
+  bridge_.begin(start);
+  // Followers may be sent here while a snapshot arrives, but none is while this relay is behind.
+  copier().receive(start != nullptr && (start->offer.base.none() || !children_.empty()) ? start : nullptr);
+}
+
+void Source::forward(const Piece& piece) {
+  copier().receive(piece);
+  if (auto step = bridge_.take(piece)) live_->add(std::move(*step));
 }
 
 void Source::forget_forwarded() {

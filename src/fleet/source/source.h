@@ -16,6 +16,7 @@
 #include "fleet/source/roster.h"
 #include "fleet/source/signings.h"
 #include "fleet/source/slice_file.h"
+#include "fleet/source/step_bridge.h"
 #include "fleet/source/token_gate.h"
 
 namespace tidemark {
@@ -75,6 +76,7 @@ class Source {
   void forward(LiveStep step);
   // The same for the body that it is being sent.
   void forward(const BodyStart* start);
+  void forward(const Piece& piece);
   void forget_forwarded();
   // A restore or promotion has dropped this relay's version, so it feeds nothing until it has another.
   void withhold(const Point& abandoned);
@@ -189,6 +191,7 @@ class Source {
 
   // In admission.cpp.
   [[nodiscard]] std::optional<Redirect> turn_away(const Child& child, const Hello& hello);
+  void expect_body(const Child& child, const Hello& hello);
   // One that has the id of this relay, or of one above it, cannot be fed and so is never reported.
   [[nodiscard]] bool is_clone_in_path(const Hello& hello);
   void admit(Child& child, Hello& hello);
@@ -234,6 +237,7 @@ class Source {
                       {.changed = [this](SliceId id) { pump_slice(id); },
                        .request = [this](const SignRequest& request) { upstream_.take(request); }}};
   Signings signings_{context_, slices_};
+  StepBridge bridge_{context_.tuning};
   Point withheld_;
   Message announced_;
   Pulse pulse_;

@@ -50,23 +50,53 @@ Spools::Spools(const FleetContext& context, const Roster& roster, std::function<
   }
 }
 
-std::shared_ptr<Body> Spools::obtain(const Need& need, bool& asked) {
+std::shared_ptr<Body> Spools::obtain(const Need& need, CopyWait& wait) {
   if (auto body = find(need)) return body;
   if (!need.floors) return nullptr;
   // A short body costs less to make here than to wait for.
-  const bool copy = need.shareable && need.slice == kWholeDatabase && !(need.recent && is_cheap(need));
-  if (copy &&
-      copier_.awaits(
-          {.base = need.base, .held = need.held, .narrow = need.narrow, .round_trip_ms = need.round_trip_ms},
-          asked))
+  const bool copy = need.rest
+                        ? !is_cheap(need)
+                        : need.shareable && need.slice == kWholeDatabase && !(need.recent && is_cheap(need));
+  if (copy && copier_.awaits({.base = need.base,
+                              .held = need.held,
+                              .narrow = need.narrow,
+                              .round_trip_ms = need.round_trip_ms,
+                              .rest = widened(need.rest),
+                              .joins_crowds = need.joins_crowds},
+                             wait, !need.recent))
     return nullptr;
   return begin(need);
+}
+
+void Spools::expect(const Need& need) {
+  if (!join_crowd(need) || find(need) || encoding() >= context_.tuning.max_encoders || !begin(need)) return;
+  entries_.back().readers_due =
+      context_.now() + context_.tuning.in_step_lag + 4 * from_millis(need.round_trip_ms);
+  encode();
+}
+
+std::optional<Version> Spools::join_crowd(const Need& need) {
+  const Version base = need.floors ? need.floors->lowest() : 0;
+  if (base == 0 || !need.shareable || need.recent || !need.joins_crowds || need.slice != kWholeDatabase)
+    return std::nullopt;
+  crowd_.note(base);
+  return crowds_base(base, need.head->position, crowd_.bases());
+}
+
+std::optional<Partial> Spools::widened(std::optional<Partial> rest) const {
+  for (const Entry& entry : entries_) {
+    if (!rest || entry.body->id() != rest->offer.body_id) continue;
+    const Version base = rest->offer.base.version;
+    for (const KeyRange& range : rest->floors.ranges_at(base))
+      rest->floors.set(range, std::min(base, entry.body->floors().lowest()));
+  }
+  return rest;
 }
 
 // A few seconds of a heavy load can change as many pages as minutes of a light one.
 bool Spools::is_cheap(const Need& need) const {
   if (context_.data_outgrows(context_.replica.options().store.cache_bytes)) return false;
-  const auto pages = estimate_delta_pages(*need.head->snapshot, need.base ? need.base->version() : 0);
+  const auto pages = estimate_delta_pages(*need.head->snapshot, need.floors->lowest());
   return pages.value_or(0) <= context_.tuning.relay_delta_pages;
 }
 
@@ -74,17 +104,21 @@ bool Spools::can_encode_for_relays() const { return context_.id == 0 || (encodin
 
 std::shared_ptr<Body> Spools::find(const Need& need) const {
   std::shared_ptr<Body> cheapest;
-  double least_cost = kMostExtraCost;
+  // A crowd's body comes first, or one that its first follower was given alone would spread beside it.
+  std::pair<bool, double> least_cost(true, kMostExtraCost);
   for (const Entry& entry : entries_) {
     const Body& body = *entry.body;
     // Its own reader would have to wait for a slower one.
-    if (entry.overtaking) continue;
-    if (!entry.shareable || entry.retired || body.target().version() <= need.held || !body.whole()) continue;
+    if (entry.overtaking || entry.retired || !body.whole()) continue;
+    if (body.builds_on() && serves_the_rest(need, *body.builds_on(), body.target())) return entry.body;
+    if (!entry.shareable) continue;
     const std::optional<uint64_t> size = body.estimated_bytes();
     const double churn =
         size ? static_cast<double>(churn_bytes_ - entry.churn_bytes) / static_cast<double>(*size) : 0;
     const auto cost = extra_cost(need, body.floors().lowest(), body.target(), churn);
-    if (cost && *cost <= least_cost) std::tie(cheapest, least_cost) = std::pair(entry.body, *cost);
+    if (!cost || *cost > kMostExtraCostInACrowd) continue;
+    const std::pair rank(!(body.for_a_crowd() && need.joins_crowds), *cost);
+    if (rank <= least_cost) std::tie(cheapest, least_cost) = std::pair(entry.body, rank);
   }
   return cheapest;
 }
@@ -99,19 +133,23 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   });
   if (rivals >= context_.tuning.max_encoders) return nullptr;
 
-  Floors floors = *need.floors;
+  const std::optional<Partial> builds_on = widened(need.rest);
+  const std::optional<Version> crowd = join_crowd(need);
+  Floors floors = builds_on ? builds_on->floors : *need.floors;
   const Version base = floors.lowest();
   const bool long_delta = need.shareable && base != 0 && !need.recent;
   auto [end, target] = target_for(need, long_delta);
   if (long_delta) {
     std::vector<Version> others;
     for (const FollowerRow& row : roster_.rows()) others.push_back(row.version);
-    floors = Floors(shared_floor(base, need.head->position, others));
+    floors = Floors(shared_floor(crowd.value_or(base), need.head->position, others));
   }
   Entry& entry = add({.id = context_.environment.random.next() | 1U,
                       .target = std::move(end),
                       .floors = std::move(floors),
-                      .own = need.lender != nullptr});
+                      .own = need.lender != nullptr,
+                      .builds_on = builds_on,
+                      .for_a_crowd = crowd.has_value()});
   entry.encoder = std::make_shared<BodyEncoder>(context_, entry.body, std::move(target),
                                                 chunk_limits(context_.tuning, need), [this] { encode(); });
   entry.encoder->borrow_from(need.lender);
@@ -162,7 +200,7 @@ std::shared_ptr<Body> Spools::keep_copy(Body::Plan plan, Origin origin) {
   const bool recent = origin == Origin::kReceived && newest && plan.floors.lowest() != 0 &&
                       is_recent(context_.tuning, newest->position, plan.target);
   Entry& entry = add(std::move(plan));
-  entry.shareable = true;
+  entry.shareable = !entry.body->builds_on();
   entry.recent = recent;
   entry.origin = origin;
   if (origin == Origin::kCopied) ++bodies_copied_;
@@ -446,8 +484,10 @@ void Spools::drop_unused() {
   std::erase_if(entries_, [&](const Entry& entry) {
     const auto since = entry.body->unused_since();
     const Duration linger = entry.recent ? context_.tuning.ring_reach : context_.tuning.spool_linger;
-    // Followers may yet come for what this node receives anyway, and for what is all there.
-    const bool may_serve = entry.origin == Origin::kReceived || (!entry.body->open() && entry.body->whole());
+    // Followers may yet come for what this node receives anyway, for what is all there, and for as much of a
+    // copy as there is.
+    const bool ended = !entry.body->open() && (entry.body->whole() || entry.origin == Origin::kCopied);
+    const bool may_serve = entry.origin == Origin::kReceived || ended || now < entry.readers_due;
     return since && (pressed || entry.retired || !may_serve || now - *since > entry.extended(linger));
   });
 }

@@ -6,6 +6,7 @@
 #include "fleet/source/body_encoder.h"
 #include "fleet/source/chunk_memory.h"
 #include "fleet/source/copier.h"
+#include "fleet/source/crowd.h"
 #include "fleet/source/kept_steps.h"
 #include "fleet/source/roster.h"
 #include "fleet/source/value_query.h"
@@ -19,8 +20,10 @@ class Spools {
   Spools(const FleetContext& context, const Roster& roster, std::function<void()> changed);
 
   // A body that serves the need, though perhaps with another target: one that is here, else a copy from
-  // above, else a new one. Null if the follower must wait. `asked` is as in Copier::awaits.
-  std::shared_ptr<Body> obtain(const Need& need, bool& asked);
+  // above, else a new one. Null if the follower must wait.
+  std::shared_ptr<Body> obtain(const Need& need, CopyWait& wait);
+  // A follower with that need has called, and may ask through a relay. A crowd's body is begun at once.
+  void expect(const Need& need);
   [[nodiscard]] std::shared_ptr<Body> find(const Need& need) const;
   // Needs floors. Null if every turn is taken.
   std::shared_ptr<Body> begin(const Need& need);
@@ -66,6 +69,7 @@ class Spools {
     uint64_t front = 0;               // the chunk that its reader was at...
     Instant front_since;              // ...and since when the link has had it to carry
     std::optional<Instant> admitted;  // to the memory of its lane
+    Instant readers_due;              // if it was begun before any had asked
 
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
@@ -83,6 +87,10 @@ class Spools {
   };
 
   [[nodiscard]] bool is_cheap(const Need& need) const;
+  // Notes the need, and returns the earliest base of the crowd that it is in.
+  std::optional<Version> join_crowd(const Need& need);
+  // As far back as the body that it is a part of, so that the rest serves all who were reading that.
+  [[nodiscard]] std::optional<Partial> widened(std::optional<Partial> rest) const;
   Entry& add(Body::Plan plan);
   std::shared_ptr<Body> keep_copy(Body::Plan plan, Origin origin);
   void encode(bool tick = false);
@@ -116,6 +124,7 @@ class Spools {
   SpoolSpace space_;
   std::vector<Entry> entries_;  // oldest first
   Copier copier_;
+  Crowd crowd_{context_};
   uint64_t bodies_begun_ = 0;
   uint64_t bodies_copied_ = 0;
   uint64_t churn_bytes_ = 0;

@@ -31,7 +31,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
                      },
                  .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
                  .body_began = [this](const BodyStart* start) { source_.forward(start); },
-                 .piece_arrived = [this](const Piece& piece) { source_.copier().receive(piece); },
+                 .piece_arrived = [this](const Piece& piece) { source_.forward(piece); },
                  .must_show = [this](const Point& point) { return source_.awaits(point); },
                  .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
       finder_(context, *this, options_.addresses, options_.tied, source_.fleet_list().known()),
