@@ -9,7 +9,10 @@ bool adds_data(const Entry& entry) {
   bool adds = false;
   LoggedCommits(entry.record)
       .for_each([](Bytes /*id*/, Bytes /*operations*/) {},
-                [&](const Operation& operation) { adds |= operation.kind == Operation::Kind::kPut; });
+                [&](const Operation& operation) {
+                  adds |=
+                      operation.kind == Operation::Kind::kPut || operation.kind == Operation::Kind::kAppend;
+                });
   return adds;
 }
 

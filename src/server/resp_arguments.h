@@ -29,17 +29,17 @@ inline std::string shown(Bytes word) { return printable(word.substr(0, 32)); }
 class OwnedArguments {
  public:
   explicit OwnedArguments(Arguments arguments)
-      : bytes_(std::make_unique_for_overwrite<char[]>(bytes_in(arguments))) {
-    arguments_.reserve(arguments.size());
-    char* next = bytes_.get();
-    for (const Bytes argument : arguments) {
-      arguments_.emplace_back(next, argument.size());
-      next += argument.copy(next, argument.size());
+      : block_(std::make_unique_for_overwrite<Bytes[]>(memory_for(arguments) / sizeof(Bytes) + 1)),
+        count_(arguments.size()) {
+    auto* next = reinterpret_cast<char*>(block_.get() + count_);
+    for (size_t i = 0; i < count_; ++i) {
+      block_[i] = {next, arguments[i].size()};
+      next += arguments[i].copy(next, arguments[i].size());
     }
   }
 
   static size_t memory_for(Arguments arguments) { return bytes_in(arguments) + arguments.size_bytes(); }
-  [[nodiscard]] Arguments get() const { return arguments_; }
+  [[nodiscard]] Arguments get() const { return {block_.get(), count_}; }
 
  private:
   static size_t bytes_in(Arguments arguments) {
@@ -48,8 +48,8 @@ class OwnedArguments {
     return size;
   }
 
-  std::unique_ptr<char[]> bytes_;
-  std::vector<Bytes> arguments_;
+  std::unique_ptr<Bytes[]> block_;  // the views, and then their bytes
+  size_t count_;
 };
 
 }  // namespace tidemark::server

@@ -37,7 +37,7 @@ void Commit::add(const Operation& operation) {
   }
   payload_bytes_ += bytes;
   Kind counted = operation.kind;
-  if (counted == Kind::kAdd) counted = Kind::kPut;
+  if (counted == Kind::kAdd || counted == Kind::kAppend) counted = Kind::kPut;
   if (counted == Kind::kRequireUnwritten) counted = Kind::kRequire;
   computed_ |= counted != operation.kind;
   ++counts_[static_cast<size_t>(counted)];

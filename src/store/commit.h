@@ -16,6 +16,7 @@ namespace tidemark {
 constexpr size_t kMaxCommitBytes = size_t{64} << 20;  // of keys and values
 
 struct Operation {
+  // Only a Decision makes a kAppend, for a large value.
   // The log has no kAdd, but the put that it came to, and no kRequireUnwritten. Both have a decimal value.
   enum class Kind : uint8_t {
     kPut,
@@ -24,6 +25,7 @@ struct Operation {
     kRequire,
     kRequireAbsent,
     kClearPage,
+    kAppend,
     kAdd,
     kRequireUnwritten
   };
@@ -88,7 +90,7 @@ class Commit {
   [[nodiscard]] Procedure* procedure() const { return procedure_.get(); }
   // Whether the log gets the edits that it comes to, and not its operations.
   [[nodiscard]] bool is_computed() const { return computed_ || procedure_; }
-  // A kAdd counts as a kPut, and a kRequireUnwritten as a kRequire.
+  // A kAdd or a kAppend counts as a kPut, and a kRequireUnwritten as a kRequire.
   [[nodiscard]] size_t count(Operation::Kind kind) const { return counts_[static_cast<size_t>(kind)]; }
   [[nodiscard]] size_t size() const { return std::reduce(counts_.begin(), counts_.end(), size_t{0}); }
   // Also those within an addition or a procedure.

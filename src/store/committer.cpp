@@ -17,7 +17,7 @@ using Use = StoreRoom::Use;
 constexpr uint64_t kStaleRoomBytes = uint64_t{256} << 20;
 // Bounds the memory that reading ahead takes for one huge commit.
 constexpr size_t kMostKeysAhead = 65'536;
-// A batch ends after this much, since a few bytes that are appended to a large value log all of it.
+// A batch ends after this much, since a few bytes that are appended to a value may copy all of it.
 constexpr size_t kMostComputedBytes = 16 << 20;
 constexpr size_t kKeptBufferBytes = 2 << 20;
 
@@ -25,6 +25,7 @@ constexpr size_t kKeptBufferBytes = 2 << 20;
 bool apply(TreeEditor& editor, const Operation& operation) {
   const auto& [kind, key, value] = operation;
   if (kind == Kind::kPut) editor.put(key, value);
+  if (kind == Kind::kAppend) editor.append(key, value);
   if (kind == Kind::kErase) return editor.erase(key);
   if (kind == Kind::kEraseRange) editor.erase_range(operation.range());
   if (kind == Kind::kClearPage) editor.clear_page(operation.range(), operation.page_birth());
@@ -234,7 +235,7 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
 }
 
 const Commit* Committer::edits_of(const Commit& commit, const TreeEditor& editor, const Label& label,
-                                  uint64_t time_ms, Commit& computed, CommitResult& result) const try {
+                                  uint64_t time_ms, Commit& computed, CommitResult& result) try {
   if (!commit.has_conditions()) return &commit;
   const TreeReader tree = editor.reader();
   Decision decision(tree, label, time_ms, erases_);
@@ -243,6 +244,7 @@ const Commit* Committer::edits_of(const Commit& commit, const TreeEditor& editor
   if (!commit.is_computed()) return &commit;
   result.version = label.version;
   computed = decision.edits();
+  computed_bytes_ += computed.encoded().size() + decision.extended_bytes();
   return decision.takes_version() ? &computed : nullptr;
 } catch (const Error& error) {
   result = {.error = error};
@@ -275,6 +277,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   const size_t empty_size = record.size();
   Commit computed;
   computed_bytes_ = 0;
+  size_t copied_bytes = 0;
 
   for (size_t i = 0; i < results.size(); ++i) {
     if (refused[i]) continue;
@@ -299,6 +302,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       continue;
     }
     const uint64_t dropped = change.dropped_count();
+    const size_t made = change.made().size();
     result.version = label.version + 1;
     try {
       if (threads.count == 0) apply_within(most_pages_, change, editor, *edits, result, erases_, only);
@@ -316,8 +320,8 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       return false;
     }
     note_commit(commit, *edits, label.version, record, new_ids);
-    if (edits == &computed) computed_bytes_ += computed.encoded().size();
-    if (computed_bytes_ >= kMostComputedBytes) results.resize(i + 1);
+    if (edits == &computed) copied_bytes += (change.made().size() - made) * file_.geometry().page_size;
+    if (copied_bytes >= kMostComputedBytes) results.resize(i + 1);
     label.commit_time_ms = time_ms;
     ++label.version;
     // After the copy, which has brought the commit into this core's cache far faster than parsing would.

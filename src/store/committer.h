@@ -69,7 +69,7 @@ class Committer {
   // What the commit comes to: itself, or `computed`. Null if it fails or takes no version, as `result` then
   // says.
   const Commit* edits_of(const Commit& commit, const TreeEditor& editor, const Label& label, uint64_t time_ms,
-                         Commit& computed, CommitResult& result) const;
+                         Commit& computed, CommitResult& result);
 
   // The most bytes of the log, and the most pages, that they can make if they compute `computed_bytes`.
   [[nodiscard]] std::pair<uint64_t, uint64_t> worst_case(std::span<const Commit> commits,
@@ -101,7 +101,7 @@ class Committer {
   // Of the batch at hand. They are kept, since fresh memory costs more than filling it.
   std::string record_;
   std::vector<KeyEdit> shared_edits_;
-  uint64_t computed_bytes_ = 0;  // of the edits of its computed commits
+  uint64_t computed_bytes_ = 0;  // of the edits of its computed commits, and of the values that they extend
   RecentErases erases_;
   std::atomic<uint64_t> room_wanted_ = 0;
   bool replay_singly_ = false;

@@ -75,14 +75,16 @@ void Decision::take_version() {
   label_.commit_time_ms = time_ms_;
 }
 
-void Decision::put(Bytes key, Bytes value) {
+void Decision::put(Bytes key, Bytes value) { add_edit({Kind::kPut, key, value}); }
+
+void Decision::add_edit(const Operation& edit) {
   take_version();
-  const auto [last, first] = edited_.try_emplace(key);
-  if (first || edits_[last->second].kind != Kind::kPut) {
+  const auto [last, first] = edited_.try_emplace(edit.key);
+  if (first || edits_[last->second].kind == Kind::kErase) {
     last->second = edits_.size();
-    edits_.push_back({Kind::kPut, key});
+    edits_.emplace_back();
   }
-  edits_[last->second].value = value;
+  edits_[last->second] = edit;
 }
 
 // A put that is undone stays, for whoever watches its key. Its value does not, since computed_ may reuse it.
@@ -108,15 +110,21 @@ std::optional<size_t> Decision::append(Bytes key, Bytes suffix) {
   const size_t size = value_size(key, Access::kKeep).value_or(0) + suffix.size();
   if (size > kMaxValueBytes) return std::nullopt;
   std::string& value = computed_[key];
-  if (const Operation* last = last_edit(key); last == nullptr || last->value.data() != value.data()) {
+  const Operation* last = last_edit(key);
+  // A value of that size has pages of its own in any database.
+  const bool extends =
+      last != nullptr ? last->kind == Kind::kAppend : size - suffix.size() > Geometry::kLargestPage / 2;
+  if (last == nullptr && extends) {
+    extended_bytes_ += size - suffix.size();
+  } else if (last == nullptr || last->value.data() != value.data()) {
     value.clear();
     value.reserve(size);
     append_value(key, Access::kKeep, {}, value);
     computed_bytes_ += value.size();
-    if (computed_bytes_ > kMaxCommitBytes)
-      fail(Code::kInvalid, "the commit is over the limit of 64 MiB; split it");
   }
-  put(key, value.append(suffix));
+  if (computed_bytes_ + extended_bytes_ > kMaxCommitBytes)
+    fail(Code::kInvalid, "the commit is over the limit of 64 MiB; split it");
+  add_edit({extends ? Kind::kAppend : Kind::kPut, key, value.append(suffix)});
   return size;
 }
 
@@ -158,21 +166,26 @@ const Operation* Decision::last_edit(Bytes key) const {
   return !erased_.empty() && boost::icl::contains(erased_, std::string(key)) ? &kInErasedRange : nullptr;
 }
 
-bool Decision::append_part(Bytes key, ValuePart part, Access /*access*/, const BeforeValue& before,
+bool Decision::append_part(Bytes key, ValuePart part, Access access, const BeforeValue& before,
                            std::string& out) const {
   const Operation* last = last_edit(key);
   if (last == nullptr) return tree_.append_value(key, before, out, part);
-  if (last->kind != Kind::kPut) return false;
-  part = part.within(last->value.size());
+  const auto size = value_size(key, access);
+  if (!size) return false;
+  part = part.within(*size);
   if (before) before(part.size());
-  out.append(last->value, part.first, part.size());
+  const size_t in_tree = *size - last->value.size();
+  if (part.first < in_tree) tree_.append_value(key, {}, out, part);
+  const size_t first = std::max(part.first, in_tree);
+  if (part.end > first) out.append(last->value, first - in_tree, part.end - first);
   return true;
 }
 
 std::optional<size_t> Decision::value_size(Bytes key, Access /*access*/) const {
   const Operation* last = last_edit(key);
   if (last == nullptr) return tree_.value_size(key);
-  return last->kind == Kind::kPut ? std::optional(last->value.size()) : std::nullopt;
+  if (last->kind == Kind::kErase) return std::nullopt;
+  return (last->kind == Kind::kAppend ? tree_.value_size(key).value_or(0) : 0) + last->value.size();
 }
 
 void Decision::scan(const KeyRange& range, Direction direction, const Visitor& visit, Access access,
@@ -199,7 +212,7 @@ void Decision::walk(const KeyRange& range, Direction direction, const KeyVisitor
     for (; going && first != end; forward ? ++first : --end) {
       const auto& [own, last] = forward ? *first : *std::prev(end);
       if (key && (forward ? own > *key : own < *key)) return;
-      if (edits_[last].kind == Kind::kPut) going = visit(own);
+      if (edits_[last].kind != Kind::kErase) going = visit(own);
     }
   };
   const auto left = boost::icl::interval_set<std::string>(interval_of(range.low, range.high)) - erased_;

@@ -41,6 +41,8 @@ class Decision final : public Readable {
 
   // Once it has run an operation, the commit takes a version, and label() has it.
   [[nodiscard]] bool takes_version() const { return takes_version_; }
+  // The size of the large values that its edits append to, which may have to be copied.
+  [[nodiscard]] size_t extended_bytes() const { return extended_bytes_; }
   // Throws Error(kInvalid) if they are more than one commit may have.
   [[nodiscard]] Commit edits() const;
 
@@ -62,7 +64,8 @@ class Decision final : public Readable {
   [[nodiscard]] bool surely_written_after(Bytes key, Version version) const;
   void take_version();
   void erase_range(const Operation& operation);
-  // Null if it is as in the tree, and otherwise a put or an erase.
+  void add_edit(const Operation& edit);
+  // Null if it is as in the tree, and otherwise a put, an erase, or an append to the tree's value.
   [[nodiscard]] const Operation* last_edit(Bytes key) const;
   void walk(const KeyRange& range, Direction direction, const KeyVisitor& visit) const;
 
@@ -75,8 +78,9 @@ class Decision final : public Readable {
   std::vector<Operation> edits_;
   std::map<Bytes, size_t> edited_;  // each key's last one, unless a range was erased over it
   boost::icl::interval_set<std::string> erased_;
-  std::map<Bytes, std::string> computed_;  // the values of some puts
+  std::map<Bytes, std::string> computed_;  // the values of some puts, and the suffixes of appends
   size_t computed_bytes_ = 0;              // that were copied into those
+  size_t extended_bytes_ = 0;
 };
 
 }  // namespace tidemark

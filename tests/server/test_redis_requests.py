@@ -191,6 +191,27 @@ def test_appends_to_a_large_value_stop_at_its_limit(wire):
     assert replies[3].startswith("ERR string exceeds") and replies[4] == b"xxyyy"
 
 
+def test_appends_to_a_large_value_reach_standbys_and_followers_and_outlast_a_crash(lab):
+    pair = lab.pair()
+    primary, (standby,) = pair.primary(), pair.standbys()
+    follower, wire = lab.follower(primary), Wire(primary.address)
+    value = random.Random(1).randbytes(100_000)
+    wire.call("SET", "log", value)
+    replies = transaction(
+        wire, "APPEND log ab", "GETRANGE log -3 -1", "APPEND log c", "STRLEN log", "GET log"
+    )
+    assert replies == [100_002, value[-1:] + b"ab", 100_003, 100_003, value + b"abc"]
+    lines = [b"%d" % number * 20 for number in range(500)]
+    pipeline(wire, *(["APPEND", "log", line] for line in lines))
+    version = primary.version()
+    for node in standby, follower:
+        node.wait_version(version)
+    standby.kill()
+    standby.start()
+    standby.wait_version(version)
+    assert all(node.read("log") == value + b"abc" + b"".join(lines) for node in (primary, standby, follower))
+
+
 def test_replies_that_the_writer_makes_stay_within_the_budget(lab):
     wire = Wire(lab.primary("--max-buffer-mb", 16).address)
     wire.call("SET", "large", b"x" * MIB)

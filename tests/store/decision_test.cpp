@@ -107,7 +107,8 @@ TEST(Decision, ScansSeeItsOwnEditsAndItsEditsGiveWhatItSaw) {
         const Bytes own = key();
         if (kind == 0) step.erase_range(bound(), bound());
         if (kind > 0 && kind < 5) step.erase(own);
-        if (kind >= 5 && kind < 12) step.put(own, std::string(random.skewed(0, 700), 'p'));
+        if (kind >= 5 && kind < 12)
+          step.put(own, std::string(random.chance(0.1) ? 9000 : random.skewed(0, 700), 'p'));
         decision.run(step.encoded());
         if (kind >= 12) {
           step.put(own, plain->current()->get(own).value_or("") + "more");
@@ -127,14 +128,53 @@ TEST(Decision, ScansSeeItsOwnEditsAndItsEditsGiveWhatItSaw) {
 
 TEST(Decision, AppendsToALargeValueEndTheBatchAndCountAgainstTheRoom) {
   TestStore store(1, {4096});
-  store.commit(commit_of({{Kind::kPut, "log", std::string(size_t{6} << 20, 'x')}}));
-  const std::vector<Commit> appends(20, appending("log", "y"));
-  EXPECT_TRUE(store->rehearse(appends, {}, {.elsewhere = uint64_t{12} << 20}).results.empty());
+  std::vector<Commit> appends;
+  for (const char* key : {"a", "b", "c", "d"}) {
+    store.commit(commit_of({{Kind::kPut, key, std::string(size_t{6} << 20, 'x')}}));
+    appends.push_back(appending(key, "y"));
+  }
+  store->checkpoint();
+  EXPECT_TRUE(store->rehearse(appends, {}, {.elsewhere = uint64_t{6} << 20}).results.empty());
   const DryRun dry_run = store->rehearse(appends, {});
-  EXPECT_GT(dry_run.most_bytes, 2 * dry_run.record.size());
+  EXPECT_GT(dry_run.most_bytes, 2 * (uint64_t{18} << 20));
   EXPECT_EQ(dry_run.results.size(), 3);
   EXPECT_EQ(store->commit(appends).size(), 3);
   EXPECT_EQ(store->room_wanted(), 0);
+
+  // Now that it is in memory, neither the log nor the tree gets a copy.
+  const uint64_t logged = store->log_end();
+  EXPECT_EQ(store->commit(std::vector(20, appending("a", "y"))).size(), 20);
+  EXPECT_LT(store->log_end() - logged, 8192);
+}
+
+TEST(Decision, AnAppendGivesTheHashesOfAPutAndSharesItsPagesSoundly) {
+  SeededRandom random(4);
+  TestStore store;
+  TestStore plain;
+  std::map<std::string, std::string> values;
+  std::deque<std::pair<SnapshotPtr, std::map<std::string, std::string>>> held;
+  for (int round = 0; round < 600; ++round) {
+    const std::string key = TestStore::key(static_cast<int>(random.below(3)));
+    std::string& value = values[key];
+    // With pages of 512 bytes, the tree of a value gains a level at 49,600.
+    const bool anew = value.size() > 60'000;
+    std::string suffix(random.chance(0.2) ? 496 - value.size() % 496 : random.skewed(0, 6000), 0);
+    for (char& c : suffix) c = static_cast<char>(random.below(256));
+    value = anew ? suffix : value + suffix;
+    plain.commit(commit_of({{Kind::kPut, key, value}}));
+    ASSERT_FALSE(store.commit(anew ? commit_of({{Kind::kPut, key, value}}) : appending(key, suffix)).error);
+    if (random.chance(0.1)) held.emplace_back(store->current(), values);
+    for (uint64_t steps = random.skewed(0, 4); steps > 0; --steps) store->maintain();
+    if (random.chance(0.05)) store->checkpoint();
+    const bool crashes = random.chance(0.02);
+    for (; held.size() > (crashes || round == 599 ? 0 : 3); held.pop_front()) {
+      for (const auto& [old_key, old] : held.front().second) ASSERT_EQ(held.front().first->get(old_key), old);
+    }
+    if (crashes) store.crash();
+    ASSERT_EQ(store->current()->root_hash(), plain->current()->root_hash()) << "in round " << round;
+    if (round % 10 == 0) store.expect_sound();
+  }
+  EXPECT_GT(store->stats().checkpoints, 0);
 }
 
 TEST(Snapshot, ReadsAnyPartOfAValue) {

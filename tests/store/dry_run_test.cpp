@@ -31,7 +31,7 @@ Commit computed_commit(SeededRandom& random, Version newest) {
   Commit commit;
   switch (random.below(8)) {
     case 0:
-      return appending(key, "7");
+      return appending(key, std::string(random.chance(0.2) ? 9000 : 1, '7'));
     case 1:
       commit.set_id(std::to_string(random.below(1500)));
       commit.set_since(1);

@@ -15,6 +15,7 @@ std::string bound_in_words(Bytes key, std::string_view if_open) {
 void apply(const Operation& operation, const KeyRange& within, Records& records) {
   const auto& [kind, key, value] = operation;
   if (kind == Operation::Kind::kPut && within.contains(key)) records[std::string(key)] = value;
+  if (kind == Operation::Kind::kAppend && within.contains(key)) records[std::string(key)] += value;
   if (kind == Operation::Kind::kErase && within.contains(key)) records.erase(std::string(key));
   if (kind != Operation::Kind::kEraseRange && kind != Operation::Kind::kClearPage) return;
   const KeyRange erased = operation.range();

@@ -92,7 +92,8 @@ void Transaction::check_from(size_t first) const {
 
 void Transaction::spoil() {
   spoiled_ = true;
-  queued_ = std::vector<Queued>();
+  queued_.clear();
+  queued_.shrink_to_fit();
   queued_bytes_ = 0;
   watches_.reset();
   std::ignore = std::exchange(commit_, {});  // an assignment would keep its buffer

@@ -3,6 +3,7 @@
 // procedure, which the store's writer runs.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <variant>
 
@@ -92,7 +93,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   std::unique_ptr<Watches> watches_;
   Claim claim_;
   Commit commit_;
-  std::vector<Queued> queued_;
+  boost::container::small_vector<Queued, 1> queued_;
   size_t queued_bytes_ = 0;
   size_t writes_end_ = 0;          // in queued_, past the last write
   Reach reach_ = Reach::kNothing;  // the furthest of its reads

@@ -14,18 +14,49 @@ size_t part_bytes_of(size_t size, Geometry geometry) {
   return part_bytes;
 }
 
+// Takes that many bytes from the front of `full`, and then of `rest`.
+Ref build(size_t size, std::span<const Ref>& full, Bytes& rest, Geometry geometry,
+          const ValuePageMaker& make) {
+  const size_t capacity = PageWriter::value_capacity(geometry.page_size);
+  if (size == capacity && !full.empty()) return std::exchange(full, full.subspan(1)).front();
+  const size_t part_bytes = part_bytes_of(size, geometry);
+  std::vector<Ref> parts;
+  parts.reserve(size / part_bytes);
+  while (parts.size() * sizeof(Ref) + size > capacity) {
+    const size_t part = std::min(size, part_bytes);
+    parts.push_back(build(part, full, rest, geometry, make));
+    size -= part;
+  }
+  return make(parts, std::exchange(rest, rest.substr(size)).substr(0, size));
+}
+
+void gather(const PageSource& pages, const Ref& root, size_t size, ValuePieces& pieces) {
+  if (size == PageWriter::value_capacity(pages.geometry().page_size)) return pieces.full.push_back(root);
+  const PageHandle page = pages.load(root, Access::kKeep);
+  const size_t part_bytes = part_bytes_of(size, pages.geometry());
+  const size_t in_parts = size - page->value_bytes().size();
+  for (size_t i = 0; i < page->ref_count(); ++i)
+    gather(pages, page->ref(i), std::min(part_bytes, in_parts - i * part_bytes), pieces);
+  pieces.rest.append(page->value_bytes());
+  pieces.other.push_back(root);
+}
+
 }  // namespace
 
 Ref build_large_value(Bytes value, Geometry geometry, const ValuePageMaker& make) {
-  const size_t capacity = PageWriter::value_capacity(geometry.page_size);
-  const size_t part_bytes = part_bytes_of(value.size(), geometry);
-  std::vector<Ref> parts;
-  while (parts.size() * sizeof(Ref) + value.size() > capacity) {
-    const Bytes part = value.substr(0, part_bytes);
-    parts.push_back(build_large_value(part, geometry, make));
-    value.remove_prefix(part.size());
-  }
-  return make(parts, value);
+  return build_large_value({}, value, geometry, make);
+}
+
+ValuePieces take_apart(const PageSource& pages, const Ref& root, size_t size) {
+  ValuePieces pieces;
+  pieces.full.reserve(size / PageWriter::value_capacity(pages.geometry().page_size));
+  gather(pages, root, size, pieces);
+  return pieces;
+}
+
+Ref build_large_value(std::span<const Ref> full, Bytes rest, Geometry geometry, const ValuePageMaker& make) {
+  const size_t size = full.size() * PageWriter::value_capacity(geometry.page_size) + rest.size();
+  return build(size, full, rest, geometry, make);
 }
 
 void append_large_value(const PageSource& pages, const Ref& root, Access access, std::string& out) {

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "page/page_writer.h"
-#include "store/tree/large_value.h"
 #include "store/tree/page_split.h"
 
 namespace tidemark {
@@ -30,6 +29,12 @@ Page* TreeEditor::own(const Ref& ref, const Key& key) {
 Ref TreeEditor::make(unsigned level, std::span<const Cell> cells) {
   Page* page = change_.make_page();
   PageWriter(*page).fill(level, cells);
+  return born_now(page);
+}
+
+Ref TreeEditor::make_value_page(std::span<const Ref> parts, Bytes rest) {
+  Page* page = change_.make_page();
+  PageWriter(*page).fill_value(parts, rest);
   return born_now(page);
 }
 
@@ -110,11 +115,7 @@ void TreeEditor::put(Bytes key, Bytes value) {
   if (geometry_.is_large(key.size(), value.size())) {
     cell.large_size = static_cast<uint32_t>(std::exchange(cell.value, {}).size());
     file_.note_large_value(version_);
-    cell.ref = build_large_value(value, geometry_, [&](std::span<const Ref> parts, Bytes rest) {
-      Page* page = change_.make_page();
-      PageWriter(*page).fill_value(parts, rest);
-      return born_now(page);
-    });
+    cell.ref = build_large_value(value, geometry_, std::bind_front(&TreeEditor::make_value_page, this));
   }
   if (!step_right(key)) descend(key);
   const size_t depth = path_.size() - 1;
@@ -144,6 +145,43 @@ void TreeEditor::put(Bytes key, Bytes value) {
       }
     }
   }
+  rewrite(depth, std::move(edit));
+}
+
+// A stored page is not kept. If it had rotted, no follower could mend it, as none would have the new value.
+ValuePieces TreeEditor::take_apart_in_memory(Bytes key, const Cell& cell) try {
+  ValuePieces pieces = take_apart(file_, cell.ref, cell.large_size);
+  for (const Ref& part : pieces.full) {
+    if (part.unsaved() == nullptr) file_.prefetch(part);
+  }
+  for (Ref& part : pieces.full) {
+    if (part.unsaved() == nullptr) {
+      pieces.other.push_back(part);
+      part = make_value_page({}, file_.load(part, Access::kOnce)->value_bytes());
+    }
+    part.birth = version_;
+  }
+  return pieces;
+} catch (const Error&) {
+  file_.suspect(key);
+  throw;
+}
+
+void TreeEditor::append(Bytes key, Bytes suffix) {
+  descend(key);
+  const size_t depth = path_.size() - 1;
+  const auto [leaf, index] = path_.back();
+  Edit edit{cells_at(depth)};
+  if (!leaf->holds(index, key) || !edit.cells[index].large())
+    fail(Code::kCorrupt, "a commit appends to a large value that is not there");
+  Cell& cell = edit.cells[index];
+  ValuePieces pieces = take_apart_in_memory(key, cell);
+  file_.note_large_value(version_);
+  cell.ref = build_large_value(pieces.full, pieces.rest.append(suffix), geometry_,
+                               std::bind_front(&TreeEditor::make_value_page, this));
+  cell.large_size += static_cast<uint32_t>(suffix.size());
+  cell.stamp = version_;
+  for (const Ref& page : pieces.other) change_.drop(page);
   rewrite(depth, std::move(edit));
 }
 

@@ -7,6 +7,7 @@
 // After an exception the change must be abandoned.
 #pragma once
 
+#include "store/tree/large_value.h"
 #include "store/tree/tree_change.h"
 #include "store/tree/tree_reader.h"
 
@@ -19,6 +20,8 @@ class TreeEditor {
 
   void set_version(Version version) { version_ = version; }
   void put(Bytes key, Bytes value);
+  // Gives the hashes that put() would. The key must have a large value.
+  void append(Bytes key, Bytes suffix);
   // Returns whether the key was there.
   bool erase(Bytes key);
   void erase_range(const KeyRange& range);
@@ -56,6 +59,9 @@ class TreeEditor {
   Page* own(const Ref& ref, const Key& key);
   const Page& load(const Ref& ref, const Key& key);
   Ref make(unsigned level, std::span<const Cell> cells);
+  Ref make_value_page(std::span<const Ref> parts, Bytes rest);
+  // Copies its full pages that are not in memory, and lists the originals among the others.
+  ValuePieces take_apart_in_memory(Bytes key, const Cell& cell);
   [[nodiscard]] Ref born_now(const Page* page) const { return Ref::to_unsaved(page, version_); }
   [[nodiscard]] Cells cells_at(size_t depth) const;
   const Page* sibling(size_t depth, bool right);
