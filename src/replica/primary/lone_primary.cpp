@@ -212,7 +212,8 @@ class LonePrimary final : public Primary {
 
   void synced() {
     note_publish();
-    seal_soon();
+    // A run of conflicts would wake the sealer for each.
+    if (const SealedPtr last = newest(); !last || last->snapshot != store().current()) seal_soon();
   }
 
   // A long seal keeps every page that commits replace meanwhile, which makes the next one longer still.
