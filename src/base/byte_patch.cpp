@@ -3,6 +3,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/per_thread.h"
+
 namespace tidemark {
 namespace {
 
@@ -68,6 +70,8 @@ bool for_each_piece(Bytes patch, const auto& visit) {
   }
 }
 
+[[noreturn]] void does_not_fit() { fail(Code::kCorrupt, "a patch does not fit the one before it"); }
+
 }  // namespace
 
 bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::string& patch) {
@@ -123,29 +127,42 @@ bool apply_byte_patch(Bytes old_value, Bytes patch, size_t most_bytes, std::stri
 }
 
 std::string join_byte_patches(Bytes first, Bytes second) {
-  std::vector<Piece> between;
-  for_each_piece(first, [&](const Piece& piece) { return between.push_back(piece), true; });
+  // The pieces of the first, each with the place in what it makes at which it ends.
+  auto& between = per_thread<std::vector<std::pair<Piece, uint64_t>>>();
+  between.clear();
+  uint64_t made = 0;
+  for_each_piece(first, [&](const Piece& piece) {
+    if (__builtin_add_overflow(made + piece.fresh.size(), piece.size, &made)) does_not_fit();
+    return between.emplace_back(piece, made), true;
+  });
   std::string patch;
-  std::string fresh;
+  patch.reserve(first.size() + second.size() + kBlock);
+  std::string& fresh = per_thread<std::string, struct Fresh>();
+  fresh.clear();
   uint64_t old_end = 0;
   for_each_piece(second, [&](Piece wanted) {
     fresh.append(wanted.fresh);
-    // Takes what is wanted of the next `size` bytes that the first patch makes: where that starts, and its
-    // size.
-    const auto overlap = [&](uint64_t size) {
-      const uint64_t skipped = std::min(wanted.from, size);
-      const uint64_t taken = std::min(wanted.size, size - skipped);
-      wanted.from -= skipped;
+    if (wanted.size == 0) return true;
+    if (wanted.from > made || wanted.size > made - wanted.from) does_not_fit();
+    // Takes what is wanted of the `size` bytes that end there: where that starts among them, and its size.
+    const auto overlap = [&](uint64_t end, uint64_t size) {
+      const uint64_t taken = std::min(wanted.size, end - std::min(end, wanted.from));
+      const uint64_t start = taken == 0 ? 0 : wanted.from - (end - size);
+      wanted.from += taken;
       wanted.size -= taken;
-      return std::pair(skipped, taken);
+      return std::pair(start, taken);
     };
-    for (const Piece& piece : between) {
-      const auto [fresh_start, fresh_size] = overlap(piece.fresh.size());
-      fresh.append(piece.fresh.substr(fresh_start, fresh_size));
-      const auto [start, size] = overlap(piece.size);
-      if (size != 0) put_piece(patch, {std::exchange(fresh, {}), piece.from + start, size}, old_end);
+    const auto ends = [](const auto& each) { return each.second; };
+    for (auto next = std::ranges::upper_bound(between, wanted.from, {}, ends); wanted.size != 0; ++next) {
+      const auto& [piece, end] = *next;
+      const auto [fresh_start, fresh_size] = overlap(end - piece.size, piece.fresh.size());
+      Bytes bytes = piece.fresh.substr(fresh_start, fresh_size);
+      const auto [start, size] = overlap(end, piece.size);
+      if (size == 0 || !fresh.empty()) bytes = fresh.append(bytes);
+      if (size == 0) continue;
+      put_piece(patch, {bytes, piece.from + start, size}, old_end);
+      fresh.clear();
     }
-    if (wanted.size != 0) fail(Code::kCorrupt, "a patch does not fit the one before it");
     return true;
   });
   put_sized(patch, fresh);

@@ -1,7 +1,10 @@
 #include "page/page.h"
 
+#include <thread>
+
 #include "page/page_hasher.h"
 #include "page/page_pool.h"
+#include "page/pending_leaf.h"
 
 namespace tidemark {
 
@@ -75,13 +78,25 @@ const Digest& Page::hash() const {
   return hash_;
 }
 
+void Page::set_hash(const Digest& digest) const {
+  using enum Hashing;
+  if (auto expected = kNotYet; hashing_.compare_exchange_strong(expected, kStoring)) {
+    hash_ = digest;
+    hashing_.store(kDone, std::memory_order_release);
+  }
+  while (!hashed()) std::this_thread::yield();
+}
+
 Digest hash_of(const Ref& ref) {
   const Page* page = ref.unsaved();
   return page != nullptr ? page->hash() : ref.hash;
 }
 
 void PageHandle::release(const Page* page) {
-  if (page->holders_.fetch_sub(1, std::memory_order_acq_rel) == 1) PagePool::give_back(page);
+  while (page != nullptr && page->holders_.fetch_sub(1, std::memory_order_acq_rel) == 1) {
+    const Page* earlier = page->pending() ? PendingLeaf::of(*page).give_up_earlier() : nullptr;
+    PagePool::give_back(std::exchange(page, earlier));
+  }
 }
 
 }  // namespace tidemark

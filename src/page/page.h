@@ -12,12 +12,6 @@
 
 namespace tidemark {
 
-// How an unsaved leaf differs from the stored one that it replaced.
-struct PageOrigin {
-  Version birth;
-  std::string patch;  // a record that builds on the stored one
-};
-
 class alignas(64) Page {
  public:
   // Leaves are level 0. The pages of a large value have this level.
@@ -58,7 +52,12 @@ class alignas(64) Page {
   // In a page of a large value, the bytes that follow those of its parts.
   [[nodiscard]] Bytes value_bytes() const;
 
+  // Only PageSource::load gives the cells of such a leaf: see page/pending_leaf.h.
+  [[nodiscard]] bool pending() const { return pending_; }
+
   [[nodiscard]] size_t size() const { return size_; }
+  // Of memory. It leaves out the header of a whole page, which the cache's size allows for.
+  [[nodiscard]] size_t footprint() const { return size_ + (pending_ ? sizeof(Page) : 0); }
   [[nodiscard]] size_t used_bytes() const { return layout().end + ref_count() * sizeof(Ref); }
   // Computed on first use. Thread-safe.
   [[nodiscard]] const Digest& hash() const;
@@ -69,6 +68,7 @@ class alignas(64) Page {
   friend class PageHandle;
   friend class PageImage;
   friend class PageHasher;
+  friend struct PendingLeaf;
 
   struct Layout {
     uint32_t checksum;  // only in a bare page; the hash covers what follows it
@@ -108,6 +108,8 @@ class alignas(64) Page {
     return child != nullptr && hash_mark(index).load(std::memory_order_acquire) == 0 ? child : nullptr;
   }
   [[nodiscard]] bool hashed() const { return hashing_.load(std::memory_order_acquire) == Hashing::kDone; }
+  // Several threads may.
+  void set_hash(const Digest& digest) const;
 
   enum class Hashing : uint8_t { kNotYet, kStoring, kDone };
   mutable Digest hash_{};
@@ -120,7 +122,9 @@ class alignas(64) Page {
   mutable std::atomic<bool> recently_used = false;
   mutable std::atomic<uint64_t> saved_where = 0;  // as Ref::where, once a checkpoint has written the page
   uint64_t maker = 0;                             // the edit that made the page, which alone may change it
-  std::unique_ptr<const PageOrigin> origin;
+
+ private:
+  bool pending_ = false;
 };
 
 static_assert(sizeof(Page) == 64 && sizeof(Ref) == 48);

@@ -1,9 +1,8 @@
 #include "page/page_hasher.h"
 
-#include <thread>
-
 #include "base/give_way.h"
 #include "base/hash_lanes.h"
+#include "page/pending_leaf.h"
 
 namespace tidemark {
 namespace {
@@ -16,11 +15,11 @@ constexpr size_t kPointerBytes = sizeof(Version) + sizeof(Digest);
 
 void PageHasher::hash_with_all_below(const Page& page) {
   give_way();
-  if (page.ref_count() == 0) return store(page, sha256({own_bytes(page)}));
+  if (page.ref_count() == 0) return page.set_hash(sha256({own_bytes(page)}));
   PageHasher hasher;
   const std::string message = hasher.message_of(page, 0);
   hasher.flush(0);
-  store(page, sha256({message}));
+  page.set_hash(sha256({message}));
 }
 
 void PageHasher::hash_each(std::span<Page* const> pages) {
@@ -32,16 +31,8 @@ void PageHasher::hash_each(std::span<Page* const> pages) {
 }
 
 Bytes PageHasher::own_bytes(const Page& page) {
+  if (page.pending()) return own_bytes(*PendingLeaf::of(page).built);
   return {page.image() + sizeof(Page::Layout::checksum), page.image() + page.layout().end};
-}
-
-void PageHasher::store(const Page& page, const Digest& digest) {
-  using enum Page::Hashing;
-  if (auto expected = kNotYet; page.hashing_.compare_exchange_strong(expected, kStoring)) {
-    page.hash_ = digest;
-    page.hashing_.store(kDone, std::memory_order_release);
-  }
-  while (!page.hashed()) std::this_thread::yield();
 }
 
 std::string PageHasher::message_of(const Page& page, size_t depth) {
@@ -93,7 +84,7 @@ void PageHasher::flush(size_t depth) {
     for (size_t i = 0; i < count; ++i) messages[i] = by_size[first + i].first;
     const auto digests = sha256_each(std::span(messages).first(count));
     for (size_t i = 0; i < count; ++i) {
-      store(*by_size[first + i].second->page, digests[i]);
+      by_size[first + i].second->page->set_hash(digests[i]);
       store_fixed(by_size[first + i].second->in_parent, digests[i]);
     }
   }

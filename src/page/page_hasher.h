@@ -25,7 +25,6 @@ class PageHasher {
   };
 
   static Bytes own_bytes(const Page& page);
-  static void store(const Page& page, const Digest& digest);
   // Its own bytes, then the birth and hash of each child. Some hashes come at a later flush().
   std::string message_of(const Page& page, size_t depth);
   void add(const Page& page, size_t depth, char* in_parent);

@@ -24,7 +24,7 @@ Slabs& slabs_for(uint32_t page_size);
 
 template <auto kAction>
 void for_every_size() {
-  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2)
+  for (uint32_t size = PagePool::kSmallestFrame; size <= Geometry::kLargestPage; size *= 2)
     (slabs_for(size).*kAction)();
 }
 
@@ -32,7 +32,7 @@ Slabs& slabs_for(uint32_t page_size) {
   // Never destroyed: pages may be released while the process exits.
   static const auto pools = [] {
     std::array<Slabs*, std::bit_width(Geometry::kLargestPage)> all{};
-    for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
+    for (uint32_t size = PagePool::kSmallestFrame; size <= Geometry::kLargestPage; size *= 2) {
       all[std::countr_zero(size)] = new Slabs(sizeof(Page) + size);
     }
     pthread_atfork(for_every_size<&Slabs::lock>, for_every_size<&Slabs::unlock>,
@@ -42,7 +42,7 @@ Slabs& slabs_for(uint32_t page_size) {
   return *pools[std::countr_zero(page_size)];
 }
 
-// A few frames kept by one thread, so that it takes the pool's lock once for many pages.
+// A few frames of one size kept by one thread, so that it takes the pool's lock once for many pages.
 class ThreadCache {
  public:
   ThreadCache() = default;
@@ -50,7 +50,7 @@ class ThreadCache {
   ~ThreadCache() { put_back(count_); }
 
   void* take(uint32_t page_size) {
-    switch_to(page_size);
+    page_size_ = page_size;
     if (count_ == 0) {
       slabs_for(page_size).take({frames_.data(), kBatch});
       count_ = kBatch;
@@ -60,7 +60,7 @@ class ThreadCache {
   }
 
   void give_back(void* frame, uint32_t page_size) {
-    switch_to(page_size);
+    page_size_ = page_size;
     if (count_ == frames_.size()) put_back(kBatch);
     frames_[count_++] = frame;
   }
@@ -68,11 +68,6 @@ class ThreadCache {
  private:
   static constexpr size_t kBatch = 16;
 
-  void switch_to(uint32_t page_size) {
-    if (page_size == page_size_) return;
-    put_back(count_);
-    page_size_ = page_size;
-  }
   void put_back(size_t frames) {
     if (frames == 0) return;
     count_ -= frames;
@@ -84,10 +79,15 @@ class ThreadCache {
   std::array<void*, 2 * kBatch> frames_{};
 };
 
+ThreadCache& thread_cache(uint32_t page_size) {
+  return per_thread<std::array<ThreadCache, std::bit_width(Geometry::kLargestPage)>>()[std::countr_zero(
+      page_size)];
+}
+
 }  // namespace
 
 Page* PagePool::take(uint32_t page_size) {
-  return new (kPooled ? per_thread<ThreadCache>().take(page_size)
+  return new (kPooled ? thread_cache(page_size).take(page_size)
                       : ::operator new(sizeof(Page) + page_size, kAlignment)) Page(page_size);
 }
 
@@ -95,7 +95,7 @@ void PagePool::give_back(const Page* page) {
   const uint32_t size = page->size_;
   page->~Page();
   if (kPooled) {
-    per_thread<ThreadCache>().give_back(const_cast<Page*>(page), size);
+    thread_cache(size).give_back(const_cast<Page*>(page), size);
   } else {
     ::operator delete(const_cast<Page*>(page), kAlignment);
   }
@@ -103,7 +103,7 @@ void PagePool::give_back(const Page* page) {
 
 uint64_t PagePool::live_bytes() {
   uint64_t bytes = 0;
-  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
+  for (uint32_t size = PagePool::kSmallestFrame; size <= Geometry::kLargestPage; size *= 2) {
     bytes += slabs_for(size).taken() * size;
   }
   return bytes;
@@ -114,7 +114,7 @@ void PagePool::keep_ready(uint32_t page_size, uint64_t bytes) {
 }
 
 void PagePool::trim(unsigned idle_trims) {
-  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
+  for (uint32_t size = PagePool::kSmallestFrame; size <= Geometry::kLargestPage; size *= 2) {
     slabs_for(size).trim(idle_trims);
   }
 }

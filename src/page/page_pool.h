@@ -9,6 +9,9 @@ namespace tidemark {
 
 class PagePool {
  public:
+  // For pending leaves. Every size is a power of two.
+  static constexpr uint32_t kSmallestFrame = 128;
+
   // A page with one holder and an undefined image.
   static Page* take(uint32_t page_size);
   static void give_back(const Page* page);

@@ -29,10 +29,14 @@ struct Ref {
   static Ref to_unsaved(const Page* page, Version birth) {
     return {birth, {}, reinterpret_cast<uint64_t>(page) | kInMemory};
   }
+  // See page/pending_leaf.h.
+  static Ref to_pending(const Page* leaf, Version birth) {
+    return {birth, {}, to_unsaved(leaf, birth).where | kChildless};
+  }
   // The page, if it is held by pointer instead of by place.
   [[nodiscard]] const Page* unsaved() const {
     // NOLINTNEXTLINE(performance-no-int-to-ptr): one word, so that it can be swapped atomically
-    return (where & kInMemory) != 0 ? reinterpret_cast<const Page*>(where & ~kInMemory) : nullptr;
+    return (where & kInMemory) != 0 ? reinterpret_cast<const Page*>(place()) : nullptr;
   }
   [[nodiscard]] Place place() const { return where & (kChildless - 1); }
   [[nodiscard]] unsigned copies() const { return (where & kTwin) != 0 ? 2 : 1; }

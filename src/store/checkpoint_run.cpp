@@ -53,6 +53,7 @@ void CheckpointRun::gather(size_t pages) {
         stack_.push_back({child, 0});
     } else {
       batch_.push_back(visit.ref);
+      if (page.pending()) saver_.prefetch_for(page);
       stack_.pop_back();
     }
   }

@@ -78,13 +78,19 @@ uint64_t Checkpointer::memory_for_unsaved() const {
   return std::min(shared - std::min(held, shared - least), most);
 }
 
-uint64_t Checkpointer::unsaved_limit() const {
-  return std::min(memory_for_unsaved(), cleaner_.most_unsaved_bytes());
+double Checkpointer::fill() const {
+  const auto share = [](uint64_t bytes, uint64_t limit) {
+    return limit == 0 ? 1.0 : static_cast<double>(bytes) / static_cast<double>(limit);
+  };
+  return std::max(share(parts_.tip.unsaved_memory(), memory_for_unsaved()),
+                  share(unsaved_bytes(), cleaner_.most_unsaved_bytes()));
 }
 
 uint64_t Checkpointer::memory_for_a_change() const {
-  const uint64_t limit = unsaved_limit();
-  return std::max(limit - std::min(limit, unsaved_bytes()), parts_.file.page_budget_bytes() / 8);
+  const auto left = [](uint64_t bytes, uint64_t limit) { return limit - std::min(limit, bytes); };
+  return std::max(std::min(left(parts_.tip.unsaved_memory(), memory_for_unsaved()),
+                           left(unsaved_bytes(), cleaner_.most_unsaved_bytes())),
+                  parts_.file.page_budget_bytes() / 8);
 }
 
 bool Checkpointer::nearly_full() const {
@@ -93,15 +99,13 @@ bool Checkpointer::nearly_full() const {
 }
 
 bool Checkpointer::overdue() const {
-  return static_cast<double>(unsaved_bytes()) >= allowed_fill_ * static_cast<double>(unsaved_limit()) ||
-         log_bytes() >= 4 * log_limit() || squeezed();
+  return fill() >= allowed_fill_ || log_bytes() >= 4 * log_limit() || squeezed();
 }
 
 void Checkpointer::note_behind() { behind_until_ = parts_.environment.clock.now() + kBehindFor; }
 
 bool Checkpointer::pressed() const {
-  const double fill = std::min(kFillWhenPressed, allowed_fill_ - kFillNearWaiting);
-  return static_cast<double>(unsaved_bytes()) >= fill * static_cast<double>(unsaved_limit()) ||
+  return fill() >= std::min(kFillWhenPressed, allowed_fill_ - kFillNearWaiting) ||
          log_bytes() >= 2 * log_limit();
 }
 
@@ -127,11 +131,9 @@ bool Checkpointer::would_swell_the_file() const {
 bool Checkpointer::due() const {
   const StoreOptions& options = parts_.options;
   return running() ||
-         (has_work() &&
-          (hurried_ || squeezed() || parts_.ids.piled_up() ||
-           static_cast<double>(unsaved_bytes()) >= kFillWhenDue * static_cast<double>(unsaved_limit()) ||
-           log_bytes() >= log_limit() || replay_is_long() || would_swell_the_file() ||
-           parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
+         (has_work() && (hurried_ || squeezed() || parts_.ids.piled_up() || fill() >= kFillWhenDue ||
+                         log_bytes() >= log_limit() || replay_is_long() || would_swell_the_file() ||
+                         parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
 }
 
 void Checkpointer::step() {
@@ -229,7 +231,6 @@ bool Checkpointer::move_pages() {
 void Checkpointer::begin() {
   last_begun_ = parts_.environment.clock.now();
   const auto lock = parts_.tip.lock();
-  const double fill = static_cast<double>(unsaved_bytes()) / static_cast<double>(unsaved_limit() + 1);
   // NOLINTNEXTLINE(modernize-make-unique): its first member cannot be moved
   run_.reset(new Run{.pages = {parts_.tip,
                                parts_.file,
@@ -241,7 +242,7 @@ void Checkpointer::begin() {
                      .ids = parts_.ids.capture(),
                      .log_end = parts_.log.end(),
                      .changes = parts_.tip.changes(),
-                     .fill = std::clamp(fill, kFillWhenDue, 1.0),
+                     .fill = std::clamp(fill(), kFillWhenDue, 1.0),
                      .after_a_pass = !cleaner_.walking(),
                      .hurried = hurried_.exchange(false)});
   pace();

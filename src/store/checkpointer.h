@@ -77,6 +77,7 @@ class Checkpointer {
   [[nodiscard]] bool awaits_review() const { return review_due_ && !parts_.health.failed() && nearly_full(); }
   // Whether the next checkpoint is due for that. Work that waits for the disk should then not come before it.
   [[nodiscard]] bool replay_is_long() const;
+  // The most that the unsaved pages can take of the disk.
   [[nodiscard]] uint64_t unsaved_bytes() const;
   [[nodiscard]] uint64_t memory_for_a_change() const;
   [[nodiscard]] uint64_t log_bytes() const;
@@ -96,7 +97,8 @@ class Checkpointer {
   };
 
   [[nodiscard]] uint64_t memory_for_unsaved() const;
-  [[nodiscard]] uint64_t unsaved_limit() const;
+  // The share of their limit that unsaved pages take: of memory, or of what the disk has room to save.
+  [[nodiscard]] double fill() const;
   // How much log makes a checkpoint due.
   [[nodiscard]] uint64_t log_limit() const;
   [[nodiscard]] uint64_t log_file_bytes() const;

@@ -14,6 +14,16 @@ struct Target {
   Label label;  // its version is never below the store's
 };
 
+// A leaf with no large value, as a byte patch on the flat form of a held leaf that overlaps it.
+struct PatchedLeaf {
+  Ref held;
+  bool amends = false;  // it takes that one's place, as with Draft::amend_page
+  Version birth = 0;
+  Bytes patch;
+  PageHandle built{};  // the leaf itself, which no other holds; or else:
+  Digest hash{};
+};
+
 // New pages may point to the draft's own pages and to the base's, each from one parent. A Ref taken from the
 // base keeps its birth and its key range. The store works out which pages the finished tree leaves unused.
 class Draft {
@@ -35,6 +45,11 @@ class Draft {
   // the keys stay in order, and each new child was made by this call too. The tree must come to reach it.
   virtual Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                          Version birth) = 0;
+  // Adds the leaf without reading the held one, and so checks the patch only when the leaf is read. Nothing
+  // if it cannot, which a draft that wants patches always can with a built leaf.
+  virtual std::optional<Ref> patch_leaf(PatchedLeaf /*leaf*/) { return std::nullopt; }
+  // Whether memory is so short that built leaves are best given that way too.
+  [[nodiscard]] virtual bool wants_patches() const { return false; }
   // Says that later pages are built on this finished tree of the draft's, in place of the base. Amending may
   // then alter that tree, so the draft is of no use after an error.
   virtual void build_on(const Ref& /*root*/) {}

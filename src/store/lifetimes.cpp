@@ -33,7 +33,8 @@ void Lifetimes::release(Position lease) {
 
 void Lifetimes::retire_memory(const Page* page) {
   leases_.back().pages_.push_back({page->maker, page});
-  held_pages_.store(held_pages_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  held_bytes_.store(held_bytes_.load(std::memory_order_relaxed) + page->footprint(),
+                    std::memory_order_relaxed);
 }
 
 void Lifetimes::retire_segments(const std::vector<RetiredSegment>& segments, Generation generation) {
@@ -107,11 +108,13 @@ void Lifetimes::hand_over_pages(Position lease) {
       pages[freed++] = dead;
     }
   }
+  uint64_t bytes = 0;
   for (size_t i = 0; i < freed; ++i) {
     if (i + kPagesAhead < freed) __builtin_prefetch(pages[i + kPagesAhead].page, 1);
+    bytes += pages[i].page->footprint();
     PageHandle::release(pages[i].page);
   }
-  held_pages_ -= freed;
+  held_bytes_ -= bytes;
 }
 
 }  // namespace tidemark

@@ -35,7 +35,7 @@ class Lease {
 
 class Lifetimes {
  public:
-  explicit Lifetimes(FreeSpace& space) : space_(space) {}
+  Lifetimes(FreeSpace& space, size_t page_size) : space_(space), page_size_(page_size) {}
   ~Lifetimes();
 
   // Generations must increase, and versions must not decrease.
@@ -46,7 +46,8 @@ class Lifetimes {
   void retire_segments(const std::vector<RetiredSegment>& segments, Generation generation);
   void collect();
 
-  [[nodiscard]] uint64_t held_pages() const { return held_pages_; }
+  // As many whole pages as take the same memory.
+  [[nodiscard]] uint64_t held_pages() const { return held_bytes_ / page_size_; }
   [[nodiscard]] uint64_t held_segments() const { return held_segments_; }
   // How many of those wait with the snapshots of each version, in order. Versions with none are left out.
   [[nodiscard]] std::vector<std::pair<Version, uint64_t>> held_segments_by_version() const;
@@ -61,10 +62,11 @@ class Lifetimes {
   void count(Version version, uint64_t more, uint64_t fewer);
 
   FreeSpace& space_;
+  size_t page_size_;
   std::list<Lease> leases_;
   std::mutex released_mutex_;
   std::vector<Position> released_;  // each lease comes twice: for its pages, and then for its segments
-  std::atomic<uint64_t> held_pages_ = 0;
+  std::atomic<uint64_t> held_bytes_ = 0;
   std::atomic<uint64_t> held_segments_ = 0;
   mutable std::mutex by_version_mutex_;
   std::map<Version, uint64_t> segments_by_version_;

@@ -11,7 +11,6 @@ struct OpenStep {
   OpenStep(PageFile& file, const Tip::State& tip)
       : base(tip.snapshot), change(file, tip.generation + 1), draft(*base, change) {
     draft.expect_hashing();
-    draft.put_off_patches();
   }
 
   SnapshotPtr base;

@@ -2,6 +2,7 @@
 
 #include "base/per_thread.h"
 #include "page/page_image.h"
+#include "page/pending_leaf.h"
 #include "store/disk/patch_base.h"
 
 namespace tidemark {
@@ -89,53 +90,92 @@ std::optional<PageSaver::Record> PageSaver::make_patch(const Page& page, const R
   return patch;
 }
 
-// The same, without unpacking anything.
-std::optional<PageSaver::Record> PageSaver::take_patch(const Page& leaf) const {
-  const auto base = PatchBase::of(file_, earlier_record(leaf.origin->patch), Access::kKeepIfPrompt);
-  if (!base || base->record.patch() || is_unfit(base->record.where)) return std::nullopt;
-  const size_t whole_bytes = file_.layout().extent(base->record.where).size;
-  if (!is_replaced(leaf, base->replaced.size(), whole_bytes)) return std::nullopt;
-  auto record = base->adapt(leaf.origin->patch, room_for_patches(leaf, whole_bytes));
-  if (!record) return std::nullopt;
-  return Record{std::move(*record), {base->record.where}};
+void PageSaver::prefetch_for(const Page& pending) const {
+  const Ref base{.where = file_.recipe_of(pending).where};
+  if (is_unfit(base.where) || (base.patch() && !file_.records().cache().contains(base.place())))
+    file_.records().prefetch(base.where);
+}
+
+std::optional<PageSaver::Record> PageSaver::try_whole(const Ref& pending, Access access) const {
+  PageHandle leaf;
+  try {
+    leaf = file_.load(pending, access);
+  } catch (const NotCached&) {
+    return std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+  std::string& flat = per_thread<std::string, struct Flat>();
+  PageImage::flatten(*leaf, flat);
+  return Record{whole_record(file_.records().codec(), *leaf, flat)};
+}
+
+// Its patch takes the place of the stored one, so the leaf is read only if that is no wait, or nothing else
+// will do. Nothing if damage prevents both.
+std::optional<PageSaver::Record> PageSaver::record_of_pending(const Ref& ref) const {
+  const Page& leaf = *ref.unsaved();
+  const auto [where, patches] = file_.recipe_of(leaf);
+  TIDEMARK_CHECK(patches.size() == 1);
+  std::optional<Record> patch;
+  bool small = false;
+  try {
+    const auto base = PatchBase::of(file_, where, Access::kOnce);
+    if (auto record = base ? base->adapt(patch_record(where, patches.front()), file_.geometry().page_size)
+                           : std::nullopt) {
+      // Dropping the stored leaf needs it again.
+      if (!base->replaced.empty()) file_.records().keep(where, base->replaced, std::nullopt);
+      const size_t whole_bytes = file_.layout().extent(base->record.where).size;
+      small = is_replaced(leaf, base->replaced.size(), whole_bytes) &&
+              record->size() <= room_for_patches(leaf, whole_bytes);
+      patch = Record{std::move(*record), file_.records().trace(base->record.where)};
+    }
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the cache may still have the leaf
+  }
+  const bool fit = patch && patched_levels_ > 0 &&
+                   std::ranges::none_of(patch->earlier, std::bind_front(&PageSaver::is_unfit, this));
+  if (fit && small) return patch;
+  std::optional<Record> whole = try_whole(ref, fit ? Access::kOfferIfPrompt : Access::kOnce);
+  return whole ? std::move(whole) : std::move(patch);
 }
 
 void PageSaver::save(const Ref& ref) {
   const Page& page = *ref.unsaved();
   static_cast<void>(page.hash());
+  if (page.pending()) {
+    if (std::optional<Record> record = record_of_pending(ref))
+      return add(ref, std::move(*record), false,
+                 file_.records().age_since(PendingLeaf::of(page).busy_since, ref.birth));
+    page.saved_where = Ref::kChildless | FileLayout::lost(load_fixed<uint32_t>(bytes_of(page.hash()).data()));
+    return;
+  }
   // Only the cleaner and repairs save an old leaf, and both want it to need none of its old records.
   const bool cold = page.ref_count() == 0 && ref.birth <= saved_root_.birth;
   const bool may_patch = !cold && page.level() < patched_levels_;
-  const bool has_patch = page.origin && may_patch;
   std::string flat;
-  if (!has_patch) PageImage::flatten(page, flat);
+  PageImage::flatten(page, flat);
   std::optional<Version> age;
   std::optional<Record> record;
   try {
-    if (has_patch) {
-      age = file_.records().age_of(page, page.origin->birth);
-      record = take_patch(page);
-    } else if (const std::optional<Ref> old = may_patch ? predecessor(page) : std::nullopt) {
+    if (const std::optional<Ref> old = may_patch ? predecessor(page) : std::nullopt) {
       age = file_.records().age_of(page, old->birth);
       record = make_patch(page, *old, flat);
     }
   } catch (const NotCached&) {  // NOLINT(bugprone-empty-catch): it is written whole
   } catch (const Error&) {      // NOLINT(bugprone-empty-catch): likewise
   }
-  if (!record) {
-    if (has_patch) PageImage::flatten(page, flat);
-    record.emplace(whole_record(file_.records().codec(), page, flat));
-  } else {
-    for (const uint64_t earlier : record->earlier) file_.records().renew(earlier, *age);
+  add(ref, record ? std::move(*record) : Record{whole_record(file_.records().codec(), page, flat)}, cold,
+      age);
+}
+
+void PageSaver::add(const Ref& ref, Record record, bool cold, std::optional<Version> age) {
+  if (!record.earlier.empty()) {
+    for (const uint64_t earlier : record.earlier) file_.records().renew(earlier, *age);
     const std::lock_guard lock(mutex_);
-    built_on_.insert(record->earlier.begin(), record->earlier.end());
+    built_on_.insert(record.earlier.begin(), record.earlier.end());
   }
-  page.saved_where = sink_.add({page,
-                                ref.birth,
-                                std::move(record->bytes),
-                                {record->earlier.data(), record->earlier.size()},
-                                cold,
-                                age});
+  const Page& page = *ref.unsaved();
+  page.saved_where = sink_.add(
+      {page, ref.birth, std::move(record.bytes), {record.earlier.data(), record.earlier.size()}, cold, age});
 }
 
 }  // namespace tidemark

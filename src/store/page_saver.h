@@ -25,6 +25,8 @@ class PageSaver {
 
   // For an unsaved page, all of whose children have been saved. Sets its saved_where.
   void save(const Ref& ref);
+  // Starts reading what saving a pending leaf will wait for.
+  void prefetch_for(const Page& pending) const;
   // Whether a page of this checkpoint needs the record. Not while saving.
   [[nodiscard]] bool builds_on(uint64_t where) const { return built_on_.contains(where); }
 
@@ -37,7 +39,9 @@ class PageSaver {
   [[nodiscard]] std::optional<Ref> predecessor(const Page& page) const;
   [[nodiscard]] bool is_unfit(uint64_t where) const;
   [[nodiscard]] std::optional<Record> make_patch(const Page& page, const Ref& old, Bytes flat) const;
-  [[nodiscard]] std::optional<Record> take_patch(const Page& leaf) const;
+  [[nodiscard]] std::optional<Record> record_of_pending(const Ref& ref) const;
+  [[nodiscard]] std::optional<Record> try_whole(const Ref& pending, Access access) const;
+  void add(const Ref& ref, Record record, bool cold, std::optional<Version> age);
 
   PageFile& file_;
   PageSink& sink_;

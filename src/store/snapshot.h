@@ -32,6 +32,8 @@ class Snapshot final : public Readable {
   [[nodiscard]] const PageSource& pages() const;
   // While this is held, pages() stays valid for those of them that are not in memory.
   [[nodiscard]] std::shared_ptr<const void> keep_stored_pages() const;
+  // The same as pages(), for those who make or take apart pending leaves.
+  [[nodiscard]] PageFile& file() const { return file_; }
 
   // For a walk of its own, with the repairs that later versions lend.
   [[nodiscard]] TreeReader reader(Access access) const;

@@ -2,6 +2,7 @@
 
 #include "page/page_image.h"
 #include "page/page_writer.h"
+#include "page/pending_leaf.h"
 
 namespace tidemark {
 namespace {
@@ -15,7 +16,8 @@ void free_unsaved(const Ref& ref) {
 
 }  // namespace
 
-Tip::Tip(PageFile& file, const Ref& root, const Label& label) : file_(file), lifetimes_(file.space()) {
+Tip::Tip(PageFile& file, const Ref& root, const Label& label)
+    : file_(file), lifetimes_(file.space(), file.geometry().page_size) {
   file.note_large_value(label.version);  // nothing is known of earlier ones
   move_to(root, label);
   publish(state());
@@ -35,7 +37,10 @@ void Tip::move_to(const Ref& root, const Label& label) {
 
 void Tip::adopt(TreeChange& change) {
   TIDEMARK_CHECK(change.generation() == next_generation());
-  uint64_t unsaved = unsaved_pages_ + change.adopt();
+  auto [unsaved, pending, memory] = change.adopt();
+  unsaved += unsaved_pages_;
+  pending += pending_leaves_;
+  memory += unsaved_memory_;
   // Other cores have just used these pages, and the misses of the processor's cache can overlap.
   for (const uint64_t dropped : change.dropped().singles) __builtin_prefetch(Ref{.where = dropped}.unsaved());
   for (const uint64_t dropped : change.dropped().singles) {
@@ -51,9 +56,13 @@ void Tip::adopt(TreeChange& change) {
     }
     lifetimes_.retire_memory(page);
     --unsaved;
+    pending -= page->pending() ? 1 : 0;
+    memory -= page->footprint();
   }
   std::ranges::copy(change.dropped().subtrees, std::back_inserter(dropped_.subtrees));
   unsaved_pages_ = unsaved;
+  pending_leaves_ = pending;
+  unsaved_memory_ = memory;
   leaked_ |= change.leaked();
 }
 
@@ -65,7 +74,8 @@ void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
 void Tip::advance_only(TreeChange& change, const Ref& root, const Label& label) {
   const size_t before = dropped_.singles.size() + dropped_while_saving_.size();
   adopt(change);
-  replaced_pages_ += dropped_.singles.size() + dropped_while_saving_.size() - before;
+  const uint64_t replaced = dropped_.singles.size() + dropped_while_saving_.size() - before;
+  replaced_pages_ += replaced - std::min(replaced, change.patched());
   replaced_pages_ += change.dropped_count() - change.dropped().singles.size();
   file_.records().cache().pass_time(label.version - snapshot_->version());
   ++changes_;
@@ -86,7 +96,7 @@ void Tip::advance_saved(const Ref& root, const Label& label, const std::vector<R
 
 void Tip::collect() {
   lifetimes_.collect();
-  file_.reserve(unsaved_pages_ + lifetimes_.held_pages() + draft_pages_);
+  file_.reserve(unsaved_memory_ / file_.geometry().page_size + lifetimes_.held_pages() + draft_pages_);
   // Settling moves the tip without changing it. Readers follow, or they would keep its old pages in memory.
   if (const State tip = state(); tip.changes == published().changes) publish(tip);
 }
@@ -98,22 +108,36 @@ void Tip::reserve_for_draft(uint64_t pages) {
 
 Tip::Capture Tip::begin_checkpoint() {
   being_saved_ = generation_;
+  file_.note_captured(generation_);
   replaced_pages_ = 0;
-  return {snapshot_, generation_, std::exchange(dropped_, {}), std::exchange(leaked_, false)};
+  return {snapshot_, generation_, std::exchange(dropped_, {}), std::exchange(leaked_, false),
+          pending_leaves_ != 0};
 }
 
 void Tip::end_checkpoint(const Capture& capture, const std::vector<RetiredSegment>& retired) {
-  for (const Page* page : std::exchange(dropped_while_saving_, {}))
+  file_.note_durable();
+  for (const Page* page : std::exchange(dropped_while_saving_, {})) {
     dropped_.singles.push_back(page->saved_where);
+    // Its successor holds it, and must not thereby hold all that came before.
+    if (const Page* earlier = page->pending() ? PendingLeaf::of(*page).give_up_earlier() : nullptr)
+      lifetimes_.retire_memory(earlier);
+  }
   being_saved_ = 0;
-  lifetimes_.retire_segments(retired, capture.generation);
+  // A reader of any snapshot so far may be building a pending leaf from the records that it had until now.
+  lifetimes_.retire_segments(retired, capture.has_pending ? next_generation() : capture.generation);
 }
 
 Ref Tip::settle_page(const Ref& ref) {
   const Page* page = ref.unsaved();
   const Ref saved = saved_ref(ref);
-  page->recently_used.store(page->level() != Page::kValueLevel, std::memory_order_relaxed);
-  file_.cache().insert(saved.place(), PageHandle::share(page));
+  if (!page->pending()) {
+    page->recently_used.store(page->level() != Page::kValueLevel, std::memory_order_relaxed);
+    file_.cache().insert(saved.place(), PageHandle::share(page));
+  } else if (--pending_leaves_; PageHandle built = file_.cache().find(PageFile::cache_place(*page))) {
+    file_.cache().erase(PageFile::cache_place(*page));
+    file_.cache().insert(saved.place(), std::move(built));
+  }
+  unsaved_memory_ -= page->footprint();
   lifetimes_.retire_memory(page);
   --unsaved_pages_;
   return saved;

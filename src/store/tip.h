@@ -18,6 +18,7 @@ class Tip {
     Generation generation = 0;
     DroppedPages dropped;
     bool leaked = false;
+    bool has_pending = false;  // leaves
   };
 
   Tip(PageFile& file, const Ref& root, const Label& label);
@@ -62,7 +63,11 @@ class Tip {
   [[nodiscard]] SnapshotPtr current() const { return published_.get(); }
   void publish(State state) { published_.publish(std::move(state)); }
   [[nodiscard]] uint64_t unsaved_pages() const { return unsaved_pages_; }
-  // By changes, of the tree that the last checkpoint captured.
+  // Of those, and the memory that they all take.
+  [[nodiscard]] uint64_t pending_leaves() const { return pending_leaves_; }
+  [[nodiscard]] uint64_t unsaved_memory() const { return unsaved_memory_; }
+  // By changes, of the tree that the last checkpoint captured. It leaves out those that a replay would not
+  // read.
   [[nodiscard]] uint64_t replaced_pages() const { return replaced_pages_; }
 
   // Counts the moves of the tip that a checkpoint would have to save.
@@ -82,6 +87,8 @@ class Tip {
   SnapshotPtr snapshot_;
   std::atomic<uint64_t> changes_ = 0;
   std::atomic<uint64_t> unsaved_pages_ = 0;
+  std::atomic<uint64_t> pending_leaves_ = 0;
+  std::atomic<uint64_t> unsaved_memory_ = 0;
   std::atomic<uint64_t> replaced_pages_ = 0;
 
   uint64_t draft_pages_ = 0;

@@ -45,6 +45,16 @@ bool Amender::open(const Instruction& opening) {
                index + 1 == page.count() ? parent.high : page.key(index + 1));
 }
 
+bool Amender::patch_child(const Instruction& opening, const LeafPatch& patch) {
+  const Visit& parent = top();
+  if (patch.source != 0 || parent.next == parent.page->count() || !ends_as_held(parent, opening))
+    return false;
+  const auto leaf =
+      draft_.patch_leaf({parent.page->ref(parent.next), true, patch.birth, patch.bytes, {}, patch.hash});
+  if (leaf) amend(parent.next + 1, Cell{.ref = *leaf});
+  return leaf.has_value();
+}
+
 bool Amender::ends_as_held(const Visit& parent, const Instruction& opening) {
   const Page& page = *parent.page;
   const size_t after = parent.next + 1;
@@ -100,7 +110,10 @@ bool Amender::close(std::optional<Version> birth) {
     if (!visit.page->is_leaf()) return false;
     amend(visit.page->count(), std::nullopt);
   }
-  result_ = draft_.amend_page(visit.held, *visit.page, visit.amendments, birth.value_or(visit.newest));
+  const Version born = birth.value_or(visit.newest);
+  result_ = visit.page->is_leaf() && patching_ != nullptr && patching_->makes()
+                ? patching_->amend_leaf(visit.held, *visit.page, visit.amendments, born)
+                : draft_.amend_page(visit.held, *visit.page, visit.amendments, born);
   visit.page = {};
   kept_.clear();
   if (--depth_ > 0) amend(top().next + 1, Cell{.ref = result_});

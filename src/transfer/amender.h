@@ -7,6 +7,7 @@
 
 #include "store/draft.h"
 #include "transfer/instruction.h"
+#include "transfer/leaf_patching.h"
 #include "transfer/rebuild_state.h"
 
 namespace tidemark {
@@ -14,10 +15,13 @@ namespace tidemark {
 class Amender {
  public:
   // Its first page is the state's top one, and its others are not in the state.
-  Amender(Draft& draft, RebuildState& state) : draft_(draft), state_(state) {}
+  Amender(Draft& draft, RebuildState& state, LeafPatching* patching)
+      : draft_(draft), state_(state), patching_(patching) {}
 
   [[nodiscard]] bool active() const { return depth_ > 0; }
   [[nodiscard]] bool in_leaf() const { return active() && path_[depth_ - 1].page->is_leaf(); }
+  // Of the page that is open, while it is active.
+  [[nodiscard]] unsigned level() const { return path_[depth_ - 1].page->level(); }
   // With `prompt`, it does not begin a page that it would have to wait for, and notes that.
   void set_prompt(bool prompt) {
     prompt_ = prompt;
@@ -28,6 +32,8 @@ class Amender {
   // For the page that was just opened, whose range is that of `held`. Throws LocalDamage, as does open().
   void begin(const Subtree& held);
   bool open(const Instruction& opening);
+  // Opens and closes a leaf, which it does not read.
+  bool patch_child(const Instruction& opening, const LeafPatch& patch);
   // Without a count, the rest.
   bool copy(std::optional<uint64_t> count);
   // These three are for a leaf. The first held cell at or after both `key` and the cursor.
@@ -66,6 +72,7 @@ class Amender {
 
   Draft& draft_;
   RebuildState& state_;
+  LeafPatching* patching_;
   std::vector<Visit> path_;
   size_t depth_ = 0;
   size_t found_ = 0;  // by next_cell()

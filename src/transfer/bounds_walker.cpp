@@ -43,10 +43,14 @@ bool BoundsWalker::use_held(const Instruction& instruction) {
 }
 
 void read_ahead(InstructionReader instructions, const RebuildState& state, HeldPages& held_pages,
-                unsigned level) {
+                unsigned level, LeafPatchReader patches) {
   try {
+    bool patched = false;
     for (BoundsWalker walker(state, held_pages, level); !instructions.done();) {
-      if (walker.follow(instructions.skim())) held_pages.expect(level, walker.cursor());
+      const Instruction instruction = instructions.skim();
+      if (walker.follow(instruction) && !patched) held_pages.expect(level, walker.cursor());
+      if (level == 0 && walker.level() == 0 && opens_page(instruction.op))
+        patched = patches.next().has_value();
     }
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the rebuild meets the same fault, and reports it
   }

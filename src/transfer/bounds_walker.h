@@ -4,6 +4,7 @@
 
 #include "transfer/held_pages.h"
 #include "transfer/instruction.h"
+#include "transfer/leaf_patches.h"
 
 namespace tidemark {
 
@@ -34,7 +35,8 @@ class BoundsWalker {
 
 // Asks the disk for the held pages of one level that the instructions will copy from, so that their reads
 // overlap. It leaves any fault in the instructions, or in those pages, for the rebuild to find.
+// It leaves out the leaves that have patches.
 void read_ahead(InstructionReader instructions, const RebuildState& state, HeldPages& held_pages,
-                unsigned level);
+                unsigned level, LeafPatchReader patches = LeafPatchReader());
 
 }  // namespace tidemark

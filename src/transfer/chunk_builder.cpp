@@ -35,16 +35,18 @@ ChunkBuilder::ChunkBuilder(Draft& draft, Job& job, RebuildState& state)
       state_(state),
       chunk_(job.chunk),
       held_pages_(draft_, job.base, job.partial_trees),
-      amender_(draft, state),
+      patching_(job.patching),
+      amender_(draft, state, patching_),
       pages_(job.pages) {}
 
 void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk,
-                       SpareThreads threads) {
+                       SpareThreads threads, LeafPatching* patching) {
   if (state.done || chunk.header.index != state.chunks) {
     fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk.header.index, state.chunks);
   }
   Job job{chunk, base,
-          std::span(state.partial_trees).first(chunk.header.exact_base ? 0 : state.partial_trees.size())};
+          std::span(state.partial_trees).first(chunk.header.exact_base ? 0 : state.partial_trees.size()),
+          patching};
   ChunkBuilder trunk(draft, job, state);
   std::vector<BranchList> branch_lists;
   if (threads.count > 0) {
@@ -70,7 +72,8 @@ void ChunkBuilder::read_all_ahead(const InstructionReader& reader) {
   amender_.spill();
   amender_.set_prompt(false);
   for (const unsigned level : {1, 0}) {
-    read_ahead(reader, state_, held_pages_, level);
+    read_ahead(reader, state_, held_pages_, level,
+               patching_ != nullptr ? patching_->given() : LeafPatchReader());
     held_pages_.prefetch_expected();
   }
 }
@@ -96,7 +99,8 @@ void ChunkBuilder::begin_branch(const Branch& branch) {
   const Subtree& subtree = branch.subtree;
   state_.open.clear();
   begin({.op = Op::kBegin, .number = subtree.level, .record = {0, subtree.range.low, subtree.range.high}});
-  open({Op::kOpenLast}, branch.inside);
+  InstructionReader inside = branch.inside;
+  open({Op::kOpenLast}, inside);
 }
 
 void ChunkBuilder::build_trunk(std::span<const BranchList> branch_lists) {
@@ -170,10 +174,26 @@ void ChunkBuilder::begin(const Instruction& instruction) {
   state_.cursor = low;
 }
 
-void ChunkBuilder::open(const Instruction& instruction, const InstructionReader& rest) {
+std::optional<LeafPatch> ChunkBuilder::next_patch() {
+  if (patching_ == nullptr || (!amender_.active() && state_.open.empty())) return std::nullopt;
+  const unsigned level = amender_.active() ? amender_.level() : state_.open.back().level;
+  return level == 1 ? patching_->open_leaf() : std::nullopt;
+}
+
+void ChunkBuilder::skip_leaf(InstructionReader& rest) {
+  count_pages(1);
+  for (Op op = Op::kCount; !closes_page(op);) {
+    op = rest.next().op;
+    require(!opens_page(op), "has a page with no place in the tree");
+  }
+}
+
+void ChunkBuilder::open(const Instruction& instruction, InstructionReader& rest) {
+  const std::optional<LeafPatch> patch = next_patch();
+  if (patch && amender_.active() && amender_.patch_child(instruction, *patch)) return skip_leaf(rest);
   // A page that takes nothing from the held one must not read it, which may be what a repair replaces.
   const bool amends = may_amend_ && rest.page_uses_held();
-  if (amends && amender_.active() && amender_.open(instruction)) return;
+  if (amends && !patch && amender_.active() && amender_.open(instruction)) return;
   const OpenPage& parent = open_parent();
   std::string high = held_pages_.high_bound(instruction, parent.level - 1, state_.cursor, parent.range.high);
   require(ends_within(high, parent.range), "has a page that ends after its parent");
@@ -181,6 +201,14 @@ void ChunkBuilder::open(const Instruction& instruction, const InstructionReader&
   if (!spare_cells_.empty()) {
     page.cells = std::move(spare_cells_.back());
     spare_cells_.pop_back();
+  }
+  if (const Subtree* source = patch ? find_source(held_pages_.base(), page.range, patch->source) : nullptr) {
+    if (const auto leaf =
+            draft_.patch_leaf({source->ref, false, patch->birth, patch->bytes, {}, patch->hash})) {
+      state_.open.push_back(std::move(page));
+      attach(*leaf);
+      return skip_leaf(rest);
+    }
   }
   const Subtree* held = amends ? held_pages_.same_range(page.level, page.range) : nullptr;
   state_.open.push_back(std::move(page));
@@ -200,6 +228,9 @@ void ChunkBuilder::close(std::optional<Version> birth) {
   if (page.level > 0) {
     require(filled(page), "leaves part of a page's range out");
     page.cells.front().key = {};
+  }
+  if (page.level == 0 && patching_ != nullptr && patching_->makes()) {
+    if (const auto leaf = patching_->add_leaf(held_pages_.base(), page, *birth)) return attach(*leaf);
   }
   const auto twin = held_pages_.twin_page(page.level, page.range, *birth);
   attach(draft_.add_page(page.level, page.cells, *birth, pointer_to(twin)));

@@ -14,7 +14,7 @@ class ChunkBuilder {
  public:
   // Advances the state, which then views the chunk. After an Error the state is unusable.
   static void run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk,
-                  SpareThreads threads);
+                  SpareThreads threads, LeafPatching* patching = nullptr);
 
  private:
   // What the threads that build one chunk share.
@@ -22,6 +22,7 @@ class ChunkBuilder {
     const ChunkParts& chunk;
     const Ref& base;
     std::span<const PartialTree> partial_trees;
+    LeafPatching* patching;  // only on one thread
     std::atomic<uint64_t> pages = 0;
   };
 
@@ -34,7 +35,11 @@ class ChunkBuilder {
   void execute(InstructionReader& reader);
   void begin(const Instruction& instruction);
   // `rest` follows the instruction.
-  void open(const Instruction& instruction, const InstructionReader& rest);
+  void open(const Instruction& instruction, InstructionReader& rest);
+  // The leaf's patch, if that is what the next opening begins, and it has one.
+  std::optional<LeafPatch> next_patch();
+  // Passes the instructions of a leaf that has been made from its patch.
+  void skip_leaf(InstructionReader& rest);
   // Without a birth, that of its newest entry.
   void close(std::optional<Version> birth);
   // Ends the top page, which has become `ref`.
@@ -63,6 +68,7 @@ class ChunkBuilder {
   RebuildState& state_;
   const ChunkParts& chunk_;
   HeldPages held_pages_;
+  LeafPatching* patching_;
   Amender amender_;
   bool may_amend_ = true;
   FieldPatcher field_patcher_;

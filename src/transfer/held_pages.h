@@ -21,6 +21,7 @@ class HeldPages {
   // The first cell at or after `key`. It stays valid as long as `leaf` is open.
   Cell next_cell(Bytes key, OpenPage& leaf);
 
+  HeldTree& base() { return tree(partial_tree_count_); }
   // Never that of an abandoned body.
   [[nodiscard]] std::string base_value(Bytes key) const;
 
@@ -39,7 +40,6 @@ class HeldPages {
 
  private:
   HeldTree& tree(size_t index);
-  HeldTree& base() { return tree(partial_tree_count_); }
   // The first tree that has a page at `level` around `key`, having found it.
   HeldTree* tree_with(unsigned level, Bytes key);
   HeldTree& require_tree_with(unsigned level, Bytes key);

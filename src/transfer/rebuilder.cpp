@@ -44,6 +44,19 @@ class Rebuilder::Impl {
     saved = state.save();
   }
 
+  void apply(const ChunkParts& chunk, SpareThreads threads, const std::function<void(const Ref&)>& check_root,
+             LeafPatching* patching) {
+    RebuildState state = RebuildState::load(saved);
+    draft.build_many([&](Draft& part) {
+      ChunkBuilder::run(part, base, state, chunk, threads, patching);
+      if (!state.done && checks_chunks && check_of(state) != chunk.header.check)
+        fail(Code::kCorrupt, "a body rebuilds other pages here than at its source");
+      state.for_each_root([&](Ref& each) { each = part.lasting(each); });
+    });
+    if (state.done && check_root) check_root(state.open.at(0).cells.at(0).ref);
+    keep(state);
+  }
+
   Draft& draft;
   Ref base = draft.base().root();
   std::string saved;
@@ -61,16 +74,16 @@ Rebuilder::Rebuilder(Draft& draft, const Ref& base) : Rebuilder(draft) {
 Rebuilder::~Rebuilder() = default;
 
 void Rebuilder::apply(Bytes raw, SpareThreads threads, const std::function<void(const Ref&)>& check_root) {
+  impl_->apply(ChunkParts::split(raw), threads, check_root, nullptr);
+}
+
+std::string Rebuilder::apply_patched(Bytes raw, Bytes given, SpareThreads threads) {
   const ChunkParts chunk = ChunkParts::split(raw);
-  RebuildState state = RebuildState::load(impl_->saved);
-  impl_->draft.build_many([&](Draft& part) {
-    ChunkBuilder::run(part, impl_->base, state, chunk, threads);
-    if (!state.done && impl_->checks_chunks && check_of(state) != chunk.header.check)
-      fail(Code::kCorrupt, "a body rebuilds other pages here than at its source");
-    state.for_each_root([&](Ref& root) { root = part.lasting(root); });
-  });
-  if (state.done && check_root) check_root(state.open.at(0).cells.at(0).ref);
-  impl_->keep(state);
+  LeafPatching patching(impl_->draft, given, chunk.header.target);
+  const bool patches =
+      chunk.header.exact_base && (!given.empty() || (patching.makes() && threads.count == 0));
+  impl_->apply(chunk, patches ? SpareThreads() : threads, {}, patches ? &patching : nullptr);
+  return patching.made();
 }
 
 void Rebuilder::check_only_the_root() { impl_->checks_chunks = false; }

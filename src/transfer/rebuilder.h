@@ -25,6 +25,10 @@ class Rebuilder {
   //   other Errors     come from the draft, such as kNoSpace
   // `check_root` sees the root that the last chunk makes, and may throw too.
   void apply(Bytes raw, SpareThreads threads = {}, const std::function<void(const Ref&)>& check_root = {});
+  // The same for a step's chunk, with leaf patches: see transfer/leaf_patches.h. It reads no leaf that has a
+  // `given` one. With none given it returns those that it has made, for the log. It makes none if the draft
+  // does not want them, or with threads.
+  std::string apply_patched(Bytes raw, Bytes given, SpareThreads threads = {});
 
   // Leaves out each chunk's check, which hashes its pages, for a body that counts only whole.
   void check_only_the_root();

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include "base/byte_patch.h"
 #include "page/page_image.h"
 #include "page/page_pool.h"
+#include "page/pending_leaf.h"
+#include "store/disk/page_file.h"
 
 namespace tidemark {
 namespace {
@@ -11,6 +14,7 @@ namespace {
 constexpr size_t kWriteBytes = size_t{1} << 20;
 
 // A spilled page's `where` has its offset and its size, and a pair of flags that no stored page has.
+// A pending leaf is marked as childless, and is spilled as the place that it builds on and its patch.
 constexpr uint64_t kSpilled = Ref::kPatch;
 constexpr unsigned kSizeBits = 16;
 
@@ -26,11 +30,11 @@ class SpilledPages final : public PageSource {
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override {
     if (!is_spilled(ref)) return stored_.load(ref, access);
     std::string flat(size_of(ref), '\0');
+    if (file_->read(offset_of(ref), flat) != flat.size()) file_is_damaged();
+    if (ref.childless()) return load_pending(ref, flat, access);
     Page* page = PagePool::take(geometry().page_size);
     PageHandle handle = PageHandle::adopt(page);
-    // Not kCorrupt, which would say that the database is damaged.
-    if (file_->read(offset_of(ref), flat) != flat.size() || !PageImage::from_flat(flat, ref, *page))
-      fail(Code::kIo, "its temporary file is damaged");
+    if (!PageImage::from_flat(flat, ref, *page)) file_is_damaged();
     return handle;
   }
 
@@ -47,6 +51,17 @@ class SpilledPages final : public PageSource {
   [[nodiscard]] Geometry geometry() const override { return stored_.geometry(); }
 
  private:
+  // Not kCorrupt, which would say that the database is damaged.
+  [[noreturn]] static void file_is_damaged() { fail(Code::kIo, "its temporary file is damaged"); }
+
+  [[nodiscard]] PageHandle load_pending(const Ref& ref, Bytes spilled, Access access) const {
+    ByteReader reader(spilled);
+    if (reader.fixed<uint32_t>() != crc32c(spilled.substr(sizeof(uint32_t)))) file_is_damaged();
+    const auto stored = reader.fixed<uint64_t>();
+    const PageHandle leaf = PageHandle::adopt(PendingLeaf::make({.stored = stored}, reader.rest(), ref.hash));
+    return stored_.load(Ref::to_pending(leaf.get(), ref.birth), access);
+  }
+
   const PageSource& stored_;
   const std::shared_ptr<const void> lease_;
   const std::unique_ptr<File> file_;
@@ -55,7 +70,8 @@ class SpilledPages final : public PageSource {
 class SpillWriter {
  public:
   // With no file, it only counts.
-  SpillWriter(File* file, uint64_t most_bytes) : file_(file), most_bytes_(most_bytes) {}
+  SpillWriter(const Snapshot& snapshot, File* file, uint64_t most_bytes)
+      : snapshot_(snapshot), file_(file), most_bytes_(most_bytes) {}
 
   // Children go first, since a parent names their places.
   Ref add(const Ref& ref) {
@@ -63,12 +79,16 @@ class SpillWriter {
     if (page == nullptr) return ref;
     std::vector<Ref> children;
     for (size_t i = 0; i < page->ref_count(); ++i) children.push_back(add(page->ref(i)));
-    PageImage::flatten(*page, children, flat_);
+    const Recipe recipe = page->pending() ? snapshot_.file().recipe_of(*page) : Recipe();
+    if (page->pending() && recipe.patches.empty()) return {ref.birth, page->hash(), recipe.where};
+    const bool pending = page->pending() && describe(recipe);
+    if (!pending) PageImage::flatten(*snapshot_.pages().load(ref, Access::kOnce), children, flat_);
     const uint64_t offset = written_ + waiting_.size();
     if (offset + flat_.size() > most_bytes_) fail(Code::kNoSpace, "the disk has no room for them");
     waiting_ += flat_;
     if (waiting_.size() >= kWriteBytes) flush();
-    return {ref.birth, page->hash(), kSpilled | offset << kSizeBits | flat_.size()};
+    return {ref.birth, page->hash(),
+            kSpilled | (pending ? Ref::kChildless : 0) | offset << kSizeBits | flat_.size()};
   }
 
   // Returns the size of the file.
@@ -80,6 +100,16 @@ class SpillWriter {
   }
 
  private:
+  // False if its patches are too large.
+  bool describe(const Recipe& recipe) {
+    std::string patch(recipe.patches.front());
+    for (size_t i = 1; i < recipe.patches.size(); ++i) patch = join_byte_patches(recipe.patches[i], patch);
+    const std::string content = std::string(bytes_of(recipe.where)) + patch;
+    flat_.assign(bytes_of(crc32c(content))).append(content);
+    return patch.size() <= PendingLeaf::most_patch_bytes(Geometry::kLargestPage);
+  }
+
+  const Snapshot& snapshot_;
   File* const file_;
   const uint64_t most_bytes_;
   uint64_t written_ = 0;
@@ -90,13 +120,13 @@ class SpillWriter {
 }  // namespace
 
 uint64_t spill_bytes(const Snapshot& snapshot) {
-  SpillWriter writer(nullptr, UINT64_MAX);
+  SpillWriter writer(snapshot, nullptr, UINT64_MAX);
   writer.add(snapshot.root());
   return writer.flush();
 }
 
 SpilledTree spill(const Snapshot& snapshot, std::unique_ptr<File> file, uint64_t most_bytes) {
-  SpillWriter writer(file.get(), most_bytes);
+  SpillWriter writer(snapshot, file.get(), most_bytes);
   const Ref root = writer.add(snapshot.root());
   const uint64_t bytes = writer.flush();
   return {{std::make_shared<SpilledPages>(snapshot, std::move(file)), root, snapshot.version()}, bytes};

@@ -1,9 +1,13 @@
 #include "store/disk/page_file.h"
 #include "store/disk/read_count.h"
 
+#include <ranges>
+
+#include "base/byte_patch.h"
 #include "base/per_thread.h"
 #include "page/page_image.h"
 #include "page/page_pool.h"
+#include "page/pending_leaf.h"
 
 namespace tidemark {
 namespace {
@@ -130,7 +134,7 @@ void PageFile::limit_cache(size_t bytes) {
   if (allowed_bytes_.exchange(allowed) != allowed) reserve(reserved_pages_);
 }
 
-PageHandle PageFile::read_copy(const Ref& ref, const Reading& reading, Chain& chain) const {
+PageHandle PageFile::read_copy(const Ref& ref, const Reading& reading, Chain& chain, Patches patches) const {
   if (!records_.read_chain(ref.where, reading, chain)) return {};
   Page* page = PagePool::take(geometry_.page_size);
   PageHandle handle = PageHandle::adopt(page);
@@ -138,6 +142,11 @@ PageHandle PageFile::read_copy(const Ref& ref, const Reading& reading, Chain& ch
   std::string& flat = per_thread<std::string, struct Flat>();
   try {
     records_.expand({chain.data(), chain.size()}, flat);
+    for (const Bytes patch : patches | std::views::reverse) {
+      std::string& earlier = per_thread<std::string, struct Earlier>();
+      earlier.swap(flat);
+      if (!apply_byte_patch(earlier, patch, geometry_.page_size, flat)) return {};
+    }
   } catch (const Error&) {
     return {};
   }
@@ -147,10 +156,10 @@ PageHandle PageFile::read_copy(const Ref& ref, const Reading& reading, Chain& ch
   return PageImage::from_flat(flat, ref, *page) ? handle : PageHandle();
 }
 
-PageHandle PageFile::read_any_copy(const Ref& ref, Access access, Chain& chain) const {
+PageHandle PageFile::read_any_copy(const Ref& ref, Access access, Chain& chain, Patches patches) const {
   PageHandle page;
   for (unsigned copy = 0; !page && copy < ref.copies(); ++copy) {
-    page = read_copy(ref, {access, copy}, chain);
+    page = read_copy(ref, {access, copy}, chain, patches);
     // Damage is left for the read that follows NotCached to count and report.
     if (!page && !waits_for_disk(access)) throw NotCached{};
     pages_read_.fetch_add(1, std::memory_order_relaxed);
@@ -158,7 +167,7 @@ PageHandle PageFile::read_any_copy(const Ref& ref, Access access, Chain& chain) 
     if (!page) ++bad_reads_;
   }
   // The system's copy may be the bad one, and the scrub would never find anything to repair.
-  if (!page && access != Access::kFromDisk) page = read_copy(ref, {Access::kFromDisk}, chain);
+  if (!page && access != Access::kFromDisk) page = read_copy(ref, {Access::kFromDisk}, chain, patches);
   if (access == Access::kFromDisk) note_rot(chain, !page);
   const auto rotten = [&](const StoredRecord& record) { return is_rotten(record.where); };
   if (page && (access != Access::kFromFile || std::ranges::none_of(chain, rotten))) return page;
@@ -167,25 +176,44 @@ PageHandle PageFile::read_any_copy(const Ref& ref, Access access, Chain& chain) 
        layout().extent(chain.back().where).offset);
 }
 
-PageHandle PageFile::load(const Ref& ref, Access access) const {
-  if (const Page* page = ref.unsaved()) {
-    page->prefetch_start();
-    return PageHandle::borrow(page);
+Recipe PageFile::recipe_of(const Page& pending) const {
+  Recipe recipe;
+  for (const Page* page = &pending; page != nullptr; page = PendingLeaf::of(*page).earlier) {
+    if (is_saved(*page)) {
+      recipe.where = page->saved_where;
+      break;
+    }
+    recipe.where = PendingLeaf::of(*page).stored;
+    recipe.patches.push_back(PendingLeaf::of(*page).patch());
   }
+  return recipe;
+}
+
+PageHandle PageFile::load(const Ref& ref, Access access) const {
+  const Page* unsaved = ref.unsaved();
+  if (unsaved != nullptr && !ref.childless()) {
+    unsaved->prefetch_start();
+    return PageHandle::borrow(unsaved);
+  }
+  if (const Page* built = unsaved != nullptr ? PendingLeaf::of(*unsaved).built : nullptr)
+    return PageHandle::share(built);
+  const Place place = unsaved != nullptr ? cache_place(*unsaved) : ref.place();
+  const Digest& hash = unsaved != nullptr ? unsaved->hash() : ref.hash;
   const Caching caching = caching_of(access);
-  if (PageHandle page = uses_cache(access) ? cache_.find(ref.place()) : PageHandle();
-      page && page->hash() == ref.hash) {
+  if (PageHandle page = uses_cache(access) ? cache_.find(place) : PageHandle();
+      page && page->hash() == hash) {
     if (caching.leaf != Caching::Leaf::kSkip && !page->recently_used.load(std::memory_order_relaxed))
       page->recently_used.store(true, std::memory_order_relaxed);
     return page;
   }
   Chain chain;
-  PageHandle page = read_any_copy(ref, access, chain);
+  const auto [where, patches] = unsaved != nullptr ? recipe_of(*unsaved) : Recipe{ref.where};
+  PageHandle page = read_any_copy({ref.birth, hash, where}, access, chain, {patches.data(), patches.size()});
   if (!uses_cache(access)) return page;
   if (page->is_interior() || caching.leaf == Caching::Leaf::kInsert) {
-    cache_.insert(ref.place(), page, caching.passing);
+    cache_.insert(place, page, caching.passing);
   } else if (caching.leaf == Caching::Leaf::kOffer) {
-    cache_.offer(ref.place(), page);
+    cache_.offer(place, page);
   }
   if (caching.records == Caching::Records::kPatches) chain.pop_back();
   if (caching.records != Caching::Records::kOfFewLeaves || page->is_interior() ||
@@ -206,14 +234,21 @@ PageHandle PageFile::load(const Ref& ref, DeviceReader& device) const {
   return load(ref, Access::kFromDisk);
 }
 
+std::optional<uint64_t> PageFile::to_read(const Ref& ref) const {
+  const Page* page = ref.unsaved();
+  if (page == nullptr) return cache_.find(ref.place()) ? std::nullopt : std::optional(ref.where);
+  if (!ref.childless() || cache_.find(cache_place(*page))) return std::nullopt;
+  return recipe_of(*page).where;
+}
+
 void PageFile::prefetch(const Ref& ref) const {
-  if (ref.unsaved() == nullptr && !cache_.find(ref.place())) records_.prefetch(ref.where);
+  if (const auto where = to_read(ref)) records_.prefetch(*where);
 }
 
 void PageFile::prefetch_all(std::span<const Ref> refs) const {
   std::vector<uint64_t> wanted;
   for (const Ref& ref : refs) {
-    if (ref.unsaved() == nullptr && !cache_.find(ref.place())) wanted.push_back(ref.where);
+    if (const auto where = to_read(ref)) wanted.push_back(*where);
   }
   records_.prefetch_chains(std::move(wanted));
 }

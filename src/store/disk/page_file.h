@@ -7,6 +7,7 @@
 
 #include "store/disk/free_space.h"
 #include "store/disk/page_cache.h"
+#include "store/disk/recipe.h"
 #include "store/disk/record_file.h"
 #include "store/disk/segment_use.h"
 
@@ -30,6 +31,23 @@ class PageFile final : public PageSource {
     for (Version known = newest_large_value_; known < birth;)
       newest_large_value_.compare_exchange_weak(known, birth);
   }
+
+  // A pending leaf builds on stored records until a durable header has the leaf itself. With the tip's lock:
+  // a checkpoint has begun on the tree of this generation, and then has ended.
+  void note_captured(Generation generation) { captured_ = generation; }
+  void note_durable() { durable_ = captured_.load(); }
+  // For an unsaved page of the tip: whether a checkpoint has it, finished or not.
+  [[nodiscard]] bool is_captured(const Page& page) const { return page.maker <= captured_; }
+  [[nodiscard]] bool is_saved(const Page& page) const {
+    return page.maker <= durable_ && page.saved_where != 0;
+  }
+  // Valid while a snapshot that has the leaf is held.
+  [[nodiscard]] Recipe recipe_of(const Page& pending) const;
+  // Where the cache may have it built. No stored page has such a place.
+  static Place cache_place(const Page& pending) {
+    return Ref::kTwin | load_fixed<uint64_t>(bytes_of(pending.hash()).data()) >> 4;
+  }
+
   // Adds the records of a stored page to `use`, and returns them. Throws kCorrupt if damage hides some.
   ChainPlaces count(const Ref& ref, SegmentUse& use, Access access = Access::kOnce);
   // Whether a page that is written twice has one bad copy. With `mend`, the good one is written over it.
@@ -79,8 +97,13 @@ class PageFile final : public PageSource {
   [[nodiscard]] uint64_t usual_record_bytes() const;
 
  private:
-  [[nodiscard]] PageHandle read_copy(const Ref& ref, const Reading& reading, Chain& chain) const;
-  [[nodiscard]] PageHandle read_any_copy(const Ref& ref, Access access, Chain& chain) const;
+  using Patches = std::span<const Bytes>;  // as in a Recipe
+
+  [[nodiscard]] PageHandle read_copy(const Ref& ref, const Reading& reading, Chain& chain,
+                                     Patches patches = {}) const;
+  [[nodiscard]] PageHandle read_any_copy(const Ref& ref, Access access, Chain& chain, Patches patches) const;
+  // The first record that the page needs, unless it is in memory.
+  [[nodiscard]] std::optional<uint64_t> to_read(const Ref& ref) const;
   void note_rot(const Chain& chain, bool rotten) const;
   void forget(const SegmentSet& segments);
 
@@ -92,6 +115,8 @@ class PageFile final : public PageSource {
   mutable RecordFile records_;
   FreeSpace space_;
   NewestSnapshot newest_;
+  std::atomic<Generation> captured_ = 0;
+  std::atomic<Generation> durable_ = 0;
 
   mutable std::mutex damage_mutex_;
   std::set<std::string> suspects_;

@@ -44,9 +44,16 @@ std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_fl
   if (most_bytes <= kPatchHeaderBytes ||
       !make_byte_patch(earlier_flat, flat, most_bytes - kPatchHeaderBytes, patch))
     return std::nullopt;
-  std::string record(sizeof(Checksum), '\0');
+  return patch_record(earlier_where, patch);
+}
+
+std::string patch_record(uint64_t earlier_where, Bytes byte_patch) {
+  std::string record;
+  record.reserve(kPatchHeaderBytes + byte_patch.size());
+  put_fixed(record, Checksum());
   put_fixed(record, earlier_where);
-  return record + patch;
+  record.append(byte_patch);
+  return record;
 }
 
 std::optional<std::string> patch_record(uint64_t earlier_where, const Page& earlier, Bytes flat,

@@ -21,6 +21,9 @@ std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_fl
 std::optional<std::string> patch_record(uint64_t earlier_where, const Page& earlier, Bytes flat,
                                         size_t most_bytes);
 
+// Of a byte patch on the flat form of that record's page.
+std::string patch_record(uint64_t earlier_where, Bytes byte_patch);
+
 // One patch that does the work of two in a row. Nothing, likewise.
 std::optional<std::string> joined_patch_record(Bytes earlier, Bytes later, size_t most_bytes);
 

@@ -133,9 +133,14 @@ Version RecordFile::age_of(const Page& page, Version last) {
       if (version > latest.at(rank)) std::swap(version, latest.at(rank));
     }
   }
-  const Version now = std::max({newest_.load(std::memory_order_relaxed), latest.front(), last});
-  if (now > newest_.load(std::memory_order_relaxed)) newest_.store(now, std::memory_order_relaxed);
-  return std::min<Version>(now - latest.back(), kAgePerInterval * (now - last));
+  const Version newest = now(std::max(latest.front(), last));
+  return std::min<Version>(newest - latest.back(), kAgePerInterval * (newest - last));
+}
+
+Version RecordFile::now(Version seen) {
+  const Version newest = newest_.load(std::memory_order_relaxed);
+  if (seen > newest) newest_.store(seen, std::memory_order_relaxed);
+  return std::max(seen, newest);
 }
 
 void RecordFile::keep(std::span<const StoredRecord> records) {

@@ -66,6 +66,8 @@ class RecordFile {
   // The span of versions that holds the page's last few changes. `last` is a version at which it changed,
   // before any change that is being saved now.
   [[nodiscard]] Version age_of(const Page& page, Version last);
+  // The same from the start of that span, and the page's birth.
+  [[nodiscard]] Version age_since(Version start, Version birth) { return now(birth) - start; }
 
   void seal(std::span<char> record, Place place) const;
   void write(uint64_t offset, Bytes bytes);
@@ -82,6 +84,8 @@ class RecordFile {
   [[nodiscard]] DeviceReader device_reader(uint64_t window_bytes) const { return {file_, window_bytes}; }
 
  private:
+  // The newest version that it has seen, with this one.
+  Version now(Version seen);
   // Without a cache of records, misses are few.
   Extent widen(Extent record) { return has_cache() ? read_ahead_.widen(record) : record; }
   bool read_around(Extent record, Access access, std::span<char> into);

@@ -2,18 +2,14 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "base/per_thread.h"
-#include "page/page_image.h"
 #include "page/page_pool.h"
 #include "page/page_writer.h"
-#include "store/disk/record.h"
 #include "store/tree/large_value.h"
 #include "store/tree/tree_diff.h"
 
 namespace tidemark {
 namespace {
 
-constexpr size_t kPatchesPerPage = 8;
 // About as many as a core's own cache holds.
 constexpr size_t kPagesInCache = 192;
 
@@ -22,14 +18,6 @@ bool ascending(const Key& a, const Key& b) {
   const size_t shared = common_prefix(a, b);
   return shared < b.size() &&
          (shared == a.size() || static_cast<uint8_t>(a[shared]) < static_cast<uint8_t>(b[shared]));
-}
-
-// Both pages are at hand now. The checkpoint would have to unpack the old one again.
-std::unique_ptr<PageOrigin> origin_of(const Page& leaf, const Ref& held, const Page& held_leaf) {
-  std::string& flat = per_thread<std::string, struct Flat>();
-  PageImage::flatten(leaf, flat);
-  auto patch = patch_record(held.where, held_leaf, flat, leaf.size() / kPatchesPerPage);
-  return patch ? std::make_unique<PageOrigin>(held.birth, std::move(*patch)) : nullptr;
 }
 
 template <class Compare>
@@ -115,7 +103,6 @@ void TreeBuilder::amend_in_place(Page& page, std::span<const Amendment> amendmen
     for (const Amendment& amendment : amendments) writer.set_ref(amendment.first, amendment.cell->ref);
   }
   writer.forget_hash();
-  page.origin.reset();
 }
 
 MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
@@ -138,6 +125,7 @@ void MemoryDraft::hash_in_turn(Page& page) {
 }
 
 void MemoryDraft::hash_parents() {
+  patcher_.flush();
   hasher_.hash_each(parents_);
   for (Page* parent : parents_) PageWriter(*parent).carry_hashes();
   parents_.clear();
@@ -146,16 +134,22 @@ void MemoryDraft::hash_parents() {
 
 Ref MemoryDraft::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                             Version birth) {
-  if (Page* own = composing_ ? change_.own_page(held) : nullptr) {
+  if (Page* own = composing_ && !held.childless() ? change_.own_page(held) : nullptr) {
     builder_.amend_in_place(*own, amendments);
     if (hashing_) hash_in_turn(*own);
     return Ref::to_unsaved(own, birth);
   }
   const Ref ref = builder_.amend_page(page, amendments, birth);
-  if (notes_origins_ && page.is_leaf() && held.unsaved() == nullptr && !held.bare())
-    change_.own_page(ref)->origin = origin_of(*ref.unsaved(), held, page);
   added_.pop_back();
   amended_.push_back(held);
+  return ref;
+}
+
+std::optional<Ref> MemoryDraft::patch_leaf(PatchedLeaf leaf) {
+  const std::optional<Ref> ref = patcher_.add(leaf);
+  if (!ref) return ref;
+  leaf.amends ? amended_.push_back(leaf.held) : added_.push_back(ref->unsaved());
+  ++unhashed_;
   return ref;
 }
 

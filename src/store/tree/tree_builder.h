@@ -7,7 +7,7 @@
 
 #include "page/page_hasher.h"
 #include "store/draft.h"
-#include "store/tree/tree_change.h"
+#include "store/tree/leaf_patcher.h"
 
 namespace tidemark {
 
@@ -45,11 +45,11 @@ class MemoryDraft final : public Draft {
   }
   Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                  Version birth) override;
+  std::optional<Ref> patch_leaf(PatchedLeaf leaf) override;
+  [[nodiscard]] bool wants_patches() const override { return patcher_.saves_memory(); }
   void build_part(const std::function<void(Draft&)>& build) override;
   void build_on(const Ref& root) override;
   void expect_hashing() override { hashing_ = true; }
-  // Leaves the search for patches to the checkpoint, to which it costs more.
-  void put_off_patches() { notes_origins_ = false; }
   // Drops the pages, of the base and of the draft, that `root` does not reach.
   void finish(const Ref& root);
 
@@ -67,10 +67,10 @@ class MemoryDraft final : public Draft {
   // be hashing them.
   bool composing_ = false;
   bool hashing_ = false;
-  bool notes_origins_ = true;
   std::vector<Page*> parents_;  // of leaves, not yet hashed
   size_t unhashed_ = 0;         // the pages made since those before them were
   PageHasher hasher_;
+  LeafPatcher patcher_{base_.file(), change_};
   std::mutex parts_mutex_;
   TreeBuilder builder_;
 };

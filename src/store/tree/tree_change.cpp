@@ -6,6 +6,7 @@ namespace tidemark {
 
 TreeChange::~TreeChange() {
   for (const Page* page : made_) PageHandle::release(page);
+  for (const Page* leaf : pending_) PageHandle::release(leaf);
 }
 
 Page* TreeChange::make_page() {
@@ -18,6 +19,11 @@ Page* TreeChange::make_page() {
   }
   page->maker = generation_;
   return page;
+}
+
+Page* TreeChange::take_pending(Page* leaf) {
+  leaf->maker = generation_;
+  return pending_.emplace_back(leaf);
 }
 
 void TreeChange::drop(const Ref& ref) {
@@ -42,7 +48,7 @@ void TreeChange::summarize(const Ref& root, const Tally& before) {
 void TreeChange::recycle() {
   for (Page* page : just_dropped_) {
     page->maker = 0;
-    spare_.push_back(page);
+    if (!page->pending()) spare_.push_back(page);
   }
   just_dropped_.clear();
 }
@@ -61,11 +67,16 @@ void TreeChange::absorb(TreeChange& part) {
   leaked_ |= part.leaked_;
 }
 
-size_t TreeChange::adopt() {
+TreeChange::Adopted TreeChange::adopt() {
   recycle();
   const size_t kept = made_.size() - spare_.size();
   made_ = std::exchange(spare_, {});
-  return kept;
+  uint64_t bytes = kept * pages_.geometry().page_size;
+  const uint64_t pending = std::erase_if(pending_, [&](const Page* leaf) {
+    bytes += leaf->maker != 0 ? leaf->footprint() : 0;
+    return leaf->maker != 0;
+  });
+  return {kept + pending, pending, bytes};
 }
 
 }  // namespace tidemark

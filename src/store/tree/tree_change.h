@@ -16,6 +16,8 @@ class TreeChange {
   ~TreeChange();
 
   Page* make_page();
+  // Becomes its holder.
+  Page* take_pending(Page* leaf);
   // The page, if this change made it and so may alter it.
   [[nodiscard]] Page* own_page(const Ref& ref) const {
     const Page* page = ref.unsaved();
@@ -45,8 +47,17 @@ class TreeChange {
   [[nodiscard]] uint64_t dropped_count() const { return dropped_.singles.size() + pages_in_subtrees_; }
   // Whether damage hid some of the pages that should have been dropped.
   [[nodiscard]] bool leaked() const { return leaked_; }
-  // Gives up the pages that are in the new tree. Returns how many they are.
-  size_t adopt();
+  // Counts a dropped leaf that replaying this change will not read.
+  void note_patched() { ++patched_; }
+  [[nodiscard]] uint64_t patched() const { return patched_; }
+
+  struct Adopted {
+    uint64_t pages = 0;
+    uint64_t pending = 0;  // of those
+    uint64_t bytes = 0;    // of memory
+  };
+  // Gives up the pages that are in the new tree.
+  Adopted adopt();
 
  private:
   // A subtree that is listed by its root has its pointers read a second time.
@@ -67,10 +78,12 @@ class TreeChange {
   const PageSource& pages_;
   Generation generation_;
   std::vector<Page*> made_;
+  std::vector<Page*> pending_;  // likewise, and one that has been dropped has no maker
   std::vector<Page*> just_dropped_;
   std::vector<Page*> spare_;
   DroppedPages dropped_;
   uint64_t pages_in_subtrees_ = 0;
+  uint64_t patched_ = 0;
   uint64_t exceptions_ = 0;  // pages that drop_tree() has let stay, or could not read
   bool leaked_ = false;
 };

@@ -158,7 +158,7 @@ void TreeReader::prefetch(std::span<const Operation> operations) const {
       const PageHandle page = load(reached[i], {operations[i].key, {}});
       if (page->level() != level) return;
       const Ref& child = reached[i] = page->ref(page->child_for(operations[i].key));
-      if (child.unsaved() == nullptr && asked.insert(child.place()).second) file_.prefetch(child);
+      if (asked.insert(child.place()).second) file_.prefetch(child);
     }
   }
 }

@@ -1,6 +1,7 @@
 // The data file's records, and stores that have patches, a dictionary and work for the cleaner.
 #include <filesystem>
 
+#include "base/byte_patch.h"
 #include "fuzz/targets/target.h"
 #include "page/page_image.h"
 #include "page/page_pool.h"
@@ -8,6 +9,7 @@
 #include "store/disk/record.h"
 #include "store/store.h"
 #include "support/sim_environment.h"
+#include "transfer/leaf_patches.h"
 
 namespace tidemark::fuzz {
 namespace {
@@ -103,6 +105,27 @@ void take_patch(Bytes patch) {
   take_flat(flat);
 }
 
+Samples leaf_patches() {
+  const std::string record = patches().front();
+  LeafPatchWriter out(9);
+  for (uint64_t source = 0; source < 3; ++source) {
+    out.add(LeafPatch{source, 7, {}, Bytes(record).substr(kPatchHeaderBytes)});
+    out.add(std::nullopt);
+  }
+  return {pack_leaf_patches(out.take())};
+}
+
+// As for one leaf that they all change.
+void take_leaf_patches(Bytes packed) {
+  const std::string raw = unpack_leaf_patches(packed);
+  std::string joined;
+  for (LeafPatchReader reader(raw, 9); !reader.done() && joined.size() <= kGeometry.page_size;) {
+    if (const auto patch = reader.next(); patch && patch->bytes.size() <= kGeometry.page_size)
+      joined = joined.empty() ? std::string(patch->bytes) : join_byte_patches(joined, patch->bytes);
+  }
+  take_patch(patch_record(1, joined));
+}
+
 Target file_of_store(bool old, const char* name) {
   const auto disk = [=]() -> SimDisk& { return old ? stored().old : stored().world.disk; };
   const auto parse = [=](Bytes input) {
@@ -129,6 +152,7 @@ Targets store_targets() {
       {"flat", {[] { return stored().flats; }, take_flat}},
       {"record", {[] { return stored().records; }, [](Bytes in) { take_record(in, stored().dictionaries); }}},
       {"patch", {patches, take_patch}},
+      {"leaf_patches", {leaf_patches, take_leaf_patches}},
       {"dictionary",
        {[] { return Samples{stored().dictionaries.front()}; },
         [](Bytes in) { take_record(stored().records.back(), {std::string(in)}); }}},

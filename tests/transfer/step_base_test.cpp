@@ -1,4 +1,4 @@
-// The patches that a step makes while it has a leaf and the one that it replaces.
+// A step does not hash the leaves that it replaces.
 #include "store/disk/page_file.h"
 #include "store/spoil.h"
 #include "transfer/fixture.h"
@@ -6,11 +6,11 @@
 namespace tidemark {
 namespace {
 
-class StepPatches : public testing::Test {
+class StepBase : public testing::Test {
  protected:
   static constexpr int kKeys = 3000;
 
-  StepPatches() {
+  StepBase() {
     Commit all;
     for (int i = 0; i < kKeys; ++i) all.put(key(i), random.bytes(100));
     target = primary.commit(all);
@@ -35,46 +35,13 @@ class StepPatches : public testing::Test {
     return rebuilder.root();
   }
 
-  void step(int number) {
-    const Body body = change(number);
-    follower->apply_step("step", [&](Draft& draft) { return Target{build(draft, body), target->label()}; });
-    follower->sync();
-  }
-
   SeededRandom random{1};
   TestStore primary{{4096}};
   TestStore follower{{4096}};
   SnapshotPtr target;
 };
 
-TEST_F(StepPatches, AreJoinedUntilTheLeafIsBetterWrittenWhole) {
-  int made = 0;
-  int patched = 0;
-  for (int round = 0; round < 200; ++round) {
-    const int number = 1500 + static_cast<int>(random.below(30));
-    step(number);
-    made += page_of(*follower->current(), key(number)).unsaved()->origin ? 1 : 0;
-    follower->checkpoint();
-    follower.crash_and_reopen();
-    patched += page_of(*follower->current(), key(number)).patch() ? 1 : 0;
-    ASSERT_EQ(follower->current()->get(key(number)), target->get(key(number)));
-  }
-  EXPECT_GT(made, 150);
-  EXPECT_GT(patched, made / 2);
-  EXPECT_LT(patched, made);
-  follower.expect_equal(*target);
-}
-
-TEST_F(StepPatches, AreNotKeptForALeafThatChangesAgain) {
-  step(1500);
-  step(1500);
-  EXPECT_EQ(page_of(*follower->current(), key(1500)).unsaved()->origin, nullptr);
-  follower->checkpoint();
-  follower.crash_and_reopen();
-  follower.expect_equal(*target);
-}
-
-TEST_F(StepPatches, AWrongLeafWithARightChecksumSpoilsTheRootAndIsFoundByABody) {
+TEST_F(StepBase, AWrongLeafWithARightChecksumSpoilsTheRootAndIsFoundByABody) {
   {
     const SnapshotPtr held = follower->current();
     const Ref leaf = page_of(*held, key(1500));

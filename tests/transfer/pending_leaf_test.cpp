@@ -1,0 +1,317 @@
+// Leaves that a follower holds as patches: given with a step, or made by the follower as it builds one.
+#include <thread>
+
+#include "store/spoil.h"
+#include "transfer/changed_pages.h"
+#include "transfer/fixture.h"
+#include "transfer/leaf_patches.h"
+#include "transfer/spilled_tree.h"
+
+namespace tidemark {
+namespace {
+
+struct Step {
+  std::string raw;
+  std::string patches;
+  SnapshotPtr target;
+};
+
+void add_patches(LeafPatchWriter& out, HeldTree& base, Version floor, const PageSource& pages,
+                 const Subtree& at) {
+  const PageHandle page = pages.load(at.ref, Access::kOnce);
+  if (page->is_leaf()) return out.add(base, *page, at.range, at.ref.birth);
+  for (size_t i = 0; i < page->count(); ++i) {
+    Subtree child;
+    enter_child(at, *page, i, child);
+    if (child.ref.birth > floor) add_patches(out, base, floor, pages, child);
+  }
+}
+
+Step step_between(const SnapshotPtr& base, const SnapshotPtr& target) {
+  const Body body = drain(Encoder(target, base, ChunkLimits{kMaxChunkBytes, 10000}));
+  EXPECT_EQ(body.size(), 1);
+  HeldTree held(base->pages(), {whole_tree(*base)});
+  LeafPatchWriter out(target->version());
+  if (target->root().birth > base->version())
+    add_patches(out, held, base->version(), target->pages(), whole_tree(*target));
+  const std::string patches = out.take();
+  EXPECT_EQ(unpack_leaf_patches(pack_leaf_patches(patches)), patches);
+  return {body.front(), patches, target};
+}
+
+// Composes them. A step without patches is left with those that the follower made.
+void compose(TestStore& follower, std::span<Step> steps) {
+  follower->apply_step("step", [&](Draft& draft) {
+    std::optional<Ref> root;
+    for (Step& step : steps) {
+      auto rebuilder = root ? Rebuilder(draft, *root) : Rebuilder(draft);
+      if (&step == &steps.back()) draft.expect_hashing();
+      step.patches += rebuilder.apply_patched(step.raw, step.patches);
+      root = rebuilder.root();
+    }
+    EXPECT_EQ(hash_of(*root), steps.back().target->root_hash());
+    return Target{*root, steps.back().target->label()};
+  });
+  follower->sync();
+}
+
+uint64_t pending_below(const Ref& ref) {
+  const Page* page = ref.unsaved();
+  uint64_t count = page != nullptr && page->pending() ? 1 : 0;
+  for (size_t i = 0; page != nullptr && i < page->ref_count(); ++i) count += pending_below(page->ref(i));
+  return count;
+}
+
+// So small that most histories outgrow it, and checkpoints take many steps.
+StoreOptions cramped() {
+  StoreOptions options;
+  options.cache_bytes = 16 << 10;
+  options.pages_per_checkpoint_step = 4;
+  return options;
+}
+
+TEST(PendingLeaves, FollowAnyHistoryBesideCheckpointsAndOldReaders) {
+  uint64_t pending = 0;
+  uint64_t made = 0;
+  for (uint64_t seed = 1; seed <= histories(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed);
+    SnapshotPtr newest = history.advance(100);
+    TestStore follower(kTinyPages, cramped());
+    TestStore replayer;
+    for (TestStore* store : {&follower, &replayer})
+      store->stage_to(drain(Encoder(newest, Floors(0))), *newest);
+    follower.crash_and_reopen();
+    std::vector<std::pair<SnapshotPtr, SnapshotPtr>> readers;
+    for (int round = 0; round < 40; ++round) {
+      std::vector<Step> steps;
+      const bool blind = history.below(2) == 0;
+      for (uint64_t count = 1 + history.below(3); count > 0; --count) {
+        const SnapshotPtr base = std::exchange(newest, history.advance(1 + history.below(4)));
+        steps.push_back(step_between(base, newest));
+        if (!blind) steps.back().patches.clear();
+      }
+      compose(follower, steps);
+      made += blind ? 0 : steps.back().patches.size();
+      pending += pending_below(follower->current()->root());
+      compose(replayer, steps);
+      for (uint64_t calls = history.below(12); calls > 0; --calls) follower->maintain();
+      if (history.below(10) == 0) replayer->checkpoint();
+      if (history.below(4) == 0) readers.emplace_back(follower->current(), newest);
+      if (readers.size() > 2) {
+        ASSERT_EQ(contents(*readers.front().first), contents(*readers.front().second));
+        readers.erase(readers.begin());
+      }
+      if (history.below(10) == 0) follower.expect_equal(*newest);
+    }
+    readers.clear();
+    for (TestStore* store : {&follower, &replayer}) {
+      store->expect_equal(*newest);
+      (*store)->checkpoint();
+      EXPECT_EQ((*store)->stats().unsaved_bytes, 0);
+      store->crash_and_reopen();
+      store->expect_equal(*newest);
+    }
+  }
+  EXPECT_GT(pending, 100 * histories());
+  EXPECT_GT(made, 100 * histories());
+}
+
+// The log names each step by its number, and a restart replays it from the patches that it came with or made.
+TEST(PendingLeaves, OutlastPowerLossAndFullDisksAtAnyPoint) {
+  for (uint64_t seed = 1; seed <= histories() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed);
+    std::vector<Step> steps{{.target = history.advance(100)}};
+    const auto build = [&](Draft& draft, Bytes number) {
+      Step& step = steps.at(load_fixed<uint64_t>(number.data()));
+      Rebuilder rebuilder(draft);
+      step.patches += rebuilder.apply_patched(step.raw, step.patches);
+      return Target{rebuilder.root(), step.target->label()};
+    };
+    StoreOptions options = cramped();
+    options.replay_step = build;
+    TestStore follower(kTinyPages, options);
+    follower.stage_to(drain(Encoder(steps[0].target, Floors(0))), *steps[0].target);
+    follower.crash_and_reopen();
+    while (steps.size() < 60) {
+      const SnapshotPtr base = steps.back().target;
+      Step step = step_between(base, history.advance(1 + history.below(4)));
+      if (history.below(2) == 0) step.patches.clear();
+      if (step.target->version() != base->version()) steps.push_back(std::move(step));
+    }
+    for (uint64_t shown = 0; shown + 1 < steps.size();) {
+      follower.disk().fault_after(history.below(60),
+                                  history.below(2) == 0 ? DiskFault::kHalt : DiskFault::kFull);
+      while (shown + 1 < steps.size() && !follower.disk().halted()) {
+        const uint64_t next = shown + 1;
+        try {
+          if (follower->sync()->version() < steps[next].target->version())
+            follower->apply_step(bytes_of(next), [&](Draft& draft) { return build(draft, bytes_of(next)); });
+          follower->sync();
+          shown = next;
+        } catch (const Error& error) {
+          ASSERT_TRUE(error.code() == Code::kNoSpace || follower.disk().halted()) << error.what();
+        }
+        for (uint64_t calls = 1 + history.below(12); calls > 0; --calls) follower->maintain();
+        if (history.below(20) == 0) break;
+      }
+      follower.disk().fault_after(0, DiskFault::kNone);
+      follower.crash_and_reopen();
+      if (follower->current()->version() > steps[shown].target->version()) ++shown;
+      follower.expect_equal(*steps.at(shown).target);
+    }
+  }
+}
+
+TEST(PendingLeaves, AreReadOnOtherThreadsWhileCheckpointsFreeTheirRecords) {
+  History history(7);
+  std::vector<Step> steps;
+  SnapshotPtr newest = history.advance(200);
+  std::map<Version, Model> expected{{newest->version(), contents(*newest)}};
+  TestStore follower(kTinyPages, cramped());
+  follower.stage_to(drain(Encoder(newest, Floors(0))), *newest);
+  follower.crash_and_reopen();
+  while (steps.size() < 300) {
+    const SnapshotPtr base = std::exchange(newest, history.advance(2));
+    steps.push_back(step_between(base, newest));
+    if (steps.size() % 20 < 10) steps.back().patches.clear();
+    expected[newest->version()] = contents(*newest);
+  }
+  std::vector<std::jthread> threads;
+  threads.emplace_back([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) follower->checkpoint();
+  });
+  for (int reader = 0; reader < 2; ++reader) {
+    threads.emplace_back([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        const SnapshotPtr shown = follower->current();
+        for (int pass = 0; pass < 2; ++pass) ASSERT_TRUE(contents(*shown) == expected.at(shown->version()));
+      }
+    });
+  }
+  for (Step& step : steps) compose(follower, {&step, 1});
+  threads.clear();
+  EXPECT_EQ(follower->stats().bad_page_reads, 0);
+  follower.expect_equal(*newest);
+}
+
+class ColdFollower : public testing::Test {
+ protected:
+  static constexpr int kKeys = 3000;
+
+  ColdFollower() {
+    Commit all;
+    for (int i = 0; i < kKeys; ++i) all.put(key(i), random.bytes(100));
+    newest = primary.commit(all);
+    follower.stage_to(drain(Encoder(newest, Floors(0))), *newest);
+    follower.crash_and_reopen();
+  }
+
+  static std::string key(int number) { return fmt::format("key{:06}", number); }
+
+  Step change(const std::function<void(Commit&)>& edit) {
+    Commit commit;
+    edit(commit);
+    const SnapshotPtr base = std::exchange(newest, primary.commit(commit));
+    return step_between(base, newest);
+  }
+  Step change(int number) {
+    std::string value = newest->get(key(number)).value();
+    value[random.below(value.size())] ^= 1;
+    return change([&](Commit& commit) { commit.put(key(number), value); });
+  }
+  void follow(Step step) { compose(follower, {&step, 1}); }
+
+  SeededRandom random{1};
+  TestStore primary{{4096}};
+  TestStore follower{{4096}};
+  SnapshotPtr newest;
+};
+
+TEST_F(ColdFollower, ReadsNoLeafThroughSplitsAndMerges) {
+  follow(change([&](Commit& commit) {
+    for (int i = 0; i < kKeys; i += 20) commit.put(key(i), "short");
+  }));
+  const uint64_t parents = follower->stats().pages_read;
+  EXPECT_LT(parents, 5);
+  for (int round = 0; round < 30; ++round) {
+    follow(change([&](Commit& commit) {
+      commit.put(key(static_cast<int>(random.below(kKeys))) + "x", random.bytes(300));
+      for (int i = 0; i < 5; ++i) commit.erase(key(5 * round + i));
+    }));
+  }
+  EXPECT_EQ(follower->stats().pages_read, parents);
+  EXPECT_GT(pending_below(follower->current()->root()), 80);
+  follower->checkpoint();
+  follower.expect_equal(*newest);
+}
+
+TEST_F(ColdFollower, JoinsPatchesUntilTheLeafIsBetterWrittenWhole) {
+  follower.disk().keep_all_in_memory();
+  int patched = 0;
+  for (int round = 0; round < 300; ++round) {
+    const int number = 1500 + static_cast<int>(random.below(30));
+    follow(change(number));
+    follower->checkpoint();
+    follower.crash_and_reopen();
+    patched += page_of(*follower->current(), key(number)).patch() ? 1 : 0;
+    ASSERT_EQ(follower->current()->get(key(number)), newest->get(key(number)));
+  }
+  EXPECT_GT(patched, 250);
+  EXPECT_LT(patched, 300);
+  follower.expect_equal(*newest);
+}
+
+TEST_F(ColdFollower, NeverServesWhatAWrongPatchMakes) {
+  Step step = change([&](Commit& commit) { commit.put(key(1500), "the right value"); });
+  step.patches[step.patches.find("right")] ^= 1;
+  follow(step);
+  for (int saved = 0; saved < 2; ++saved) {
+    EXPECT_THROW(static_cast<void>(follower->current()->get(key(1500))), Error);
+    EXPECT_EQ(follower->current()->get(key(100)), newest->get(key(100)));
+    ASSERT_EQ(follower->damage().size(), 1);
+    follower->checkpoint();
+  }
+  Floors floors(newest->version());
+  floors.set(follower->damage().front().range, 0);
+  follower.stage_to(drain(Encoder(newest, floors)), *newest);
+  follower.expect_equal(*newest);
+}
+
+TEST_F(ColdFollower, SavesALeafWhoseStoredPatchIsDamagedAsDamaged) {
+  follow(change(1500));
+  follower->checkpoint();
+  const Ref stored = page_of(*follower->current(), key(1500));
+  follower.rot(stored);
+  follow(change(1500));
+  follow(change(100));
+  follower->checkpoint();
+  follower.crash_and_reopen();
+  EXPECT_EQ(follower->current()->get(key(100)), newest->get(key(100)));
+  EXPECT_THROW(static_cast<void>(follower->current()->get(key(1500))), Error);
+  Floors floors(newest->version());
+  floors.set(follower->damage().at(0).range, 0);
+  follower.stage_to(drain(Encoder(newest, floors)), *newest);
+  follower.expect_equal(*newest);
+}
+
+TEST_F(ColdFollower, SpillsPendingLeavesUnreadAndEncodesFromThem) {
+  for (int number = 0; number < kKeys; number += 100) follow(change(number));
+  const uint64_t read = follower->stats().pages_read;
+  SimEnvironment elsewhere;
+  const SnapshotPtr then = newest;
+  const SpilledTree spilled =
+      spill(*follower->current(), elsewhere.disk.open("/spill", Open::kCreate), UINT64_MAX);
+  EXPECT_EQ(follower->stats().pages_read, read);
+  for (int round = 0; round < 3; ++round) {
+    follow(change([&](Commit& commit) {
+      for (int i = 0; i < kKeys; ++i) commit.put(key(i), random.bytes(100));
+    }));
+    follower->checkpoint();
+  }
+  EXPECT_TRUE(TestStore({4096}).rebuilds(drain(Encoder(spilled.tree, Floors(0))), *then));
+}
+
+}  // namespace
+}  // namespace tidemark
