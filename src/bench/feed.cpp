@@ -1,20 +1,23 @@
 #include "bench/feed.h"
 
+#include "bench/clock.h"
+
 namespace tidemark::bench {
 namespace {
 
 constexpr size_t kBlockCommits = 128;
 constexpr size_t kBlockBytes = 256'000;
 constexpr size_t kBlocksAhead = 32;
-// More commits than are ever made and not yet acknowledged, and fewer than a primary has IDs.
-constexpr uint64_t kMostAhead = 2'000'000;
 
 }  // namespace
 
-Feed::Feed(std::unique_ptr<workload::Workload> workload, Ledger& ledger, std::string id_prefix)
+Feed::Feed(std::unique_ptr<workload::Workload> workload, Ledger& ledger, const Timeline& timeline,
+           std::string id_prefix, uint64_t first_version)
     : workload_(std::move(workload)),
       ledger_(ledger),
+      timeline_(timeline),
       id_prefix_(std::move(id_prefix)),
+      first_version_(first_version),
       producer_([this](const std::stop_token& stop) { produce(stop); }) {}
 
 Feed::Block Feed::take() {
@@ -37,6 +40,7 @@ void Feed::produce(const std::stop_token& stop) {
 }
 
 Feed::Block Feed::make_block() {
+  const uint64_t since = std::max(first_version_, timeline_.version_at(now()));
   Block block;
   for (size_t bytes = 0; block.size() < kBlockCommits && bytes < kBlockBytes;
        bytes += batch_.payload().size()) {
@@ -48,8 +52,6 @@ Feed::Block Feed::make_block() {
     }
     Commit& commit = block.emplace_back(Commit{{}, ledger_.note(batch_), batch_.payload().size()});
     commit.request.reserve(commit.payload_bytes + 32 * batch_.size() + 64);
-    // The database is new, so it has at least a version for each commit.
-    const uint64_t since = 1 + made_ - std::min(made_, kMostAhead);
     batch_.append_request(commit.request, id_prefix_.empty() ? "" : id_prefix_ + std::to_string(made_++),
                           since);
   }

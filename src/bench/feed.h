@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "bench/ledger.h"
+#include "bench/timeline.h"
 #include "workload/workload.h"
 
 namespace tidemark::bench {
@@ -20,7 +21,8 @@ class Feed {
   using Block = std::deque<Commit>;
 
   // With a non-empty `id_prefix` every commit carries an ID, so that it is safe to send again.
-  Feed(std::unique_ptr<workload::Workload> workload, Ledger& ledger, std::string id_prefix);
+  Feed(std::unique_ptr<workload::Workload> workload, Ledger& ledger, const Timeline& timeline,
+       std::string id_prefix, uint64_t first_version);
 
   // The load's blocks, one empty block, and then the run's for ever. Thread-safe.
   Block take();
@@ -31,7 +33,9 @@ class Feed {
 
   std::unique_ptr<workload::Workload> workload_;
   Ledger& ledger_;
+  const Timeline& timeline_;
   std::string id_prefix_;
+  const uint64_t first_version_;  // the primary had it before any of these commits
   workload::Batch batch_;
   uint64_t made_ = 0;
   bool loading_ = true;

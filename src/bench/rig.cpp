@@ -34,8 +34,8 @@ Rig::Rig(const Options& options, Report& report)
       report(report),
       deployment(options),
       ledger(one_key_in(options), options.workload == "voyages" ? workload::kPortsPrefix.size() : 0),
-      feed(workload::make(options.workload, options.trace), ledger,
-           resends(options) ? fmt::format("{}-", getpid()) : ""),
+      feed(workload::make(options.workload, options.trace), ledger, timeline,
+           resends(options) ? fmt::format("{}-", getpid()) : "", primary().version().value_or(0)),
       committer(primary().endpoint, feed, ledger, timeline, resends(options)),
       primary_size(primary().directory),
       shape_(workload::make(options.workload, options.trace)) {}
