@@ -113,6 +113,17 @@ TEST_F(Shape, AReturningCrowdIsSpreadSoThatNoRelaySendsManyCopies) {
   EXPECT_EQ(deepest(), 3);
 }
 
+TEST_F(Shape, ASmallCrowdTakesFewOfThePrimarysBranches) {
+  source.capacity = 8;
+  for (uint64_t id = 1; id <= 8; ++id) add(id, 0, 8);
+  for (uint64_t id = 9; id <= 40; ++id) add(id, 1 + id % 8, 8);
+  for (uint64_t id = 100; id < 116; ++id)
+    add(id, sent_to({.id = id, .needs_a_body = true}).at(0), 0).follow_state = FollowState::kCatchingUp;
+  const FleetTree after = tree();
+  EXPECT_LE(after.source().late_branches, 6);
+  for (const PlacedNode& relay : after.places().subspan(1)) EXPECT_LE(relay.late_branches, 3) << relay.id;
+}
+
 TEST_F(Shape, NobodyIsSentBelowItselfOrBelowARelayThatFailedIt) {
   chain(3);
   add(4, 0);

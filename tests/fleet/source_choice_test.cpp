@@ -93,12 +93,12 @@ TEST(Dialling, TheOldRelayGetsATurnOnlyInALongSearchThatNoPrimaryHasAnswered) {
 TEST(Dialling, InALongSearchThePrimaryIsDialledJustBeforeEachOfTheOthers) {
   SearchFacts facts{.addresses = 3, .had_relay = true, .searched = 4s, .primary = 1};
   std::vector<std::optional<size_t>> dialled;
-  for (; facts.turn < 6; ++facts.turn) {
+  for (; facts.turn < 11; ++facts.turn) {
     const NextDial next = choose_dial(facts, kTuning);
     dialled.push_back(next.address);
     EXPECT_EQ(next.head_start, next.address == 1);
   }
-  EXPECT_EQ(dialled, (std::vector<std::optional<size_t>>{1, 2, 1, std::nullopt, 1, 0}));
+  EXPECT_EQ(dialled, (std::vector<std::optional<size_t>>{1, 2, 1, 0, 1, 2, 1, 0, 1, std::nullopt, 1}));
 }
 
 TEST_F(Judging, AFollowerThatCannotWriteStillLeavesACutOffRelay) {

@@ -9,6 +9,8 @@ constexpr size_t kSourcesOffered = 3;
 // Bodies flow through all levels at once, so a level costs little, while each copy that a relay sends slows
 // its whole branch. See journal/the-convoy.md.
 constexpr uint32_t kEasyCopies = 2;
+// The primary is taken to be this many times as able as a relay.
+constexpr uint32_t kPrimarysShare = 2;
 // Each of a slice's versions waits for a round trip from its relay to the primary.
 constexpr uint64_t kFarthestSliceRelayMs = 250;
 
@@ -38,14 +40,14 @@ std::vector<const PlacedNode*> best_few(std::vector<const PlacedNode*> sources, 
   return sources;
 }
 
-// With the applicant there, the most copies of a body that any relay would send which has to send one more.
+// With the applicant there, the most copies of a body that any node would send which has to send one more.
 uint32_t copies(const FleetTree& tree, const PlacedNode& relay, const Applicant& applicant) {
   uint32_t most = kEasyCopies;
-  for (const PlacedNode* on = &relay; applicant.needs_a_body && on->depth > 0; on = &tree.above(*on)) {
-    most = std::max(most, on->late_branches + 1);
-    if (on->late() || on == &tree.source()) break;
+  if (!applicant.needs_a_body || relay.depth == 0) return most;
+  for (const PlacedNode* on = &relay;; on = &tree.above(*on)) {
+    most = std::max(most, on->late_branches / (on->depth == 0 ? kPrimarysShare : 1) + 1);
+    if (on->late() || on == &tree.source()) return most;
   }
-  return most;
 }
 
 auto rank(const FleetTree& tree, const PlacedNode& relay, const Applicant& applicant) {

@@ -7,9 +7,24 @@ namespace {
 
 constexpr unsigned kRedirectsBeforeInsisting = 3;
 constexpr unsigned kMostDoublings = 5;
+constexpr size_t kRoundsBetweenRelayDials = 4;
 
 Duration doubled(Duration duration, unsigned times) {
   return duration * (1 << std::min(times, kMostDoublings));
+}
+
+// Only the primary can spread a crowd over the tree. So it is dialled just before each of the others, and the
+// old relay, which wins if the link comes back between the two, only now and then.
+NextDial dial_primary_first(const SearchFacts& facts) {
+  const size_t primary = facts.primary.value_or(0);
+  const size_t others = facts.addresses - 1;
+  std::vector<NextDial> cycle;
+  for (size_t round = 0; round < std::max(others, kRoundsBetweenRelayDials); ++round) {
+    cycle.push_back({.address = primary, .head_start = others > 0});
+    if (others > 0) cycle.push_back({(primary + 1 + round % others) % facts.addresses});
+  }
+  if (facts.had_relay) cycle.insert(cycle.end(), {{.address = primary, .head_start = true}, {}});
+  return cycle[facts.turn % cycle.size()];
 }
 
 }  // namespace
@@ -56,13 +71,8 @@ NextDial choose_dial(const SearchFacts& facts, const FleetTuning& tuning) {
   if (is_young_search(facts.searched, tuning)) return {facts.turn % facts.addresses};
   // Its own link may have been down, or the primary may be. Either way its old relay will do.
   const bool or_relay = facts.had_relay && facts.redirects == 0;
-  const size_t choices = facts.addresses + (or_relay ? 1 : 0);
-  size_t turn = facts.turn % choices;
-  // Only the primary can spread a crowd over the tree, so it is dialled just before each of the others.
-  if (facts.primary && facts.redirects == 0 && choices > 1) {
-    if (facts.turn % 2 == 0) return {.address = facts.primary, .head_start = true};
-    turn = (*facts.primary + 1 + facts.turn / 2 % (choices - 1)) % choices;
-  }
+  if (facts.primary && facts.redirects == 0) return dial_primary_first(facts);
+  const size_t turn = facts.turn % (facts.addresses + (or_relay ? 1 : 0));
   if (turn == facts.addresses) return {};
   return {turn, facts.redirects >= kRedirectsBeforeInsisting ? Approach::kInsisting : Approach::kConfigured};
 }
