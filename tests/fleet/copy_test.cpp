@@ -112,6 +112,19 @@ TEST_F(Copies, AShipThatReturnsAloneDoesNotPayForTheOthers) {
   EXPECT_EQ(encoded(), Encoded(2, 0));
 }
 
+TEST_F(Copies, AShipsDataComesBeforeTheChangesToTheList) {
+  add_free_ships(1);
+  send_ships_away();
+  Host& ship = *ships.back();
+  std::optional<Version> at_first_list;
+  tamper<ListChanges>([&](const auto&, const std::string& to, ListChanges&) {
+    if (to == ship.name && !at_first_list) at_first_list = ship.version();
+  });
+  start(ship);
+  ASSERT_TRUE(within(10s, [&] { return at_first_list.has_value(); }));
+  EXPECT_EQ(at_first_list, first.version());
+}
+
 TEST_F(Copies, ASnapshotFlowsThroughEveryLevelAtOnce) {
   load(kKeys);
   churn(1);
@@ -218,6 +231,30 @@ TEST_F(Copies, TheRestOfABodyThatWentWithThePrimaryIsMadeOnceForAll) {
   EXPECT_EQ(encoded().second, 0);
   EXPECT_LE(first.status().bodies_encoded, 2) << "one is for the relays";
   for (const Host* ship : ships) EXPECT_LT(ship->status().fleet_bytes_received, 1.2 * whole);
+  expect_all_exact();
+}
+
+TEST_F(Copies, ACrowdWhoseBodyHadHardlyBegunWhenThePrimaryWentSharesOneNewOne) {
+  add_free_ships(8);
+  for (Host& host : hosts) {
+    if (host.options.fleet_listen.empty()) continue;
+    stop(host);
+    host.options.fleet.relay_delta_pages = 100;
+    join(host);
+  }
+  run_for(30s);
+  send_ships_away(320);
+  // So that they have come unequally far.
+  for (int i = 0; i < 3; ++i)
+    network.set_conditions(fmt::format("relay{}", i), {.bytes_per_second = uint64_t{90'000} - 20'000 * i});
+  start_ships();
+  run_for(1500ms);
+  ASSERT_EQ(encoded(), Encoded(1, 0));
+  lose_power(first);
+  start_primary(first);
+  ASSERT_TRUE(all_in_step(20s));
+  EXPECT_EQ(encoded().second, 0);
+  EXPECT_LE(first.status().bodies_encoded, 2) << "one is for the relays";
   expect_all_exact();
 }
 

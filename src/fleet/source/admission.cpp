@@ -145,6 +145,10 @@ void Source::send_list(Child& child) {
   // Changes add up while the link is stalled, and go as one frame afterwards.
   if (child.link->unsent_bytes() > context_.tuning.window_bytes) return;
   const bool cut_off = pulse_.follow_state == FollowState::kCutOff && !child.promoting;
+  // Each ship of a crowd changes the list twice, which on a thin link would hold up the others' data.
+  const bool returning = child.list_held.edition != 0 && !child.promoting && child.follower.children == 0 &&
+                         from_millis(child.follower.row.lag_ms) > context_.tuning.ring_keep;
+  if (returning && !cut_off && child.link->age() < context_.tuning.drop_limit) return;
   if (auto changes = fleet_list_.changes_since(child.list_held, cut_off)) {
     const ListMark mark = changes->fleet.list.mark;
     Message frame = encode_frame(std::move(*changes));

@@ -92,6 +92,7 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] bool own() const { return plan_.own; }
   [[nodiscard]] const std::optional<Partial>& builds_on() const { return plan_.builds_on; }
   [[nodiscard]] bool for_a_crowd() const { return plan_.for_a_crowd; }
+  void open_to_a_crowd() { plan_.for_a_crowd = true; }
   // Of all its chunks. Nothing while too few are ready to tell.
   [[nodiscard]] std::optional<uint64_t> estimated_bytes() const;
 
@@ -169,7 +170,7 @@ class Body : public std::enable_shared_from_this<Body> {
 
   const FleetContext& context_;
   SpoolSpace& space_;
-  const Plan plan_;
+  Plan plan_;
   const Instant started_;
   std::shared_ptr<SpoolFile> file_;  // null once the body is lost
 

@@ -86,7 +86,7 @@ void Copier::take(CopyStart& start) {
                   .for_a_crowd = start.for_a_crowd},
                  Origin::kCopied);
   }
-  copies_[start.serial].body = body;
+  copies_[start.serial].body = body;  // without one, review() ends the copy
   *std::exchange(pending_, nullptr) = true;
   review();
   answered_();

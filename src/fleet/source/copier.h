@@ -21,7 +21,8 @@ struct CopyWait {
 
 class Copier {
  public:
-  // `keep` makes an empty body among the node's spools. `answered` is called when awaits() may have changed.
+  // `keep` makes an empty body among the node's spools, or null if it is there already. `answered` is called
+  // when awaits() may have changed.
   using Keep = std::function<std::shared_ptr<Body>(Body::Plan, Origin)>;
   Copier(const FleetContext& context, Keep keep, std::function<void()> answered);
 

@@ -60,6 +60,8 @@ void CopyFeed::begin(Copy& copy) {
       request.resumed ? spools_.resumable({*request.resumed, request.chunk, Floors()}) : spools_.find(need);
   if (!body && spools_.copier().awaits(request, copy.wait, !need.recent)) return;
   if (!body && !request.resumed && need.floors && spools_.can_encode_for_relays()) body = spools_.begin(need);
+  // A primary that is starting will soon have a version to make one of.
+  if (!body && !request.resumed && context_.id == 0 && !need.head) return;
   if (!body) return end(copy);
 
   const uint64_t first = request.resumed ? request.chunk : 0;

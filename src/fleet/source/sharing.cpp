@@ -12,8 +12,8 @@ constexpr double kMostFloorCost = 0.75 * kMostExtraCost;
 // With what shared_floor adds, this stays below kMostExtraCostInACrowd.
 constexpr double kMostSpreadOfACrowd = 0.25;
 constexpr size_t kLeastCrowd = 4;
-// The followers of a body that breaks off have come about equally far.
-constexpr uint64_t kMostChunksRepeated = 16;
+// About two seconds of a ship's link, which is less than a second body would cost the whole crowd.
+constexpr uint64_t kMostChunksRepeated = 64;
 // About a quarter of a second of encoding.
 constexpr uint64_t kMostRecentCommits = 250'000;
 
@@ -98,15 +98,26 @@ bool may_end_at(const Need& need, const Position& target) {
   return cost && *cost <= kMostExtraCost - kMostFloorCost;
 }
 
+Partial widened(Partial part, Version floor, bool may_start_over) {
+  const Version base = part.offer.base.version;
+  for (const KeyRange& range : part.floors.ranges_at(base)) part.floors.set(range, std::min(base, floor));
+  if (may_start_over && part.chunks <= kMostChunksRepeated) {
+    part.chunks = 0;
+    part.floors = Floors(std::min(floor, part.floors.lowest()));
+  }
+  return part;
+}
+
 bool serves_the_rest(const Need& need, const Partial& builds_on, const Position& target) {
   if (!need.rest || target.version() <= need.held || !has_the_keys(need, target)) return false;
   const Partial& held = *need.rest;
   if (builds_on.offer.body_id != held.offer.body_id || !builds_on.floors.serve(held.floors) ||
       !target.includes(held.offer.target.point()) || !leads_to_head(need, target))
     return false;
+  const uint64_t repeated = held.chunks - std::min(held.chunks, builds_on.chunks);
   const Version floor = builds_on.floors.lowest();
   const Version base = held.floors.lowest();
-  return held.chunks <= builds_on.chunks + kMostChunksRepeated && (floor != 0 || base == 0) &&
+  return repeated <= std::max(kMostChunksRepeated, held.chunks / 5) && (floor != 0 || base == 0) &&
          cost_of(target, floor, base, target.version()) <= kMostExtraCostInACrowd;
 }
 

@@ -51,6 +51,9 @@ std::optional<double> extra_cost(const Need& need, Version floor, const Position
 // Whether a new body for that need may end at this earlier target instead of the head.
 bool may_end_at(const Need& need, const Position& target);
 
+// The part to build on, so that the rest also serves others who were reading that body, whose floor is given.
+// They have come unequally far, so if this one has little and `may_start_over`, it is nothing at all.
+Partial widened(Partial part, Version floor, bool may_start_over);
 // Whether a body that ends at `target`, and builds on that part of another, serves a need for the rest.
 bool serves_the_rest(const Need& need, const Partial& builds_on, const Position& target);
 

@@ -69,7 +69,14 @@ std::shared_ptr<Body> Spools::obtain(const Need& need, CopyWait& wait) {
 }
 
 void Spools::expect(const Need& need) {
-  if (!join_crowd(need) || find(need) || encoding() >= context_.tuning.max_encoders || !begin(need)) return;
+  const std::optional<Version> earliest = join_crowd(need);
+  if (!earliest) return;
+  // The first of a crowd may have been given one before the others called.
+  for (const Entry& entry : entries_) {
+    const auto cost = cost_of_sharing(need, entry);
+    if (cost && entry.body->floors().lowest() <= *earliest) return entry.body->open_to_a_crowd();
+  }
+  if (encoding() >= context_.tuning.max_encoders || !begin(need)) return;
   entries_.back().readers_due =
       context_.now() + context_.tuning.in_step_lag + 4 * from_millis(need.round_trip_ms);
   encode();
@@ -86,9 +93,8 @@ std::optional<Version> Spools::join_crowd(const Need& need) {
 std::optional<Partial> Spools::widened(std::optional<Partial> rest) const {
   for (const Entry& entry : entries_) {
     if (!rest || entry.body->id() != rest->offer.body_id) continue;
-    const Version base = rest->offer.base.version;
-    for (const KeyRange& range : rest->floors.ranges_at(base))
-      rest->floors.set(range, std::min(base, entry.body->floors().lowest()));
+    const bool may_start_over = entry.body->for_a_crowd() && !entry.body->builds_on();
+    return tidemark::widened(std::move(*rest), entry.body->floors().lowest(), may_start_over);
   }
   return rest;
 }
@@ -102,21 +108,26 @@ bool Spools::is_cheap(const Need& need) const {
 
 bool Spools::can_encode_for_relays() const { return context_.id == 0 || (encoding() == 0 && !yielding_); }
 
+std::optional<double> Spools::cost_of_sharing(const Need& need, const Entry& entry) const {
+  if (!entry.shareable || !entry.takes_readers()) return std::nullopt;
+  const Body& body = *entry.body;
+  const std::optional<uint64_t> size = body.estimated_bytes();
+  const double churn =
+      size ? static_cast<double>(churn_bytes_ - entry.churn_bytes) / static_cast<double>(*size) : 0;
+  const auto cost = extra_cost(need, body.floors().lowest(), body.target(), churn);
+  return cost <= kMostExtraCostInACrowd ? cost : std::nullopt;
+}
+
 std::shared_ptr<Body> Spools::find(const Need& need) const {
   std::shared_ptr<Body> cheapest;
   // A crowd's body comes first, or one that its first follower was given alone would spread beside it.
   std::pair<bool, double> least_cost(true, kMostExtraCost);
   for (const Entry& entry : entries_) {
     const Body& body = *entry.body;
-    // Its own reader would have to wait for a slower one.
-    if (entry.overtaking || entry.retired || !body.whole()) continue;
-    if (body.builds_on() && serves_the_rest(need, *body.builds_on(), body.target())) return entry.body;
-    if (!entry.shareable) continue;
-    const std::optional<uint64_t> size = body.estimated_bytes();
-    const double churn =
-        size ? static_cast<double>(churn_bytes_ - entry.churn_bytes) / static_cast<double>(*size) : 0;
-    const auto cost = extra_cost(need, body.floors().lowest(), body.target(), churn);
-    if (!cost || *cost > kMostExtraCostInACrowd) continue;
+    if (entry.takes_readers() && body.builds_on() && serves_the_rest(need, *body.builds_on(), body.target()))
+      return entry.body;
+    const auto cost = cost_of_sharing(need, entry);
+    if (!cost) continue;
     const std::pair rank(!(body.for_a_crowd() && need.joins_crowds), *cost);
     if (rank <= least_cost) std::tie(cheapest, least_cost) = std::pair(entry.body, rank);
   }
@@ -135,6 +146,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
 
   const std::optional<Partial> builds_on = widened(need.rest);
   const std::optional<Version> crowd = join_crowd(need);
+  const bool starts_over = builds_on && builds_on->chunks == 0 && builds_on->floors.uniform();
   Floors floors = builds_on ? builds_on->floors : *need.floors;
   const Version base = floors.lowest();
   const bool long_delta = need.shareable && base != 0 && !need.recent;
@@ -149,11 +161,11 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
                       .floors = std::move(floors),
                       .own = need.lender != nullptr,
                       .builds_on = builds_on,
-                      .for_a_crowd = crowd.has_value()});
+                      .for_a_crowd = crowd.has_value() || starts_over});
   entry.encoder = std::make_shared<BodyEncoder>(context_, entry.body, std::move(target),
                                                 chunk_limits(context_.tuning, need), [this] { encode(); });
   entry.encoder->borrow_from(need.lender);
-  entry.shareable = need.shareable;
+  entry.shareable = need.shareable || starts_over;
   entry.recent = need.recent;
   room_for_spills_ = room_for_spills();
   ++bodies_begun_;
@@ -196,11 +208,16 @@ std::pair<Position, std::shared_ptr<BodyTarget>> Spools::target_for(const Need& 
 }
 
 std::shared_ptr<Body> Spools::keep_copy(Body::Plan plan, Origin origin) {
+  for (const Entry& entry : entries_) {
+    if (!plan.for_a_crowd || entry.body->id() != plan.id || !entry.takes_readers()) continue;
+    entry.body->open_to_a_crowd();
+    return nullptr;
+  }
   const SealedPtr newest = context_.replica.newest();
   const bool recent = origin == Origin::kReceived && newest && plan.floors.lowest() != 0 &&
                       is_recent(context_.tuning, newest->position, plan.target);
   Entry& entry = add(std::move(plan));
-  entry.shareable = !entry.body->builds_on();
+  entry.shareable = entry.body->floors().uniform();
   entry.recent = recent;
   entry.origin = origin;
   if (origin == Origin::kCopied) ++bodies_copied_;

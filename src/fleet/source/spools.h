@@ -71,6 +71,8 @@ class Spools {
     std::optional<Instant> admitted;  // to the memory of its lane
     Instant readers_due;              // if it was begun before any had asked
 
+    // In the fast lane, its own reader would have to wait for a slower one.
+    [[nodiscard]] bool takes_readers() const { return !overtaking && !retired && body->whole(); }
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
     [[nodiscard]] bool making() const { return body->packing() > 0 || (encoder && encoder->walking()); }
@@ -87,9 +89,11 @@ class Spools {
   };
 
   [[nodiscard]] bool is_cheap(const Need& need) const;
+  // As extra_cost, and nothing if that is too much even in a crowd.
+  [[nodiscard]] std::optional<double> cost_of_sharing(const Need& need, const Entry& entry) const;
   // Notes the need, and returns the earliest base of the crowd that it is in.
   std::optional<Version> join_crowd(const Need& need);
-  // As far back as the body that it is a part of, so that the rest serves all who were reading that.
+  // As in sharing.h, if the body that it is a part of is here.
   [[nodiscard]] std::optional<Partial> widened(std::optional<Partial> rest) const;
   Entry& add(Body::Plan plan);
   std::shared_ptr<Body> keep_copy(Body::Plan plan, Origin origin);
