@@ -147,3 +147,25 @@ Ten of the fifteen pass as first written. The rules make the set-up of the other
 | A snapshot is resumed with its memory | | None. To the others it looks like `--trust-disk` on an old disk. |
 
 The sabotage "staged pages are forgotten" now also deletes `inbox`, since that file alone let a follower resume. Its check is unchanged, and had no second reader.
+
+## With slices, thin links and Redis's requests
+
+A reader who wrote none of these changes read each line that the tests lost from 8e01cbba to b2256c11. None had its limit, timing, workload or seed
+bent to pass. This was a reading, with no planted bugs.
+
+| What was replaced | Why | Verdict |
+|---|---|---|
+| "The next version is one more" after a lone primary's restart, in `PrimaryTest`, `Mend`, `Restore` and the Python tests | It skips at every start. | Follows the rule. The checks of IDs and data stay. |
+| The set-ups of `APrimaryRolledBackWhole...`, `replaced_primary_skips_past_its_successor` and the golden notes | The same | As strict |
+| A restarted or promoted follower keeps its restore id at a jump: `Restored`, `Histories`, `TrailingWitness`, `RelayAtTheWitness`, `restore_primary`, `former_primary_takes_a_needless_restore_id` | Keeping it let a rollback hide an abandoned version. | Reversed, with cause. A snapshot is still forbidden, and the model of `Standing` lost its excuse. |
+| `ASilentSourceIsReplacedAndAtLastDropped`: 91 s for 21 | A stall of 70 s must end no link. | Follows the rule, and checks both sides. |
+| `DeltaInMemory.GoesOnAtTheNextChunkAfterAPowerLoss`, and the resume in `OnUnsavedPagesSurvivesAStop` | The inbox took over from the engine's file. | Weaker: `ThinLink` allows 1.3 times the bytes, where these named the chunk. |
+| The writer of the golden received chunks | That file is no longer written. | Its reader stays. |
+| `GET`, `SET NX` and `UNWATCH` are refused on a primary | They are served. | Follows the feature. |
+| An export from 0.1.0, now from 0.3.0 | The code for it is gone. | Narrower: nothing exports from a running 0.1.0. |
+| `test_undoing_a_bad_batch`, `moved_standby_stops_commits`, `long_waits_for_followers...` | New features | Stricter |
+| The planted "force outlasts its command", the page's words for a timeout, the empty options | The code that they name changed. | As strict |
+| The draws of the history test's readers and writers | They include `ADD` and plain reads. | Wider, but a seed no longer gives its old run. |
+
+`Late.ARelayThatAppliesNothingHoldsUpNobodyBelowIt` once read a lag of 9,602 ms where it expects over 10,000. It samples a sawtooth once: on b2256c11 the true
+lag falls from 31 s to 9 s some 4 s before the sample. `...NeverUnderstatesItsLag` now compares the two every 50 ms, and passes. The failing commit was not rerun.

@@ -1,4 +1,6 @@
 // Followers and relays that apply steps more slowly than they are made.
+#include <map>
+
 #include "fleet/frames.h"
 #include "sim/scenario.h"
 
@@ -74,6 +76,20 @@ TEST_F(Late, ARelayThatAppliesNothingHoldsUpNobodyBelowIt) {
   EXPECT_EQ(relay.status().state, NodeState::kInStep);
   EXPECT_EQ(relay.status().bodies_encoded, 0);
   converge();
+}
+
+TEST_F(Late, ARelayThatAppliesNothingNeverUnderstatesItsLag) {
+  Cluster& cluster = begin_chain();
+  slow_down(cluster, cluster.follower(), 15s);
+  std::map<Version, Instant> first_seen;
+  for (const Instant end = cluster.clock.now() + 40s; cluster.clock.now() < end; cluster.run_for(50ms)) {
+    first_seen.emplace(cluster.version(cluster.primary()), cluster.clock.now());
+    const auto status = cluster.follower().status();
+    const auto newer = first_seen.upper_bound(status.label.version);
+    if (newer == first_seen.end()) continue;
+    ASSERT_GE(Duration(1ms * (status.lag_ms + 1)), cluster.clock.now() - newer->second);
+  }
+  cluster.follower().disk.set_fault_hook({});
 }
 
 TEST_F(Late, ARelaySendsBodiesSlowlyOnlyWhileThatMayKeepItInStep) {
