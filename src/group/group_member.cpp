@@ -77,9 +77,11 @@ void GroupMember::tick() {
   if (leader_) takeover_.tick_as_primary(*leader_);
   if (standby_) {
     standby_->tick();
-    if (heard_primary() == nullptr) joining_.seek_primary();
+    if (heard_primary() == nullptr) joining_.seek_primary(standby_->is_called());
     takeover_.tick_as_standby(heard_primary());
-    election_.tick(false);
+    // A pair's primary answers no poll.
+    const bool in_vain = standby_->is_called() && core_.log.config().present() == 2 && !takeover_.ordered();
+    if (!in_vain) election_.tick(false);
   }
   advance();
   if (recorder_) recorder_->tick(leader_ ? &*leader_ : nullptr, heard_primary() != nullptr);

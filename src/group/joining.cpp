@@ -4,11 +4,12 @@
 
 namespace tidemark::group {
 
-void Joining::seek_primary() {
+void Joining::seek_primary(bool called) {
   const GroupContext& context = core_.context;
   const GroupLog& log = core_.log;
   if (context.now() < next_join_ || !log.promised() || (core_.registry && log.state().group == 0)) return;
-  next_join_ = context.now() + context.tuning.retry;
+  // That one needs its answers, which these would crowd out on a thin link.
+  next_join_ = context.now() + (called ? context.tuning.silence : context.tuning.retry);
   std::set<std::string> addresses = core_.addresses_of_seats();
   const auto& listed = core_.registry ? core_.registry->record().addresses : context.members;
   addresses.insert(listed.begin(), listed.end());

@@ -10,8 +10,9 @@ class Joining {
  public:
   explicit Joining(Core& core) : core_(core) {}
 
-  // At each tick, while it hears no primary.
-  void seek_primary();
+  // At each tick, while it hears no primary that has a quorum. `called` is whether it hears one that has
+  // none.
+  void seek_primary(bool called);
   // One that has a log looks for a member here. A coordinator that was put back may not list it.
   void note_lead(const Process& from, uint64_t group);
   void take(uint64_t group, const Seating& seating);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/frames.h"
+#include "group/parcel.h"
 #include "group/waiting.h"
 
 namespace tidemark::group {
@@ -56,7 +57,16 @@ void Leader::send_to_all(bool even_if_empty) {
 }
 
 void Leader::send(Progress& to, bool even_if_empty) {
-  if (!log_.promised()) return;
+  // A thin link may not last for the two round trips that it would take to ask what was lost.
+  const bool awaits_link = to.thin && !core_.peers.is_open(to.member.fleet_address);
+  if (awaits_link) {
+    to.parts.clear();
+    if (to.synced >= log_.base().index) {
+      to.next = to.synced + 1;
+      to.probing = false;
+    }
+  }
+  if (!log_.promised() || !to.parts.empty()) return;
   if (to.next <= log_.base().index) {
     to.next = log_.base().index + 1;
     to.probing = true;
@@ -65,9 +75,16 @@ void Leader::send(Progress& to, bool even_if_empty) {
   Append append = append_after(to, to.next - 1);
   // A brake lets commits through only as answers come, so those must come often.
   const uint64_t most_bytes = roster_.alone() ? tuning_.window_bytes / 64 : UINT64_MAX;
-  const auto is_full = [&] { return log_.bytes_between(append.previous, to.next - 1) > most_bytes; };
+  const bool resumes = to.thin && to.parcel.previous == append.previous && to.parcel.offset != 0;
+  const auto is_full = [&] {
+    if (append.entries.empty()) return false;
+    if (resumes) return to.next > to.parcel.last;
+    if (to.thin && to.next <= log_.last() && log_.bytes_between(append.previous, to.next) > kMostParcelBytes)
+      return true;
+    return log_.bytes_between(append.previous, to.next - 1) > most_bytes;
+  };
   // A member that has not answered in this term may be gone, and gets only the opening entry.
-  while (!to.probing && to.next <= (to.answered ? log_.last() : roster_.opening()) &&
+  while (!to.probing && !awaits_link && to.next <= (to.answered ? log_.last() : roster_.opening()) &&
          (!to.answered || log_.bytes_between(to.synced, to.next - 1) < tuning_.window_bytes) &&
          (append.urgent || room_.has_room_for(to, to.next)) && !is_full()) {
     append.entries.push_back(log_.at(to.next++));
@@ -76,8 +93,31 @@ void Leader::send(Progress& to, bool even_if_empty) {
   to.sent = core_.context.now();
   to.told_shown = append.shown;
   const bool more = is_full();
+  const Index last = to.next - 1;
+  if (to.thin && !append.entries.empty() && log_.bytes_between(append.previous, last) <= kMostParcelBytes) {
+    to.parts =
+        parts_to_send(log_, append.previous, last, resumes && to.parcel.last == last ? to.parcel.offset : 0);
+    return;
+  }
   core_.send(to.member.fleet_address, std::move(append));
   if (more) send(to, false);
+}
+
+// One at each tick, or the link would put many in a record that can be read only whole.
+void Leader::send_next_part(Progress& to) {
+  ParcelPart part = std::move(to.parts.front());
+  to.parts.pop_front();
+  if (part.place.previous < log_.base().index) return to.parts.clear();
+  Append append = append_after(to, part.place.previous);
+  append.part = std::move(part);
+  to.sent = core_.context.now();
+  core_.send(to.member.fleet_address, std::move(append));
+}
+
+// Late answers renew no lease, and heartbeats may be what fills the link.
+Duration Leader::heartbeat_for(const Progress& to) const {
+  return roster_.late(to) && core_.peers.is_open(to.member.fleet_address) ? tuning_.silence / 2
+                                                                          : tuning_.heartbeat;
 }
 
 Append Leader::append_after(const Progress& to, Index previous) {
@@ -103,8 +143,9 @@ Append Leader::append_after(const Progress& to, Index previous) {
 // Or a commit that takes long to send would pass for silence.
 void Leader::beat_past_entries(Progress& to) {
   const Instant now = core_.context.now();
-  if (to.probing || to.synced < log_.base().index || now - to.beaten_past < tuning_.heartbeat) return;
+  if (to.probing || to.synced < log_.base().index || now - to.beaten_past < heartbeat_for(to)) return;
   const uint64_t on_the_way = log_.bytes_between(to.synced, to.next - 1);
+  if (to.thin && on_the_way <= kMostParcelBytes) return;
   // On a thin link few bytes are enough.
   const bool overdue = roster_.reachable(to.member.id) && now - to.heard > 2 * tuning_.heartbeat;
   if (on_the_way < (overdue ? 1 : tuning_.piece_bytes / 4)) return;
@@ -149,7 +190,8 @@ void Leader::take(const Process& from, const Appended& answer) {
   if (heeded == nullptr) return;
   Progress& other = *heeded;
   if (roster_.hindrance(from.id)) other.caught_up = false;
-  const bool first = !std::exchange(other.answered, true);
+  const bool returns = !roster_.reachable(from.id);
+  other.answered = true;
   other.member.memory = from.memory;
   other.clock = answer.clock;
   other.room = answer.room;
@@ -169,11 +211,14 @@ void Leader::take(const Process& from, const Appended& answer) {
   other.applied = std::min(answer.applied, log_.last());
   const Index next =
       answer.retry_at ? std::clamp(*answer.retry_at, log_.base().index, log_.last()) + 1 : other.next;
+  other.thin = roster_.late(other) && (other.thin || next < other.next);
+  other.parcel = answer.parcel;
   const bool moved = std::exchange(other.next, next) != next;
   other.probing = answer.retry_at.has_value();
+  if (other.probing) other.parts.clear();
   if (!roster_.hindrance(from.id)) other.able = other.heard;
   other.caught_up |= other.fit && roster_.close_behind(other);
-  send(other, moved || first);
+  send(other, moved || returns);
 }
 
 void Leader::take(const Process& from, CopyRequest request) {
@@ -298,7 +343,8 @@ void Leader::tick() {
   roster_.forget_those_gone();
   log_.note_urgent(roster_.waits_for(core_.self.id));
   for (auto& [id, other] : roster_.others()) {
-    send(other, now - other.sent >= tuning_.heartbeat || other.told_shown < core_.applied());
+    send(other, now - other.sent >= heartbeat_for(other) || other.told_shown < core_.applied());
+    if (!other.parts.empty()) send_next_part(other);
     beat_past_entries(other);
   }
   copies_.tick();

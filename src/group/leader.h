@@ -54,6 +54,8 @@ class Leader {
   Progress* heed(const Process& from, bool answers);
   void send(Progress& to, bool even_if_empty);
   void send_to_all(bool even_if_empty);
+  void send_next_part(Progress& to);
+  [[nodiscard]] Duration heartbeat_for(const Progress& to) const;
   Append append_after(const Progress& to, Index previous);
   void beat_past_entries(Progress& to);
   void review_refusal();

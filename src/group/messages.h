@@ -70,6 +70,24 @@ struct StandFor {
   static auto fields(auto& v) { return std::tie(v.to, v.force, v.left_ms); }
 };
 
+// A byte of the parcel that holds the entries after `previous` and up to `last`. See parcel.h.
+struct ParcelPlace {
+  Index previous = 0;
+  Index last = 0;
+  uint64_t offset = 0;
+
+  static auto fields(auto& v) { return std::tie(v.previous, v.last, v.offset); }
+  bool operator==(const ParcelPlace&) const = default;
+};
+
+struct ParcelPart {
+  ParcelPlace place;
+  std::string bytes;
+  bool ends = false;
+
+  static auto fields(auto& v) { return std::tie(v.place, v.bytes, v.ends); }
+};
+
 struct Append {
   MemberId to = 0;
   Index previous = 0;
@@ -85,15 +103,16 @@ struct Append {
   Place committed;
   bool seeks_heir = false;  // it cannot go on, so the standby should see whether it could claim a term
   std::optional<IdReach> ids;
-  Index everywhere = 0;    // synced by every seat
-  bool withholds = false;  // the next entry, for want of room on the standby
-  RoomWish wish;           // of that entry, or of a commit that waits
-  bool urgent = false;     // as Roster::waits_for()
+  Index everywhere = 0;            // synced by every seat
+  bool withholds = false;          // the next entry, for want of room on the standby
+  RoomWish wish;                   // of that entry, or of a commit that waits
+  bool urgent = false;             // as Roster::waits_for()
+  std::optional<ParcelPart> part;  // in place of entries
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
                     v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.everywhere, v.withholds,
-                    v.wish.bytes, v.wish.last_resort, v.urgent);
+                    v.wish.bytes, v.wish.last_resort, v.urgent, v.part);
   }
 };
 
@@ -110,10 +129,11 @@ struct Appended {
   bool no_space = false;     // that is a full disk
   RoomOffer room;            // for entries after `synced`
   std::optional<IdReach> ids;
+  ParcelPlace parcel;  // the first byte that it lacks, if it has a part of one
 
   static auto fields(auto& v) {
     return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied, v.clock, v.could_claim,
-                    v.trouble, v.no_space, v.room.free, v.room.spare, v.room.held, v.ids);
+                    v.trouble, v.no_space, v.room.free, v.room.spare, v.room.held, v.ids, v.parcel);
   }
 };
 

@@ -25,6 +25,13 @@ GroupMessage join(std::vector<Message> pieces, size_t size) {
   return decoded<GroupMessage>(bytes);
 }
 
+// Whether it is sent again and again, so that only the last of its kind matters.
+bool is_repeated(const Content& content) {
+  if (const auto* append = std::get_if<Append>(&content)) return append->entries.empty() && !append->part;
+  if (const auto* request = std::get_if<VoteRequest>(&content)) return request->poll != 0;
+  return std::holds_alternative<Join>(content) || std::holds_alternative<FleetNotes>(content);
+}
+
 }  // namespace
 
 Peers::Unsent::Unsent(GroupMessage given) : message(std::move(given)), bytes(message) {}
@@ -41,9 +48,11 @@ void Peers::dial(const std::string& address, Outgoing& out) {
   out.link->start({.opened =
                        [this, &out] {
                          out.blind = false;
+                         out.open = true;
                          // The answer needs a dial of its own, which may take as long as this one.
                          if (out.unanswered_since) out.unanswered_since = context_.now() + out.link->age();
-                         if (!out.link->peer().is_primary) out.link.reset();
+                         if (!out.link->peer().is_primary) return out.link.reset();
+                         pump(out);
                        },
                    .drained = [this, &out] { pump(out); },
                    .closed = [&out](const Error& /*why*/) { out.link.reset(); }});
@@ -59,13 +68,21 @@ void Peers::send(const std::string& address, GroupMessage message, Route route) 
   out.used = now;
   if (!out.link || out.queued_bytes + out.link->unsent_bytes() > 4 * tuning.window_bytes) return;
   if (!out.unanswered_since) out.unanswered_since = now;
+  if (!out.open && is_repeated(message.content)) {
+    out.queue.remove_if([&](const Unsent& earlier) {
+      const Content& content = earlier.message.content;
+      const bool replaced = content.index() == message.content.index() && is_repeated(content);
+      if (replaced) out.queued_bytes -= earlier.bytes.size();
+      return replaced;
+    });
+  }
   out.queued_bytes += out.queue.emplace_back(std::move(message)).bytes.size();
   pump(out);
 }
 
 void Peers::pump(Outgoing& out) const {
   const GroupTuning& tuning = context_.tuning;
-  while (!out.queue.empty()) {
+  while (out.open && !out.queue.empty()) {
     if (out.link->unsent_bytes() > tuning.window_bytes)
       return out.link->notify_when_drained(tuning.window_bytes / 2);
     Unsent& next = out.queue.front();
@@ -137,6 +154,11 @@ void Peers::deliver(GroupMessage& message) {
   received_(message);
 }
 
+bool Peers::is_open(const std::string& address) const {
+  const auto out = outgoing_.find({address, Route::kMain});
+  return out != outgoing_.end() && out->second.link && out->second.open;
+}
+
 bool Peers::lost_since(const std::string& address, Instant time) const {
   const auto out = outgoing_.find({address, Route::kMain});
   return out == outgoing_.end() || !out->second.link || out->second.dialled > time;
@@ -162,6 +184,10 @@ void Peers::tick() {
   std::erase_if(outgoing_, [&](const auto& each) { return now - each.second.used > idle; });
   for (auto& [to, out] : outgoing_) {
     if (!out.link || !out.unanswered_since) continue;
+    // A handshake that moves is on a thin link, and not a dead one.
+    if (const uint64_t bytes = out.link->wire_bytes().received;
+        !out.open && std::exchange(out.handshake_bytes, bytes) != bytes)
+      out.unanswered_since = now;
     // After an outage a new connection gets through long before the old one's next retransmission.
     if (now - *out.unanswered_since > 2 * context_.tuning.silence) out.link.reset();
   }

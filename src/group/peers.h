@@ -31,6 +31,7 @@ class Peers {
   // The names of those that it then failed to reach.
   [[nodiscard]] const std::vector<std::string>& out_of_reach() const { return out_of_reach_; }
   void tick();
+  [[nodiscard]] bool is_open(const std::string& address) const;
   // Whether the link to that address has failed at or after that time.
   [[nodiscard]] bool lost_since(const std::string& address, Instant time) const;
   // Whether a member that speaks another protocol has called lately.
@@ -53,6 +54,8 @@ class Peers {
     std::optional<Instant> heard;  // that member, since the dial
     // It was dialled while that member was silent, and has not opened, so it may have gone into a partition.
     bool blind = false;
+    bool open = false;
+    uint64_t handshake_bytes = 0;  // received so far
     std::list<Unsent> queue;
     size_t queued_bytes = 0;
   };

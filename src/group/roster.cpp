@@ -180,6 +180,10 @@ bool Roster::confirmed(MemberId id) const {
          (id == core_.self.id || !may_have_restarted(others_.at(id)));
 }
 
+bool Roster::late(const Progress& other) const {
+  return core_.context.now() - std::max({other.promised, other.heeded_since, began_}) > tuning_.silence;
+}
+
 bool Roster::reachable(MemberId id) const {
   const auto other = others_.find(id);
   return id == core_.self.id ||

@@ -18,6 +18,9 @@ struct Progress {
   bool fit = false;
   bool caught_up = false;  // at some time since it was last unable to sync
   bool could_claim = false;
+  bool thin = false;             // entries to it were lost, and its answers have been late ever since
+  ParcelPlace parcel;            // as in Appended
+  std::deque<ParcelPart> parts;  // still to send, of the entries before `next`
   std::optional<Error> trouble;  // that keeps it from syncing
   uint64_t clock = 0;
   RoomOffer room;
@@ -101,6 +104,8 @@ class Roster {
   [[nodiscard]] const Process& process(MemberId id) const;
   // Whether its run is confirmed, that is committed, and nothing suggests that another has taken its place.
   [[nodiscard]] bool confirmed(MemberId id) const;
+  // Whether it has answered nothing that was sent within the time of a promise.
+  [[nodiscard]] bool late(const Progress& other) const;
   [[nodiscard]] bool reachable(MemberId id) const;
   // Why that member can sync no entries, or nothing.
   [[nodiscard]] std::optional<Error> hindrance(MemberId id) const;

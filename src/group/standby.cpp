@@ -23,6 +23,7 @@ const Process* Standby::primary() const {
 void Standby::take(const Process& from, const Append& append) {
   if (term_ != core_.log.term()) {
     matched_ = answered_ = 0;
+    parcel_ = {};
     goal_.reset();
     forked_ = false;
   }
@@ -46,7 +47,8 @@ void Standby::take(const Process& from, const Append& append) {
   refused_.clear();
   out_of_reach_ = false;
   core_.log.note_urgent(append.urgent);
-  retry_at_ = put_entries(append);
+  retry_at_ =
+      append.part ? put_entries(append, parcel_.take(*append.part)) : put_entries(append, append.entries);
   core_.log.note_everywhere(append.everywhere);
   if (forked_) {
     core_.engine.serve_nothing(trouble());
@@ -103,10 +105,10 @@ bool Standby::contradicts(Index index, Term term) const {
   return index < log.base().index ? term > log.base().term : term != log.term_at(index);
 }
 
-std::optional<Index> Standby::put_entries(const Append& append) {
+std::optional<Index> Standby::put_entries(const Append& append, std::span<const EntryPtr> entries) {
   GroupLog& log = core_.log;
   forked_ |= contradicts(append.previous, append.previous_term);
-  for (Index index = append.previous; const EntryPtr& entry : append.entries)
+  for (Index index = append.previous; const EntryPtr& entry : entries)
     forked_ |= contradicts(++index, entry->term);
   if (forked_) return append.previous;
   // What is committed is the same in every log.
@@ -116,7 +118,7 @@ std::optional<Index> Standby::put_entries(const Append& append) {
     return append.previous > log.last() ? log.last() : core_.committed();
   }
   Index index = append.previous;
-  for (const EntryPtr& entry : append.entries) {
+  for (const EntryPtr& entry : entries) {
     // Its store is stuck, so it lets the primary go on without it.
     if (overfull()) return log.last();
     if (++index > log.last() || (index > core_.committed() && log.term_at(index) != entry->term))
@@ -152,7 +154,8 @@ void Standby::answer() {
                       .trouble = trouble ? trouble->what() : "",
                       .no_space = trouble && trouble->code() == Code::kNoSpace,
                       .room = room,
-                      .ids = ids_.own()});
+                      .ids = ids_.own(),
+                      .parcel = parcel_.held()});
 }
 
 void Standby::advance() {

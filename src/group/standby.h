@@ -4,6 +4,7 @@
 
 #include "group/copy_in.h"
 #include "group/id_exchange.h"
+#include "group/parcel.h"
 
 namespace tidemark::group {
 
@@ -25,6 +26,10 @@ class Standby {
 
   // Null unless it has lately heard one that has a quorum.
   [[nodiscard]] const Process* primary() const;
+  // Whether it has lately heard one, with a quorum or without.
+  [[nodiscard]] bool is_called() const {
+    return primary_.id != 0 && silence() < core_.context.tuning.silence;
+  }
   [[nodiscard]] bool primary_serves() const { return primary() != nullptr && primary_serves_; }
   [[nodiscard]] Duration silence() const { return core_.context.now() - heard_; }
   // It has all that had been committed by then.
@@ -36,7 +41,7 @@ class Standby {
 
  private:
   // Returns where the primary should go on, if not after these.
-  std::optional<Index> put_entries(const Append& append);
+  std::optional<Index> put_entries(const Append& append, std::span<const EntryPtr> entries);
   // Whether the primary's entry is another than one that this member knows to be committed.
   [[nodiscard]] bool contradicts(Index index, Term term) const;
   // Whether so much waits for its store that it takes no more.
@@ -60,6 +65,7 @@ class Standby {
   uint64_t stamp_ = 0;
   bool primary_serves_ = false;
   bool primary_seeks_heir_ = false;
+  ArrivingParcel parcel_;
   Index matched_ = 0;
   Index answered_ = 0;
   Instant answered_at_;

@@ -78,9 +78,9 @@ def follower_returns_to_the_old_primary(prepare):
     site.finish()
 
 
-def commits_cross_a_link_that_drops(rate):
+def commits_cross_a_link_that_drops(rate, count=1000):
     """The members' link carries `rate` bytes a second with a round trip of 600 ms, and is reset every 7 s. A
-    client pipelines 1,000 commits with IDs, and resends any that is refused. All must be acknowledged within
+    client pipelines `count` commits with IDs, and resends any that is refused. All must be acknowledged within
     40 s. CONTROL=1 leaves the link wide.
     """
 
@@ -92,14 +92,14 @@ def commits_cross_a_link_that_drops(rate):
     site = Site()
     site.wiring.rates, site.wiring.round_trip = dict.fromkeys(site.members, 0 if CONTROL else rate), 0.6
     threading.Thread(target=drop, daemon=True).start()
-    left, end = range(1000), time.time() + 40
+    left, end = range(count), time.time() + 40
     while left and time.time() < end:
         client = Client(site.first.port, max(0.1, end - time.time()))
         client.sock.sendall(b"".join(encode(["COMMIT", "ID", n, "SINCE", 1, "PUT", n % 10, n]) for n in left))
         left = [n for n in left if isinstance(client.reply(), Err)]
         time.sleep(0.5)
-    must(not left, f"{len(left)} of 1,000 commits are left: {site.first.status()['state_reason']}")
-    finish(True, "all 1,000 commits were acknowledged")
+    must(not left, f"{len(left)} of {count} commits are left: {site.first.status()['state_reason']}")
+    finish(True, f"all {count} commits were acknowledged")
 
 
 class Burst:

@@ -1,0 +1,50 @@
+#include "group/parcel.h"
+
+#include <spdlog/spdlog.h>
+
+#include "group/codec.h"
+#include "transfer/pack/streams.h"
+
+namespace tidemark::group {
+namespace {
+
+// Each part is a heartbeat too, and takes half a second at 9.6 kbit/s.
+constexpr size_t kPartBytes = 450;
+constexpr int kZstdLevel = 3;
+
+}  // namespace
+
+std::deque<ParcelPart> parts_to_send(const GroupLog& log, Index previous, Index last, size_t from) {
+  std::vector<EntryPtr> entries;
+  for (Index index = previous; index < last;) entries.push_back(log.at(++index));
+  PackedWriter writer;
+  writer.put_sized_text(encoded(entries));
+  std::string packed;
+  writer.finish(packed, kZstdLevel);
+  std::deque<ParcelPart> parts;
+  for (size_t at = from; at < packed.size(); at += kPartBytes)
+    parts.push_back({{previous, last, at}, packed.substr(at, kPartBytes), at + kPartBytes >= packed.size()});
+  return parts;
+}
+
+std::vector<EntryPtr> ArrivingParcel::take(const ParcelPart& part) {
+  const bool same = part.place.previous == held_.previous && part.place.last == held_.last;
+  if (!same && part.place.offset == 0) {
+    held_ = part.place;
+    bytes_.clear();
+  }
+  if (part.place != held_) return {};
+  bytes_ += part.bytes;
+  held_.offset = bytes_.size();
+  if (!part.ends) return {};
+  const std::string packed = std::exchange(*this, ArrivingParcel()).bytes_;
+  try {
+    return decoded<std::vector<EntryPtr>>(
+        PackedReader(ByteReader(packed), 2 * kMostParcelBytes).sized_text());
+  } catch (const Error& error) {
+    spdlog::warn("ignored entries from the primary: {}", error.what());
+    return {};
+  }
+}
+
+}  // namespace tidemark::group
