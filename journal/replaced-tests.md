@@ -146,7 +146,12 @@ Ten of the fifteen pass as first written. The rules make the set-up of the other
 | The survivor's old disk; `--force` or `--trust-disk` on an old disk; two of three go back | A follower keeps the lost commits, and fences the primary. | `pair/follower_keeps_what_the_members_lost`, new |
 | A snapshot is resumed with its memory | | None. To the others it looks like `--trust-disk` on an old disk. |
 
-The sabotage "staged pages are forgotten" now also deletes `inbox`, since that file alone let a follower resume. Its check is unchanged, and had no second reader.
+## Two edits, read a second time
+
+| Edit | Check | Verdict |
+|---|---|---|
+| `pair/lying_relay_confirms_commits` waits until the standby has stopped | With the standby's first thread starved, the old script's commit was acknowledged 3 times in 3, and each time it was on the standby's disk. With the wait, never. | The old set-up was wrong, and the product right. As strict. |
+| The sabotage "staged pages are forgotten" also deletes `inbox` | On 48 MB, a crash cost 0.8 MB without `staging`, which passes, and 22 MB without `inbox`, which fails. | Sound: the work is in both files. But that scenario no longer shows a broken `staging`. `Resuming` in the simulator is left for that. |
 
 ## With slices, thin links and Redis's requests
 
@@ -168,4 +173,8 @@ bent to pass. This was a reading, with no planted bugs.
 | The draws of the history test's readers and writers | They include `ADD` and plain reads. | Wider, but a seed no longer gives its old run. |
 
 `Late.ARelayThatAppliesNothingHoldsUpNobodyBelowIt` once read a lag of 9,602 ms where it expects over 10,000. It samples a sawtooth once: on b2256c11 the true
-lag falls from 31 s to 9 s some 4 s before the sample. `...NeverUnderstatesItsLag` now compares the two every 50 ms, and passes. The failing commit was not rerun.
+lag falls from 31 s to 9 s some 4 s before the sample. `...NeverUnderstatesItsLag` now compares the two every 50 ms, and passes. The first test's mistake was to
+sample once, so it now takes the relay's longest lag over the same 40 s.
+
+`damage/refused_compact_erases_what_mends_a_page` failed once, in a checkout where the skip at every start was being built, with a page that was not mended in 20 s.
+It has since passed 42 runs in 42, 18 of them six at a time on one core. The cause is not known.

@@ -23,7 +23,7 @@ To see that they can fail, I gave every member `--trust-disk`. All six scripts i
 | `pair/restore_on_a_replaced_primary` | `restore --from` took a member's witness for proof that no later commit exists, and needed no `--force`. |
 | `full-disks/synchronous_follower_fills_its_disk` | A small commit just after the delete got `NOSPACE`. |
 | `limits/long_waits_for_followers_do_not_show_in_status` | Commits waited 6 s each, and status said nothing. |
-| `pair/commits_starve_on_a_link_of_9_kbit` | No commit in 100 s, where 0.3.0 made 1,000 within 40 s. The members' heartbeats alone are more than that link carries. It is a known issue. |
+| `pair/commits_starve_on_a_link_of_9_kbit` | No commit in 100 s, where 0.3.0 made 1,000 within 40 s. The members' heartbeats alone are more than that link carries. [Commits now cross it](a-pair-on-a-thin-link.md), but not yet 1,000 in 40 s. |
 
 My first version of the namesake script hid the loss: a ship showed the standby a later version, which fenced it. A follower's word forbids, so a script about
 the members' rules must keep followers away from the survivor.

@@ -68,8 +68,13 @@ TEST_F(Late, ARelayThatAppliesNothingHoldsUpNobodyBelowIt) {
   Machine& relay = cluster.follower();
   const uint64_t bodies = cluster.primary().status().bodies_encoded;
   slow_down(cluster, relay, 15s);
-  EXPECT_LT(run(cluster, cluster.follower(2), 40s), 500ms);
-  EXPECT_GT(relay.status().lag_ms, 10'000);
+  // The relay's lag is a sawtooth, so no one moment shows it.
+  uint64_t relays_lag_ms = 0;
+  for (int second = 0; second < 40; ++second) {
+    EXPECT_LT(run(cluster, cluster.follower(2), 1s), 500ms);
+    relays_lag_ms = std::max(relays_lag_ms, relay.status().lag_ms);
+  }
+  EXPECT_GT(relays_lag_ms, 10'000);
   relay.disk.set_fault_hook({});
   EXPECT_LT(run(cluster, cluster.follower(2), 20s), 500ms);
   EXPECT_GT(cluster.primary().status().bodies_encoded, bodies) << "it was never so late as to need a body";
