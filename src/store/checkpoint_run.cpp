@@ -1,5 +1,7 @@
 #include "store/checkpoint_run.h"
 
+#include "io/read_pace.h"
+
 namespace tidemark {
 namespace {
 
@@ -23,6 +25,9 @@ CheckpointRun::CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Pag
 }
 
 void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
+  // Saving pending leaves can take all of a cold follower's disk, which its steps and readers need first.
+  std::optional<PatientReads> patient;
+  if (tree_.has_pending) patient.emplace();
   if (batch_.empty()) gather(pages);
   if (!batch_.empty()) return save_batch(threads);
   count_dropped(pages * kDroppedPerPage, threads);

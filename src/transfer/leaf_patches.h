@@ -55,9 +55,9 @@ const Subtree* find_source(HeldTree& base, const KeyRange& range, uint64_t sourc
 // Neither leaf has a large value.
 void make_leaf_patch(const Page& source, const Page& leaf, std::string& patch);
 
-// For a link.
-std::string pack_leaf_patches(Bytes patches);
+// With their chunk they become smaller by a sixth, and unpacking needs it too.
+std::string pack_leaf_patches(Bytes patches, Bytes raw_chunk = {});
 // Throws Error(kCorrupt).
-std::string unpack_leaf_patches(Bytes packed);
+std::string unpack_leaf_patches(Bytes packed, Bytes raw_chunk = {});
 
 }  // namespace tidemark

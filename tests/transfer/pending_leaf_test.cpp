@@ -35,7 +35,8 @@ Step step_between(const SnapshotPtr& base, const SnapshotPtr& target) {
   if (target->root().birth > base->version())
     add_patches(out, held, base->version(), target->pages(), whole_tree(*target));
   const std::string patches = out.take();
-  EXPECT_EQ(unpack_leaf_patches(pack_leaf_patches(patches)), patches);
+  for (const Bytes chunk : {Bytes(), Bytes(body.front())})
+    EXPECT_EQ(unpack_leaf_patches(pack_leaf_patches(patches, chunk), chunk), patches);
   return {body.front(), patches, target};
 }
 
