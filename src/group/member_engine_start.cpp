@@ -86,6 +86,11 @@ void MemberEngine::judge_files() {
                     "is the newest, stop this member, remove {} and no other file, and start it",
                     witness().file().path().string()));
   }
+  // A copy over the same files takes the marks back too, but not this.
+  const EntriesEnd witnessed = witness().standing().record().entries_end;
+  if (const EntriesEnd end = files_->synced_end();
+      end.files_id == witnessed.files_id && end.offset < witnessed.offset)
+    files_->distrust("its directory and its marks are old copies");
   if (!files_->was_member() || files_->doubt().empty()) return;
   doubt_ = files_->doubt();
   spdlog::warn("this member casts no vote, and joins again once it hears a primary with a majority: {}",

@@ -182,6 +182,17 @@ void MemberFiles::load() {
     fail(Code::kCorrupt, "{} is {}, so its directory may be an old copy; check --state-dir",
          mark_paths_[0].string(), mark ? "another member's" : "missing or damaged");
   }
+  note_synced(end);
+}
+
+EntriesEnd MemberFiles::synced_end() const {
+  const std::lock_guard lock(synced_mutex_);
+  return synced_end_;
+}
+
+void MemberFiles::note_synced(LogOffset end) {
+  const std::lock_guard lock(synced_mutex_);
+  synced_end_ = {saved_.state.id, end};
 }
 
 void MemberFiles::take_record(LogOffset offset, Bytes record) {
@@ -241,6 +252,7 @@ void MemberFiles::save_state() {
     replace_file(environment_.disk, directory_ / kMemberFile, kStateEnvelope.wrap(encoded(saved_)));
     replace_guarded(environment_.disk, mark_paths_[0], kMarkEnvelope.wrap(bytes_of(mark())));
   });
+  note_synced(log_->end());
   log_->trim(saved_.log_start);
 }
 
@@ -338,6 +350,7 @@ void MemberFiles::sync_with_mark(std::vector<Record> records) {
   log_->sync();
   health_.insist([&] { file.sync(); });
   std::swap(live_marks_.front(), live_marks_.back());
+  note_synced(log_->end());
 }
 
 }  // namespace tidemark::group

@@ -7,8 +7,10 @@
 
 #include <array>
 #include <deque>
+#include <mutex>
 
 #include "group/entry.h"
+#include "history/witness_record.h"
 #include "io/environment.h"
 #include "io/reserve.h"
 #include "status/group_status.h"
@@ -53,6 +55,8 @@ class MemberFiles {
   [[nodiscard]] std::vector<EntryPtr> entries_past_damage();
   // As they were found, whether or not they are trusted. Any thread may ask.
   [[nodiscard]] const LastSynced& last_found() const { return last_found_; }
+  // As found, and after each write. Any thread may ask.
+  [[nodiscard]] EntriesEnd synced_end() const;
   // By the last entry that has one.
   [[nodiscard]] const Config& config() const;
   // For a reason that the files do not show.
@@ -128,6 +132,7 @@ class MemberFiles {
   bool give_room_to(const Change& change, int tries);
   void fill_reserves();
   void save_state();
+  void note_synced(LogOffset end);
   void take_record(LogOffset offset, Bytes record);
   [[nodiscard]] std::vector<LiveMark> read_live_marks() const;
   void sync_with_mark(std::vector<Record> records);
@@ -150,6 +155,8 @@ class MemberFiles {
   std::deque<std::string> carried_;  // records that only the live marks have so far
   LogOffset marked_end_ = 0;         // the furthest that a mark of this member names
   std::atomic<uint64_t> entry_bytes_ = 0;
+  mutable std::mutex synced_mutex_;
+  EntriesEnd synced_end_;
   bool was_member_ = false;
   bool started_ = false;
   std::string doubt_;

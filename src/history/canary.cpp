@@ -21,9 +21,9 @@ CanaryFate compare(Disk& disk, const Path& file, const Canary& canary) {
   return same ? CanaryFate::kTouched : CanaryFate::kGone;
 }
 
-Canary make_at(Disk& disk, const Path& file, bool durable) {
+Canary make_at(Disk& disk, const Path& file) {
   disk.remove(file);
-  if (const auto made = disk.open(file, Open::kCreate); durable) made->sync();
+  disk.open(file, Open::kCreate);
   return {stamp_in(disk.times(file)), disk.identity(file)};
 }
 
@@ -43,19 +43,26 @@ bool has_canary_since(Disk& disk, const Path& witness, uint64_t unix_micros) {
 
 Canary make_canary(Disk& disk, const Path& witness, const Canary& kept) {
   const auto [one, other] = places(witness);
-  const Path& file = compare(disk, one, kept) == CanaryFate::kGone ? one : other;
+  // Where times are coarse, both can have the same.
+  const bool keeps_one = compare(disk, one, kept) != CanaryFate::kGone &&
+                         (kept.identity == 0 || !disk.exists(other) || disk.identity(other) != kept.identity);
+  const Path& file = keeps_one ? other : one;
   // Where a new file gets the identity of one that was removed, so would a copy.
-  const uint64_t removed = kept.identity == 0 ? make_at(disk, file, false).identity : 0;
-  Canary made = make_at(disk, file, true);
+  const uint64_t removed = kept.identity == 0 ? make_at(disk, file).identity : 0;
+  Canary made = make_at(disk, file);
   if (made.identity == removed) made.identity = 0;
-  disk.sync_directory(witness.parent_path());
   return made;
 }
 
-void remove_canaries(Disk& disk, const Path& witness, const Canary& kept) {
+void sync_canaries(Disk& disk, const Path& witness) {
   for (const Path& file : places(witness)) {
-    if (compare(disk, file, kept) == CanaryFate::kGone) disk.remove(file);
+    if (disk.exists(file)) disk.open(file, Open::kExisting)->sync();
   }
+  disk.sync_directory(witness.parent_path());
+}
+
+void remove_canaries(Disk& disk, const Path& witness) {
+  for (const Path& file : places(witness)) disk.remove(file);
   disk.sync_directory(witness.parent_path());
 }
 

@@ -23,9 +23,10 @@ enum class CanaryFate : uint8_t {
 CanaryFate fate_of(Disk& disk, const Path& witness, const Canary& canary);
 // Whether it has any that was made at or after that Unix time.
 bool has_canary_since(Disk& disk, const Path& witness, uint64_t unix_micros);
-// Durably, beside the one to keep.
+// In place of any but the one to keep. Neither change is durable before sync_canaries().
 Canary make_canary(Disk& disk, const Path& witness, const Canary& kept = {});
+void sync_canaries(Disk& disk, const Path& witness);
 // Durably.
-void remove_canaries(Disk& disk, const Path& witness, const Canary& kept = {});
+void remove_canaries(Disk& disk, const Path& witness);
 
 }  // namespace tidemark

@@ -203,6 +203,10 @@ void Standing::take(const event::TookNewId& took) { record_.node_id = took.id; }
 void Standing::take(const event::Published& published) {
   if (published.header) record_.header = published.header;
   record_.log_end = published.log_end.value_or(record_.log_end);
+  // Files that were found to be old must be so at the next start too.
+  if (const EntriesEnd& end = published.entries_end;
+      end.files_id != record_.entries_end.files_id || end.offset > record_.entries_end.offset)
+    record_.entries_end = end;
   if (published.point.version > record_.spent) record_.spent_answers = false;
   if (published.point.version <= record_.shown.version) return;
   record_.shown = published.point;

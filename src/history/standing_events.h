@@ -5,6 +5,7 @@
 
 #include "history/position.h"
 #include "history/voucher.h"
+#include "history/witness_record.h"
 #include "io/environment.h"
 
 namespace tidemark {
@@ -80,6 +81,7 @@ struct Published {
   Point point;
   std::optional<uint64_t> log_end;
   std::optional<SignedHeader> header;
+  EntriesEnd entries_end;
 };
 struct PrimaryStarted {
   Version version = 0;

@@ -22,12 +22,12 @@ void Witness::apply_regardless(const event::Any& event) {
   save(standing_);
 }
 
-void Witness::look_after() {
+void Witness::look_after(WitnessFile::Sync sync) {
   {
     const std::lock_guard lock(changing_);
     save(standing_);
   }
-  file_.look_after();
+  file_.look_after(sync);
 }
 
 void Witness::save(const Standing& standing) {

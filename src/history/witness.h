@@ -18,7 +18,7 @@ class Witness {
   // look_after() saves it later.
   void apply_regardless(const event::Any& event);
   // As in WitnessFile.
-  void look_after();
+  void look_after(WitnessFile::Sync sync = WitnessFile::Sync::kNow);
 
   [[nodiscard]] WitnessFile& file() const { return file_; }
 

@@ -30,9 +30,11 @@ std::optional<size_t> read_blocks(File& file, std::span<char> blocks) {
 }
 
 // `tally` is nothing where the file system keeps none.
-bool is_a_copy(Disk& disk, const Path& file, const WitnessSlot& slot, std::optional<uint64_t> tally) {
+bool is_a_copy(Disk& disk, const Path& file, const WitnessSlot& slot, const std::optional<FileTally>& tally) {
   // An old witness that was written or renamed over this very file, under the last canary before a crash.
-  if (tally && (*tally > slot.sequence || (*tally == 0 && slot.tallied && !slot.canary.none()))) return true;
+  if (tally &&
+      (tally->front() > slot.sequence || (tally->front() == 0 && slot.tallied && !slot.canary.none())))
+    return true;
   // No canary is made before the witness has the format for it. But an upgrade can be undone, by a restore
   // with the older release, which leaves the canary and jumps to the time in microseconds.
   if (slot.before_canaries) return has_canary_since(disk, file, slot.record.shown.version);
@@ -95,6 +97,7 @@ WitnessFile::WitnessFile(Disk& disk, const Path& state_directory, const Path& di
     if (!record_ || !last_.canary.none() || last_.before_canaries) return;
     write(*record_, {});
     renew_canary();
+    sync_renewal();
   } catch (const Error& error) {
     // A full disk must not stop reads. look_after() tries again.
     if (error.code() != Code::kNoSpace) throw;
@@ -148,15 +151,16 @@ void WitnessFile::load(const Path& file) {
   }
   const uint64_t copies_run = read_copy_count(disk_, file, directory_);
   const uint64_t most_copies = std::max({last_.copies, copies_run, newest ? newest->copies : 0});
-  const std::optional<uint64_t> tally = file_->tally();
+  const std::optional<FileTally> tally = file_->tally();
+  const FileTally reached = tally.value_or(FileTally());
   const bool copied = newest && (newest->copies < copies_run || is_a_copy(disk_, file, *newest, tally));
   if (newest) {
     last_ = *newest;
-    record_ = newest->record;
+    record_ = newest->record_at(reached);
     next_slot_ = (newest_index + 1) % kSlots;
   }
   last_.copies = most_copies;
-  last_.sequence = std::max(last_.sequence, tally.value_or(0));
+  last_.sequence = std::max(last_.sequence, reached.front());
 
   if (const uint64_t size = file_->size(); size < blocks.size()) {
     // Takes its room now, so that a full disk cannot stop a write later.
@@ -171,11 +175,13 @@ void WitnessFile::load(const Path& file) {
       file_->write(index * kBlockBytes, block);
   }
   file_->sync();
+  if (newest && record_ != newest->record && !file_->raise_tally(reached) && !copied)
+    write(*record_, last_.canary);
   if (!copied) return;
 
   log_->warn("{} was copied or put back while its node was stopped, so it may be an old one", file.string());
   // Before any new canary, which would hide that.
-  write(Standing(newest->record.database, newest->record).after(event::FoundCopied()).record(), {});
+  write(Standing(record_->database, record_).after(event::FoundCopied()).record(), {});
 }
 
 std::optional<WitnessRecord> WitnessFile::read() const {
@@ -192,7 +198,7 @@ void WitnessFile::save(const WitnessRecord& record) {
   }
   if (renewed_) {
     changed_under_canary_ = true;
-    write(record, last_.canary);
+    if (!move_on(record)) write(record, last_.canary);
     return adopt_directory();
   }
   // A copy from before this run must be told as soon as the run has changed anything.
@@ -201,11 +207,27 @@ void WitnessFile::save(const WitnessRecord& record) {
   remove_canaries(disk_, path_);
   renewed_ = true;
   try {
-    write(record, make_canary(disk_, path_));
+    write(record, durable_canary());
   } catch (const Error& error) {
     // A full disk must not stop the change. look_after() tries again.
     if (error.code() != Code::kNoSpace) throw;
   }
+}
+
+// Only where a start would take the tally's loss for the sign of a copy. A new header needs a slot as well.
+// The tally then counts from the slot before, so it is right whichever of the two a power loss keeps.
+bool WitnessFile::move_on(const WitnessRecord& record) try {
+  if (!record_ || trouble_ || !last_.tallied || last_.canary.none() || last_.closed) return false;
+  const std::optional<FileTally> tally = last_.tally_for(record);
+  if (!tally || tally <= last_.tally_for(*record_)) return false;
+  std::optional<WitnessSlot> slot;
+  if (record.header != record_->header) slot = write_slot(record, last_.canary);
+  if (!file_->raise_tally(*tally)) return false;
+  note_saved(record, slot);
+  return true;
+} catch (const Error& error) {
+  note_trouble(error);
+  throw;
 }
 
 // Neither place need be the node's own, so it goes on without them, and keeps trying.
@@ -245,8 +267,9 @@ void WitnessFile::require_writable() {
   if (record_) write(*record_, last_.canary);
 }
 
-void WitnessFile::look_after() {
+void WitnessFile::look_after(Sync sync) {
   require_writable();
+  sync_renewal();
   if (path_owed_) {
     adopted_ = false;
     adopt_directory();
@@ -262,30 +285,53 @@ void WitnessFile::look_after() {
   if ((!last_.canary.none() && !changed_under_canary_) || !disk_.failure().empty()) return;
   lock.unlock();
   renew_canary();
+  if (sync == Sync::kNow) sync_renewal();
+}
+
+void WitnessFile::sync_renewal() {
+  const std::lock_guard lock(renewing_);
+  if (!renewal_unsynced_) return;
+  // One whose sync has failed may never last.
+  const Canary next = std::exchange(next_canary_, {});
+  sync_canaries(disk_, path_);
+  next_canary_ = next;
+  renewal_unsynced_ = false;
+}
+
+Canary WitnessFile::durable_canary(const Canary& kept) {
+  const Canary made = make_canary(disk_, path_, kept);
+  sync_canaries(disk_, path_);
+  return made;
 }
 
 void WitnessFile::close() {
   const std::lock_guard lock(writing_);
-  // Only a canary that can be found touched needs it, and only where no tally tells the last write.
-  if (!record_ || last_.closed || last_.tallied || last_.canary.identity == 0) return;
+  // Only a canary that can be found touched needs the flag, and only where no tally tells the last write.
+  const bool needs_flag = !last_.closed && !last_.tallied && last_.canary.identity != 0;
+  if (!record_ || (!needs_flag && (!renewed_ || record_ == last_.record))) return;
   renewed_ = false;
   write(*record_, last_.canary, true);
 }
 
 // The record names one of two canaries throughout, so a crash raises no alarm, and changes wait for one
-// write.
+// write. The next is made as the old one goes, since the two then share their writes to the disk.
 void WitnessFile::renew_canary() {
+  const std::lock_guard renewing(renewing_);
   std::unique_lock lock(writing_);
   renewed_ = true;
   const Canary old = last_.canary;
+  Canary made = std::exchange(next_canary_, {});
   lock.unlock();
-  const Canary made = make_canary(disk_, path_, old);
+  // Two that were made in one tick of the clock pass for each other.
+  if (made.stamp == old.stamp || fate_of(disk_, path_, made) != CanaryFate::kUntouched)
+    made = durable_canary(old);
   lock.lock();
   write(*record_, made);
   changed_under_canary_ = false;
   lock.unlock();
   try {
-    remove_canaries(disk_, path_, made);
+    renewal_unsynced_ = true;
+    next_canary_ = make_canary(disk_, path_, made);
   } catch (const Error&) {
     lock.lock();
     changed_under_canary_ = true;  // under the old one, which must not stay
@@ -293,34 +339,50 @@ void WitnessFile::renew_canary() {
   }
 }
 
-void WitnessFile::write(const WitnessRecord& record, Canary canary, bool closes) {
-  WitnessSlot slot{.sequence = ++last_.sequence,
-                   .record = record,
-                   .canary = canary,
-                   .copies = last_.copies,
-                   .count_owed = last_.count_owed,
-                   .closed = closes};
-  try {
-    slot.tallied = file_->tally().value_or(0) != 0;
-    const std::string encoded = slot.encode();
-    for (int left = 2; left > 0; --left) {
-      file_->write((next_slot_ + next_copy_ * kSlots) * kBlockBytes, encoded);
-      next_copy_ ^= 1;
-    }
-    file_->sync();
-    // Only now, or a power loss could leave the tally ahead.
-    file_->raise_tally(slot.sequence);
-  } catch (const Error& error) {
-    // The same slot is written again, so the one before it stays as it is.
-    const std::lock_guard lock(mutex_);
-    trouble_ = error;
-    throw;
+void WitnessFile::write(const WitnessRecord& record, Canary canary, bool closes) try {
+  const WitnessSlot slot = write_slot(record, canary, closes);
+  file_->sync();
+  // The old canary's removal will tell the slot before from this one.
+  const bool only_renews = slot.tallied && !trouble_ && record == record_ && !canary.none() &&
+                           !last_.canary.none() && canary.stamp != last_.canary.stamp;
+  // Only now, or a power loss could leave the tally ahead.
+  if (!only_renews) file_->raise_tally({slot.sequence});
+  note_saved(record, slot);
+} catch (const Error& error) {
+  note_trouble(error);
+  throw;
+}
+
+// Until note_saved(), the same slot is written again, so the one before it stays as it is.
+WitnessSlot WitnessFile::write_slot(const WitnessRecord& record, Canary canary, bool closes) {
+  const WitnessSlot slot{.sequence = ++last_.sequence,
+                         .record = record,
+                         .canary = canary,
+                         .copies = last_.copies,
+                         .count_owed = last_.count_owed,
+                         .tallied = file_->tally() > FileTally(),
+                         .closed = closes};
+  const std::string encoded = slot.encode();
+  for (int left = 2; left > 0; --left) {
+    file_->write_sector((next_slot_ + next_copy_ * kSlots) * kBlockBytes, encoded);
+    next_copy_ ^= 1;
   }
-  next_slot_ = (next_slot_ + 1) % kSlots;
-  last_ = slot;
+  return slot;
+}
+
+void WitnessFile::note_saved(const WitnessRecord& record, const std::optional<WitnessSlot>& slot) {
+  if (slot) {
+    next_slot_ = (next_slot_ + 1) % kSlots;
+    last_ = *slot;
+  }
   const std::lock_guard lock(mutex_);
-  record_ = slot.record;
+  record_ = record;
   trouble_.reset();
+}
+
+void WitnessFile::note_trouble(const Error& error) {
+  const std::lock_guard lock(mutex_);
+  trouble_ = error;
 }
 
 }  // namespace tidemark

@@ -3,7 +3,9 @@
 //
 // Each change is durable before the call returns. It goes to the next of three slots, so a write that fails
 // or tears leaves the one before it whole. Each slot is kept in two blocks, so that one bad sector cannot
-// bring back an old version or restore id, or lift a fence.
+// bring back an old version or restore id, or lift a fence. A change that only moves on, as nearly all do,
+// takes one sync where any other takes two: it goes to the file's tally, and to a slot if it has a new
+// header.
 //
 // An error is no answer: where the disk cannot tell whether this is a copy, or where the witness is, opening
 // throws, and the next try finds what this one would have.
@@ -24,6 +26,8 @@ std::array<Path, 4> marks_beside(const Path& witness);
 
 class WitnessFile {
  public:
+  enum class Sync : uint8_t { kNow, kLater };
+
   // Locks the witness of `directory`, which follows it if it was moved, as do the marks.
   // Throws kInvalid if it is locked, of an unknown format or misplaced.
   WitnessFile(Disk& disk, const Path& state_directory, const Path& directory,
@@ -42,7 +46,10 @@ class WitnessFile {
   // After a failed write, writes again, which throws while the disk is no better.
   void require_writable();
   // For one thread, now and then. Repeats whatever has failed, and after a change renews the canary.
-  void look_after();
+  void look_after(Sync sync = Sync::kNow);
+  // Soon after kLater. If a change came between, this has little left to write.
+  void sync_renewal();
+  [[nodiscard]] bool owes_sync() const { return renewal_unsynced_; }
   // At the end of a run. The destructor does it too.
   void close();
   // Notes in the directory where it is, so that this witness is found after a move. The first save() does
@@ -56,10 +63,15 @@ class WitnessFile {
  private:
   void load(const Path& file);
   void move_from(const Path& former_file);
+  Canary durable_canary(const Canary& kept = {});
   void renew_canary();
   // These need `writing_`.
   void write_count();
+  bool move_on(const WitnessRecord& record);
   void write(const WitnessRecord& record, Canary canary, bool closes = false);
+  WitnessSlot write_slot(const WitnessRecord& record, Canary canary, bool closes = false);
+  void note_saved(const WitnessRecord& record, const std::optional<WitnessSlot>& slot);
+  void note_trouble(const Error& error);
 
   Disk& disk_;
   std::shared_ptr<spdlog::logger> log_;
@@ -71,8 +83,12 @@ class WitnessFile {
   std::atomic<bool> adopted_ = false;
   std::atomic<bool> path_owed_ = false;
 
+  std::mutex renewing_;  // before `writing_`
+  Canary next_canary_;
+  std::atomic<bool> renewal_unsynced_ = false;
+
   std::mutex writing_;
-  WitnessSlot last_;      // but for its record, and with the counts for the next write
+  WitnessSlot last_;      // with the counts for the next write
   bool renewed_ = false;  // the canary, in this run
   bool changed_under_canary_ = false;
   size_t next_slot_ = 0;

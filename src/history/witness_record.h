@@ -20,6 +20,14 @@ constexpr bool needs_voucher(Doubt doubt) {
   return doubt == Doubt::kNeedsVoucher || doubt == Doubt::kWasPrimary;
 }
 
+// How far a member's entries have been synced.
+struct EntriesEnd {
+  uint64_t files_id = 0;  // 0 for a node that never had any
+  uint64_t offset = 0;
+
+  bool operator==(const EntriesEnd&) const = default;
+};
+
 struct WitnessRecord {
   DatabaseId database{};
   uint64_t node_id = 0;
@@ -42,6 +50,7 @@ struct WitnessRecord {
   bool spent_answers = false;  // answers to commit ids were lost with them
   uint64_t log_end = 0;        // conflicts take no version, so only this shows that they are there
   uint64_t key_stamp = 0;      // of a primary's key file at its last start, which a copy of it does not have
+  EntriesEnd entries_end;
 
   bool operator==(const WitnessRecord&) const = default;
 };

@@ -10,7 +10,30 @@ constexpr uint32_t kFirstFormatWithCanary = 3;
 using FirstUnused = std::array<uint8_t, 16>;
 using SecondUnused = std::array<uint8_t, 9>;
 
+auto& end_of_log(auto& record) {
+  return record.entries_end.files_id != 0 ? record.entries_end.offset : record.log_end;
+}
+
 }  // namespace
+
+std::optional<FileTally> WitnessSlot::tally_for(const WitnessRecord& later) const {
+  if (later.shown.version < record.shown.version || end_of_log(later) < end_of_log(record))
+    return std::nullopt;
+  const uint64_t versions = later.shown.version - record.shown.version;
+  const FileTally tally{sequence, versions, end_of_log(later) - end_of_log(record)};
+  WitnessRecord told = record_at(tally);
+  if (versions != 0 && told.header && later.header) told.header = later.header;
+  return told == later ? std::optional(tally) : std::nullopt;
+}
+
+WitnessRecord WitnessSlot::record_at(const FileTally& tally) const {
+  const auto [slot, versions, bytes] = tally;
+  WitnessRecord later = record;
+  if (slot != sequence) return later;
+  later.shown.version += versions;
+  end_of_log(later) += bytes;
+  return later;
+}
 
 std::string WitnessSlot::encode() const {
   std::string out;
@@ -22,7 +45,7 @@ std::string WitnessSlot::encode() const {
   put(record.spent, record.unvouched_start, record.unvouched_served);
   put(canary.stamp, record.log_end, record.key_stamp, record.copied, record.spent_answers, FirstUnused(),
       Point(), copies, SecondUnused(), tallied);
-  put(canary.identity, closed, count_owed);
+  put(canary.identity, closed, count_owed, record.entries_end);
   TIDEMARK_CHECK(out.size() <= kBytes - kEnvelope.overhead());
   out.resize(kBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
@@ -48,7 +71,7 @@ std::optional<WitnessSlot> WitnessSlot::decode(Bytes bytes, const Path& file) {
   get(record.spent, record.unvouched_start, record.unvouched_served);
   get(slot.canary.stamp, record.log_end, record.key_stamp, record.copied, record.spent_answers, FirstUnused(),
       given_up, slot.copies, SecondUnused(), slot.tallied);
-  get(slot.canary.identity, slot.closed, slot.count_owed);
+  get(slot.canary.identity, slot.closed, slot.count_owed, record.entries_end);
   // Up to 0.3.0, what a restored follower gave up had a field of its own.
   if (!record.primary) record.spent = std::max(record.spent, given_up.version);
   return slot;

@@ -19,6 +19,12 @@ struct WitnessSlot {
   bool closed = false;           // nothing is written after it under this canary
   bool before_canaries = false;  // it was read in a format that had none
 
+  // The file's tally names a slot, and says by how many versions and bytes of log the node has passed it.
+  // Nothing if more than that sets the record apart. A header that comes with a later version is not told.
+  [[nodiscard]] std::optional<FileTally> tally_for(const WitnessRecord& later) const;
+  // The reverse. A tally that names another slot adds nothing.
+  [[nodiscard]] WitnessRecord record_at(const FileTally& tally) const;
+
   [[nodiscard]] std::string encode() const;
   // Nothing if it is damaged. Throws kInvalid for an unknown format.
   static std::optional<WitnessSlot> decode(Bytes bytes, const Path& file);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -17,6 +18,9 @@ namespace tidemark {
 
 using Path = std::filesystem::path;
 
+// Tallies are ordered by their first number, then by the second, then by the third.
+using FileTally = std::array<uint64_t, 3>;
+
 class File {
  public:
   virtual ~File() = default;
@@ -30,6 +34,9 @@ class File {
   virtual void drop_cached_copy() = 0;
   // Writes all of it. After a failure any part may have been written.
   virtual void write(uint64_t offset, Bytes bytes) = 0;
+  // As write(), for one aligned sector of 512 bytes. Where it can, it writes no more than that to the device.
+  // No other thread may use the file meanwhile.
+  virtual void write_sector(uint64_t offset, Bytes sector) { write(offset, sector); }
   // Makes the content and size durable. After a failure, earlier writes may be readable yet never reach
   // the disk, even if a later sync succeeds.
   virtual void sync() = 0;
@@ -46,11 +53,11 @@ class File {
   virtual bool discard(uint64_t offset, uint64_t size) = 0;
   // A hint, which does not wait, that the range will be read soon.
   virtual void prefetch(uint64_t offset, uint64_t size) = 0;
-  // A number that only grows, and that stays when the file is overwritten, even by a tool that copies its
-  // attributes. It is durable. It is nothing on a file system that has no extended attributes, and
-  // stays behind where there is no room or right for one.
-  virtual void raise_tally(uint64_t /*tally*/) {}
-  virtual std::optional<uint64_t> tally() { return std::nullopt; }
+  // It only grows, and stays when the file is overwritten, even by a tool that copies its attributes. It is
+  // nothing on a file system that has no extended attributes. Raising it makes it durable along with the
+  // content, in no order. That returns false, and syncs nothing, where there is no room or right for one.
+  virtual bool raise_tally(const FileTally& /*tally*/) { return false; }
+  virtual std::optional<FileTally> tally() { return std::nullopt; }
   // Takes the file's exclusive lock until it is closed. False if another holder has it. Readers share it.
   virtual bool try_lock() = 0;
 };

@@ -44,7 +44,7 @@ void copy_to(const Path& path, int source) {
   try {
     const auto copy = disk.open(temporary, Open::kCreate);
     // First, so that it is not ahead of the content.
-    if (const uint64_t tally = tally_of(source, path).value_or(0); tally != 0) copy->raise_tally(tally);
+    if (const auto tally = tally_of(source, path); tally && *tally != FileTally()) copy->raise_tally(*tally);
     std::string block(size_t{1} << 20, '\0');
     off_t size = 0;
     for (ssize_t count = 0; (count = ::pread(source, block.data(), block.size(), size)) != 0; size += count) {

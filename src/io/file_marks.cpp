@@ -14,8 +14,10 @@
 namespace tidemark {
 namespace {
 
-// The number is in the name, since a copy would bring an old value along, but leaves other names alone.
+// The numbers are in the name, since a copy would bring an old value along, but leaves other names alone.
 constexpr std::string_view kTallyPrefix = "user.tidemark.";
+// Of all but the first number, so that two names fit in an inode of ext4 and a sync writes no other block.
+constexpr int kTallyBase = 36;
 
 // AT_HANDLE_FID, of Linux 6.5: the handle need not open the file, so an overlay gives one too.
 constexpr int kOnlyToCompare = 0x200;
@@ -29,9 +31,27 @@ constexpr size_t kOverlayHeaderBytes = 24;
 
 bool is_not_offered() { return errno == ENOTSUP || errno == ENOSYS || errno == EPERM || errno == EACCES; }
 
-std::string tally_name(uint64_t tally) { return fmt::format("{}{}", kTallyPrefix, tally); }
+std::string tally_name(const FileTally& tally) {
+  std::string name = fmt::format("{}{}", kTallyPrefix, tally[0]);
+  for (const uint64_t number : std::span(tally).subspan(1)) {
+    std::array<char, 16> digits{'.'};
+    name.append(digits.data(), std::to_chars(&digits[1], &digits.back(), number, kTallyBase).ptr);
+  }
+  return name;
+}
 
-std::optional<std::vector<uint64_t>> tallies(int descriptor, const Path& path) {
+// Release 0.3.0 wrote only the first number.
+FileTally parse_tally(Bytes numbers) {
+  FileTally tally{};
+  for (size_t index = 0; const auto each : std::views::split(numbers, '.')) {
+    if (index == tally.size()) break;
+    std::from_chars(each.data(), each.data() + each.size(), tally[index], index == 0 ? 10 : kTallyBase);
+    ++index;
+  }
+  return tally;
+}
+
+std::optional<std::vector<FileTally>> tallies(int descriptor, const Path& path) {
   std::string names(1024, '\0');
   ssize_t size = ::flistxattr(descriptor, names.data(), names.size());
   if (size < 0 && errno == ERANGE) {
@@ -40,24 +60,23 @@ std::optional<std::vector<uint64_t>> tallies(int descriptor, const Path& path) {
   }
   if (size < 0 && is_not_offered()) return std::nullopt;
   if (size < 0) fail_to("list the attributes of", path);
-  std::vector<uint64_t> found;
+  std::vector<FileTally> found;
   for (const auto each : std::views::split(Bytes(names.data(), size), '\0')) {
     const Bytes name(each);
-    if (name.starts_with(kTallyPrefix))
-      std::from_chars(name.data() + kTallyPrefix.size(), name.data() + name.size(), found.emplace_back());
+    if (name.starts_with(kTallyPrefix)) found.push_back(parse_tally(name.substr(kTallyPrefix.size())));
   }
   return found;
 }
 
 }  // namespace
 
-std::optional<uint64_t> tally_of(int descriptor, const Path& path) {
+std::optional<FileTally> tally_of(int descriptor, const Path& path) {
   return tallies(descriptor, path).transform([](const auto& all) {
-    return all.empty() ? 0 : std::ranges::max(all);
+    return all.empty() ? FileTally() : std::ranges::max(all);
   });
 }
 
-bool raise_tally(int descriptor, const Path& path, uint64_t tally) {
+bool raise_tally(int descriptor, const Path& path, const FileTally& tally) {
   const auto earlier = tallies(descriptor, path);
   if (!earlier) return false;
   if (::fsetxattr(descriptor, tally_name(tally).c_str(), "", 0, 0) != 0) {
@@ -65,7 +84,7 @@ bool raise_tally(int descriptor, const Path& path, uint64_t tally) {
     fail_to("set an attribute of", path);
   }
   // One that stays does no harm, and goes the next time.
-  for (const uint64_t each : *earlier) {
+  for (const FileTally& each : *earlier) {
     if (each < tally) ::fremovexattr(descriptor, tally_name(each).c_str());
   }
   return true;

@@ -9,9 +9,9 @@
 namespace tidemark {
 
 // As in File. The path is for messages.
-std::optional<uint64_t> tally_of(int descriptor, const Path& path);
+std::optional<FileTally> tally_of(int descriptor, const Path& path);
 // Returns whether it could, and leaves the sync to the caller.
-bool raise_tally(int descriptor, const Path& path, uint64_t tally);
+bool raise_tally(int descriptor, const Path& path, const FileTally& tally);
 
 // As in Disk.
 uint64_t identity_of(const Path& path);

@@ -116,6 +116,20 @@ class PosixFile final : public File {
     if (guarded_) guarded_->grew_to(offset);
   }
 
+  void write_sector(uint64_t offset, Bytes sector) override {
+    alignas(512) std::array<char, 512> aligned{};
+    TIDEMARK_CHECK(sector.copy(aligned.data(), aligned.size()) == sector.size());
+    before_write();
+    const bool direct = ::fcntl(fd_, F_SETFL, O_DIRECT) == 0 &&
+                        ::pwrite(fd_, aligned.data(), sector.size(), to_offset(offset)) == std::ssize(sector);
+    const int refusal = errno;
+    ::fcntl(fd_, F_SETFL, 0);
+    if (direct) return;
+    // As from a device with larger sectors, or a file system with no device.
+    if (refusal != EINVAL) fail_to("write", path_, refusal);
+    write(offset, sector);
+  }
+
   void sync() override {
     check_sync(TEMP_FAILURE_RETRY(::fdatasync(fd_)));
     if (guarded_) guard_->after_sync(*guarded_);
@@ -165,11 +179,13 @@ class PosixFile final : public File {
     if (size != 0) prefetcher_.add(offset, size);
   }
 
-  void raise_tally(uint64_t tally) override {
-    if (tidemark::raise_tally(fd_, path_, tally)) sync_entries();
+  bool raise_tally(const FileTally& tally) override {
+    if (!tidemark::raise_tally(fd_, path_, tally)) return false;
+    sync_entries();
+    return true;
   }
 
-  std::optional<uint64_t> tally() override { return tally_of(fd_, path_); }
+  std::optional<FileTally> tally() override { return tally_of(fd_, path_); }
 
   bool try_lock() override {
     // NFS gives an exclusive lock only to a writer.

@@ -19,9 +19,9 @@ struct ReplicaTuning {
 
   Duration upkeep_interval = Millis(50);  // while versions change
   Duration idle_upkeep_interval = Millis(500);
-  Duration witness_interval = Millis(500);  // between looks at its canary, and tries after a failure
-  Duration note_interval = Millis(2000);    // between saves of the primary's notes of followers
-  Duration retry_interval = Millis(250);    // after the disk was found full
+  Duration witness_interval = Millis(500);              // how long its canary outlasts a change, at most
+  Duration note_interval = Millis(2000);                // between saves of the primary's notes of followers
+  Duration retry_interval = Millis(250);                // after the disk was found full
   uint64_t scrub_bytes_per_second = uint64_t{4} << 20;  // 0 for no scrub
   Duration scrub_pause = Millis(30'000);                // between passes
   // For the old pages that pins and backups keep. 0: the size of the data, and at least 256 MiB.

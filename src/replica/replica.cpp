@@ -203,7 +203,13 @@ void Replica::start_upkeep() {
   look_for_abandoned_file();
   upkeep_alarm_.ring_within(tuning().upkeep_interval);
   const Instant first = environment_.clock.now() + tuning().upkeep_interval;
-  keep_saving(first, tuning().witness_interval, [this] { witness_.look_after(); });
+  // A busy node's next version takes the canary's renewal to the disk along with it.
+  const Duration grace = tuning().witness_interval / 10;
+  keep_saving(first, tuning().witness_interval - grace, [this, grace] {
+    witness_.look_after(WitnessFile::Sync::kLater);
+    if (witness_file_.owes_sync())
+      savers_->post_after(grace, [this] { try_to_save([this] { witness_file_.sync_renewal(); }); });
+  });
   keep_saving(first, tuning().note_interval, [this] { save_notes(); });
 }
 

@@ -61,7 +61,7 @@ class FlakyDisk final : public Disk {
   struct Facts {
     uint64_t changed = 0;
     uint64_t reborn = 0;
-    uint64_t tally = 0;
+    FileTally tally{};
   };
 
   class Handle final : public File {
@@ -78,10 +78,12 @@ class FlakyDisk final : public Disk {
     bool discard(uint64_t /*offset*/, uint64_t /*size*/) override { return false; }
     void prefetch(uint64_t /*offset*/, uint64_t /*size*/) override {}
     bool try_lock() override { return call().try_lock(); }
-    void raise_tally(uint64_t tally) override {
-      if (this->tally()) facts_.tally = tally;
+    bool raise_tally(const FileTally& tally) override {
+      if (!this->tally()) return false;
+      facts_.tally = std::max(facts_.tally, tally);
+      return true;
     }
-    std::optional<uint64_t> tally() override {
+    std::optional<FileTally> tally() override {
       call();
       return disk_.traits.tallies ? std::optional(facts_.tally) : std::nullopt;
     }
@@ -120,14 +122,14 @@ void run_to(FlakyDisk& disk, Version version) {
 
 bool is_copied(Disk& disk) { return open(disk).read().value().copied; }
 
-// Runs it, and kills it after one more version than the bytes that it returns have.
+// Runs it, and kills it after one more slot than the bytes that it returns have.
 std::string kill_after_a_last_write(FlakyDisk& disk) {
   std::string before;
   {
     WitnessFile witness = open(disk);
     witness.save({.shown = {1, 5}});
     before = read_file(disk, witness.path());
-    witness.save({.shown = {1, 6}});
+    witness.save({.shown = {2, 6}});
     disk.below.halt();
   }
   disk.below.restart();
@@ -245,6 +247,30 @@ TEST(WitnessErrors, AChownIsNoCopyAndACopyIsNoChownOnAnyFileSystem) {
     // Where one of those leaves the very same traces, it must wait.
     EXPECT_EQ(alarms([](FlakyDisk&) {}), !keeps_birth && traits.reuses_identities);
     EXPECT_EQ(alarms(kill_after_a_last_write), !keeps_birth && (traits.reuses_identities || !traits.tallies));
+  }
+}
+
+TEST(WitnessErrors, ACopyInPlaceTakesBackNoVersionAndNoPartOfALog) {
+  for (const bool member : {false, true}) {
+    FlakyDisk disk;
+    WitnessRecord record{.shown = {1, 5}, .entries_end = {member ? 7U : 0U}};
+    std::string before;
+    {
+      WitnessFile witness = open(disk);
+      witness.save(record);
+      before = read_file(disk, witness.path());
+      const uint64_t changes = disk.below.changes();
+      for (const Version versions : {1, 0, 100'000}) {
+        record.shown.version += versions;
+        (member ? record.entries_end.offset : record.log_end) += 48;
+        witness.save(record);
+      }
+      EXPECT_EQ(disk.below.changes(), changes);
+      disk.below.halt();
+    }
+    disk.below.crash();
+    overwrite(disk, before);
+    EXPECT_TRUE(open(disk).read() == record);
   }
 }
 

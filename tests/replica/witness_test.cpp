@@ -21,8 +21,10 @@ bool doubt(WitnessRecord& witnessed) {
 }
 
 TEST(Witness, KeepsEveryChangeThroughAPowerLossAndFailedWritesAndSyncs) {
-  for (uint64_t seed = 1; seed <= 300; ++seed) {
+  for (uint64_t seed = 1; seed <= 600; ++seed) {
     SimEnvironment world(seed);
+    const bool tallies = seed > 300;
+    world.disk.set_keeps_tallies(tallies);
     Version written = 1;
     {
       WitnessFile witness(world.disk, "/state", "/db");
@@ -35,7 +37,7 @@ TEST(Witness, KeepsEveryChangeThroughAPowerLossAndFailedWritesAndSyncs) {
         ++written;
         EXPECT_FALSE(witness.trouble());
         if (!world.random.chance(0.7)) continue;
-        world.disk.fault_after(world.random.below(3), DiskFault::kError);
+        world.disk.fault_after(tallies ? 0 : world.random.below(3), DiskFault::kError);
         EXPECT_EQ(code_thrown_by([&] { update(witness, advance); }), Code::kIo);
         EXPECT_TRUE(witness.trouble());
       }
@@ -44,6 +46,64 @@ TEST(Witness, KeepsEveryChangeThroughAPowerLossAndFailedWritesAndSyncs) {
     const auto witnessed = WitnessFile(world.disk, "/state", "/db").read();
     ASSERT_TRUE(witnessed) << seed;
     EXPECT_GE(witnessed->shown.version, written) << seed;
+  }
+}
+
+WitnessRecord with_header(Version version) {
+  return {.shown = {1, version}, .header = SignedHeader{.point = {1, version}}};
+}
+
+TEST(Witness, KeepsTheHeaderOfWhatWasShownInOneSyncWhereverThePowerFails) {
+  int tally_ahead = 0;
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    SimEnvironment world(seed);
+    world.disk.set_keeps_tallies(true);
+    Version shown = 5;
+    {
+      WitnessFile witness(world.disk, "/state", "/db");
+      witness.save(with_header(shown));
+      int syncs = 0;
+      world.disk.set_fault_hook([&](const DiskOperation& operation) {
+        syncs += operation.kind == DiskOperation::Kind::kSync ? 1 : 0;
+        return DiskFault::kNone;
+      });
+      witness.save(with_header(++shown));
+      world.disk.set_fault_hook({});
+      ASSERT_EQ(syncs, 1);
+      world.disk.fault_after(seed % 30, DiskFault::kHalt);
+      code_thrown_by([&] {
+        for (;; ++shown) {
+          if (shown % 3 == 0) witness.look_after();
+          witness.save(with_header(shown + 1));
+        }
+      });
+    }
+    world.disk.crash();
+    const WitnessRecord found = WitnessFile(world.disk, "/state", "/db").read().value();
+    ASSERT_FALSE(found.copied) << seed;
+    ASSERT_GE(found.shown.version, shown) << seed;
+    ASSERT_GE(found.header.value().point.version, shown) << seed;
+    tally_ahead += found.header->point != found.shown ? 1 : 0;
+  }
+  EXPECT_GT(tally_ahead, 0);
+}
+
+TEST(Witness, ACopyInPlaceFromTwoHeadersAgoIsToldAndALaterOneTakesNoVersionBack) {
+  for (const Version later : {1, 2}) {
+    SimEnvironment world;
+    world.disk.set_keeps_tallies(true);
+    std::optional<WitnessFile> witness(std::in_place, world.disk, "/state", "/db");
+    witness->save(with_header(5));
+    const Path file = witness->path();
+    const std::string old = read_file(world.disk, file);
+    for (Version version = 6; version <= 5 + later; ++version) witness->save(with_header(version));
+    world.disk.halt();
+    witness.reset();
+    world.disk.crash();
+    world.disk.open(file, Open::kExisting)->write(0, old);
+    const WitnessRecord found = WitnessFile(world.disk, "/state", "/db").read().value();
+    EXPECT_EQ(found.copied, later == 2);
+    EXPECT_EQ(found.shown.version, later == 2 ? 5 : 6);
   }
 }
 
@@ -222,6 +282,7 @@ enum Fault : uint8_t { kKill = 1, kPowerLoss = 2, kFailedWrite = 4, kFailedSync 
 bool loses_a_state(uint64_t seed, unsigned faults) {
   SimEnvironment world(seed);
   SimDisk& disk = world.disk;
+  disk.set_keeps_tallies(seed > 200);
   auto& random = world.random;
   std::optional<WitnessFile> witness(std::in_place, disk, "/state", "/db");
   const Path path = witness->path();
@@ -283,7 +344,7 @@ bool loses_a_state(uint64_t seed, unsigned faults) {
 TEST(Witness, LosesNothingThatItOwesUnderMixedFaults) {
   for (unsigned faults = 1; faults < 32; ++faults) {
     if ((faults & (kKill | kPowerLoss)) == 0) continue;
-    for (uint64_t seed = 1; seed <= 200; ++seed)
+    for (uint64_t seed = 1; seed <= 400; ++seed)
       ASSERT_FALSE(loses_a_state(seed, faults)) << faults << " " << seed;
   }
 }

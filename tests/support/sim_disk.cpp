@@ -87,6 +87,27 @@ class SimDisk::Handle final : public File {
     if (disk_.wait_) disk_.wait_(Kind::kSync);
   }
 
+  bool raise_tally(const FileTally& tally) override {
+    if (!disk_.keeps_tallies_) return false;
+    auto [lock, fault] = begin(Kind::kSync);
+    if (fault == DiskFault::kFull) return false;
+    if ((fault != DiskFault::kError && fault != DiskFault::kHalt) || disk_.random_.chance(0.5))
+      inode_->tally = std::max(inode_->tally, tally);
+    if (fault == DiskFault::kError) content().sync_partly(0.5, disk_.random_);
+    disk_.strike(fault, path_);
+    content().sync();
+    inode_->durable_tally = inode_->tally;
+    lock.unlock();
+    if (disk_.wait_) disk_.wait_(Kind::kSync);
+    return true;
+  }
+
+  std::optional<FileTally> tally() override {
+    const std::scoped_lock lock(disk_.mutex_);
+    content();  // throws after a crash
+    return disk_.keeps_tallies_ ? std::optional(inode_->tally) : std::nullopt;
+  }
+
   uint64_t size() override {
     const std::scoped_lock lock(disk_.mutex_);
     return content().cached().size();
@@ -274,6 +295,9 @@ void SimDisk::crash(std::optional<double> chance_to_last) {
   for (const auto& [path, inode] : entries_) {
     inode->content.sync_partly(draw_chance(), random_);
     inode->content.evict();
+    if (inode->tally != inode->durable_tally && random_.chance(entry_chance))
+      inode->durable_tally = inode->tally;
+    inode->tally = inode->durable_tally;
   }
 }
 
@@ -370,6 +394,7 @@ void SimDisk::copy_tree(const SimDisk& source, const Path& from, const Path& to)
       inode->content.write(0, source.entries_.at(path)->content.cached());
       inode->content.sync();
       inode->stamp = source.entries_.at(path)->stamp;
+      inode->tally = inode->durable_tally = source.entries_.at(path)->tally;
       copies.emplace(full(to / path.lexically_relative(full(from))), std::move(inode));
     }
   }

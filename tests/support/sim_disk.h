@@ -99,6 +99,8 @@ class SimDisk final : public Disk {
   void set_tells_room(bool tells) { tells_room_ = tells; }
   // Otherwise discard() gives nothing back, as on NFS 3. Set it first.
   void set_makes_holes(bool makes_holes) { makes_holes_ = makes_holes; }
+  // Otherwise it has no extended attributes. Set it first.
+  void set_keeps_tallies(bool keeps) { keeps_tallies_ = keeps; }
   // As set_capacity(), for a file's size. Holes take memory here, so there is always a limit.
   void set_largest_file(uint64_t bytes) { largest_file_ = bytes; }
   // Allocated by the files under a directory, with those that are removed but still open.
@@ -121,6 +123,8 @@ class SimDisk final : public Disk {
     SimFile content;
     const Handle* locked_by = nullptr;
     uint64_t stamp = next_stamp();  // both of its times, which only touch_tree() moves
+    FileTally tally{};
+    FileTally durable_tally{};
   };
   using Entries = std::map<std::string, std::shared_ptr<Inode>>;
   // Creating has no `from`, and removing has no `to`.
@@ -143,6 +147,7 @@ class SimDisk final : public Disk {
   std::function<void(uint64_t, uint64_t)> on_prefetch_;
   bool makes_holes_ = true;
   bool tells_room_ = true;
+  bool keeps_tallies_ = true;
   mutable std::recursive_mutex mutex_;  // guards all below, and every inode
   SeededRandom random_;
   Entries entries_;
