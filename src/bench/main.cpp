@@ -234,6 +234,14 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--valkey", &Options::valkey_threads,
             "Take turns with valkey-server from PATH, which gets this many I/O threads")
       .with_given_nodes();
+  add("crash",
+      "How long a primary takes to serve after a kill: after the load, and after --seconds of commits", crash,
+      {.seconds = 18})
+      .with_seconds();
+  add("wake", "How soon a commit wakes one of many clients that are blocked in CHANGES", wake,
+      {.trace = {.size_mb = 200}, .seconds = 5, .clients = 8000})
+      .with("--clients", &Options::clients, "Blocked connections")
+      .with_seconds();
   add("takeover", "The pause in commits when a group changes its primary, after --seconds of calm", takeover,
       {.trace = {.size_mb = 100},
        .members = 3,

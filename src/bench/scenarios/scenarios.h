@@ -11,6 +11,8 @@ void seed_over_link(Rig& rig);
 void live_lag(Rig& rig);
 void peak(Rig& rig);
 void commit_rate(Rig& rig);
+void crash(Rig& rig);
+void wake(Rig& rig);
 void point_reads(Rig& rig);
 void neighbours(Rig& rig);
 void bulk_load(Rig& rig);
