@@ -1,5 +1,7 @@
 #include "store/committer.h"
 
+#include <deque>
+
 #include "store/decision.h"
 #include "store/logged_commits.h"
 #include "store/tree/edit_read_ahead.h"
@@ -19,6 +21,7 @@ constexpr uint64_t kStaleRoomBytes = uint64_t{256} << 20;
 constexpr size_t kMostKeysAhead = 65'536;
 // A batch ends after this much, since a few bytes that are appended to a value may copy all of it.
 constexpr size_t kMostComputedBytes = 16 << 20;
+constexpr uint64_t kLeastReadsToReadAhead = 8;  // in a run of records
 constexpr size_t kKeptBufferBytes = 2 << 20;
 
 // Returns whether it may have erased a key.
@@ -83,6 +86,12 @@ bool needs_every_edit(const Commit& commit, size_t most_pages) {
          (commit.procedure() != nullptr && commit.procedure()->reads_ranges());
 }
 
+void require_next(const LoggedCommits& commits, const Label& label) {
+  if (commits.first == label.version + 1) return;
+  fail(Code::kCorrupt, "the log goes on at version {}, but the data is at version {}", commits.first,
+       label.version);
+}
+
 // Returns false if it met an edit that needs all the others.
 bool run_records(std::span<const Bytes> records, TreeEditor& editor, Label& label, CommitIds::Pending& ids,
                  const ReadSet* only, RecentErases& erases) {
@@ -97,10 +106,7 @@ bool run_records(std::span<const Bytes> records, TreeEditor& editor, Label& labe
   };
   for (const Bytes record : records) {
     LoggedCommits commits(record);
-    if (commits.first != label.version + 1) {
-      fail(Code::kCorrupt, "the log goes on at version {}, but the data is at version {}", commits.first,
-           label.version);
-    }
+    require_next(commits, label);
     // No limit on pages here: the commit may have been acknowledged under a larger cache.
     commits.for_each(begin_commit, [&](const Operation& operation) {
       if (only != nullptr && operation.kind == Kind::kClearPage) {
@@ -335,11 +341,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   }
   if (record.size() == empty_size) return true;
   const bool shared = !shared_edits.empty();
-  if (shared && !edit_in_parallel(file_, change, editor, shared_edits, threads, [this] { tip_.collect(); }))
-    return false;
-  for (const KeyEdit& edit : shared_edits) {
-    if (edit.erased != nullptr && *edit.erased == '1') erases_.note({Kind::kErase, edit.key}, edit.version);
-  }
+  if (shared && !edit_shared(change, editor, shared_edits, threads)) return false;
   require_forward(tip_.snapshot()->label(), label);
   // In case the disk has less than it says.
   room_wanted_ = record.size() + change.made().size() * file_.geometry().page_size;
@@ -405,13 +407,59 @@ size_t Committer::replay_together(std::span<const Bytes> records, const SpareThr
   records = {records.begin(), std::ranges::find_if_not(records, holds_commits)};
   if (records.empty()) return 0;
   try {
-    read_ahead(records, threads);
-    replay_commits(records);
+    // It takes two more descents for each key, which are in vain while the log changes only what it has made.
+    const uint64_t read_before = file_.pages_read();
+    if (replay_reads_) read_ahead(records, threads);
+    if (!replay_in_parallel(records, threads)) replay_commits(records);
+    replay_reads_ = file_.pages_read() - read_before >= kLeastReadsToReadAhead;
     return records.size();
   } catch (const Error&) {
     replay_singly_ = true;
     return 0;
   }
+}
+
+// Returns false, with nothing changed, unless threads can share all of their edits.
+bool Committer::replay_in_parallel(std::span<const Bytes> records, const SpareThreads& threads) {
+  if (threads.count == 0 || !has_parts(file_, tip_.snapshot()->root())) return false;
+  Label label = tip_.snapshot()->label();
+  CommitIds::Pending new_ids;
+  std::vector<KeyEdit> edits;
+  std::deque<char> erased;
+  bool shared = true;
+  const auto begin_commit = [&](Bytes id, Bytes operations) {
+    recall_id(id, operations, label.version, new_ids);
+  };
+  const auto list = [&](const Operation& operation) {
+    const auto& [kind, key, value] = operation;
+    if (kind == Kind::kPut || kind == Kind::kErase) {
+      edits.push_back({key, value, label.version, kind == Kind::kErase ? &erased.emplace_back() : nullptr});
+    } else if (kind != Kind::kRequire && kind != Kind::kRequireAbsent && kind != Kind::kRequireUnwritten) {
+      shared = false;
+    }
+  };
+  for (const Bytes record : records) {
+    LoggedCommits commits(record);
+    require_next(commits, label);
+    commits.for_each(begin_commit, list);
+    if (label.version >= commits.first) label.commit_time_ms = commits.time_ms;
+  }
+  TreeChange change(file_, tip_.next_generation());
+  TreeEditor editor(file_, change, tip_.snapshot()->root());
+  if (!shared || edits.empty() || !edit_shared(change, editor, edits, threads)) return false;
+  ids_.remember(new_ids);
+  room_.note_change(change.made().size(), change.dropped_count());
+  tip_.advance_only(change, editor.root(), label);
+  return true;
+}
+
+bool Committer::edit_shared(TreeChange& change, TreeEditor& editor, std::span<const KeyEdit> edits,
+                            const SpareThreads& threads) {
+  if (!edit_in_parallel(file_, change, editor, edits, threads, [this] { tip_.collect(); })) return false;
+  for (const KeyEdit& edit : edits) {
+    if (edit.erased != nullptr && *edit.erased == '1') erases_.note({Kind::kErase, edit.key}, edit.version);
+  }
+  return true;
 }
 
 // Or a member, and a start after a power loss, would wait for each leaf in turn.
@@ -551,7 +599,11 @@ void Committer::relabel(const Label& label, Leap leap) {
 
 size_t Committer::replay(std::span<const Bytes> records, const StoreOptions& options) {
   const auto lock = tip_.lock();
-  const size_t taken = pass_over(records.front()) ? 1 : replay_together(records, options.spare_threads);
+  SpareThreads threads = options.spare_threads;
+  // Nothing else needs the cores yet, nor the two threads that write behind a checkpoint.
+  if (threads.count > 1) threads.count += std::min<size_t>(threads.count - 1, 2);
+  threads.prompt = true;
+  const size_t taken = pass_over(records.front()) ? 1 : replay_together(records, threads);
   if (taken == 0) replay_one(records.front(), options);
   // Nobody reads yet, and an older snapshot would keep every page that the replay replaces.
   tip_.publish(tip_.state());

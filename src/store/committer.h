@@ -82,6 +82,10 @@ class Committer {
   static bool holds_commits(Bytes record);
   bool pass_over(Bytes record);
   size_t replay_together(std::span<const Bytes> records, const SpareThreads& threads);
+  bool replay_in_parallel(std::span<const Bytes> records, const SpareThreads& threads);
+  // As edit_in_parallel(). It also collects, which the move of the tip may then leave out.
+  bool edit_shared(TreeChange& change, TreeEditor& editor, std::span<const KeyEdit> edits,
+                   const SpareThreads& threads);
   void read_ahead(std::span<const Bytes> records, const SpareThreads& threads) const;
   // Logs `unlogged` before the tip moves, unless it is empty.
   void replay_commits(std::span<const Bytes> records, Bytes unlogged = {});
@@ -105,6 +109,7 @@ class Committer {
   RecentErases erases_;
   std::atomic<uint64_t> room_wanted_ = 0;
   bool replay_singly_ = false;
+  bool replay_reads_ = true;  // the last run of records read pages
 };
 
 // Throws kInvalid unless a store at `from` may move to `to`.

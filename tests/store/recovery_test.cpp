@@ -174,6 +174,38 @@ TEST(Recovery, ADamagedLeafCutsTheLogAtTheFirstCommitThatNeedsIt) {
   EXPECT_EQ(store->current()->get(TestStore::key(5)), "before");
 }
 
+// Small pages make a tall tree, whose parts grow, split and merge.
+TEST(Recovery, SeveralThreadsReplayToTheSameTree) {
+  constexpr int kKeys = 20'000;
+  const std::unique_ptr<Executor> spare = system_scheduler().make_executor("spare", 5);
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    TestStore store(seed);
+    auto& random = store.world.random;
+    store.fill(kKeys, "before");
+    store->checkpoint();
+    for (int round = 0; round < 1500; ++round) {
+      Commit commit;
+      if (random.chance(0.2)) commit.require_absent("absent");
+      // The first keys gain neighbours, and the last ones go.
+      commit.put(TestStore::key(static_cast<int>(random.below(500))) + std::to_string(round), random.bytes(100));
+      for (int each = 0; each < 3; ++each) commit.erase(TestStore::key(kKeys - 3 * round - each));
+      const std::string key = TestStore::key(static_cast<int>(random.below(kKeys)));
+      commit.put(key, random.bytes(random.skewed(0, 1000)));
+      if (random.chance(0.002)) commit.erase_range(key, key.substr(0, key.size() - 1) + "~");
+      ASSERT_FALSE(store->commit({&commit, 1})[0].error);
+    }
+    const Version version = store->sync()->version();
+    const Digest root = store->current()->root_hash();
+    store.options.spare_threads = {spare.get(), 3};
+    store.crash();
+    EXPECT_EQ(store->current()->version(), version);
+    EXPECT_EQ(store->current()->root_hash(), root);
+    store->checkpoint();
+    store.expect_sound();
+  }
+  spare->stop();
+}
+
 TEST(Recovery, RefusesAMissingLog) {
   TestStore store;
   store.commit(put("a", "1"));

@@ -9,15 +9,20 @@ void read_ahead_of_edits(PageFile& file, const Ref& root, std::span<const Operat
                          const SpareThreads& threads) try {
   constexpr size_t kKeysPerJob = 32;
   const TreeReader reader(file, root, Access::kKeep);
+  if (threads.count > 0) {
+    const size_t parts = (operations.size() + kKeysPerJob - 1) / kKeysPerJob;
+    threads.share(2 * parts, [&](size_t job) {
+      const size_t first = job % parts * kKeysPerJob;
+      const auto part = operations.subspan(first, std::min(kKeysPerJob, operations.size() - first));
+      if (job < parts) return reader.prefetch(part);
+      // A patch hides the place of the record below it, and each leaf has to be unpacked.
+      for (const Operation& operation : part) reader.warm(operation);
+    });
+    return;
+  }
   reader.prefetch(operations);
   const size_t cached = file.page_budget_bytes() / file.geometry().page_size;
-  if (threads.count > 0) {
-    // A patch hides the place of the record below it, and each leaf has to be unpacked.
-    threads.share((operations.size() + kKeysPerJob - 1) / kKeysPerJob, [&](size_t job) {
-      for (size_t i = job * kKeysPerJob; i < std::min(operations.size(), (job + 1) * kKeysPerJob); ++i)
-        reader.warm(operations[i]);
-    });
-  } else if (file.saved_pages() > cached && operations.size() * kPagesPerEdit <= cached) {
+  if (file.saved_pages() > cached && operations.size() * kPagesPerEdit <= cached) {
     // This takes a second descent for each, and their leaves must stay cached until they are edited.
     reader.prefetch_siblings(operations);
   }
