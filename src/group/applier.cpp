@@ -79,6 +79,7 @@ Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& optio
       hooks_(std::move(hooks)),
       writer_(scheduler.make_prompt_executor("apply", 1)),
       saver_(scheduler.make_executor("sync", 1)),
+      shower_(scheduler.make_prompt_executor("show", 1)),
       room_(clock, room),
       room_wait_(clock, std::bind_front(&MemberRoom::ask, &room_)),
       applied_(applied),
@@ -86,6 +87,7 @@ Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& optio
 
 void Applier::stop() {
   writer_->stop();
+  shower_->stop();
   saver_->stop();
 }
 
@@ -197,6 +199,7 @@ void Applier::apply(Index first, std::vector<EntryPtr> entries) {
 }
 
 void Applier::suspend() {
+  showing_.finish();
   const Lock lock(mutex_);
   suspended_ = true;
 }
@@ -210,6 +213,7 @@ void Applier::resume(Index applied) {
     suspended_ = false;
     store_epoch_ = 0;
     apply_trouble_.reset();
+    show_trouble_.reset();
     unshown_ = true;
     summon();
   });
@@ -222,11 +226,12 @@ Index Applier::saved() {
 
 std::optional<Error> Applier::trouble() {
   const Lock lock(mutex_);
-  return apply_trouble_ ? apply_trouble_ : save_trouble_;
+  return apply_trouble_ ? apply_trouble_ : show_trouble_ ? show_trouble_ : save_trouble_;
 }
 
 bool Applier::can_rehearse() const {
-  if (closed_ || paused_ || held_ || !admitted_ || suspended_ || applied_ < opening_) return false;
+  if (closed_ || paused_ || held_ || !admitted_ || suspended_ || show_trouble_ || applied_ < opening_)
+    return false;
   if (to_skip_ != 0) return proposed_.empty();
   if (arrived_.empty()) return false;
   // A batch does not wait for a sync, as on a single primary, since each member gathers entries for its own.
@@ -263,11 +268,19 @@ void Applier::work() {
   Lock lock(mutex_);
   if (can_apply()) {
     apply_next(lock);
-    if (!apply_trouble_) show(lock);
     if (apply_trouble_) return again_after(tuning_.retry_interval);
+    unshown_ = false;
+    lock.unlock();
+    showing_.request();
+    lock.lock();
   }
   apply_trouble_.reset();
-  if (to_skip_ != 0 && can_rehearse()) propose_skip(lock);
+  if (to_skip_ != 0) {
+    lock.unlock();
+    showing_.finish();
+    lock.lock();
+    if (can_rehearse()) propose_skip(lock);
+  }
   if (to_skip_ == 0 && can_rehearse() && !rehearse(lock)) {
     lock.unlock();
     return again_after(store.maintain() ? Duration() : kPoll);
@@ -311,7 +324,8 @@ void Applier::apply_next(Lock& lock) {
   }
 }
 
-void Applier::show(Lock& lock) {
+void Applier::show() {
+  Lock lock(mutex_);
   const Index index = applied_;
   const Batch batch = std::exchange(unacknowledged_, {});
   if (!std::exchange(saving_, true)) saver_->post_after(tuning_.retry_interval, [this] { save(); });
@@ -329,8 +343,15 @@ void Applier::show(Lock& lock) {
                                  error.what())));
   }
   lock.lock();
-  unshown_ = failure.has_value();
-  apply_trouble_ = failure;
+  show_trouble_ = failure;
+  if (!failure) return summon();
+  if (std::exchange(resting_, true)) return;
+  writer_->post_after(tuning_.retry_interval, [this] {
+    const Lock rested(mutex_);
+    resting_ = false;
+    unshown_ = true;
+    summon();
+  });
 }
 
 void Applier::save() {
@@ -434,7 +455,7 @@ bool Applier::rehearse(Lock& lock) {
   return true;
 }
 
-// With nothing proposed, the current version is the log's last.
+// With nothing proposed or being shown, the current version is the log's last.
 void Applier::propose_skip(Lock& lock) {
   const Version last = hooks_.store().current()->version();
   if (last > to_skip_) {

@@ -2,7 +2,8 @@
 // store:
 //   arrived -> rehearsed -> proposed -> synced by a majority -> applied -> shown -> acknowledged
 // A dry run changes nothing, so the store never holds what a majority lacks. The store is synced only now
-// and then, since the group's log has each entry before it is applied. Thread-safe.
+// and then, since the group's log has each entry before it is applied. Showing waits for the witness, so it
+// has a thread of its own. Thread-safe.
 #pragma once
 
 #include <deque>
@@ -69,7 +70,7 @@ class Applier {
 
   // They are committed, and follow those given before.
   void apply(Index first, std::vector<EntryPtr> entries);
-  // Leaves the store to other tasks of writer()...
+  // For writer(), or before any entry. Leaves the store to other tasks of writer()...
   void suspend();
   // ...which have brought it up to this entry, if that is further.
   void resume(Index applied);
@@ -97,7 +98,9 @@ class Applier {
   };
   using Lock = std::unique_lock<std::mutex>;
 
-  [[nodiscard]] bool can_apply() const { return !suspended_ && (unshown_ || !committed_.empty()); }
+  [[nodiscard]] bool can_apply() const {
+    return !suspended_ && !resting_ && (unshown_ || !committed_.empty());
+  }
   [[nodiscard]] bool can_rehearse() const;
   void summon();
   void work();
@@ -107,7 +110,7 @@ class Applier {
   void propose_skip(Lock& lock);
   // Those of the batch from `first` on go back to the head of the queue.
   void put_back(Batch& batch, std::vector<Commit>& commits, size_t first);
-  void show(Lock& lock);
+  void show();
   void save();
   static void end(const Batch& batch, const std::optional<Error>& error = {});
 
@@ -116,6 +119,7 @@ class Applier {
   const Hooks hooks_;
   const std::unique_ptr<Executor> writer_;
   const std::unique_ptr<Executor> saver_;
+  const std::unique_ptr<Executor> shower_;
 
   MemberRoom room_;
   std::atomic<bool> expects_ids_ = false;
@@ -146,12 +150,16 @@ class Applier {
   Index applied_;
   Index saved_;
   bool unshown_ = false;
+  bool resting_ = false;  // after a failure to show
   Batch unacknowledged_;
   bool suspended_ = false;
   bool summoned_ = false;
   bool saving_ = false;
   std::optional<Error> apply_trouble_;
+  std::optional<Error> show_trouble_;
   std::optional<Error> save_trouble_;
+
+  SpareTask showing_{shower_.get(), [this] { show(); }};
 };
 
 }  // namespace tidemark::group
