@@ -221,17 +221,6 @@ SnapshotPtr Store::graft_unlogged(const Damage& damage, const std::function<Ref(
 
 SnapshotPtr Store::sync() { return impl_->publish(); }
 
-CurrentSnapshot::State Store::make_durable() {
-  Tip::State state = impl_->tip.state();
-  impl_->log.sync();
-  return state;
-}
-
-void Store::make_current(CurrentSnapshot::State durable) {
-  const std::lock_guard lock(impl_->publish_mutex);
-  impl_->show(std::move(durable));
-}
-
 Staging& Store::stage() {
   const std::lock_guard lock(impl_->checkpoint_mutex);
   impl_->health.require_sound();

@@ -11,7 +11,6 @@
 
 #include "io/spare_threads.h"
 #include "store/commit.h"
-#include "store/current_snapshot.h"
 #include "store/draft.h"
 #include "store/id_reach.h"
 #include "store/id_window.h"
@@ -253,9 +252,6 @@ class Store {
   void relabel(const Label& label, Leap leap = Leap::kJump);
   // Returns the new current snapshot. Further changes can be made while it waits for the disk.
   SnapshotPtr sync();
-  // The same in two steps, so that the log can be synced again while `before_publish` waits for its disk.
-  [[nodiscard]] CurrentSnapshot::State make_durable();
-  void make_current(CurrentSnapshot::State durable);
 
   // With keep_log_open, one thread uses the store until end_replay(), and changes it only by a graft or a
   // staged tree of the same history. Those are how it gets past a gap. A graft needs a checkpoint to last.

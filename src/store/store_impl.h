@@ -111,15 +111,10 @@ class Store::Impl {
     const std::lock_guard lock(publish_mutex);
     Tip::State state = tip.state();
     if (durably) log.sync();
-    show(std::move(state));
-    return tip.current();
-  }
-
-  // With publish_mutex.
-  void show(Tip::State state) {
-    if (options.before_publish && state.changes > tip.published().changes)
+    if (options.before_publish && state.changes != tip.published().changes)
       options.before_publish(*state.snapshot);
     tip.publish(std::move(state));
+    return tip.current();
   }
 
   // With inspect_mutex.

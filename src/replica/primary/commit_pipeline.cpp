@@ -60,7 +60,7 @@ CommitPipeline::CommitPipeline(Store& store, Clock& clock, Scheduler& scheduler,
           std::max<size_t>(kLeastBatchEdits, options.store.cache_bytes / store.geometry().page_size / 64)),
       most_loads_(options.store.most_commit_pages(store.geometry())),
       hooks_(std::move(hooks)),
-      writers_(scheduler.make_prompt_executor("commit", 4)),
+      writers_(scheduler.make_prompt_executor("commit", 3)),
       editors_(scheduler.make_prompt_executor("edit", std::max(tuning_.edit_threads, 1U))),
       loaders_(scheduler.make_prompt_executor("load", tuning_.loader_threads)),
       room_wait_(clock, hooks_.needs_room) {}
@@ -145,7 +145,7 @@ bool CommitPipeline::can_write() const {
 }
 
 void CommitPipeline::summon(Lock& lock) {
-  const bool needed = (can_write() || can_sync() || can_show()) && !std::exchange(summoned_, true);
+  const bool needed = (can_write() || can_sync()) && !std::exchange(summoned_, true);
   lock.unlock();
   if (needed) writers_->post([this] { work(); });
 }
@@ -153,7 +153,6 @@ void CommitPipeline::summon(Lock& lock) {
 void CommitPipeline::work() {
   Lock lock(mutex_);
   summoned_ = false;
-  if (can_show()) return show_synced(lock);
   if (!can_sync()) keep_writing(lock);
   if (can_sync()) return sync_written(lock);
   summon(lock);
@@ -335,53 +334,30 @@ void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
 
 void CommitPipeline::sync_written(Lock& lock) {
   syncing_ = true;
-  const Entries group = std::exchange(written_, {});
-  summon(lock);
-  CurrentSnapshot::State durable;
-  try {
-    durable = store_.make_durable();
-  } catch (const Error& error) {
-    return fail_stage(lock, group, error, syncing_);
-  }
-  lock.lock();
-  syncing_ = false;
-  synced_.insert(synced_.end(), group.begin(), group.end());
-  std::swap(durable_, durable);
-  can_show() ? show_synced(lock) : summon(lock);
-}
-
-void CommitPipeline::show_synced(Lock& lock) {
-  showing_ = true;
-  const Entries group = std::exchange(synced_, {});
-  CurrentSnapshot::State durable = std::exchange(durable_, {});
+  Entries group = std::exchange(written_, {});
   summon(lock);
   size_t commits = 0;
   for (const auto& entry : group) commits += entry->count;
   if (commits >= kCrowdedSync) writers_->stay_awake();
+  std::optional<Error> failure;
   try {
-    store_.make_current(std::move(durable));
+    store_.sync();
   } catch (const Error& error) {
-    return fail_stage(lock, group, error, showing_);
+    failure = error;
   }
-  lock.lock();
-  showing_ = false;
-  summon(lock);
-  end(group);
-  hooks_.after_sync();
-}
 
-void CommitPipeline::fail_stage(Lock& lock, const Entries& group, const Error& why, bool& busy) {
   lock.lock();
-  if (why.code() == Code::kNoSpace) {
+  if (failure && failure->code() == Code::kNoSpace) {
     // They are in the tip and will be durable once there is room, so they cannot be refused.
     written_.insert(written_.begin(), group.begin(), group.end());
-    resume_after(tuning_.retry_interval, busy);
+    resume_after(tuning_.retry_interval, syncing_);
     lock.unlock();
     return hooks_.out_of_space();
   }
-  busy = false;
+  syncing_ = false;
   summon(lock);
-  end(group, why);
+  end(group, failure);
+  if (!failure) hooks_.after_sync();
 }
 
 void CommitPipeline::resume_after(Duration delay, bool& flag) {

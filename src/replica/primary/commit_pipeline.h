@@ -1,7 +1,7 @@
 // Takes commits from any thread to their acknowledgement, in order:
-//   loading (leaves not in the cache, in parallel) -> written to the log -> synced -> witnessed and shown
-// Each stage has a batch of its own, and the one before them all is being acknowledged. A thread takes its
-// batch on to the next stage if that is free, and a free caller that finds the pipeline empty does them all.
+//   loading (leaves not in the cache, in parallel) -> written to the log -> synced
+// One batch is written while the one before is being synced, and the one before that acknowledged. A writer
+// with nothing more to write does the sync itself, and a free caller that finds the pipeline empty does both.
 // Callbacks of different batches may run in any order. Thread-safe.
 #pragma once
 
@@ -72,10 +72,8 @@ class CommitPipeline {
 
   [[nodiscard]] bool can_write() const;
   [[nodiscard]] bool can_sync() const { return !syncing_ && !written_.empty(); }
-  [[nodiscard]] bool can_show() const { return !showing_ && !synced_.empty(); }
   [[nodiscard]] bool idle() const {
-    return !summoned_ && !writing_ && !syncing_ && !showing_ && arrived_.empty() && written_.empty() &&
-           synced_.empty();
+    return !summoned_ && !writing_ && !syncing_ && arrived_.empty() && written_.empty();
   }
   // Unlocks, and sees to it that a thread takes up whatever can be done.
   void summon(Lock& lock);
@@ -90,10 +88,8 @@ class CommitPipeline {
   static bool begins_with_delete(const Entries& batch);
   // Puts the entries that lack results back in the queue, and the others on their way.
   void wait_for_room(Lock& lock, Entries batch);
-  // These unlock.
+  // Unlocks.
   void sync_written(Lock& lock);
-  void show_synced(Lock& lock);
-  void fail_stage(Lock& lock, const Entries& group, const Error& why, bool& busy);
   // Clears `flag`, and goes on, after a while.
   void resume_after(Duration delay, bool& flag);
   static Entries take_all(Queue& queue);
@@ -118,14 +114,11 @@ class CommitPipeline {
   Queue unloaded_;           // those of them that the loaders have yet to be given
   size_t loaded_ahead_ = 0;  // the cold operations of the others
   Entries written_;
-  Entries synced_;
-  CurrentSnapshot::State durable_;  // has all of those
   bool summoned_ = false;
   bool writing_ = false;
   RoomWait room_wait_;   // only the writer's
   bool helped_ = false;  // likewise
   bool syncing_ = false;
-  bool showing_ = false;
   std::optional<Error> closed_;
 };
 
