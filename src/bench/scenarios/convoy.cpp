@@ -14,6 +14,7 @@ namespace tidemark::bench {
 namespace {
 
 constexpr double kProbesPerSecond = 2000;       // over each kind of follower
+constexpr double kSeaInterval = 0.5;            // or their probes would double the driver's traffic
 constexpr double kMostAskedOften = 250;         // followers, for their status
 constexpr double kDepartureShare = 60.0 / 216;  // of a shift: a minute at 2,000 MB
 constexpr double kLongestDeparture = 60;
@@ -116,7 +117,8 @@ class Convoy {
           static_cast<double>(rig_.deployment.followers(follower.is_ship() ? node->group : "").size());
       const double rarer = std::max(follower.has_slice() ? 3.0 : 1.0, alike / kMostAskedOften);
       follower.log = &logs_.emplace_back(node->endpoint, rarer * (follower.is_ship() ? 0.1 : 0.5));
-      follower.watcher = &rig_.watch(*node, std::max(least, alike / kProbesPerSecond));
+      follower.watcher = &rig_.watch(
+          *node, std::max(node->group == kSeaGroup ? kSeaInterval : least, alike / kProbesPerSecond));
       followers_.push_back(follower);
       if (follower.is_ship()) ships_.push_back(follower);
       if (follower.has_slice()) sliced_.push_back(follower);
@@ -320,7 +322,7 @@ class Convoy {
     report_.headline("return.commit_max_ms", commits.max() * 1e3, 0);
     figures_.bystanders("return", from, now());
     figures_.tree("end");
-    if (!sliced_.empty()) traffic_.compare_with_logs(from, seconds_of(sliced_));
+    if (own_ && !sliced_.empty()) traffic_.compare_with_logs(from, seconds_of(sliced_));
   }
 
   void revive_primary() {
