@@ -198,6 +198,47 @@ TEST_F(Documents, SourcesThatHaveRestartedAskForPrints) {
   }
 }
 
+TEST_F(Documents, PrintsKeepToTheRate) {
+  Host& ship = add_tied("ship", first);
+  stop(ship);
+  edit_for(20s, 2);
+  stop(first);
+  start_primary(first);
+  ship.options.max_bytes_per_second = 1000;
+  double sent = 0;
+  std::optional<Instant> began;
+  tamper<Prints>([&](const auto&, const auto&, Prints& prints) {
+    began = began.value_or(world.clock.now());
+    EXPECT_LE(sent, (world.clock.now() - *began) / 1ms);
+    sent += static_cast<double>(prints.prints.size());
+  });
+  start(ship);
+  expect_all_exact(5min);
+  EXPECT_GT(sent, 5000);
+}
+
+TEST_F(Documents, ALinkThatDropsEveryAnswerGetsAPlainDelta) {
+  Host& ship = add_tied("ship", first);
+  stop(ship);
+  edit_for(20s, 2);
+  stop(first);
+  start_primary(first);
+  unsigned drops = 0;
+  uint64_t broken = 0;
+  network.set_tamper([&](const std::string& /*from*/, const std::string& /*to*/, const Message& message) {
+    const Frame frame = decode_frame(*message);
+    const auto* prints = std::get_if<Prints>(&frame);
+    if (prints != nullptr && !prints->prints.empty()) broken = prints->serial;
+    return prints != nullptr && prints->serial == broken ? std::vector<Message>() : std::vector{message};
+  });
+  start(ship);
+  for (; drops < 10 && !within(5s, [&] { return ship.version() == first.version(); }); ++drops)
+    network.cut(ship.name);
+  EXPECT_EQ(drops, 3);
+  expect_all_exact();
+  EXPECT_EQ(ship.status().snapshots_applied, 0);
+}
+
 class BadPrints : public Documents {
  protected:
   const Host& return_with(const std::function<void(Prints&)>& change, Duration limit) {

@@ -163,6 +163,45 @@ TEST_F(ThinLink, ABudgetStopsATransferAndMoreLetsItGoOn) {
   EXPECT_LT(bytes_of(ship), 800'000);
 }
 
+TEST_F(ThinLink, ARevokedFollowerWithoutAPaceCallsLessAndLess) {
+  Host& ship = join(add("ship"));
+  world.await<std::expected<void, Error>>([&](auto done) { first.node->revoke_token("ship", done); }).value();
+  run_for(20min);
+  unsigned hellos = 0;
+  tamper<Hello>([&](const auto& /*from*/, const auto& /*to*/, Hello& /*hello*/) { ++hellos; });
+  run_for(20min);
+  EXPECT_EQ(ship.state(), NodeState::kOffline);
+  EXPECT_GE(hellos, 4);
+  EXPECT_LE(hellos, 5);
+}
+
+TEST_F(ThinLink, ATinyRateKeepsItsLink) {
+  Host& ship = add("ship");
+  ship.options.max_bytes_per_second = 100;
+  join(ship);
+  unsigned hellos = 0;
+  tamper<Hello>([&](const auto& /*from*/, const auto& /*to*/, Hello& /*hello*/) { ++hellos; });
+  write(100);
+  EXPECT_TRUE(within(10min, [&] { return ship.version() == first.version(); }));
+  EXPECT_EQ(hellos, 0);
+}
+
+TEST_F(ThinLink, APromotionOrARestoreLeavesNoInbox) {
+  use_chunks_of(1 << 20);
+  Host& ship = join(add("ship"));
+  network.set_conditions(ship.name, {.bytes_per_second = 1000, .delay = 10ms});
+  stop(ship);
+  run_for(1min);
+  load(2000);
+  start(ship);
+  ASSERT_TRUE(within(1min, [&] { return has_inbox(ship); }));
+  stop_gracefully(ship);
+  stop(first);
+  ASSERT_TRUE(has_inbox(ship));
+  ASSERT_EQ(attempt(promote, ship, {.abandon = true}).refusal, "");
+  EXPECT_FALSE(has_inbox(ship));
+}
+
 TEST(Ration, ThePaceSettlesWhereTheBudgetLastsTheMonth) {
   const LinkLimits limits{.pace = 1s, .monthly_bytes = 3'000'000'000};
   Rationer rationer;

@@ -13,10 +13,17 @@ void PrintAnswer::start() {
   send_more();
 }
 
+void PrintAnswer::send(Message frame) {
+  if (const uint64_t rate = ration_.max_bytes_per_second; rate != 0)
+    next_send_ = context_.now() + from_millis(1000 * frame->size() / rate);
+  link_.send(std::move(frame));
+}
+
 void PrintAnswer::send_more() {
   // Reports and pings wait behind whatever is queued.
-  const size_t bytes = context_.tuning.piece_bytes / 4;
-  if (link_.unsent_bytes() > 4 * bytes) {
+  const uint64_t rate = ration_.max_bytes_per_second;
+  const size_t bytes = std::min<uint64_t>(context_.tuning.piece_bytes / 4, rate == 0 ? UINT64_MAX : rate);
+  if (link_.unsent_bytes() > context_.tuning.piece_bytes || (rate != 0 && context_.now() < next_send_)) {
     return context_.loop.post_after(context_.tuning.tick / 10, [weak = weak_from_this()] {
       if (const auto self = weak.lock()) self->send_more();
     });
@@ -30,7 +37,7 @@ void PrintAnswer::send_more() {
         const auto self = weak.lock();
         if (!self) return;
         const bool last = !prints || self->printer_->done();
-        self->link_.send(encode_frame(Prints{self->request_.serial, std::move(prints).value_or(""), last}));
+        self->send(encode_frame(Prints{self->request_.serial, std::move(prints).value_or(""), last}));
         last ? self->printer_.reset() : self->send_more();
       });
 }

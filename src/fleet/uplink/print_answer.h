@@ -1,8 +1,10 @@
-// A follower's answer to a ValueQuery: the prints of its large values, made as fast as the link takes them.
+// A follower's answer to a ValueQuery: the prints of its large values, made as fast as the link and the rate
+// allow.
 #pragma once
 
 #include "fleet/context.h"
 #include "fleet/frames.h"
+#include "fleet/uplink/ration.h"
 #include "transfer/changed_values.h"
 
 namespace tidemark {
@@ -25,17 +27,20 @@ class PrintTries {
 class PrintAnswer : public std::enable_shared_from_this<PrintAnswer> {
  public:
   // Dropping it ends the answer, and must come before the link's end.
-  PrintAnswer(const FleetContext& context, Link& link, PrintRequest request)
-      : context_(context), link_(link), request_(std::move(request)) {}
+  PrintAnswer(const FleetContext& context, Link& link, const Ration& ration, PrintRequest request)
+      : context_(context), link_(link), ration_(ration), request_(std::move(request)) {}
 
   // Call it once all that came before the request has been applied.
   void start();
 
  private:
+  void send(Message frame);
   void send_more();
 
   const FleetContext& context_;
   Link& link_;
+  const Ration& ration_;
+  Instant next_send_;  // under its rate
   PrintRequest request_;
   std::shared_ptr<ValuePrinter> printer_;
 };

@@ -58,6 +58,12 @@ Ration Rationer::decide(const LinkLimits& limits, uint64_t month_bytes, Duration
   return ration;
 }
 
+Duration Ration::between_data() const {
+  // A piece has at least 512 bytes, and half of such a rate is left for pulses.
+  constexpr uint64_t kBytesPerPiece = 1200;
+  return pace + from_millis(max_bytes_per_second == 0 ? 0 : 1000 * kBytesPerPiece / max_bytes_per_second);
+}
+
 std::string Ration::reason() const {
   if (spending == Spending::kWithin) return {};
   if (takes_data())

@@ -21,6 +21,8 @@ struct Ration {
 
   bool operator==(const Ration&) const = default;
   [[nodiscard]] bool takes_data() const { return spending < Spending::kSpent; }
+  // The pace, and the wait that a low rate puts between a source's smallest pieces.
+  [[nodiscard]] Duration between_data() const;
   // How the budget holds the follower back, if it does.
   [[nodiscard]] std::string reason() const;
 };

@@ -250,8 +250,9 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
     client_.refused(call, *refusal);
     shun(call.address);
-    return end_greeting(leads_.empty() ? context_.tuning.report_interval / std::ssize(addresses_)
-                                       : Duration());
+    return end_greeting(
+        leads_.empty() ? context_.tuning.report_interval / std::ssize(addresses_) : Duration(),
+        refusal->code == Code::kNoAuth);
   }
   if (!hello_) fail(Code::kCorrupt, "it spoke before it was asked");
   if (const auto* voucher = std::get_if<Voucher>(&frame)) return client_.vouched(*voucher);
@@ -305,8 +306,8 @@ void SourceFinder::add_leads(const Redirect& redirect) {
   if (!redirect.addresses.empty() && leads_.size() > kMaxLeads) leads_.resize(kMaxLeads);
 }
 
-void SourceFinder::end_greeting(Duration delay) {
-  rebuffed(greeting_->address);
+void SourceFinder::end_greeting(Duration delay, bool denied) {
+  thrift_.rebuffed(kind_of(greeting_->address), denied);
   greeting_.reset();
   hello_.reset();
   client_.carry_on();
@@ -327,8 +328,11 @@ void SourceFinder::closed(Call& call, const Error& error) {
   const bool first_round = call.approach == Approach::kRemembered || failures_ < addresses_.size();
   const Duration delay =
       !leads_.empty() || (first_round && !greeting) ? Duration() : context_.jittered(pause);
-  if (greeting) return end_greeting(delay);
-  if (error.code() != Code::kIo && error.code() != Code::kTimeout) rebuffed(call.address);
+  // A listed address may be another database's by now, which says nothing of the rest.
+  const bool denied = error.code() == Code::kNoAuth && !kind_of(call.address).empty();
+  if (greeting) return end_greeting(delay, denied);
+  if (error.code() != Code::kIo && error.code() != Code::kTimeout)
+    thrift_.rebuffed(kind_of(call.address), denied);
   if (dials_.empty()) dial_after(std::max(delay, least_pause_after(call, error.code() != Code::kTimeout)));
 }
 

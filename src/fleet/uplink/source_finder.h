@@ -87,7 +87,7 @@ class SourceFinder final : private Call::Owner {
   // The call that is being greeted has given a useful answer.
   void note_answer();
   void redirected(Redirect redirect);
-  void end_greeting(Duration delay);
+  void end_greeting(Duration delay, bool denied = false);
   void add_leads(const Redirect& redirect);
   void reset();
   // The addresses that it was not given are too many to rest one by one.

@@ -1,5 +1,5 @@
 // How a follower's pace slows its calls. A dial that fails costs a hundred bytes, and one that is answered
-// with a refusal costs thousands. Without a pace, nothing is slowed.
+// with a refusal costs thousands. Without a pace, only calls that a token has failed are slowed.
 #pragma once
 
 #include <map>
@@ -27,16 +27,17 @@ class Thrift {
     return std::min<Duration>({searched / 4, pace_ / 4, std::chrono::seconds(failed ? 5 : 12)});
   }
 
-  // A handshake with that address has led to no source.
-  void rebuffed(const std::string& address) {
+  // A handshake with that address has led to no source. If a token was `denied`, only a person can mend that.
+  void rebuffed(const std::string& address, bool denied = false) {
     Rest& rest = rests_[address];
-    rest = {context_.now(), std::clamp(2 * rest.length, context_.tuning.heartbeat, kLongestRest)};
+    rest = {context_.now(), std::clamp(2 * rest.length, context_.tuning.heartbeat, kLongestRest), denied};
   }
   void forgive() { rests_.clear(); }
   [[nodiscard]] bool rests(const std::string& address) const {
     const auto found = rests_.find(address);
-    return found != rests_.end() &&
-           context_.now() - found->second.since < std::min(found->second.length, 5 * pace_);
+    if (found == rests_.end()) return false;
+    const auto& [since, length, denied] = found->second;
+    return context_.now() - since < (denied ? length : std::min(length, 5 * pace_));
   }
 
  private:
@@ -45,6 +46,7 @@ class Thrift {
   struct Rest {
     Instant since;
     Duration length{};
+    bool denied = false;
   };
 
   const FleetContext& context_;

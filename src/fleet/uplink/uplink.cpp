@@ -332,7 +332,7 @@ void Uplink::handle(PrintRequest& request) {
     print_answer_.reset();
     return call_->link->send(encode_frame(Prints{.serial = request.serial, .last = true}));
   }
-  print_answer_ = std::make_shared<PrintAnswer>(context_, *call_->link, std::move(request));
+  print_answer_ = std::make_shared<PrintAnswer>(context_, *call_->link, ration_, std::move(request));
   receiver_.when_applied([weak = std::weak_ptr(print_answer_)] {
     if (const auto answer = weak.lock()) answer->start();
   });

@@ -14,7 +14,7 @@ void Uplink::review_source() {
 
   const SourceFacts facts{
       .state = state,
-      .pace = ration_.pace,
+      .pace = ration_.between_data(),
       .in_transfer = receiver_.transfer().kind != TransferKind::kNone,
       .at_stake = std::min(receiver_.time_in_chunk(), context_.tuning.absent_after / 2),
       .depth = call_->link->peer().is_primary ? 0 : std::max<unsigned>(above_.path.size(), 1),

@@ -194,6 +194,8 @@ class StoppedNode {
   Restored tell_witness(bool primary, Version from) {
     const Label label = store_->current()->label();
     const StoredHistory history = StoredHistory::of(label).value_or(StoredHistory());
+    // It has part of a body for the data that was here before.
+    environment_.disk.remove(options_.directory / kInboxFile);
     // They would keep it from founding a group, even if its directory was emptied.
     for (const Path& mark : marks_beside(witness_file_.path())) environment_.disk.remove(mark);
     environment_.disk.sync_directory(witness_file_.path().parent_path());
