@@ -84,6 +84,10 @@ class Link {
   virtual void pause_reading() = 0;
   virtual void resume_reading() = 0;
 
+  // If it is destroyed while this is set, it is reset. Or it could wake with a backlog, which would hold up
+  // the link that has taken its place.
+  virtual void set_stalled(bool /*stalled*/) {}
+
   // Valid once open.
   [[nodiscard]] virtual const Identity& peer() const = 0;
   [[nodiscard]] virtual PeerRelease release() const = 0;

@@ -42,6 +42,7 @@ class Gatherer::Side final : public TlsConnection::Owner {
 
 bool Gatherer::take(TlsConnection& from, const Note& note) {
   if (note.kind == Note::Kind::kSegment) return take_segment(from, note);
+  if (note.kind == Note::Kind::kFiller) return true;
   if (note.kind != Note::Kind::kInvite) fail(Code::kCorrupt, "the peer sent a note that is out of place");
   open_sides(note);
   return true;

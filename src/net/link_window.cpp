@@ -17,6 +17,15 @@ constexpr double kFirstRate = 250;
 
 }  // namespace
 
+void LinkWindow::Progress::add(const Progress& more) {
+  delivered += more.delivered;
+  resent += more.resent;
+  data_waited |= more.data_waited;
+  bytes_delivered += more.bytes_delivered;
+  if (const auto timed = more.least_round_trip)
+    least_round_trip = std::min(least_round_trip.value_or(*timed), *timed);
+}
+
 LinkWindow::LinkWindow(Duration round_trip, Instant now)
     : packets_(std::max(kFirstPackets, static_cast<size_t>(kFirstRate * to_seconds(round_trip)))),
       round_trip_(std::max(round_trip, kShortestInterval)),
@@ -40,13 +49,10 @@ void LinkWindow::take(const Progress& progress, Instant now) {
   const double round_trips = to_seconds(now - deliveries_.back().first) / to_seconds(round_trip_);
   credit_ = std::min(credit_ + 1.25 * window * round_trips, window / 16 + kLeastPackets);
   Progress& sum = round_.progress;
-  sum.delivered += progress.delivered;
-  sum.resent += progress.resent;
-  sum.data_waited |= progress.data_waited;
-  if (progress.least_round_trip) {
-    const Duration timed = std::max(*progress.least_round_trip, kShortestInterval);
-    sum.least_round_trip = std::min(sum.least_round_trip.value_or(timed), timed);
-    round_trip_ = std::min(round_trip_, timed);
+  sum.add(progress);
+  if (sum.least_round_trip) {
+    sum.least_round_trip = std::max(*sum.least_round_trip, kShortestInterval);
+    round_trip_ = std::min(round_trip_, *sum.least_round_trip);
   }
   const double rate = measure_rate(progress.delivered, now);
   round_.best_rate = std::max(round_.best_rate, rate);

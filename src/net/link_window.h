@@ -18,6 +18,9 @@ class LinkWindow {
     uint32_t resent = 0;
     std::optional<Duration> least_round_trip;
     bool data_waited = false;
+    uint64_t bytes_delivered = 0;
+
+    void add(const Progress& more);
   };
 
   LinkWindow(Duration round_trip, Instant now);

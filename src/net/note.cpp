@@ -7,7 +7,7 @@ namespace tidemark {
 Note Note::decode(Bytes message) {
   ByteReader reader(message);
   const auto kind = reader.fixed<Kind>();
-  if (kind > Kind::kRetire) fail(Code::kCorrupt, "the peer sent a note of an unknown kind");
+  if (kind > Kind::kFiller) fail(Code::kCorrupt, "the peer sent a note of an unknown kind");
   const auto number = reader.fixed<uint64_t>();
   return {kind, number, reader.rest()};
 }

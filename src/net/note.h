@@ -15,6 +15,7 @@ struct Note {
     kInvite,   // to open side connections, as many as its one byte says, and join them with this number
     kJoin,     // a side connection's first words
     kRetire,   // a side connection's last
+    kFiller,   // means nothing. Its packet shows TCP that the one before it was lost.
   };
 
   // Throws kCorrupt. It points into `message`.

@@ -11,6 +11,10 @@ void SendMeter::read(Instant now, LinkWindow::Progress& progress) {
   const Duration unwatched = now - std::exchange(read_at_, now);
   progress.delivered += reading_.packets_delivered - before.packets_delivered;
   progress.resent += reading_.packets_resent - before.packets_resent;
+  const uint64_t delivered =
+      reading_.bytes_acknowledged + reading_.packets_behind_a_gap * reading_.packet_bytes;
+  progress.bytes_delivered += delivered - std::min(delivered, delivered_);
+  delivered_ = std::max(delivered_, delivered);
   // Those behind a loss are acknowledged late.
   if (reading_.packets_resent != before.packets_resent) writes_.clear();
   for (; !writes_.empty() && writes_.front().first < reading_.bytes_acknowledged; writes_.pop_front()) {

@@ -27,6 +27,7 @@ class SendMeter {
  private:
   int socket_;
   TcpReading reading_;
+  uint64_t delivered_ = reading_.bytes_acknowledged;
   Instant read_at_;
   std::deque<std::pair<uint64_t, Instant>> writes_;  // unacknowledged: the bytes before each, and its time
 };

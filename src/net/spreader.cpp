@@ -64,8 +64,9 @@ bool Spreader::may_help(const TlsConnection& main, const TcpReading& reading, bo
   if (reading.bytes_sent == 0) return false;
   if (!uses_bbr(main)) return (lost ? reading.round_trip : reading.least_round_trip) >= kLeastRoundTrip;
   // When a route lengthens, BBR keeps the window that suited the old one for up to 10 s.
-  const bool outgrown = reading.round_trip >= std::max(kNewRoundTrip, 8 * reading.least_round_trip) &&
-                        reading.bytes_unsent > 0 && reading.packets_allowed == 0;
+  const bool outgrown =
+      reading.round_trip >= std::max(kNewRoundTrip, 8 * reading.least_round_trip) &&
+      (reading.round_trip >= kLongRoundTrip || (reading.bytes_unsent > 0 && reading.packets_allowed == 0));
   return outgrown || reading.least_round_trip >= kLongRoundTrip;
 }
 
@@ -78,6 +79,9 @@ Spreader::Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::s
       id_(system_environment().random.next()),
       members_{{&main, main.weak_from_this(), SendMeter(main.socket())}},
       window_(members_.front().sending.reading().round_trip, std::chrono::steady_clock::now()),
+      pace_(window_.round_trip(), members_.front().sending.reading().least_round_trip,
+            members_.front().sending.reading().packet_bytes, std::chrono::steady_clock::now()),
+      takes_fillers_(main.release() == PeerRelease::kCurrent),
       lost_packets_(members_.front().sending.reading().packets_resent > 0) {
   main.keep_no_queue();
 }
@@ -96,7 +100,7 @@ void Spreader::add(Message message) {
 
 void Spreader::finish() {
   const std::scoped_lock lock(mutex_);
-  end_is_due_ = true;
+  end_is_due_ = finished_ = true;
   pass_on();
 }
 
@@ -166,7 +170,14 @@ void Spreader::fill(TlsConnection& connection, std::string& out) {
     Note{Note::Kind::kRetire}.append_to(out);
   } else if (data_waits() && next_sender() == &member) {
     write_segment(member, out);
+  } else if (owes_filler(member, now)) {
+    member.filler_due.reset();
+    Note{Note::Kind::kFiller}.append_to(out);
+    member.sending.wrote(out.size() + kTlsOverhead);
+    pace_.sent(out.size() + kTlsOverhead, now);
   }
+  if (const auto rate = pace_.bytes_per_second(); std::exchange(member.rate, rate) != rate)
+    limit_rate(connection.socket(), rate);
   member.due = !out.empty();
   pass_on();
 }
@@ -175,6 +186,7 @@ void Spreader::read(Member& member, Instant now) {
   const uint32_t resent = progress_.resent;
   member.sending.read(now, progress_);
   lost_packets_ |= progress_.resent != resent;
+  if (!member.sending.busy()) member.filler_due.reset();
 }
 
 void Spreader::read_all(Instant now) {
@@ -182,6 +194,7 @@ void Spreader::read_all(Instant now) {
   for (Member& member : members_) {
     if (member.sending.busy()) read(member, now);
   }
+  pace_.take(progress_, packets_in_flight(), now);
   window_.take(std::exchange(progress_, {}), now);
 }
 
@@ -199,6 +212,12 @@ bool Spreader::is_spread() const { return members_.size() > 1 && window_.round_t
 // The first that can send at once, since whatever waits in one connection holds up all that follows. So no
 // more are used than the link needs, and each has packets behind a lost one, which spares it a timeout.
 Spreader::Member* Spreader::next_sender() {
+  if (pace_.bytes_per_second()) {
+    if (!pace_.has_room(packets_in_flight(), std::chrono::steady_clock::now())) return nullptr;
+    const auto next = std::ranges::find_if(
+        members_, [](const Member& member) { return !member.retired && member.sending.room() > 0; });
+    return next == members_.end() ? nullptr : &*next;
+  }
   if (!is_spread()) return &members_.front();
   if (room_on_link() < kLeastPackets) return nullptr;
   const auto next = std::ranges::find_if(members_, &Member::can_send);
@@ -206,8 +225,10 @@ Spreader::Member* Spreader::next_sender() {
 }
 
 void Spreader::write_segment(Member& member, std::string& out) {
-  const size_t packets = is_spread() ? std::min(member.sending.room(), room_on_link())
-                                     : std::max(member.sending.room(), kLeastPackets);
+  const bool narrow = pace_.bytes_per_second().has_value();
+  const size_t packets = narrow        ? 1
+                         : is_spread() ? std::min(member.sending.room(), room_on_link())
+                                       : std::max(member.sending.room(), kLeastPackets);
   const size_t size = std::clamp<size_t>(packets * member.sending.reading().packet_bytes, 512,
                                          affordable_to_lose(bytes_sent_, TlsConnection::kRecordBytes)) -
                       kTlsOverhead - Note::kOverhead;
@@ -217,15 +238,34 @@ void Spreader::write_segment(Member& member, std::string& out) {
   bytes_in_period_ += bytes.size();
   bytes_sent_ += bytes.size();
   window_.sent(member.sending.wrote(bytes.size() + kTlsOverhead + Note::kOverhead));
+  const Instant now = std::chrono::steady_clock::now();
+  pace_.sent(bytes.size() + kTlsOverhead + Note::kOverhead, now);
+  // TCP allows for so much reordering anyway.
+  if (member.filler_due || (narrow && takes_fillers_ && !writer_.empty()))
+    member.filler_due = std::max(now + window_.round_trip() / 4, pace_.next_send());
   invite(connections_wanted(), out);
   Note{Note::Kind::kSegment, next_segment_++, bytes}.append_to(out);
 }
 
+// The last packet of a step has none behind it, so only a timeout would find that it was lost.
+bool Spreader::owes_filler(const Member& member, Instant now) const {
+  return member.filler_due && now >= *member.filler_due && !finished_ && writer_.empty() && !member.retired;
+}
+
+// A narrow link shows its rate by when packets arrive, which may be after the last has left.
+bool Spreader::needs_watching() const {
+  const TcpReading& main = members_.front().sending.reading();
+  return data_waits() || (main.round_trip >= kLongRoundTrip / 2 && packets_in_flight() > 0);
+}
+
 // The kernel does not say when a connection's window opens, so it is asked again and again while data waits.
 void Spreader::pass_on() {
-  if (closed_ || !data_waits()) return;
-  Member* const next = next_sender();
+  if (closed_ || !needs_watching()) return;
+  Member* const next = data_waits() ? next_sender() : nullptr;
   if (next != nullptr) wake(*next);
+  for (Member& member : members_) {
+    if (owes_filler(member, std::chrono::steady_clock::now())) wake(member);
+  }
   const auto main = members_.front().connection.lock();
   if (!main || std::exchange(alarm_is_set_, true)) return;
   main->post_after(window_.interval(), [weak = weak_from_this()] {
@@ -236,9 +276,11 @@ void Spreader::pass_on() {
 void Spreader::look_again() {
   const std::scoped_lock lock(mutex_);
   alarm_is_set_ = false;
-  if (closed_ || !data_waits()) return;
-  progress_.data_waited = true;
-  waited_in_period_ += window_.interval();
+  if (closed_) return;
+  if (data_waits()) {
+    progress_.data_waited = true;
+    waited_in_period_ += window_.interval();
+  }
   read_all(std::chrono::steady_clock::now());
   pass_on();
 }

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "net/narrow_pace.h"
 #include "net/note.h"
 #include "net/send_meter.h"
 #include "net/tls_connection.h"
@@ -38,6 +39,8 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
     SendMeter sending;
     bool due = false;  // to call fill()
     bool retired = false;
+    std::optional<Instant> filler_due;
+    std::optional<double> rate;  // that its socket is limited to
   };
 
   bool join(TlsConnection& side);
@@ -52,6 +55,8 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   [[nodiscard]] bool is_spread() const;
   Member* next_sender();
   void write_segment(Member& member, std::string& out);
+  [[nodiscard]] bool owes_filler(const Member& member, Instant now) const;
+  [[nodiscard]] bool needs_watching() const;
   void pass_on();
   void look_again();
   [[nodiscard]] size_t connections_wanted() const;
@@ -65,6 +70,8 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   std::mutex mutex_;           // guards all below
   std::list<Member> members_;  // the main connection, then the others as they joined
   LinkWindow window_;
+  NarrowPace pace_;
+  const bool takes_fillers_;
   LinkWindow::Progress progress_;  // that it has yet to be told
   Instant next_reading_;
   bool alarm_is_set_ = false;
@@ -79,6 +86,7 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   Duration waited_in_period_{};
   bool lost_packets_;   // since the last invitation, in this period
   bool quiet_ = false;  // in the last period
+  bool finished_ = false;
   bool end_is_due_ = false;
   bool closed_ = false;
 };

@@ -11,6 +11,8 @@
 namespace tidemark {
 namespace {
 
+constexpr uint8_t kTcpClosed = 7;  // TCP_CLOSE, of that other header
+
 tcp_info info_of(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
@@ -44,7 +46,11 @@ void PacketCounter::count_last(int socket, PacketBytes counted) {
   if (counted.sent == 0) return;
   // Each end says goodbye and is answered. The reset that refuses a dial is in no count.
   const uint64_t header = header_bytes(socket);
-  const bool opened = info_of(socket).tcpi_bytes_acked != 0;
+  const tcp_info info = info_of(socket);
+  const bool opened = info.tcpi_bytes_acked != 0;
+  // A reset in mid-flow loses what was on its way or behind a gap, which is about what a round trip brings.
+  if (info.tcpi_state == kTcpClosed && info.tcpi_last_data_recv <= 2 * (info.tcpi_rtt / 1000))
+    received_ += std::min<uint64_t>(info.tcpi_rcv_space, info.tcpi_bytes_received);
   sent_ += opened ? 2 * header : 0;
   received_ += opened ? 2 * header : counted.received == 0 ? header : 0;
 }
@@ -63,6 +69,7 @@ TcpReading read_tcp(int socket) {
           .bytes_sent = info.tcpi_bytes_sent - info.tcpi_bytes_retrans,
           .bytes_unsent = info.tcpi_notsent_bytes,
           .bytes_acknowledged = info.tcpi_bytes_acked,
+          .packets_behind_a_gap = info.tcpi_sacked,
           .drained = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0};
 }
 
@@ -76,6 +83,11 @@ std::string choose_congestion_control(int socket, const std::string& name) {
 
 void limit_unsent_bytes(int socket, int bytes) {
   ::setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
+}
+
+void limit_rate(int socket, std::optional<double> bytes_per_second) {
+  const auto rate = static_cast<uint32_t>(bytes_per_second.value_or(UINT32_MAX));
+  ::setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
 }
 
 std::string congestion_control_for(const std::string& name) {

@@ -21,16 +21,19 @@ struct TcpReading {
   uint64_t bytes_sent = 0;     // each counted once
   uint64_t bytes_unsent = 0;
   uint64_t bytes_acknowledged = 0;
-  bool drained = false;  // all that was written has been acknowledged
+  size_t packets_behind_a_gap = 0;  // that have arrived
+  bool drained = false;             // all that was written has been acknowledged
 };
 
-// These three do nothing to a socket that has been closed.
+// These four do nothing to a socket that has been closed.
 TcpReading read_tcp(int socket);
 // Returns the one in effect, which stays the host's default if this user may not have the one asked for.
 std::string choose_congestion_control(int socket, const std::string& name);
 // The kernel sizes its window to the link by itself. Setting SO_SNDBUF would turn that off, so this limits
 // only what it holds beyond the window.
 void limit_unsent_bytes(int socket, int bytes);
+// Of payload, what is sent again included.
+void limit_rate(int socket, std::optional<double> bytes_per_second);
 
 // Sums the packets of many sockets. Thread-safe.
 class PacketCounter {

@@ -299,6 +299,12 @@ void TlsConnection::linger() {
   read();
 }
 
+void TlsConnection::reset() {
+  ErrorCode already_closed;
+  std::ignore = stream_.next_layer().set_option(Tcp::socket::linger(true, 0), already_closed);
+  close(Error(Code::kIo, "closed at this end"));
+}
+
 void TlsConnection::close(const Error& reason) {
   if (state_ == State::kOpening && connected_at_) patience_->note(*handshake_time());
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;

@@ -94,6 +94,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void write();
   // Closes once the peer has, or after a few seconds.
   void linger();
+  // Closes at once, and the kernel sends nothing more.
+  void reset();
 
   [[nodiscard]] ConnectionContext& context() const { return context_; }
   [[nodiscard]] bool closed() const { return state_ == State::kClosed; }

@@ -123,8 +123,8 @@ class Line final : public Dialer::Caller {
     }
   }
   void resume() { end_->resume(*main_); }
-  void finish() {
-    if (main_) end_->finish(*main_);
+  void finish(bool stalled) {
+    if (main_) stalled ? main_->reset() : end_->finish(*main_);
   }
 
  private:
@@ -147,9 +147,9 @@ class UserEnd final : public MailboxLink {
     asio::post(thread_, [dialer, line = line_] { dialer->call(line); });
   }
   ~UserEnd() override {
-    asio::post(thread_, [dialer = dialer_, line = line_] {
+    asio::post(thread_, [dialer = dialer_, line = line_, stalled = stalled_] {
       if (dialer) dialer->hang_up(line);
-      line->finish();
+      line->finish(stalled);
     });
   }
 
@@ -159,6 +159,7 @@ class UserEnd final : public MailboxLink {
     gathering_ = false;
     pass_on();
   }
+  void set_stalled(bool stalled) override { stalled_ = stalled; }
 
  private:
   UserEnd(const std::shared_ptr<Mailbox>& mailbox, asio::any_io_executor thread)
@@ -181,6 +182,7 @@ class UserEnd final : public MailboxLink {
   std::shared_ptr<Dialer> dialer_;
   std::vector<Message> gathered_;
   bool gathering_ = false;
+  bool stalled_ = false;
 };
 
 }  // namespace

@@ -7,6 +7,7 @@ void Chatter::set_pace(Duration pace, bool trickling) {
   if (pace / 2 < tuning.report_interval) pace = {};
   beat_ = std::clamp(pace / 2, trickling ? tuning.report_interval : Duration(), kLongestQuiet);
   quiet_ = std::clamp(pace, trickling ? tuning.absent_after / 2 : Duration(), kLongestQuiet);
+  acknowledge_after_ = trickling ? tuning.absent_after / 2 : tuning.report_interval;
   allowed_silence_ = std::max(allowed_silence_, beat_);
 }
 
@@ -42,8 +43,7 @@ Chatter::Due Chatter::take_due(const Summary& summary, Instant last_contact, boo
 
 bool Chatter::time_to_acknowledge() {
   owed_since_ = owed_since_.value_or(context_.now());
-  if (quiet_ != Duration::zero() && context_.now() - *owed_since_ < context_.tuning.report_interval)
-    return false;
+  if (quiet_ != Duration::zero() && context_.now() - *owed_since_ < acknowledge_after_) return false;
   owed_since_.reset();
   return true;
 }

@@ -49,6 +49,7 @@ class Chatter {
   Duration beat_{};
   Duration quiet_{};
   Duration allowed_silence_{};
+  Duration acknowledge_after_{};
   Summary reported_;
   Instant last_report_;
   Instant last_round_;

@@ -11,6 +11,9 @@ constexpr std::string_view kFile = "traffic";
 constexpr Envelope kEnvelope{"TIDETRAF"};
 constexpr Duration kSaveInterval = minutes(5);
 constexpr uint64_t kSavesPerBudget = 500;
+// Without a budget, a crash may forget this much.
+constexpr uint64_t kSavesPerDoubling = 100;
+constexpr uint64_t kLeastGrowth = 16 << 10;
 
 sys_time<milliseconds> time_of(uint64_t unix_ms) {
   return sys_time<milliseconds>(duration_cast<milliseconds>(from_millis(unix_ms)));
@@ -90,7 +93,9 @@ void MonthMeter::tick(uint64_t budget) {
   const Duration waited = context_.now() - saved_at_;
   const bool pressing = month_of(saved_.unix_ms) != month_of(count_.unix_ms) ||
                         (budget != 0 && count_.bytes + lead / 2 > saved_.bytes);
-  const bool due = pressing ? !save_failed_ || waited >= context_.tuning.drop_limit : waited >= kSaveInterval;
+  const bool grown = count_.bytes > saved_.bytes + std::max(saved_.bytes / kSavesPerDoubling, kLeastGrowth);
+  const bool due = (pressing && !save_failed_) ||
+                   waited >= (pressing || grown ? context_.tuning.drop_limit : kSaveInterval);
   if (!due || std::exchange(saving_, true)) return;
   Count ahead = count_;
   if (budget != 0) ahead.bytes += lead + 2 * (count_.bytes - std::min(count_.bytes, before));

@@ -23,6 +23,8 @@ void Uplink::review_source() {
       .silence = now - view_.last_contact - chatter_.allowed_silence()};
   const SourceVerdict verdict =
       watch_.judge(facts, now, receiver_.last_progress(), above_.heartbeat.has_value());
+  // While it greets another it does not read, so it cannot tell.
+  if (!paused_) call_->link->set_stalled(verdict.course == Course::kSearch);
   if (verdict.course == Course::kDrop) return drop_source(std::string(verdict.reason), false);
   if (verdict.course == Course::kSearch) {
     if (paused_) return;  // it is not reading, since it is greeting another
