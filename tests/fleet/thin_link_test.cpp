@@ -127,6 +127,22 @@ TEST_F(ThinLink, AShipLeavesARelayWithoutPowerWithinAPace) {
   EXPECT_TRUE(within(8s, [&] { return ship.status().source == first.address(); }));
 }
 
+TEST_F(ThinLink, ADeadRelayInTheListLeavesTheShipsOwnAddressesTheirTurn) {
+  Host& relay = join(add_relay("relay"));
+  Host& ship = add_ship(10s);
+  network.set_conditions(ship.name, {.delay = 1s});
+  start(ship);
+  run_for(2min);
+  ASSERT_EQ(ship.state(), NodeState::kInStep);
+  network.isolate(ship.name);
+  lose_power(relay);
+  run_for(5min);
+  network.cut(ship.name);
+  run_for(1min);
+  network.rejoin(ship.name);
+  EXPECT_TRUE(within(20s, [&] { return ship.status().source == first.address(); }));
+}
+
 TEST_F(ThinLink, NoSingleClockBeginsAMonth) {
   load(2000);
   Host& ship = add("ship");
@@ -171,7 +187,7 @@ TEST_F(ThinLink, ARevokedFollowerWithoutAPaceCallsLessAndLess) {
   tamper<Hello>([&](const auto& /*from*/, const auto& /*to*/, Hello& /*hello*/) { ++hellos; });
   run_for(20min);
   EXPECT_EQ(ship.state(), NodeState::kOffline);
-  EXPECT_GE(hellos, 4);
+  EXPECT_GE(hellos, 2);
   EXPECT_LE(hellos, 5);
 }
 

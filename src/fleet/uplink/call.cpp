@@ -39,6 +39,7 @@ CallPtr Call::dial(Network& network, Executor& loop, Clock& clock, std::string a
                                  Error(Code::kInvalid, "its release is older than 0.3.0, so upgrade it"));
     }
     self->round_trip = (clock.now() - self->dialled) / 2;  // one for TCP and one for TLS
+    self->open = true;
     self->owner->opened(*self);
   };
   call->link->start(std::move(events));

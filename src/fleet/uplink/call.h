@@ -33,6 +33,7 @@ struct Call {
   std::string address;
   Approach approach = Approach::kConfigured;
   Instant dialled;
+  bool open = false;
   Duration round_trip{};  // the least seen, once open
 };
 

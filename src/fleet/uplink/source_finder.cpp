@@ -129,6 +129,7 @@ void SourceFinder::reset() {
   mode_ = Mode::kIdle;
   leads_.clear();
   dials_.clear();
+  spares_.clear();
   redirected_by_.clear();
   last_.clear();
   std::erase_if(shunned_, [](const Shunned& each) { return each.only_unready; });
@@ -149,7 +150,8 @@ void SourceFinder::dial_after(Duration delay) {
 }
 
 std::optional<SourceFinder::Lead> SourceFinder::next_lead() {
-  if (leads_.empty() && mode_ == Mode::kSearch) add_listed(1);
+  // Where dials are over a second apart, a listed relay is always due. Its own addresses must get their turn.
+  if (leads_.empty() && mode_ == Mode::kSearch && std::exchange(listed_after_, turn_) != turn_) add_listed(1);
   if (!leads_.empty()) {
     Lead lead = std::move(leads_.front());
     leads_.pop_front();
@@ -178,8 +180,15 @@ void SourceFinder::dial() {
   std::erase_if(resting_, [&](const auto& each) { return each.second <= now; });
   const bool rests = lead->approach != Approach::kRedirected && thrift_.rests(kind_of(lead->address));
   if (mute_ || rests || resting_.contains(lead->address)) return dial_after(context_.tuning.redial);
+  const std::vector<CallPtr> spares = std::exchange(spares_, {});
+  for (const CallPtr& spare : spares) {
+    if (lead->approach != Approach::kRedirected || spare->address != lead->address) continue;
+    spare->approach = lead->approach;
+    dials_.push_back(spare);
+    if (spare->open) return opened(*spare);
+  }
   // The oldest dial is kept, in case the link is just very slow.
-  if (dials_.size() == kMaxDials) dials_.erase(dials_.begin() + 1);
+  if (dials_.size() >= kMaxDials) dials_.erase(dials_.begin() + 1);
   dials_.push_back(Call::dial(context_, std::move(lead->address), lead->approach, *this));
 
   const Duration redial = context_.tuning.redial;
@@ -196,6 +205,10 @@ Duration SourceFinder::least_pause_after(const Call& call, bool failed) const {
 }
 
 void SourceFinder::opened(Call& call) {
+  if (is_spare(call)) {
+    std::erase_if(spares_, [&](const CallPtr& each) { return each.get() != &call; });
+    return;
+  }
   if (!client_.trusts(call.link->peer())) {
     return closed(call, Error(Code::kNoAuth, "its token has been revoked"));
   }
@@ -210,6 +223,8 @@ void SourceFinder::opened(Call& call) {
       greeting_ = other;
     } else if (other->approach == Approach::kRedirected && other->dialled < call.dialled) {
       shun(other->address, true);
+    } else if (other->address == last_ && call.address != last_ && thrift_.paced()) {
+      spares_.push_back(other);
     }
   }
   dials_.clear();
@@ -239,12 +254,15 @@ void SourceFinder::greet(Hello hello) {
   greeting_->send(hello);
   hello_ = std::move(hello);
   greeted_ = context_.now();
-  context_.loop.post_after(context_.tuning.silence_limit + 6 * round_trip_, [this, timer = timer_] {
+  // A dial that has waited for the link to come back makes the round trip look far longer than it is.
+  const Duration likely = std::min(round_trip_, std::exchange(answered_in_, Duration::max()));
+  context_.loop.post_after(context_.tuning.silence_limit + 6 * likely, [this, timer = timer_] {
     if (timer == timer_) closed(*CallPtr(greeting_), Error(Code::kTimeout, "it did not answer in time"));
   });
 }
 
 void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/) {
+  if (is_spare(call)) return spares_.clear();
   if (const auto* revoked = std::get_if<Revoked>(&frame)) return context_.take_revocations(revoked->list);
   note_frame(call, frame);
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
@@ -274,6 +292,7 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
 void SourceFinder::note_answer() {
   // The dial's own figure may include a wait for the link to come back.
   round_trip_ = greeting_->round_trip = std::min(greeting_->round_trip, context_.now() - greeted_);
+  answered_in_ = std::max(round_trip_, context_.tuning.silence_limit / 2);
   const auto configured = std::ranges::find(addresses_, greeting_->address);
   if (configured != addresses_.end() && greeting_->link->peer().is_primary)
     primary_ = configured - addresses_.begin();
@@ -315,6 +334,7 @@ void SourceFinder::end_greeting(Duration delay, bool denied) {
 }
 
 void SourceFinder::closed(Call& call, const Error& error) {
+  std::erase_if(spares_, [&](const CallPtr& each) { return each.get() == &call; });
   const bool greeting = greeting_.get() == &call;
   if (!greeting && std::erase_if(dials_, [&](const auto& each) { return each.get() == &call; }) == 0) return;
   if (error.code() == Code::kInvalid) resting_[call.address] = context_.now() + context_.tuning.absent_after;

@@ -96,6 +96,9 @@ class SourceFinder final : private Call::Owner {
   }
   [[nodiscard]] Duration least_pause_after(const Call& call, bool failed) const;
   [[nodiscard]] bool shuns(const std::string& address) const;
+  [[nodiscard]] bool is_spare(const Call& call) const {
+    return std::ranges::find(spares_, &call, &CallPtr::get) != spares_.end();
+  }
   [[nodiscard]] bool remembers() const { return !last_.empty() && !shuns(last_); }
 
   const FleetContext& context_;
@@ -121,16 +124,21 @@ class SourceFinder final : private Call::Owner {
   std::optional<Instant> failing_since_;    // the configured addresses have given it no source since then
   Instant next_listed_;
   size_t listed_turn_;
+  std::optional<size_t> listed_after_;     // that turn of its own addresses
   std::set<std::string> listed_;           // taken from the list since it last found a source
   std::optional<Instant> next_look_home_;  // set while its source is such a one
   std::set<std::string> met_relays_;       // the configured addresses at which a relay has answered
   std::deque<Shunned> shunned_;
   std::vector<CallPtr> dials_;
+  // Dials to the last relay that another address has beaten. The primary is likely to send it there, and on a
+  // long link a second handshake would take seconds.
+  std::vector<CallPtr> spares_;
   CallPtr greeting_;
   std::optional<Hello> hello_;  // as sent on greeting_
   Instant greeted_;
   Duration round_trip_{};
-  uint64_t timer_ = 0;  // only the newest timer counts
+  Duration answered_in_ = Duration::max();  // the last greeting, if it was
+  uint64_t timer_ = 0;                      // only the newest timer counts
 };
 
 }  // namespace tidemark
