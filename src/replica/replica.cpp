@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::chrono::seconds kLongestScrubDelay(10);
 constexpr std::chrono::milliseconds kApplierPoll(3);
+// Warming up waits for the disk, which would hold up a checkpoint.
+constexpr unsigned kBusyTurnsPerWarming = 16;
 
 constexpr size_t kNeighbourPages = 64;
 
@@ -309,8 +311,8 @@ void Replica::keep_up() {
   if (!store_) return;
   if (environment_.clock.now() < patient_until_ && applying()) return upkeep_alarm_.ring_within(kApplierPoll);
   published_ = false;
-  const bool warming = store_->warm_up();
-  const bool more = store_->maintain() || warming;
+  const bool busy = store_->maintain();
+  const bool more = ((!busy || busy_turns_++ % kBusyTurnsPerWarming == 0) && store_->warm_up()) || busy;
   upkeep_alarm_.ring_within(more ? Duration::zero() : tuning().idle_upkeep_interval);
 
   const Instant now = environment_.clock.now();

@@ -184,6 +184,7 @@ class Replica {
   // For the upkeep executor alone.
   Instant next_review_;
   Instant patient_until_;
+  unsigned busy_turns_ = 0;
   Instant scrubbed_until_;
   std::string reported_trouble_;
 };

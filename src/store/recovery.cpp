@@ -8,10 +8,11 @@ constexpr uint64_t kLeastCommitBytes = 2;
 
 }  // namespace
 
-void Recovery::replay(LogOffset start) {
+void Recovery::replay(LogOffset start, const std::function<void()>& progress) {
   gap_.reset();
   try {
     const uint64_t torn = log_.replay(start, std::nullopt, [&](std::span<const Bytes> records) {
+      progress();
       return committer_.replay(records, options_);
     });
     if (torn == 0) return;

@@ -12,7 +12,8 @@ class Recovery {
   Recovery(Log& log, Committer& committer, Tip& tip, const StoreOptions& options)
       : log_(log), committer_(committer), tip_(tip), options_(options) {}
 
-  void replay(LogOffset start);
+  // `progress` is called before each few records.
+  void replay(LogOffset start, const std::function<void()>& progress = [] {});
   // Goes on beyond the gap if the caller and the tip allow that, and else tries again at the gap.
   void replay_on(bool may_cross);
   // Nothing if the last replay reached a clean end.

@@ -44,8 +44,14 @@ class Store::Impl {
   }
 
   void recover() {
-    if (options.warms_up && file.records().has_cache()) warm_up.emplace(file, tip.current());
-    recovery->replay(checkpointer.manifest().log_start);
+    if (options.warms_up && file.records().has_cache())
+      warm_up.emplace(file, environment.clock, tip.current());
+    warming_up = warm_up.has_value();
+    recovery->replay(checkpointer.manifest().log_start, [this] {
+      // A short log is quicker without.
+      constexpr uint64_t kManyReads = 256;
+      if (warm_up && file.pages_read() >= kManyReads) warm_up->read_upper_pages();
+    });
     if (const auto& gap = recovery->gap(); gap && !gap->torn && !options.keep_log_open) {
       if (!options.abandon_damaged_log) throw Error(Code::kCorrupt, gap->cause);
       log_abandoned = true;
@@ -163,6 +169,7 @@ class Store::Impl {
   MendedCopies mended_copies{file, health};
 
   std::optional<WarmUp> warm_up;
+  std::atomic<bool> warming_up = false;
 
   std::mutex publish_mutex;
   std::mutex inspect_mutex;

@@ -2,30 +2,72 @@
 
 #include <ranges>
 
-#include "store/disk/record.h"
+#include "io/read_pace.h"
 
 namespace tidemark {
 namespace {
 
 constexpr size_t kParentsPerStep = 128;
-constexpr size_t kRecordsPerStep = 1024;
+constexpr size_t kRecordsPerStep = 512;
+constexpr size_t kUpperRecordsPerStep = 2048;
+constexpr size_t kUpperPagesAtOnce = 16384;
+constexpr std::chrono::seconds kTimeForUpperPages(2);
 
 }  // namespace
 
-WarmUp::WarmUp(PageFile& file, SnapshotPtr saved)
+WarmUp::WarmUp(PageFile& file, Clock& clock, SnapshotPtr saved)
     : file_(file),
+      clock_(clock),
       saved_(std::move(saved)),
       room_(file.records().cache().capacity() / 4 * 3),
       usual_bytes_(file.usual_record_bytes()),
       parents_{saved_->root()} {}
 
-bool WarmUp::step() {
-  if (parents_.empty()) {
-    read_records();
-  } else {
-    look_at_parents();
+void WarmUp::read_all(std::span<const Ref> refs) {
+  std::vector<Wanted> wanted;
+  for (const Ref& ref : refs) wanted.push_back({ref.where, saved_->version() - ref.birth});
+  for (OrderedReads reads(file_.records(), std::move(wanted)); reads.step(kUpperRecordsPerStep);) {
   }
-  return !parents_.empty() || !unread_.empty() || !found_.empty();
+}
+
+PageHandle WarmUp::load(const Ref& ref) const try {
+  return file_.load(ref, Access::kOnce);
+} catch (const Error&) {
+  return {};
+}
+
+void WarmUp::read_upper_pages() {
+  if (std::exchange(upper_pages_read_, true)) return;
+  const Instant deadline = clock_.now() + kTimeForUpperPages;
+  const size_t most = room_ / file_.geometry().page_size;
+  for (std::vector<Ref> level{saved_->root()}; !level.empty();) {
+    std::ranges::sort(level, std::greater(), &Ref::birth);
+    std::vector<Ref> below;
+    level.resize(std::min(level.size(), most));
+    for (size_t first = 0; first < level.size(); first += kUpperPagesAtOnce) {
+      const auto group = std::span(level).subspan(first, std::min(kUpperPagesAtOnce, level.size() - first));
+      if (clock_.now() >= deadline) return;
+      read_all(group);
+      for (const Ref& ref : group) {
+        const PageHandle page = load(ref);
+        if (page && page->level() <= 1) break;
+        for (size_t i = 0; page && i < page->count(); ++i) below.push_back(page->ref(i));
+      }
+    }
+    level = std::move(below);
+  }
+}
+
+bool WarmUp::step() {
+  read_upper_pages();
+  // Steps and readers go first.
+  const PatientReads patient;
+  if (!parents_.empty()) {
+    look_at_parents();
+    return true;
+  }
+  if (!leaves_) leaves_.emplace(file_.records(), std::move(found_));
+  return leaves_->step(kRecordsPerStep);
 }
 
 uint64_t WarmUp::bytes_of_leaf(uint64_t where) const {
@@ -52,46 +94,18 @@ void WarmUp::look_at_parents() {
     // No leaf is younger than its parent.
     const auto least_cost = static_cast<double>((saved_->version() - parents_.back().birth) * usual_bytes_);
     if (found_bytes_ > room_ / 8 * 7 && least_cost > cost(found_.front())) continue;
-    file_.prefetch(batch.emplace_back(parents_.back()));
+    batch.push_back(parents_.back());
   }
+  read_all(batch);
   for (const Ref& ref : batch | std::views::reverse) {
-    PageHandle page;
-    try {
-      page = file_.load(ref, Access::kOnce);
-    } catch (const Error&) {
-      continue;
-    }
-    for (size_t i = page->is_leaf() ? 0 : page->count(); i-- > 0;) {
+    const PageHandle page = load(ref);
+    for (size_t i = !page || page->is_leaf() ? 0 : page->count(); i-- > 0;) {
       const Ref child = page->ref(i);
       if (page->level() > 1) parents_.push_back(child);
       if (page->level() == 1 && file_.records().is_worth_caching(child.where))
         consider({child.where, saved_->version() - child.birth});
     }
   }
-}
-
-void WarmUp::read_records() {
-  RecordFile& records = file_.records();
-  if (unread_.empty()) {
-    unread_ = std::exchange(found_, {});
-    std::ranges::sort(unread_, std::greater(),
-                      [&](const Wanted& each) { return file_.layout().extent(each.where).offset; });
-  }
-  const size_t count = std::min(unread_.size(), kRecordsPerStep);
-  const auto batch = std::span(unread_).last(count) | std::views::reverse;
-  for (const Wanted& each : batch) {
-    if (!records.cache().contains(Ref{.where = each.where}.place())) records.prefetch(each.where);
-  }
-  for (const auto& [where, age] : batch) {
-    StoredRecord record{.where = where};
-    if (!records.read(record, {Access::kOnce})) continue;
-    // A birth shows one change, and the cache's ages span several.
-    if (!record.cached) records.keep(where, record.bytes, RecordFile::kChangesInAge * age);
-    if (!Ref{.where = where}.patch()) continue;
-    const Ref earlier{.where = earlier_record(record.bytes)};
-    if (!earlier.patch() && records.is_worth_caching(earlier.where)) found_.push_back({earlier.where, age});
-  }
-  unread_.resize(unread_.size() - count);
 }
 
 }  // namespace tidemark

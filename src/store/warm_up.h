@@ -1,8 +1,9 @@
-// Fills the cache of records after a start, with those of the leaves that changed last. It reads them in the
-// order of the file, where changes would ask for them one by one, at a small fraction of a cheap disk's
-// speed.
+// Fills the cache of records after a start, with those of the pages that changed last. Changes would ask for
+// them one by one, at a small fraction of a cheap disk's speed. The pages above the leaves come first, since
+// blind steps need no others.
 #pragma once
 
+#include "store/disk/ordered_reads.h"
 #include "store/disk/page_file.h"
 #include "store/snapshot.h"
 
@@ -11,31 +12,33 @@ namespace tidemark {
 class WarmUp {
  public:
   // The snapshot keeps its records in their places meanwhile, and has no unsaved page.
-  WarmUp(PageFile& file, SnapshotPtr saved);
+  WarmUp(PageFile& file, Clock& clock, SnapshotPtr saved);
 
+  // Reads the pages above the leaves, the newest first, for a few seconds at most. Only its first call does.
+  void read_upper_pages();
   // Reads a bounded piece, and returns whether there is more. Damage is left for others to find.
   bool step();
 
  private:
-  struct Wanted {
-    uint64_t where;
-    Version age;
-  };
+  using Wanted = OrderedReads::Wanted;
 
+  void read_all(std::span<const Ref> refs);
+  [[nodiscard]] PageHandle load(const Ref& ref) const;
   [[nodiscard]] uint64_t bytes_of_leaf(uint64_t where) const;
   [[nodiscard]] double cost(const Wanted& leaf) const;
   void consider(const Wanted& leaf);
   void look_at_parents();
-  void read_records();
 
   PageFile& file_;
+  Clock& clock_;
   SnapshotPtr saved_;
   const uint64_t room_;
   const uint64_t usual_bytes_;
+  bool upper_pages_read_ = false;
   std::vector<Ref> parents_;   // the next is last
-  std::vector<Wanted> found_;  // a heap while there are parents, and then the records below patches
+  std::vector<Wanted> found_;  // a heap
   uint64_t found_bytes_ = 0;
-  std::vector<Wanted> unread_;  // the next is last
+  std::optional<OrderedReads> leaves_;
 };
 
 }  // namespace tidemark

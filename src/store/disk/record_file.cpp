@@ -108,6 +108,13 @@ std::optional<uint64_t> RecordFile::prefetch(uint64_t where) {
   return where;
 }
 
+void RecordFile::ask_for(uint64_t where) {
+  if (cache_.contains(Ref{.where = where}.place())) return;
+  const Extent record = layout_.extent(where);
+  read_ahead_.note_asked(record);
+  file_.prefetch(record.offset, record.size);
+}
+
 void RecordFile::prefetch_chains(std::vector<uint64_t> chains) {
   for (size_t length = 0; length < kLongestChain && !chains.empty(); ++length) {
     std::vector<uint64_t> patches;

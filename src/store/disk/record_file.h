@@ -53,6 +53,8 @@ class RecordFile {
   void expand(std::span<const StoredRecord> chain, std::string& flat) const;
   // Starts reading the first record of the chain that is not cached, and returns it.
   std::optional<uint64_t> prefetch(uint64_t where);
+  // Starts reading just that record, unless it is cached.
+  void ask_for(uint64_t where);
   // Starts reading all that the chains lack, for which it waits for their patches.
   void prefetch_chains(std::vector<uint64_t> chains);
   [[nodiscard]] bool is_worth_caching(uint64_t where) const;
