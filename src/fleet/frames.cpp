@@ -69,6 +69,9 @@ auto fields(Is<Pulse> auto& v) {
 }
 auto fields(Is<NewLineage> auto& v) { return std::tie(v.lineage); }
 auto fields(Is<Step> auto& v) { return std::tie(v.base, v.target, v.chunks); }
+auto fields(Is<SignedPatches> auto& v) { return std::tie(v.packed, v.signature); }
+auto fields(Is<StepPatches> auto& v) { return std::tie(v.base, v.target, v.patches); }
+auto fields(Is<PatchesToPass> auto& v) { return std::tie(v.passed); }
 auto fields(Is<BodyStart> auto& v) { return std::tie(v.offer, v.first_chunk, v.bytes_before, v.repair); }
 auto fields(Is<Piece> auto& v) {
   return std::tie(v.ends_chunk, v.ends_body, v.permille, v.body_bytes, v.bytes);
@@ -103,13 +106,13 @@ auto fields(Is<SliceSignature> auto& v) { return std::tie(v.slice, v.number, v.s
 auto fields(Is<SliceSignatures> auto& v) { return std::tie(v.whole, v.signatures); }
 
 // The fields that follow those, and that a node of 0.3.0 neither sends nor gets.
-auto added(Is<FollowerReport> auto& v) { return std::tie(v.feeds_slices); }
+auto added(Is<FollowerReport> auto& v) { return std::tie(v.feeds_slices, v.takes_patches); }
 auto added(Is<BodyStart> auto& v) { return std::tie(v.own, v.first_byte); }
 auto added(Is<Pulse> auto& v) { return std::tie(v.signs_slices); }
-auto added(Is<Ask> auto& v) { return std::tie(v.rest); }
+auto added(Is<Ask> auto& v) { return std::tie(v.rest, v.cold); }
 auto added(Is<CopyRequest> auto& v) { return std::tie(v.rest, v.joins_crowds); }
 auto added(Is<CopyStart> auto& v) { return std::tie(v.builds_on, v.for_a_crowd); }
-auto added(Is<Ack> auto& v) { return std::tie(v.filed); }
+auto added(Is<Ack> auto& v) { return std::tie(v.filed, v.cold, v.patches_from); }
 auto added(Is<FollowerRow> auto& v) {
   return std::tie(v.pace_ms, v.moved, v.release, v.free_disk_bytes, v.month_bytes, v.slice);
 }

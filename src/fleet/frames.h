@@ -12,6 +12,7 @@
 #include "history/voucher.h"
 #include "replica/known_fleet.h"
 #include "replica/offer.h"
+#include "replica/signed_patches.h"
 #include "status/follower_row.h"
 #include "store/store.h"
 
@@ -40,6 +41,7 @@ struct FollowerReport {
   uint64_t run = 0;       // as in Hello
   bool anchored = false;  // its addresses lead to a relay, below which it must stay
   bool feeds_slices = false;
+  bool takes_patches = false;  // its data outgrows its cache, and it does not spare its link
 };
 
 // From a follower.
@@ -60,6 +62,7 @@ struct Ask {
   Version held = 0;
   bool fresh = false;  // the last body did not rebuild, so no stored one will do
   std::optional<Rest> rest;
+  bool cold = false;  // as in Ack
 
   // That, or else where the want's partial body goes on.
   [[nodiscard]] std::optional<Rest> resumed() const;
@@ -105,13 +108,15 @@ struct NewLimits {
   uint64_t max_bytes_per_second = 0;
 };
 
-// Counts the bytes of Step and Piece frames since the Ask.
+// Counts the bytes of Step, StepPatches and Piece frames since the Ask.
 struct Ack {
   uint64_t serial = 0;
   uint64_t received = 0;
   uint64_t applied = 0;
   uint64_t round_trip_ms = 0;
-  uint64_t filed = 0;  // and so out of the follower's memory, though perhaps not applied
+  uint64_t filed = 0;                   // and so out of the follower's memory, though perhaps not applied
+  bool cold = false;                    // it asks for StepPatches
+  std::optional<Version> patches_from;  // a relay asks for PatchesToPass, for the steps from there on
 };
 
 // When a report was made, by the follower's steady clock, and what ties that clock to the source's.
@@ -202,6 +207,18 @@ struct Step {
   Point base;
   SignedHeader target;
   std::vector<std::string> chunks;  // packed
+};
+
+// For the Step that comes next.
+struct StepPatches {
+  Version base = 0;
+  Version target = 0;
+  SignedPatches patches;
+};
+
+// For a relay's followers, whether it has had that step or not.
+struct PatchesToPass {
+  StepPatches passed;
 };
 
 struct BodyStart {
@@ -384,7 +401,8 @@ using Frame =
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits,
-                 SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews, Dating>;
+                 SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews, Dating,
+                 StepPatches, PatchesToPass>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -3,6 +3,7 @@
 #include "history/format.h"
 #include "replica/stored_history.h"
 #include "transfer/instruction.h"
+#include "transfer/leaf_patches.h"
 #include "transfer/rebuilder.h"
 
 namespace tidemark {
@@ -10,30 +11,27 @@ namespace {
 
 constexpr uint8_t kOldStepFormat = 1;  // one body, never packed
 constexpr uint8_t kStepFormat = 2;
+constexpr uint8_t kPatchedStepFormat = 3;  // each chunk is followed by its leaf patches
 
-}  // namespace
+// One chunk of a step.
+struct Part {
+  Bytes raw;
+  ChunkHeader header;
+  std::optional<Bytes> patches;  // packed
+  Version last_version = 0;      // of the step
 
-std::string encode_step(const PublicKey& key, const Position& target, bool new_lineage, uint64_t restore_id,
-                        const LoggedChunks& bodies) {
-  std::string out;
-  put_fixed(out, kStepFormat);
-  put_varint(out, restore_id);
-  target.header.encode(out);
-  put_fixed(out, new_lineage);
-  if (new_lineage) {
-    put_fixed(out, key.bytes);
-    target.lineage->encode(out);
-    if (target.slice) target.slice->encode(out);
-  }
-  put_fixed(out, bodies.packed);
-  for (const Bytes chunk : bodies.chunks) put_sized(out, chunk);
-  return out;
-}
+  [[nodiscard]] std::string raw_patches() const { return patches ? unpack_leaf_patches(*patches, raw) : ""; }
+};
 
-Target build_step(Draft& draft, Bytes step, const std::optional<StepHashing>& hashing) {
+Target build(Draft& draft, Bytes step, const std::function<void(Rebuilder&, const Part&)>& apply) {
   ByteReader reader(step);
   const bool old = step.starts_with(static_cast<char>(kOldStepFormat));
-  expect_format(reader, old ? kOldStepFormat : kStepFormat, "a step in the log");
+  const bool patched = step.starts_with(static_cast<char>(kPatchedStepFormat));
+  expect_format(reader,
+                old       ? kOldStepFormat
+                : patched ? kPatchedStepFormat
+                          : kStepFormat,
+                "a step in the log");
   const uint64_t restore_id = reader.varint();
   const SignedHeader header = SignedHeader::decode(reader);
   StoredHistory history;
@@ -51,17 +49,51 @@ Target build_step(Draft& draft, Bytes step, const std::optional<StepHashing>& ha
   while (!reader.done()) {
     if (rebuilder->done()) rebuilder = std::make_unique<Rebuilder>(draft, rebuilder->root());
     const Bytes chunk = reader.sized();
+    const std::optional<Bytes> patches = patched ? std::optional(reader.sized()) : std::nullopt;
     ByteReader fields(chunk);
-    const ChunkHeader about = read_header(fields);
-    const bool hashed = hashing && about.target == header.point.version;
-    if (hashed) draft.expect_hashing();
     rebuilder->check_only_the_root();
-    rebuilder->apply(packed ? Bytes(unpack(chunk)) : chunk,
-                     hashed && about.pages >= hashing->shared_pages ? hashing->threads : SpareThreads());
+    apply(*rebuilder,
+          {packed ? Bytes(unpack(chunk)) : chunk, read_header(fields), patches, header.point.version});
   }
   if (!rebuilder->done()) fail(Code::kCorrupt, "a body ends before its root");
   return {rebuilder->root(),
           label_for(history.key, {header, history.lineage, history.slice}, restore_id, draft.base().label())};
+}
+
+}  // namespace
+
+std::string encode_step(const PublicKey& key, const Position& target, bool new_lineage, uint64_t restore_id,
+                        const LoggedChunks& bodies) {
+  std::string out;
+  put_fixed(out, bodies.patches.empty() ? kStepFormat : kPatchedStepFormat);
+  put_varint(out, restore_id);
+  target.header.encode(out);
+  put_fixed(out, new_lineage);
+  if (new_lineage) {
+    put_fixed(out, key.bytes);
+    target.lineage->encode(out);
+    if (target.slice) target.slice->encode(out);
+  }
+  put_fixed(out, bodies.packed);
+  for (size_t i = 0; i < bodies.chunks.size(); ++i) {
+    put_sized(out, bodies.chunks[i]);
+    if (!bodies.patches.empty()) put_sized(out, bodies.patches.at(i));
+  }
+  return out;
+}
+
+Target build_step(Draft& draft, Bytes step, const StepHashing& hashing, std::vector<std::string>& made) {
+  std::vector<std::string> patches;
+  Target target = build(draft, step, [&](Rebuilder& rebuilder, const Part& part) {
+    const bool hashed = part.header.target == part.last_version;
+    if (hashed) draft.expect_hashing();
+    const bool shared = hashed && !part.patches && part.header.pages >= hashing.shared_pages;
+    patches.push_back(
+        rebuilder.apply_patched(part.raw, part.raw_patches(), shared ? hashing.threads : SpareThreads()));
+  });
+  if (std::ranges::all_of(patches, &std::string::empty)) return target;
+  for (const std::string& each : patches) made.push_back(pack_leaf_patches(each));
+  return target;
 }
 
 void require_signed_root(const Ref& root, const SignedHeader& header) {
@@ -73,8 +105,13 @@ void require_signed_root(const Ref& root, const SignedHeader& header) {
   if (root.birth > header.point.version) fail(Code::kCorrupt, "the root is newer than its version");
 }
 
-StoreOptions with_step_replay(StoreOptions options) {
-  options.replay_step = [](Draft& draft, Bytes step) { return build_step(draft, step); };
+StoreOptions with_step_replay(StoreOptions options, bool blind) {
+  options.replay_step = [blind](Draft& draft, Bytes step) {
+    return build(draft, step, [&](Rebuilder& rebuilder, const Part& part) {
+      if (!blind || !part.patches) return rebuilder.apply(part.raw);
+      rebuilder.apply_patched(part.raw, part.raw_patches());
+    });
+  };
   return options;
 }
 

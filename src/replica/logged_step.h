@@ -12,6 +12,8 @@ namespace tidemark {
 struct LoggedChunks {
   std::vector<Bytes> chunks;
   bool packed = false;
+  // Packed leaf patches, for each chunk or for none. They are trusted.
+  std::vector<Bytes> patches{};
 };
 
 // Without `new_lineage`, the lineage and the slice are left out, as the base has the same.
@@ -28,13 +30,16 @@ struct StepHashing {
 
 // Builds the step's tree. It computes no hash that it can avoid: a root is checked before its step is logged,
 // and after recovery only the last one need be.
-Target build_step(Draft& draft, Bytes step, const std::optional<StepHashing>& hashing = {});
+// If the step has no leaf patches, `made` gets those with which a restart could do without reading its
+// leaves, or stays empty if that is of no use.
+Target build_step(Draft& draft, Bytes step, const StepHashing& hashing, std::vector<std::string>& made);
 
 // Throws kCorrupt unless the root is the one that the header names.
 void require_signed_root(const Ref& root, const SignedHeader& header);
 
 // The options with which a node's store must be opened, whatever its role, since it may hold such steps.
-StoreOptions with_step_replay(StoreOptions options);
+// Only a `blind` replay uses their leaf patches.
+StoreOptions with_step_replay(StoreOptions options, bool blind = false);
 
 // Applies every chunk of a body, and returns its root. Throws as Rebuilder::apply.
 Ref rebuild_whole(Draft& draft, std::span<const Bytes> chunks);

@@ -44,6 +44,7 @@ struct ReplicaTuning {
   // How long each step of a checkpoint waits for the applier to be idle. On one core it would otherwise take
   // half, which is more than a heavy load leaves.
   Duration upkeep_patience = Millis(usable_cores() == 1 ? 100 : 0);
+  Duration step_patience = Millis(1000);  // a step that waits this long for the applier asks for blind ones
   // A body or a run of steps within both limits goes through the log. A larger body is staged.
   size_t step_bytes = size_t{8} << 20;
   size_t step_pages = 65536;  // and no more than an eighth of the cache holds

@@ -131,6 +131,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"transfer", describe(status.transfer)},
           {"link", describe(status.link)},
           {"deltas_applied", status.deltas_applied},
+          {"blind_steps", status.blind_steps},
           {"snapshots_applied", status.snapshots_applied},
           {"transfers_refused", status.transfers_refused},
           {"repairs_applied", status.repairs_applied},

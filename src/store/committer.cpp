@@ -553,9 +553,15 @@ void Committer::advance_to(const Target& target, MemoryDraft& draft, TreeChange&
   tip_.advance(change, target.root, target.label);
 }
 
-void Committer::apply_step(Bytes payload, const Build& build) {
+void Committer::apply_step(const std::string& payload, const Build& build) {
   const auto lock = tip_.lock();
-  advance_by_draft(build, std::string(bytes_of(Record::kStep)).append(payload));
+  std::string record(bytes_of(Record::kStep));
+  const auto build_and_record = [&](Draft& draft) {
+    Target target = build(draft);
+    record += payload;
+    return target;
+  };
+  advance_by_draft(build_and_record, record);
   ids_.clear(tip_.snapshot()->version());
 }
 

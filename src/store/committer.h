@@ -31,7 +31,7 @@ class Committer {
   // As a label in the log would, that kept the version.
   void assume_history(std::shared_ptr<const std::string> history, Version version);
   void adopt_ids(Bytes record, Version complete_since);
-  void apply_step(Bytes payload, const Build& build);
+  void apply_step(const std::string& payload, const Build& build);
   void apply_step(Bytes payload, OpenStep& step, const Target& target);
   void relabel(const Label& label, Leap leap);
   // One that is not `logged` lasts only with a checkpoint.

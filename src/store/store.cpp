@@ -25,7 +25,7 @@ StoreStats Store::stats() const {
           .tree_bytes = impl_->file.saved_pages() * page,
           .log_bytes = impl_->checkpointer.log_bytes(),
           .cached_bytes = impl_->file.cache().size() * page + impl_->file.records().cache().bytes(),
-          .unsaved_bytes = impl_->checkpointer.unsaved_bytes(),
+          .unsaved_bytes = impl_->tip.unsaved_memory(),
           .room_for_unsaved_bytes = impl_->checkpointer.memory_for_a_change(),
           .held_memory_bytes = impl_->tip.lifetimes().held_pages() * page,
           .held_disk_bytes = impl_->tip.lifetimes().held_segments() * impl_->file.layout().segment_bytes(),
@@ -147,7 +147,7 @@ void Store::adopt_ids(Bytes record, Version complete_since) {
   impl_->committer.adopt_ids(record, complete_since);
 }
 
-void Store::apply_step(Bytes payload, const std::function<Target(Draft&)>& build) {
+void Store::apply_step(const std::string& payload, const std::function<Target(Draft&)>& build) {
   discard_staging();
   if (impl_->room.needs_ballast()) impl_->room.keep_ballast(impl_->tip.unsaved_pages());
   impl_->committer.apply_step(payload, build);
@@ -288,10 +288,11 @@ bool Store::maintain() {
 bool Store::warm_up() {
   // Its snapshot holds segments, which a full disk needs more.
   if (impl_->health.out_of_space()) impl_->warm_up.reset();
-  const bool yields = impl_->checkpointer.replay_is_long() && !impl_->health.failed();
-  if (impl_->warm_up && !yields && !impl_->warm_up->step()) impl_->warm_up.reset();
-  return impl_->warm_up.has_value();
+  if (impl_->warm_up && !impl_->warm_up->step()) impl_->warm_up.reset();
+  return impl_->warming_up = impl_->warm_up.has_value();
 }
+
+bool Store::warming_up() const { return impl_->warming_up; }
 
 bool Store::make_room() {
   if (!needs_checkpoint_first()) return false;

@@ -238,8 +238,9 @@ class Store {
   // Whether conflicts at the tip's version may be lost, so that no SINCE will do until there is a later one.
   [[nodiscard]] bool refuses_every_since() const;
   // Moves the tip to a tree that `build` makes in memory, and logs `payload`, from which
-  // StoreOptions::replay_step can make it again. If `build` throws, it leaves no trace.
-  void apply_step(Bytes payload, const std::function<Target(Draft&)>& build);
+  // StoreOptions::replay_step can make it again. If `build` throws, it leaves no trace. It may change the
+  // payload.
+  void apply_step(const std::string& payload, const std::function<Target(Draft&)>& build);
   // The same in parts, for a step that takes long to arrive. The draft is valid until it is finished or
   // discarded. Nothing else may change the store meanwhile, and checkpoints wait. After a call of
   // checkpoint() it can only be discarded.
@@ -281,6 +282,7 @@ class Store {
   bool maintain();
   // Fills a part of an empty cache with what changed last. Returns whether to call again. For one thread.
   bool warm_up();
+  [[nodiscard]] bool warming_up() const;
   // Whether changes should wait for maintain(), because unsaved pages fill the cache.
   [[nodiscard]] bool needs_checkpoint_first() const;
   // Does checkpoint work itself until they need not. Returns whether it did, and so turned maintain() away.

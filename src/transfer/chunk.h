@@ -24,6 +24,7 @@ struct ChunkInfo {
 
 struct Chunk : ChunkInfo {
   std::string raw;
+  std::string leaf_patches{};  // if its encoder makes them
 };
 
 // Throws Error(kCorrupt).

@@ -3,6 +3,7 @@
 #include "page/page_writer.h"
 #include "transfer/changed_pages.h"
 #include "transfer/leaf_encoder.h"
+#include "transfer/leaf_patches.h"
 
 namespace tidemark {
 namespace {
@@ -48,13 +49,18 @@ class Encoder::Walk {
     }
     const ChunkInfo info{pages_, walk_.path().empty(), static_cast<uint32_t>(1000 * progress())};
     const ChunkHeader header{info, chunks_++, target_.version, base_.has_value(), check()};
-    Chunk chunk{info, out_.take(header)};
+    Chunk chunk{info, out_.take(header), patches_ ? patches_->take() : ""};
     limits_.first_bytes = std::max(limits_.first_bytes, (raw_bytes_ += chunk.raw.size()) / 8);
     if (chunk.raw.size() > 2 * limits_.bytes) free_buffers();
     return chunk;
   }
 
   void borrow_from(Lender lender) { lender_ = std::move(lender); }
+
+  void make_leaf_patches() {
+    TIDEMARK_CHECK(base_.has_value());
+    patches_.emplace(target_.version);
+  }
 
   void rest() {
     walk_.rest();
@@ -101,6 +107,7 @@ class Encoder::Walk {
     } else {
       out_.add({Op::kOpenLast});
       walk_.open_root(*root_);
+      note_opened();
     }
   }
 
@@ -165,6 +172,12 @@ class Encoder::Walk {
     } else {
       out_.add({.op = Op::kOpen, .bound = bound});
     }
+    note_opened();
+  }
+
+  void note_opened() {
+    const auto& [subtree, page, next] = walk_.top();
+    if (patches_ && subtree.level == 0) patches_->add(*base_tree_, *page, subtree.range, subtree.ref.birth);
   }
 
   void close(const PageVisit& visit) {
@@ -205,6 +218,7 @@ class Encoder::Walk {
   std::optional<HeldTree> base_tree_;
   Lender lender_;
   std::optional<LeafEncoder> leaves_;
+  std::optional<LeafPatchWriter> patches_;
   SpareThreads threads_;
   uint64_t chunks_ = 0;
   uint64_t pages_ = 0;  // of the present chunk
@@ -236,6 +250,8 @@ Encoder& Encoder::operator=(Encoder&& other) noexcept = default;
 Encoder::~Encoder() = default;
 
 void Encoder::borrow_from(Lender lender) { walk_->borrow_from(std::move(lender)); }
+
+void Encoder::make_leaf_patches() { walk_->make_leaf_patches(); }
 
 Chunk Encoder::next(SpareThreads threads) {
   Chunk chunk = walk_->next(threads);

@@ -42,6 +42,8 @@ class Encoder {
 
   // Before the first chunk. The body then serves only the lender's base, and no follower of 0.3.0.
   void borrow_from(Lender lender);
+  // Likewise, with an exact base. See transfer/leaf_patches.h.
+  void make_leaf_patches();
   // Every body has at least one chunk. After an Error, such as LocalDamage, the encoder is spent.
   // The threads read pages, and do not change the chunk.
   Chunk next(SpareThreads threads = {});

@@ -1,6 +1,7 @@
 #include "fleet/source/encoding.h"
 
 #include "fleet/frames.h"
+#include "transfer/leaf_patches.h"
 
 namespace tidemark {
 
@@ -14,10 +15,13 @@ Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads) {
   return noting_damage(replica, [&] { return encoder.next(threads); });
 }
 
-std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes) {
+std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes,
+                                                   std::vector<std::string>* patches) {
   std::vector<std::string> chunks;
   for (size_t bytes = 0; !encoder.done();) {
-    chunks.push_back(next_chunk(encoder, replica).raw);
+    Chunk chunk = next_chunk(encoder, replica);
+    chunks.push_back(std::move(chunk.raw));
+    if (patches != nullptr) patches->push_back(pack_leaf_patches(chunk.leaf_patches, chunks.back()));
     bytes += chunks.back().size();
     if (bytes > max_raw_bytes || chunks.size() > kMaxListItems) return std::nullopt;
   }

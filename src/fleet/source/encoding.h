@@ -24,7 +24,8 @@ std::optional<Sealed> try_slice(Replica& replica, const Sealed& whole, const Sli
 
 Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads = {});
 
-// The whole body, packed. Nothing if it is over `max_raw_bytes`.
-std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes);
+// The whole body, packed. Nothing if it is over `max_raw_bytes`. `patches` gets its chunks' leaf patches.
+std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes,
+                                                   std::vector<std::string>* patches = nullptr);
 
 }  // namespace tidemark

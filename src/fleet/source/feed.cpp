@@ -32,6 +32,7 @@ Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_
 }
 
 void Feed::take(const FollowerReport& follower) {
+  patches_.take(follower);
   has_followers_ = follower.children > 0 && link_.peer().slice == kWholeDatabase;
   loading_ = follower.row.state == NodeState::kLoading;
   if (full_at_ != follower.row.version) full_at_.reset();
@@ -41,6 +42,7 @@ void Feed::take(const FollowerReport& follower) {
 void Feed::take(Ask ask) {
   leave_bodies();
   flow_.restart();
+  patches_.take(ask);
   serial_ = ask.serial;
   asked_again_ = std::exchange(asked_, context_.now()) != Instant();
   active_ = ask.want.has_value();
@@ -65,6 +67,7 @@ void Feed::take(const Ack& ack) {
   if (ack.serial != serial_) return;
   const uint64_t settled = flow_.settled();
   flow_.take(ack, context_.now());
+  patches_.take(ack);
   for (auto sent = std::ranges::upper_bound(unapplied_, settled, {}, &SentChunk::end);
        sent != unapplied_.end() && sent->end <= flow_.settled(); ++sent)
     sent->reader->pass(sent->chunk);
@@ -119,6 +122,7 @@ void Feed::set_silent(bool silent) {
 }
 
 void Feed::pump() {
+  review_patches();
   if (silent_) return;
   if (active_ && position_) chain_->kept().keep_from(position_->version());
   while (active_) {
@@ -127,6 +131,12 @@ void Feed::pump() {
     if (!(sending_ ? send_piece() : send_next())) break;
   }
   pass_steps();
+  for (Message patches; link_takes_more() && (patches = patches_.next_to_pass());) link_.send(patches);
+}
+
+void Feed::review_patches() {
+  const bool follows = active_ && !silent_ && position_ && gate_.pace() == Duration::zero();
+  patches_.stand_at(follows ? std::optional(position_->point()) : std::nullopt);
 }
 
 bool Feed::link_takes_more() {
@@ -143,11 +153,14 @@ bool Feed::send_next() {
   // body can one tell whether steps will do for the rest.
   const bool busy = unapplied_.empty() ? !flow_.keeps_up(context_.now())
                                        : unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
-  if ((busy && picker_->reads_its_disk()) || !has_its_turn()) return false;
+  review_patches();
+  const bool blind = patches_.covers();
+  if ((busy && !blind && picker_->reads_its_disk()) || patches_.awaits_them() || !has_its_turn())
+    return false;
   if (position_ && !want_ && !query_) {
     if (!loading_ && live_.head() && position_->version() <= live_.head()->position.version())
       chain_->hurry_to(position_->version());
-    const auto [step, pending] = picker_->next(position_->point(), gate_.pace());
+    const auto [step, pending] = picker_->next(position_->point(), gate_.pace(), blind);
     if (pending) return false;
     if (step != nullptr && can_take(*step)) return send_step(*step);
   }
@@ -259,6 +272,7 @@ bool Feed::send_step(const LiveStep& step) {
   const Digest& lineage = step.target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step.target.lineage}));
+  if (Message patches = patches_.before(step)) send_data(std::move(patches));
   send_data(step.frame);
   advance_to(step.target);
   steps_sent_ = std::max(steps_sent_, position_->version());

@@ -7,6 +7,7 @@
 
 #include "fleet/source/body_reader.h"
 #include "fleet/source/pace_gate.h"
+#include "fleet/source/patch_sender.h"
 #include "fleet/source/spools.h"
 #include "fleet/source/step_picker.h"
 
@@ -79,6 +80,7 @@ class Feed {
   [[nodiscard]] const SealedPtr& head() const {
     return loading_ || want_ || asked_again_ ? live_.head() : chain_->head();
   }
+  void review_patches();
   void pass_steps();
   // If not, pump() is called once it does.
   bool link_takes_more();
@@ -107,6 +109,7 @@ class Feed {
   const std::string name_;
   const std::function<void(Instant)> wake_;
   Flow flow_;
+  PatchSender patches_{context_, link_, flow_, live_};
   std::shared_ptr<StepPicker> picker_;
   bool has_followers_ = false;
   bool loading_ = false;

@@ -37,6 +37,7 @@ void Root::feed(const std::string& address) {
     for (const FollowerNote& note : primary_.follower_notes().all()) list.recall(note.follower_id, note.name);
   }
   list.lead();
+  source_.sign_with(primary_.key());
   spdlog::info("feeding followers on {}", source_.listen(address));
   primary_.on_sealed([this](const SealedPtr&) { context_.loop.post([this] { source_.sealed(); }); });
   context_.repeat(context_.tuning.heartbeat, [this] { beat(); });

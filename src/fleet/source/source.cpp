@@ -208,6 +208,7 @@ void Source::handle(Child& child, Report& report) {
     }
     follower.row.last_contact_ms = to_millis(from_millis(follower.row.last_contact_ms) + age);
     clones_.see(follower);
+    if (follower.takes_patches && follower.row.state != NodeState::kAbsent) live_->patches()->expect_a_need();
     if (roster_.update(follower)) upstream_.take(follower);
     fleet_list_.note_reporter(follower.row.id, child.link->peer().name, child.follower.row.id);
   }
@@ -225,6 +226,7 @@ void Source::note(Child& child, FollowerReport follower, Duration age) {
   follower.row.relay = dialable(follower.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
   follower.row.last_contact_ms = to_millis(age);
   clones_.see(follower);
+  if (follower.takes_patches) live_->patches()->expect_a_need();
   child.follower = std::move(follower);
   if (child.feed) child.feed->take(child.follower);
   if (roster_.update(child.follower)) upstream_.take(child.follower);
@@ -342,6 +344,10 @@ void Source::announce(const Position& jump) {
 
 void Source::forward(LiveStep step) {
   if (listening_) live_->add(std::move(step));
+}
+
+void Source::forward(const StepPatches& patches) {
+  if (!children_.empty()) live_->add(patches);
 }
 
 void Source::forward(const BodyStart* start) {

@@ -69,11 +69,17 @@ class Source {
   // While there is a `taker`, new links go to it.
   void divert(std::function<void(std::unique_ptr<Link>)> taker) { taker_ = std::move(taker); }
 
+  // On the primary. The key outlives the source.
+  void sign_with(const PrimaryKey& key) { chain_home_.key = &key; }
+
   void tick();
   // The node has a new version.
   void sealed();
   // For a relay's steps, as they arrive. Its followers check them for themselves.
   void forward(LiveStep step);
+  void forward(const StepPatches& patches);
+  // For a relay's Ack.
+  [[nodiscard]] std::optional<Version> patches_lacked_from() const { return live_->patches()->lacked_from(); }
   // The same for the body that it is being sent.
   void forward(const BodyStart* start);
   void forward(const Piece& piece);

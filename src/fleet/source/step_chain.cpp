@@ -11,6 +11,14 @@ namespace {
 constexpr size_t kPacedStepGrowth = 8;
 constexpr int kMostStepsPerPace = 16;
 
+// Null if it would be too large.
+Message signed_frame(const PrimaryKey& key, const Step& step, std::vector<std::string> packed) {
+  StepPatches made{step.base.version, step.target.point.version, {std::move(packed)}};
+  made.patches.sign(key, {step.base, step.target, step.chunks});
+  const Message frame = encode_frame(std::move(made));
+  return frame->size() <= kMaxMessageBytes ? frame : nullptr;
+}
+
 }  // namespace
 
 StepChain::StepChain(const ChainHome& home, Duration pace, bool forwarding, std::function<void()> changed)
@@ -30,6 +38,7 @@ void StepChain::advance(const SealedPtr& newest, bool following) {
   newest_ = newest;
   if (following) last_followed_ = now;
   kept_->trim(head_);
+  patches_->trim();
   if (encoding_ || head_ == newest_) return;
 
   // The chain goes on for a while without followers, for one that is reconnecting.
@@ -68,27 +77,33 @@ void StepChain::encode_step() {
   encoding_ = true;
   due_ = context_.now() + interval_;
   const auto raw_bytes = std::make_shared<uint64_t>();
+  const auto patches = std::make_shared<Message>();
   context_.offload(
       pace_ == Duration::zero() ? context_.steps : context_.workers,
-      [&context = context_, base = head_, target = newest_, raw_bytes, borrows = !home_.feeds_0_3,
+      [&context = context_, base = head_, target = newest_, raw_bytes, borrows = !home_.feeds_0_3, patches,
+       key = patches_->worth_making() ? home_.key : nullptr,
        growth = pace_ == Duration::zero() ? 1 : kPacedStepGrowth]() -> std::optional<LiveStep> {
         Encoder encoder = noting_damage(context.replica, [&] {
           const TargetTree to = tree_of(*target);
           const TargetTree from = tree_of(*base);
           Encoder exact(to, from, {.bytes = context.tuning.chunk_bytes});
           if (borrows) exact.borrow_from(lender_by_base(to, from));
+          if (key != nullptr) exact.make_leaf_patches();
           return exact;
         });
-        auto chunks = pack_whole(encoder, context.replica, growth * context.tuning.step_bytes);
+        std::vector<std::string> leaf_patches;
+        auto chunks = pack_whole(encoder, context.replica, growth * context.tuning.step_bytes,
+                                 key != nullptr ? &leaf_patches : nullptr);
         *raw_bytes = encoder.raw_bytes();
         if (!chunks) return std::nullopt;
         const Step step{base->position.point(), target->position.header, std::move(*chunks)};
         Message frame = encode_frame(step);
         if (frame->size() > kMaxMessageBytes) return std::nullopt;
+        if (key != nullptr) *patches = signed_frame(*key, step, std::move(leaf_patches));
         return LiveStep::of(step, target->position.lineage, std::move(frame), target->position.slice);
       },
-      [weak = weak_from_this(), target = newest_, began = context_.now(),
-       raw_bytes](std::expected<std::optional<LiveStep>, Error> step) {
+      [weak = weak_from_this(), target = newest_, began = context_.now(), raw_bytes,
+       patches](std::expected<std::optional<LiveStep>, Error> step) {
         const auto chain = weak.lock();
         if (!chain) return;
         chain->encoding_ = false;
@@ -98,6 +113,7 @@ void StepChain::encode_step() {
         if (!step) spdlog::warn("could not encode a step for followers: {}", step.error().what());
         // Without a step the chain has a gap, which followers cross with a body.
         if (step && *step) {
+          if (*patches) chain->patches_->add((*step)->base.version, target->position.version(), *patches);
           chain->add(std::move(**step));
         } else {
           chain->count_gap(target->position.version());
@@ -123,6 +139,16 @@ void StepChain::count_gap(Version to) {
   churn_bytes_ += uint64_t{1} << 44;
   counted_ = to;
   kept_->note_gap();
+}
+
+void StepChain::forget_steps() {
+  kept_->clear();
+  patches_->clear();
+}
+
+void StepChain::add(const StepPatches& patches) {
+  patches_->add(patches.base, patches.target, encode_frame(patches));
+  changed_();
 }
 
 void StepChain::add(LiveStep step) {

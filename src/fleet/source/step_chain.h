@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "fleet/source/kept_patches.h"
 #include "fleet/source/kept_steps.h"
 
 namespace tidemark {
@@ -12,7 +13,8 @@ namespace tidemark {
 struct ChainHome {
   const FleetContext& context;
   StepRoom& room;
-  bool feeds_0_3 = false;  // somewhere below, so steps must not borrow
+  bool feeds_0_3 = false;           // somewhere below, so steps must not borrow
+  const PrimaryKey* key = nullptr;  // on the primary
 };
 
 class StepChain : public std::enable_shared_from_this<StepChain> {
@@ -27,6 +29,8 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   // Between steps: the pace, or less while that would make them too large.
   [[nodiscard]] Duration interval() const { return interval_; }
   [[nodiscard]] KeptSteps& kept() { return *kept_; }
+  [[nodiscard]] const KeptSteps& kept() const { return *kept_; }
+  [[nodiscard]] const std::shared_ptr<KeptPatches>& patches() const { return patches_; }
   // Whether it goes on for a follower that has left, whose return it would make cheaper.
   [[nodiscard]] bool serves_the_absent() const {
     return last_followed_ && kept_->serves_since(*last_followed_);
@@ -47,7 +51,8 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   void hurry_to(Version version) { hurried_to_ = std::max(hurried_to_, version); }
   [[nodiscard]] bool hurried() const { return head_ && head_->position.version() < hurried_to_; }
   void add(LiveStep step);
-  void forget_steps() { kept_->clear(); }
+  void add(const StepPatches& patches);
+  void forget_steps();
 
  private:
   void move_head(SealedPtr to);
@@ -72,6 +77,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   Version hurried_to_ = 0;
   std::optional<Instant> last_followed_;
   const std::shared_ptr<KeptSteps> kept_ = std::make_shared<KeptSteps>(context_, home_.room, pace_);
+  const std::shared_ptr<KeptPatches> patches_ = std::make_shared<KeptPatches>(context_);
   uint64_t churn_bytes_ = 0;
   Version counted_ = 0;  // in churn_bytes_
 };

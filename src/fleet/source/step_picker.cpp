@@ -9,6 +9,8 @@ namespace {
 constexpr int kLeastLinkLead = 4;
 // For a follower that reads its disk: at random for steps, and in key order for a delta.
 constexpr unsigned kGainFromDisk = 2;
+// Such a follower reads nothing for blind steps, but its link carries their patches.
+constexpr unsigned kGainWhenBlind = 12;
 constexpr double kSecondsPerDeltaPage = 50e-6;
 // In bytes a second, until a link has shown its speed. A pace is a sign of a thin one.
 constexpr double kUsualLink = 6e6;
@@ -20,10 +22,10 @@ constexpr int kReportsPerWeighing = 5;
 
 }  // namespace
 
-StepPicker::Pick StepPicker::next(const Point& at, Duration pace) {
+StepPicker::Pick StepPicker::next(const Point& at, Duration pace, bool blind) {
   const KeptSteps& kept = chain_.kept();
   const LiveStep* step = kept.step_from(at);
-  if (step != nullptr && kept.in_reach(*step)) {
+  if (step != nullptr && (kept.in_reach(*step) || (blind && blind_steps_do(at.version)))) {
     loaded_.clear();
     return {step};
   }
@@ -59,6 +61,16 @@ std::optional<bool> StepPicker::prefers_steps(Version from, Duration pace) {
   }
   if (known.delta && !steps_are_quicker(known.steps, *known.delta, pace)) return false;
   preferred_until_ = now + kReportsPerWeighing * context_.tuning.report_interval;
+  return true;
+}
+
+bool StepPicker::blind_steps_do(Version from) {
+  if (context_.now() < preferred_until_) return true;
+  const SealedPtr& head = chain_.head();
+  const std::optional<Backlog> steps = chain_.kept().backlog(from, head->position.version());
+  const auto pages = steps ? estimate_delta_pages(*head->snapshot, from) : std::nullopt;
+  if (!steps || (pages && *pages * kGainWhenBlind < steps->pages)) return false;
+  preferred_until_ = context_.now() + context_.tuning.report_interval;
   return true;
 }
 

@@ -20,7 +20,8 @@ class StepPicker : public std::enable_shared_from_this<StepPicker> {
              std::function<void()> ready)
       : context_(context), chain_(chain), flow_(flow), cache_bytes_(cache_bytes), ready_(std::move(ready)) {}
 
-  Pick next(const Point& at, Duration pace);
+  // `blind` says that the steps would go with their leaf patches.
+  Pick next(const Point& at, Duration pace, bool blind);
   [[nodiscard]] bool reads_its_disk() const;
 
  private:
@@ -34,6 +35,7 @@ class StepPicker : public std::enable_shared_from_this<StepPicker> {
 
   // Nothing while it is being found out.
   std::optional<bool> prefers_steps(Version from, Duration pace);
+  [[nodiscard]] bool blind_steps_do(Version from);
   [[nodiscard]] bool steps_plainly_do(Version from, const Backlog& steps) const;
   [[nodiscard]] bool steps_are_quicker(const Backlog& steps, const DeltaSize& delta, Duration pace) const;
   [[nodiscard]] unsigned step_pages_per_delta_page() const;

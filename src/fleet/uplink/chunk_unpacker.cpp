@@ -94,8 +94,9 @@ void ChunkUnpacker::hand_over(Item& item) {
     });
   };
   if (!arrival.step.empty())
-    return follower_.receive_step({std::move(arrival.offer), std::move(arrival.step), arrival.shows_base},
-                                  std::move(done));
+    return follower_.receive_step(
+        {std::move(arrival.offer), std::move(arrival.step), arrival.shows_base, std::move(arrival.patches)},
+        std::move(done));
   follower_.receive(std::move(arrival.offer), arrival.index, std::move(item.chunk), std::move(done));
 }
 

@@ -15,9 +15,10 @@ class ChunkUnpacker {
     OfferPtr offer;
     uint64_t index = 0;
     Inbox::ChunkPtr chunk;
-    uint64_t mark = 0;              // the caller's, given back with the outcome
-    std::vector<std::string> step;  // in place of `chunk`: a live step, which the engine unpacks
-    bool shows_base = false;        // as in PackedStep
+    uint64_t mark = 0;                       // the caller's, given back with the outcome
+    std::vector<std::string> step;           // in place of `chunk`: a live step, which the engine unpacks
+    bool shows_base = false;                 // as in PackedStep
+    std::optional<SignedPatches> patches{};  // likewise
   };
 
   ChunkUnpacker(const FleetContext& context, Follower& follower,

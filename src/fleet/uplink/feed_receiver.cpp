@@ -82,7 +82,10 @@ bool FeedReceiver::can_ask_for_rest() const {
 
 Ask FeedReceiver::ask_for(Want want, bool staging) {
   const SealedPtr newest = follower_.newest();
-  Ask ask{.serial = ++last_serial_, .held = newest ? newest->position.version() : 0, .fresh = fresh_};
+  Ask ask{.serial = ++last_serial_,
+          .held = newest ? newest->position.version() : 0,
+          .fresh = fresh_,
+          .cold = follower_.cold()};
   if (const InboxChunk* next = inbox_.unfinished();
       next != nullptr && !staging && !in_body_ && !want.could_take(*next->offer))
     inbox_.give_up_rest();
@@ -112,6 +115,7 @@ void FeedReceiver::stop_taking() {
   holding_ = false;
   expected_.reset();
   lineage_.reset();
+  patches_.reset();
   if (std::exchange(in_body_, false)) events_.body_began(nullptr);
   chunk_began_.reset();
   transfer_ = {};
@@ -140,7 +144,16 @@ void FeedReceiver::take(Step& step, const Message& message) {
   unpacker_.add({.offer = std::make_shared<const Offer>(Offer{target, step.base}),
                  .mark = mark_,
                  .step = std::move(step.chunks),
-                 .shows_base = events_.must_show(step.base)});
+                 .shows_base = events_.must_show(step.base),
+                 .patches = std::exchange(patches_, {})});
+}
+
+void FeedReceiver::take(StepPatches& patches, const Message& message) {
+  if (!taking_) return;
+  if (patches_ || in_body_) fail(Code::kCorrupt, "a step's patches are out of place");
+  events_.patches_arrived(patches);
+  count(message->size());
+  patches_ = std::move(patches.patches);
 }
 
 void FeedReceiver::take(StepToPass& passed) {

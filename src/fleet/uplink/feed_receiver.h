@@ -13,6 +13,7 @@ class FeedReceiver {
   struct Events {
     std::function<void(Ack)> acknowledge;
     std::function<void(LiveStep)> step_arrived;
+    std::function<void(const StepPatches&)> patches_arrived = [](const StepPatches&) {};
     // Null when no more of the last one will be taken.
     std::function<void(const BodyStart*)> body_began = [](const BodyStart*) {};
     std::function<void(const Piece&)> piece_arrived = [](const Piece&) {};
@@ -50,6 +51,8 @@ class FeedReceiver {
   void take(NewLineage& lineage);
   void take(Step& step, const Message& message);
   void take(StepToPass& passed);
+  void take(StepPatches& patches, const Message& message);
+  void take(PatchesToPass& patches) const { events_.patches_arrived(patches.passed); }
   void take(BodyStart& start);
   void take(Piece& piece, const Message& message);
   // Sends an acknowledgement if at least this many bytes lack one.
@@ -125,7 +128,8 @@ class FeedReceiver {
   Instant last_progress_;
 
   LineagePtr lineage_;
-  SlicePtr slice_;  // of the steps to come, since only a body changes it
+  std::optional<SignedPatches> patches_;  // of the next step
+  SlicePtr slice_;                        // of the steps to come, since only a body changes it
   bool in_body_ = false;
   std::optional<Instant> chunk_began_;
   Instant last_piece_;

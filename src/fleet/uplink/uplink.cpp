@@ -30,6 +30,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
                        if (!finishing_) call_->link->send(encode_ack(ack));
                      },
                  .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
+                 .patches_arrived = [this](const StepPatches& patches) { source_.forward(patches); },
                  .body_began = [this](const BodyStart* start) { source_.forward(start); },
                  .piece_arrived = [this](const Piece& piece) { source_.forward(piece); },
                  .must_show = [this](const Point& point) { return source_.awaits(point); },

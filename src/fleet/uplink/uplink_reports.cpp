@@ -99,7 +99,9 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
           .quiet_ms = to_millis(chatter_.quiet()),
           .run = run_,
           .anchored = finder_.anchored(),
-          .feeds_slices = gets_slices_signed()};
+          .feeds_slices = gets_slices_signed(),
+          .takes_patches = !options_.limits.any() && follower_.options().slice == kWholeDatabase &&
+                           context_.data_outgrows(follower_.options().store.cache_bytes)};
 }
 
 void Uplink::take_new_id() {
@@ -117,6 +119,8 @@ void Uplink::take_new_id() {
 
 Message Uplink::encode_ack(Ack ack) const {
   ack.round_trip_ms = to_millis(call_->round_trip);
+  ack.cold = follower_.cold();
+  ack.patches_from = source_.patches_lacked_from();
   return encode_frame(ack);
 }
 

@@ -82,33 +82,44 @@ Outcome Assembler::retry() {
   return guarded([&] { return body_ ? advance(*body_) : Outcome{Verdict::kSkipped}; });
 }
 
-size_t Assembler::compose(std::span<const PackedStep> steps) {
-  if (steps.front().offer->target.version() <= composing_failed_) return 0;
+bool Assembler::has_signed_patches(const PackedStep& step) const {
+  const Offer& offer = *step.offer;
+  return step.patches && step.patches->signed_by(key_, {offer.base, offer.target.header, step.chunks});
+}
+
+// A run is blind throughout or not at all. A patch would hide from the root whatever an unsigned step before
+// it had done to its leaf.
+Assembler::Composed Assembler::compose(std::span<const PackedStep> steps, bool may_go_blind) {
+  if (steps.front().offer->target.version() <= composing_failed_) return {};
+  const bool blind = may_go_blind && has_signed_patches(steps.front());
   Offer whole = *steps.front().offer;
   LoggedChunks bodies{.packed = true};
   size_t count = 0;
   try {
     const uint64_t room = store_.room_bytes();
     for (uint64_t bytes = 0, pages = 0; count < steps.size(); ++count) {
-      const auto& [offer, chunks, shows_base] = steps[count];
+      const auto& [offer, chunks, shows_base, patches, arrived] = steps[count];
       if (count > 0 && (shows_base || offer->base != whole.target.point())) break;
+      if (count > 0 && may_go_blind && blind != has_signed_patches(steps[count])) break;
       for (const std::string& chunk : chunks) {
         bytes += chunk.size();
         pages += describe_chunk(chunk).pages;
       }
+      for (size_t i = 0; blind && i < chunks.size(); ++i) bytes += patches->packed[i].size();
       if (!fits_the_log(bytes, pages, room, count == 0)) break;
+      if (blind) bodies.patches.insert(bodies.patches.end(), patches->packed.begin(), patches->packed.end());
       whole.target = offer->target;
       bodies.chunks.insert(bodies.chunks.end(), chunks.begin(), chunks.end());
     }
-    if (count == 0 || whole.base.none() || refusal_of(whole)) return 0;
+    if (count == 0 || whole.base.none() || refusal_of(whole)) return {};
     drop_body();
     const uint64_t restore_id = restore_ids_(whole.target);
     log_step(whole.target, bodies, restore_id);
     reach(whole, restore_id);
-    return count;
+    return {count, blind};
   } catch (const Error&) {
     if (whole.target.authentic(key_)) composing_failed_ = whole.target.version();
-    return 0;
+    return {};
   }
 }
 
@@ -305,10 +316,13 @@ std::string Assembler::step_for(const Position& target, const LoggedChunks& bodi
 }
 
 void Assembler::log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id) {
-  const std::string step = step_for(target, bodies, restore_id);
+  std::string step = step_for(target, bodies, restore_id);
   store_.apply_step(step, [&](Draft& draft) {
-    Target built = build_step(draft, step, StepHashing{threads_, options_.tuning.shared_step_pages});
+    std::vector<std::string> made;
+    Target built = build_step(draft, step, {threads_, options_.tuning.shared_step_pages}, made);
     require_signed_root(built.root, target.header);
+    if (!made.empty())
+      step = step_for(target, {bodies.chunks, bodies.packed, {made.begin(), made.end()}}, restore_id);
     save_if_abandoned(draft, built.root, target);
     return built;
   });

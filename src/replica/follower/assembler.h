@@ -28,7 +28,12 @@ class Assembler {
   Outcome retry();
   // Applies the first few steps as one, and returns how many. If that is none, whatever the reason, it has
   // left no trace: give the first to take(), which tells why or stages it.
-  size_t compose(std::span<const PackedStep> steps);
+  // If it `may_go_blind`, it uses their patches.
+  struct Composed {
+    size_t steps = 0;
+    bool blind = false;
+  };
+  Composed compose(std::span<const PackedStep> steps, bool may_go_blind);
   // No more of the body may come for long, so it makes durable what has come.
   Outcome pause();
   // After kNoSpace: gives up the body and some room, so that a newer target can be tried. Most of what is
@@ -75,6 +80,7 @@ class Assembler {
 
   void resume_staging();
   void resume_received();
+  [[nodiscard]] bool has_signed_patches(const PackedStep& step) const;
   std::optional<Outcome> begin(const OfferPtr& offer);
   Outcome guarded(const std::function<Outcome()>& work);
   Outcome advance(Body& body);

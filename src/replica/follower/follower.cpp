@@ -4,6 +4,7 @@
 
 #include "replica/follower/applier.h"
 #include "replica/follower/assembler.h"
+#include "replica/follower/coldness.h"
 #include "replica/follower/follower_store.h"
 #include "replica/follower/show_gate.h"
 #include "replica/follower/slice_directory.h"
@@ -33,6 +34,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     // The node takes its id from this once, and the first settle() may fail on a full disk.
     progress_.follower_id = gate_->node_id();
     applier_.settle();
+    coldness_.chill();
     if (!showing()) spdlog::info("{}", refusal().what());
     applier_.executor().post_after(tuning().ask_patience, [this] { give_up_asking(); });
     start_upkeep();
@@ -63,8 +65,11 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
   void receive_step(PackedStep step, std::move_only_function<void(Outcome)> done) override {
+    step.arrived = environment().clock.now();
     applier_.receive_step(std::move(step), std::move(done));
   }
+
+  [[nodiscard]] bool cold() const override { return coldness_.asks(); }
 
   std::shared_ptr<void> reserve_for_file() override {
     const std::lock_guard lock(mutex_);
@@ -168,7 +173,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
       if (!gate_ || !history || !history->header) return;
       witness().apply(event::FollowerPublished{history->position(), snapshot.label().restore_id});
     };
-    return with_step_replay(settings);
+    return with_step_replay(settings, /*blind=*/true);
   }
 
   void open_store(const std::function<std::unique_ptr<Store>()>& open) {
@@ -205,8 +210,14 @@ class FollowerEngine final : public Follower, private Applier::Work {
       stall(error);
       return 0;
     }
-    const size_t count = assembler_->compose(steps);
+    if (store().warming_up()) coldness_.chill();
+    const PackedStep& first = steps.front();
+    const bool blind = coldness_.goes_blind(first.arrived, first.offer->target.header.commit_time_ms);
+    // A trial may take as long as reading all of a step's leaves.
+    if (first.patches && !blind) steps = steps.first(1);
+    const auto [count, were_blind] = assembler_->compose(steps, blind);
     if (count > 0) note_applied(count);
+    if (were_blind) blind_steps_ += count;
     return count;
   }
 
@@ -220,7 +231,10 @@ class FollowerEngine final : public Follower, private Applier::Work {
     } catch (const Error& error) {
       return stall(error);
     }
-    return account(assembler_->take(offer, index, std::move(chunk)));
+    const Outcome outcome = account(assembler_->take(offer, index, std::move(chunk)));
+    // The commits that are made meanwhile will come as a backlog.
+    if (index > 0) coldness_.chill();
+    return outcome;
   }
 
   // An empty follower learns the page size from its first header.
@@ -368,6 +382,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   void add_role_status(NodeStatus& status) override {
     status.unvouched = status.ready && !progress().vouched;
     status.deltas_applied = deltas_applied_;
+    status.blind_steps = blind_steps_;
     status.snapshots_applied = snapshots_applied_;
     status.transfers_refused = transfers_refused_;
     const auto [trouble, takes_data, needed_bytes] = stall_.report();
@@ -385,6 +400,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
   Applier applier_;
   Alarm retry_alarm_;
   Stall stall_;
+  Coldness coldness_{environment().clock, tuning().step_patience};
+  std::atomic<uint64_t> blind_steps_ = 0;
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<uint64_t> snapshots_applied_ = 0;
   std::atomic<uint64_t> transfers_refused_ = 0;

@@ -5,6 +5,7 @@
 #include "replica/follower/proofs.h"
 #include "replica/offer.h"
 #include "replica/replica.h"
+#include "replica/signed_patches.h"
 
 namespace tidemark {
 
@@ -15,6 +16,8 @@ struct PackedStep {
   OfferPtr offer;
   std::vector<std::string> chunks;
   bool shows_base = false;  // so it is not composed with the step before
+  std::optional<SignedPatches> patches{};
+  Instant arrived{};  // the engine sets it
 };
 
 struct ArrivedChunk {
@@ -53,6 +56,8 @@ class Follower : public Replica {
   // As receive() for each of a live step's chunks, with one outcome. Steps that have to wait are applied as
   // one, and the versions between them are never shown.
   virtual void receive_step(PackedStep step, std::move_only_function<void(Outcome)> done) = 0;
+  // Whether steps should come with their leaf patches, since it would have to read too many leaves.
+  [[nodiscard]] virtual bool cold() const = 0;
   // On a full disk: gives up the body that does not fit, keeping most of its pages, and takes data again so
   // that a newer target can be tried.
   virtual void make_way() = 0;

@@ -196,6 +196,7 @@ void Cluster::stop(Machine& machine, Stop how) {
   if (machine.node() != nullptr) {
     const NodeStatus status = machine.node()->status(true);
     tally["deltas applied"] += status.deltas_applied;
+    tally["blind steps"] += status.blind_steps;
     tally["snapshots applied"] += status.snapshots_applied;
     tally["repairs applied"] += status.repairs_applied;
     tally["transfers refused"] += status.transfers_refused;

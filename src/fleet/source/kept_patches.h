@@ -1,0 +1,55 @@
+// The leaf patches of a chain's recent steps, for followers that are cold. The primary makes them while any
+// follower may come to need them. A relay has only those that it has asked its own source for.
+#pragma once
+
+#include <map>
+
+#include "fleet/context.h"
+
+namespace tidemark {
+
+class KeptPatches {
+ public:
+  struct Entry {
+    Version target = 0;
+    Message frame;  // a StepPatches
+    Instant added;
+    uint64_t serial = 0;
+  };
+
+  explicit KeptPatches(const FleetContext& context) : context_(context) {}
+
+  // By their steps' bases.
+  [[nodiscard]] const std::map<Version, Entry>& entries() const { return entries_; }
+  // Their bases, by serial: in the order in which they came.
+  [[nodiscard]] const std::map<uint64_t, Version>& arrivals() const { return arrivals_; }
+  void add(Version base, Version target, Message frame);
+  void trim();
+  void clear();
+
+  // A follower that takes patches has been heard of. If it crashes, it will need those from before its
+  // return.
+  void expect_a_need() { made_until_ = context_.now() + context_.tuning.ring_keep; }
+  [[nodiscard]] bool worth_making() const { return context_.now() < made_until_; }
+
+  // Says from which version on that feed needs them, if at all.
+  void need(const void* feed, std::optional<Version> from);
+  // The first that is needed and not here.
+  [[nodiscard]] std::optional<Version> lacked_from() const;
+
+ private:
+  // By all feeds that can still be helped.
+  [[nodiscard]] std::optional<Version> needed_from() const;
+  void erase(Version base);
+
+  const FleetContext& context_;
+  std::map<Version, Entry> entries_;
+  std::map<uint64_t, Version> arrivals_;
+  uint64_t next_serial_ = 0;
+  uint64_t bytes_ = 0;
+  Version lost_before_ = 0;  // for lack of room
+  Instant made_until_;
+  std::map<const void*, Version> needs_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,59 @@
+// Sends leaf patches to one follower: with its own steps while it is cold or they are late, and to a relay
+// for the followers below it. They are several times as large as the steps, so only on a link that has room.
+#pragma once
+
+#include <set>
+
+#include "fleet/source/flow.h"
+#include "fleet/source/step_chain.h"
+
+namespace tidemark {
+
+class PatchSender {
+ public:
+  PatchSender(const FleetContext& context, Link& link, const Flow& flow, const StepChain& live);
+  PatchSender(const PatchSender&) = delete;
+  ~PatchSender() { kept_->need(this, std::nullopt); }
+
+  void take(const FollowerReport& follower) { takes_patches_ = follower.takes_patches; }
+  void take(const Ask& ask);
+  void take(const Ack& ack);
+  // With each pump: where the follower's next step begins, if it is to get the live chain's.
+  void stand_at(std::optional<Point> at);
+
+  // Whether this relay's own source may yet send the patches for that step.
+  [[nodiscard]] bool awaits_them() const;
+  // Whether the follower would apply the steps from there blind.
+  [[nodiscard]] bool covers() const;
+  // The frame to send just before that step, or null.
+  Message before(const LiveStep& step);
+  // The next frame for a relay's followers, or null.
+  Message next_to_pass();
+
+ private:
+  // Since when the link has been the limit for steps with patches, and how late they were then.
+  struct Trial {
+    Instant began;
+    Duration lateness;
+  };
+
+  [[nodiscard]] bool suits_the_link() const;
+  void judge_link(Duration lateness);
+
+  const FleetContext& context_;
+  Link& link_;
+  const Flow& flow_;
+  const StepChain& live_;
+  const std::shared_ptr<KeptPatches> kept_;
+  bool takes_patches_ = false;
+  bool cold_ = false;
+  std::optional<Version> own_from_;
+  std::optional<Version> passed_from_;
+  std::set<Version> passed_;
+  uint64_t next_arrival_ = 0;  // to look at
+  Instant awaited_until_;      // soon after the need began, or the last patches came
+  std::optional<Trial> trial_;
+  Instant too_slow_until_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,27 @@
+// The leaf patches of a live step, with which a follower applies it blind: without reading the leaves that it
+// changes. The root's hash proves the hashes in them, but not that they make those leaves. So the primary
+// signs them, and no relay can have a follower show a version that it cannot serve.
+#pragma once
+
+#include <span>
+
+#include "history/signed_header.h"
+
+namespace tidemark {
+
+struct SignedPatches {
+  // What they belong to.
+  struct Step {
+    const Point& base;
+    const SignedHeader& target;
+    std::span<const std::string> chunks;
+  };
+
+  std::vector<std::string> packed;  // for each chunk
+  Signature signature{};
+
+  void sign(const PrimaryKey& key, const Step& step);
+  [[nodiscard]] bool signed_by(const PublicKey& key, const Step& step) const;
+};
+
+}  // namespace tidemark
