@@ -37,7 +37,15 @@ class BlockIndex {
 size_t match_at(Bytes old_value, size_t from, Bytes rest) {
   if (from + kShortestCopy > old_value.size() || rest.size() < kShortestCopy) return 0;
   if (std::memcmp(old_value.data() + from, rest.data(), kShortestCopy) != 0) return 0;
-  return common_prefix(old_value.substr(from), rest);
+  const Bytes old_rest = old_value.substr(from);
+  // Most of a page is in a few long copies, which memcmp passes several times faster.
+  constexpr size_t kStride = 256;
+  size_t size = common_prefix(old_rest.substr(0, kStride), rest);
+  if (size < kStride) return size;
+  while (size + kStride <= std::min(old_rest.size(), rest.size()) &&
+         std::memcmp(old_rest.data() + size, rest.data() + size, kStride) == 0)
+    size += kStride;
+  return size + common_prefix(old_rest.substr(size), rest.substr(size));
 }
 
 // A patch repeats: new bytes, the length of a copy, and how far it starts from where it would if the new

@@ -27,16 +27,22 @@ Ref LeafPatching::amend_leaf(const Ref& held, const Page& page, std::span<const 
   return keep_built(held, page, 0, true, birth);
 }
 
-std::optional<Ref> LeafPatching::add_leaf(HeldTree& base, const OpenPage& leaf, Version birth) try {
+std::optional<Ref> LeafPatching::add_leaf(const HeldTree& base, const OpenPage& leaf, Version birth) try {
   // One that an earlier chunk opened has no entry here, and one that viewed no held leaf needs none.
   if (made_.empty() || leaf.viewed_pages.empty() || birth <= draft_.base().version() ||
       std::ranges::any_of(leaf.cells, &Cell::large))
     return std::nullopt;
   builder_.add_page(0, leaf.cells, birth, nullptr);
-  const uint64_t source = choose_source(base, *built_, leaf.range);
-  const Subtree* held = find_source(base, leaf.range, source);
-  if (held == nullptr || base.page(0)->ref_count() > 0) return std::nullopt;
-  return keep_built(held->ref, *base.page(0), source, false, birth);
+  if (!base_) base_.emplace(base);
+  const uint64_t source = choose_source(*base_, *built_, leaf.range);
+  const Subtree* held = find_source(*base_, leaf.range, source);
+  if (held == nullptr) return std::nullopt;
+  const auto viewed = std::ranges::find_if(leaf.viewed_pages, [&](const PageHandle& page) {
+    return page->count() > 0 && held->range.contains(page->key(0).str());
+  });
+  const Page& page = viewed != leaf.viewed_pages.end() ? **viewed : *base_->page(0);
+  if (page.ref_count() > 0) return std::nullopt;
+  return keep_built(held->ref, page, source, false, birth);
 } catch (const LocalDamage&) {
   return std::nullopt;  // The instructions did without that leaf.
 }

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "store/tree/tree_builder.h"
-#include "transfer/held_pages.h"
 #include "transfer/leaf_patches.h"
+#include "transfer/rebuild_state.h"
 
 namespace tidemark {
 
@@ -21,7 +21,7 @@ class LeafPatching {
 
   // While it makes patches, these stand in for the draft's calls. The second may return nothing.
   Ref amend_leaf(const Ref& held, const Page& page, std::span<const Amendment> amendments, Version birth);
-  std::optional<Ref> add_leaf(HeldTree& base, const OpenPage& leaf, Version birth);
+  std::optional<Ref> add_leaf(const HeldTree& base, const OpenPage& leaf, Version birth);
   // Empty if it made none.
   [[nodiscard]] std::string made() const;
 
@@ -38,6 +38,8 @@ class LeafPatching {
   LeafPatchReader given_;
   Version target_;
   bool makes_;
+  // With a path of its own, so that the builder's keeps the leaf that the next one begins in.
+  std::optional<HeldTree> base_;
   PageHandle built_;
   TreeBuilder builder_;  // of that
   std::vector<Made> made_;

@@ -37,7 +37,8 @@ std::optional<Ref> LeafPatcher::add(PatchedLeaf& leaf) {
   const Page* held = leaf.held.unsaved();
   const bool replayed_blind = held == nullptr || file_.is_captured(*held);
   std::optional<Ref> made;
-  if (held != nullptr && held->pending()) file_.cache().erase(PageFile::cache_place(*held));
+  if (leaf.held.childless())
+    file_.cache().erase(held != nullptr ? PageFile::cache_place(*held) : leaf.held.place());
   if (leaf.held.childless() && (held != nullptr || !leaf.held.bare())) made = add_pending(leaf);
   if (!made && !leaf.built && held != nullptr && !held->pending() && held->ref_count() == 0)
     leaf.built = patched(*held, leaf);
