@@ -84,3 +84,25 @@ decide is how a new database can still count from 2, as the quick start says.
 
 That last case also threatens the flag of `init`. But there the numbers can be handed out in advance: a first commit without the flag goes above 2^49, which
 a run from 2 cannot reach for 17 years.
+
+## A group that has only its disks
+
+When all members restart, all may have been rolled back. Their commits are then lost, but their numbers need not be used again.
+
+| Option | Verdict |
+|---|---|
+| Skip in every term | No. An ordinary takeover has a process that remembers, and should cost no numbers. |
+| Skip as the term opens | No. A restart of all would make a version though nobody commits. |
+| The winner remembers to skip at its first commit | No. A switchover before that forgets it. |
+| **The opening config names the last version, and whoever commits right after that version skips** | Chosen. Nothing has to clear it. |
+
+A group's epochs now name their jump after a skip, as a lone primary's do. Otherwise a replaced group could skip past its successor and fence it.
+Where a pair gets two primaries, they can still share numbers: neither knows of the other.
+
+## Promises that changed beyond the design
+
+| Change | Could any design keep the old promise? |
+|---|---|
+| A skip at every start | No. A rollback leaves the bytes of a power loss, a follower's word cannot permit, and the flag in memory fails as above. |
+| A new restore id at a jump, after a restart | No. A follower that showed an abandoned version and was rolled back has the same disk as one that never did, and the new primary knows nothing of either. |
+| A plain `takeover` beside a live clone | No. The cut-off member sees what the other's death would show, so it must go on. The other sees what a crash and restart would, so it must resume. Both seats are then suspect, which is beyond what any pair bears. |

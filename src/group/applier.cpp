@@ -59,6 +59,8 @@ void apply_entry(Store& store, const Entry& entry, uint64_t& epoch) {
       const Lineage lineage = history->lineage->with({Epoch::kSkipped, label.version, first})
                                   .with({entry.epoch, entry.version - 1, entry.version});
       label.version = entry.version;
+      // Or the next skip would count the same time again.
+      label.commit_time_ms = std::max(label.commit_time_ms, LoggedCommits(entry.record).time_ms);
       label.history = StoredHistory{history->key, std::make_shared<const Lineage>(lineage)}.encode();
       return store.relabel(label, Leap::kSkip);
     }
@@ -76,6 +78,7 @@ Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& optio
                  Index applied, Hooks hooks)
     : tuning_(options.tuning),
       batch_edits_(std::max(kLeastBatchEdits, options.store.cache_bytes / kUsualPageBytes / 64)),
+      clock_(clock),
       hooks_(std::move(hooks)),
       writer_(scheduler.make_prompt_executor("apply", 1)),
       saver_(scheduler.make_executor("sync", 1)),
@@ -123,8 +126,9 @@ void Applier::skip_past(Version version) {
   summon();
 }
 
-void Applier::open(Term term, uint64_t epoch, Index opening, size_t window_bytes) {
+void Applier::open(Term term, uint64_t epoch, Index opening, size_t window_bytes, bool unsure) {
   const Lock lock(mutex_);
+  unsure_ = unsure;
   if (std::exchange(term_, term) != term) proposed_.clear();
   epoch_ = epoch;
   opening_ = opening;
@@ -234,6 +238,7 @@ bool Applier::can_rehearse() const {
     return false;
   if (to_skip_ != 0) return proposed_.empty();
   if (arrived_.empty()) return false;
+  if (unsure_) return proposed_.empty();
   // A batch does not wait for a sync, as on a single primary, since each member gathers entries for its own.
   if (proposed_.size() >= (may_not_fit_ ? 1 : kMostProposals)) return false;
   size_t ahead = 0;
@@ -275,13 +280,13 @@ void Applier::work() {
     lock.lock();
   }
   apply_trouble_.reset();
-  if (to_skip_ != 0) {
+  if (to_skip_ != 0 || (unsure_ && can_rehearse())) {
     lock.unlock();
     showing_.finish();
     lock.lock();
     if (can_rehearse()) propose_skip(lock);
   }
-  if (to_skip_ == 0 && can_rehearse() && !rehearse(lock)) {
+  if (to_skip_ == 0 && !unsure_ && can_rehearse() && !rehearse(lock)) {
     lock.unlock();
     return again_after(store.maintain() ? Duration() : kPoll);
   }
@@ -457,13 +462,16 @@ bool Applier::rehearse(Lock& lock) {
 
 // With nothing proposed or being shown, the current version is the log's last.
 void Applier::propose_skip(Lock& lock) {
-  const Version last = hooks_.store().current()->version();
+  const Label label = hooks_.store().current()->label();
+  const Version last = label.version;
+  if (std::exchange(unsure_, false)) to_skip_ = std::max(to_skip_, hooks_.last_to_skip(label));
   if (last > to_skip_) {
     to_skip_ = 0;
     return;
   }
-  EntryPtr entry = std::make_shared<const Entry>(term_, std::max(to_skip_, last + 1) + 1,
-                                                 Committer::record_of_no_commits(last + 1), epoch_);
+  EntryPtr entry = std::make_shared<const Entry>(
+      term_, std::max(to_skip_, last + 1) + 1,
+      Committer::record_of_no_commits(last + 1, clock_.unix_micros() / 1000), epoch_);
   proposed_.push_back({entry});
   lock.unlock();
   hooks_.propose(std::move(entry));

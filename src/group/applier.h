@@ -26,6 +26,7 @@ class Applier {
     std::function<Store&()> store;
     std::function<void(EntryPtr)> propose;
     std::function<void(Index)> published;
+    std::function<Version(const Label&)> last_to_skip;  // if the disks may have gone back to that label
   };
 
   Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& options, RoomKeeper& room, Index applied,
@@ -46,7 +47,8 @@ class Applier {
   // Before its next commits, whenever it takes any.
   void skip_past(Version version);
   // Takes commits, and proposes them once the entry that opened the term has been applied.
-  void open(Term term, uint64_t epoch, Index opening, size_t window_bytes);
+  // If `unsure`, a skip goes before the first.
+  void open(Term term, uint64_t epoch, Index opening, size_t window_bytes, bool unsure);
   // Takes commits and holds them, until open() or close().
   void pause();
   // As pause(), but only until the next call.
@@ -116,6 +118,7 @@ class Applier {
 
   const ReplicaTuning& tuning_;
   const size_t batch_edits_;
+  Clock& clock_;
   const Hooks hooks_;
   const std::unique_ptr<Executor> writer_;
   const std::unique_ptr<Executor> saver_;
@@ -140,6 +143,7 @@ class Applier {
   Index opening_ = 0;
   size_t window_bytes_ = 0;
   std::deque<Waiting> arrived_;
+  bool unsure_ = false;
   Version to_skip_ = 0;  // until the store is past it
   bool rehearsing_ = false;
   const std::atomic<uint64_t>* writers_reads_ = nullptr;

@@ -23,11 +23,14 @@ void Config::encode(std::string& out) const {
   put(out, members);
   put(out, removed);
   put(out, revoked);
+  put(out, unsure_at);
 }
 
 Config Config::decode(ByteReader& in) {
   Config config;
-  if (uint64_t left = in.varint(); left == kWithSeats) {
+  uint64_t left = in.varint();
+  const bool has_seats = left == kWithSeats;
+  if (has_seats) {
     config.members = get<std::vector<Member>>(in);
   } else {
     // Confirmed for no run, as after a restart of all.
@@ -37,6 +40,7 @@ Config Config::decode(ByteReader& in) {
     fail(Code::kCorrupt, "a member's seat is of an unknown kind");
   config.removed = get<std::vector<MemberId>>(in);
   config.revoked = get<std::vector<std::string>>(in);
+  if (has_seats) config.unsure_at = in.varint();
   return config;
 }
 

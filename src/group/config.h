@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "page/ref.h"
 #include "status/group_status.h"
 
 namespace tidemark::group {
@@ -62,6 +63,9 @@ struct Config {
   std::vector<Member> members;
   std::vector<MemberId> removed;     // which may not join again
   std::vector<std::string> revoked;  // names of tokens
+  // The last version before an election that had only the word of disks. If those were rolled back, later
+  // versions have been given out, so the next commit skips them. 0 if there was none.
+  Version unsure_at = 0;
 
   void encode(std::string& out) const;
   // Throws Error(kCorrupt).

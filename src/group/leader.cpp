@@ -13,16 +13,16 @@ Leader::Leader(Core& core, IdExchange& ids, Victory victory, const Voters& polle
       ids_(ids),
       log_(core.log),
       tuning_(core.context.tuning),
-      epoch_(Lineage::plain_id(core.context.fleet.environment.random.next())),
+      epoch_(core.engine.next_epoch(victory.opening.unsure_at != 0)),
       roster_(core, polled, victory.alone),
       lease_(core, roster_, current_at),
       seats_(core, roster_, [this](Entry entry) { append(std::move(entry)); }),
       switchover_(core, roster_, seats_, [this] { take_commits(); }) {
   core_.engine.applier().expect_ids(true);
   core_.engine.take_repairs(true);
-  take_commits();
   // As a config, so that no change of seats begins before it is committed.
   append({.config = std::move(victory.opening)});
+  take_commits();
 }
 
 void Leader::resign(const Error& why) {
@@ -35,7 +35,9 @@ void Leader::resign(const Error& why) {
 }
 
 void Leader::take_commits() {
-  if (!refusal_) core_.engine.applier().open(log_.term(), epoch_, roster_.opening(), tuning_.window_bytes);
+  if (refusal_) return;
+  const bool unsure = log_.config().unsure_at == core_.logged_version();
+  core_.engine.applier().open(log_.term(), epoch_, roster_.opening(), tuning_.window_bytes, unsure);
 }
 
 void Leader::append(Entry entry) {

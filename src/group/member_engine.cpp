@@ -54,7 +54,15 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
       environment.clock, scheduler, this->options(), room(), files_->state().base.index,
       Applier::Hooks{.store = [this]() -> Store& { return store(); },
                      .propose = [this](EntryPtr entry) { listener_.propose(std::move(entry)); },
-                     .published = published});
+                     .published = published,
+                     .last_to_skip =
+                         [this](const Label& label) {
+                           return witness()
+                               .standing()
+                               .skip_at_start(label.version, label.commit_time_ms,
+                                              Draw::from(this->environment()))
+                               .up_to;
+                         }});
   applier_->admit(false);
   applier_->measure_ids();
   seal();
@@ -85,6 +93,12 @@ std::optional<Position> MemberEngine::held() { return place_at(store().current()
 Version MemberEngine::latest_jump() {
   const auto current = current_place();
   return current ? current->lineage->latest_jump() : 0;
+}
+
+uint64_t MemberEngine::next_epoch(bool skips) {
+  const auto current = current_place();
+  const uint64_t random = environment().random.next();
+  return current ? current->lineage->next_id(random, skips) : Lineage::plain_id(random);
 }
 
 void MemberEngine::serve_as_primary(Instant lease) {

@@ -37,6 +37,8 @@ class MemberEngine final : public Primary {
   [[nodiscard]] const std::string& doubt() const { return doubt_; }
   // The last restore or promotion in its history, or 0.
   [[nodiscard]] Version latest_jump();
+  // As Lineage::next_id().
+  [[nodiscard]] uint64_t next_epoch(bool skips);
 
   // These three are for the fleet's loop. A primary answers reads and feeds followers until its lease ends.
   void serve_as_primary(Instant lease);

@@ -52,9 +52,12 @@ Lineage Lineage::with(const Epoch& epoch) const {
 Lineage Lineage::with_run(uint64_t random, Version last, Version spent) const {
   const Lineage before = spent > last ? with({Epoch::kSkipped, last, last + 1}) : up_to(last);
   const Version after = std::max(last, spent);
-  const Version jump = before.latest_jump();
-  const bool skipped = before.latest_skip() > jump;
-  return before.with({skipped ? id_naming(jump, random) : plain_id(random), after, after + 1});
+  return before.with({before.next_id(random, false), after, after + 1});
+}
+
+uint64_t Lineage::next_id(uint64_t random, bool skips) const {
+  const Version jump = latest_jump();
+  return skips || latest_skip() > jump ? id_naming(jump, random) : plain_id(random);
 }
 
 uint64_t Lineage::plain_id(uint64_t random) {

@@ -41,6 +41,8 @@ class Lineage {
   [[nodiscard]] Lineage with(const Epoch& epoch) const;
   // With the epoch of a primary that starts at version `last`, and skips those up to `spent`.
   [[nodiscard]] Lineage with_run(uint64_t random, Version last, Version spent) const;
+  // The id for a later epoch of this history, before which there may be another skip.
+  [[nodiscard]] uint64_t next_id(uint64_t random, bool skips) const;
   // The id for any other new epoch.
   static uint64_t plain_id(uint64_t random);
   // The epochs that made the versions up to this one. A signed header names these, so that it depends on

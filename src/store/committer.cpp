@@ -377,10 +377,10 @@ void Committer::read_operations(Bytes record, const std::function<void(const Ope
   LoggedCommits(record).for_each([](Bytes, Bytes) {}, visit);
 }
 
-std::string Committer::record_of_no_commits(Version first) {
+std::string Committer::record_of_no_commits(Version first, uint64_t time_ms) {
   std::string record(bytes_of(Record::kCommits));
   put_fixed(record, first);
-  put_fixed(record, uint64_t{0});  // no commit, so no time
+  put_fixed(record, time_ms);
   return record;
 }
 

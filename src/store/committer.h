@@ -50,7 +50,7 @@ class Committer {
   static std::optional<Span> span_of(Bytes record);
   // Of a record of commits.
   static void read_operations(Bytes record, const std::function<void(const Operation&)>& visit);
-  static std::string record_of_no_commits(Version first);
+  static std::string record_of_no_commits(Version first, uint64_t time_ms);
 
  private:
   // kOldCommits is no longer written. It is a kCommits that holds no conflict.
