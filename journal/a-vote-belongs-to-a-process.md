@@ -63,3 +63,17 @@ Processes on four cores of a machine with a load of about 45, three turns each, 
 | The primary's processor time for a commit, 16 at once, µs | 109, 70, 71 | 99, 65, 60 | | |
 
 The rule costs nothing that shows here. Nor does the round trip that was dropped, which on one machine is lost in the noise.
+
+## The main job from a pair and from three
+
+`bench fleet --members N --size-mb 200 --seed 3807 --followers 6 --returning 2`, at 15,000 commits/s, with the ships back over a ship's link after a shift. One run each, on 24
+cores of a machine with a load of 70 to 97. So it shows that the job runs and is right, and the times say little. It is a tenth of the standard case.
+
+| | A pair | Three, with etcd |
+|---|---:|---:|
+| Commits in the steady 20 s | 300,069 | 299,964 |
+| A commit's median and p99 while the ships return, ms | 38, 119 | 54, 152 |
+| The slowest ship is in step after, s | 2.2 | 2.8 |
+| Snapshots after seeding | 0 | 0 |
+| Answers checked, and wrong | 150,208, 0 | 172,231, 0 |
+| Nodes with the same root at the end | 8 of 8 | 9 of 9 |
