@@ -18,6 +18,25 @@ two halves were not timed apart. The host may cache the virtual disk, so a real 
 If a run fails, nothing of it has happened, and the records go singly from there on. So a damaged leaf cuts the log at the same record
 as before. A follower's logged steps still go one at a time.
 
+## On several threads
+
+A primary took 11 s after a load of random keys, on 1.3 cores. A profile had no single cause: misses of the processor's cache in three descents for each key, a copy of each leaf, and
+fresh memory. So a run now goes through `edit_in_parallel`, as a batch of commits does, and falls back on one thread for a range, an append, or a part that splits. The first descent moved to
+the spare threads too, replay borrows the two that write behind a checkpoint, and both descents of reading ahead are left out while the run before read next to nothing.
+
+`tidemark bench crash` kills the primary and times its start. The system's cache stays warm. One run each:
+
+| Serves after, s | Log, MB | Edits on one thread | On several |
+|---|---:|---:|---:|
+| `uniform` at 1,000 MB, on an idle 32-core machine | 30 to 32; 41 to 43 | 1.82, 1.87 | 1.05, 1.02 |
+| `dispatch` at 2,000 MB there: after the load, and after 12 s of commits | 176, 101 | | 1.35, 1.45 |
+| `uniform` at 300 MB, on four busy cores, before the other changes | 170 | 7.3, 8.9 | 5.9, 6.3 |
+
+The other three changes were not timed apart. It costs processor time, 6.2 s against 4.3, since the helpers spin between runs.
+
+Editing in place across runs would save the copies, and was not built: a part that splits must be undone with all the others, because the result has to be the very tree that one thread makes.
+A tree under about 50 MB has no parts, and a load into one narrow range has only one.
+
 ## A log that is missing
 
 Recovery that abandons a missing log used to leave the first new file to the next record. The history checker found a follower that

@@ -33,6 +33,8 @@ def test_a_follower_comes_back_by_delta(lab, away):
         (("live", "--seconds", 1, "--workload", "churn"), "lag_p99_ms"),
         (("peak", "--seconds", 1, "--hold", 1), "slowest_s"),
         (("commits", "--seconds", 0.5, "--clients", 8, "--workload", "long-keys"), "per_second"),
+        (("crash", "--seconds", 0.5, "--workload", "uniform"), "after_commits_s"),
+        (("wake", "--seconds", 0.2, "--clients", 100), "loaded_p99_ms"),
         (("reads", "--seconds", 0.5, "--clients", 8, "--workload", "purge"), "per_second"),
         (("import", "--workload", "uniform"), "unsorted_mb_s"),
         (("archive", "--seconds", 1), "restore_ratio"),

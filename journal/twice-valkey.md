@@ -1,0 +1,48 @@
+# Twice Valkey
+
+**Problem.** With one driver for both, the primary made 0.8 times Valkey's durable commits, and a lone client waited twice as long. A batch waited for three syncs in a row.
+[A tally that moves on](a-tally-that-moves-on.md) made those two, and says why one is not to be had.
+
+Runs are `bench commits --size-mb 500 --seconds 2` on an idle 32-core virtual machine, whose disk is ext4 without a journal behind one queue. "Eight cores" is that under `taskset`, with
+`--threads 2`, and otherwise `--threads 8`. The variants were one binary with switches. **Each figure is one run,** all within five minutes.
+
+| Thousands of commits a second | 32 cores | Eight cores |
+|---|---:|---:|
+| 0.3.0 (bd0e122) | 112 | 98 |
+| **Two syncs, in turn** (dda73c25) | **151** | **115** |
+| Two stages: the log's next sync beside the witness's (e4a0b38d), in turns with Valkey | 126 | 88 |
+| That, alone, with 4 and 14 network threads; with 3 and 2 | 139, 146 | 113, 115 |
+| That, with no helpers for the writer; on eight cores also with 3 network threads | 137 | 120 |
+| That, and the writer waits for three arrivals while a sync runs | 150 | 103 |
+| That on tmpfs, where syncs are free | 285 | |
+| Valkey 9 with 6 I/O threads; with 3 | 89 | 74 |
+
+## What it shows
+
+- **The disk is still half of a round:** 1.65 ms at the median, against 0.81 on tmpfs. On eight cores the primary used under four. So the processor time of a waiting client, which I
+  had been told to suspect, is not what limits the rate. Its profile is flat, too: after waking and switching threads, a fifth in all, no function has 3%.
+- **Overlapping the syncs lost.** I expected up to a quarter more. The likely reason is that this device serves one request at a time, so two stages only made more and smaller syncs that waited for each other. At
+  15,000 commits/s they made 6,800 flushes a second and a median of 1.0 ms. It was reverted (93433ee7). It may win where the state directory has a disk of its own, which was not measured.
+  The rows that took turns with Valkey are not quite like the others, since the two share the disk.
+- The switches for threads were tried only on the design that lost, so no default was changed.
+
+## A member
+
+A member synced its witness on its only applying thread, for 39 to 52% of that thread's time. Showing now has a thread of its own (5c4f7427), so the next entries are applied and rehearsed
+meanwhile. Whatever needs the store to itself finishes the showing first.
+
+## Bytes at 15,000 commits/s
+
+`bench live` counts the bytes that the primary hands to the system: 8.2 MB/s with the two stages, where 0.3.0 had 19 to 24. That gain is the log's zeros, which are now written once. About half of the rest is still zeros.
+
+**The device gets far more,** 33 MB/s in that run, since each batch writes the log's last block again, and the witness's inode. Those 8 KiB are paid for each batch, so 8 MB/s at the device would allow
+about 400 batches a second, and add over a millisecond to the median commit. That trade was not made.
+
+## Waking a blocked client
+
+`bench wake` blocks 8,000 clients in `CHANGES`, each on its own range, and times one from the reply to the commit that touches it. The median was 0.05 ms and the p99 0.11. Under the full load they were 0.05 and 0.23.
+
+## Wrong guesses
+
+- That a busy machine could rank these. On four shared cores every variant gave 21 to 26 thousand.
+- The first run on the idle machine lost its lone client and its group to an option that my script gave twice.
