@@ -148,7 +148,8 @@ TEST(PendingLeaves, OutlastPowerLossAndFullDisksAtAnyPoint) {
         const uint64_t next = shown + 1;
         try {
           if (follower->sync()->version() < steps[next].target->version())
-            follower->apply_step(bytes_of(next), [&](Draft& draft) { return build(draft, bytes_of(next)); });
+            follower->apply_step(std::string(bytes_of(next)),
+                                 [&](Draft& draft) { return build(draft, bytes_of(next)); });
           follower->sync();
           shown = next;
         } catch (const Error& error) {
