@@ -2,13 +2,14 @@
 
 import json
 import shutil
+from contextlib import contextmanager
 
 import pytest
 import redis
 
 from golden.commits import as_csv, contents_after, exported, imported, stage
 from golden.nodes import FILES, lay_out, restore_id_of_follower
-from harness import free_address, wait_until
+from harness import BINARY, RELEASE_0_3, free_address, wait_until
 
 pytestmark = pytest.mark.parametrize(
     "release", sorted(path.parent for path in FILES.glob("*/expected.json")), ids=lambda path: path.name
@@ -35,10 +36,16 @@ def old_primary(lab, release):
     return lay_out(lab.primary(start=False), release)
 
 
-@pytest.fixture
-def old_pair(lab, old_primary):
-    """The notes name the versions that come next, which a lone primary would skip."""
-    return lab.pair(size=0).form(old_primary, lab.member("standby"))
+@contextmanager
+def before_the_upgrade(primary):
+    """The notes name the versions that come next, which this release would skip."""
+    if not RELEASE_0_3.exists():
+        pytest.skip("needs 0.3.0, which is built from the git history")
+    primary.binary = RELEASE_0_3
+    yield primary.start()
+    primary.stop()
+    primary.binary = BINARY
+    primary.start()
 
 
 def test_a_primary_skips_ahead_and_remembers_its_ids(old_primary):
@@ -113,9 +120,9 @@ def unfinished(lab, release):
     return json.loads((lab.directory / "reached.json").read_text())
 
 
-@pytest.mark.usefixtures("old_pair")
 def test_an_export_goes_on_from_its_note(lab, old_primary, unfinished):
-    old_primary.put(exported())
+    with before_the_upgrade(old_primary):
+        old_primary.put(exported())
     whole = lab.run("export", old_primary.address, "--start", "x/", "--format", "csv", text=False).stdout
     # Not the real beginning, so an export that started again would show.
     (lab.directory / "x.csv.partial").write_bytes(b"#" * len(whole))
@@ -125,16 +132,16 @@ def test_an_export_goes_on_from_its_note(lab, old_primary, unfinished):
     assert f"Exported {len(exported())} records" in done.stderr
 
 
-@pytest.mark.usefixtures("old_pair")
 def test_an_import_goes_on_from_its_note(lab, old_primary, unfinished):
     def resume(expect):
         words = ["import", old_primary.address, "-", "--format", "csv", "--state-dir", ".", "--resume"]
         return lab.run(*words, input=as_csv(imported()), text=False, expect=expect)
 
     # The primary reaches the noted version without the records, so any that are sent again will show.
-    while old_primary.version() < unfinished["import_version"]:
-        assert b"no longer shows" in resume(expect=2).stderr
-        old_primary.call("COMMIT", "DEL", "absent")
+    with before_the_upgrade(old_primary):
+        while old_primary.version() < unfinished["import_version"]:
+            assert b"no longer shows" in resume(expect=2).stderr
+            old_primary.call("COMMIT", "DEL", "absent")
     resume(expect=0)
     rest = dict(sorted(imported().items())[unfinished["imported"] :])
     assert old_primary.contents() == contents_after(3) | rest
