@@ -1,6 +1,6 @@
 """A program's state directory is on a full copy-on-write disk, where overwriting the witness fails too. A
-preloaded `pwrite` stands in for that. A commit that throws kNoSpace must change nothing, and only the first
-that is refused may be left open. CONTROL=1 never fills the disk.
+preloaded `pwrite` and `fsetxattr` stand in for that. A commit that throws kNoSpace must change nothing, and
+only the first that is refused may be left open. CONTROL=1 never fills the disk.
 """
 import os
 import subprocess
@@ -16,12 +16,17 @@ SHIM = r"""
 #include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
-ssize_t pwrite(int fd, const void *bytes, size_t size, off_t at) {
+static int is_full(int fd) {
   char link[64], path[4096];
   sprintf(link, "/proc/self/fd/%d", fd);
   ssize_t n = readlink(link, path, sizeof path);
-  if (n > 8 && !memcmp(path + n - 8, ".witness", 8) && !access(FULL, F_OK)) return errno = ENOSPC, -1;
-  return syscall(SYS_pwrite64, fd, bytes, size, at);
+  return n > 8 && !memcmp(path + n - 8, ".witness", 8) && !access(FULL, F_OK);
+}
+int fsetxattr(int fd, const char *name, const void *value, size_t size, int flags) {
+  return is_full(fd) ? (errno = ENOSPC, -1) : syscall(SYS_fsetxattr, fd, name, value, size, flags);
+}
+ssize_t pwrite(int fd, const void *bytes, size_t size, off_t at) {
+  return is_full(fd) ? (errno = ENOSPC, -1) : syscall(SYS_pwrite64, fd, bytes, size, at);
 }
 ssize_t pwrite64(int fd, const void *bytes, size_t size, off_t at) { return pwrite(fd, bytes, size, at); }
 """
