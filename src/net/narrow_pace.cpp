@@ -121,6 +121,7 @@ void NarrowPace::end_round() {
       std::ranges::any_of(rounds_, [](const Round& each) { return each.best_rate >= kWideRate; });
   const bool loaded = rate_ || (!was_wide && round_.most_in_flight >= 2 * kPacketsInAQueue);
   if (loaded && round_.rate_then > 0 && queue > route() / 8 + time_for(2 * packet_bytes_, round_.rate_then)) {
+    queued_ = true;
     // If it carries all that it is offered, it is the route that has lengthened.
     if (round_.rate_then < 0.9 * offered || round_.rate_then > link_rate_) link_rate_ = round_.rate_then;
     slow_down(std::clamp(1 - to_seconds(queue) / to_seconds(5 * route()), 0.75, 0.95), kGrowthAfterQueue);

@@ -19,6 +19,8 @@ class NarrowPace {
 
   // Of TCP's payload. Nothing if the link is not narrow.
   [[nodiscard]] std::optional<double> bytes_per_second() const { return rate_; }
+  // Whether the link has held packets back, and not just dropped them.
+  [[nodiscard]] bool has_a_queue() const { return rate_ && queued_; }
   [[nodiscard]] Instant next_send() const { return next_send_; }
   // While it is narrow. The rate is corrected only after a round or two, so this bounds the queue meanwhile.
   [[nodiscard]] bool has_room(size_t packets_in_flight, Instant now) const;
@@ -49,6 +51,7 @@ class NarrowPace {
   double link_rate_ = 0;
   double gain_ = 1;  // of the rate over the link's
   double growth_;    // of that, in the next round that has room
+  bool queued_ = false;
   Instant next_send_;
   uint64_t delivered_ = 0;
   std::deque<std::pair<Instant, uint64_t>> deliveries_;  // delivered_, over the last few packets

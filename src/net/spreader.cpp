@@ -178,6 +178,9 @@ void Spreader::fill(TlsConnection& connection, std::string& out) {
   }
   if (const auto rate = pace_.bytes_per_second(); std::exchange(member.rate, rate) != rate)
     limit_rate(connection.socket(), rate);
+  // BBR idles for a round trip in every 10 s. Reno suffers only where packets overflow, which a queue
+  // prevents.
+  if (pace_.has_a_queue() && uses_bbr(connection)) connection.choose_congestion_control("reno");
   member.due = !out.empty();
   pass_on();
 }

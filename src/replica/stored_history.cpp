@@ -66,7 +66,9 @@ Label label_for(const PublicKey& key, const Position& position, uint64_t restore
   StoredHistory history{key, position.lineage, position.header, position.slice};
   if (auto last = position.slice ? StoredHistory::of(before) : std::nullopt; last && last->slice) {
     history.added = std::move(last->added);
-    history.added.note_change(*last->slice, *position.slice, position.version());
+    // At an idle primary the version stays the same, and a reader may have it from before the change.
+    history.added.note_change(*last->slice, *position.slice,
+                              std::max(position.version(), before.version + 1));
   }
   return {.version = position.version(),
           .commit_time_ms = position.header.commit_time_ms,

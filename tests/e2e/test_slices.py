@@ -199,6 +199,18 @@ def test_a_change_reaches_pins_and_changes(lab, hq, ship):
         ship.start().wait_version(hq.put({"a/later": "2"}))
 
 
+def test_a_range_that_was_added_without_a_commit_is_not_missed_for_good(lab, hq, ship):
+    version = ship.version()
+    define(lab, hq, "a/", "b/")
+    expect_to_hold(lab, ship, hq, "a/", "b/")
+    assert ship.call("CHANGES", version, "b/", "b0")[0] == version
+    later = hq.put({"a/new": "1"})
+    ship.wait_version(later)
+    expect_outside(ship, "CHANGES", version, "b/", "b0")
+    assert "a/new" in str(ship.call("CHANGES", version, "a/", "a0"))
+    assert ship.call("CHANGES", later, "b/", "b0")[0] == later
+
+
 def test_a_removed_slices_tokens_get_nothing_though_its_name_returns(lab, hq, ship):
     relay = lab.follower(hq, relay=True)
     lab.run("delta", "ticket", ship.address, "ticket")

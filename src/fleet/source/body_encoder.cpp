@@ -28,7 +28,8 @@ BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body
       body_(std::move(body)),
       target_(std::move(target)),
       walked_(std::move(walked)),
-      encoder_(std::make_shared<Encoder>(target_->tree(), body_->floors(), limits)) {
+      encoder_(std::make_shared<Encoder>(target_->tree(), body_->floors(), limits)),
+      for_a_far_slice_(body_->target().slice && limits.first_bytes <= limits.bytes / 4) {
   auto let_go = [&loop = context.loop, weak = std::weak_ptr(body_)] {
     loop.post([weak] {
       if (const auto held = weak.lock()) held->let_go();
@@ -76,7 +77,10 @@ void BodyEncoder::walk(unsigned helpers) {
 void BodyEncoder::pack_chunk(Chunk chunk) {
   // A link is often idle while the workers get going.
   const bool hurried = body_->take_hurry() && body_->added() > body_->most_ahead();
-  const bool best = body_->narrow() && body_->added() < kMostBestChunks;
+  // Such a body is over before its link has shown how narrow it is. The first chunk covers the time for the
+  // rest.
+  const bool likely_narrow = for_a_far_slice_ && body_->added() > 0;
+  const bool best = (body_->narrow() || likely_narrow) && body_->added() < kMostBestChunks;
   const Effort effort =
       best ? (hurried ? Effort::kNormal : Effort::kBest) : (hurried ? Effort::kFast : Effort::kNormal);
   const size_t raw_bytes = chunk.raw.size();

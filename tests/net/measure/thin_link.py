@@ -1,6 +1,8 @@
 """What a follower costs on a thin link, in IP bytes both ways. As root, it makes a network of its own.
 
 usage: thin_link.py transfer|restarts|idle|refused|unanswered|stall|sea|relay [SECONDS]
+
+For a transfer, SIZE in the environment gives its bytes, and QUEUE the seconds that its link can hold.
 """
 
 import fcntl
@@ -61,7 +63,7 @@ class Link:
     def drop_every(self, seconds):
         while True:
             time.sleep(seconds)
-            subprocess.run(["ss", "-K", "dst", FAR], stdout=subprocess.DEVNULL, check=True)
+            subprocess.run(["ss", "-K", "dst", FAR], capture_output=True, check=True)
 
     def rate_over(self, seconds):
         before = self.bytes
@@ -75,7 +77,7 @@ def ashore(node):
 
 
 def transfer():
-    size = 1_000_000
+    size = int(os.environ.get("SIZE", 1_000_000))
     last = primary.call(
         "COMMIT", *[x for n in range(size // 500) for x in ("PUT", f"k{n:06}", os.urandom(500))]
     )
