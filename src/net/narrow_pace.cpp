@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "fleet/context.h"
+#include "net/tcp_socket.h"
 
 namespace tidemark {
 namespace {
 
-constexpr Duration kLongRoundTrip = std::chrono::milliseconds(400);
 constexpr Duration kLateTimer = std::chrono::milliseconds(15);
 constexpr double kWideRate = 50'000;
 constexpr double kLeastRate = 1000;
@@ -55,8 +55,11 @@ void NarrowPace::take(const LinkWindow::Progress& progress, size_t packets_in_fl
   for (uint32_t left = progress.resent; left > 0; --left) sent(static_cast<size_t>(packet_bytes_), now);
   round_.progress.add(progress);
   round_.most_in_flight = std::max(round_.most_in_flight, packets_in_flight);
+  // A look that comes late finds many packets at once, as on a wide link.
+  const bool late = now - std::exchange(looked_, now) > 4 * kLateTimer;
   if (progress.bytes_delivered == 0) return;
-  const double rate = measure_rate(progress.bytes_delivered, now);
+  double rate = measure_rate(progress.bytes_delivered, now);
+  if (late && rate_) rate = std::min(rate, *rate_);
   round_.best_rate = std::max(round_.best_rate, rate);
   if (progress.least_round_trip) time_packet(*progress.least_round_trip, rate);
   // On a narrow link a full packet takes much longer than the handshake's. So a wide one loses no time.

@@ -53,6 +53,7 @@ class NarrowPace {
   double growth_;    // of that, in the next round that has room
   bool queued_ = false;
   Instant next_send_;
+  Instant looked_;
   uint64_t delivered_ = 0;
   std::deque<std::pair<Instant, uint64_t>> deliveries_;  // delivered_, over the last few packets
   std::deque<Duration> round_trips_;                     // of the last few

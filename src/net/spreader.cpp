@@ -5,8 +5,6 @@ namespace {
 
 // On a shorter way, even a TCP that backs off recovers in no time.
 constexpr Duration kLeastRoundTrip = std::chrono::milliseconds(10);
-// BBR takes many round trips to start, and idles for one in every 10 s. From here on that costs a fifth.
-constexpr Duration kLongRoundTrip = std::chrono::milliseconds(400);
 // More than a busy host or a delayed acknowledgement adds to a short way.
 constexpr Duration kNewRoundTrip = std::chrono::milliseconds(60);
 constexpr size_t kFirstInvitation = 15;
@@ -67,6 +65,7 @@ bool Spreader::may_help(const TlsConnection& main, const TcpReading& reading, bo
   const bool outgrown =
       reading.round_trip >= std::max(kNewRoundTrip, 8 * reading.least_round_trip) &&
       (reading.round_trip >= kLongRoundTrip || (reading.bytes_unsent > 0 && reading.packets_allowed == 0));
+  // BBR takes many round trips to start, and idles for one in every 10 s. On a long way that costs a fifth.
   return outgrown || reading.least_round_trip >= kLongRoundTrip;
 }
 

@@ -90,6 +90,11 @@ void limit_rate(int socket, std::optional<double> bytes_per_second) {
   ::setsockopt(socket, SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
 }
 
+void cork(int socket, bool on) {
+  const int value = on ? 1 : 0;
+  ::setsockopt(socket, IPPROTO_TCP, TCP_CORK, &value, sizeof value);
+}
+
 std::string congestion_control_for(const std::string& name) {
   return choose_congestion_control(Descriptor(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)).get(), name);
 }

@@ -9,6 +9,9 @@
 
 namespace tidemark {
 
+// As by satellite.
+constexpr Duration kLongRoundTrip = std::chrono::milliseconds(400);
+
 struct TcpReading {
   uint32_t packets = 0;  // of data, sent so far
   uint32_t packets_resent = 0;
@@ -25,7 +28,7 @@ struct TcpReading {
   bool drained = false;             // all that was written has been acknowledged
 };
 
-// These four do nothing to a socket that has been closed.
+// These do nothing to a socket that has been closed.
 TcpReading read_tcp(int socket);
 // Returns the one in effect, which stays the host's default if this user may not have the one asked for.
 std::string choose_congestion_control(int socket, const std::string& name);
@@ -34,6 +37,9 @@ std::string choose_congestion_control(int socket, const std::string& name);
 void limit_unsent_bytes(int socket, int bytes);
 // Of payload, what is sent again included.
 void limit_rate(int socket, std::optional<double> bytes_per_second);
+
+// While it is on, a packet that is not full waits for more, for up to 200 ms.
+void cork(int socket, bool on);
 
 // Sums the packets of many sockets. Thread-safe.
 class PacketCounter {

@@ -203,6 +203,9 @@ void TlsConnection::shake_hands() {
   if (peer_address_.empty()) peer_address_ = address_of(socket.remote_endpoint(already_reset));
   stream_.async_handshake(dialled() ? asio::ssl::stream_base::client : asio::ssl::stream_base::server,
                           then("shake hands", [this] { open(); }));
+  // Its first words have left. A short queue would drop the hello if that came right behind its last ones.
+  corked_ = dialled() && read_tcp().round_trip >= kLongRoundTrip;
+  if (corked_) cork(socket.native_handle(), true);
 }
 
 void TlsConnection::open() {
@@ -260,6 +263,7 @@ void TlsConnection::write() {
     self->count_wire_bytes();
     // The read fails too, but only after the peer's last words.
     if (error || self->closed()) return;
+    if (std::exchange(self->corked_, false)) cork(self->socket(), false);
     if (!self->keeps_no_queue_) return self->written();
     self->stream_.next_layer().async_wait(Tcp::socket::wait_write, [self](ErrorCode failure) {
       if (!failure && !self->closed()) self->written();

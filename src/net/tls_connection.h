@@ -163,6 +163,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   const Instant began_ = std::chrono::steady_clock::now();
   Instant key_made_ = began_;
   uint64_t sent_before_key_ = 0;
+  bool corked_ = false;
   bool keeps_no_queue_ = false;
   bool reading_ = false;
   bool writing_ = false;
