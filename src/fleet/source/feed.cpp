@@ -221,7 +221,7 @@ bool Feed::send_first() {
                              .shareable = false});
       if (!body) return wait_for_body();
       spdlog::info("resuming the transfer to {} toward version {}", name_, body->target().version());
-      const bool starts_over = body->builds_on() && body->floors().uniform();
+      const bool starts_over = body->builds_on() && body->floors().serve(Floors(partial->offer.base.version));
       const Offer offer{body->target(), partial->offer.base, body->id(), !starts_over};
       start_body(std::move(body), {.offer = offer});
       return true;
