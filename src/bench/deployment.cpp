@@ -75,14 +75,21 @@ void Deployment::add_given(const std::string& name, const std::string& group, co
   nodes_.push_back({.endpoint = {name, address, client_options_}, .group = group});
 }
 
-void Deployment::give_computer(NodeUnderTest& node, std::vector<std::string>& node_options) const {
+// Each follower has the next few, so they share some only if there are too few for all.
+Cores Deployment::next_followers_cores() {
+  if (options_.cores == 0 || options_.cores >= followers_cores_.size()) return followers_cores_;
+  std::ranges::rotate(followers_cores_, followers_cores_.begin() + options_.cores);
+  return {followers_cores_.begin(), followers_cores_.begin() + options_.cores};
+}
+
+void Deployment::give_computer(NodeUnderTest& node, std::vector<std::string>& node_options) {
   constexpr double kFixedMemoryMb = 128;
   const bool primary = node.group == "primary";
   const double times = primary ? 2 : 1;
   const double share_mb = static_cast<double>(options_.trace.size_mb) * options_.memory_percent / 100;
   node.computer = std::make_unique<SmallComputer>(
       node.directory,
-      ComputerSize{.cores = primary ? Cores() : followers_cores_,
+      ComputerSize{.cores = primary ? Cores() : next_followers_cores(),
                    .memory_bytes =
                        share_mb == 0 ? 0 : static_cast<uint64_t>(times * (share_mb + kFixedMemoryMb)) << 20,
                    .disk_bytes = (4 * options_.trace.size_mb + 2000) << 20});

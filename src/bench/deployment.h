@@ -51,7 +51,8 @@ class Deployment {
   [[nodiscard]] std::unique_ptr<Link> make_link(const std::string& target) const;
   void add_given(const std::string& name, const std::string& group, const std::string& address);
   // And a cache that fits it, unless the options name one.
-  void give_computer(NodeUnderTest& node, std::vector<std::string>& node_options) const;
+  void give_computer(NodeUnderTest& node, std::vector<std::string>& node_options);
+  Cores next_followers_cores();
   NodeUnderTest& add_own(const std::string& name, const std::string& role);
 
   const Options& options_;
@@ -59,7 +60,8 @@ class Deployment {
   std::filesystem::path scratch_;
   std::string fleet_address_;  // of every member, the primary's first
   std::filesystem::path token_file_;
-  Cores followers_cores_ = options_.own_computers ? set_cores_aside(options_.cores) : Cores();
+  Cores followers_cores_ =
+      options_.own_computers ? set_cores_aside(options_.cores * std::max(options_.followers, 1U)) : Cores();
   std::optional<EtcdCluster> etcd_;
   std::deque<NodeUnderTest> nodes_;
 };
