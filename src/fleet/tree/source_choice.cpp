@@ -71,7 +71,7 @@ NextDial choose_dial(const SearchFacts& facts, const FleetTuning& tuning) {
   if (is_young_search(facts.searched, tuning)) return {facts.turn % facts.addresses};
   // Its own link may have been down, or the primary may be. Either way its old relay will do.
   const bool or_relay = facts.had_relay && facts.redirects == 0;
-  if (facts.primary && facts.redirects == 0) return dial_primary_first(facts);
+  if (facts.primary) return dial_primary_first(facts);
   const size_t turn = facts.turn % (facts.addresses + (or_relay ? 1 : 0));
   if (turn == facts.addresses) return {};
   return {turn, facts.redirects >= kRedirectsBeforeInsisting ? Approach::kInsisting : Approach::kConfigured};

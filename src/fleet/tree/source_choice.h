@@ -48,8 +48,9 @@ struct SearchFacts {
   bool had_relay = false;  // which has not failed it
   Duration searched{};
   size_t turn = 0;
-  unsigned redirects = 0;         // by those addresses, in this search
-  std::optional<size_t> primary;  // the address that last led to one, unless dials must be few
+  unsigned redirects = 0;  // by those addresses, in this search
+  std::optional<size_t>
+      primary;  // the address that last led to one, unless dials must be few or it has been asked
 };
 
 struct NextDial {

@@ -150,8 +150,12 @@ void SourceFinder::dial_after(Duration delay) {
 }
 
 std::optional<SourceFinder::Lead> SourceFinder::next_lead() {
+  const std::optional<size_t> primary = thrift_.paced() || redirects_ > 0 ? std::nullopt : primary_;
   // Where dials are over a second apart, a listed relay is always due. Its own addresses must get their turn.
-  if (leads_.empty() && mode_ == Mode::kSearch && std::exchange(listed_after_, turn_) != turn_) add_listed(1);
+  if (leads_.empty() && mode_ == Mode::kSearch && std::exchange(listed_after_, turn_) != turn_) {
+    add_listed(1);
+    if (primary && !leads_.empty()) leads_.push_front({.address = addresses_[*primary], .head_start = true});
+  }
   if (!leads_.empty()) {
     Lead lead = std::move(leads_.front());
     leads_.pop_front();
@@ -164,7 +168,7 @@ std::optional<SourceFinder::Lead> SourceFinder::next_lead() {
                                      .searched = context_.now() - began_,
                                      .turn = turn_++,
                                      .redirects = redirects_,
-                                     .primary = thrift_.paced() ? std::nullopt : primary_},
+                                     .primary = primary},
                                     context_.tuning);
   return Lead{next.address ? addresses_[*next.address] : last_, next.approach, next.head_start};
 }
@@ -192,7 +196,8 @@ void SourceFinder::dial() {
   dials_.push_back(Call::dial(context_, std::move(lead->address), lead->approach, *this));
 
   const Duration redial = context_.tuning.redial;
-  if (lead->approach == Approach::kRemembered || lead->head_start) return dial_after(redial / 4);
+  head_start_ = lead->head_start;
+  if (lead->approach == Approach::kRemembered || head_start_) return dial_after(redial / 4);
   const Duration handshake = lead->approach == Approach::kRedirected ? 3 * round_trip_ : round_trip_;
   const Duration usual = std::max(2 * redial, std::min(handshake, 2 * context_.tuning.silence_limit));
   dial_after(std::max(context_.jittered(usual), least_pause_after(*dials_.back(), false)));
@@ -299,7 +304,7 @@ void SourceFinder::note_answer() {
 }
 
 void SourceFinder::redirected(Redirect redirect) {
-  if (!redirect.addresses.empty()) note_answer();
+  if (!redirect.addresses.empty() || patient_) note_answer();
   // A relay's address may lead to some other node, and so back here.
   if (greeting_->approach != Approach::kRedirected) redirected_by_.clear();
   redirected_by_.push_back(greeting_->address);
@@ -353,7 +358,9 @@ void SourceFinder::closed(Call& call, const Error& error) {
   if (greeting) return end_greeting(delay, denied);
   if (error.code() != Code::kIo && error.code() != Code::kTimeout)
     thrift_.rebuffed(kind_of(call.address), denied);
-  if (dials_.empty()) dial_after(std::max(delay, least_pause_after(call, error.code() != Code::kTimeout)));
+  // A longer head start would only be a longer time in which the next can win.
+  if (dials_.empty() && !head_start_)
+    dial_after(std::max(delay, least_pause_after(call, error.code() != Code::kTimeout)));
 }
 
 }  // namespace tidemark

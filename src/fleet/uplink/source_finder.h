@@ -117,6 +117,7 @@ class SourceFinder final : private Call::Owner {
   std::deque<Lead> leads_;
   std::map<std::string, Instant> resting_;  // until then, addresses of a release that it cannot speak with
   std::optional<size_t> primary_;           // the configured address at which one last answered
+  bool head_start_ = false;                 // of the last dial
   size_t turn_ = 0;
   size_t failures_ = 0;
   unsigned redirects_ = 0;                  // by configured addresses, in this search
