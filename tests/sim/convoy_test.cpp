@@ -54,6 +54,7 @@ TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
   settings.store.cache_bytes = 64 << 10;
   settings.store.checkpoint_interval = 1s;
   settings.fleet.chunk_bytes = 1000;
+  settings.fleet.step_bytes = 8000;  // or relays could feed the ships with steps
   Cluster& cluster = begin();
   std::vector<Machine*> ships;
   for (size_t i = settings.relays; i < settings.followers; ++i) {
