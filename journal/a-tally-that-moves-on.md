@@ -65,5 +65,5 @@ Three blocks of journal for each version are 21 of that, and the limit of the te
 
 - A member still syncs its marks. They stayed because only they notice a directory that lacks entries which were confirmed but not yet shown.
 - btrfs, which took 331 GB a day, was not measured again.
-- A lone primary whose two directories are written back in place, from within its last seal before a crash, now mends itself from its followers, where it waited for a restore. No commit is lost by that. A revocation
-  made in those few milliseconds is, unless a follower has heard of it, as it always was if no commit followed.
+- A lone primary whose two directories are written back in place, from within its last seal before a crash, now mends itself from its followers, where it waited for a restore. It goes on only once it has every commit
+  that it had acknowledged.
