@@ -121,7 +121,8 @@ class PosixFile final : public File {
     TIDEMARK_CHECK(sector.copy(aligned.data(), aligned.size()) == sector.size());
     before_write();
     const bool direct = ::fcntl(fd_, F_SETFL, O_DIRECT) == 0 &&
-                        ::pwrite(fd_, aligned.data(), sector.size(), to_offset(offset)) == std::ssize(sector);
+                        TEMP_FAILURE_RETRY(::pwrite(fd_, aligned.data(), sector.size(), to_offset(offset))) ==
+                            std::ssize(sector);
     const int refusal = errno;
     ::fcntl(fd_, F_SETFL, 0);
     if (direct) return;
