@@ -26,10 +26,24 @@ Runs are `bench commits --size-mb 500 --seconds 2` on an idle 32-core virtual ma
   The rows that took turns with Valkey are not quite like the others, since the two share the disk.
 - The switches for threads were tried only on the design that lost, so no default was changed.
 
+## Alternated with 0.3.0, on four busy cores
+
+The driver, the peers and every node shared four cores of a loaded machine, and its disk. Three rounds with seeds 4311 to 4313, at 30 to 60 MB. Only the ratios mean anything.
+
+| | 0.3.0 | Now | Target |
+|---|---|---|---:|
+| A lone client's median wait, over Valkey's | 2.32, 2.27, 2.10 | 1.48, 1.49, 1.39 | 1.1 |
+| 256 clients, over Valkey's rate | 0.90, 1.01, 1.02 | 1.00, 1.22, 0.97 | 2 |
+| A group of three, over etcd's rate | 1.53, 1.54, 1.51 | 1.53, 1.98, 1.45 | 2 |
+
+With so few cores the last two are bound by the processor, and show no gain beyond the noise. Two thirds of a lone client's processor time are the two syncs, the write and the socket, and no other part has 5%.
+
+Two more changes could not be told from that noise, and were left out: the syncing thread goes straight on to the next sync and hands its replies to another, and a standby rests 2 ms between showings.
+
 ## A member
 
 A member synced its witness on its only applying thread, for 39 to 52% of that thread's time. Showing now has a thread of its own (5c4f7427), so the next entries are applied and rehearsed
-meanwhile. Whatever needs the store to itself finishes the showing first.
+meanwhile. Whatever needs the store to itself finishes the showing first. On the four busy cores that made no difference: 22, 25 and 12 thousand commits a second on the applying thread, and 22, 22 and 24 beside it.
 
 ## Bytes at 15,000 commits/s
 
