@@ -15,6 +15,7 @@ class BoundsWalker {
   // Returns whether the instruction is the first to copy from a held page of the wanted level, which is then
   // the one at the cursor. Throws as a rebuild does.
   bool follow(const Instruction& instruction);
+  [[nodiscard]] unsigned wanted() const { return wanted_; }
   // Of the page that is open.
   [[nodiscard]] unsigned level() const { return level_; }
   [[nodiscard]] const std::string& high() const { return highs_[level_]; }

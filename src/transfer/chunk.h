@@ -3,6 +3,7 @@
 // pack and unpack are pure and thread-safe, and most of the work: run them on several chunks at once.
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "page/geometry.h"
@@ -29,6 +30,10 @@ struct Chunk : ChunkInfo {
 
 // Throws Error(kCorrupt).
 ChunkInfo describe_chunk(Bytes raw);
+
+// A raw chunk without its cells, which still tells what held pages it needs. Null for a malformed one.
+using Outline = std::shared_ptr<const std::string>;
+Outline outline_of(Bytes raw);
 
 enum class Effort : uint8_t {
   kFast,    // for a local disk or a link of several hundred Mbit/s

@@ -40,29 +40,30 @@ ChunkBuilder::ChunkBuilder(Draft& draft, Job& job, RebuildState& state)
       pages_(job.pages) {}
 
 void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk,
-                       SpareThreads threads, LeafPatching* patching) {
+                       SpareThreads threads, LeafPatching* patching, bool asked_for) {
   if (state.done || chunk.header.index != state.chunks) {
     fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk.header.index, state.chunks);
   }
-  Job job{chunk, base,
-          std::span(state.partial_trees).first(chunk.header.exact_base ? 0 : state.partial_trees.size()),
-          patching};
+  Job job{chunk, base, state.copied_trees(chunk.header.exact_base), patching};
   ChunkBuilder trunk(draft, job, state);
   std::vector<BranchList> branch_lists;
   if (threads.count > 0) {
-    read_ahead(InstructionReader(chunk), state, trunk.held_pages_, 1);
+    if (!asked_for) read_ahead(InstructionReader(chunk), state, trunk.held_pages_, 1);
     trunk.held_pages_.prefetch_expected();
     branch_lists =
         find_branch_lists(chunk, state, trunk.held_pages_, trunk.geometry_, kListsEach * (threads.count + 1));
     threads.share(branch_lists.size(), [&](size_t index) {
       RebuildState own;
-      draft.build_part(
-          [&](Draft& part) { ChunkBuilder(part, job, own).build_branch_list(branch_lists[index]); });
+      draft.build_part([&](Draft& part) {
+        ChunkBuilder builder(part, job, own);
+        if (!asked_for) builder.read_branches_ahead(branch_lists[index]);
+        builder.build_branch_list(branch_lists[index]);
+      });
     });
   } else if (chunk.header.exact_base) {
     // A live step's pages are most often in memory, and then reading ahead costs as much as building them.
     trunk.amender_.set_prompt(true);
-  } else {
+  } else if (!asked_for) {
     trunk.read_all_ahead(InstructionReader(chunk));
   }
   trunk.build_trunk(branch_lists);
@@ -78,7 +79,7 @@ void ChunkBuilder::read_all_ahead(const InstructionReader& reader) {
   }
 }
 
-void ChunkBuilder::build_branch_list(BranchList& branch_list) {
+void ChunkBuilder::read_branches_ahead(const BranchList& branch_list) {
   may_amend_ = false;
   for (const Branch& branch : branch_list) {
     begin_branch(branch);
@@ -86,6 +87,9 @@ void ChunkBuilder::build_branch_list(BranchList& branch_list) {
   }
   held_pages_.prefetch_expected();
   may_amend_ = true;
+}
+
+void ChunkBuilder::build_branch_list(BranchList& branch_list) {
   for (Branch& branch : branch_list) {
     begin_branch(branch);
     for (InstructionReader reader = branch.inside; !reader.done();) execute(reader);

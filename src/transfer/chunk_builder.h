@@ -13,8 +13,9 @@ namespace tidemark {
 class ChunkBuilder {
  public:
   // Advances the state, which then views the chunk. After an Error the state is unusable.
+  // With `asked_for`, the disk has been asked for the held pages already.
   static void run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk,
-                  SpareThreads threads, LeafPatching* patching = nullptr);
+                  SpareThreads threads, LeafPatching* patching, bool asked_for);
 
  private:
   // What the threads that build one chunk share.
@@ -27,6 +28,7 @@ class ChunkBuilder {
   };
 
   ChunkBuilder(Draft& draft, Job& job, RebuildState& state);
+  void read_branches_ahead(const BranchList& branch_list);
   void build_branch_list(BranchList& branch_list);
   void begin_branch(const Branch& branch);
   void build_trunk(std::span<const BranchList> branch_lists);

@@ -34,7 +34,7 @@ HeldPages::HeldPages(const Draft& draft, const Ref& base, std::span<const Partia
 
 HeldTree& HeldPages::tree(size_t index) {
   if (index == trees_.size())
-    trees_.emplace_back(draft_.base().pages(), std::vector{whole_tree(draft_.base().pages(), base_)});
+    trees_.emplace_back(draft_.pages(), std::vector{whole_tree(draft_.pages(), base_)});
   return trees_[index];
 }
 

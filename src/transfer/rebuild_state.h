@@ -38,6 +38,10 @@ struct RebuildState {
   // Whether it names only stored pages, and has a root if it is done.
   [[nodiscard]] bool can_be_resumed() const;
 
+  // Those that a body may copy from.
+  [[nodiscard]] std::span<const PartialTree> copied_trees(bool exact_base) const {
+    return std::span(partial_trees).first(exact_base ? 0 : partial_trees.size());
+  }
   // Every page that it names.
   void for_each_root(const std::function<void(Ref&)>& visit);
   // The finished pages cover the keys below this, unless it is done.

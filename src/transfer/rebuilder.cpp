@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "transfer/chunk_builder.h"
+#include "transfer/scout.h"
 
 namespace tidemark {
 namespace {
@@ -37,6 +38,8 @@ class Rebuilder::Impl {
   }
 
   void keep(const RebuildState& state) {
+    scout.reset();
+    asked_for = false;
     chunks = state.chunks;
     root = state.done ? std::optional(state.open.at(0).cells.at(0).ref) : std::nullopt;
     bodies_ahead = std::ranges::count_if(state.partial_trees,
@@ -46,15 +49,18 @@ class Rebuilder::Impl {
 
   void apply(const ChunkParts& chunk, SpareThreads threads, const std::function<void(const Ref&)>& check_root,
              LeafPatching* patching) {
+    std::unique_ptr<Scout> going = std::move(scout);
+    const bool asked = std::exchange(asked_for, false);
     RebuildState state = RebuildState::load(saved);
     draft.build_many([&](Draft& part) {
-      ChunkBuilder::run(part, base, state, chunk, threads, patching);
+      ChunkBuilder::run(part, base, state, chunk, threads, patching, asked);
       if (!state.done && checks_chunks && check_of(state) != chunk.header.check)
         fail(Code::kCorrupt, "a body rebuilds other pages here than at its source");
       state.for_each_root([&](Ref& each) { each = part.lasting(each); });
     });
     if (state.done && check_root) check_root(state.open.at(0).cells.at(0).ref);
     keep(state);
+    if (asked && !state.done) scout = std::move(going);
   }
 
   Draft& draft;
@@ -64,6 +70,8 @@ class Rebuilder::Impl {
   size_t bodies_ahead = 0;
   std::optional<Ref> root;
   bool checks_chunks = true;
+  std::unique_ptr<Scout> scout;  // ends with any change but the next chunk, since pages may then be freed
+  bool asked_for = false;        // the next chunk's held pages
 };
 
 Rebuilder::Rebuilder(Draft& draft, Bytes saved) : impl_(std::make_unique<Impl>(draft, saved)) {}
@@ -84,6 +92,14 @@ std::string Rebuilder::apply_patched(Bytes raw, Bytes given, SpareThreads thread
       chunk.header.exact_base && (!given.empty() || (patching.makes() && threads.count == 0));
   impl_->apply(chunk, patches ? SpareThreads() : threads, {}, patches ? &patching : nullptr);
   return patching.made();
+}
+
+void Rebuilder::read_ahead(Bytes raw, std::span<const Outline> coming, Executor* executor) {
+  if (!impl_->scout) {
+    impl_->scout = std::make_unique<Scout>(impl_->draft, impl_->base, impl_->saved,
+                                           ChunkParts::split(raw).header.exact_base, executor);
+  }
+  impl_->asked_for = impl_->scout->reach(raw, coming);
 }
 
 void Rebuilder::check_only_the_root() { impl_->checks_chunks = false; }

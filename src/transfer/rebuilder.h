@@ -30,6 +30,10 @@ class Rebuilder {
   // does not want them, or with threads.
   std::string apply_patched(Bytes raw, Bytes given, SpareThreads threads = {});
 
+  // Just before apply(), for a long body. It asks the disk for the held pages of this chunk, and then, on the
+  // executor, for those of the chunks that are coming. Throws Error(kCorrupt).
+  void read_ahead(Bytes raw, std::span<const Outline> coming, Executor* executor);
+
   // Leaves out each chunk's check, which hashes its pages, for a body that counts only whole.
   void check_only_the_root();
 

@@ -179,6 +179,25 @@ TEST_F(FollowerTest, ResumesTheSameBodyAfterPowerLoss) {
   expect_sound(ship_a);
 }
 
+TEST_F(FollowerTest, SavesLessOftenWhileChunksWaitAndAgainOnceNoneDoes) {
+  write(2000);
+  const Body body = body_for(want(ship_a), head);
+  const size_t queued = std::min<size_t>(body.chunks.size() - 1, 20);
+  ASSERT_GT(queued, 10);
+  std::vector<bool> saved;
+  for (size_t index = 0; index < queued; ++index) {
+    ship_a.follower->receive(body.offer, index, {body.chunks[index]},
+                             [&](const Outcome& outcome) { saved.push_back(outcome.saved); });
+  }
+  EXPECT_EQ(want(ship_a).partial.value().chunks, queued);
+  ASSERT_EQ(saved.size(), queued);
+  EXPECT_EQ(std::ranges::count(saved, true), 1);
+  EXPECT_TRUE(saved.back());
+  EXPECT_EQ(send(ship_a, body, queued), Verdict::kApplied);
+  EXPECT_EQ(ship_a.data(), head.data());
+  expect_sound(ship_a);
+}
+
 TEST_F(FollowerTest, BuildsOnPartOfASnapshotTowardANewerTarget) {
   start_follower(ship_b);
   const Body first = body_for(want(ship_b), head);

@@ -29,8 +29,24 @@ void Applier::post(Task task) {
   });
 }
 
+std::vector<Outline> Applier::leave_queue() {
+  const std::lock_guard lock(chunks_mutex_);
+  const Queued first = std::move(chunks_.front());
+  chunks_.pop_front();
+  std::vector<Outline> coming;
+  for (const auto& [offer, index, outline] : chunks_) {
+    if (offer != first.offer || index != first.index + coming.size() + 1 || !outline) break;
+    coming.push_back(outline);
+  }
+  return coming;
+}
+
 void Applier::receive(OfferPtr offer, uint64_t index, ArrivedChunk chunk, Tell tell, Channel channel) {
+  Queued queued{offer.get(), index, index > 0 ? outline_of(chunk.raw) : nullptr};
+  const std::lock_guard lock(chunks_mutex_);
+  chunks_.push_back(std::move(queued));
   post([=, this, chunk = std::move(chunk), tell = std::move(tell)]() mutable {
+    chunk.coming = leave_queue();
     while (!steps_.empty()) take_some_steps();
     if (untold_.empty()) settle_by_ = clock_.now() + kLongestUnsynced;
     note(std::move(tell), work_.take(offer, index, std::move(chunk), channel));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <mutex>
 
 #include "replica/follower/follower.h"
 
@@ -40,7 +41,15 @@ class Applier {
   void settle();
 
  private:
+  struct Queued {
+    const Offer* offer;
+    uint64_t index;
+    Outline outline;
+  };
+
   void post(Task task);
+  // Call it as each chunk's turn comes. Returns ArrivedChunk::coming.
+  std::vector<Outline> leave_queue();
   // At least one, if any waits.
   void take_some_steps();
   Outcome take_alone(const PackedStep& step);
@@ -51,6 +60,8 @@ class Applier {
   std::unique_ptr<Executor> executor_;
   std::atomic<size_t> queued_ = 0;
   std::atomic<bool> composing_ = false;
+  std::mutex chunks_mutex_;
+  std::deque<Queued> chunks_;
   std::vector<PackedStep> steps_;
   std::deque<Tell> step_tells_;
   std::vector<std::pair<Tell, Outcome>> untold_;

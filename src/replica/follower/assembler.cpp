@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
 // Staging a step costs several syncs, so a single one may have half of a small cache, free or not.
 constexpr uint64_t kLoneStepMemory = uint64_t{32} << 20;
+// Every core idles through the syncs of a save, so they are this much rarer while chunks are waiting.
+constexpr uint64_t kSavesJoined = 16;
 constexpr size_t kFirstLookPages = 1024;
 constexpr unsigned kMostLookGrowths = 8;
 
@@ -352,12 +354,14 @@ void Assembler::stage(Body& body) {
   leave_memory(body);
   if (!body.staged && body.waiting.empty()) return;
   if (!body.staged) body.staged = std::make_unique<StagedBody>(store_, *body.offer);
+  uint64_t save_bytes = options_.tuning.save_bytes;
   for (; !body.waiting.empty(); body.waiting.pop_front()) {
-    const auto& [raw, packed] = body.waiting.front();
-    body.staged->apply(raw.empty() ? Bytes(unpack(packed)) : raw, threads_);
+    const auto& [raw, packed, coming] = body.waiting.front();
+    body.staged->apply(raw.empty() ? Bytes(unpack(packed)) : raw, threads_, coming);
+    if (!coming.empty()) save_bytes = kSavesJoined * options_.tuning.save_bytes;
   }
   body.bytes = body.pages = 0;
-  body.staged->save(body.complete ? UINT64_MAX : was_in_memory ? 0 : options_.tuning.save_bytes - 1);
+  body.staged->save(body.complete ? UINT64_MAX : was_in_memory ? 0 : save_bytes - 1);
 }
 
 void Assembler::drop_body() {

@@ -6,6 +6,7 @@
 #include "replica/offer.h"
 #include "replica/replica.h"
 #include "replica/signed_patches.h"
+#include "transfer/chunk.h"
 
 namespace tidemark {
 
@@ -22,7 +23,8 @@ struct PackedStep {
 
 struct ArrivedChunk {
   std::string raw;
-  std::string packed{};  // as it came, if that is at hand: only then can its body stay in memory
+  std::string packed{};           // as it came, if that is at hand: only then can its body stay in memory
+  std::vector<Outline> coming{};  // the next chunks of its body, as far as they are waiting already
 };
 
 // Offers from one source at a time are taken: a file that is being applied comes before the network.

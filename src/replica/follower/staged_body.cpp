@@ -31,10 +31,11 @@ bool StagedBody::overgrown() const { return pages() > 2 * most_pages_; }
 
 bool StagedBody::has_much_to_free() const { return superseded_ > pages() / kSupersededShare; }
 
-void StagedBody::apply(Bytes chunk, SpareThreads threads) {
+void StagedBody::apply(Bytes chunk, SpareThreads threads, std::span<const Outline> coming) {
   const uint64_t before = pages();
   const size_t ahead = rebuilder_.bodies_ahead();
   try {
+    rebuilder_.read_ahead(chunk, coming, threads.executor);
     rebuilder_.apply(chunk, threads,
                      [&](const Ref& root) { require_signed_root(root, offer_.target.header); });
   } catch (const Error&) {

@@ -16,7 +16,7 @@ class StagedBody {
   explicit StagedBody(Store& store);
 
   // Throws as Rebuilder::apply, and kCorrupt if the root is not the signed one.
-  void apply(Bytes chunk, SpareThreads threads);
+  void apply(Bytes chunk, SpareThreads threads, std::span<const Outline> coming = {});
   // Saves the progress, if there are more than this many bytes of chunks to lose, or many pages to free.
   void save(uint64_t unsaved_bytes = 0);
 
