@@ -35,6 +35,7 @@ struct FleetTuning {
   // A late follower gets a delta if its steps make this many times as many pages. A page of a delta costs it
   // five to eight times as much as one of a step.
   unsigned step_pages_per_delta_page = 8;
+  unsigned caches_for_patches = 3;  // a follower takes leaf patches once it stores this many times its cache
 
   // Bodies
   size_t chunk_bytes = size_t{1} << 20;   // of a chunk before packing

@@ -12,7 +12,7 @@ namespace {
 constexpr std::chrono::seconds kLongestScrubDelay(10);
 constexpr std::chrono::milliseconds kApplierPoll(3);
 // Warming up waits for the disk, which would hold up a checkpoint.
-constexpr unsigned kBusyTurnsPerWarming = 16;
+constexpr unsigned kBusyTurnsPerWarming = 8;
 
 constexpr size_t kNeighbourPages = 64;
 
@@ -312,7 +312,9 @@ void Replica::keep_up() {
   if (environment_.clock.now() < patient_until_ && applying()) return upkeep_alarm_.ring_within(kApplierPoll);
   published_ = false;
   const bool busy = store_->maintain();
-  const bool more = ((!busy || busy_turns_++ % kBusyTurnsPerWarming == 0) && store_->warm_up()) || busy;
+  const bool warms =
+      (!busy || busy_turns_++ % kBusyTurnsPerWarming == 0) && !store_->needs_checkpoint_first();
+  const bool more = (warms && store_->warm_up()) || busy;
   upkeep_alarm_.ring_within(more ? Duration::zero() : tuning().idle_upkeep_interval);
 
   const Instant now = environment_.clock.now();

@@ -1,7 +1,5 @@
 #include "store/checkpoint_run.h"
 
-#include "io/read_pace.h"
-
 namespace tidemark {
 namespace {
 
@@ -25,9 +23,11 @@ CheckpointRun::CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Pag
 }
 
 void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
-  // Saving pending leaves can take all of a cold follower's disk, which its steps and readers need first.
-  std::optional<PatientReads> patient;
-  if (tree_.has_pending) patient.emplace();
+  // Blind steps have not read the patches that it replaces. In the order of the keys, each would be an
+  // operation.
+  if (tree_.has_pending && !old_patches_)
+    old_patches_.emplace(OrderedReads::of_patches(file_.records(), tree_.dropped.singles));
+  if (old_patches_ && old_patches_->step()) return;
   if (batch_.empty()) gather(pages);
   if (!batch_.empty()) return save_batch(threads);
   count_dropped(pages * kDroppedPerPage, threads);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "io/spare_threads.h"
+#include "store/disk/ordered_reads.h"
 #include "store/dropped_records.h"
 #include "store/page_saver.h"
 #include "store/sweep.h"
@@ -42,6 +43,7 @@ class CheckpointRun {
   Tip::Capture tree_;
   CopiedLeaves copied_;
   PageSaver saver_;
+  std::optional<OrderedReads> old_patches_;
   std::vector<Visit> stack_;
   std::vector<Ref> batch_;
   uint64_t saved_ = 0;

@@ -1,5 +1,6 @@
 #include "store/checkpointer.h"
 
+#include "io/read_pace.h"
 #include "page/page_image.h"
 
 namespace tidemark {
@@ -254,6 +255,9 @@ void Checkpointer::write_pages() {
       std::min<size_t>(options.pages_per_checkpoint_step, kMostStepBytes / parts_.file.geometry().page_size);
   // Beside changes, steps are short and spend no processor time on sharing, until those are about to wait.
   const bool gentle = parts_.log.end() != run_->log_end && !pressed();
+  // Saving pending leaves can take all of a cold follower's disk, which its steps and readers need first.
+  std::optional<PatientReads> patient;
+  if (gentle && run_->pages.tree().has_pending) patient.emplace();
   run_->pages.step(gentle ? most / 2 + 1 : most, gentle ? SpareThreads() : options.spare_threads);
   // Otherwise the sink syncs beside the next steps, unless the disk falls behind.
   if (parts_.file.records().unsynced_bytes() >= (gentle ? options.page_bytes_per_sync : 2 * kMostStepBytes))

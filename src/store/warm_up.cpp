@@ -8,8 +8,6 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kParentsPerStep = 128;
-constexpr size_t kRecordsPerStep = 512;
-constexpr size_t kUpperRecordsPerStep = 2048;
 constexpr size_t kUpperPagesAtOnce = 16384;
 constexpr std::chrono::seconds kTimeForUpperPages(2);
 
@@ -26,7 +24,7 @@ WarmUp::WarmUp(PageFile& file, Clock& clock, SnapshotPtr saved)
 void WarmUp::read_all(std::span<const Ref> refs) {
   std::vector<Wanted> wanted;
   for (const Ref& ref : refs) wanted.push_back({ref.where, saved_->version() - ref.birth});
-  for (OrderedReads reads(file_.records(), std::move(wanted)); reads.step(kUpperRecordsPerStep);) {
+  for (OrderedReads reads(file_.records(), std::move(wanted)); reads.step();) {
   }
 }
 
@@ -67,7 +65,7 @@ bool WarmUp::step() {
     return true;
   }
   if (!leaves_) leaves_.emplace(file_.records(), std::move(found_));
-  return leaves_->step(kRecordsPerStep);
+  return leaves_->step();
 }
 
 uint64_t WarmUp::bytes_of_leaf(uint64_t where) const {

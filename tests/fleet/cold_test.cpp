@@ -1,6 +1,7 @@
 // Followers whose data outgrows their cache get leaf patches while they are cold, and apply those steps
 // blind.
 #include "fleet/fleet_rig.h"
+#include "replica/logged_step.h"
 #include "transfer/leaf_patches.h"
 
 namespace tidemark::fleet_test {
@@ -78,6 +79,28 @@ TEST_F(Cold, AFollowerThatIsCutOffWhileBlindServesEveryKeyAlsoAfterAPowerLoss) {
   crash_for(ship, {});
   run_for(2s);
   EXPECT_EQ(contents(*ship.node->replica().view()), data);
+}
+
+TEST_F(Cold, TheLogOfOrdinaryStepsIsReplayedWithoutItsLeaves) {
+  Host& ship = add_small("ship", first);
+  ship.options.store.cache_bytes = 400 << 10;
+  join(ship);
+  warm_up();
+  churn(0);
+  run_for(30s);
+  const uint64_t blind_steps = ship.status().blind_steps;
+  for (int i = 0; i < 4; ++i, run_for(100ms)) write(25, 1000);
+  expect_all_exact();
+  ASSERT_EQ(ship.status().blind_steps, blind_steps);
+  lose_power(ship);
+
+  const auto pages_read = [&](bool blind) {
+    const Store store(ship.environment, ship.options.directory, with_step_replay(ship.options.store, blind));
+    const uint64_t pages = store.stats().pages_read;
+    EXPECT_EQ(contents(*store.current()), contents(*first.node->replica().view()));
+    return pages;
+  };
+  EXPECT_LT(3 * pages_read(true), pages_read(false));
 }
 
 TEST_F(Cold, RelaysFetchThePatchesThatAFollowerBelowHasMissedAndThenStop) {

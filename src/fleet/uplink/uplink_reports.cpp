@@ -101,7 +101,8 @@ FollowerReport Uplink::describe(const NodeStatus& status) const {
           .anchored = finder_.anchored(),
           .feeds_slices = gets_slices_signed(),
           .takes_patches = !options_.limits.any() && follower_.options().slice == kWholeDatabase &&
-                           context_.data_outgrows(follower_.options().store.cache_bytes)};
+                           status.store.used_bytes >
+                               context_.tuning.caches_for_patches * follower_.options().store.cache_bytes};
 }
 
 void Uplink::take_new_id() {

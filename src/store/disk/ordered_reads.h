@@ -13,14 +13,22 @@ class OrderedReads {
     Version age;  // since its page last changed
   };
 
-  OrderedReads(RecordFile& records, std::vector<Wanted> wanted)
-      : records_(records), next_(std::move(wanted)) {}
+  enum class Links : uint8_t { kAll, kPatches };
 
-  // Reads up to that many records, and returns whether there are more. Damage is left for others to find.
-  bool step(size_t count);
+  OrderedReads(RecordFile& records, std::vector<Wanted> wanted, Links links = Links::kAll)
+      : records_(records), links_(links), next_(std::move(wanted)) {}
+  // For those of the pages' patches that are not cached.
+  static OrderedReads of_patches(RecordFile& records, std::span<const uint64_t> pages);
+
+  // Takes about a fiftieth of a second of a cheap disk, and returns whether there is more. Damage is left for
+  // others to find.
+  bool step();
 
  private:
+  void ask_for_a_batch();
+
   RecordFile& records_;
+  Links links_;
   std::vector<Wanted> round_;
   size_t read_ = 0;   // of the round
   size_t asked_ = 0;  // likewise

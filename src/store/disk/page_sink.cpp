@@ -20,9 +20,10 @@ PageSink::PageSink(PageFile& file, Executor* spare_threads)
       syncer_(spare_threads, [this] { file_.records().sync(); }),
       writer_(spare_threads, [this] { write_until(0); }) {}
 
-PageSink::Stream PageSink::stream_for(const Entry& entry, bool patch) {
-  // A start reads the parents' chains first, and alone.
-  if (patch) return entry.page.ref_count() > 0 ? Stream::kPointers : Stream::kPatches;
+PageSink::Stream PageSink::stream_for(const Entry& entry, bool patch) const {
+  // A warm-up reads the parents' chains first, and alone.
+  if (patch)
+    return entry.page.ref_count() > 0 && file_.records().has_cache() ? Stream::kPointers : Stream::kPatches;
   if (is_written_twice(entry.page)) return Stream::kTop;
   if (entry.page.ref_count() > 0) return Stream::kPointers;
   return entry.cold ? Stream::kCold : Stream::kLeaves;

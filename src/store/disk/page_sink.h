@@ -63,7 +63,7 @@ class PageSink {
     Generation made = 0;  // of its oldest page
   };
 
-  static Stream stream_for(const Entry& entry, bool patch);
+  [[nodiscard]] Stream stream_for(const Entry& entry, bool patch) const;
   uint64_t add(Entry entry, bool patch);
   uint64_t append(Stream stream, std::string& record, uint64_t flags, Generation made);
   void pad(Batch& batch) const;
