@@ -64,6 +64,13 @@ bool WarmUp::step() {
     look_at_parents();
     return true;
   }
+  // They lie close together, and are all that a checkpoint needs of the leaves that blind steps change.
+  if (!patches_) {
+    std::vector<Wanted> patched = found_;
+    std::erase_if(patched, [](const Wanted& leaf) { return !Ref{.where = leaf.where}.patch(); });
+    patches_.emplace(file_.records(), std::move(patched), OrderedReads::Links::kPatches);
+  }
+  if (patches_->step()) return true;
   if (!leaves_) leaves_.emplace(file_.records(), std::move(found_));
   return leaves_->step();
 }

@@ -38,6 +38,7 @@ class WarmUp {
   std::vector<Ref> parents_;   // the next is last
   std::vector<Wanted> found_;  // a heap
   uint64_t found_bytes_ = 0;
+  std::optional<OrderedReads> patches_;
   std::optional<OrderedReads> leaves_;
 };
 

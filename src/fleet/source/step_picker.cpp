@@ -68,8 +68,11 @@ bool StepPicker::blind_steps_do(Version from) {
   if (context_.now() < preferred_until_) return true;
   const SealedPtr& head = chain_.head();
   const std::optional<Backlog> steps = chain_.kept().backlog(from, head->position.version());
-  const auto pages = steps ? estimate_delta_pages(*head->snapshot, from) : std::nullopt;
-  if (!steps || (pages && *pages * kGainWhenBlind < steps->pages)) return false;
+  if (!steps) return false;
+  // The estimate is rough for a short delta, and a cold follower takes many times as long for one.
+  const auto pages =
+      steps->age > context_.tuning.ring_keep ? estimate_delta_pages(*head->snapshot, from) : std::nullopt;
+  if (pages && *pages * kGainWhenBlind < steps->pages) return false;
   preferred_until_ = context_.now() + context_.tuning.report_interval;
   return true;
 }
