@@ -1,70 +1,98 @@
-# Steps that read no leaf, and a cold follower
-
-**Neither new kind of step is built.** This entry has what was measured on the way, what that rules out, and what is left.
+# Steps that read no leaf: pending leaves
 
 ## The problem
 
 A step amends each changed leaf, so it must read it. After a crash the cache is empty, the load changes some 12,600 different leaves a second, and a cheap disk
-does 3,000 reads. A *blind* step would carry each new leaf's hash, and leave its instructions pending until the leaf is read or swept. The other kind hashes at once, as today, and stores later.
+does 3,000 reads. In step, a changed leaf pinned 4 KiB until it was saved, so a follower with 4% of its data in memory checkpointed about every second,
+and that was 47% of its processor time.
 
-All runs are of `bench field --size-mb 4000 --disk-mb-s 42`, aged by 0.2 or 0.3 of a shift, on four cores of a busy machine. That is a third of the field case's data and
-of its disk's bytes, with all of its operations. The follower was killed under load, and its file dropped from the system's cache. Each figure is one run.
+This entry is the store's side. [Cold followers](cold-followers.md) has the link, the log, the warm-up and the times after a crash.
 
-## Pending instructions as one more kind of patch
+## What an earlier try ruled out
 
-That was the hope: a patch is already checked against its parent's hash when it is read. I counted the leaves that 100 records of a follower's log made:
-
-| Leaves | Count | Share |
-|---|---:|---:|
-| Keep the range of a stored leaf | 117,005 | 64% |
-| Keep the range of an unsaved one | 55,191 | 30% |
-| Are built cell by cell, as after a split or pooling | 9,257 | 5% |
-
-A patch names one earlier record, and a leaf of the last row may draw on several. At 15,800 leaves a second that row is 800, each a read or two when cold: up to half of the disk. So links with one parent
-can do, if such leaves are built at once. Reading the code shows what else they need:
-
-| Part | What it assumes today |
-|---|---|
-| `Ref`, `PageFile::load` | What is unsaved is a whole page, and readers borrow it. A pending leaf has no place until a checkpoint, so it needs a third state in memory. |
-| `DroppedRecords`, `PageSink` | Dropping or adding a page counts its whole chain, and tracing a patch that is not cached **is a read**. A link must inherit its predecessor's count, or a blind step still reads once for each patched leaf. Three quarters of the hot leaves were patched. |
-| `Sweep` | It visits only what lies in the cleaner's victims, and rests while the follower is behind, which is when links grow. A reader takes at most 32 records. |
-| `RecordFile::expand` | Links are byte patches. Instructions need cells and field patches, which belong to `transfer`, a layer above the store. |
-| The signed header | The root proves the pages. With given hashes it no longer proves the instructions, so a relay could make a follower show a version that it cannot serve. The primary must sign each step's bytes and base, which leaves out steps that a relay encodes. |
-
-## Where a cold follower's reads go
-
-I guessed that the warm-up and the changes spoil each other's reads, and that an order between them would be a cheap cure. These were throwaway switches.
+Those runs were of `bench field --size-mb 4000 --disk-mb-s 42`, on four cores of a busy machine, one run each.
 
 | | MB read when the warm-up has passed the parents, the patches, and all | Serves, in step, s |
 |---|---:|---:|
-| As it is | 236, 605, 897 | 4.1, 34.7, in another run |
+| As it was | 236, 605, 897 | 4.1, 34.7, in another run |
 | No 32 kB around each miss | 127, 244, 504 | 2.5, 38.0 |
 | Changes wait for the warm-up | 161, 240, 534 | 3.7, 36.7 |
 | Both | 101, 195, 471 | Not timed |
 | No 32 kB, and the warm-up before the replay | 27, 113, 376 | Not timed |
 
-**The guess was wrong.** The warm-up ends after far fewer bytes, but the two timed switches took 83,500 and 73,600 reads to get in step, against 50,700, and all three read 1,040 to 1,090 MB. None was kept.
+No warm-up reaches 10 s: alone on the disk it takes 9 at a third of the size. Prefetching the record rings' lines gained nothing either (23 to 26% of the time in
+the rings and copying, with or without).
 
-**No warm-up of this kind can reach 10 s.** Alone on the disk it reads 376 MB for 88,000 leaves, which is 9 s before the first step is replayed, and it grows with the data. So the target needs steps that do not read.
+Of a step's leaves, 64% kept the range of a stored leaf, 30% that of an unsaved one, and 5% came from a split or pooling. Those last draw on several old leaves, and are 800 a second.
+
+## What is pending
+
+| Option | Link, bytes a leaf | Verdict |
+|---|---:|---|
+| The step's own instructions, and a hash. This was the plan, and the prototype. | 45 | Not built. The store would need cells and field patches, which are a layer above it, and a new kind of record. Instructions cannot be joined without the leaf, so chains grow, and need a limit, a sweep and inherited counts. A split leaf needs several parents, or reads: 800 a second at two or three each is most of the disk, before any catching up. |
+| The changed leaves whole | 430 | Reckoned only. The link would carry barely more than the load changes. |
+| **A byte patch on one old leaf, and a hash, beside the unchanged chunk** (36bb8184) | 84, then 71 | Chosen. |
+
+The third won on one observation: **byte patches join without their base**, and the function for that was already there, for staging. So:
+
+- A pending leaf is always one patch on one stored place. There is no limit of changes, and no sweep.
+- A checkpoint joins it to the stored patch, and writes today's record. The format of the data file did not change at all.
+- A split leaf is a patch on the leaf that gave it most, with the rest as new bytes. That is 7 packed bytes for each leaf of a step, and no read.
+- The chunk is unchanged, so each leaf's patch is optional. Large values and the bare pages of 0.1.0 take the ordinary way.
+- "Hash at once, store later" is the same thing with a patch that the follower makes itself. It replaced `PageOrigin`, the patch that a step kept beside a whole leaf, so there are as many
+  ways to apply a change as before. And since those patches are logged, the replay of a longer log is blind too.
+
+It costs bytes on the link, and the primary 4.4 µs a leaf to find the patch and 2.4 to pack it: about 0.1 cores.
+
+**Inherited counts were not built.** The plan had them so that a checkpoint would not read the stored patch. But it needs that patch anyway to keep chains at two records, no pointer has a spare bit for a
+chain's length, and patches lie in segments of their own, in key order. So a cold follower's checkpoint does read, behind its steps and readers.
+
+### In memory
+
+A pending leaf is a `Page` in a frame of 128 bytes or more, with no cells and its hash set. Hashing, freeing, settling and the checkpoint's walk did not change. Its pointer is marked childless, so
+nothing loads it to look for children. Only `PageFile::load`, the saver and a relay's spill know more.
+
+Three things needed care:
+
+| Case | Rule |
+|---|---|
+| A leaf changes while a checkpoint is saving it. That checkpoint may write it whole, and free its base. | The successor builds on the leaf in memory, and on its new place once the header is durable. |
+| With one checkpoint after another, each such leaf would hold the one before, for ever. | The end of a checkpoint hands that hold to the snapshots. |
+| A reader is building a leaf from the old base as the checkpoint ends. | Its segments wait for every snapshot so far, not only for those from before the checkpoint. |
+
+## The bytes
+
+Steps of 1,800 commits of `freight` at 500 MB, in bytes a leaf. The chunk itself is 13.4, the hash 32, and a raw entry 133. At 3,000 MB the first row's 70.6 was 60.
+
+| The patches | Numbers | New bytes | With the hash |
+|---|---:|---:|---:|
+| Two columns, zstd 1 (36bb8184) | 14.4 | 24.0 | 70.6 |
+| A column for each kind of number | 12.9 | 24.0 | 68.9 |
+| zstd 3; zstd 6 | 14.0 | 23.7; 23.3 | |
+| The chunk's records as zstd's prefix, at 1, 3 and 6 | | 23.6, 21.9, 20.6 | |
+| **Matches in the leaf's own records, by their distance from the last** | 12.9 | 12.4 | **57.2** |
+| That, with a column for each kind of number | 14.0 | 12.4 | 58.4 |
+
+I expected the prefix to remove the new bytes. But most pieces are three or four digits, and zstd's offset costs as much. Of the 12.4 that are left, 7 are siblings' cells.
+Deriving the patch from the instructions and a few offsets might reach 44. It would tie the packing to the layout of cells and fields, and was not built.
 
 ## Processor time in step
 
-The follower took 0.73 cores: 41% in the applying thread, and 47% in the upkeep and spare threads, which checkpoint and clean. No function has over 7%. So storing later is where most can be gained,
-and the record rings are next, with about a sixth.
+A program applied 700 recorded steps to a store of 2,000 MB on one thread, with a simulated clock, and timed the last 500. The file was in the system's cache, and there is no link, log or reader.
+The machine was busy, and one build varied by a fifth from run to run, so trust the counts. The cache is 120 MiB unless said.
 
-I took the rings' time for waits on memory, one line after another. So I prefetched each record that is found, and 2 kB ahead of a ring's tail. **That gained nothing,** and was not kept. Three samples of 4 s for each:
+| | Applying, cores | Upkeep | Pages a second: unpacked, written | MB/s of records | A checkpoint each, s |
+|---|---:|---:|---:|---:|---:|
+| Whole leaves, without `PageOrigin` | 0.163 | 0.235 | 7,954, 12,179 | 4.7 | 0.7 |
+| Pending | 0.247 | 0.061 | 9,260, 3,249 | 1.7 | 15 |
+| And a join in linear time | 0.222 | 0.061 | the same | | |
+| That, with a leaf whole from an eighth of a page of patch, not a half | 0.202 | 0.060 | 8,776, 4,023 | 1.9 | 10 |
+| Or with only often-changed leaves left in the page cache: 16 versions for each of its pages | 0.204 | 0.054 | 8,373, 3,249 | 1.7 | 15 |
+| The same with 4 | 0.220 | 0.057 | 10,020, 3,249 | 1.7 | 15 |
+| A quarter, and 16 (36bb8184) | | | 8,297, 3,801 | 1.9 | 12 |
+| **And a split's patch from the leaves at hand** (15da92eb) | | | 7,817, 3,801 | 1.9 | 12 |
+| 200 MiB: whole leaves | 0.138 | 0.153 | 2,888, 7,210 | 3.1 | 3.2 |
+| 200 MiB: pending, as in the second row | 0.215 | 0.051 | 3,537, 2,660 | 1.4 | 20 |
 
-| In turn | Cores | The rings and all copying, % |
-|---|---:|---:|
-| As it is | 0.68 to 0.86 | 23.3 to 25.6 |
-| With prefetching | 0.78 to 1.03 | 23.3 to 24.9 |
-| As it is | 0.74 to 0.94 | 24.3 to 26.9 |
+So storing later saves about a third where memory is short, and little where it is not. Hence a store makes patches only once it has a cache of records. The log grows by 1.8 MB/s before packing.
 
-## What is left
-
-1. Let a link inherit its predecessor's count. That spares today's checkpoints a walk of each chain too.
-2. Pending leaves in memory, hashed at once. That is the second kind of step, and needs no change on the link.
-3. Signed steps with hashes, for a follower that is cold or behind, and then the comparison of the two.
-
-One more way was only reckoned. A source could send a cold follower its changed leaves whole, in today's format and fully checked. At about 430 packed bytes a leaf, 6 MB/s carry 14,000 a second, where the disk
-gives 3,000. That is barely more than the load changes, and each such follower needs an encoder of its own. It also needs the first step above.

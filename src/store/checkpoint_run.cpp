@@ -34,7 +34,10 @@ void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
 }
 
 void CheckpointRun::count_dropped(size_t most_pages, const SpareThreads& threads) {
-  const std::vector<uint64_t> places = uncounted_.next(most_pages);
+  std::vector<uint64_t> places = uncounted_.next(most_pages);
+  // Their records are right in the count, and their number is not.
+  dropped_.leaked |=
+      std::erase_if(places, [&](uint64_t where) { return saver_.inherited().contains(where); }) != 0;
   const size_t pages = places.size();
   const auto still_needed = [&](uint64_t record) {
     return saver_.builds_on(record) || copied_.built_on.contains(record);

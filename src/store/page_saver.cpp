@@ -138,6 +138,20 @@ std::optional<PageSaver::Record> PageSaver::record_of_pending(const Ref& ref) co
   return whole ? std::move(whole) : std::move(patch);
 }
 
+// The disk may yet recover, so the patch goes on top of what cannot be read. Those records cannot be counted
+// either, so the leaf keeps the count of the one that it replaced. Only one leaf can.
+void PageSaver::save_unread(const Ref& pending) {
+  const Page& leaf = *pending.unsaved();
+  const auto [where, patches] = file_.recipe_of(leaf);
+  const std::lock_guard lock(mutex_);
+  if (inherited_.contains(where)) {
+    leaf.saved_where = Ref::kChildless | FileLayout::lost(load_fixed<uint32_t>(bytes_of(leaf.hash()).data()));
+    return;
+  }
+  leaf.saved_where = sink_.add_patch(leaf, pending.birth, patch_record(where, patches.front()));
+  inherited_.insert(where);
+}
+
 void PageSaver::save(const Ref& ref) {
   const Page& page = *ref.unsaved();
   static_cast<void>(page.hash());
@@ -145,8 +159,7 @@ void PageSaver::save(const Ref& ref) {
     if (std::optional<Record> record = record_of_pending(ref))
       return add(ref, std::move(*record), false,
                  file_.records().age_since(PendingLeaf::of(page).busy_since, ref.birth));
-    page.saved_where = Ref::kChildless | FileLayout::lost(load_fixed<uint32_t>(bytes_of(page.hash()).data()));
-    return;
+    return save_unread(ref);
   }
   // Only the cleaner and repairs save an old leaf, and both want it to need none of its old records.
   const bool cold = page.ref_count() == 0 && ref.birth <= saved_root_.birth;

@@ -29,6 +29,8 @@ class PageSaver {
   void prefetch_for(const Page& pending) const;
   // Whether a page of this checkpoint needs the record. Not while saving.
   [[nodiscard]] bool builds_on(uint64_t where) const { return built_on_.contains(where); }
+  // Likewise, the stored leaves that must stay counted although they were dropped.
+  [[nodiscard]] const auto& inherited() const { return inherited_; }
 
  private:
   struct Record {
@@ -41,6 +43,7 @@ class PageSaver {
   [[nodiscard]] std::optional<Record> make_patch(const Page& page, const Ref& old, Bytes flat) const;
   [[nodiscard]] std::optional<Record> record_of_pending(const Ref& ref) const;
   [[nodiscard]] std::optional<Record> try_whole(const Ref& pending, Access access) const;
+  void save_unread(const Ref& pending);
   void add(const Ref& ref, Record record, bool cold, std::optional<Version> age);
 
   PageFile& file_;
@@ -50,6 +53,7 @@ class PageSaver {
   const unsigned patched_levels_;
   std::mutex mutex_;
   boost::unordered_flat_set<uint64_t> built_on_;
+  boost::unordered_flat_set<uint64_t> inherited_;
 };
 
 }  // namespace tidemark

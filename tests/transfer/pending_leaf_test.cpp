@@ -298,6 +298,20 @@ TEST_F(ColdFollower, SavesALeafWhoseStoredPatchIsDamagedAsDamaged) {
   follower.expect_equal(*newest);
 }
 
+TEST_F(ColdFollower, LosesNoLeafToReadsThatFailDuringACheckpoint) {
+  for (const bool fails : {false, true, true, false}) {
+    for (int number = 0; number < kKeys; number += 100) follow(change(number));
+    follower.disk().set_fault_hook([&](const DiskOperation& operation) {
+      const bool reads = operation.kind == DiskOperation::Kind::kRead && operation.path.ends_with("data");
+      return fails && reads ? DiskFault::kError : DiskFault::kNone;
+    });
+    follower->checkpoint();
+    follower.disk().set_fault_hook({});
+    follower.crash_and_reopen();
+    follower.expect_equal(*newest);
+  }
+}
+
 TEST_F(ColdFollower, SpillsPendingLeavesUnreadAndEncodesFromThem) {
   for (int number = 0; number < kKeys; number += 100) follow(change(number));
   const uint64_t read = follower->stats().pages_read;

@@ -64,6 +64,7 @@ std::optional<Ref> LeafPatcher::add_pending(PatchedLeaf& leaf) {
   }
   if (fields.earlier != nullptr && file_.is_saved(*fields.earlier))
     fields.stored = std::exchange(fields.earlier, nullptr)->saved_where;
+  if (leaf.built && file_.is_rotten(fields.stored)) return std::nullopt;
   fields.busy_since = busy_since(leaf);
   Page* page = change_.take_pending(PendingLeaf::make(fields, patch, leaf.hash));
   if (leaf.built) {
