@@ -6,7 +6,7 @@ A step amends each changed leaf, so it must read it. After a crash the cache is 
 does 3,000 reads. In step, a changed leaf pinned 4 KiB until it was saved, so a follower with 4% of its data in memory checkpointed about every second,
 and that was 47% of its processor time.
 
-This entry is the store's side. [Cold followers](cold-followers.md) has the link, the log, the warm-up and the times after a crash.
+This entry is the store's side. [A cold follower](a-cold-follower.md) has the link, the log, the warm-up and the times after a crash.
 
 ## What an earlier try ruled out
 
