@@ -16,8 +16,8 @@ constexpr unsigned kBusyTurnsPerWarming = 8;
 
 constexpr size_t kNeighbourPages = 64;
 
-// Behind a staged tree: one writes, and one syncs.
-constexpr unsigned kWritingThreads = 2;
+// Around a staged tree: one reads ahead, one writes, and one syncs.
+constexpr unsigned kDiskThreads = 3;
 
 // What keeps the store from writing, and what to do about it.
 std::string trouble_in(const StoreStats& stats, std::string_view reported) {
@@ -53,7 +53,7 @@ Replica::Replica(Environment environment, Scheduler& scheduler, ReplicaOptions o
       witness_(witness_file_, database_id_of(key)),
       upkeep_(scheduler.make_executor("upkeep", 1)),
       savers_(scheduler.make_executor("save", 2)),
-      spare_threads_(scheduler.make_executor("spare", options_.tuning.rebuild_threads + kWritingThreads)),
+      spare_threads_(scheduler.make_executor("spare", options_.tuning.rebuild_threads + kDiskThreads)),
       timers_(scheduler.make_executor("timeouts", 1)),
       hold_budget_(environment.clock, options_),
       waiters_(environment.clock, *timers_,
