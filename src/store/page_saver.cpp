@@ -105,7 +105,7 @@ std::optional<PageSaver::Record> PageSaver::try_whole(const Ref& pending, Access
   } catch (const Error&) {
     return std::nullopt;
   }
-  std::string& flat = per_thread<std::string, struct Flat>();
+  std::string flat;
   PageImage::flatten(*leaf, flat);
   return Record{whole_record(file_.records().codec(), *leaf, flat)};
 }

@@ -20,10 +20,10 @@ constexpr Version kVersionsPerCachedPage = 16;
 constexpr size_t kHashedTogether = 4 * kHashLanes;
 
 PageHandle patched(const Page& held, const PatchedLeaf& leaf) {
-  auto& [from, to] = per_thread<std::pair<std::string, std::string>, struct Flats>();
-  PageImage::flatten(held, from);
   Page* page = PagePool::take(held.size());
   PageHandle built = PageHandle::adopt(page);
+  auto& [from, to] = per_thread<std::pair<std::string, std::string>, struct Flats>();
+  PageImage::flatten(held, from);
   if (!apply_byte_patch(from, leaf.patch, held.size(), to) ||
       !PageImage::from_flat(to, {leaf.birth, leaf.hash}, *page) || !page->is_leaf() || page->ref_count() > 0)
     fail(Code::kCorrupt, "a patch does not make the leaf that it names");
