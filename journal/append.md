@@ -8,7 +8,7 @@ It ran at 0.03 of Valkey's rate on values of 1 MiB, the worst of all requests. E
 | Log the suffix, and copy the pages | Not built. A short log could take hours to replay. |
 | Parts keep their births | Not built. That changes the hashes, and followers of 0.3.0 build a value with one birth. |
 | Log the suffix, and share every full page under the new birth | Not built. A stored page would enter the new value unread. If it had rotted, no follower would have that value, and the old log that could rebuild it may be gone. |
-| **The same, but copy a page that is stored** | Chosen: 17,600 a second with 48 clients on 100 values, in one run. |
+| **The same, but copy a page that is stored** | Chosen: 17,600 a second with 48 clients on 100 values, in one run. On a quiet machine 29,800, which is 0.71 of Valkey's. |
 
 A page without pointers has no birth in its own hash, and a value's full pages lie at multiples of their capacity whatever its size. So the result has the
 hashes of a put, and only the log's format changed. An earlier note said that the cleaner and repairs forbid sharing across births. That was wrong: a segment's oldest

@@ -59,3 +59,14 @@ once, would lift that. It needs another rebuilder: this one finds held pages fro
 - **`diff --until` uses one scratch store.** A delta serves any base from its floor up, so the second point is built on the first even across
   branches, and equal subtrees are skipped by hash. `CHANGES` then shows later writes, also of the same value.
 - **The guarded import** tries 4,096 records as one commit, and sends them singly after a conflict.
+
+## On a quiet machine
+
+`bench archive` at c0bf4fc6; docs/performance.md has the table. Two runs at 2 GB (in memory, seeds 4402 and 4403) shared the machine with one at 20 GB (on disk, seed 4401), on 16 cores each.
+
+- **At 2 GB every target is met:** 10.0 s, 0.25 of the log, restores of at most 1.35, and a commit p99 of 1.04 and 0.97 times that without. In memory that shows the processor's share alone.
+- **The age at 20 GB read 65.8 s, a miss as measured.** The scenario starts to look when the first base arrives, and a base is as old as its transfer took, here about a minute.
+  Five deltas followed in 50 s, which is one every 10 s, but their ages were not recorded apart. Later bases are fetched beside the deltas; no run at 20 GB has had one.
+- **Commit p99 at 20 GB is not settled.** It was 2.00 ms with the archive and 1.79 after, which is 1.12, and 6.84 before, just after the load. The primary used 1.62 cores before and with, and 1.49 after.
+  It fell throughout, so one run cannot tell the archive's part from the load's wake. The p99 during a base is not measured at all.
+- At 20 GB the deltas took 20.6 MB against a log of 75.9, and the longest chain restored in 37.9 s against 41.8. My time limit ended that run before its two shorter restores and its check of the answers.

@@ -49,6 +49,24 @@ cores of a busy machine. Medians of three alternating runs. One client thread li
 
 Small writes lose no more than a plain `SET` does, so that gap is the commit path's.
 
-`APPEND` to a large value is the worst, and stays so. Logging only the suffix would let a short log take hours to replay, since each one still copies the value's pages.
-Keeping those pages under a new birth would give the right hashes, but the store shares a page only with the same birth, and the cleaner and repairs go by births.
-That is the next thing to try. Until then a batch ends after 16 MiB of computed values, which bounds its memory.
+`APPEND` to a large value was the worst: [append.md](append.md).
+
+## Again, on a quiet machine
+
+At c0bf4fc6; docs/performance.md has the table. **The earlier pipelined rows had measured the client,** whose one thread stops near a million a second. With eight client processes, reads
+of small values run at 2.6 to 3.9 times Valkey's rate, and 2.1 to 3.6 times that with its I/O threads. The read path did not change, and takes twice Valkey's processor time.
+On a machine with no idle core it therefore loses: 0.60 for `TTL`.
+
+The targets were no request over a tenth slower, and pipelined reads and a contended counter twice as fast. These miss, against Valkey as it comes:
+
+| Request | Ratio | Cause |
+|---|---:|---|
+| Writes of 1 or 16 clients | 0.69 to 0.72 | A lone write takes 0.50 ms against 0.34 to 0.36, and a plain `SET` loses as much as `INCR`. It waits for two syncs in turn, the log's and the witness's. |
+| `INCR` of one key, 48 x 1 | 0.90 | Both servers give each client one update for each round of syncs, so twice the rate needs half the round. |
+| `INCR` of one key, 48 x 64 | 1.18 | 4.7 µs of processor time against 1.5. In a profile on the busy machine, a fifth was the allocator, since each request is made on a loop and freed on another thread. I then took two of its four allocations out, and did not measure that alone. The next step is to decide a run of additions to one key together. |
+| `APPEND` to 1 MiB | 0.62, and 0.71 at 48 x 1 | The syncs as above, and 14 to 38 µs more processor time than a small write, for the value's 257 pointers and its first copy. |
+| `GET` of 1 MiB, 1 x 1 | 0.77 | 541 µs of processor time against 329. The profile has 12% in copying the pages into the reply, and 10% in finding and releasing 257 of them. |
+| `SCAN 0`, 48 x 64 | 1.64 | 6.7 µs against 1.6, of which a third is the shared table of cursors and its locks. |
+| `STRLEN` and `GETRANGE` of 100 large values, 48 x 64 | 1.45 and 1.81 | Not profiled in that state. Every loop reads the same few leaves, so I suspect their counts of holders. |
+
+Against Valkey with threads, a `SETNX` that changes nothing also misses at 48 x 1, with 0.50: it passes through the writer. A lone one used to wake the sealer too, which was a fifth of its time; it is now level.
