@@ -96,3 +96,47 @@ The machine was busy, and one build varied by a fifth from run to run, so trust 
 
 So storing later saves about a third where memory is short, and little where it is not. Hence a store makes patches only once it has a cache of records. The log grows by 1.8 MB/s before packing.
 
+### On the real programs
+
+`bench field` with no absence, one run each. The four at 12,000 MB ran side by side on a quiet machine, eight cores each, and were measured from 70 to 140 s after a short ageing.
+The two at 3,000 MB ran in turn on a busy one.
+
+| | Follower's cores | MB/s written | Reads/s | Read p99, ms | Lag p99, s | Primary's cores |
+|---|---:|---:|---:|---:|---:|---:|
+| 12,000 MB, before (e55d0e28) | 0.68 | 6.1 | 1,257 | 6.9 | 0.55 | 1.78 |
+| **Pending** (about 15da92eb) | 0.61 | 4.2 | 2,066 | 23 | 0.63 | 1.88 |
+| With 60% of the cache for records, not 70 | 0.54 | 3.5 | 2,493 | 69 | 1.7 | 1.89 |
+| With patches replaced up to 320 B, and leaves whole from half a page | 0.58 | 4.0 | 2,407 | 72 | 2.0 | 1.89 |
+| 3,000 MB, before | 0.86 | 7.1 | 1,195 | 16 | 1.6 | 1.42 |
+| **Pending, with their memory kept from the page cache** (b064b243) | 0.64 | 4.6 | 1,162 | 19 | 3.3 | 1.44 |
+
+**The aim was half, and the gain is a tenth to a quarter.** The 1.2 cores of the first profile were a slower machine's: the same code takes 0.68 on this one. The last two variants look cheaper, but their lag says that
+they were probably blind part of the time. The last row's lag came with commits that waited a second on the primary.
+
+**The reads at 12,000 MB are not explained.** With a modelled system cache, pending leaves read the same or less (1,580 against 1,513 a second with 80 MiB, 1,550 against 1,825 with 130). Two guesses remain.
+One is memory: small frames stay in their pool between checkpoints, and the process was 15 MB larger with a cache of 130, which comes out of the system's cache. That is now reserved. An earlier run at 3,000 MB without it
+had 1,617 reads, but was longer and aged more. The other is that a follower which was blind through the ageing began with an emptier cache. It was not run again at 12,000 MB.
+
+What is left has no hot spot. In percent of the 0.61:
+
+| | Hashing | zstd | Building | Copying | Rings | Finding and joining patches | Page cache | Kernel | Other |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|
+| Applying | 14 | 10 | 9 | 5 | 4 | 5 | 4 | 3 | 8 |
+| Upkeep | 1 | 8 | | 2 | 4 | 1 | 1 | 4 | 4 |
+| Readers, link, read-ahead | | | | | | | | 9 | 4 |
+
+**The limit is the hash.** To hash a leaf one must unpack it, and most changed leaves do not fit in memory unpacked. A blind step avoids both, and took 12 ms where an ordinary one took 45, but has five times the bytes.
+So the follower goes blind only while it is cold. The prototype's 0.57 for this kind of step had no disk, log or readers, and was a fair warning.
+
+## What failed
+
+- I kept the flat form in a thread's buffer while the codec took its lock. The simulator's tasks share one thread, so a checkpoint wrote another leaf's bytes. [Stored pages](stored-pages.md#what-failed) records the same mistake.
+  The seed failed only after four others in the same process.
+- A pending leaf whose stored patch could not be read at a checkpoint was first saved as lost. A disk that fails for a moment would so have cost a cut-off follower thousands of leaves. Its patch now goes on top of the unread
+  one, and keeps that one's count. Only a second leaf that was split from the same one is still saved as damaged, until a repair.
+- Making all of such a checkpoint's reads patient left it slow just when steps waited for its memory.
+
+## Not built
+
+A checkpoint that reads nothing. One bit in a pointer could mark a patch that was put on top of another unread. Only such a patch would have to be read to replace it, and it is recent, so a chain would have three
+records at most. That changes the format, and reading the old patches in the order of the file came first.
