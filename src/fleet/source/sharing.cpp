@@ -14,6 +14,9 @@ constexpr double kMostSpreadOfACrowd = 0.25;
 constexpr size_t kLeastCrowd = 4;
 // About two seconds of a ship's link, which is less than a second body would cost the whole crowd.
 constexpr uint64_t kMostChunksRepeated = 64;
+// A ship rebuilds about this much in memory. To go on toward another target it must stage it all afresh,
+// which takes a slow one longer than its link takes to bring it again: journal/one-body-for-a-crowd.md.
+constexpr uint64_t kMostChunksStartedOver = 192;
 // About a quarter of a second of encoding.
 constexpr uint64_t kMostRecentCommits = 250'000;
 
@@ -101,7 +104,7 @@ bool may_end_at(const Need& need, const Position& target) {
 Partial widened(Partial part, Version floor, bool may_start_over) {
   const Version base = part.offer.base.version;
   for (const KeyRange& range : part.floors.ranges_at(base)) part.floors.set(range, std::min(base, floor));
-  if (may_start_over && part.chunks <= kMostChunksRepeated) {
+  if (may_start_over && part.chunks <= kMostChunksStartedOver) {
     part.chunks = 0;
     part.floors = Floors(std::min(floor, part.floors.lowest()));
   }
@@ -117,7 +120,9 @@ bool serves_the_rest(const Need& need, const Partial& builds_on, const Position&
   const uint64_t repeated = held.chunks - std::min(held.chunks, builds_on.chunks);
   const Version floor = builds_on.floors.lowest();
   const Version base = held.floors.lowest();
-  return repeated <= std::max(kMostChunksRepeated, held.chunks / 5) && (floor != 0 || base == 0) &&
+  const uint64_t most =
+      builds_on.chunks == 0 ? kMostChunksStartedOver : std::max(kMostChunksRepeated, held.chunks / 5);
+  return repeated <= most && (floor != 0 || base == 0) &&
          cost_of(target, floor, base, target.version()) <= kMostExtraCostInACrowd;
 }
 
