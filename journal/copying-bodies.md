@@ -58,6 +58,6 @@ back to those that cost it at most 15%. The fixed margin of 8% that this replace
 
 ## What is left
 
-- A body that is cut short for room is continued for each ship by its own relay, as before. Those bodies are not shared.
+- A body that is cut short was continued for each ship by its own relay. That rest is [now shared](one-body-for-a-crowd.md#the-rest-of-a-lost-body).
 - A relay judges by round trips whether a copy beats encoding. On a near but narrow link it copies too slowly.
 - A follower that reads along with a loading relay goes no faster than that relay does.

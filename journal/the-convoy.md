@@ -194,6 +194,8 @@ Next time, allow about 400 core-hours before the first follower starts, and 17 f
 
 ## What is left
 
+[A later entry](one-body-for-a-crowd.md) goes on from here.
+
 - **The run of 999,** and the plain run of 110 with the remedy for BBR.
 - **Three times the load.** The lag of 12 s after the links were slowed came from BBR keeping the old, shorter round trip. 7457a06 fixes that, but no fleet has repeated the case.
 - **Seeding** is bound by the slowest machine, as [above](#spreading-a-crowd). A quarter of its core goes to compressing and a fifth to unpacking, and a snapshot does not fit in memory. Nothing more was tried.
