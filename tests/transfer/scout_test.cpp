@@ -22,7 +22,12 @@ TEST(Scout, AsksForTheLeavesOfLaterChunksBeforeTheFirstIsBuilt) {
   TestStore primary;
   TestStore follower;
   const SnapshotPtr base = primary.commit(put_every(1, "old"));
-  follower.stage_to(drain(Encoder(base, Floors(0))), *base);
+  {
+    // On one thread, so that the leaves lie in key order, as windows of reading ahead take for granted.
+    Rebuilder seeding(follower->stage());
+    for (const std::string& chunk : drain(Encoder(base, Floors(0)))) seeding.apply(chunk);
+    follower.finish_staging(seeding.root(), *base);
+  }
   follower.crash_and_reopen();
   const SnapshotPtr target = primary.commit(put_every(100, "new"));
   const Body body = drain(Encoder(target, Floors(base->version()), {.bytes = 200}));
@@ -39,10 +44,11 @@ TEST(Scout, AsksForTheLeavesOfLaterChunksBeforeTheFirstIsBuilt) {
   const FileLayout layout(kTinyPages);
   for (int i = 0; i < kKeys; i += 100) {
     const Extent leaf = layout.extent(page_of(*follower->current(), fmt::format("key{:06}", i)).where);
-    const auto covers = [&](const auto& range) {
-      return range.first <= leaf.offset && leaf.end() <= range.first + range.second;
-    };
-    EXPECT_TRUE(std::ranges::any_of(asked, covers)) << i;
+    // It may lie across two windows.
+    for (const uint64_t byte : {leaf.offset, leaf.end() - 1}) {
+      const auto covers = [&](const auto& range) { return byte - range.first < range.second; };
+      EXPECT_TRUE(std::ranges::any_of(asked, covers)) << i;
+    }
   }
 }
 
