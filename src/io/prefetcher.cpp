@@ -20,6 +20,11 @@ constexpr uint64_t kLongestJoin = 128 << 10;
 constexpr Duration kPause = std::chrono::microseconds(200);
 constexpr Duration kPauseForTurns = std::chrono::milliseconds(1);
 
+// Enough to keep a disk busy, and 5 ms of a cheap one's time.
+constexpr size_t kMostUnderWay = 16;
+// A read that is not in memory by then has failed, or has been evicted again.
+constexpr Duration kLongestRead = std::chrono::milliseconds(120);
+
 // What this thread has asked of devices, which leaves out what the system had in memory.
 uint64_t bytes_from_devices() {
   rusage usage{};
@@ -64,15 +69,28 @@ void Prefetcher::drain() {
     awaiting_turn_.insert(awaiting_turn_.end(), patient.begin(), patient.end());
   lock.unlock();
   while (const std::optional<Range> range = next_in_turn()) start_patiently(*range);
-  executor_->post_after(paces() ? kPauseForTurns : kPause, [this] { drain(); });
+  lock.lock();
+  executor_->post_after(pace_.limits() ? kPauseForTurns : kPause, [this] { drain(); });
 }
 
 std::optional<Prefetcher::Range> Prefetcher::next_in_turn() {
   const std::scoped_lock lock(mutex_);
-  if (awaiting_turn_.empty() || pace_.next_turn() > SteadyClock::now()) return std::nullopt;
+  const Instant now = SteadyClock::now();
+  if (awaiting_turn_.empty() || pace_.next_turn() > now || !has_room(now)) {
+    review();
+    return std::nullopt;
+  }
   const Range next = awaiting_turn_.front();
   awaiting_turn_.pop_front();
   return next;
+}
+
+bool Prefetcher::has_room(Instant now) {
+  for (; under_way_.size() >= kMostUnderWay; under_way_.pop_front()) {
+    const auto& [range, when] = under_way_.front();
+    if (now - when < kLongestRead && !residency_.in_memory(range.offset, range.size)) return false;
+  }
+  return true;
 }
 
 void Prefetcher::take_turn(uint64_t offset, uint64_t size) {
@@ -94,7 +112,7 @@ void Prefetcher::note_wait(Duration wait) {
   if (wait < ReadPace::kLongWait) return;
   const std::scoped_lock lock(mutex_);
   pace_.note_wait(wait, SteadyClock::now());
-  paces_ = pace_.limits();
+  review();
 }
 
 void Prefetcher::start(Range range) const {
@@ -108,8 +126,11 @@ void Prefetcher::start_patiently(Range range) {
   const uint64_t bytes = bytes_from_devices() - before;
   if (bytes == 0) return;
   const std::scoped_lock lock(mutex_);
-  pace_.note_read(bytes, SteadyClock::now());
-  paces_ = pace_.limits();
+  const Instant now = SteadyClock::now();
+  under_way_.push_back({range, now});
+  if (under_way_.size() > kMostUnderWay) under_way_.pop_front();
+  pace_.note_read(bytes, now);
+  review();
 }
 
 }  // namespace tidemark

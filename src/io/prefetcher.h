@@ -1,5 +1,6 @@
 // Asks the kernel for ranges of one file from a thread of its own. Starting a read takes some 6 µs a page, a
-// third of all that a walk of cold pages does. Patient reads keep to a ReadPace. Thread-safe.
+// third of all that a walk of cold pages does. Patient reads keep to a ReadPace, and few are under way at
+// once, so that no other read finds a long queue. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -9,6 +10,7 @@
 
 #include "io/executor.h"
 #include "io/read_pace.h"
+#include "io/residency.h"
 
 namespace tidemark {
 
@@ -34,18 +36,27 @@ class Prefetcher {
     [[nodiscard]] uint64_t end() const { return offset + size; }
   };
 
+  struct Started {
+    Range range;
+    Instant when;
+  };
+
   static std::vector<Range> joined(std::vector<Range> ranges);
   void drain();
   std::optional<Range> next_in_turn();
+  bool has_room(Instant now);
+  void review() { paces_ = pace_.limits() || !awaiting_turn_.empty(); }
   void start(Range range) const;
   void start_patiently(Range range);
 
   const int descriptor_;
+  Residency residency_{descriptor_};
   std::atomic<bool> paces_ = false;
-  std::mutex mutex_;  // guards the next five
+  std::mutex mutex_;  // guards the next six
   std::vector<Range> prompt_;
   std::vector<Range> patient_;
   std::deque<Range> awaiting_turn_;
+  std::deque<Started> under_way_;  // the last patient reads, which may have ended
   ReadPace pace_;
   bool draining_ = false;
   const std::unique_ptr<Executor> executor_ = system_scheduler().make_executor("read-ahead", 1);

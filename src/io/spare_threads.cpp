@@ -4,11 +4,13 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "io/cores.h"
 #include "io/forks.h"
+#include "io/read_pace.h"
 
 namespace tidemark {
 namespace {
@@ -125,7 +127,9 @@ void SpareThreads::share(size_t jobs, const Job& job) const {
   const size_t helpers = std::clamp<size_t>(jobs, 1, count + 1);
   const auto shared = std::make_shared<SharedWork>(jobs, job, helpers);
   for (size_t helper = 1; helper < helpers; ++helper) {
-    executor->post([shared, helper, threads = *this] {
+    executor->post([shared, helper, threads = *this, patient = PatientReads::active()] {
+      std::optional<PatientReads> as_its_owner;
+      if (patient) as_its_owner.emplace();
       shared->work(helper);
       if (threads.prompt) threads.executor->stay_awake();
     });

@@ -1,5 +1,6 @@
 #include "transfer/encoder.h"
 
+#include "io/read_pace.h"
 #include "page/page_writer.h"
 #include "transfer/changed_pages.h"
 #include "transfer/leaf_encoder.h"
@@ -40,6 +41,9 @@ class Encoder::Walk {
 
   Chunk next(SpareThreads threads) {
     TIDEMARK_CHECK(!done());
+    // Only a live step has its base at hand. Any other body can read for minutes, and commits come first.
+    std::optional<PatientReads> patient;
+    if (!base_) patient.emplace();
     threads_ = threads;
     pages_ = 0;
     if (std::exchange(moved_, false)) walk_.reopen(target_.root);
