@@ -54,6 +54,21 @@ TEST_F(Spooling, ADepotPassesAShipThatSharesItsBodyAndTheShipKeepsWhatWasSpooled
   EXPECT_LT(received(ship), 1.2 * received(hosts.front()));
 }
 
+TEST_F(Spooling, ASourceThatReadsItsDiskGainsOnALinkSlowlyButKeepsUpWithAnother) {
+  first.options.store.cache_bytes = 256 << 10;
+  first.options.fleet.chunk_bytes = 2 << 10;
+  begin_with(0);
+  start_ship(kCrawl);
+  run_for(3s);
+  const uint64_t early = first.status().spool_bytes;
+  run_for(1min);
+  EXPECT_GT(early, 0);
+  EXPECT_LT(early, first.status().spool_bytes / 2);
+  EXPECT_EQ(first.status().store.held_disk_bytes, 0);
+  load(kKeys);
+  EXPECT_LT(time_to_load(), 10s);
+}
+
 TEST_F(Spooling, NoNumberOfSlowOrDeadShipsHoldsUpADepot) {
   begin_with(300'000);
   const Duration alone = time_to_load();

@@ -18,6 +18,13 @@ constexpr uint64_t kLeastBudget = uint64_t{64} << 20;
 constexpr uint64_t kChunksPerBody = 4;
 constexpr uint64_t kMostHeldMemory = uint64_t{64} << 20;
 
+// This many ready chunks keep a link busy while the disk stalls. Any more only let the target go sooner,
+// which is not worth slower commits: journal/the-long-body.md.
+bool is_far_ahead(const Body& body) {
+  constexpr uint64_t kCushionChunks = 64;
+  return body.added() >= body.wanted() + kCushionChunks;
+}
+
 // Only whole chunks count toward another body, as after this node restarts. Nothing has shown the link's
 // speed yet, but the slowest links are the longest.
 ChunkLimits chunk_limits(const FleetTuning& tuning, const Need& need) {
@@ -267,14 +274,18 @@ void Spools::encode(bool tick) {
     if (!entry.admitted && !entry.overtaking) entry.admitted = context_.now();
     walking += entry.urgent() ? 0 : 1;
     // The other half are left to pack.
-    entry.encoder->walk(yielding_ || sparing_the_disk_ ? 0 : std::min(workers - 1, (workers + 1) / 2));
+    const bool alone = yielding_ || sparing_the_disk_ || is_far_ahead(*entry.body);
+    entry.encoder->walk(alone ? 0 : std::min(workers - 1, (workers + 1) / 2));
     ++busy;
   };
   for (Entry* entry : hungry_in_turn(memory)) walk(*entry);
   // Another body may be needed at any moment, and must then find a worker free.
   const uint64_t most_busy = encoders == 1 ? workers + 1 : std::max(1U, workers / 2);
+  // One that is far ahead takes one core. If it reads the disk, it also gains only a chunk a tick on its
+  // link.
+  const uint64_t most_busy_far_ahead = reads_the_disk_ && !tick ? 0 : 1;
   for (Entry& entry : entries_) {
-    if (busy < most_busy && entry.running()) walk(entry);
+    if (busy < (is_far_ahead(*entry.body) ? most_busy_far_ahead : most_busy) && entry.running()) walk(entry);
     if (encoders > few && entry.encoder && entry.body->packing() == 0) entry.encoder->rest();
   }
 }
@@ -384,10 +395,10 @@ void Spools::tick() {
     entry.body->review(pressed ? std::min(tuning.drop_limit, tuning.spool_keep)
                                : entry.extended(tuning.spool_keep));
   }
+  reads_the_disk_ = context_.data_outgrows(context_.replica.options().store.cache_bytes);
   // Commits will soon wait for a checkpoint, and that for the disk that encoders read.
   const StoreStats store = context_.replica.status().store;
-  sparing_the_disk_ = store.unsaved_bytes > store.room_for_unsaved_bytes &&
-                      context_.data_outgrows(context_.replica.options().store.cache_bytes);
+  sparing_the_disk_ = store.unsaved_bytes > store.room_for_unsaved_bytes && reads_the_disk_;
   drop_unused();
   fit_into(spare);
   spill_targets(spare);

@@ -138,6 +138,7 @@ class Spools {
   uint64_t room_for_spills_ = 0;
   uint64_t turns_ = 0;
   bool yielding_ = false;
+  bool reads_the_disk_ = false;
   bool sparing_the_disk_ = false;
 };
 
