@@ -131,7 +131,8 @@ So the follower goes blind only while it is cold. The prototype's 0.57 for this 
 ## What failed
 
 - I kept the flat form in a thread's buffer while the codec took its lock. The simulator's tasks share one thread, so a checkpoint wrote another leaf's bytes. [Stored pages](stored-pages.md#what-failed) records the same mistake.
-  The seed failed only after four others in the same process.
+- The simulator switches tasks at every lock but the page pool's, and did not know the two new sizes of frame. So two tasks shared a thread's frames in mid-call, and three seeds in 2,000 found damage or aborted,
+  each only after other seeds in the same process.
 - A pending leaf whose stored patch could not be read at a checkpoint was first saved as lost. A disk that fails for a moment would so have cost a cut-off follower thousands of leaves. Its patch now goes on top of the unread
   one, and keeps that one's count. Only a second leaf that was split from the same one is still saved as damaged, until a repair.
 - Making all of such a checkpoint's reads patient left it slow just when steps waited for its memory.

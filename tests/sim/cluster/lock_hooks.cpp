@@ -25,7 +25,7 @@ bool learning = false;
 [[gnu::constructor]] void learn_pool_locks() {
   pool_locks = new std::set<const void*>;
   learning = true;
-  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
+  for (uint32_t size = PagePool::kSmallestFrame; size <= Geometry::kLargestPage; size *= 2) {
     PagePool::give_back(PagePool::take(size));
   }
   learning = false;
