@@ -211,6 +211,16 @@ def test_a_range_that_was_added_without_a_commit_is_not_missed_for_good(lab, hq,
     assert ship.call("CHANGES", later, "b/", "b0")[0] == later
 
 
+def test_a_change_without_a_commit_is_sent_to_a_second_computer_once(lab, hq):
+    bridge = board(lab, hq, relay=True)
+    hold = board(lab, hq, "--source", bridge.fleet_address, name="hold")
+    expect_to_hold(lab, hold, hq, "a/", "c/")
+    define(lab, hq, "a/", "b/")
+    expect_to_hold(lab, hold, hq, "a/", "b/")
+    hold.wait_version(hq.put({"a/new": "1"}))
+    assert hold.status()["fleet_bytes_received"] < 2 * bridge.status()["fleet_bytes_received"]
+
+
 def test_a_removed_slices_tokens_get_nothing_though_its_name_returns(lab, hq, ship):
     relay = lab.follower(hq, relay=True)
     lab.run("delta", "ticket", ship.address, "ticket")

@@ -70,7 +70,6 @@ std::optional<Backlog> KeptSteps::backlog(Version from, Version to) const {
     } else if (const auto bundle = bundle_with(at); bundle != filed_.end()) {
       span = static_cast<const Span&>(*bundle);
     }
-    // A relay's steps are unchecked, so one may lead backward.
     if (span.target <= at) return std::nullopt;
     const double part = static_cast<double>(span.target - at) / static_cast<double>(span.target - span.base);
     if (at == from) backlog.age = context_.now() - span.added;
@@ -96,6 +95,8 @@ bool KeptSteps::load(Version from, std::move_only_function<void(std::vector<Live
 }
 
 void KeptSteps::add(LiveStep step) {
+  // It would be sent for ever. A slice that changes without a commit makes one, and a relay's are unchecked.
+  if (step.target.version() <= step.base.version) return;
   if (!filed_.empty() && step.base.version < filed_.back().target) return;
   if (const auto same = steps_.find(step.base.version); same != steps_.end()) erase(same);
   memory_bytes_ += step.frame->size();
@@ -207,7 +208,7 @@ void KeptSteps::file_oldest() {
   const uint64_t enough = std::min<uint64_t>(room_.memory_share() / 2, tuning.chunk_bytes);
   for (const auto& [base, entry] : steps_) {
     const LiveStep& step = entry.step;
-    if (bundle.bytes > enough || base != bundle.target || step.target.version() <= base ||
+    if (bundle.bytes > enough || base != bundle.target ||
         step.target.header.lineage_hash != like.header.lineage_hash ||
         step.target.header.slice_hash != like.header.slice_hash)
       break;
