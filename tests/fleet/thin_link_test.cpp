@@ -116,6 +116,19 @@ TEST_F(ThinLink, APacedFollowersLagIsNeitherUnderstatedNorMuchOverItsPace) {
   }
 }
 
+TEST_F(ThinLink, AShipStaysInStepAsItsPaceGrows) {
+  Host& ship = join(add("ship"));
+  for (const Duration pace : {Duration(10s), Duration(2min)}) {
+    run_for(3s);
+    ship.node->set_limits({.pace = pace});
+    for (Duration passed{}; passed < 2 * pace; passed += 1s) {
+      write();
+      run_for(1s);
+      ASSERT_EQ(ship.status().state, NodeState::kInStep) << passed / 1s << " s into " << pace / 1s;
+    }
+  }
+}
+
 TEST_F(ThinLink, AShipLeavesARelayWithoutPowerWithinAPace) {
   Host& relay = join(add_relay("relay"));
   Host& ship = add_ship(10s);

@@ -278,8 +278,8 @@ void Uplink::handle(Pulse& pulse) {
   const Instant now = context_.now();
   if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, moment())) {
     newest_above_ = pulse.heartbeat->newest.version;
-    view_.hears_primary_until =
-        now + chatter_.quiet() + context_.tuning.silence_limit + 4 * call_->round_trip;
+    heartbeat_due_ = now + context_.tuning.silence_limit + 4 * call_->round_trip;
+    view_.hears_primary_until = heartbeat_due_ + chatter_.quiet();
   } else {
     pulse.heartbeat.reset();
     // A promotion must hear from a quiet follower sooner than its next report.

@@ -151,6 +151,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   Pulse above_;                     // the source's last
   std::optional<ReportDate> date_;  // for reports to this source
   Version newest_above_ = 0;        // that any source has told of
+  Instant heartbeat_due_;           // if this follower were not quiet
   bool beyond_primary_ = false;     // as that pulse had it
   bool paused_ = false;
   bool finishing_ = false;

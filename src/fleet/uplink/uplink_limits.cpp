@@ -35,6 +35,9 @@ void Uplink::review_ration() {
   const bool feeds = source_.counts().followers != 0;
   chatter_.set_pace(feeds && ration_.spending == Spending::kWithin ? Duration() : ration_.pace,
                     !feeds && receiver_.trickling());
+  // Its source falls quiet as soon as it hears of a longer pace.
+  if (Instant& until = view_.hears_primary_until; context_.now() <= until)
+    until = std::max(until, heartbeat_due_ + chatter_.quiet());
   const Duration between_visits = stretched(tuning.drop_limit, ration_.pace);
   rival_probe_.set_pauses(
       {std::max(between_visits, ration_.pace), std::max(3 * between_visits, ration_.pace)});
