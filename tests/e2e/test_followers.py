@@ -113,6 +113,8 @@ def test_regions_come_go_change_and_crash_without_touching_the_others(lab):
         (lambda m: m.tables["south"].pop("primary"), "line 8: this follower has no primary"),
         (lambda m: m.tables["south"].update(colour="red"), "line 14: 'colour' is not an option"),
         (lambda m: (m.top.update(cache_mb=50), m.tables["south"].update(cache_mb=50)), "the cache-mb"),
+        (lambda m: m.tables["south"].update(primary=["a:1,b:2", "hq"]), 'line 12: "hq" is not an address'),
+        (lambda m: m.top.update(proxy="gateway"), 'line 2: "gateway" is not an address'),
         (lambda m: m.tables.clear(), "[[follower]]"),
     ],
 )

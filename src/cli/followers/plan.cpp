@@ -1,8 +1,11 @@
 #include "cli/followers/plan.h"
 
 #include <algorithm>
+#include <array>
+#include <ranges>
 
 #include "cli/shell/files.h"
+#include "io/address.h"
 
 namespace tidemark::cli {
 namespace {
@@ -17,6 +20,20 @@ bool gives(const std::vector<Setting>& settings, std::string_view name) {
 
 Share share_of(const FollowerCommand& follower, const std::vector<Setting>& settings) {
   return {follower.node, gives(settings, "cache-mb") ? follower.node.store.cache_bytes : 0};
+}
+
+// The follower would refuse it too, but only once a reload had stopped the one that runs.
+void check_address(const Setting& setting, const Path& file) try {
+  constexpr std::array<std::string_view, 7> kAddresses{"listen",  "http",   "fleet-listen", "advertise",
+                                                       "primary", "source", "proxy"};
+  if (std::ranges::count(kAddresses, setting.name) == 0) return;
+  for (const SettingValue& value : setting.values) {
+    for (const auto address : std::views::split(value.text, ',')) {
+      if (!address.empty()) Address::parse(std::string_view(address));
+    }
+  }
+} catch (const Error& error) {
+  fail(Code::kInvalid, "{}, line {}: {}", file.string(), setting.line, error.what());
 }
 
 // What followers are given for themselves comes out of what is shared, and must leave the others something.
@@ -63,6 +80,7 @@ FollowersPlan read_followers_plan(const FollowersCommand& command) {
     PlannedFollower& planned = plan.followers[directory] = {.own = share_of(follower, settings)};
     std::ranges::sort(settings, {}, &Setting::name);
     for (const Setting& setting : settings) {
+      check_address(setting, file);
       if (is_shared(setting) || setting.name == "pace" || setting.name == "dir") continue;
       for (const SettingValue& value : setting.values) {
         if (!value.text.empty()) planned.options.push_back(fmt::format("--{}={}", setting.name, value.text));
