@@ -56,6 +56,15 @@ with the pace off, in four runs each. One version fell to 1 kB/s when a first bu
 
 The filler is 87 bytes, a quarter of a round trip behind a step. Without it a lost last packet waits for TCP's probe, which took 3 s in the trace.
 
+### At full size
+
+[docs/performance.md](../docs/performance.md#at-sea) has the two runs of 300 ships: 34.4 s, and 44.7 s with two relays frozen. They were not
+alternated with the earlier commit, whose run is at the top. Two more, with only the 12 or 8 busiest ships, took 36.2 s before the last two
+changes of the table and 34.1 s after them.
+
+With 2,000 slices of 256 ranges the lag reached 16.7 s on loopback. I did not trace it. All fall due together, and the cores
+that they cost come to 2.7 s of signing and then 2.9 s of each relay's work in every 10 s, which would explain it.
+
 ### What is left
 
 At full size the busiest ship, which leaves first and is 1.3 shifts behind, gets 0.37 MB. So its link needs 23 s, and not the 18 of
