@@ -122,6 +122,8 @@ void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draf
   uint64_t unreadable = 0;
   const auto visit = [&](const Cell* own, const Cell* other) {
     if (own == nullptr) {
+      // The new history can define a slice with keys that this node never had.
+      if (held.slice && !held.slice->ranges().contains(other->key.str())) return;
       if (put_at(*other) <= parted) return file.add(other->key.str(), std::nullopt);
       // Neither tree can tell whether the new history's key existed when they parted.
       if (const auto gap = gaps.from(other->key.str())) file.add_gap(*gap);
