@@ -497,6 +497,41 @@ def test_a_promoted_follower_learns_the_definitions_that_it_missed(lab, hq, rela
     expect_to_hold(lab, ship, wait_to_serve(heir), "b/")
 
 
+@pytest.fixture
+def ship_ahead_of_the_heir(lab, hq):
+    """Only the ship has the lost primary's last commit and definition."""
+    heir = lab.follower(hq, relay=True)
+    ship = board(lab, hq, source=f"{hq.fleet_address},{heir.fleet_address}")
+    for node in (heir, ship):
+        node.wait_version(hq.version())
+    wait_until(lambda: defined_on(heir))
+    heir.stop()
+    define(lab, hq, "a/", "b/")
+    hq.call("COMMIT", "PUT", "a/doomed", "1", "DEL", min(cargo("a/")))
+    expect_to_hold(lab, ship, hq, "a/", "b/")
+    hq.kill()
+    return ship, heir
+
+
+def test_a_promotion_learns_a_definition_from_its_ship(lab, hq, ship_ahead_of_the_heir):
+    ship, heir = ship_ahead_of_the_heir
+    lab.run_on(heir, "promote", "--key-file", hq.key_file, "--force", "--abandon")
+    assert defined_on(heir.start_as("primary")) == {"aurora": ["a/", "b/"]}
+    expect_to_hold(lab, ship, wait_to_serve(heir), "a/", "b/")
+
+
+def test_keys_that_a_ship_never_had_are_not_saved_as_deleted(lab, hq, ship_ahead_of_the_heir):
+    ship, heir = ship_ahead_of_the_heir
+    ship.stop()
+    lab.run_on(heir, "promote", "--key-file", hq.key_file, "--force", "--patience", "1s")
+    wait_to_serve(heir.start_as("primary"))
+    expect_to_hold(lab, ship.start(), heir, "a/", "c/")
+    before = heir.contents()
+    lab.run("import", heir.address, ship.status()["abandoned_file"])
+    del before[min(cargo("a/"))]
+    assert heir.contents() == before | {b"a/doomed": b"1"}
+
+
 def test_a_definition_outlasts_the_primary_of_a_pair_that_confirmed_it(lab):
     pair = lab.pair()
     primary, (standby,) = pair.primary(), pair.standbys()
