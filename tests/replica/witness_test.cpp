@@ -107,11 +107,16 @@ TEST(Witness, ACopyInPlaceFromTwoHeadersAgoIsToldAndALaterOneTakesNoVersionBack)
   }
 }
 
-TEST(Witness, TellsACopyOfItselfWhereverAStartIsCutShort) {
+// A tally spares the slots most writes, and tells copies that are otherwise left to the canary.
+class WitnessOnAnyDisk : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(KeepsTallies, WitnessOnAnyDisk, testing::Bool());
+
+TEST_P(WitnessOnAnyDisk, TellsACopyOfItselfWhereverAStartIsCutShort) {
   for (const bool touched : {false, true}) {
     for (const Path directory : {"/db", "/moved"}) {
       for (uint64_t changes = 0; changes < 60; ++changes) {
         SimEnvironment world(changes);
+        world.disk.set_keeps_tallies(GetParam());
         world.disk.make_directory("/db");
         WitnessFile(world.disk, "/state", "/db").save({.shown = {1, 5}});
         world.disk.copy_tree(world.disk, "/db", directory);
@@ -127,9 +132,10 @@ TEST(Witness, TellsACopyOfItselfWhereverAStartIsCutShort) {
   }
 }
 
-TEST(Witness, TellsOldBytesThatWerePutBackInPlace) {
+TEST_P(WitnessOnAnyDisk, TellsOldBytesThatWerePutBackInPlace) {
   for (const bool same_run : {false, true}) {
     SimEnvironment world;
+    world.disk.set_keeps_tallies(GetParam());
     std::optional<WitnessFile> witness(std::in_place, world.disk, "/state", "/db");
     witness->save({.shown = {1, 5}});
     const Path file = witness->path();
@@ -143,9 +149,10 @@ TEST(Witness, TellsOldBytesThatWerePutBackInPlace) {
   }
 }
 
-TEST(Witness, RaisesNoAlarmWhereverARenewalOfItsCanaryIsCutShort) {
+TEST_P(WitnessOnAnyDisk, RaisesNoAlarmWhereverARenewalOfItsCanaryIsCutShort) {
   for (uint64_t changes = 0; changes < 100; ++changes) {
     SimEnvironment world(changes);
+    world.disk.set_keeps_tallies(GetParam());
     WitnessFile(world.disk, "/state", "/db").save({.shown = {1, 5}});
     world.disk.fault_after(changes / 2, DiskFault::kHalt);
     code_thrown_by([&] {
@@ -161,8 +168,9 @@ TEST(Witness, RaisesNoAlarmWhereverARenewalOfItsCanaryIsCutShort) {
   }
 }
 
-TEST(Witness, RaisesNoAlarmForACanaryThatWasTouchedWhileItsNodeRan) {
+TEST_P(WitnessOnAnyDisk, RaisesNoAlarmForACanaryThatWasTouchedWhileItsNodeRan) {
   SimEnvironment world;
+  world.disk.set_keeps_tallies(GetParam());
   {
     WitnessFile witness(world.disk, "/state", "/db");
     witness.save({.shown = {1, 5}});
@@ -186,10 +194,11 @@ void spoil_blocks(SimDisk& disk, std::set<uint64_t>& bad) {
   });
 }
 
-TEST(Witness, KeepsItsFenceThroughOneUnreadableSlotAndRefusesTwo) {
+TEST_P(WitnessOnAnyDisk, KeepsItsFenceThroughOneUnreadableSlotAndRefusesTwo) {
   for (uint64_t block = 0; block < 3; ++block) {
     std::set<uint64_t> bad;
     SimEnvironment world;
+    world.disk.set_keeps_tallies(GetParam());
     spoil_blocks(world.disk, bad);
     const auto open = [&] { return WitnessFile(world.disk, "/state", "/db"); };
     open().save({.shown = {1, 5}});
@@ -210,10 +219,11 @@ TEST(Witness, KeepsItsFenceThroughOneUnreadableSlotAndRefusesTwo) {
 
 bool advance(WitnessRecord& witnessed) { return ++witnessed.shown.version > 0; }
 
-TEST(Witness, KeepsItsNewestVersionThroughAnyOneBadBlock) {
+TEST_P(WitnessOnAnyDisk, KeepsItsNewestVersionThroughAnyOneBadBlock) {
   for (const bool readable : {false, true}) {
     for (uint64_t block = 0; block < 6; ++block) {
       SimEnvironment world;
+      world.disk.set_keeps_tallies(GetParam());
       Path path;
       {
         WitnessFile witness(world.disk, "/state", "/db");
@@ -232,9 +242,10 @@ TEST(Witness, KeepsItsNewestVersionThroughAnyOneBadBlock) {
   }
 }
 
-TEST(Witness, KeepsADoubtThatItFoundInOneCopyThroughABadBlock) {
+TEST_P(WitnessOnAnyDisk, KeepsADoubtThatItFoundInOneCopyThroughABadBlock) {
   for (uint64_t block = 0; block < 6; ++block) {
     SimEnvironment world;
+    world.disk.set_keeps_tallies(GetParam());
     const auto open = [&] { return WitnessFile(world.disk, "/state", "/db"); };
     const Path path = open().path();
     open().save({.shown = {1, 5}});
@@ -254,10 +265,11 @@ TEST(Witness, KeepsADoubtThatItFoundInOneCopyThroughABadBlock) {
   }
 }
 
-TEST(Witness, KeepsADoubtThatItFoundAfterAFailedSyncThroughAPowerLoss) {
+TEST_P(WitnessOnAnyDisk, KeepsADoubtThatItFoundAfterAFailedSyncThroughAPowerLoss) {
   int lost = 0;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SimEnvironment world(seed);
+    world.disk.set_keeps_tallies(GetParam());
     const auto open = [&] { return WitnessFile(world.disk, "/state", "/db"); };
     open().save({.shown = {1, 5}});
     {
@@ -349,10 +361,11 @@ TEST(Witness, LosesNothingThatItOwesUnderMixedFaults) {
   }
 }
 
-TEST(Witness, KeepsItsNewestVersionThroughTwoFailedWritesAndAKill) {
+TEST_P(WitnessOnAnyDisk, KeepsItsNewestVersionThroughTwoFailedWritesAndAKill) {
   int lost = 0;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SimEnvironment world(seed);
+    world.disk.set_keeps_tallies(GetParam());
     {
       WitnessFile witness(world.disk, "/state", "/db");
       witness.save({.shown = {1, 5}});
@@ -368,10 +381,11 @@ TEST(Witness, KeepsItsNewestVersionThroughTwoFailedWritesAndAKill) {
   EXPECT_EQ(lost, 0);
 }
 
-TEST(Witness, KeepsADurableStateThroughFailedSyncsInTwoRunsAndAPowerLoss) {
+TEST_P(WitnessOnAnyDisk, KeepsADurableStateThroughFailedSyncsInTwoRunsAndAPowerLoss) {
   int lost = 0;
   for (uint64_t seed = 1; seed <= 20000; ++seed) {
     SimEnvironment world(seed);
+    world.disk.set_keeps_tallies(GetParam());
     const auto open = [&] { return WitnessFile(world.disk, "/state", "/db"); };
     open().save({.shown = {1, 5}});
     for (int run = 0; run < 2; ++run) {
