@@ -178,3 +178,24 @@ sample once, so it now takes the relay's longest lag over the same 40 s.
 
 `damage/refused_compact_erases_what_mends_a_page` failed once, in a checkout where the skip at every start was being built, with a page that was not mended in 20 s.
 It has since passed 42 runs in 42, 18 of them six at a time on one core. The cause is not known.
+
+## With the one-sync witness, pending leaves and skips everywhere
+
+A reader who wrote none of these changes read each line that the tests lost after e55d0e28. This was a reading, with no planted bugs.
+
+| What was replaced | Why | Verdict |
+|---|---|---|
+| `SimDisk` keeps tallies unless told not to | The witness moves on in its tally. | Was weaker, and on no author's list: ten tests of slots and canaries passed by the tally. `WitnessOnAnyDisk` runs them both ways. The simulated fleets still run only with tallies. |
+| `kill_after_a_last_write` changes the epoch too | A write that only moves on takes no slot. | As strict, with the two new tests of copies in place |
+| More seeds for the witness's mixed faults, the full disk's stand-in, and the second pin's script | Tallies, and a fix | Stricter |
+| "One version more" in the library and in `Region::check_content` | Both skip now. | Follows the rule, and the count is still exact. |
+| The library's conflict that a copy lacks, and the golden notes | A second run's skip spoiled their set-ups. | Same checks. The notes need 0.3.0, which `make` builds. |
+| `StepPatches`' tests of joined and dropped patches | A pending leaf holds the patch. | The first is stricter. The second's rule is gone, and `PendingLeaves` checks the contents. |
+| Appends end a batch: four stored values for one, and 6 MiB of room for 12 | A value in memory is not copied. | Same cut and refusal, and a new bound on the log |
+| The convoy's slow body has no long step; `--convert-to` in two tests of slices; a user who only writes may not `APPEND`; the undo's five skips | New rules | As strict, or stricter |
+| The slow relay's longest lag, and the scout's seeding on one thread | Each depended on chance. | The scout's checks both ends of a leaf, which is enough for one that is shorter than a window. |
+| Half of the seeded fleets take leaf patches | Blind steps | Wider, but such a seed no longer gives its old run. |
+
+`test_a_pair_and_its_standby` once failed under heavy load, and its output was lost. Stopping either member at random for up to 1.5 s failed 8 runs in 12, and the four
+whose replies were printed had the documented `TIMEOUT` of a pair whose standby is silent. Stopping only the primary failed none of 6, and stops of 10 ms none of 10.
+So a stalled standby is the likely cause. The test is unchanged, since its requests cannot be resent.
