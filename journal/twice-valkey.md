@@ -26,30 +26,39 @@ Runs are `bench commits --size-mb 500 --seconds 2` on an idle 32-core virtual ma
   The rows that took turns with Valkey are not quite like the others, since the two share the disk.
 - The switches for threads were tried only on the design that lost, so no default was changed.
 
-## Alternated with 0.3.0, on four busy cores
+## Alternated with 0.3.0
 
-The driver, the peers and every node shared four cores of a loaded machine, and its disk. Three rounds with seeds 4311 to 4313, at 30 to 60 MB. Only the ratios mean anything.
+fb5572c6 against bd0e122 on the idle machine, in three rounds with seeds 4311 to 4313, for 2 s each. 256 clients had 300 MB, and the others 100.
 
 | | 0.3.0 | Now | Target |
 |---|---|---|---:|
-| A lone client's median wait, over Valkey's | 2.32, 2.27, 2.10 | 1.48, 1.49, 1.39 | 1.1 |
-| 256 clients, over Valkey's rate | 0.90, 1.01, 1.02 | 1.00, 1.22, 0.97 | 2 |
-| A group of three, over etcd's rate | 1.53, 1.54, 1.51 | 1.53, 1.98, 1.45 | 2 |
+| 256 clients in turns with Valkey, thousands a second | 101, 98, 106 | 138, 123, 143 | |
+| Over Valkey's | 1.19, 1.06, 1.17 | 1.50, 1.40, 1.47 | 2 |
+| The same on eight cores, one run | 1.04 | 1.26 | 2 |
+| 256 clients with the machine to themselves | | 161, 168, 175 | |
+| A lone client's median, ms | 0.62, 0.72, 0.57 | 0.46, 0.48, 0.41 | |
+| Over Valkey's | 1.84, 2.01, 2.14 | 1.43, 1.52, 1.52 | 1.1 |
+| A group of three, thousands a second | 48, 47, 48 | 56, 56, 55 | |
+| Over etcd's | 1.48, 1.49, 1.48 | 1.77, 1.80, 1.74 | 2 |
 
-With so few cores the last two are bound by the processor, and show no gain beyond the noise. Two thirds of a lone client's processor time are the two syncs, the write and the socket, and no other part has 5%.
+So all three targets are missed. Two thirds of a lone client's processor time are the two syncs, the write and the socket, and no other part has 5%. Three more switches were tried in those rounds:
 
-Two more changes could not be told from that noise, and were left out: the syncing thread goes straight on to the next sync and hands its replies to another, and a standby rests 2 ms between showings.
+| Switch | Thousands a second | Verdict |
+|---|---|---|
+| The syncing thread goes straight on to the next sync, and hands its replies to another | 167, 202, 190 against 161, 168, 175 | A gain in each round, since the disk no longer waits for a thread to wake |
+| A standby rests 2 ms between showings | 53, 56, 57 against 56, 56, 55 | Dropped |
+| Three network threads on eight cores, not seven | 117 against 119, one run | Dropped |
 
 ## A member
 
 A member synced its witness on its only applying thread, for 39 to 52% of that thread's time. Showing now has a thread of its own (5c4f7427), so the next entries are applied and rehearsed
-meanwhile. Whatever needs the store to itself finishes the showing first. On the four busy cores that made no difference: 22, 25 and 12 thousand commits a second on the applying thread, and 22, 22 and 24 beside it.
+meanwhile. Whatever needs the store to itself finishes the showing first. One run with it back on the applying thread made 53,000 commits a second, against 55,000 to 56,000, so the witness's one sync is most of the group's gain.
 
 ## Bytes at 15,000 commits/s
 
-`bench live` counts the bytes that the primary hands to the system: 8.2 MB/s with the two stages, where 0.3.0 had 19 to 24. That gain is the log's zeros, which are now written once. About half of the rest is still zeros.
+`bench live` counts the bytes that the primary hands to the system: 8.3 MB/s, where 0.3.0 had 19 to 24. That gain is the log's zeros, which are now written once. About half of the rest is still zeros.
 
-**The device gets far more,** 33 MB/s in that run, since each batch writes the log's last block again, and the witness's inode. Those 8 KiB are paid for each batch, so 8 MB/s at the device would allow
+**The device gets far more,** 26 MB/s in that run, since each batch writes the log's last block again, and the witness's inode. Those 8 KiB are paid for each batch, so 8 MB/s at the device would allow
 about 400 batches a second, and add over a millisecond to the median commit. That trade was not made.
 
 ## Waking a blocked client
