@@ -187,7 +187,8 @@ TEST(Recovery, SeveralThreadsReplayToTheSameTree) {
       Commit commit;
       if (random.chance(0.2)) commit.require_absent("absent");
       // The first keys gain neighbours, and the last ones go.
-      commit.put(TestStore::key(static_cast<int>(random.below(500))) + std::to_string(round), random.bytes(100));
+      commit.put(TestStore::key(static_cast<int>(random.below(500))) + std::to_string(round),
+                 random.bytes(100));
       for (int each = 0; each < 3; ++each) commit.erase(TestStore::key(kKeys - 3 * round - each));
       const std::string key = TestStore::key(static_cast<int>(random.below(kKeys)));
       commit.put(key, random.bytes(random.skewed(0, 1000)));
