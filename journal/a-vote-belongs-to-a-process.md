@@ -16,7 +16,7 @@ since two histories leave the same bytes. That proves only that a member must wa
 | Detect more clones and rollbacks | No: a snapshot of both volumes is a power loss, bit for bit. |
 | No vote after a restart, until a primary has confirmed the new process | Safe, but a restart of all would never resume. |
 | As that, or all members together | Resumes after a restart of all, but never again once one member is dead. |
-| As that, with dead members marked away | Chosen. [The protocol](../docs/group-protocol.md#a-vote-belongs-to-a-process) has the rules. |
+| As that, with dead members marked away | Chosen. [The protocol](../docs/internals/group-protocol.md#a-vote-belongs-to-a-process) has the rules. |
 | As that, and a survivor that never restarted may readmit the one that is away | Failed in 884 of 40,000 random walks of the rules, and in 51 if only a primary may: the silent member and a clone of the survivor are a full house. |
 | As that, changing a seat in one step | Failed in 755 for confirming, and 195 for marking away. |
 

@@ -77,7 +77,7 @@ Checkpoints now write no patches while room and waste together are under 8% of t
 | 1.10 | Full after 42,000 | Not full after 200,000 | 11.6 |
 
 The fixed part matters for a small database. With 63 MB and 4 to 12 MB to spare the disk filled either way, mostly sooner without patches, and in two of four such runs even a delete was then refused.
-So the 16 MB in [format.md](../docs/format.md#reusing-space) are needed.
+So the 16 MB in [format.md](../docs/internals/format.md#reusing-space) are needed.
 
 ## The other suspects
 

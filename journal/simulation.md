@@ -1,7 +1,7 @@
 # Simulating the whole fleet
 
 The promises must hold under faults that real processes meet too rarely to test. So the production nodes run on one
-thread, over simulated disks and links, from a seed. [docs/testing.md](../docs/testing.md) has what it does today.
+thread, over simulated disks and links, from a seed. [docs/internals/testing.md](../docs/internals/testing.md) has what it does today.
 
 ## Knowing the right answer
 

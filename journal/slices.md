@@ -87,7 +87,7 @@ of about 43, took a quarter less time.
 ## Feeding them
 
 A relay can send a slice only at a version that the primary has signed for that slice, and that the relay still holds.
-[docs/fleet.md](../docs/fleet.md#feeding-slices) has the rules. Only the last option was built; the others' figures are estimates.
+[docs/internals/fleet.md](../docs/internals/fleet.md#feeding-slices) has the rules. Only the last option was built; the others' figures are estimates.
 
 | Who picks the version | Outcome |
 |---|---|

@@ -10,7 +10,7 @@ At full load a follower takes a quarter to two fifths of a core, so 32 cores car
 ## The method
 
 Machines of 8 cores, joined by tunnels that take some of those cores. A relay's machine holds 14 relays, two to a core. A ships' machine holds 6 ships, each with a core, and 6 ships at sea. Each
-ship has its own [link that carries packets](../docs/benchmark.md#the-convoy); those of the whole ships are of 9,000 bytes, or the tunnel would be the limit. The primary is a group of three with
+ship has its own [link that carries packets](../docs/internals/benchmark.md#the-convoy); those of the whole ships are of 9,000 bytes, or the tunnel would be the limit. The primary is a group of three with
 etcd. The workload is `voyages` at 2,000 MB, whose shift is larger than `freight`'s. To lose power is to have every packet dropped, and then be killed. Each figure is one run.
 
 ## 108 followers and 24 at sea

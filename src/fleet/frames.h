@@ -1,4 +1,4 @@
-// The messages of a fleet link. docs/fleet-protocol.md gives their encoding and their order.
+// The messages of a fleet link. docs/internals/fleet-protocol.md gives their encoding and their order.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// What members say to each other. Any message may be lost. docs/group-protocol.md has the rules.
+// What members say to each other. Any message may be lost. docs/internals/group-protocol.md has the rules.
 #pragma once
 
 #include <algorithm>

@@ -1,5 +1,5 @@
-// Whose word counts, and how a seat changes. These rules are pure, and docs/group-protocol.md gives their
-// reasons. A quorum is either of:
+// Whose word counts, and how a seat changes. These rules are pure, and docs/internals/group-protocol.md gives
+// their reasons. A quorum is either of:
 //   a majority   of all seats, each by the run for which it is confirmed
 //   a full house of every seat that is not away, each by any run
 #pragma once

@@ -1,5 +1,6 @@
 // Has this node lost anything, and may it serve? One pure state machine answers that for every role and the
-// library. Its events are in standing_events.h, and docs/history.md gives the reasons for its rules.
+// library. Its events are in standing_events.h, and docs/internals/history.md gives the reasons for its
+// rules.
 //
 //                      Created                     Contradicted
 //     kUnknown ----------------------> kLeading ----------------> kFenced

@@ -1,4 +1,4 @@
-// One write of a witness, as it is stored. docs/history.md has the layout.
+// One write of a witness, as it is stored. docs/internals/history.md has the layout.
 #pragma once
 
 #include "history/canary.h"

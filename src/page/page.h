@@ -1,4 +1,4 @@
-// A page in memory: a small header, followed by the page's image as docs/format.md lays it out.
+// A page in memory: a small header, followed by the page's image as docs/internals/format.md lays it out.
 // Once a snapshot can reach a page, its hashed bytes never change.
 #pragma once
 

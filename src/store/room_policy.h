@@ -1,6 +1,7 @@
 // Every decision about the disk's room, for every role and the library: what a write must leave, what the
 // things that can give way may take, and which of them do so for a change that waits. Other files only feed
-// it facts and obey it. docs/format.md states the rules, and journal/one-room.md their reasons. All pure.
+// it facts and obey it. docs/internals/format.md states the rules, and journal/one-room.md their reasons. All
+// pure.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
-// A body as a file or a stream: a backup, or a delta carried by hand. docs/transfer.md gives the layout.
-// Both ends hold one chunk at a time and never seek.
+// A body as a file or a stream: a backup, or a delta carried by hand. docs/internals/transfer.md gives the
+// layout. Both ends hold one chunk at a time and never seek.
 #pragma once
 
 #include <functional>

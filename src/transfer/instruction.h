@@ -1,5 +1,5 @@
 // The raw form of a chunk: instructions in key order, with like fields kept together in sections.
-// docs/transfer.md says what each instruction does.
+// docs/internals/transfer.md says what each instruction does.
 #pragma once
 
 #include <array>

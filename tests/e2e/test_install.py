@@ -88,7 +88,7 @@ def test_the_package_holds_what_its_manual_links_to(package):
     manual = package / "usr/share/doc/tidemark"
     links = {
         (page.parent / target).resolve()
-        for page in [manual / "README.md", *manual.glob("docs/*.md")]
+        for page in [manual / "README.md", *manual.glob("docs/**/*.md")]
         for target in re.findall(r"\]\(([^)#:]+)[#)]", page.read_text())
     }
     assert manual / "examples/prometheus/alerts.yml" in links

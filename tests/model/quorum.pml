@@ -1,4 +1,4 @@
-/* Who may elect, commit and read: the seats, runs and quorums of docs/group-protocol.md. test_quorum.py runs it.
+/* Who may elect, commit and read: the seats, runs and quorums of docs/internals/group-protocol.md. test_quorum.py runs it.
  *
  * Each step is one machine acting alone, or taking one message and having its answer noted. Any step may never
  * happen, and nothing has a clock, so this covers every loss, pause and partition. A candidate takes any later

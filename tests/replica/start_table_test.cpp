@@ -1,4 +1,4 @@
-// The start-up table of docs/history.md, row by row. start_up_test.cpp checks that nodes obey it.
+// The start-up table of docs/internals/history.md, row by row. start_up_test.cpp checks that nodes obey it.
 #include <gmock/gmock.h>
 
 #include "history/standing.h"

@@ -1,4 +1,4 @@
-// The start-up table of docs/history.md, row by row.
+// The start-up table of docs/internals/history.md, row by row.
 #include "replica/rig.h"
 
 namespace tidemark {

@@ -1,4 +1,5 @@
-// Each row of the table of faults in docs/group-protocol.md, for each shape of group that it applies to.
+// Each row of the table of faults in docs/internals/group-protocol.md, for each shape of group that it
+// applies to.
 #include "sim/group/drills.h"
 #include "sim/group_scenario.h"
 

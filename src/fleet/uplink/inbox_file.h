@@ -1,5 +1,6 @@
-// The file under an Inbox: one body's offer, and then its bytes as they arrived. docs/format.md has the
-// layout. Every call waits for the disk and may throw Error. One thread at a time writes, and any may read.
+// The file under an Inbox: one body's offer, and then its bytes as they arrived. docs/internals/format.md has
+// the layout. Every call waits for the disk and may throw Error. One thread at a time writes, and any may
+// read.
 #pragma once
 
 #include <atomic>

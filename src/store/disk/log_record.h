@@ -1,5 +1,5 @@
 // The framing of one log record: a header, the payload, and a check word with which a few bad bytes can be
-// put right. docs/format.md has the layout.
+// put right. docs/internals/format.md has the layout.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// Checks a whole tree against its hashes and against the rules of docs/format.md.
+// Checks a whole tree against its hashes and against the rules of docs/internals/format.md.
 #pragma once
 
 #include "store/disk/page_file.h"

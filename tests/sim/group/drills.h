@@ -1,6 +1,6 @@
 // The faults after which a group must go on by itself, or must wait and then go on for an operator: one drill
-// for each row of the table in docs/group-protocol.md. Each begins and ends with a whole group under load,
-// and draws its details. "C" is a minority, and so two members of five.
+// for each row of the table in docs/internals/group-protocol.md. Each begins and ends with a whole group
+// under load, and draws its details. "C" is a minority, and so two members of five.
 #pragma once
 
 #include "sim/group/suspects.h"
