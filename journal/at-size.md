@@ -89,3 +89,29 @@ So the 16 MB in [format.md](../docs/internals/format.md#reusing-space) are neede
 | `verify` | 350 MB of pages a second on two cores and the slow disk, in 20 MB. I had feared a read for each patched leaf, but it took 264,000 for 13 million pages. |
 | A backup | 8 MB/s of its file, which is 10 minutes at 60 GB, because one thread read, unpacked and encoded. It now shares the reading as a body does (f2db25f). The final run, on a primary, which has more workers, wrote 17 MB/s. |
 | Seeding and loading | Seeding took 332 s at 60 GB, on 8 cores. The load ran at 68 MB/s at 60 GB and 51 at 120 GB on a busy machine, with caches of 8 and 14 GB. It slows as it goes, from about 100. |
+
+## At 120 GB again, with bodies in a file and blind steps
+
+One run of `bench returns --size-mb 120000 --seed 9301` on 8b08ce7c, with the field case's caps and a `lossy-ship` link that carried packets. It had eight cores
+of a busy machine. The primary's disk image lay in memory, and the follower was not aged. The run of 0.3.0 had the easier link, a TCP relay. The two were not alternated.
+
+| | 0.3.0 | 8b08ce7c | Target |
+|---|---:|---:|---:|
+| In step after a shift, s | 431 | 305 | 196, which is 1.15 times the link's 170 |
+| The primary's commit p99 meanwhile, ms | 1,100 | 18 to 35 | 16, twice its calm 8 |
+| In step after a kill, s | 190 | 13.7, and it served after 6 | 10 |
+| The follower's cores in step | 1.4 | 0.44 to 0.78 | 0.6 |
+
+| Where the 305 s went | s |
+|---|---:|
+| The body of 1,032 MB arrived. BBR never left its start-up phase, and 13% was sent again. | 197 |
+| The follower applied the rest of it, with the link idle | 30 |
+| A blind tail of 330 MB, which grew by 9 Mbit/s meanwhile | 77 |
+
+I had expected the blind tail to be nearly free, as the design's model has it. It moves the limit from the follower's disk to the link, but at this size it is a third of the body's bytes.
+It also has a price for readers: while the follower was blind and its cache cold, their p99 was about 190 ms.
+
+In a second return the follower was killed halfway. It went on from 538 MB, and nothing was sent twice. Its directory peaked at about 34.5 GB over a base of 29.
+The machine was lost before that return and the run's final check of answers had been read, so this run shows times, and is no evidence of right answers.
+
+200 GB was not run. Each node takes about 51 GB there, and loading and a shift two hours, on a machine with 80 GB of free disk that had other work too.

@@ -79,9 +79,9 @@ def follower_returns_to_the_old_primary(prepare):
 
 
 def commits_cross_a_link_that_drops(rate, count=1000):
-    """The members' link carries `rate` bytes a second with a round trip of 600 ms, and is reset every 7 s. A
-    client pipelines `count` commits with IDs, and resends any that is refused. All must be acknowledged within
-    40 s. CONTROL=1 leaves the link wide.
+    """The members' link carries `rate` bytes a second with a round trip of 600 ms, and is reset every 7 s.
+    A client pipelines `count` commits with IDs, and resends any that is refused. All must be acknowledged
+    within 40 s. CONTROL=1 leaves the link wide.
     """
 
     def drop():
