@@ -1,0 +1,177 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, what failed, and the wrong guesses. An entry describes the code
+as it was then, and [the internals](../docs/internals/README.md) describe it as it is. [`bugs/`](bugs) has a short note on each bug, with its cause, fix and test.
+
+## Deltas and catching up
+
+- [The baseline: changed pages, shipped whole](baseline.md)
+- [What a delta carries](delta-encoding.md)
+- [Packing a chunk](packing.md)
+- [Large values in a delta](large-values.md)
+- [What to send after a long body](after-the-long-body.md)
+- [Steps or a delta, for a follower that is far behind](steps-or-a-delta.md)
+- [Kept steps: long paces, and returns by steps](kept-steps.md)
+- [Staged work that is never thrown away](staged-work.md)
+- [What a staged body costs the processor](cheap-staging.md)
+- [Spare threads beside a staged rebuild](staging-threads.md)
+- [Rebuilding a body on several cores](parallel-rebuild.md)
+- [Why a catch-up at 20 GB left the link idle](reading-ahead.md)
+- [Back in step on a cheap disk](the-field-return.md)
+- [The long body, at both ends](the-long-body.md)
+- [At 60 and 120 GB](at-size.md)
+- [A body without an end](endless-bodies.md)
+
+## A follower's steps
+
+- [How a follower makes a step durable](follower-log.md)
+- [Cheap steps, and followers that are late with them](cheap-steps.md)
+- [A follower that cannot apply steps as fast as they come](slow-followers.md)
+- [Steps that read no leaf: pending leaves](blind-steps.md)
+- [A cold follower: when steps go blind, and what a restart reads](a-cold-follower.md)
+
+## The fleet
+
+- [Relays, against feeding every follower from the primary](relays.md)
+- [Healing the tree](healing-the-tree.md)
+- [Spooling a long body, against holding its version](spooling.md)
+- [Chunks in memory](chunks-in-memory.md)
+- [Copying bodies through relays, against encoding at each](copying-bodies.md)
+- [One body for a crowd, whatever breaks meanwhile](one-body-for-a-crowd.md)
+- [The convoy on separate machines](the-convoy.md)
+- [The whole fleet](the-whole-fleet.md)
+- [Every follower converges, and tells its true lag](every-follower-converges.md)
+- [Lag without trusting a clock](lag-without-clocks.md)
+- [A full list of followers](a-full-list.md)
+
+## Links and slices
+
+- [Fleet links and tokens](fleet-links.md)
+- [Filling a link that loses packets](lossy-links.md)
+- [Thin links](thin-links.md)
+- [Waiting on name servers, proxies and etcd](waiting-on-the-outside.md)
+- [Slices: clipping the tree, and feeding it to ships](slices.md)
+- [Where slices' definitions live](slice-definitions.md)
+- [The case at sea](at-sea.md)
+- [Several regions on one machine](several-regions.md)
+
+## Commits
+
+- [The commit pipeline](commit-pipeline.md)
+- [Speeding up the one writer](one-writer.md)
+- [Reads that the writer waited for](cold-commits.md)
+- [The tail of commit latency](commit-latency.md)
+- [Why commits were slower during a catch-up](commits-during-a-catch-up.md)
+- [Commits that wait for a checkpoint](waiting-for-a-checkpoint.md)
+- [Twice Valkey](twice-valkey.md)
+- [A limit on the pages of one commit](wide-commits.md)
+- [Commit IDs](commit-ids.md)
+- [The library's commits from many threads](library-commits.md)
+
+## The store
+
+- [4, 8 or 16 KiB](page-size.md)
+- [Where to split a page](splitting-pages.md)
+- [How a parent points at a child that has no hash or place yet](pages-in-memory.md)
+- [Stored pages: patches, dictionaries and segments](stored-pages.md)
+- [Deleted text in the dictionaries](text-in-dictionaries.md)
+- [Making the log and the header durable](log-and-header.md)
+- [A start after a crash](replaying-the-log.md)
+- [Cleaning: what to move, when, and what a short disk does](cleaning.md)
+- [One room for all that a store keeps](one-room.md)
+- [One policy for the disk's room](room-policy.md)
+- [Letting a pin last as long as was granted](pins-that-last.md)
+
+## Memory
+
+- [Keeping hot pages and hot readers apart from heavy ones](page-cache.md)
+- [A packaged allocator, or our own plumbing](allocators.md)
+- [Memory that crept up for an hour](memory-over-hours.md)
+- [Bounding what clients can make the server hold](client-memory.md)
+
+## Damage
+
+- [A primary mends its own log](mending-the-log.md)
+- [A primary's repair goes into the log](repairs-in-the-log.md)
+- [Repairs of any size](repairs-of-any-size.md)
+- [A page that rots before any follower has it](pages-that-no-follower-has.md)
+- [Mending a follower with wide damage](wide-damage.md)
+- [Files that vanish under a running node](lost-files.md)
+
+## Old disks and the witness
+
+- [The witness, and who decides the restore id](witness-and-restore-ids.md)
+- [A durable witness, and telling a copy of it](a-durable-witness.md)
+- [A tally that moves on](a-tally-that-moves-on.md)
+- [A witness for the library](library-witness.md)
+- [One state machine for "may it serve?"](one-standing.md)
+- [Skipping ahead, without fencing the successor](skipping-ahead.md)
+
+## Promotion, restore and the archive
+
+- [Promotion and restore: the fleet can forbid, and never permit](forbid-and-never-permit.md)
+- [What a follower may say](what-a-follower-may-say.md)
+- [Stopping a replaced primary](a-replaced-primary.md)
+- [Proof of another history is state](proof-of-another-history.md)
+- [Moving a single primary, now that `promote` is for disasters](moving-a-primary.md)
+- [The archive](archive.md)
+- [A promotion that loses nothing, or says so](promotion-without-loss.md) (since replaced)
+- [Who must answer a promotion or a restore](who-must-answer.md) (since replaced)
+- [Older releases in a promotion](older-releases-in-a-promotion.md) (since replaced)
+- [Commit IDs across a promotion](ids-across-a-promotion.md) (since replaced)
+
+## Pairs and groups
+
+- [A group's log](a-groups-log.md)
+- [A vote belongs to a process](a-vote-belongs-to-a-process.md)
+- [Checking the quorum rules](checking-the-quorum.md)
+- [What the rules for commits cost](what-the-quorum-rules-cost.md)
+- [A member's mark](a-members-mark.md)
+- [A member's doubt changes no file](a-members-doubt.md)
+- [A member that is behind](a-member-that-is-behind.md)
+- [Catching up with a survivor](catching-up-with-a-survivor.md)
+- [Members fill up each other's commit IDs](members-fill-up-their-ids.md)
+- [A primary's bad disk](a-primarys-bad-disk.md)
+- [Who can write, and who may stand](who-can-write.md)
+- [Room for votes and seats](room-for-votes-and-seats.md)
+- [Long and narrow links between members](links-between-members.md)
+- [A pair on a thin link](a-pair-on-a-thin-link.md)
+- [A pair's primary that cannot hear its standby](a-pairs-cut-off-primary.md)
+- [What a pair cannot know](what-a-pair-cannot-know.md)
+- [Reaching etcd, and letting clients find a group's primary](finding-the-primary.md)
+- [Stopping a group's primary](stopping-a-groups-primary.md)
+- [Leaving a group](leaving-a-group.md)
+- [A member that was rolled back](a-member-that-was-rolled-back.md) (since replaced)
+
+## Clients and security
+
+- [Threads for clients](client-threads.md)
+- [Clients that have left, and what they leave behind](client-budgets.md)
+- [Point reads on every core](point-reads.md)
+- [Long ranges, large values, HTTP and the library](large-requests.md)
+- [CHANGES](changes.md)
+- [Redis's requests](redis-requests.md)
+- [SCAN's cursor](scan-cursors.md)
+- [APPEND to a large value](append.md)
+- [Import and export](import-and-export.md)
+- [Keeping a failed import's commits from following its resume](import-guard.md)
+- [Named users](named-users.md)
+- [Slowing password guesses](password-guesses.md)
+- [When OpenSSL fails](failures-of-openssl.md)
+
+## Tests and code
+
+- [Simulating the whole fleet](simulation.md)
+- [Checking histories from outside](history-checker.md)
+- [The code against the manuals of what it uses](checked-assumptions.md)
+- [Caveats and contradictions](caveats-and-contradictions.md)
+- [Replaced tests](replaced-tests.md)
+- [The scripts that moved to a pair](scripts-moved-to-a-pair.md)
+- [Build time](build-time.md)
+- [Why the source grew](why-the-source-grew.md)
+
+## Releases compared
+
+- [The figures of 0.1.0](figures-of-0.1.0.md)
+- [What the new store cost and gained where everything fits in memory](0.1.0-against-0.2.0.md)
+- [What 0.3.0's fixes cost](0.2.0-against-0.3.0.md)
