@@ -20,7 +20,7 @@ class FollowerNode final : public ReplicaNode {
   ~FollowerNode() override { stop(); }
 
   // Call one of these two, once.
-  void follow(UplinkOptions options) { uplink_.emplace(context(), follower_, std::move(options)); }
+  void follow(const UplinkOptions& options) { uplink_.emplace(context(), follower_, options); }
   void catch_up(CatchUpOrder order, Task done) {
     context().loop.post([this, order = std::move(order), done = std::move(done)]() mutable {
       catch_up_.emplace(context(), follower_, std::move(order), std::move(done));

@@ -2,59 +2,49 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/printable.h"
-
 #include <algorithm>
 
-#include "fleet/source/repair.h"
+#include "base/printable.h"
 
 namespace tidemark {
 namespace {
 
 constexpr size_t kLongestPath = 64;
-constexpr std::string_view kDivergedAdvice =
-    "It keeps its data. Promote the most advanced follower, or restore the primary explicitly";
 
 }  // namespace
 
-Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions options)
+Uplink::Uplink(const FleetContext& context, Follower& follower, const UplinkOptions& options)
     : context_(context),
       follower_(follower),
-      options_(std::move(options)),
+      addresses_(options.addresses.size()),
+      tied_(options.tied),
       run_(context.environment.random.next()),
+      allowance_(context, options.limits),
       revocations_(context),
       source_(context, revocations_, *this),
       receiver_(context, follower,
-                {.acknowledge =
-                     [this](const Ack& ack) {
-                       if (!finishing_) call_->link->send(encode_ack(ack));
-                     },
+                {.acknowledge = [this](const Ack& ack) { reporter_.acknowledge(ack); },
                  .step_arrived = [this](LiveStep step) { source_.forward(std::move(step)); },
                  .patches_arrived = [this](const StepPatches& patches) { source_.forward(patches); },
                  .body_began = [this](const BodyStart* start) { source_.forward(start); },
                  .piece_arrived = [this](const Piece& piece) { source_.forward(piece); },
                  .must_show = [this](const Point& point) { return source_.awaits(point); },
                  .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
-      finder_(context, *this, options_.addresses, options_.tied, source_.fleet_list().known()),
-      rival_probe_(context, options_.addresses, {}, std::bind_front(&Uplink::found_elsewhere, this)),
-      view_{.month_bytes = meter_.bytes(),
-            .started = context.now(),
-            .last_contact = context.now(),
-            .trouble = "it has not reached a source yet"},
-      published_(view_) {
+      finder_(context, *this, options.addresses, options.tied, source_.fleet_list().known()),
+      history_(context, follower, source_, finder_, call_, options.addresses) {
   revocations_.on_growth([this] {
     if (!call_) return;
     if (!trusts(call_->link->peer())) return drop_source("its token has been revoked", true);
     revocations_.send_to(*call_->link);
   });
-  std::vector<std::string> primaries = options_.primaries;
-  if (options_.tied && std::ranges::count(primaries, options_.addresses.front()) == 0)
-    primaries.push_back(options_.addresses.front());
+  std::vector<std::string> primaries = options.primaries;
+  if (options.tied && std::ranges::count(primaries, options.addresses.front()) == 0)
+    primaries.push_back(options.addresses.front());
   source_.fleet_list().follow(std::move(primaries));
-  if (options_.listen.empty()) source_.fleet_list().note_listening({});
-  if (!options_.listen.empty()) {
-    const std::string address = source_.listen(options_.listen);
-    if (options_.advertise.empty()) options_.advertise = address;
+  if (options.listen.empty()) source_.fleet_list().note_listening({});
+  if (!options.listen.empty()) {
+    const std::string address = source_.listen(options.listen);
+    reporter_.relay_on(options.advertise.empty() ? address : options.advertise);
     spdlog::info("relaying on {}", address);
   }
   context.loop.post([this] {
@@ -66,7 +56,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, UplinkOptions op
     });
     review_ration();
     sealed();
-    spread_jump();
+    history_.spread_jump();
     receiver_.recover();
     finder_.search({}, false);
     context_.repeat(context_.tuning.tick, [this] { tick(); });
@@ -78,7 +68,7 @@ void Uplink::finish(Task done) {
     if (*task) std::exchange(*task, nullptr)();
   };
   // Without acknowledgements little more comes, but the link hands over what it holds a few frames at a time.
-  finishing_ = true;
+  reporter_.stop_acknowledging();
   const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;
   context_.loop.post_after(in_transfer ? context_.tuning.tick : Duration(),
                            [this, once] { receiver_.when_durable(once); });
@@ -87,18 +77,8 @@ void Uplink::finish(Task done) {
 
 void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
   if (call_ && !std::exchange(paused_, true)) call_->link->pause_reading();
-  receiver_.prepare_ask_soon([this, done = std::move(done)](Ask ask) mutable {
-    // A base shows the source its header.
-    const Question question = own_question(!ask.want || !ask.want->base);
-    done({.run = run_,
-          .follower = describe(publish()),
-          .pace_ms = to_millis(ration_.pace),
-          .max_bytes_per_second = ration_.max_bytes_per_second,
-          .ask = std::move(ask),
-          .question = question,
-          .list_held = source_.fleet_list().known().list.mark,
-          .cache_bytes = context_.replica.options().store.cache_bytes});
-  });
+  receiver_.prepare_ask_soon(
+      [this, done = std::move(done)](Ask ask) mutable { done(reporter_.hello(std::move(ask))); });
 }
 
 void Uplink::carry_on() {
@@ -107,80 +87,49 @@ void Uplink::carry_on() {
 
 void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   spdlog::info("following {} at {}", printable(welcome.name), call->address);
-  mend_answer_.reset();
-  print_answer_.reset();
-  if (call_ && call_->address != call->address && !call_->link->speaks_0_3()) {
-    FollowerReport farewell = describe(publish());
-    farewell.row.state = NodeState::kAbsent;
-    farewell.row.moved = true;
-    call_->send(Report{{std::move(farewell)}});
-  }
+  requests_.end_link();
+  if (call_ && call_->address != call->address && !call_->link->speaks_0_3()) reporter_.say_farewell();
   call_ = std::move(call);
   call_->owner = this;
   paused_ = false;
   above_ = {};
-  date_.reset();
-  source_jump_ = 0;
-  rival_probe_.look_again();
+  reporter_.begin_link();
+  history_.begin_link();
   watch_.begin_link();
   chatter_.begin_link();
-  beyond_primary_ = false;
-  view_.last_contact = context_.now();
-  view_.source = call_->address;
-  view_.trouble.clear();
-  trouble_log_.end();
-  ++ask_token_;
+  status_.begin_link(call_->address);
+  asker_.cancel();
   receiver_.expect(hello.ask);
-  told_ = {hello.pace_ms, hello.max_bytes_per_second};
-  source_.copier().attach(options_.limits.any() ? nullptr : call_->link.get());
+  allowance_.begin_link(hello);
+  attach_copier();
   revocations_.send_to(*call_->link);
   definitions_ = source_.slice_file().exchange_on(*call_->link, /*pushes=*/false);
   source_.slice_file().tell(definitions_, *call_->link);
-  view_.figures = {};
-  call_->send(ping());
+  call_->send(status_.ping());
 }
 
 void Uplink::vouched(const Voucher& voucher) {
   follower_.take_voucher(voucher);
   source_.deliver(voucher);
-  if (voucher.signed_by(follower_.database_key())) vouched_ = voucher.current.version;
+  if (voucher.signed_by(follower_.database_key())) asker_.vouched(voucher.current.version);
 }
 
 void Uplink::refused(const Call& call, const Refusal& refusal) {
-  trouble_log_.refused(refusal.code);
-  set_trouble(fmt::format("{} refused it: {}", call.address, plain_text(refusal.reason)));
+  status_.refused(refusal.code);
+  status_.set_trouble(fmt::format("{} refused it: {}", call.address, plain_text(refusal.reason)));
   if (refusal.position) hear_of(*refusal.position);
   if (!call.link->peer().is_primary) return;
-  if (options_.addresses.size() == 1) follower_.give_up_asking();
-  const SealedPtr newest = follower_.newest();
-  if (!refusal.position || !newest) return;
-  if (const Relation relation = relate(newest->position, *refusal.position);
-      relation == Relation::kAhead || relation == Relation::kForked) {
-    set_divergence(fmt::format("it holds version {}, which the primary at {} has lost. {}",
-                               newest->position.version(), call.address, kDivergedAdvice));
-  }
+  if (addresses_ == 1) follower_.give_up_asking();
+  if (refusal.position) history_.refused_by_primary(call.address, *refusal.position);
 }
 
 void Uplink::unreachable(const std::string& address, const Error& error, bool all) {
-  if (!call_) set_trouble(fmt::format("{} cannot be reached: {}", address, error.what()));
+  if (!call_) status_.set_trouble(fmt::format("{} cannot be reached: {}", address, error.what()));
   if (all) follower_.give_up_asking();
 }
 
-void Uplink::set_trouble(std::string trouble) {
-  trouble_log_.note(trouble, context_.now());
-  view_.trouble = std::move(trouble);
-}
-
-void Uplink::set_divergence(std::string divergence) {
-  if (view_.divergence.empty()) {
-    spdlog::error("this follower has diverged: {}", divergence);
-    ++bases_refused_;
-  }
-  view_.divergence = std::move(divergence);
-}
-
 void Uplink::received(Call& call, Frame& frame, const Message& message) {
-  view_.last_contact = context_.now();
+  status_.hear(context_.now());
   chatter_.hear();
   // Before a dial that has waited out the same stall takes this link's place.
   if (finder_.searching()) finder_.stop();
@@ -195,11 +144,13 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           receiver_.take(record);
         } else if constexpr (requires { this->source_.copier().take(record); }) {
           source_.copier().take(record);
+        } else if constexpr (requires { this->requests_.take(record); }) {
+          requests_.take(record);
         } else if constexpr (std::same_as<T, BodyLost>) {
           // It counts as no failure here, and the next body may be lost as quickly.
           if (!receiver_.taking()) return;
           receiver_.body_lost();
-          ask_again(context_.tuning.redial);
+          asker_.ask_again(context_.tuning.redial);
         } else if constexpr (std::same_as<T, Voucher>) {
           vouched(record);
         } else if constexpr (std::same_as<T, Redirect>) {
@@ -210,12 +161,6 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           revocations_.merge(record.list);
         } else if constexpr (std::same_as<T, ListChanges>) {
           source_.fleet_list().take(std::move(record));
-        } else if constexpr (std::same_as<T, RepairRequest>) {
-          if (!call.link->peer().is_primary || std::exchange(answering_repair_, true)) return;
-          answer_repair(context_, std::move(record), [this](RepairReply reply) {
-            if (reply.chunk.empty()) answering_repair_ = false;
-            if (call_) call_->link->send(encode_frame(std::move(reply)));
-          });
         } else {
           fail(Code::kCorrupt, "it sent a frame that is out of place");
         }
@@ -227,46 +172,15 @@ void Uplink::handle(const Answer& answer) {
   if (answer.position) hear_of(*answer.position);
   if (answer.serial == kUnasked) return;
   receiver_.take(answer);
-  if (answer.position) {
-    note_history(*answer.position);
-    warn_source(*answer.position);
-    newest_above_ = std::max(newest_above_, answer.position->version());
-  }
-  const SealedPtr newest = follower_.newest();
-  if (!newest && !receiver_.forked()) view_.divergence.clear();
-  if (!answer.position || !newest) return;
-  const Relation relation = relate(newest->position, *answer.position);
-  if (relation == Relation::kSame || relation == Relation::kAncestor || relation == Relation::kOtherSlice)
-    return view_.divergence.clear();
-  if (relation == Relation::kAhead) return;
-  if (!answer.position->authentic(follower_.database_key()))
-    fail(Code::kCorrupt, "its version is not signed");
-  if (relation == Relation::kAbandoned) {
-    view_.divergence.clear();
-  } else if (relation == Relation::kSuperseding) {
+  if (answer.position) asker_.source_has(answer.position->version());
+  if (!history_.take_answer(answer.position, receiver_.forked()))
     drop_source("it is on a history that has been abandoned", true);
-  } else {
-    set_divergence(fmt::format("its version {} is not in the history of {}. {}", newest->position.version(),
-                               call_->address, kDivergedAdvice));
-  }
 }
 
 void Uplink::handle(BodyStart& start) {
-  print_answer_.reset();
-  const SealedPtr newest = follower_.newest();
-  if (newest && start.offer.base.none() &&
-      relate(newest->position, start.offer.target) == Relation::kAbandoned &&
-      abandoned_ != newest->position.point() && start.offer.target.authentic(follower_.database_key())) {
-    abandoned_ = newest->position.point();
-    view_.divergence.clear();  // The source may have answered before it had a version to name.
-    ++bases_refused_;
-    source_.withhold(abandoned_);
-    spdlog::warn("a restore or promotion abandoned version {}, so this follower takes a snapshot",
-                 abandoned_.version);
-  }
-  hear_of(start.offer.target);
-  note_history(start.offer.target);
-  full_disk_.offered(start.offer.target.version());
+  requests_.stop_printing();
+  history_.take_offer(start.offer);
+  asker_.offered(start.offer.target.version());
   receiver_.take(start);
 }
 
@@ -274,43 +188,24 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.path.size() >= kLongestPath || std::ranges::find(pulse.path, context_.id) != pulse.path.end()) {
     return drop_source("it is fed by this node", true);
   }
-  if (pulse.heartbeat) check_signature(*pulse.heartbeat);
-  const Instant now = context_.now();
-  if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, moment())) {
-    newest_above_ = pulse.heartbeat->newest.version;
-    heartbeat_due_ = now + context_.tuning.silence_limit + 4 * call_->round_trip;
-    view_.hears_primary_until = heartbeat_due_ + chatter_.quiet();
-  } else {
-    pulse.heartbeat.reset();
-    // A promotion must hear from a quiet follower sooner than its next report.
-    if (pulse.follow_state == FollowState::kCutOff && chatter_.quiet() > Duration())
-      view_.hears_primary_until = std::min(view_.hears_primary_until, now);
-  }
-  // It is on the running primary's own branch, though the source may have answered before it could say so.
+  status_.take(pulse, call_->round_trip);
+  if (pulse.heartbeat) asker_.primary_has(pulse.heartbeat->newest.version);
   const Point held = follower_.progress().held;
-  if (pulse.heartbeat && pulse.heartbeat->newest.epoch == held.epoch &&
-      pulse.heartbeat->newest.version >= held.version)
-    view_.divergence.clear();
+  history_.take_heartbeat(pulse.heartbeat, held);
   const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > held.version;
   if (pulse.follow_state != FollowState::kInStep || (pulse.heartbeat && !behind)) watch_.excuse();
   if (std::ranges::find(pulse.clones, run_) != pulse.clones.end()) take_new_id();
   if (const uint64_t sign = sign_of_life(run_); std::ranges::find(pulse.clones, sign) != pulse.clones.end())
     call_->send(Question{.challenge = Challenge{sign, context_.id}});
-  view_.trouble_above = pulse.trouble = plain_text(pulse.trouble);
   if (const auto news = std::exchange(pulse.list_news, {})) source_.fleet_list().take(*news);
-  if (const auto stamp = std::exchange(pulse.stamp, {}))
-    date_ = ReportDate{.pulse_stamp = *stamp, .pulse_read_ms = to_millis(now.time_since_epoch())};
+  if (const auto stamp = std::exchange(pulse.stamp, {})) reporter_.take_stamp(*stamp);
   if (pulse.follow_state != above_.follow_state ||
       pulse.heartbeat.has_value() != above_.heartbeat.has_value())
     chatter_.rouse();
-  // A relay may have had no primary to pass this node's base to, or another one than now.
-  beyond_primary_ = pulse.heartbeat && (pulse.heartbeat->newest.epoch != held.epoch ||
-                                        pulse.heartbeat->newest.version < held.version);
   above_ = std::move(pulse);
   watch_.pulsed();
-  view_.depth = above_.path.size() + 1;
-  if (above_.hurry != 0) report(publish());
-  pulse_down(above_.heartbeat);
+  if (above_.hurry != 0) reporter_.report(status_.publish());
+  reporter_.pulse_down(above_.heartbeat);
 }
 
 void Uplink::handle(const Refusal& refusal) {
@@ -324,19 +219,19 @@ void Uplink::handle(SliceNews& news) {
   source_.slice_file().tell(definitions_, *call_->link);
 }
 
-void Uplink::handle(MendRequest& request) {
-  if (call_->link->peer().is_primary) mend_answer_.take(std::move(request), *call_->link);
+void Uplink::handle(const Ping& echo) {
+  const Duration taken = context_.now().time_since_epoch() - from_millis(echo.stamp);
+  call_->round_trip = std::clamp(taken, Duration::zero(), call_->round_trip);
 }
 
-void Uplink::handle(PrintRequest& request) {
-  if (!print_tries_.admit(request.base)) {
-    print_answer_.reset();
-    return call_->link->send(encode_frame(Prints{.serial = request.serial, .last = true}));
+void Uplink::handle(const Proof& proof) {
+  const std::optional<Instant> asked = status_.take(proof);
+  allowance_.meter().note_loss(proof.link.loss_permille);
+  if (asked) {
+    allowance_.meter().hear_date(proof.heartbeat.unix_ms);
+    source_.prove(proof.heartbeat, *asked, from_millis(proof.waited_ms));
   }
-  print_answer_ = std::make_shared<PrintAnswer>(context_, *call_->link, ration_, std::move(request));
-  receiver_.when_applied([weak = std::weak_ptr(print_answer_)] {
-    if (const auto answer = weak.lock()) answer->start();
-  });
+  status_.share();
 }
 
 void Uplink::closed(Call& call, const Error& error) {
@@ -345,13 +240,10 @@ void Uplink::closed(Call& call, const Error& error) {
 
 void Uplink::drop_source(const std::string& why, bool at_fault) {
   const CallPtr lost = std::exchange(call_, nullptr);
-  mend_answer_.reset();
-  print_answer_.reset();
-  view_.source.clear();
-  view_.trouble = fmt::format("it lost its source, {}: {}", lost->address, why);
-  spdlog::warn("lost the source {}, and looking for one: {}", lost->address, why);
+  requests_.end_link();
+  status_.end_link(lost->address, why);
   paused_ = false;
-  ++ask_token_;
+  asker_.cancel();
   receiver_.stop_taking();
   source_.copier().attach(nullptr);
   if (at_fault) {
@@ -363,7 +255,7 @@ void Uplink::drop_source(const std::string& why, bool at_fault) {
   const bool brief = context_.now() - lost->dialled < tuning.report_interval;
   const Duration pause = tuning.redial * std::clamp(receiver_.failures_in_a_row(), 1U, 10U);
   finder_.search(lost->address, false, brief ? context_.jittered(pause) : Duration());
-  pulse_down(std::nullopt);
+  reporter_.pulse_down(std::nullopt);
 }
 
 void Uplink::transfer_failed(const Outcome& outcome) {
@@ -371,80 +263,146 @@ void Uplink::transfer_failed(const Outcome& outcome) {
   const bool source_at_fault =
       verdict == Verdict::kBadBody || verdict == Verdict::kBadHeader || verdict == Verdict::kOtherDatabase;
   if (source_at_fault || verdict == Verdict::kStaleBranch) source_.forget_forwarded();
-  if (verdict == Verdict::kDiverged) set_divergence(outcome.reason);
+  if (verdict == Verdict::kDiverged) history_.set_divergence(outcome.reason);
   if (!call_) return;
   const bool relay = !call_->link->peer().is_primary;
-  if ((source_at_fault && relay && !options_.tied) || verdict == Verdict::kStaleBranch) {
+  if ((source_at_fault && relay && !tied_) || verdict == Verdict::kStaleBranch) {
     return drop_source(outcome.reason, true);
   }
   if (source_at_fault) spdlog::warn("asking {} again: {}", call_->address, outcome.reason);
-  ask_again();
-}
-
-void Uplink::ask_again(Duration least_delay) {
-  // The first try is at once, unless the source has only just been asked.
-  const unsigned failures = std::min(receiver_.failures_in_a_row(), 10U);
-  const Duration delay = std::max(least_delay, context_.tuning.redial * (failures == 0 ? 1 : failures - 1));
-  receiver_.stop_taking();
-  context_.loop.post_after(delay, [this, token = ++ask_token_] {
-    if (token != ask_token_) return;
-    receiver_.prepare_ask_soon([this, token](Ask ask) {
-      if (token != ask_token_) return;
-      ask.suit(*call_->link);
-      call_->link->send(encode_frame(ask));
-      receiver_.expect(ask);
-    });
-  });
+  asker_.ask_again();
 }
 
 void Uplink::tick() {
   review_ration();
   if (call_) review_source();
-  const NodeStatus status = publish();
+  const NodeStatus status = status_.publish();
   if (call_) {
-    report(status);
+    reporter_.report(status);
     if (receiver_.owed_bytes() > 0 && chatter_.time_to_acknowledge()) receiver_.acknowledge();
     source_.slice_file().tell(definitions_, *call_->link);
-    watch_own_health(status);
+    asker_.review(status, status_.view().held);
   }
-  if (call_ && options_.addresses.size() > 1) rival_probe_.tick(call_->address);
-  if (context_.now() - last_pulse_down_ > 2 * context_.tuning.heartbeat) pulse_down(std::nullopt);
+  if (call_ && addresses_ > 1) history_.look_elsewhere();
+  reporter_.keep_pulsing();
   source_.review_absentees();
   source_.tick();
 }
 
-bool Uplink::keeps_a_follower_loading() {
-  const auto waits = [&](const FollowerRow& row) {
-    return row.state == NodeState::kLoading && row.version >= view_.held;
-  };
-  if (ration_.pace == Duration::zero() || view_.held >= vouched_ ||
-      std::ranges::none_of(source_.roster().rows(), waits)) {
-    loading_below_since_.reset();
-    return false;
+// Gathers the facts for judge_source, and does what that decides.
+void Uplink::review_source() {
+  const Ration& ration = allowance_.ration();
+  const Instant now = context_.now();
+  if (watch_.hears(call_->link->wire_bytes().received)) status_.hear(now);
+  source_.fleet_list().note(finder_.addresses_lead());
+  NodeState state = status_.publish().state;
+  // No other source would get it further.
+  const bool held_back = ration.spending != Spending::kWithin && above_.follow_state == FollowState::kInStep;
+  if (held_back || !ration.takes_data()) state = NodeState::kInStep;
+
+  const SourceFacts facts{
+      .state = state,
+      .pace = ration.between_data(),
+      .in_transfer = receiver_.transfer().kind != TransferKind::kNone,
+      .at_stake = std::min(receiver_.time_in_chunk(), context_.tuning.absent_after / 2),
+      .depth = call_->link->peer().is_primary ? 0 : std::max<unsigned>(above_.path.size(), 1),
+      .follow_state = above_.follow_state,
+      .round_trip = call_->round_trip,
+      .silence = now - status_.view().last_contact - chatter_.allowed_silence()};
+  const SourceVerdict verdict =
+      watch_.judge(facts, now, receiver_.last_progress(), above_.heartbeat.has_value());
+  // While it greets another it does not read, so it cannot tell.
+  if (!paused_) call_->link->set_stalled(verdict.course == Course::kSearch);
+  if (verdict.course == Course::kDrop) return drop_source(std::string(verdict.reason), false);
+  if (verdict.course == Course::kSearch) {
+    if (paused_) return;  // it is not reading, since it is greeting another
+    status_.set_source({});
+    status_.set_trouble(fmt::format("its source, {}, has gone silent", call_->address));
+    return finder_.search(call_->address, true);
   }
-  // One that has merely restarted is loading for a moment too.
-  loading_below_since_ = loading_below_since_.value_or(context_.now());
-  return context_.now() - *loading_below_since_ > context_.tuning.report_interval;
+  if (finder_.searching()) finder_.stop();
+  status_.set_source(call_->address);
+  if (verdict.course != Course::kLookForAny) finder_.content();
+  if (verdict.course == Course::kStay || !watch_.time_to_look(verdict, ration.pace)) return;
+  const bool patient = verdict.course == Course::kLookForBetter;
+  if (!patient) finder_.shun(call_->address);
+  finder_.probe(call_->address, patient);
 }
 
-void Uplink::watch_own_health(const NodeStatus& status) {
-  const Instant now = context_.now();
-  const FleetTuning& tuning = context_.tuning;
-  const bool full = status.state == NodeState::kNoSpace;
-  if (full_disk_.time_to_try(full, newest_above_, now, follower_.obstacle())) {
-    follower_.make_way();
-    // Or it would get the very step that did not fit.
-    receiver_.want_fresh();
+void Uplink::set_limits(const LinkLimits& limits) {
+  const bool had_any = allowance_.limits().any();
+  allowance_.set_limits(limits);
+  if (call_ && had_any != limits.any()) attach_copier();
+  review_ration();
+}
+
+// Copies for others would pass by every limit.
+void Uplink::attach_copier() {
+  source_.copier().attach(allowance_.limits().any() ? nullptr : call_->link.get());
+}
+
+void Uplink::review_ration() {
+  const Ration before = allowance_.ration();
+  allowance_.review();
+  const Ration& ration = allowance_.ration();
+  if (ration.pace != before.pace || !ration.takes_data()) watch_.excuse();
+  if (ration.takes_data() != before.takes_data()) {
+    receiver_.abstain(!ration.takes_data());
+    if (!ration.takes_data()) spdlog::warn("{}", ration.reason());
   }
-  if (!ration_.takes_data()) return;
-  if (receiver_.holding() && receiver_.can_ask() && follower_.status().takes_data) return ask_again();
-  if (full || status.state == NodeState::kFailed) return;
-  const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;
-  const bool urgent = keeps_a_follower_loading() || status.damaged_ranges > 0;
-  if (receiver_.taking() && !in_transfer && now >= next_repair_ && urgent) {
-    next_repair_ = now + tuning.report_interval + 2 * tuning.silence_limit + 4 * call_->round_trip;
-    ask_again();
-  }
+  if (call_ && !ration.takes_data() && receiver_.taking() && !receiver_.holding()) asker_.ask_again();
+
+  // A relay's followers need their pulses.
+  const bool feeds = source_.counts().followers != 0;
+  chatter_.set_pace(feeds && ration.spending == Spending::kWithin ? Duration() : ration.pace,
+                    !feeds && receiver_.trickling());
+  status_.allow_for_quiet();
+  history_.set_pace(ration.pace);
+  const bool mute = allowance_.forbids_a_link(context_.now() - status_.view().started);
+  finder_.restrain(ration.pace, mute);
+  if (call_ && mute) drop_source("nothing is left of its budget, so it calls only every six hours", false);
+  if (call_ && !allowance_.tell(*call_->link)) drop_source("it takes new limits only on a new link", false);
+}
+
+void Uplink::sealed() {
+  if (const SealedPtr newest = follower_.newest()) status_.reach(newest->position);
+  if (call_ && above_.hurry != 0) reporter_.report(status_.publish());
+  source_.sealed();
+  status_.share();
+}
+
+void Uplink::take_new_id() {
+  if (std::exchange(new_id_taken_, true)) return;
+  follower_.take_new_id([this](const std::expected<uint64_t, Error>& id) {
+    context_.loop.post([this, id] {
+      new_id_taken_ = id.has_value();
+      if (!id) return;
+      context_.id = *id;
+      // Its source knows the link by the old id.
+      if (call_) drop_source("this follower is a clone of another, and has taken a new id", false);
+    });
+  });
+}
+
+void Uplink::take(const Question& question) {
+  if (call_) call_->send(question);
+}
+
+void Uplink::take(const SignRequest& request) {
+  if (call_) send_unless_stalled(*call_->link, encode_frame(request));
+}
+
+// Being its own source tells this report from those of its followers.
+std::optional<FollowerReport> Uplink::account() {
+  const auto jump = history_.jump_ahead();
+  return FollowerReport{
+      .row = {.name = context_.name, .state = NodeState::kOffline},
+      .progress = {.follower_id = context_.id, .held = jump ? jump->point() : follower_.furthest()},
+      .parent = context_.id};
+}
+
+void Uplink::keep_evidence(const Question& question) {
+  if (!call_ || context_.now() > status_.view().hears_primary_until) history_.keep_evidence(question);
 }
 
 }  // namespace tidemark

@@ -1,0 +1,38 @@
+// What a follower may take over its link: its limits, what it has used this month, and what they come to.
+#pragma once
+
+#include "fleet/frames.h"
+#include "fleet/uplink/month_meter.h"
+#include "fleet/uplink/ration.h"
+
+namespace tidemark {
+
+class Allowance {
+ public:
+  Allowance(const FleetContext& context, const LinkLimits& limits) : context_(context), limits_(limits) {}
+
+  // The ration follows at the next review().
+  void set_limits(const LinkLimits& limits) { limits_ = limits; }
+  void review();
+
+  void begin_link(const Hello& hello) { told_ = {hello.pace_ms, hello.max_bytes_per_second}; }
+  // Tells the source of a new pace or rate. False if that takes a new link.
+  [[nodiscard]] bool tell(Link& link);
+
+  [[nodiscard]] const LinkLimits& limits() const { return limits_; }
+  [[nodiscard]] const Ration& ration() const { return ration_; }
+  // Whether a node that has run for so long must do without a link for now.
+  [[nodiscard]] bool forbids_a_link(Duration uptime) const;
+  [[nodiscard]] MonthMeter& meter() { return meter_; }
+  [[nodiscard]] const MonthMeter& meter() const { return meter_; }
+
+ private:
+  const FleetContext& context_;
+  LinkLimits limits_;
+  MonthMeter meter_{context_};
+  Rationer rationer_;
+  Ration ration_;
+  NewLimits told_;  // to the source
+};
+
+}  // namespace tidemark

@@ -1,0 +1,113 @@
+#include "fleet/uplink/link_status.h"
+
+#include "fleet/uplink/allowance.h"
+#include "fleet/uplink/chatter.h"
+#include "fleet/uplink/feed_receiver.h"
+#include "fleet/uplink/history_watch.h"
+
+namespace tidemark {
+
+LinkStatus::LinkStatus(const FleetContext& context, Follower& follower, const Allowance& allowance,
+                       const Chatter& chatter, const FeedReceiver& receiver, const HistoryWatch& history)
+    : context_(context),
+      follower_(follower),
+      allowance_(allowance),
+      chatter_(chatter),
+      receiver_(receiver),
+      history_(history),
+      view_{.month_bytes = allowance.meter().bytes(),
+            .started = context.now(),
+            .last_contact = context.now(),
+            .trouble = "it has not reached a source yet"} {}
+
+void LinkStatus::begin_link(const std::string& address) {
+  view_.last_contact = context_.now();
+  view_.source = address;
+  view_.figures = {};
+  view_.trouble.clear();
+  trouble_log_.end();
+}
+
+void LinkStatus::end_link(const std::string& address, const std::string& why) {
+  view_.source.clear();
+  view_.trouble = fmt::format("it lost its source, {}: {}", address, why);
+  spdlog::warn("lost the source {}, and looking for one: {}", address, why);
+}
+
+void LinkStatus::set_trouble(std::string trouble) {
+  trouble_log_.note(trouble, context_.now());
+  view_.trouble = std::move(trouble);
+}
+
+void LinkStatus::take(Pulse& pulse, Duration round_trip) {
+  if (pulse.heartbeat) check_signature(*pulse.heartbeat);
+  const Instant now = context_.now();
+  if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, moment())) {
+    heartbeat_due_ = now + context_.tuning.silence_limit + 4 * round_trip;
+    view_.hears_primary_until = heartbeat_due_ + chatter_.quiet();
+  } else {
+    pulse.heartbeat.reset();
+    // A promotion must hear from a quiet follower sooner than its next report.
+    if (pulse.follow_state == FollowState::kCutOff && chatter_.quiet() > Duration())
+      view_.hears_primary_until = std::min(view_.hears_primary_until, now);
+  }
+  view_.trouble_above = pulse.trouble = plain_text(pulse.trouble);
+  view_.depth = pulse.path.size() + 1;
+}
+
+void LinkStatus::take(const Dating& dating) {
+  check_signature(dating.heartbeat);
+  freshness_.take_earlier(dating.heartbeat, moment());
+  share();
+}
+
+std::optional<Instant> LinkStatus::take(const Proof& proof) {
+  check_signature(proof.heartbeat);
+  view_.figures = proof.link;
+  return freshness_.take(proof, moment());
+}
+
+void LinkStatus::check_signature(const Heartbeat& heartbeat) const {
+  if (!heartbeat.signed_by(follower_.database_key()))
+    fail(Code::kCorrupt, "a heartbeat is not signed by the primary");
+}
+
+void LinkStatus::reach(const Position& held) {
+  freshness_.reach(held, moment());
+  view_.held = held.version();
+}
+
+void LinkStatus::allow_for_quiet() {
+  if (Instant& until = view_.hears_primary_until; context_.now() <= until)
+    until = std::max(until, heartbeat_due_ + chatter_.quiet());
+}
+
+void LinkStatus::share() {
+  const LinkLimits& limits = allowance_.limits();
+  view_.current_at = freshness_.current_at();
+  view_.committed_at = freshness_.committed_at();
+  view_.pace = limits.pace + std::min(chatter_.quiet(), limits.pace);
+  view_.ration = allowance_.ration();
+  view_.month = allowance_.meter().month();
+  view_.month_bytes = allowance_.meter().bytes();
+  view_.monthly_budget = limits.monthly_bytes;
+  view_.transfer = receiver_.transfer();
+  view_.divergence = history_.divergence();
+  view_.refusals = history_.bases_refused() + receiver_.refusals();
+  const std::scoped_lock lock(mutex_);
+  shared_ = view_;
+}
+
+NodeStatus LinkStatus::publish() {
+  share();
+  NodeStatus status = follower_.status();
+  add_link_status(status, view_, context_);
+  return status;
+}
+
+LinkView LinkStatus::shared_view() const {
+  const std::scoped_lock lock(mutex_);
+  return shared_;
+}
+
+}  // namespace tidemark

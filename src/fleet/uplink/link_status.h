@@ -1,0 +1,68 @@
+// Keeps a follower's LinkView: whom it hears, and what the heartbeats prove of its lag.
+#pragma once
+
+#include <mutex>
+
+#include "fleet/uplink/freshness.h"
+#include "fleet/uplink/link_view.h"
+#include "fleet/uplink/trouble_log.h"
+
+namespace tidemark {
+
+class Allowance;
+class Chatter;
+class FeedReceiver;
+class Follower;
+class HistoryWatch;
+
+class LinkStatus {
+ public:
+  LinkStatus(const FleetContext& context, Follower& follower, const Allowance& allowance,
+             const Chatter& chatter, const FeedReceiver& receiver, const HistoryWatch& history);
+
+  void begin_link(const std::string& address);
+  void end_link(const std::string& address, const std::string& why);
+  void hear(Instant now) { view_.last_contact = now; }
+  // Empty while it is silent.
+  void set_source(const std::string& address) { view_.source = address; }
+  void set_trouble(std::string trouble);
+  void refused(Code code) { trouble_log_.refused(code); }
+
+  [[nodiscard]] Ping ping() { return {freshness_.stamp(moment())}; }
+  // These throw kCorrupt for a forged heartbeat. The pulse loses one that is not new.
+  void take(Pulse& pulse, Duration round_trip);
+  void take(const Dating& dating);
+  // Returns when its ping was sent, unless that is forgotten.
+  std::optional<Instant> take(const Proof& proof);
+  void reach(const Position& held);
+  // Call it when the pace may have changed: a source falls quiet as soon as it hears of a longer one.
+  void allow_for_quiet();
+
+  // Brings both views up to date.
+  void share();
+  // Likewise, and gives the follower's whole status.
+  NodeStatus publish();
+  [[nodiscard]] const LinkView& view() const { return view_; }
+  // From any thread.
+  [[nodiscard]] LinkView shared_view() const;
+
+ private:
+  void check_signature(const Heartbeat& heartbeat) const;
+  [[nodiscard]] Moment moment() const { return Moment::now(context_.environment.clock); }
+
+  const FleetContext& context_;
+  Follower& follower_;
+  const Allowance& allowance_;
+  const Chatter& chatter_;
+  const FeedReceiver& receiver_;
+  const HistoryWatch& history_;
+
+  Freshness freshness_;
+  Instant heartbeat_due_;  // if this follower were not quiet
+  TroubleLog trouble_log_;
+  LinkView view_;
+  mutable std::mutex mutex_;
+  LinkView shared_ = view_;  // guarded by mutex_
+};
+
+}  // namespace tidemark
