@@ -86,7 +86,8 @@ void Deployment::give_computer(NodeUnderTest& node, std::vector<std::string>& no
   constexpr double kFixedMemoryMb = 128;
   const bool primary = node.group == "primary";
   const double times = primary ? 2 : 1;
-  const double share_mb = static_cast<double>(options_.trace.size_mb) * options_.memory_percent / 100;
+  const double percent = primary && options_.roomy_primary ? 0 : options_.memory_percent;
+  const double share_mb = static_cast<double>(options_.trace.size_mb) * percent / 100;
   node.computer = std::make_unique<SmallComputer>(
       node.directory,
       ComputerSize{.cores = primary ? Cores() : next_followers_cores(),

@@ -65,6 +65,7 @@ class Scenario {
     return with("--memory-percent", &Options::memory_percent,
                 "The follower gets this much of the data plus 128 MiB, and the primary twice that; 0 for no "
                 "cap")
+        .with("--roomy-primary", &Options::roomy_primary, "No such cap for the primary")
         .with("--cores", &Options::cores, "The follower's; 0 for all")
         .with("--disk-iops", &Options::disk_iops, "The follower's disk, each way; 0 for no limit")
         .with("--disk-mb-s", &Options::disk_mb_per_second, "Likewise")

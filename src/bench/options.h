@@ -33,6 +33,7 @@ struct Options {
   bool own_computers = false;
   unsigned cores = 2;
   double memory_percent = 4;
+  bool roomy_primary = false;
   uint64_t disk_iops = 3000;
   uint64_t disk_mb_per_second = 125;
   uint64_t primary_disk_iops = 0;
