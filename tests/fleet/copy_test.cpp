@@ -258,6 +258,32 @@ TEST_F(Copies, ACrowdWhoseBodyHadHardlyBegunWhenThePrimaryWentSharesOneNewOne) {
   expect_all_exact();
 }
 
+// Its floors are the same for every key, like those of a body that starts over.
+TEST_F(Copies, TheRestForAPartThatHasEveryKeyBuildsOnThatPart) {
+  load(kKeys);
+  Host& ship = add_ship(first);
+  send_ships_away();
+  start(ship);
+  ASSERT_TRUE(within(10s, [&] { return ship.status().transfer.permille > 500; }));
+  lose_power(first);
+  std::optional<Offer> offered;
+  network.set_tamper([&](const auto&, const auto&, const Message& message) {
+    Frame frame = decode_frame(*message);
+    Hello* hello = std::get_if<Hello>(&frame);
+    Ask* ask = hello != nullptr ? &hello->ask : std::get_if<Ask>(&frame);
+    if (ask != nullptr && ask->want && ask->want->partial)
+      ask->want->partial->floors = Floors(ask->want->partial->offer.target.version());
+    if (const auto* body = std::get_if<BodyStart>(&frame)) offered = body->offer;
+    return offered ? std::vector<Message>() : std::vector{encode_frame(frame)};
+  });
+  start_primary(first);
+  const bool answered = within(20s, [&] { return offered.has_value(); });
+  stop(ship);
+  network.set_tamper({});
+  ASSERT_TRUE(answered);
+  EXPECT_TRUE(offered->builds_on_partial);
+}
+
 TEST_F(Copies, ARelaysStepsLeadAcrossARestartOfThePrimary) {
   grow();
   Host& ship = add_ship(*left);
