@@ -45,7 +45,7 @@ So all three targets are missed. Two thirds of a lone client's processor time ar
 
 | Switch | Thousands a second | Verdict |
 |---|---|---|
-| The syncing thread goes straight on to the next sync, and hands its replies to another | 167, 202, 190 against 161, 168, 175 | A gain in each round, since the disk no longer waits for a thread to wake |
+| The syncing thread goes straight on to the next sync, and hands its replies to another | 167, 202, 190 against 161, 168, 175 | A gain in each round, since the disk no longer waits for a thread to wake. Not kept: `simulate cluster --seed 880028` failed with it. My guess, not traced, is that a later batch's reply overtakes an earlier one's, which the pipeline allows and the simulator's writer does not expect. The code is in the commit "Go straight on to the next sync". |
 | A standby rests 2 ms between showings | 53, 56, 57 against 56, 56, 55 | Dropped |
 | Three network threads on eight cores, not seven | 117 against 119, one run | Dropped |
 
