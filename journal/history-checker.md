@@ -77,7 +77,7 @@ were upgraded, a ship that came back as 0.1.0, and a backup of 0.1.0. The second
 
 A run on one machine **failed**, with 654 findings of `P2` and 60 of `conditions`. It had `--sync-followers 1`, `--disk-mb` and seed 41020: 105 scenarios of 60 kinds,
 and 5.9 million commits. Every finding is in a lane that had a commit in flight when `damage_primary_files` cut `ids.*` short. In the two that were traced, the value read
-was that commit's own, and the resend had run again. The [guarantees](../docs/guarantees.md#commits) allow that without `SINCE`. The fault was the checker's, which took
+was that commit's own, and the resend had run again. The guarantees of the time allowed that without `SINCE`. The fault was the checker's, which took
 the second answer for the only one: see [below](#commits-in-flight-when-their-ids-are-lost).
 
 | Simulator | First seeds | Seeds | Failed |
