@@ -28,6 +28,8 @@ class File {
   virtual size_t read(uint64_t offset, std::span<char> into) = 0;
   // Fills `into` only if that needs no wait for the device. False, for whatever reason, means use read().
   virtual bool read_if_in_memory(uint64_t /*offset*/, std::span<char> /*into*/) { return false; }
+  // That call may start to read from the device what it does not find. This one never does.
+  virtual bool may_be_in_memory(uint64_t /*offset*/, uint64_t /*size*/) { return true; }
   // As read(), but past the system's cache, which keeps a sound copy of bytes that have rotted on the device.
   virtual size_t read_from_device(uint64_t offset, std::span<char> into) = 0;
   // Makes later reads of what has been synced go to the device once.

@@ -86,6 +86,10 @@ class PosixFile final : public File {
            ::pread(fd_, into.data(), into.size(), to_offset(offset)) == std::ssize(into);
   }
 
+  bool may_be_in_memory(uint64_t offset, uint64_t size) override {
+    return residency_.in_memory(offset, size);
+  }
+
   size_t read_from_device(uint64_t offset, std::span<char> into) override {
     const Descriptor direct = open_descriptor(fmt::format("/proc/self/fd/{}", fd_), O_RDONLY | O_DIRECT);
     // A file system that has no device, such as tmpfs, may refuse. That is no damage.

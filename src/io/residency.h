@@ -1,5 +1,5 @@
-// Tells whether part of a file is in the system's cache, on a file system that refuses RWF_NOWAIT, as
-// overlayfs and tmpfs do. It maps the file only to ask mincore(2), and never touches the mapping.
+// Tells whether part of a file is in the system's cache. RWF_NOWAIT starts to read what it does not find, and
+// overlayfs and tmpfs refuse it. This maps the file only to ask mincore(2), and never touches the mapping.
 // Thread-safe.
 #pragma once
 

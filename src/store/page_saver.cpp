@@ -48,7 +48,7 @@ std::optional<Ref> PageSaver::predecessor(const Page& page) const {
   const std::string key = page.key(page.count() / 2).str();
   for (Ref ref = saved_root_; page.is_leaf() || !ref.childless();) {
     if (ref.childless()) return ref;
-    const PageHandle above = file_.load(ref, Access::kKeepIfPrompt);
+    const PageHandle above = file_.load(ref, Access::kOfferIfFree);
     if (above->level() <= page.level())
       return above->level() == page.level() ? std::optional(ref) : std::nullopt;
     const size_t child = above->child_for(key);
@@ -69,7 +69,7 @@ std::optional<PageSaver::Record> PageSaver::make_patch(const Page& page, const R
   if (page.is_leaf() && old.patch() && !is_replaced(page, file_.layout().extent(old.where).size, page.size()))
     return std::nullopt;
   Chain whole_chain;
-  if (old.bare() || !file_.records().read_chain(old.where, {Access::kKeepIfPrompt}, whole_chain))
+  if (old.bare() || !file_.records().read_chain(old.where, {Access::kOfferIfFree}, whole_chain))
     return std::nullopt;
   std::span<const StoredRecord> chain(whole_chain.data(), whole_chain.size());
   if (is_unfit(chain.back().where)) return std::nullopt;
@@ -134,7 +134,7 @@ std::optional<PageSaver::Record> PageSaver::record_of_pending(const Ref& ref) co
   const bool fit = patch && patched_levels_ > 0 &&
                    std::ranges::none_of(patch->earlier, std::bind_front(&PageSaver::is_unfit, this));
   if (fit && small) return patch;
-  std::optional<Record> whole = try_whole(ref, fit ? Access::kOfferIfPrompt : Access::kOnce);
+  std::optional<Record> whole = try_whole(ref, fit ? Access::kOfferIfFree : Access::kOnce);
   return whole ? std::move(whole) : std::move(patch);
 }
 

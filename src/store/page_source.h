@@ -14,6 +14,7 @@ enum class Access : uint8_t {
   kKeepIfPrompt,     // as kKeep if the operating system has the page in memory, else as kCachedOnly
   kOffer,            // for clients: a full cache takes a leaf only when it is asked for a second time
   kOfferIfPrompt,    // as kOffer if the operating system has the page in memory, else as kCachedOnly
+  kOfferIfFree,      // likewise, for one who will otherwise do without, so the disk is not even asked
   kToAmend,          // as kOnce, for a leaf whose successor is about to be checked, which checks it too
   kToAmendIfPrompt,  // likewise, but as kCachedOnly if the operating system does not have it in memory
   kFromFile,         // read and check the stored copy, even if the page is cached
@@ -22,7 +23,8 @@ enum class Access : uint8_t {
 
 constexpr bool waits_for_disk(Access access) {
   return access != Access::kCachedOnly && access != Access::kKeepIfPrompt &&
-         access != Access::kOfferIfPrompt && access != Access::kToAmendIfPrompt;
+         access != Access::kOfferIfPrompt && access != Access::kOfferIfFree &&
+         access != Access::kToAmendIfPrompt;
 }
 
 constexpr bool amends(Access access) {

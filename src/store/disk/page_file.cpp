@@ -61,6 +61,7 @@ constexpr Caching caching_of(Access access) {
     case Access::kCachedOnly:
       return {kOffer, kAll};
     case Access::kOfferIfPrompt:
+    case Access::kOfferIfFree:
       return {kOffer, kOfFewLeaves};
     case Access::kOnce:
       return {kSkip, kPatches, true};

@@ -37,6 +37,7 @@ bool RecordFile::read_around(Extent record, Access access, std::span<char> into)
 
 bool RecordFile::fill(Extent extent, const Reading& reading, std::span<char> into) {
   const Access access = reading.access;
+  if (access == Access::kOfferIfFree && !file_.may_be_in_memory(extent.offset, extent.size)) return false;
   if (!waits_for_disk(access)) return file_.read_if_in_memory(extent.offset, into);
   if (read_around(extent, access, into)) return true;
   try {
@@ -174,7 +175,7 @@ void RecordFile::renew(uint64_t where, Version age) {
   if (!cache_.set_age(Ref{.where = where}.place(), layout_.extent(where).size, age) ||
       !is_worth_caching(where))
     return;
-  if (StoredRecord record{.where = where}; read(record, {Access::kKeepIfPrompt}))
+  if (StoredRecord record{.where = where}; read(record, {Access::kOfferIfFree}))
     keep(where, record.bytes, age);
 }
 
