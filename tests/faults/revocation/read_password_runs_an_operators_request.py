@@ -1,5 +1,5 @@
-"""docs/protocol.md says that all operators' requests but STATUS need the full password. Sends each with the
-read-only one. CONTROL=1 leaves DAMAGE out.
+"""docs/internals/clients.md says that all operators' requests but STATUS need the full password. Sends each
+with the read-only one. CONTROL=1 leaves DAMAGE out.
 """
 import os
 
