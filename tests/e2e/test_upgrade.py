@@ -1,11 +1,12 @@
 """The upgrades from 0.3.0 that CHANGELOG.md gives, as written there and under load."""
 
+import os
 import shutil
 import time
 
 import pytest
 
-from harness import RELEASE_0_3, records
+from harness import BINARY, RELEASE_0_3, free_address, records, wait_until
 from harness.load import Load
 from harness.procedures import follow, procedures_in, set_options, start_unit
 from harness.region import Followers, Region
@@ -15,6 +16,80 @@ PROCEDURES = procedures_in("CHANGELOG.md")
 pytestmark = pytest.mark.skipif(
     not RELEASE_0_3.exists(), reason="needs 0.3.0, which is built from the git history"
 )
+
+
+def old_primary(lab):
+    primary = lab.member("hq")
+    primary.binary, primary.fleet_address = RELEASE_0_3, free_address()
+    lab.run_on(primary, "init", binary=RELEASE_0_3)
+    return primary.start()
+
+
+def old_follower(lab, primary, *options, **more):
+    follower = lab.follower(primary, *options, start=False, **more)
+    follower.binary = RELEASE_0_3
+    return follower.start()
+
+
+def upgrade(node):
+    node.stop()
+    node.binary = BINARY
+    node.start()
+
+
+@pytest.mark.parametrize("order", ["depot relay hq", "hq relay depot", "relay hq depot", "hq depot relay"])
+def test_a_lone_primary_and_its_fleet_go_on_by_delta_in_any_order(lab, order):
+    primary = old_primary(lab)
+    version = primary.put(records(5000))
+    relay = old_follower(lab, primary, name="relay", relay=True)
+    depot, ship = (
+        old_follower(lab, primary, "--source", relay.fleet_address, name=name) for name in ("depot", "ship")
+    )
+    followers = relay, depot, ship
+    for node in followers:
+        node.wait_version(version)
+    restore_ids = [node.restore_id() for node in followers]
+    ship.stop()
+    with Load([primary]) as load:
+        for name in order.split():
+            upgrade({"hq": primary, "relay": relay, "depot": depot}[name])
+            load.goes_on()
+            for node in relay, depot:
+                node.wait_version(primary.version())
+                assert node.info()["snapshots_applied"] == ("0" if node.binary == BINARY else "1")
+    ship.start()
+    for node in followers:
+        node.wait_version(primary.version())
+        assert node.contents() == primary.contents()
+    assert ship.info()["snapshots_applied"] == "0"
+    assert [node.restore_id() for node in followers] == restore_ids
+
+
+@pytest.mark.parametrize("upgraded", ["ship", "hq", "hq ship"])
+def test_a_half_staged_delta_is_finished(lab, upgraded):
+    primary = old_primary(lab)
+    ship = old_follower(lab, primary, "--cache-mb", 16, name="ship")
+    ship.wait_version(primary.put(records(5000)))
+    restore_id = ship.restore_id()
+    ship.stop()
+    for part in range(40):
+        version = primary.put({f"cargo/{part:02}/{n:04}": os.urandom(1000) for n in range(1000)})
+    with Load([primary]):
+        ship.options += ["--max-rate", "4MB"]
+        ship.start()
+        wait_until((ship.directory / "staging").exists, "a part to be staged")
+        assert ship.version() < version
+        ship.kill()
+        del ship.options[-2:]
+        if "hq" in upgraded:
+            upgrade(primary)
+        if "ship" in upgraded:
+            ship.binary = BINARY
+        ship.start().wait_version(version)
+        assert int(ship.info()["fleet_bytes_received"]) < 38_000_000
+    ship.wait_version(primary.version())
+    assert ship.contents() == primary.contents()
+    assert (ship.info()["snapshots_applied"], ship.restore_id()) == ("0", restore_id)
 
 
 def test_a_primary_that_waited_for_a_follower_becomes_a_pair(lab):
