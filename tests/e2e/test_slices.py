@@ -532,6 +532,23 @@ def test_keys_that_a_ship_never_had_are_not_saved_as_deleted(lab, hq, ship_ahead
     assert heir.contents() == before | {b"a/doomed": b"1"}
 
 
+def test_abandoned_records_stop_a_ship_without_a_mark_but_not_one_whose_mark_is_damaged(lab, primary):
+    primary.put(cargo("a/"))
+    define(lab, primary, "a/")
+    ship = board(lab, primary)
+    expect_to_hold(lab, ship, primary, "a/")
+    ship.stop()
+    mark, abandoned = ship.directory / "slice", ship.directory / "abandoned" / "1.jsonl"
+    abandoned.parent.mkdir()
+    abandoned.write_text('{"key":"a/1","value":"1"}\n')
+    sound = mark.read_bytes()
+    mark.unlink()
+    assert "move it off this machine" in lab.refusal_to_start(ship)
+    mark.write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
+    expect_to_hold(lab, ship.start(), primary, "a/")
+    assert mark.read_bytes() == sound and abandoned.exists() and ship.info()["snapshots_applied"] == "0"
+
+
 def test_a_definition_outlasts_the_primary_of_a_pair_that_confirmed_it(lab):
     pair = lab.pair()
     primary, (standby,) = pair.primary(), pair.standbys()

@@ -23,7 +23,7 @@ void erase_side_files(Disk& disk, const ReplicaOptions& node, const PublicKey& k
   SpareHeader(disk, node.directory, witness).remove();
   remove_spools(disk, node.directory);
   for (const std::string_view name :
-       {kMarkFile, kIncomingFile, kInboxFile, kKnownFleetFile, std::string_view(FollowerNotes::kFile)})
+       {kIncomingFile, kInboxFile, kKnownFleetFile, std::string_view(FollowerNotes::kFile)})
     disk.remove(node.directory / name);
   disk.sync_directory(node.directory);
 }
@@ -44,8 +44,8 @@ std::unique_ptr<Store> open_store_for_token(Environment environment, const Repli
   auto store = open_follower_store(environment, directory, options, key, witness);
   const Label label = store->current()->label();
   const SlicePtr held = slice_in(label);
-  const bool marked = read_wrapped(disk, directory / kMarkFile, kMarkEnvelope)
-                          .value_or(std::string(bytes_of(kWholeDatabase))) == bytes_of(node.slice);
+  const std::optional<std::string> named = read_wrapped(disk, directory / kMarkFile, kMarkEnvelope);
+  const bool marked = named.value_or(std::string(bytes_of(kWholeDatabase))) == bytes_of(node.slice);
   const bool foreign = label.version != 0 && slice_id_of(held) != node.slice;
   if (marked && !foreign) return store;
 
@@ -62,14 +62,18 @@ std::unique_ptr<Store> open_store_for_token(Environment environment, const Repli
          "token's slice, or 'everything' if it has none",
          mismatch);
   }
+  // Only a slice's directory has a mark, so damage to it is no sign of another token.
+  const bool mends_mark =
+      node.slice != kWholeDatabase && !foreign && !named && disk.exists(directory / kMarkFile);
   if (const Path file = newest_abandoned_file(disk, directory);
-      node.slice != kWholeDatabase && !file.empty()) {
+      node.slice != kWholeDatabase && !mends_mark && !file.empty()) {
     fail(
         Code::kInvalid,
         "{} may have the only copy of records from outside the token's slice; move it off this machine first",
         file.parent_path().string());
   }
   if (foreign) spdlog::warn("{}; erasing it, and starting again from a snapshot", mismatch);
+  if (!mends_mark) disk.remove(directory / kMarkFile);
   erase_side_files(disk, node, key, witness.file().path());
   if (foreign || label.version == 0) {
     store.reset();
