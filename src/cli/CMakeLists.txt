@@ -3,9 +3,11 @@ find_package(simdjson REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
 # A library, so that the fuzzers can link it.
-file(GLOB readers CONFIGURE_DEPENDS records/*.cpp data/resume_note.cpp shell/files.cpp shell/text.cpp)
+file(GLOB readers CONFIGURE_DEPENDS
+  records/*.cpp config_file.cpp data/resume_note.cpp followers/month_counts.cpp shell/files.cpp shell/text.cpp)
 add_library(tidemark_records STATIC ${readers})
-target_link_libraries(tidemark_records PUBLIC tidemark_text tidemark_page tidemark_io simdjson::simdjson csv)
+target_link_libraries(tidemark_records PUBLIC
+  tidemark_text tidemark_page tidemark_io spdlog::spdlog simdjson::simdjson csv tomlplusplus::tomlplusplus)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(REMOVE_ITEM sources ${readers})
@@ -14,4 +16,4 @@ add_dependencies(tidemark tidemark-bench)
 target_compile_definitions(tidemark PRIVATE TIDEMARK_VERSION="${PROJECT_VERSION}")
 target_link_libraries(tidemark PRIVATE
   tidemark_client tidemark_etcd tidemark_server tidemark_text tidemark_net tidemark_node spdlog::spdlog
-  tidemark_archive tidemark_local_store tidemark_records CLI11::CLI11 Boost::headers tomlplusplus::tomlplusplus)
+  tidemark_archive tidemark_local_store tidemark_records CLI11::CLI11 Boost::headers)

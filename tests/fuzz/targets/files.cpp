@@ -2,6 +2,7 @@
 #include "fleet/uplink/inbox_file.h"
 #include "fuzz/targets/specimen.h"
 #include "replica/carried/carried.h"
+#include "replica/carried/ticket.h"
 #include "replica/node_files.h"
 #include "replica/offline/offline.h"
 #include "replica/primary/primary.h"
@@ -20,17 +21,21 @@ const sim::Founding& founding() { return sim::Founding::of(Specimen::get().geome
 
 struct Copy : SimEnvironment {
   explicit Copy(const SimDisk& of) {
+    if (&of == &Specimen::get().ship) options.slice = Specimen::get().slice_token.value().identity().slice;
+    if (&of == &Specimen::get().cold) options.store = kColdSettings.store;
     disk.copy_tree(of, "/", "/");
     disk.set_largest_file(16 << 20);
   }
 
   std::unique_ptr<Follower> open_follower() {
-    return Follower::open(*this, scheduler, kOptions, founding().key.public_key(), "fuzz");
+    return Follower::open(*this, scheduler, options, founding().key.public_key(), "fuzz");
   }
   std::unique_ptr<Replica> open() {
     if (!disk.exists(kDataDirectory / kKeyFile)) return open_follower();
-    return Primary::open(*this, scheduler, kOptions);
+    return Primary::open(*this, scheduler, options);
   }
+
+  ReplicaOptions options = kOptions;
 };
 
 // The last of the specimen's files that has this in its path.
@@ -56,7 +61,7 @@ Target file_of(SimDisk Specimen::* machine, std::string_view name) {
     copy.scheduler.run_for(1100ms);
     replica->stop();
     replica.reset();
-    verify_directory(copy, kOptions);
+    verify_directory(copy, copy.options);
   };
   return {sample, parse};
 }
@@ -85,8 +90,13 @@ void answer_ticket(Bytes input) {
   outcome_of<Download::Piece>(copy, [&](auto done) { download->next(std::move(done)); });
 }
 
-void apply_delta_file(Bytes input) {
-  Copy copy(Specimen::get().staging);
+void read_slice_ticket(Bytes input) {
+  const Ticket ticket = Ticket::decode(input, founding().key.public_key());
+  TIDEMARK_CHECK(!ticket.signer || ticket.slice == Specimen::get().slice_token.value().identity().slice);
+}
+
+void apply_delta_file(SimDisk Specimen::* machine, Bytes input) {
+  Copy copy(Specimen::get().*machine);
   const auto follower = copy.open_follower();
   const auto workers = copy.scheduler.make_executor("workers", 1);
   const auto upload = accept_delta_file(*follower, *workers, copy.disk, kDataDirectory);
@@ -140,14 +150,27 @@ Targets file_targets() {
       {"revocations", file_of(&Specimen::primary, "/data/revocations")},
       {"scrub", file_of(&Specimen::primary, "/data/scrub")},
       {"steps", file_of(&Specimen::follower, "/log.")},
+      {"blind_steps", file_of(&Specimen::cold, "/log.")},
+      {"proofs", file_of(&Specimen::follower, "/data/proofs")},
+      {"copies", file_of(&Specimen::follower, ".copies")},
       {"witness", file_of(&Specimen::follower, ".witness")},
       {"staging", file_of(&Specimen::staging, "/staging")},
       {"chunks", {sample(&Specimen::delta_file), resume_from_chunks}},
       {"inbox", {inbox_samples, open_inbox}},
-      {"backup", {sample(&Specimen::backup), restore_backup}},
+      {"backup",
+       {[] { return Samples{Specimen::get().backup, Specimen::get().backup_with_slices}; }, restore_backup}},
       {"ticket", {sample(&Specimen::ticket), answer_ticket}},
-      {"delta", {sample(&Specimen::delta_file), apply_delta_file}},
-      {"token", {[] { return Samples{founding().follower_token.text()}; }, Token::parse}},
+      {"delta", {sample(&Specimen::delta_file), std::bind_front(apply_delta_file, &Specimen::staging)}},
+      {"slice_definition", file_of(&Specimen::primary, "/data/slices/")},
+      {"slice_mark", file_of(&Specimen::ship, "/data/slice")},
+      {"slice_steps", file_of(&Specimen::ship, "/log.")},
+      {"slice_backup", {sample(&Specimen::slice_backup), restore_backup}},
+      {"slice_ticket", {sample(&Specimen::slice_ticket), read_slice_ticket}},
+      {"slice_delta",
+       {sample(&Specimen::slice_delta_file), std::bind_front(apply_delta_file, &Specimen::ship)}},
+      {"token",
+       {[] { return Samples{founding().follower_token.text(), Specimen::get().slice_token.value().text()}; },
+        Token::parse}},
       {"key", {[] { return Samples{founding().key.text()}; }, PrimaryKey::parse}},
   };
 }

@@ -36,22 +36,23 @@ Samples streams() {
 }
 
 // A running node, and a peer with a token that sends it the input's frames, each after its size.
-void converse(Bytes input, bool with_primary, const std::optional<Token>& slice_token = {}) {
+void converse(Bytes input, bool with_primary,
+              const std::function<void(sim::Machine&, SimNetwork&)>& prepare = {},
+              const sim::Settings& settings = {}) {
   using namespace std::chrono_literals;
-  const sim::Settings settings;
   const sim::Founding& founding = sim::Founding::of(settings.geometry);
   SimEnvironment world;
   SimNetwork network(world.scheduler, 1);
   sim::Machine machine("node", settings, world.scheduler, network, 1, [](sim::Machine&) {});
   machine.is_primary = with_primary;
-  machine.slice_token = slice_token;
   machine.options.fleet_listen = machine.address();
   machine.options.primaries = {"peer:1"};
   if (with_primary) machine.disk.copy_tree(Specimen::get().primary, "/", "/");
+  if (prepare) prepare(machine, network);
 
   const auto executor = world.scheduler.make_executor("peer", 1);
   const auto peer = network.attach(
-      "peer", with_primary ? slice_token.value_or(founding.follower_token) : founding.primary_token);
+      "peer", with_primary ? machine.slice_token.value_or(founding.follower_token) : founding.primary_token);
   std::unique_ptr<Link> link;
   const auto listener = peer->listen("peer:1", *executor, [&](auto accepted) { link = std::move(accepted); });
   machine.start();
@@ -62,6 +63,34 @@ void converse(Bytes input, bool with_primary, const std::optional<Token>& slice_
   }
   world.scheduler.run_for(1s);
   std::ignore = machine.node()->status(true);
+}
+
+void for_a_slice(sim::Machine& machine, SimNetwork& /*network*/) {
+  machine.slice_token = Specimen::get().slice_token;
+}
+
+void feed_cold_follower(Bytes input) {
+  converse(
+      input, false, [](auto& machine, auto&) { machine.disk.copy_tree(Specimen::get().cold, "/", "/"); },
+      kColdSettings);
+}
+
+void call_as_outdated(Bytes input) {
+  converse(input, true, [](auto&, SimNetwork& network) { network.set_outdated("peer", true); });
+}
+
+Samples traffic_samples() {
+  SimDisk disk;
+  disk.copy_tree(Specimen::get().staging, "/", "/");
+  return {read_file(disk, sim::kDataDirectory / "traffic")};
+}
+
+void count_traffic(Bytes input) {
+  converse(Specimen::get().downward, false, [&](sim::Machine& machine, auto&) {
+    machine.disk.copy_tree(Specimen::get().staging, "/", "/");
+    replace_file(machine.disk, sim::kDataDirectory / "traffic", input);
+    machine.options.monthly_bytes = 1 << 20;
+  });
 }
 
 // A store at a base, and bodies that lead from there to a later version.
@@ -186,10 +215,13 @@ Targets fleet_targets() {
        {[] { return Samples{Specimen::get().downward}; }, [](Bytes input) { converse(input, false); }}},
       {"slice_source",
        {[] { return Samples{Specimen::get().slice_upward}; },
-        [](Bytes input) { converse(input, true, Specimen::get().slice_token); }}},
+        [](Bytes input) { converse(input, true, for_a_slice); }}},
       {"slice_uplink",
        {[] { return Samples{Specimen::get().slice_downward}; },
-        [](Bytes input) { converse(input, false, Specimen::get().slice_token); }}},
+        [](Bytes input) { converse(input, false, for_a_slice); }}},
+      {"cold_uplink", {[] { return Samples{Specimen::get().cold_downward}; }, feed_cold_follower}},
+      {"outdated_caller", {[] { return Samples{Specimen::get().upward}; }, call_as_outdated}},
+      {"traffic", {traffic_samples, count_traffic}},
       {"stream", {streams, parse_stream}},
       {"proof",
        {[] { return Samples{Receiver::get().proof}; },

@@ -4,8 +4,10 @@
 #include "fuzz/targets/target.h"
 #include "group/codec.h"
 #include "group/messages.h"
+#include "group/parcel.h"
 #include "sim/group/region.h"
 #include "support/sim_environment.h"
+#include "transfer/pack/streams.h"
 
 namespace tidemark::fuzz {
 namespace {
@@ -61,6 +63,24 @@ void parse_message(Bytes input) {
   TIDEMARK_CHECK(group::encoded(group::decoded<GroupMessage>(again)) == again);
 }
 
+Samples parcels() {
+  Samples parcels;
+  for (const std::string& sent : specimen().messages) {
+    const auto message = group::decoded<GroupMessage>(sent);
+    if (const auto* append = std::get_if<group::Append>(&message.content)) {
+      PackedWriter writer;
+      writer.put_sized_text(group::encoded(append->entries));
+      writer.finish(parcels.emplace_back(), 3);
+    }
+  }
+  return parcels;
+}
+
+void take_parcel(Bytes input) {
+  if (group::ArrivingParcel().take({{0, 1}, std::string(input), true}).empty())
+    fail(Code::kCorrupt, "it has no entries");
+}
+
 // The standby alone, for long enough to miss its primary and to read the record.
 void run_member(Bytes record, const std::function<void(SimDisk&)>& change) {
   SimEnvironment world;
@@ -102,6 +122,7 @@ Target member_file(const std::function<bool(const Path&)>& matches) {
 Targets group_targets() {
   return {
       {"group_message", {[] { return specimen().messages; }, parse_message}},
+      {"parcel", {parcels, take_parcel}},
       {"group_record",
        {[] { return Samples{specimen().record}; }, [](Bytes input) { run_member(input, [](SimDisk&) {}); }}},
       {"member", member_file([](const Path& file) { return file.filename() == "member"; })},

@@ -1,30 +1,18 @@
 // The files that `import` reads, and the notes by which it and `export` resume.
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <filesystem>
 
 #include "cli/data/resume_note.h"
 #include "cli/records/record.h"
+#include "fuzz/targets/memory_file.h"
 #include "fuzz/targets/target.h"
-#include "io/descriptor.h"
 #include "io/environment.h"
 
 namespace tidemark::fuzz {
 namespace {
 
 using Read = void (*)(cli::InputFile&, const cli::RecordSink&);
-
-class MemoryFile {
- public:
-  explicit MemoryFile(Bytes content) {
-    TIDEMARK_CHECK(::write(memory_.get(), content.data(), content.size()) == std::ssize(content));
-  }
-  [[nodiscard]] Path path() const { return fmt::format("/proc/self/fd/{}", memory_.get()); }
-
- private:
-  Descriptor memory_{::memfd_create("fuzz", MFD_CLOEXEC)};
-};
 
 template <class Note>
 Target note_like(const Note& note) {

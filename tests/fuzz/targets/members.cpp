@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 class Pair {
  public:
   // `change` gives what arrives in place of each message to `receiver`.
-  Pair(const std::string& receiver, const std::function<Message(Message)>& change) {
+  Pair(bool etcd, const std::string& receiver, const std::function<Message(Message)>& change) : etcd_(etcd) {
     network_.set_tamper([=](const auto& /*from*/, const auto& to, const Message& message) {
       return std::vector{to == receiver ? change(message) : message};
     });
@@ -23,7 +23,8 @@ class Pair {
   // Returns whether the joiner has ended up as the primary, with all that the founder has.
   bool run() {
     start(founder_);
-    return commit_on(founder_) && join() && commit_on(founder_) &&
+    // Without etcd, a founder takes no commit before it has a standby.
+    return (!etcd_ || commit_on(founder_)) && join() && commit_on(founder_) &&
            succeeds<void>([&](auto done) { founder_.node()->revoke_token("stolen", std::move(done)); }) &&
            succeeds<std::string>([&](auto done) { founder_.node()->switchover({}, std::move(done)); }) &&
            commit_on(joiner_) && soon([&] { return founder_.newest_held() == joiner_.newest_held(); });
@@ -41,7 +42,8 @@ class Pair {
 
   void start(sim::Machine& machine) {
     machine.is_primary = true;
-    machine.coordinator = &coordinator_;
+    if (etcd_) machine.coordinator = &coordinator_;
+    if (!etcd_) machine.members = {founder_.address(), joiner_.address()};
     machine.options.fleet_listen = machine.options.advertise = machine.address();
     machine.disk.set_largest_file(16 << 20);
     machine.start();
@@ -65,6 +67,7 @@ class Pair {
     return machine.newest_held() > before;
   }
 
+  const bool etcd_;
   const sim::Settings settings_{.store = {.cache_bytes = 1 << 20, .log_segment_bytes = 16 << 10}};
   SimEnvironment world_;
   SimNetwork network_{world_.scheduler, 1};
@@ -73,10 +76,10 @@ class Pair {
   sim::Machine joiner_{"joiner", settings_, world_.scheduler, network_, 2, [](sim::Machine&) {}};
 };
 
-Target messages_to(const std::string& receiver) {
+Target messages_to(const std::string& receiver, bool etcd) {
   const auto record = [=] {
     std::string messages;
-    TIDEMARK_CHECK(Pair(receiver, [&](const Message& message) {
+    TIDEMARK_CHECK(Pair(etcd, receiver, [&](const Message& message) {
                      put_sized(messages, *message);
                      return message;
                    }).run());
@@ -87,7 +90,7 @@ Target messages_to(const std::string& receiver) {
     for (ByteReader reader(input); !reader.done();)
       messages.push_back(std::make_shared<const std::string>(reader.sized()));
     size_t next = 0;
-    Pair pair(receiver,
+    Pair pair(etcd, receiver,
               [&](const Message& real) { return next < messages.size() ? messages[next++] : real; });
     if (!pair.run()) fail(Code::kCorrupt, "the members did not change places");
   };
@@ -96,6 +99,11 @@ Target messages_to(const std::string& receiver) {
 
 }  // namespace
 
-Targets member_targets() { return {{"founder", messages_to("founder")}, {"joiner", messages_to("joiner")}}; }
+Targets member_targets() {
+  return {{"founder", messages_to("founder", true)},
+          {"joiner", messages_to("joiner", true)},
+          {"pair_founder", messages_to("founder", false)},
+          {"pair_joiner", messages_to("joiner", false)}};
+}
 
 }  // namespace tidemark::fuzz

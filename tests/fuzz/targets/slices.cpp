@@ -51,10 +51,26 @@ void add_to_ranges(Bytes input) {
   TIDEMARK_CHECK(added.latest_in(prefix_range("m3")) == 10);
 }
 
+Samples slice_samples() {
+  std::string sample;
+  a_slice(1)->encode(sample);
+  return {sample};
+}
+
+void take_slice(Bytes input) {
+  ByteReader reader(input);
+  const SliceRanges ranges = Slice::decode(reader)->ranges();
+  TIDEMARK_CHECK(SliceRanges(ranges.ranges()) == ranges);
+  const SliceRanges other = a_slice(2)->ranges();
+  for (const KeyRange& added : ranges.without(other))
+    TIDEMARK_CHECK(ranges.covers(added) && !other.covers(added));
+}
+
 }  // namespace
 
 Targets slice_targets() {
-  return {{"slice_news", {news_samples, answer_news}},
+  return {{"slice_ranges", {slice_samples, take_slice}},
+          {"slice_news", {news_samples, answer_news}},
           {"added_ranges", {added_samples, add_to_ranges}},
           {"file_lists",
            {[] { return Samples{FileLists{Revocations().encode(), 2, 3}.encode()}; }, FileLists::decode}}};

@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/writer.h"
+#include "history/copy_count.h"
+#include "history/witness_file.h"
+#include "replica/follower/proofs.h"
 #include "sim/cluster/operator.h"
 #include "store/scrub_note.h"
 
@@ -25,12 +29,62 @@ void collect_slices(Specimen& specimen, sim::Cluster& cluster) {
   });
   cluster.start(ship);
   cluster.converge();
+  specimen.slice_backup = take_backup(cluster, ship).value();
+  specimen.slice_ticket = ship.node()->ticket();
+  specimen.ship.copy_tree(ship.disk, "/", "/");
   cluster.stop(ship, sim::Stop::kClean);
   define_slice(cluster, "voyage", SliceRanges({{keys[4], keys[14]}}));
+  specimen.slice_delta_file = make_delta_file(cluster, cluster.primary(), specimen.slice_ticket).value();
+  specimen.backup_with_slices = take_backup(cluster, cluster.primary()).value();
   specimen.slice_upward.clear();
   cluster.start(ship);
   cluster.run_for(500ms);
   cluster.network.set_tamper({});
+}
+
+void collect_archive(Specimen& specimen, sim::Cluster& cluster) {
+  const DatabaseId database = database_id_of(sim::Founding::of(specimen.geometry).key.public_key());
+  archive::Writer writer({specimen.archive, cluster.clock, cluster.random}, kArchiveDirectory, 24h);
+  for (int point = 0; point < 3; ++point) {
+    cluster.writer.resume();
+    cluster.run_for(100ms);
+    const archive::Order order = writer.stopgap();
+    SimDisk scratch;
+    replace_file(
+        scratch, "/answer",
+        make_delta_file(cluster, cluster.primary(), order.ticket(database), {.trusted = true}).value());
+    writer.add(writer.receive(order, source_from(*scratch.open("/answer", Open::kRead))), true);
+  }
+}
+
+void collect_cold(Specimen& specimen) {
+  sim::Cluster cluster(1, kColdSettings);
+  sim::Machine& ship = cluster.follower();
+  cluster.writer.load(1);
+  cluster.run_for(10s);
+  cluster.restart(ship, sim::Stop::kKill, 1s);
+  TIDEMARK_CHECK(cluster.run_until([&] { return ship.node() != nullptr && ship.status().blind_steps > 2; }));
+  cluster.stop(ship, sim::Stop::kKill);
+  specimen.cold.copy_tree(ship.disk, "/", "/");
+  std::map<char, int> seen;
+  cluster.network.set_tamper([&](const auto& /*from*/, const auto& to, const Message& message) {
+    if (to == ship.name) put_sized(specimen.cold_downward, *message);
+    if (++seen[message->front()] == 1) specimen.frames.push_back(*message);
+    return std::vector{message};
+  });
+  cluster.start(ship);
+  TIDEMARK_CHECK(cluster.run_until([&] { return ship.status().blind_steps > 2; }));
+  cluster.network.set_tamper({});
+}
+
+// Those that only a promotion and a copied state directory leave.
+void add_rare_files(Specimen& specimen, const Position& position) {
+  SimDisk& disk = specimen.follower;
+  Proofs proofs(disk, sim::kDataDirectory, sim::Founding::of(specimen.geometry).key.public_key());
+  proofs.take(position.header, nullptr);
+  proofs.save();
+  const Path witness = WitnessFile(disk, sim::kStateDirectory, sim::kDataDirectory).path();
+  write_copy_count(disk, witness, sim::kDataDirectory, 0);
 }
 
 void collect(Specimen& specimen) {
@@ -78,13 +132,18 @@ void collect(Specimen& specimen) {
   specimen.primary.copy_tree(cluster.primary().disk, "/", "/");
   write_scrub_note(specimen.primary, sim::kDataDirectory, {.resume_at = "m", .damaged = {"", "t"}});
   specimen.follower.copy_tree(cluster.follower().disk, "/", "/");
+  add_rare_files(specimen, cluster.follower().node()->replica().newest()->position);
+  collect_archive(specimen, cluster);
 }
 
 }  // namespace
 
 const Specimen& Specimen::get() {
   static Specimen specimen;
-  if (specimen.frames.empty()) collect(specimen);
+  if (specimen.frames.empty()) {
+    collect(specimen);
+    collect_cold(specimen);
+  }
   return specimen;
 }
 

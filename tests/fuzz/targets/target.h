@@ -40,6 +40,8 @@ Targets etcd_targets();
 Targets import_targets();
 Targets archive_targets();
 Targets slice_targets();
+Targets region_targets();
+Targets transaction_targets();
 
 inline Targets all_targets() {
   Targets all = client_targets();
@@ -53,6 +55,8 @@ inline Targets all_targets() {
   all.merge(import_targets());
   all.merge(archive_targets());
   all.merge(slice_targets());
+  all.merge(region_targets());
+  all.merge(transaction_targets());
   return all;
 }
 

@@ -58,8 +58,9 @@ std::optional<std::string> take_backup(Cluster& cluster, Machine& from) {
   return file;
 }
 
-std::optional<std::string> make_delta_file(Cluster& cluster, Machine& from, const std::string& ticket) {
-  return download(cluster, from, [&](auto done) { from.node()->make_delta(ticket, {}, std::move(done)); });
+std::optional<std::string> make_delta_file(Cluster& cluster, Machine& from, const std::string& ticket,
+                                           const TicketTerms& terms) {
+  return download(cluster, from, [&](auto done) { from.node()->make_delta(ticket, terms, std::move(done)); });
 }
 
 std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to) {

@@ -8,7 +8,8 @@ namespace tidemark::sim {
 
 // These run the cluster until they end, and give nothing if a fault got in the way.
 std::optional<std::string> take_backup(Cluster& cluster, Machine& from);
-std::optional<std::string> make_delta_file(Cluster& cluster, Machine& from, const std::string& ticket);
+std::optional<std::string> make_delta_file(Cluster& cluster, Machine& from, const std::string& ticket,
+                                           const TicketTerms& terms = {});
 std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to);
 
 // Without a backup, accepts what is in the directory. Returns whether it got through.

@@ -1,5 +1,7 @@
 // Linked in place of history/ed25519.cpp, which would take most of a run's time. Anyone could forge these,
 // but they still fail for any other message or key, and no simulated node tries to forge.
+#include <openssl/crypto.h>
+
 #include "base/hash.h"
 #include "history/ed25519.h"
 
@@ -12,7 +14,8 @@ Signature sign(const Key& /*secret*/, const Key& public_key, Bytes message) {
 }
 
 bool verify(const Key& public_key, Bytes message, const Signature& signature) {
-  return signature == sign({}, public_key, message);
+  // A fuzzer would read the right one from the arguments of a plain memcmp.
+  return CRYPTO_memcmp(signature.data(), sign({}, public_key, message).data(), signature.size()) == 0;
 }
 
 }  // namespace tidemark::ed25519
