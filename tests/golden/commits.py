@@ -2,6 +2,9 @@
 
 import hashlib
 
+# The prefix of a slice, before and after it is changed.
+FIRST_SLICE, SECOND_SLICE = b"shipment/000", b"shipment/003"
+
 
 def key(number):
     return b"shipment/%05d" % number
@@ -26,6 +29,23 @@ def stage(number):
 def conflicting(token):
     """Fails until the key `gate` is `open`."""
     return "COMMIT", "ID", token, "SINCE", 2, "IF", "gate", "open", "PUT", "passed", "1"
+
+
+def adding():
+    return "COMMIT", "ID", "added", "SINCE", 1, "ADD", "count", 40
+
+
+def computing():
+    """Requests whose edits depend on what they read. Only a value that large is appended to in the log."""
+    return ("SET", "long", b"0123456789" * 1000), ("APPEND", "long", "more"), ("INCRBY", "count", 2), adding()
+
+
+def computed():
+    return {b"long": b"0123456789" * 1000 + b"more", b"count": b"42"}
+
+
+def within(prefix, pairs):
+    return {key: value for key, value in pairs.items() if key.startswith(prefix)}
 
 
 def contents_after(stages):

@@ -26,22 +26,54 @@ def revocations_of(node):
     return node.state_dir / f"{name}.revocations"
 
 
+def slices_of(node):
+    return revocations_of(node).with_suffix(".slices")
+
+
+def supervised(lab, follower, primary, token_file, monthly_budget):
+    """A `tidemark followers`, not started yet, whose only region is that follower."""
+    config = lab.directory / "followers.toml"
+    config.write_text(
+        f'state-dir = "{follower.state_dir}"\nmonthly-budget = {monthly_budget}\ncache-mb = 64\n'
+        f'[[follower]]\ndir = "{follower.directory}"\nlisten = "{follower.address}"\n'
+        f'primary = ["{primary.fleet_address}"]\ntoken-file = "{token_file}"\n'
+    )
+    supervisor = lab.add("followers", "supervisor", (), False, None)
+    supervisor.address, supervisor.state_dir = follower.address, follower.state_dir
+    supervisor.command = lambda: [supervisor.binary, "followers", "--config", config]
+    return supervisor
+
+
+def traffic_of(supervisor):
+    name = hashlib.sha256(bytes(supervisor.command()[-1])).hexdigest()[:16]
+    return supervisor.state_dir / f"{name}.traffic"
+
+
 def restore_id_of_follower(release):
     """Before 0.3.0 every new follower's was 0."""
     return json.loads((release / "expected.json").read_text()).get("restore_id", 0)
 
 
+def primary_of_notes(release):
+    """Notes name versions that a test must reach again, so they are about a primary that skips none."""
+    return release if release.name in ("0.1.0", "0.2.0") else FILES / "0.3.0"
+
+
 def save(node, release, name):
-    shutil.copytree(node.directory, release / name)
+    """Without the noise with which a member holds room."""
+    shutil.copytree(node.directory, release / name, ignore=shutil.ignore_patterns("member-room"))
     for path in list((release / name).iterdir()):
         if path.is_file() and path.stat().st_size > _LARGEST_PLAIN:
             Path(f"{path}.gz").write_bytes(gzip.compress(path.read_bytes(), mtime=0))
             path.unlink()
     witness = witness_of(node)
     for path in node.state_dir.glob(f"{witness.name}*"):
-        shutil.copy(path, release / (name + path.name.removeprefix(witness.stem)))
+        if path.suffix != ".member-room":
+            shutil.copy(path, release / (name + path.name.removeprefix(witness.stem)))
     if revocations_of(node).exists():
         shutil.copy(revocations_of(node), release / f"{name}.revocations")
+    if slices_of(node).exists():
+        shutil.copytree(slices_of(node), release / f"{name}.slices")
 
 
 def lay_out(node, release, name=None):
@@ -59,4 +91,6 @@ def lay_out(node, release, name=None):
         shutil.copy(path, node.state_dir / (witness_of(node).stem + path.name.removeprefix(name)))
     for path in release.glob(f"{name}.revocations"):
         shutil.copy(path, revocations_of(node))
+    for path in release.glob(f"{name}.slices"):
+        shutil.copytree(path, slices_of(node))
     return node

@@ -31,7 +31,7 @@ def test_a_follower_still_knows_of_a_promotion_and_fences_the_old_primary(lab, p
 
 def test_a_follower_with_shared_ids_is_promoted_and_drops_them(lab, primary, release):
     heir = lay_out(lab.follower(primary, name="follower", start=False), release)
-    assert (heir.directory / "shared-ids").exists()
+    assert (heir.directory / "shared-ids").exists() == (release.name == "0.3.0")
     lab.run_on(heir, "promote", "--key-file", primary.key_file, "--force")
     promoted = lab.add("primary", "follower", (), False, None)
     promoted.fleet_address = free_address()

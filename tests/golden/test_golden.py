@@ -8,7 +8,7 @@ import pytest
 import redis
 
 from golden.commits import as_csv, contents_after, exported, imported, stage
-from golden.nodes import FILES, lay_out, restore_id_of_follower
+from golden.nodes import FILES, lay_out, primary_of_notes, restore_id_of_follower
 from harness import BINARY, RELEASE_0_3, free_address, wait_until
 
 pytestmark = pytest.mark.parametrize(
@@ -115,7 +115,8 @@ def test_a_backup_brings_its_revocations_to_a_new_disk(lab, old_primary, release
 
 
 @pytest.fixture
-def unfinished(lab, release):
+def unfinished(lab, old_primary, release):
+    lay_out(old_primary, primary_of_notes(release))
     shutil.copytree(release / "unfinished", lab.directory, dirs_exist_ok=True)
     return json.loads((lab.directory / "reached.json").read_text())
 

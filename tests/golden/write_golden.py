@@ -1,6 +1,6 @@
 """Writes the golden files of a new release: PYTHONPATH=tests python3 -m golden.write_golden VERSION
 
-It needs build/tidemark, build/replica_test and etcd.
+It needs build/tidemark, build/replica_test, build/release-0.3.0 and etcd.
 Files of earlier releases are never written again. The key and token in them are made here, for nothing else.
 """
 
@@ -10,14 +10,24 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 import redis
 
-from golden.commits import as_csv, conflicting, exported, imported, stage
-from golden.nodes import FILES, lay_out, save
-from harness import BINARY, Lab, wait_until
+from golden.commits import (
+    FIRST_SLICE,
+    SECOND_SLICE,
+    as_csv,
+    computing,
+    conflicting,
+    exported,
+    imported,
+    stage,
+)
+from golden.nodes import FILES, lay_out, primary_of_notes, save, supervised, traffic_of
+from harness import BINARY, RELEASE_0_3, Lab, wait_until
 from harness.witness import roll_back
 
 
@@ -107,10 +117,11 @@ def write_backup_with_revocations(lab, release):
 
 
 def write_unfinished(lab, release):
-    """A full disk stops an export and an import on a copy of the release's primary."""
+    """A full disk stops an export and an import on a copy of a golden primary."""
     out = release / "unfinished"
-    primary = lay_out(lab.primary(name="unfinished", start=False), release).start()
-    primary.put(exported())
+    primary = lay_out(lab.primary(name="unfinished", start=False), primary_of_notes(release))
+    primary.binary = RELEASE_0_3
+    primary.start().put(exported())
     lab.run(
         "export", primary.address, "--start", "x/", "--output", "x.csv", file_size_limit=300_000, expect=4
     )
@@ -141,6 +152,47 @@ def write_told(lab, release):
     save(told, release, "told")
 
 
+def write_sliced(lab, out):
+    """Another database, with a slice that has changed, an archive, and computed commits in its log."""
+    out.mkdir()
+    primary = lab.primary(name="sliced")
+    stages = [commit_stage(primary, 0)]
+    archiver = lab.archiver(primary)
+    archiver.reach(stages[0])
+    lab.run("slice", "set", "voyage", "--prefix", FIRST_SLICE.decode(), "--address", primary.address)
+    lab.run("token", "issue", "ship", "--slice", "voyage", "--output", out / "ship.token", primary.address)
+    ship = lab.follower(primary, name="ship", token_file=out / "ship.token")
+    ship.wait_version(stages[0])
+    lab.run("backup", ship.address, out / "ship.backup")
+    lab.run("delta", "ticket", ship.address, out / "ship.ticket")
+    month_bytes = wait_until(lambda: ship.status()["month_bytes"])
+    ship.stop()
+    ship.start().wait_state("in_step")
+    lab.run("slice", "set", "voyage", "--prefix", SECOND_SLICE.decode(), "--address", primary.address)
+    stages += [archiver.reach(commit_stage(primary, number)) for number in (1, 2)]
+    for request in computing():
+        primary.call(*request)
+    ship.wait_version(archiver.reach(primary.version()))
+    archiver.stop()
+    shutil.copytree(archiver.directory, out / "archive")
+    lab.run("delta", "make", primary.address, out / "ship.ticket", out / "ship.delta")
+    lab.run("backup", primary.address, out / "backup")
+
+    supervisor = supervised(lab, lab.follower(primary, start=False), primary, primary.token_file, 10**8)
+    supervisor.start()
+    wait_until(lambda: supervisor.status()["month_bytes"] > 1000)
+    time.sleep(2)  # for the follower's next report to its supervisor
+    supervisor.stop()
+    shutil.copy(traffic_of(supervisor), out / "regions.traffic")
+
+    reached = {"version": primary.version(), "root_hash": primary.info()["root_hash"], "stages": stages}
+    reached |= {"restore_id": ship.restore_id(), "month_bytes": month_bytes}
+    (out / "reached.json").write_text(json.dumps(reached) + "\n")
+    for node, name in (ship, "ship"), (primary, "primary"):
+        node.kill()
+        save(node, out, name)
+
+
 if __name__ == "__main__":
     release = (FILES / sys.argv[1]).resolve()
     release.mkdir()
@@ -153,6 +205,7 @@ if __name__ == "__main__":
             write_unfinished(lab, release)
             write_member(lab, release)
             write_told(lab, release)
+            write_sliced(lab, release / "sliced")
             unseal(release)
         finally:
             lab.close()

@@ -161,11 +161,12 @@ class Node:
     def read(self, key):
         return self.call("READ", key)[2][0]
 
-    def contents(self):
+    def contents(self, prefix=b""):
         """Every key and value, for a node that is not changing."""
-        pairs, start, more = {}, b"", True
+        pairs, start, more = {}, prefix, True
+        end = prefix and prefix[:-1] + bytes([prefix[-1] + 1])
         while more:
-            _, _, flat, more = self.call("RANGE", start, b"")
+            _, _, flat, more = self.call("RANGE", start, end)
             pairs.update(zip(flat[::2], flat[1::2]))
             start = flat[-2] + b"\0" if flat else start
         return pairs

@@ -2,7 +2,8 @@
 
 import os
 
-_BLOCK, _CHECKED, _HAS_HEADER, _HEADER_BYTES, _SEAL = 4096, 508, 79, 181, 104
+_BLOCK, _CHECKED, _HAS_HEADER, _SEAL = 4096, 508, 79, 104
+_HEADER_BYTES = {1: 181, 2: 213}  # by its format; the second is a slice's
 
 
 def crc32c(content):
@@ -21,7 +22,7 @@ def roll_back(witness, old_bytes):
         record = memoryview(blocks)[start : start + _CHECKED + 4]
         if record[_CHECKED:] != crc32c(record[:_CHECKED]).to_bytes(4, "little"):
             continue
-        seal = _SEAL + _HEADER_BYTES * record[_HAS_HEADER]
+        seal = _SEAL + (_HEADER_BYTES[record[_HAS_HEADER + 1]] if record[_HAS_HEADER] else 0)
         record[seal : seal + 8] = bytes(8)
         record[_CHECKED:] = crc32c(record[:_CHECKED]).to_bytes(4, "little")
     with open(witness, "wb") as file:

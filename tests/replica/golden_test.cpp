@@ -1,9 +1,11 @@
-// The stored formats that only an interruption leaves behind: a graft or steps in the log, and `staging*`.
+// The stored formats that only an interruption leaves: a graft or steps in the log, `staging*` and `inbox`.
 // Also a log that meets every rule of the tree's shape, and every kind of record of the data file. Those of
 // every release must still be put to use. tests/golden has the files, and tests the other formats.
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 
+#include "fleet/uplink/inbox_file.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
 #include "replica/rig.h"
@@ -11,6 +13,7 @@
 #include "store/random_commits.h"
 #include "store/scrub_note.h"
 #include "store/spoil.h"
+#include "transfer/instruction.h"
 
 namespace tidemark {
 namespace {
@@ -22,6 +25,8 @@ constexpr int kSteps = 10;
 constexpr int kKeysPerStep = 20;
 constexpr int kPackedKeys = 2000;  // enough leaves to train a dictionary
 constexpr int kEveryNthIsEdited = 50;
+constexpr int kColdKeys = 6000;
+constexpr size_t kColdCacheBytes = 64 << 10;
 
 class Golden : public Rig {
  protected:
@@ -35,6 +40,12 @@ class Golden : public Rig {
   static std::string document(int number, bool edited) {
     return fmt::format(R"({{"state":"{}","seal":"{:016x}"}})", edited ? "landed" : "at sea",
                        (number + 1) * 0x9e3779b97f4a7c15);
+  }
+
+  static std::string large_value(bool edited) {
+    std::string value;
+    for (int i = 0; i < 200; ++i) value += document(i, edited && i == 100);
+    return value;
   }
 
   static void save(Machine& machine, const Path& out) {
@@ -66,11 +77,15 @@ class Golden : public Rig {
     return found;
   }
 
-  // For what 0.1.0 did not have.
-  static std::vector<Path> samples_of(std::string_view name) {
+  // For what only the releases from `first`, and up to any `last`, have written.
+  static std::vector<Path> samples_of(std::string_view name, const char* first = "0.2.0",
+                                      const char* last = nullptr) {
     std::vector<Path> found;
     for (const Path& release : releases()) {
-      if (release.parent_path().filename() != "0.1.0") found.push_back(release / name);
+      const Path number = release.parent_path().filename();
+      if (strverscmp(number.c_str(), first) >= 0 &&
+          (last == nullptr || strverscmp(number.c_str(), last) <= 0))
+        found.push_back(release / name);
     }
     EXPECT_FALSE(found.empty());
     return found;
@@ -180,8 +195,86 @@ TEST_F(Golden, DISABLED_WriteClearedPage) {
   save(head, Path(out) / "cleared");
 }
 
+TEST_F(Golden, DISABLED_WriteInbox) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  join(ship_a);
+  write(kKeys);
+  for (int step = 0; step < kSteps; ++step) write(kKeysPerStep);
+  const Body delta = body_for(want(ship_a), head);
+  InboxFile inbox(ship_a.disk, ship_a.options.directory / kInboxFile, *delta.offer);
+  for (size_t i = 0; i < delta.chunks.size(); ++i) {
+    inbox.append({.chunk = i, .bytes = delta.chunks[i].substr(0, 9)});
+    inbox.append({i, 9, true, i + 1 == delta.chunks.size(), delta.chunks[i].substr(9)});
+  }
+  replace_file(ship_a.disk, "/m/primary.key", key.value().text());
+  save(ship_a, Path(out) / "inbox");
+}
+
+TEST_F(Golden, DISABLED_WriteLeafPatches) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  ship_a.options.store.cache_bytes = kColdCacheBytes;
+  Commit all;
+  for (int i = 0; i < kColdKeys; ++i) all.put(TestStore::key(i), document(i, false));
+  all.put("large", large_value(false));
+  ASSERT_FALSE(commit(head, all).error);
+  join(ship_a);
+  ship_a.stop();
+  join(ship_a);
+  // Only a live step, which is encoded from its very base, gets patches.
+  const auto step = [&](const Commit& edit, uint8_t format) {
+    const SnapshotPtr base = sealed(head)->snapshot;
+    ASSERT_FALSE(commit(head, edit).error);
+    const SnapshotPtr target = sealed(head)->snapshot;
+    Encoder encoder(target, base);
+    encoder.borrow_from(lender_by_base(TargetTree::of(target), TargetTree::of(base)));
+    const Body body{body_for(want(ship_a), head).offer, {encoder.next().raw}};
+    ASSERT_EQ(body.chunks[0].front(), format);
+    ASSERT_EQ(send(ship_a, body), Verdict::kApplied);
+  };
+  for (int i = 0; i < kColdKeys; i += kColdKeys / kSteps)
+    step(put(TestStore::key(i), document(i, true)), kBodyFormat);
+  Commit renaming = put("renamed", large_value(true));
+  renaming.erase("large");
+  step(renaming, kBorrowingFormat);
+  ASSERT_LT(ship_a.node().status().store.saved_version, head.shown().version - kSteps);
+  save(ship_a, Path(out) / "blind");
+}
+
+TEST_F(Golden, AnInboxGivesBackItsBody) {
+  for (const Path& sample : samples_of("inbox", "0.4.0")) {
+    lay_out(ship_a, sample);
+    key = read_primary_key(ship_a.disk, "/m/primary.key");
+    start_follower(ship_a);
+    InboxFile::Found found;
+    InboxFile inbox(ship_a.disk, ship_a.options.directory / kInboxFile, found);
+    Body body{std::make_shared<const Offer>(found.offer)};
+    for (const auto& [part, extent] : found.chunks) body.chunks.push_back(inbox.read(extent));
+    EXPECT_TRUE(found.chunks.at(body.chunks.size() - 1).first.ends_body);
+    EXPECT_EQ(send(ship_a, body), Verdict::kApplied);
+    EXPECT_EQ(contents(*sealed(ship_a)->snapshot), expected());
+  }
+}
+
+TEST_F(Golden, StepsAreReplayedFromTheirLeafPatchesOrWithout) {
+  Model model{{"renamed", large_value(true)}};
+  for (int i = 0; i < kColdKeys; ++i) model[TestStore::key(i)] = document(i, i % (kColdKeys / kSteps) == 0);
+  for (const Path& sample : samples_of("blind", "0.4.0")) {
+    const auto pages_read = [&](bool blind) {
+      lay_out(ship_a, sample);
+      const Store store(ship_a.environment, ship_a.options.directory,
+                        with_step_replay({.cache_bytes = kColdCacheBytes}, blind));
+      const uint64_t pages = store.stats().pages_read;
+      EXPECT_EQ(contents(*store.current()), model);
+      return pages;
+    };
+    EXPECT_LT(pages_read(true), pages_read(false));
+  }
+}
+
 TEST_F(Golden, ADeltaGoesOnFromItsReceivedChunks) {
-  for (const Path& sample : samples_of("received")) {
+  for (const Path& sample : samples_of("received", "0.2.0", "0.3.0")) {
     lay_out(head, sample / "primary");
     key = read_primary_key(head.disk, head.options.directory / kKeyFile);
     start_primary(head);
