@@ -96,12 +96,13 @@ void transact(Bytes input) {
 
 Samples transactions() {
   return {
-      "SET a1 v NX GET\nINCR a2\nDECRBY a3 -9223372036854775807\nSETNX ax 1\nMSETNX ay 1 az 2\nGETSET a4 w\n",
-      "APPEND al more\nGETRANGE al -9 -2\nSTRLEN al\nGETDEL a5\nMGET a5 a6\nEXISTS a5\nTYPE a1\nTTL a1\nGET "
-      "a7\n",
+      "SET a1 v NX GET\nINCR a2\nDECRBY a3 -9223372036854775807\n",
+      "SETNX ax 1\nMSETNX ay 1 az 2\nGETSET a4 w\n",
+      "APPEND al more\nGETRANGE al -9 -2\nSTRLEN al\n",
+      "GETDEL a5\nMGET a5 a6\nEXISTS a5\nTYPE a1\nTTL a1\nGET a7\n",
       "MSET aa 1\nSCAN 0 MATCH a[1-3]* COUNT 3\nDEL a12\nSCAN 1 TYPE string\nKEYS *\nLASTREAD\n",
-      "COMMIT IF a1 1 IFABSENT ab IFUNWRITTEN a2 2 ADD a3 -4 DELRANGE a2 a3\nRANGE a b LIMIT 5 REV\nREAD "
-      "a1\n",
+      "COMMIT IF a1 1 IFABSENT ab IFUNWRITTEN a2 2 ADD a3 -4 DELRANGE a2 a3\nREAD a1\n",
+      "RANGE a b LIMIT 5 REV\n",
       "COMMIT ID first SINCE 1 ADD a3 7 PUT ab c DEL a9\n",
   };
 }
