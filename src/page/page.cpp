@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "page/page_hasher.h"
-#include "page/page_pool.h"
 #include "page/pending_leaf.h"
+#include "page/small_frames.h"
 
 namespace tidemark {
 
@@ -95,7 +95,7 @@ Digest hash_of(const Ref& ref) {
 void PageHandle::release(const Page* page) {
   while (page != nullptr && page->holders_.fetch_sub(1, std::memory_order_acq_rel) == 1) {
     const Page* earlier = page->pending() ? PendingLeaf::of(*page).give_up_earlier() : nullptr;
-    PagePool::give_back(std::exchange(page, earlier));
+    SmallFrames::give_back(std::exchange(page, earlier));
   }
 }
 

@@ -68,6 +68,7 @@ class alignas(64) Page {
   friend class PageHandle;
   friend class PageImage;
   friend class PageHasher;
+  friend class SmallFrames;
   friend struct PendingLeaf;
 
   struct Layout {
@@ -125,6 +126,7 @@ class alignas(64) Page {
 
  private:
   bool pending_ = false;
+  uint16_t offset_in_block_ = 0;  // of a small frame
 };
 
 static_assert(sizeof(Page) == 64 && sizeof(Ref) == 48);

@@ -12,19 +12,13 @@
 namespace tidemark {
 namespace {
 
-#ifdef __SANITIZE_ADDRESS__
-constexpr bool kPooled = false;  // so that a page used after it was freed is caught
-#else
-constexpr bool kPooled = true;
-#endif
-
 constexpr std::align_val_t kAlignment{alignof(Page)};
 
 Slabs& slabs_for(uint32_t page_size);
 
 template <auto kAction>
 void for_every_size() {
-  for (uint32_t size = PagePool::kSmallestFrame; size <= Geometry::kLargestPage; size *= 2)
+  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2)
     (slabs_for(size).*kAction)();
 }
 
@@ -32,7 +26,7 @@ Slabs& slabs_for(uint32_t page_size) {
   // Never destroyed: pages may be released while the process exits.
   static const auto pools = [] {
     std::array<Slabs*, std::bit_width(Geometry::kLargestPage)> all{};
-    for (uint32_t size = PagePool::kSmallestFrame; size <= Geometry::kLargestPage; size *= 2) {
+    for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
       all[std::countr_zero(size)] = new Slabs(sizeof(Page) + size);
     }
     pthread_atfork(for_every_size<&Slabs::lock>, for_every_size<&Slabs::unlock>,
@@ -103,7 +97,7 @@ void PagePool::give_back(const Page* page) {
 
 uint64_t PagePool::live_bytes() {
   uint64_t bytes = 0;
-  for (uint32_t size = PagePool::kSmallestFrame; size <= Geometry::kLargestPage; size *= 2) {
+  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
     bytes += slabs_for(size).taken() * size;
   }
   return bytes;
@@ -114,7 +108,7 @@ void PagePool::keep_ready(uint32_t page_size, uint64_t bytes) {
 }
 
 void PagePool::trim(unsigned idle_trims) {
-  for (uint32_t size = PagePool::kSmallestFrame; size <= Geometry::kLargestPage; size *= 2) {
+  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
     slabs_for(size).trim(idle_trims);
   }
 }

@@ -9,8 +9,11 @@ namespace tidemark {
 
 class PagePool {
  public:
-  // For pending leaves. Every size is a power of two.
-  static constexpr uint32_t kSmallestFrame = 128;
+#ifdef __SANITIZE_ADDRESS__
+  static constexpr bool kPooled = false;  // so that a page used after it was freed is caught
+#else
+  static constexpr bool kPooled = true;
+#endif
 
   // A page with one holder and an undefined image.
   static Page* take(uint32_t page_size);

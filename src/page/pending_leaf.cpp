@@ -1,12 +1,9 @@
 #include "page/pending_leaf.h"
 
-#include "page/page_pool.h"
-
 namespace tidemark {
 
-Page* PendingLeaf::make(PendingLeaf fields, Bytes patch, const Digest& hash) {
-  const size_t size = std::bit_ceil(kStart + sizeof(PendingLeaf) + patch.size());
-  Page* page = PagePool::take(std::max<uint32_t>(size, PagePool::kSmallestFrame));
+Page* PendingLeaf::make(Page* page, PendingLeaf fields, Bytes patch, const Digest& hash) {
+  TIDEMARK_CHECK(image_bytes(patch) <= page->size());
   page->pending_ = true;
   static_assert(sizeof(Page::Layout) == kStart);
   page->layout() = {.end = kStart};

@@ -17,8 +17,9 @@ struct PendingLeaf {
   mutable bool holds_earlier = false;
 
   static size_t most_patch_bytes(size_t page_size) { return page_size - kStart - sizeof(PendingLeaf); }
-  // With one holder. Without `built`, it takes the hash.
-  static Page* make(PendingLeaf fields, Bytes patch, const Digest& hash = {});
+  static size_t image_bytes(Bytes patch) { return kStart + sizeof(PendingLeaf) + patch.size(); }
+  // In a frame that has just been taken. Without `built`, it takes the hash.
+  static Page* make(Page* page, PendingLeaf fields, Bytes patch, const Digest& hash = {});
   static PendingLeaf& of(const Page& page) { return *reinterpret_cast<PendingLeaf*>(page.image() + kStart); }
   // Once it has its hash. Gives that to the built leaf, and forgets it.
   static void part_from_built(const Page& page);

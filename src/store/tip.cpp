@@ -96,11 +96,7 @@ void Tip::advance_saved(const Ref& root, const Label& label, const std::vector<R
 
 void Tip::collect() {
   lifetimes_.collect();
-  // The small frames of pending leaves stay in their pool between checkpoints, where no page can use them.
-  const uint64_t page_size = file_.geometry().page_size;
-  const uint64_t whole = unsaved_pages_ - pending_leaves_;
-  most_pending_bytes_ = std::max(most_pending_bytes_, unsaved_memory_ - whole * page_size);
-  file_.reserve(whole + most_pending_bytes_ / page_size + lifetimes_.held_pages() + draft_pages_);
+  file_.reserve(unsaved_memory_ / file_.geometry().page_size + lifetimes_.held_pages() + draft_pages_);
   // Settling moves the tip without changing it. Readers follow, or they would keep its old pages in memory.
   if (const State tip = state(); tip.changes == published().changes) publish(tip);
 }
@@ -113,6 +109,7 @@ void Tip::reserve_for_draft(uint64_t pages) {
 Tip::Capture Tip::begin_checkpoint() {
   being_saved_ = generation_;
   file_.note_captured(generation_);
+  file_.small_frames().start_afresh();
   replaced_pages_ = 0;
   return {snapshot_, generation_, std::exchange(dropped_, {}), std::exchange(leaked_, false),
           pending_leaves_ != 0};
@@ -127,7 +124,6 @@ void Tip::end_checkpoint(const Capture& capture, const std::vector<RetiredSegmen
       lifetimes_.retire_memory(earlier);
   }
   being_saved_ = 0;
-  most_pending_bytes_ = capture.has_pending ? most_pending_bytes_ / 16 * 15 : 0;
   // A reader of any snapshot so far may be building a pending leaf from the records that it had until now.
   lifetimes_.retire_segments(retired, capture.has_pending ? next_generation() : capture.generation);
 }

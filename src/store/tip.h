@@ -92,7 +92,6 @@ class Tip {
   std::atomic<uint64_t> replaced_pages_ = 0;
 
   uint64_t draft_pages_ = 0;
-  uint64_t most_pending_bytes_ = 0;  // lately
 
   DroppedPages dropped_;
   bool leaked_ = false;

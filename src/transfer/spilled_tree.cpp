@@ -58,7 +58,8 @@ class SpilledPages final : public PageSource {
     ByteReader reader(spilled);
     if (reader.fixed<uint32_t>() != crc32c(spilled.substr(sizeof(uint32_t)))) file_is_damaged();
     const auto stored = reader.fixed<uint64_t>();
-    const PageHandle leaf = PageHandle::adopt(PendingLeaf::make({.stored = stored}, reader.rest(), ref.hash));
+    const PageHandle leaf = PageHandle::adopt(PendingLeaf::make(PagePool::take(Geometry::kLargestPage),
+                                                                {.stored = stored}, reader.rest(), ref.hash));
     return stored_.load(Ref::to_pending(leaf.get(), ref.birth), access);
   }
 

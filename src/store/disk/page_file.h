@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "page/small_frames.h"
 #include "store/disk/free_space.h"
 #include "store/disk/page_cache.h"
 #include "store/disk/recipe.h"
@@ -86,6 +87,7 @@ class PageFile final : public PageSource {
   void limit_cache(size_t bytes);
 
   PageCache& cache() { return cache_; }
+  SmallFrames& small_frames() { return small_frames_; }
   RecordFile& records() { return records_; }
   FreeSpace& space() { return space_; }
   [[nodiscard]] const FileLayout& layout() const { return records_.layout(); }
@@ -110,6 +112,7 @@ class PageFile final : public PageSource {
   File& file_;
   Health& health_;
   Geometry geometry_;
+  SmallFrames small_frames_{geometry_.page_size};
   size_t cache_bytes_;
   mutable PageCache cache_;
   mutable RecordFile records_;

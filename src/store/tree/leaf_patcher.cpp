@@ -66,7 +66,8 @@ std::optional<Ref> LeafPatcher::add_pending(PatchedLeaf& leaf) {
     fields.stored = std::exchange(fields.earlier, nullptr)->saved_where;
   if (leaf.built && file_.is_rotten(fields.stored)) return std::nullopt;
   fields.busy_since = busy_since(leaf);
-  Page* page = change_.take_pending(PendingLeaf::make(fields, patch, leaf.hash));
+  Page* page = file_.small_frames().take(PendingLeaf::image_bytes(patch));
+  change_.take_pending(PendingLeaf::make(page, fields, patch, leaf.hash));
   if (leaf.built) {
     unhashed_.push_back(page);
     built_.emplace_back(page, std::move(leaf.built));

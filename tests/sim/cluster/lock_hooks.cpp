@@ -5,6 +5,7 @@
 #include <set>
 
 #include "page/page_pool.h"
+#include "page/small_frames.h"
 #include "support/sim_scheduler.h"
 
 extern "C" {
@@ -25,9 +26,10 @@ bool learning = false;
 [[gnu::constructor]] void learn_pool_locks() {
   pool_locks = new std::set<const void*>;
   learning = true;
-  for (uint32_t size = PagePool::kSmallestFrame; size <= Geometry::kLargestPage; size *= 2) {
+  for (uint32_t size = Geometry::kSmallestPage; size <= Geometry::kLargestPage; size *= 2) {
     PagePool::give_back(PagePool::take(size));
   }
+  SmallFrames(Geometry::kSmallestPage).start_afresh();
   learning = false;
 }
 
