@@ -40,6 +40,16 @@ TEST_F(BbrRestart, IsRareOnALinkThatEveryStepFills) {
   EXPECT_LE(restarts, 12);
 }
 
+TEST_F(BbrRestart, SparesAProbeInTheMiddleOfABodyButNotAStallAfterIt) {
+  TcpReading fast = kStalled;
+  fast.packets_in_flight = 400;
+  for (int probe = 0; probe < 3; ++probe) {
+    EXPECT_EQ(restarts_in(10s, fast), 0);
+    EXPECT_EQ(restarts_in(600ms, kStalled), 0);
+  }
+  EXPECT_EQ(restarts_in(1s, kStalled), 1);
+}
+
 TEST_F(BbrRestart, LeavesAFullLinkAFastOneAndANearOneAlone) {
   TcpReading full = kStalled;
   full.round_trip = 140ms;
