@@ -23,6 +23,11 @@ constexpr double kRise = 0.06;
 // Reads that still wait at this share of the jam's rate are slow for another reason, so the limit is lifted.
 constexpr double kLeastShare = 0.5;
 constexpr Duration kUnlimitedFor = 2s;
+// A jam can come while the job asks for little, and then says nothing of the disk. So it counts for at least
+// this share of what the disk has lately served.
+constexpr double kLeastShareOfBest = 0.75;
+constexpr Duration kSampleLength = 1s;
+constexpr double kBestKeptPerSample = 0.97;
 
 thread_local unsigned patience = 0;
 
@@ -32,12 +37,20 @@ PatientReads::PatientReads() { ++patience; }
 PatientReads::~PatientReads() { --patience; }
 bool PatientReads::active() { return patience > 0; }
 
+double ReadPace::Count::rate(Instant now) const {
+  return std::max(operations, bytes) / Seconds(now - since).count();
+}
+
 void ReadPace::note_read(uint64_t bytes, Instant now) {
   if (now - last_read_ > kForgetAfter) *this = {};
   last_read_ = now;
   const double units = static_cast<double>(bytes) / kBytesPerOperation;
-  jam_.operations += 1;
-  jam_.bytes += units;
+  if (now - sample_.since >= kSampleLength)
+    best_rate_ = std::max(best_rate_ * kBestKeptPerSample, std::exchange(sample_, {now}).rate(now));
+  for (Count* count : {&jam_, &sample_}) {
+    count->operations += 1;
+    count->bytes += units;
+  }
   if (!limits()) return;
   const Instant before = std::max(next_turn(), now - kBurst);
   const auto spend = [&](Instant& until, double amount) {
@@ -60,7 +73,7 @@ void ReadPace::note_wait(Duration wait, Instant now) {
   if (began < last_cut_) return;
   if (!is_reached(now)) {
     if (now - jam_.since < kShortestJam || jam_.operations == 0) return;
-    rate_ = std::max(jam_.operations, jam_.bytes) / Seconds(now - jam_.since).count();
+    rate_ = std::max(jam_.rate(now), best_rate_ * kLeastShareOfBest);
     jam_rate_ = rate_;
   }
   jam_ = {now};

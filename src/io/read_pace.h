@@ -37,9 +37,10 @@ class ReadPace {
   [[nodiscard]] bool limits() const { return rate_ != 0; }
 
  private:
-  // The patient reads since others began to wait. Disks limit the two separately. Bytes count in units of
-  // kBytesPerOperation.
-  struct Jam {
+  // Of patient reads. Disks limit the two separately. Bytes count in units of kBytesPerOperation.
+  struct Count {
+    [[nodiscard]] double rate(Instant now) const;
+
     Instant since;
     double operations = 0;
     double bytes = 0;
@@ -47,7 +48,9 @@ class ReadPace {
 
   [[nodiscard]] bool is_reached(Instant now) const;
 
-  Jam jam_;
+  Count jam_;  // since others began to wait
+  Count sample_;
+  double best_rate_ = 0;  // of the recent samples
   Instant last_read_;
   Instant last_wait_;
   Instant last_cut_;

@@ -97,6 +97,20 @@ TEST(ReadPace, ASlowStartIsNotTakenForWhatTheDiskCanDo) {
   EXPECT_GT(run(disk, pace, 4096, now).patient_reads_per_second, 1500);
 }
 
+// As when a body's last walk begins with pages that are cached.
+TEST(ReadPace, AJamDuringALullIsNotTakenForWhatTheDiskCanDo) {
+  ReadPace pace;
+  Instant now(1h);
+  for (int i = 0; i < 5000; ++i) pace.note_read(4096, now += 500us);
+  while (!pace.limits()) {
+    pace.note_read(4096, now += 20ms);
+    pace.note_wait(10ms, now += 10ms);
+  }
+  const Instant limited = now;
+  for (int i = 0; i < 1000; ++i) pace.note_read(4096, now = std::max(now, pace.next_turn()));
+  EXPECT_LT(now - limited, 1s);
+}
+
 TEST(ReadPace, SetsALimitOnlyForWaitsInARowBesideItsOwnReads) {
   ReadPace pace;
   Instant now(1h);
