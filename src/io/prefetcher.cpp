@@ -20,8 +20,10 @@ constexpr uint64_t kLongestJoin = 128 << 10;
 constexpr Duration kPause = std::chrono::microseconds(200);
 constexpr Duration kPauseForTurns = std::chrono::milliseconds(1);
 
-// Enough to keep a disk busy, and 5 ms of a cheap one's time.
-constexpr size_t kMostUnderWay = 16;
+// With fewer, a walk overtakes its own hints and then waits for each record: journal/a-depots-return.md.
+constexpr size_t kMostUnderWay = 64;
+// Once others have had to wait. It is 5 ms of a cheap disk's time.
+constexpr size_t kMostUnderWayAtAPace = 16;
 // A read that is not in memory by then has failed, or has been evicted again.
 constexpr Duration kLongestRead = std::chrono::milliseconds(120);
 
@@ -86,7 +88,8 @@ std::optional<Prefetcher::Range> Prefetcher::next_in_turn() {
 }
 
 bool Prefetcher::has_room(Instant now) {
-  for (; under_way_.size() >= kMostUnderWay; under_way_.pop_front()) {
+  const size_t most = pace_.limits() ? kMostUnderWayAtAPace : kMostUnderWay;
+  for (; under_way_.size() >= most; under_way_.pop_front()) {
     const auto& [range, when] = under_way_.front();
     if (now - when < kLongestRead && !residency_.in_memory(range.offset, range.size)) return false;
   }
