@@ -172,6 +172,8 @@ void Nemesis::copy_the_primary_back(Machine& /*machine*/) {
   primary.disk.copy_tree(copy, "/", "/");
   primary.disk.touch_tree("/");
   if (vouch_for_primary(cluster_).value_or(0) < shown) {
+    // To a second restore in the same microsecond, the clock would seem to have stopped.
+    cluster_.run_for(2us);
     rescue_primary();
   } else {
     cluster_.start(primary);
