@@ -199,3 +199,13 @@ A reader who wrote none of these changes read each line that the tests lost afte
 `test_a_pair_and_its_standby` once failed under heavy load, and its output was lost. Stopping either member at random for up to 1.5 s failed 8 runs in 12, and the four
 whose replies were printed had the documented `TIMEOUT` of a pair whose standby is silent. Stopping only the primary failed none of 6, and stops of 10 ms none of 10.
 So a stalled standby is the likely cause. The test is unchanged, since its requests cannot be resent.
+
+## In the checks of 0.4.0
+
+No check was changed. [The entry on those checks](checks-of-0.4.0.md#what-they-found) has the traces.
+
+| What changed | Why |
+|---|---|
+| `copy_the_primary_back` lets 2 µs pass between its two restores. | They ran in the same microsecond, which no two commands can, and the second took the clock for stopped. |
+| The simulator's stand-in for signatures compares in constant time. | libFuzzer read the right signature from the arguments of `memcmp`. |
+| The golden follower must have `shared-ids` only in 0.3.0, and `staging.chunks` is read only from 0.2.0 and 0.3.0. | 0.4.0 writes neither. |
