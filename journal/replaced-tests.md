@@ -202,10 +202,11 @@ So a stalled standby is the likely cause. The test is unchanged, since its reque
 
 ## In the checks of 0.4.0
 
-No check was changed. [The entry on those checks](checks-of-0.4.0.md#what-they-found) has the traces.
+[The entry on those checks](checks-of-0.4.0.md#what-they-found) has the traces.
 
 | What changed | Why |
 |---|---|
 | `copy_the_primary_back` lets 2 µs pass between its two restores. | They ran in the same microsecond, which no two commands can, and the second took the clock for stopped. |
+| The auditor forgets a jump that no node has shown, once a later one goes to a lower number. | It took the highest jump for the latest. A jump must still be above every version that was shown or acknowledged. |
 | The simulator's stand-in for signatures compares in constant time. | libFuzzer read the right signature from the arguments of `memcmp`. |
 | The golden follower must have `shared-ids` only in 0.3.0, and `staging.chunks` is read only from 0.2.0 and 0.3.0. | 0.4.0 writes neither. |

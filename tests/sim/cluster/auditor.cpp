@@ -75,6 +75,8 @@ void Auditor::primary_serves(Version version, bool first) const {
 void Auditor::history_jumped(std::optional<Version> from, Version version) {
   expect(states_.empty() || version > states_.rbegin()->first, "the jump to {} is not ahead of all versions",
          version);
+  // No node has shown any higher jump, so a successor with a slow clock cannot know of it.
+  branches_.erase(branches_.upper_bound(version), branches_.end());
   branches_[version] = {version, 0, from};
 }
 

@@ -1,0 +1,62 @@
+# Fuzzers, seeds, golden files and upgrades for 0.4.0
+
+Someone who wrote none of the release's code made these checks. They ran on a busy machine, so the times are upper bounds and the fuzzers' rates are low.
+
+## What they found
+
+| Found by | What happened | Cause | Change |
+|---|---|---|---|
+| `slices` seed 461002290 at a82519a9 | A ship would not start. | Its file `slice` had rotted, and it had saved abandoned records earlier. It took the damage for a change of token, and those records for another slice's. | It now mends a damaged mark. A missing one still stops it, since a whole follower that restored a slice's backup has none. |
+| `cluster` seed 462000168 at dfdbb3ff | A restore jumped below earlier versions. | The simulator ran two restores in one microsecond. The second took the clock for stopped and went 28 days ahead. A rollback of the whole machine then erased all trace of that. | The simulator lets time pass. With a clock that really was slow, a [lower jump](../docs/internals/history.md) stays possible. |
+| `slices` seed 462001502 at dfdbb3ff | A lost commit was reported. | None was lost. A restored primary died before it showed its jump, and a successor whose clock was 36 days slow jumped lower. The auditor took the highest jump for the latest. | The auditor |
+| The fuzzer `slice_news` | A forged definition was taken. | A hash stands in for Ed25519 there, and libFuzzer copied the right one from `memcmp`. | The stand-in |
+| The golden slice | Its witness passed for a copy. | The tests' `roll_back` did not know that a slice's signed header is 32 bytes longer, and cleared the wrong bytes. | That helper |
+
+## Fuzzers
+
+These parsers are new or changed since 0.3.0. All 69 earlier targets still built, and 21 were added.
+
+| Input | Had a target | Added |
+|---|---|---|
+| Slices | `slice_news`, `added_ranges`, `file_lists`, `slice_source`, `slice_uplink` | `slice_ranges`, `slice_definition`, `slice_mark`, `slice_steps`, `slice_ticket`, `slice_backup`, `slice_delta`; samples for `backup` and `token` |
+| New frames, and old callers | `frame`, `source`, `uplink`, `prints`, `print_ranges`, `proxy_reply` | `outdated_caller` |
+| Blind steps and pending leaves | `leaf_patches` | `blind_steps` replays a log of them, and `cold_uplink` feeds a running follower. |
+| The inbox, witness and budgets | `inbox`, `witness` | `traffic`, `month_counts`, `copies`, `proofs` |
+| Members | `member`, `group_message`, `founder`, `joiner` | `pair_founder`, `pair_joiner`, `parcel` |
+| The archive | `archive_name`, `archive_note`, `when` | `archive_base`, `archive_delta` |
+| Users and regions | `users` | `settings` |
+| Redis's requests, patterns and cursors | `request`, `pattern`, `integer`, `json` | `transaction` runs them on a store. It checks that a user neither sees nor changes other keys, and that the log replays to the same root. |
+
+These have no target:
+
+- The files of kept steps. Only the process that wrote one reads it, with its checksum in memory, and the content is frames.
+- The arguments of `HELLO`, `CLIENT` and the operators' requests, which are parsed inside a connection.
+- The meaning of a settings file's options, which needs the whole command line.
+- Code behind a signature, such as the use of leaf patches from a link. `blind_steps` reaches that code from the log, which has no signature.
+
+## Golden files
+
+`tests/golden/0.4.0` has all that 0.3.0 has, but for the files that are no longer written. It adds:
+
+| Folder | Formats |
+|---|---|
+| `sliced` | A log with `APPEND`, `INCRBY` and `ADD`; both copies of a definition; a slice's directory, witness, token, ticket, backup and delta file; a backup with definitions; an archive; both counts of a month's bytes |
+| `interrupted/blind` | Logged steps with leaf patches, and a chunk of format 4 |
+| `interrupted/inbox` | An inbox |
+
+The first `blind` held no patch, which its test showed by reading as many pages with patches as without. Only a step that was encoded from its very base gets them.
+Likewise only a renamed large value gives format 4, and one that is edited in place does not. The noise in `member-room` and `ballast` is not kept.
+
+## Upgrades from 0.3.0
+
+`tests/e2e/test_upgrade.py` had the last two rows, and gained the first two. For this table each case ran once at 70042dd8, with one more client that
+sent 15,000 commits a second. Every acknowledged commit was there afterwards, and no follower took a snapshot or a new restore id.
+
+| Upgrade | Cases | Commits acknowledged | Longest pause in commits |
+|---|---|---:|---:|
+| A lone primary, a relay and a follower, with a ship away | 4 orders | 999,000 | 1.3 to 2.2 s |
+| A follower killed with part of a 40 MB delta staged, which it does not fetch again | It, the primary, or both upgraded | 421,500 | 0.1 to 1.8 s |
+| `--sync-followers` into a pair, and then a takeover | 1 | 139,500 | 1.5 s |
+| A group of three with etcd, and then its primary killed | 1 | 189,000 | 2.6 s |
+
+The group's pause lasts from the second member's upgrade to the third's, which here followed at once.
