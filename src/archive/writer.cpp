@@ -11,11 +11,16 @@ namespace {
 
 constexpr std::string_view kUnfinished = ".partial";
 
+bool is_older(const Position& target, const Position& other) {
+  const Relation relation = relate(other, target);
+  return relation == Relation::kAhead || relation == Relation::kSuperseding;
+}
+
 // A node that is behind could still supply a base, or a delta from an early point.
 void require_no_older(const Position& target, const Position& newest) {
-  const Relation relation = relate(newest, target);
-  if (relation == Relation::kOtherDatabase) fail(Code::kInvalid, "the node's file is of another database");
-  if (relation == Relation::kAhead || relation == Relation::kSuperseding)
+  if (relate(newest, target) == Relation::kOtherDatabase)
+    fail(Code::kInvalid, "the node's file is of another database");
+  if (is_older(target, newest))
     fail(Code::kLoading, "the node has version {}, which is behind the archive's {}", target.version(),
          newest.version());
 }
@@ -107,6 +112,7 @@ Delivery Writer::receive(const Order& order, const ByteSource& answer) const {
   if (order.newest) require_no_older(offer.target, *order.newest);
   if (order.parent && offer.base != order.parent->point())
     return {Delivery::Kind::kOtherHistory, {{}, {}, offer.target}};
+  if (!take_turn(order.id, offer.target)) return {Delivery::Kind::kOutOfTurn, {{}, {}, offer.target}};
 
   const FileName name{order.id, offer.target.version(), !order.parent};
   const Path partial = directory_ / name.text().append(kUnfinished);
@@ -116,8 +122,24 @@ Delivery Writer::receive(const Order& order, const ByteSource& answer) const {
     disk_.remove(partial);
     // A failed sync may have left it, and it would outlast its parent.
     disk_.remove(directory_ / name.text());
+    give_up_turn(order.id);
     throw;
   }
+}
+
+// Readers take the order of ids for that of history, but a node need not answer two open orders in turn.
+bool Writer::take_turn(PointId id, const Position& target) const {
+  const std::lock_guard lock(turns_mutex_);
+  for (const auto& [other, position] : turns_) {
+    if (other < id ? is_older(target, position) : is_older(position, target)) return false;
+  }
+  turns_.emplace(id, target);
+  return true;
+}
+
+void Writer::give_up_turn(PointId id) const {
+  const std::lock_guard lock(turns_mutex_);
+  turns_.erase(id);
 }
 
 Delivery Writer::store(const Order& order, BodyFileReader& answer, const FileName& name,
@@ -139,6 +161,7 @@ Delivery Writer::store(const Order& order, BodyFileReader& answer, const FileNam
   note.leaves_history = order.newest && !written.target().includes(order.newest->point());
   if (order.parent && written.target().point() == order.parent->point() && note.lists == order.note.lists) {
     disk_.remove(partial);
+    give_up_turn(order.id);
     return {Delivery::Kind::kUnchanged, {{}, {}, written.target()}};
   }
   writer.append(note.encode());
@@ -161,6 +184,7 @@ void Writer::add(const Delivery& delivery, bool planned) {
 }
 
 void Writer::drop_expired() {
+  turns_.clear();
   for (const PointId id : choose_drops(points_, head_, keep_)) {
     disk_.remove(directory_ / points_.at(id).text());
     points_.erase(id);

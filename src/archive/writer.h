@@ -2,6 +2,8 @@
 // after that. One thread calls it, but for receive(), which may run beside the rest and beside itself.
 #pragma once
 
+#include <mutex>
+
 #include "archive/directory.h"
 
 namespace tidemark::archive {
@@ -18,7 +20,7 @@ struct Order {
 };
 
 struct Delivery {
-  enum class Kind : uint8_t { kPoint, kUnchanged, kOtherHistory };
+  enum class Kind : uint8_t { kPoint, kUnchanged, kOtherHistory, kOutOfTurn };
   Kind kind;
   ArchivePoint point;  // only its position, unless it is a kPoint
 };
@@ -47,6 +49,8 @@ class Writer {
 
  private:
   Order order_from(PointId parent);
+  [[nodiscard]] bool take_turn(PointId id, const Position& target) const;
+  void give_up_turn(PointId id) const;
   [[nodiscard]] Delivery store(const Order& order, BodyFileReader& answer, const FileName& name,
                                const Path& partial) const;
 
@@ -59,6 +63,8 @@ class Writer {
   PointId head_ = 0;
   PointId last_id_ = 0;
   Instant origin_;  // of ids
+  mutable std::mutex turns_mutex_;
+  mutable std::map<PointId, Position> turns_;  // of the files begun since no order was open
 };
 
 }  // namespace tidemark::archive

@@ -111,7 +111,7 @@ class Archiver {
     const auto& [kind, point] = fetched.delivery;
     writer_.add(fetched.delivery, planned);
     if (planned) stopgap_.due = Instant::max();
-    if (kind == Delivery::Kind::kOtherHistory) {
+    if (kind == Delivery::Kind::kOtherHistory || kind == Delivery::Kind::kOutOfTurn) {
       if (planned) lane.due = now();
       return;
     }
