@@ -12,6 +12,12 @@ SignedSlice SignedSlice::sign(SlicePtr slice, const PrimaryKey& key) {
   return {std::move(slice), signature};
 }
 
+bool SignedSlice::signed_by(const PublicKey& key) const {
+  if (const auto* header = std::get_if<SignedHeader>(&proof))
+    return header->slice_hash == slice->hash() && header->signed_by(key);
+  return key.verify(kPurpose, bytes_of(slice->hash()), std::get<Signature>(proof));
+}
+
 SignedSlice::Rank SignedSlice::rank() const {
   return {slice->number(), load_fixed<uint64_t>(bytes_of(slice->hash()).data())};
 }
@@ -19,8 +25,24 @@ SignedSlice::Rank SignedSlice::rank() const {
 std::string SignedSlice::encode() const {
   std::string out;
   slice->encode(out);
-  put_fixed(out, signature);
+  if (const auto* header = std::get_if<SignedHeader>(&proof)) {
+    header->encode(out);
+  } else {
+    put_fixed(out, std::get<Signature>(proof));
+  }
   return out;
+}
+
+SignedSlice SignedSlice::decode(Bytes encoded) {
+  ByteReader reader(encoded);
+  SignedSlice read{Slice::decode(reader)};
+  if (reader.rest().size() > sizeof(Signature)) {
+    read.proof = SignedHeader::decode(reader);
+  } else {
+    read.proof = reader.fixed<Signature>();
+  }
+  if (!reader.done()) fail(Code::kCorrupt, "a slice's definition goes on after its signature");
+  return read;
 }
 
 SlicePtr SliceCatalog::find(SliceId id) const {
@@ -73,12 +95,18 @@ void SliceCatalog::add(const SignedSlice& definition) {
 }
 
 void SliceCatalog::take(Bytes encoded, const PublicKey& key, const Revocations& revoked) {
-  ByteReader reader(encoded);
-  const SignedSlice read{Slice::decode(reader), reader.fixed<Signature>()};
+  const SignedSlice read = SignedSlice::decode(encoded);
   if (!lacks(read) || revoked.removes(read.slice->id())) return;
-  if (!reader.done() || !key.verify(kPurpose, bytes_of(read.slice->hash()), read.signature))
+  if (!read.signed_by(key))
     fail(Code::kCorrupt, "a slice's definition is not signed by this database's primary");
   add(read);
+}
+
+bool SliceCatalog::learn_from(const Position& position, const Revocations& revoked) {
+  if (!position.slice || revoked.removes(position.slice->id())) return false;
+  const uint64_t before = changes_;
+  add({position.slice, position.header});
+  return changes_ != before;
 }
 
 void SliceCatalog::merge(const SliceCatalog& other) {

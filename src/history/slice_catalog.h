@@ -3,9 +3,10 @@
 #pragma once
 
 #include <map>
+#include <variant>
 
 #include "history/credentials.h"
-#include "history/slice.h"
+#include "history/position.h"
 
 namespace tidemark {
 
@@ -17,12 +18,16 @@ struct SignedSlice {
   using Rank = std::pair<uint64_t, uint64_t>;
 
   SlicePtr slice;  // never null
-  Signature signature{};
+  // A slice's follower has no catalog, and can show only the header of its version, which names the slice.
+  std::variant<Signature, SignedHeader> proof;
 
   static SignedSlice sign(SlicePtr slice, const PrimaryKey& key);
+  [[nodiscard]] bool signed_by(const PublicKey& key) const;
   [[nodiscard]] Rank rank() const;
 
   [[nodiscard]] std::string encode() const;
+  // Throws Error. Check the result with signed_by().
+  static SignedSlice decode(Bytes encoded);
 };
 
 class SliceCatalog {
@@ -48,6 +53,8 @@ class SliceCatalog {
   void add(const SignedSlice& definition);
   // The same for its encoding, unless it was removed. Throws Error(kCorrupt) if that key has not signed it.
   void take(Bytes encoded, const PublicKey& key, const Revocations& revoked = {});
+  // The same for the definition that an authentic position names, if any. Returns whether that was news.
+  bool learn_from(const Position& position, const Revocations& revoked);
   void merge(const SliceCatalog& other);
   void drop_removed(const Revocations& revoked);
 

@@ -81,18 +81,11 @@ class Succession {
       findings_.add(ask_again());
     }
     refuse_if_forbidden(plan_);
-    take_definitions_in_use();
+    for (const SurveyedNode& node : findings_.nodes) {
+      if (node.position) findings_.slices.learn_from(*node.position, findings_.revoked);
+    }
     saved_slices.add(findings_.slices);
     return {findings_.highest_signed(), findings_.revoked, may_have_forgotten_revocations()};
-  }
-
-  // A slice's follower has no catalog, but the signed header of its version names its definition.
-  void take_definitions_in_use() {
-    for (const SurveyedNode& node : findings_.nodes) {
-      const SlicePtr slice = node.position ? node.position->slice : nullptr;
-      if (slice && !findings_.revoked.removes(slice->id()))
-        findings_.slices.add(SignedSlice::sign(slice, key_));
-    }
   }
 
   void refuse_if_forbidden(const JumpPlan& plan) const {

@@ -525,6 +525,7 @@ def test_keys_that_a_ship_never_had_are_not_saved_as_deleted(lab, hq, ship_ahead
     ship.stop()
     lab.run_on(heir, "promote", "--key-file", hq.key_file, "--force", "--patience", "1s")
     wait_to_serve(heir.start_as("primary"))
+    define(lab, heir, "a/", "c/")  # as the heir has it, which must now outrank the ship's
     expect_to_hold(lab, ship.start(), heir, "a/", "c/")
     before = heir.contents()
     lab.run("import", heir.address, ship.status()["abandoned_file"])
@@ -547,6 +548,41 @@ def test_abandoned_records_stop_a_ship_without_a_mark_but_not_one_whose_mark_is_
     mark.write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
     expect_to_hold(lab, ship.start(), primary, "a/")
     assert mark.read_bytes() == sound and abandoned.exists() and ship.info()["snapshots_applied"] == "0"
+
+
+@pytest.mark.parametrize("through_a_relay", [False, True])
+def test_a_ship_that_missed_the_promotion_does_not_regain_a_range(lab, hq, through_a_relay):
+    heir = lab.follower(hq, relay=True)
+    sources = f"{hq.fleet_address},{heir.fleet_address}"
+    ashore = [heir, lab.follower(hq, relay=True, source=sources)] if through_a_relay else [heir]
+    ship, sister = (board(lab, hq, name=name, source=sources) for name in ("ship", "sister"))
+    for node in (ship, sister):
+        expect_to_hold(lab, node, hq, "a/", "c/")
+    wait_until(lambda: all(map(defined_on, ashore)))
+    for node in (sister, *ashore):
+        node.stop()
+    define(lab, hq, "a/")
+    expect_to_hold(lab, ship, hq, "a/")
+    ship.stop()
+    hq.kill()
+    lab.run_on(heir, "promote", "--key-file", hq.key_file, "--force", "--patience", "1s")
+    secret = os.urandom(20_000)
+    version = wait_to_serve(heir.start_as("primary")).put({"c/secret": secret})
+    source = ashore[-1].start() if through_a_relay else heir
+    for node in (ship, sister):
+        node.options += ["--source", source.fleet_address]
+
+    # The limit: while no node that runs has heard of the change, the earlier definition holds.
+    sister.start().wait_version(version)
+    assert sister.call("READ", "c/secret")[2] == [secret]
+
+    for node in (ship.start(), sister):
+        expect_to_hold(lab, node, heir, "a/")
+    ship.kill()
+    assert not traces([secret[1000:1032]], ship.directory)
+    for node in (sister, *ashore):
+        node.stop()
+    assert defined_on(heir.start()) == {"aurora": ["a/"]}
 
 
 def test_a_definition_outlasts_the_primary_of_a_pair_that_confirmed_it(lab):

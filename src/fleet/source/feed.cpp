@@ -164,7 +164,7 @@ bool Feed::send_next() {
     if (pending) return false;
     if (step != nullptr && can_take(*step)) return send_step(*step);
   }
-  if (!flow_.keeps_up(context_.now())) return false;
+  if (!flow_.keeps_up(context_.now()) || (head() && is_redefined(head()->position))) return false;
   return want_ ? send_first() : send_body(std::nullopt);
 }
 
@@ -305,6 +305,7 @@ bool Feed::send_body(const std::optional<Floors>& floors) {
   const bool recent = need.recent;
   auto body = due ? queue_for(std::move(need)) : spools_.find(need);
   if (!body) return due && wait_for_body();
+  if (is_redefined(body->target())) return false;
   const bool delta = position_ && (own_delta || body->floors().lowest() != 0);
   spdlog::log(recent || (delta && !due) ? spdlog::level::debug : spdlog::level::info,
               "sending {} version {} as {}", name_, body->target().version(),
@@ -412,6 +413,12 @@ void Feed::wake_at(Instant time) {
 void Feed::send_data(Message frame) {
   flow_.count_sent(frame->size(), context_.now());
   link_.send(std::move(frame));
+}
+
+// Spools, and a chain that is encoding, outlast the definition of their slice.
+bool Feed::is_redefined(const Position& target) const {
+  const SlicePtr latest = context_.slices.find(slice_id_of(target.slice));
+  return latest && latest->hash() != target.header.slice_hash;
 }
 
 bool Feed::token_allows(const Position& target) {

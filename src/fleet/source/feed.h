@@ -93,6 +93,7 @@ class Feed {
   bool yields_to_own_steps();
   void wake_at(Instant time);
   void send_data(Message frame);
+  [[nodiscard]] bool is_redefined(const Position& target) const;
   // The last check before data leaves. If it fails, nothing more is sent for this Ask.
   bool token_allows(const Position& target);
   void leave_bodies();

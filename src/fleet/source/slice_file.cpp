@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/printable.h"
 #include "fleet/frames.h"
 
 namespace tidemark {
@@ -42,6 +43,15 @@ void SliceFile::merge(const std::vector<std::string>& definitions) {
   for (const std::string& each : definitions)
     catalog_.take(each, context_.replica.database_key(), context_.revoked);
   if (!definitions.empty()) review();
+}
+
+bool SliceFile::learn_from(const Position& position) {
+  if (context_.replica.options().slice != kWholeDatabase || !catalog_.learn_from(position, context_.revoked))
+    return false;
+  spdlog::info("took a later definition of the slice {} from its follower",
+               printable(position.slice->name()));
+  review();
+  return true;
 }
 
 std::optional<SliceExchange> SliceFile::exchange_on(const Link& link, bool pushes) const {

@@ -23,6 +23,8 @@ class SliceFile {
   void define(SignedSlice definition, Done<void> done);
   // For those of a peer, which hold at once. Throws Error(kCorrupt) for one that the primary did not sign.
   void merge(const std::vector<std::string>& definitions);
+  // The same for the one in a follower's authentic position. Returns whether this node lacked it.
+  bool learn_from(const Position& position);
   // Whether the whole catalog is durable.
   [[nodiscard]] bool saved() const { return saved_changes_ == catalog_.changes(); }
   // From any thread.

@@ -165,6 +165,9 @@ void Source::take_evidence(const Ask& ask, Question& question) {
   if (!base.authentic(context_.replica.database_key())) {
     fail(Code::kCorrupt, "the follower's base is not signed by this database's key");
   }
+  // After a promotion or a restore it may alone know that its slice has lost a range. What is ready for the
+  // earlier definition must go before it is fed.
+  if (slice_file_.learn_from(base)) slices_.review(head());
   const SealedPtr newest = context_.replica.newest();
   if (newest && newest->position.includes(base.point())) return;
   question.evidence.push_back(base.header);

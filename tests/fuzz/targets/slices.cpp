@@ -18,8 +18,12 @@ SlicePtr a_slice(SliceId id) {
 Samples news_samples() {
   SliceCatalog catalog;
   catalog.add(SignedSlice::sign(a_slice(2), key()));
+  SignedHeader header{.slice_hash = a_slice(3)->hash()};
+  header.sign(key());
+  const SignedSlice shown{a_slice(3), header};
   std::string sample;
-  SliceNews{catalog.digest(), 1, catalog.ranks(), {catalog.all().at(2).encode()}}.encode(sample);
+  SliceNews{catalog.digest(), 1, catalog.ranks(), {catalog.all().at(2).encode(), shown.encode()}}.encode(
+      sample);
   return {sample};
 }
 
