@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from harness import wait_until
 from harness.redis_server import redis_server
 from harness.wire import Wire, encode
 
@@ -13,6 +14,11 @@ KEYS = [b"a", b"ab", b"abc", b"b", b"b*", b"b]", b"c-a", b"c\\", b"\0", b"n", b"
 NUMBERS = [0, 1, -1, 7, -30, 2**63 - 1, -(2**63), 2**63, "007", "+1", "-0", " 1", "1.5", ""]
 VALUES = [*NUMBERS, "text", b"\r\n\0", "large" * 1900]
 INDEXES = [0, 1, 2, 5, -1, -2, -5, 4000, 9000, -9000, -20_000, 2**63 - 1, "x"]
+NO_MAJORITY = (b"-TIMEOUT", b"-LOADING", b"-READONLY")
+
+
+class Interrupted(Exception):
+    """A member was silent for too long, as on a starved machine, so a write may or may not have happened."""
 
 
 def draw_pattern(draw):
@@ -87,8 +93,10 @@ class Client:
     def compare(self, steps):
         for wire in self.wires:
             wire.send(b"".join(encode(*request) for request, _ in steps))
-        for request, queued in steps:
-            replies = [in_key_order(request, raw_reply(wire)) for wire in self.wires]
+        answers = [[in_key_order(request, raw_reply(wire)) for wire in self.wires] for request, _ in steps]
+        for (request, queued), replies in zip(steps, answers):
+            if isinstance(replies[0], bytes) and replies[0].startswith(NO_MAJORITY):
+                raise Interrupted(request, replies[0])
             if queued and all(isinstance(reply, list) for reply in replies):
                 replies = [[reply[0], *map(in_key_order, queued, reply[1:])] for reply in replies]
             assert replies[0] == replies[1], (request, queued)
@@ -116,7 +124,13 @@ def test_a_primary_and_the_replay_of_its_log(lab, primary, follower):
 
 def test_a_pair_and_its_standby(lab):
     pair = lab.pair()
-    expected = compare_with_redis(lab, pair.primary(), 2, 600)
+    for tries_left in (2, 1, 0):
+        try:
+            expected = compare_with_redis(lab, pair.primary(), 2, 600)
+            break
+        except Interrupted:
+            assert tries_left
+            wait_until(lambda: isinstance(Wire(pair.primary().address).call("DEL", *KEYS), int))
     (standby,) = pair.standbys()
     standby.wait_version(pair.primary().version())
     assert standby.contents() == expected

@@ -96,7 +96,7 @@ TEST_F(Space, ALongReaderCostsOneCopyAndItComesBack) {
   Cluster& cluster = begin();
   Machine& primary = cluster.primary();
   watch(primary);
-  churn(cluster, 10);
+  churn(cluster, 30);  // as long as with the reader, since a longer run meets a higher peak
   const uint64_t usual_peak = peak_;
   const uint64_t one_copy = fresh_copy_bytes(cluster.view(primary));
   SnapshotPtr reader = cluster.view(primary);
