@@ -142,6 +142,24 @@ def test_a_follower_that_needs_an_operator_waits_for_a_reload(lab):
     assert "late.token" in lab.refusal_to_start(machine.supervisor)
 
 
+@pytest.mark.parametrize("wrong", ["missing", "of another region"])
+def test_a_reload_with_a_wrong_token_leaves_the_region_running(lab, wrong):
+    machine = Machine(lab, "north", "south")
+    machine.start().follows("south")
+    token = lab.directory / "new.token"
+    if wrong != "missing":
+        token.write_text(machine.primaries["north"].token_file.read_text())
+    machine.tables["south"]["token-file"] = str(token)
+    machine.reload()
+    wait_until(lambda: "goes back to the earlier ones" in machine.supervisor.log())
+    machine.follows("south")
+
+    south = machine.primaries["south"]
+    token.write_bytes(south.call("TOKEN", "ISSUE", "new"))
+    machine.reload()
+    wait_until(lambda: [row["token"] for row in south.status()["fleet"]] == ["new"])
+
+
 def test_a_snapshot_leaves_room_for_steps_and_for_a_smaller_one(lab):
     rate = 200_000
     machine = Machine(lab, "live", "large", "small", max_rate=rate)

@@ -29,6 +29,7 @@ bool FollowerChild::listen(Instant now) {
   if (report) {
     use_.note(*report, std::chrono::duration<double>(now - std::exchange(heard_, now)).count());
     tried_ = true;
+    proven_options_ = started_options_;
   }
   if (const auto code = process_->poll()) ended(*code, now);
   return report && process_;
@@ -38,9 +39,16 @@ void FollowerChild::ended(int code, Instant now) {
   process_.reset();
   use_ = {};
   tried_ = true;
+  const bool refused = code == cli::exit_code(Code::kInvalid) || code == cli::exit_code(Code::kCorrupt);
   if (std::exchange(stopping_, false)) {
     if (!plan_) exit_code_ = code;
-  } else if (code == cli::exit_code(Code::kInvalid) || code == cli::exit_code(Code::kCorrupt)) {
+  } else if (refused && plan_ && proven_options_ && plan_->options != proven_options_) {
+    plan_->options = *proven_options_;
+    spdlog::error(
+        "the follower in {} refuses its new settings, and goes back to the earlier ones. Mend what it said "
+        "above, and send SIGHUP",
+        directory_.string());
+  } else if (refused) {
     exit_code_ = code;
     spdlog::error("the follower in {} exited with code {}. Mend what it said above, and send SIGHUP",
                   directory_.string(), code);
@@ -80,6 +88,7 @@ void FollowerChild::start(const PlannedFollower& plan, const Share& share) {
   channel_ = Descriptor(ends[0]);
   const Descriptor its_end(ends[1]);
   process_.emplace(words, Path(), its_end.get());
+  started_options_ = plan.options;
   given_ = share;
 }
 

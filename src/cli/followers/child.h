@@ -35,6 +35,9 @@ class FollowerChild {
 
   const Path directory_;
   std::optional<PlannedFollower> plan_;
+  std::vector<std::string> started_options_;
+  // Those with which it last took clients. Only a start can tell whether a reload's are any good.
+  std::optional<std::vector<std::string>> proven_options_;
   std::optional<Process> process_;
   Descriptor channel_;
   Share given_;
