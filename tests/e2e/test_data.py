@@ -496,6 +496,11 @@ def test_an_export_that_is_over_ends_its_pin(lab, primary):
     lab.run("export", primary.address, "all.csv", "--resume")
     wait_until(lambda: not is_pinned(stopped))
 
+    lab.run("export", primary.address, "all.csv", "--pin", "1h", file_size_limit=3_000_000, expect=4)
+    primary.put({"a": "3"})
+    lab.run("export", primary.address, "all.csv")
+    wait_until(lambda: not is_pinned(cut_short))
+
 
 @pytest.mark.parametrize("source", ["-", "data.jsonl"])
 @pytest.mark.parametrize("failure", ["node down", "wrong address", "bad first line"])

@@ -2,6 +2,7 @@
 #include <boost/json/serialize.hpp>
 #include <deque>
 
+#include "base/attempt.h"
 #include "cli/data/pin_keeper.h"
 #include "cli/data/resume_note.h"
 #include "cli/records/record.h"
@@ -37,6 +38,7 @@ class Exporter {
     const bool resumed = command_.resume && load_note();
     PinKeeper keeper(new_client(), done_.holder, command_.pin);
     if (!resumed) {
+      end_earlier_pin();
       done_.version = keeper.keep_current();
     } else if (!keeper.keep(done_.version)) {
       fail(Code::kExpired,
@@ -49,10 +51,10 @@ class Exporter {
       write_file(resumed);
     } catch (const Error& error) {
       // Without a note, nothing can go on from here. A silent node would only keep us waiting again.
-      if (!resumed && !has_note_ && error.code() != Code::kTimeout) keeper.release();
+      if (!resumed && !has_note_ && error.code() != Code::kTimeout) keeper.release(done_.version);
       throw;
     }
-    keeper.release();
+    keeper.release(done_.version);
   }
 
  private:
@@ -106,6 +108,12 @@ class Exporter {
     done_ = *note;
     done_.holder = holder;
     return true;
+  }
+
+  // That of an unfinished export which this one replaces. It may be why the node has no room for another.
+  void end_earlier_pin() const {
+    const auto note = attempt([&] { return ExportNote::load(note_path_); }).value_or(std::nullopt);
+    if (note && note->holder != 0) PinKeeper(new_client(), note->holder, command_.pin).release(note->version);
   }
 
   void request_next(LastingClient& client) {

@@ -36,8 +36,9 @@ bool PinKeeper::keep(Version version) {
   return true;
 }
 
-void PinKeeper::release() noexcept {
+void PinKeeper::release(Version version) noexcept {
   thread_ = {};
+  version_ = version;
   try {
     renew(std::chrono::milliseconds(1));
   } catch (const std::exception&) {

@@ -21,7 +21,7 @@ class PinKeeper {
   // False if the node no longer has that version.
   bool keep(Version version);
   // For an export that will not be resumed. If this fails, the pin runs out by itself.
-  void release() noexcept;
+  void release(Version version) noexcept;
 
  private:
   Version pin_briefly();
