@@ -259,7 +259,8 @@ def test_no_earlier_release_takes_a_slices_token(lab, release):
 
     old.start().put(cargo("b/"))
     ship.start()
-    wait_until(lambda: "cannot be reached" in ship.status()["state_reason"])
+    why = "to feed a slice it needs release 0.4.0" if release == "TIDEMARK_0_3" else "older than 0.3.0"
+    wait_until(lambda: why in ship.status()["state_reason"])
     assert ship.status()["version"] == 0
     assert "joined" not in old.log()
     ship.stop()
@@ -558,6 +559,8 @@ def test_a_ship_that_missed_the_promotion_does_not_regain_a_range(lab, hq, throu
     ship, sister = (board(lab, hq, name=name, source=sources) for name in ("ship", "sister"))
     for node in (ship, sister):
         expect_to_hold(lab, node, hq, "a/", "c/")
+    for node in ashore:
+        node.wait_version(hq.version())
     wait_until(lambda: all(map(defined_on, ashore)))
     for node in (sister, *ashore):
         node.stop()

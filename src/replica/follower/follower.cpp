@@ -254,8 +254,13 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
   void refuse(const Outcome& outcome) override {
-    ++transfers_refused_;
-    spdlog::warn("refused a transfer: {}", outcome.reason);
+    const uint64_t count = ++transfers_refused_;
+    // A source can repeat its mistake at every step.
+    const Instant now = environment().clock.now();
+    if (Instant& next = next_warnings_[outcome.verdict]; now >= next) {
+      next = now + std::chrono::minutes(1);
+      spdlog::warn("refused a transfer ({} so far): {}", count, outcome.reason);
+    }
   }
 
   Outcome account(Outcome outcome) {
@@ -405,6 +410,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<uint64_t> snapshots_applied_ = 0;
   std::atomic<uint64_t> transfers_refused_ = 0;
+  std::map<Verdict, Instant> next_warnings_;  // of a refusal
   std::atomic<Obstacle> obstacle_ = Obstacle::kOwnSize;
 
   // For the applier alone.
