@@ -186,7 +186,8 @@ void run_promote(const PromoteCommand& command) {
   fmt::print(
       "Promoted {} at version {}. It goes on from version {}. Acknowledged commits may be lost: any later "
       "ones of the old primary are abandoned.\n"
-      "Start it with 'tidemark primary', on a fleet address that the followers have in --primary.\n",
+      "Start it with 'tidemark primary', on a fleet address that the followers have in --primary.\n"
+      "Then repeat any recent 'tidemark token revoke' or change of a slice, which may be lost too.\n",
       command.local.directory.string(), promoted.from, promoted.version);
 }
 
