@@ -80,7 +80,7 @@ void Decision::put(Bytes key, Bytes value) { add_edit({Kind::kPut, key, value});
 void Decision::add_edit(const Operation& edit) {
   take_version();
   const auto [last, first] = edited_.try_emplace(edit.key);
-  if (first || edits_[last->second].kind == Kind::kErase) {
+  if (first) {
     last->second = edits_.size();
     edits_.emplace_back();
   }
@@ -90,9 +90,8 @@ void Decision::add_edit(const Operation& edit) {
 // A put that is undone stays, for whoever watches its key. Its value does not, since computed_ may reuse it.
 void Decision::erase(Bytes key) {
   take_version();
-  const auto [last, first] = edited_.try_emplace(key);
-  if (!first) edits_[last->second].value = {};
-  last->second = edits_.size();
+  if (const auto undone = edited_.extract(key)) edits_[undone.mapped()].value = {};
+  erased_keys_.insert(key);
   edits_.push_back({Kind::kErase, key});
 }
 
@@ -103,6 +102,7 @@ void Decision::erase_range(const Operation& operation) {
   for (const auto& [key, last] : undone) edits_[last].value = {};
   edited_.erase(undone.begin(), undone.end());
   erased_.add(interval_of(low, high));
+  gaps_.add(interval_of(low, high));
   edits_.push_back(operation);
 }
 
@@ -161,9 +161,10 @@ Commit Decision::edits() const {
 }
 
 const Operation* Decision::last_edit(Bytes key) const {
-  static constexpr Operation kInErasedRange{Kind::kErase};
+  static constexpr Operation kErased{Kind::kErase};
   if (const auto found = edited_.find(key); found != edited_.end()) return &edits_[found->second];
-  return !erased_.empty() && boost::icl::contains(erased_, std::string(key)) ? &kInErasedRange : nullptr;
+  if (erased_keys_.contains(key)) return &kErased;
+  return !erased_.empty() && boost::icl::contains(erased_, std::string(key)) ? &kErased : nullptr;
 }
 
 bool Decision::append_part(Bytes key, ValuePart part, Access access, const BeforeValue& before,
@@ -210,23 +211,50 @@ void Decision::walk(const KeyRange& range, Direction direction, const KeyVisitor
   // All that are left, without a key.
   const auto visit_own_before = [&](std::optional<Bytes> key) {
     for (; going && first != end; forward ? ++first : --end) {
-      const auto& [own, last] = forward ? *first : *std::prev(end);
+      const Bytes own = (forward ? first : std::prev(end))->first;
       if (key && (forward ? own > *key : own < *key)) return;
-      if (edits_[last].kind != Kind::kErase) going = visit(own);
+      going = visit(own);
     }
   };
-  const auto left = boost::icl::interval_set<std::string>(interval_of(range.low, range.high)) - erased_;
-  std::vector<KeyRange> parts;
-  for (const auto& part : left) parts.push_back({part.lower(), part.upper()});
-  if (!forward) std::ranges::reverse(parts);
-  for (const KeyRange& part : parts) {
-    if (!going) return;
-    tree_.scan_keys(part, direction, [&](Bytes key) {
-      visit_own_before(key);
-      return going = going && (edited_.contains(key) || visit(key));
-    });
-  }
+  walk_tree(range, direction, [&](Bytes key) {
+    visit_own_before(key);
+    return going = going && (edited_.contains(key) || visit(key));
+  });
   visit_own_before({});
+}
+
+void Decision::walk_tree(const KeyRange& range, Direction direction, const KeyVisitor& visit) const {
+  namespace icl = boost::icl;
+  using Interval = decltype(gaps_)::interval_type;
+  Interval passed;  // since the last key that is still there
+  const auto pass = [&](const Interval& erased) {
+    passed = icl::hull(passed, erased);
+    gaps_.add(passed);
+  };
+  bool going = true;
+  const auto scan = [&](const Interval& part) {
+    if (icl::is_empty(part)) return;
+    tree_.scan_keys({part.lower(), part.upper()}, direction, [&](Bytes key) {
+      if (erased_keys_.contains(key)) {
+        pass(interval_of(key, std::string(key) + '\0'));
+        return true;
+      }
+      passed = {};
+      return going = visit(key);
+    });
+  };
+  const bool forward = direction == Direction::kForward;
+  for (Interval left = interval_of(range.low, range.high); !icl::is_empty(left);) {
+    const auto [first, end] = gaps_.equal_range(left);
+    if (first == end) return scan(left);
+    const Interval gap = forward ? *first : *std::prev(end);
+    const Interval below = icl::right_subtract(left, gap);
+    const Interval above = icl::left_subtract(left, gap);
+    scan(forward ? below : above);
+    if (!going) return;
+    pass(gap);
+    left = forward ? above : below;
+  }
 }
 
 }  // namespace tidemark

@@ -6,6 +6,7 @@
 #include <boost/icl/interval_set.hpp>
 #include <expected>
 #include <map>
+#include <set>
 
 #include "store/readable.h"
 #include "store/recent_erases.h"
@@ -68,6 +69,8 @@ class Decision final : public Readable {
   // Null if it is as in the tree, and otherwise a put, an erase, or an append to the tree's value.
   [[nodiscard]] const Operation* last_edit(Bytes key) const;
   void walk(const KeyRange& range, Direction direction, const KeyVisitor& visit) const;
+  // Only the keys of the tree that were not erased.
+  void walk_tree(const KeyRange& range, Direction direction, const KeyVisitor& visit) const;
 
   const TreeReader& tree_;
   Label label_;
@@ -76,8 +79,13 @@ class Decision final : public Readable {
   Bytes operations_;
   bool takes_version_ = false;
   std::vector<Operation> edits_;
-  std::map<Bytes, size_t> edited_;  // each key's last one, unless a range was erased over it
+  std::map<Bytes, size_t> edited_;  // each key's last put or append, unless it was erased since
+  // A key in either of these may have been put again.
+  std::set<Bytes> erased_keys_;
   boost::icl::interval_set<std::string> erased_;
+  // Where all the tree's keys are known to be erased. Walks join what they pass, or each read of a
+  // transaction would go over all its erases again while other commits wait.
+  mutable boost::icl::interval_set<std::string> gaps_;
   std::map<Bytes, std::string> computed_;  // the values of some puts, and the suffixes of appends
   size_t computed_bytes_ = 0;              // that were copied into those
   size_t extended_bytes_ = 0;

@@ -98,12 +98,13 @@ TEST(Decision, ScansSeeItsOwnEditsAndItsEditsGiveWhatItSaw) {
   const auto bound = [&] { return std::string(random.chance(0.1) ? "" : key()); };
   TestStore store;
   TestStore plain;
-  for (int round = 0; round < 200; ++round) {
+  for (int round = 0; round < 400; ++round) {
+    const bool mostly_erases = round >= 200 && round % 4 == 0;
     std::deque<Commit> steps;
     store.commit(decided_by({}, [&](Decision& decision) {
-      for (int left = 12; left > 0; --left) {
+      for (int left = round < 200 ? 12 : 60; left > 0; --left) {
         Commit& step = steps.emplace_back();
-        const uint64_t kind = random.below(20);
+        const uint64_t kind = random.below(mostly_erases ? 6 : 20);
         const Bytes own = key();
         if (kind == 0) step.erase_range(bound(), bound());
         if (kind > 0 && kind < 5) step.erase(own);
@@ -123,6 +124,34 @@ TEST(Decision, ScansSeeItsOwnEditsAndItsEditsGiveWhatItSaw) {
     }));
     ASSERT_EQ(list(*store->current(), {}, Direction::kForward, 99),
               list(*plain->current(), {}, Direction::kForward, 99));
+  }
+}
+
+TEST(Decision, AScanDoesNotGoAgainOverErasesThatAnEarlierOnePassed) {
+  constexpr int kKeys = 3000;
+  for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+    for (const Kind kind : {Kind::kErase, Kind::kEraseRange}) {
+      TestStore store;
+      store.fill(kKeys, std::string(100, 'v'));
+      store->checkpoint();
+      store.open();
+      std::deque<Commit> steps;
+      const auto take_each_key = [&](Decision& decision) {
+        for (int taken = 0; taken < kKeys; ++taken) {
+          std::string next;
+          decision.scan({}, direction, [&](Bytes key, Bytes) {
+            next = key;
+            return false;
+          });
+          ASSERT_EQ(next, TestStore::key(direction == Direction::kForward ? taken : kKeys - 1 - taken));
+          const std::string end = kind == Kind::kErase ? "" : next + '/';
+          decision.run(steps.emplace_back(commit_of({{kind, next, end}})).encoded());
+        }
+      };
+      ASSERT_FALSE(store.commit(decided_by({}, take_each_key)).error);
+      // The leaves do not fit the cache, so each pass over them is counted.
+      EXPECT_LT(store->stats().pages_read, 2 * kKeys);
+    }
   }
 }
 
