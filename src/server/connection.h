@@ -72,6 +72,8 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   const UserPtr& user() { return login_.user(); }
   // Writes it to the node's log, with who sent it.
   void log_request(Bytes request);
+  // The same, but once an hour for each user and host.
+  void log_routine_request(Bytes request);
   // Sends the replies owed, and takes no more requests.
   void close_after_replies();
   void refuse(const Error& error, Count reason);

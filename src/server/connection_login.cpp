@@ -3,6 +3,7 @@
 
 #include "base/printable.h"
 #include "server/connection.h"
+#include "server/listener.h"
 
 namespace tidemark::server {
 
@@ -34,6 +35,12 @@ std::optional<Login> Connection::check_password(Bytes user, Bytes password, Task
 
 void Connection::log_request(Bytes request) {
   spdlog::info("user {} at {} sent {}", user()->name, peer_, request);
+}
+
+void Connection::log_routine_request(Bytes request) {
+  std::string line = fmt::format("{} {} {}", user()->name, host_of(peer_), request);
+  if (context().log_repeats.is_first_this_hour(std::move(line), loop_.now()))
+    log_request(fmt::format("{}; its repeats are logged once an hour", request));
 }
 
 void Connection::log_erased_ranges(const Commit& commit) {

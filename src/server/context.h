@@ -11,6 +11,7 @@
 #include "server/counters.h"
 #include "server/guess_limit.h"
 #include "server/lag_history.h"
+#include "server/log_repeats.h"
 #include "server/passwords.h"
 #include "server/scan_cursors.h"
 #include "server/server.h"
@@ -38,6 +39,7 @@ struct Context {
   LagHistory lag_history;
   ChangeWatch change_watch{node};
   GuessLimit guess_limit{passwords};
+  LogRepeats log_repeats{};
   std::atomic<uint64_t> last_client_id = 0;
   std::atomic<size_t> open_connections = 0;
   std::atomic<size_t> outstanding_commit_bytes = 0;

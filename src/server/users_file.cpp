@@ -37,6 +37,12 @@ bool changes_nothing(Bytes rule) {
   return std::ranges::any_of(kRules, [&](Bytes known) { return is_word(rule, known); });
 }
 
+SliceRanges joined(const std::vector<KeyRange>& ranges) try {
+  return SliceRanges(ranges);
+} catch (const Error&) {
+  fail(Code::kInvalid, "a user can read, and write, at most {} separate prefixes or keys", kMaxSliceRanges);
+}
+
 // No error repeats a rule, since it may be a password that lacks its sign.
 class AccountBuilder {
  public:
@@ -71,8 +77,8 @@ class AccountBuilder {
   Account finish(Bytes name) && {
     User& user = account_.user;
     user.name = name;
-    user.readable = SliceRanges(readable_);
-    user.writable = SliceRanges(writable_);
+    user.readable = joined(readable_);
+    user.writable = joined(writable_);
     // A backup or a token holds every key.
     if (user.has(Right::kOperate) && !(user.readable.covers({}) && user.writable.covers({}))) {
       if (asks_to_operate_) fail(Code::kInvalid, "+@admin reaches every key, so it needs ~*");

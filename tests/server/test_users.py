@@ -100,6 +100,18 @@ def test_each_right_is_apart_and_the_grave_ones_are_logged(node):
     ]
 
 
+def test_an_archives_repeated_request_is_logged_once_for_each_user(node):
+    for _ in range(3):
+        log_in(node, "ops").call("DELTA", "MAKE", "ticket", "TRUST")
+        log_in(node, "ops").call("DELTA", "MAKE", "ticket")
+    other = Wire(node.address)
+    other.call("AUTH", "root-pw")
+    other.call("DELTA", "MAKE", "ticket", "TRUST")
+    wait_until(lambda: "user default at" in node.log())
+    logged = [line for line in node.log().splitlines() if "user ops at" in line]
+    assert ["once an hour" in line for line in logged] == [True, False, False, False]
+
+
 def test_the_same_holds_over_http(node):
     def status(user, path, *operations):
         headers = {"Authorization": "Basic " + base64.b64encode(f"{user}:{user}-pw".encode()).decode()}
@@ -153,6 +165,9 @@ def test_a_reload_reaches_open_connections(lab, node):
         ("user a on >hunter2 ~* +@all -del", "word 7"),
         ("user a on >hunter2 ~a* +@admin", "needs ~*"),
         ("user a off\nuser a off", "another line"),
+        pytest.param(
+            "user a off" + "".join(f" ~{i}/*" for i in range(257)), "256 separate prefixes", id="257"
+        ),
     ],
 )
 def test_a_rule_that_would_not_hold_stops_the_start(lab, text, said):

@@ -129,7 +129,9 @@ void RespConnection::log_operators_request(const Command& command, Arguments req
   const size_t words = command.name == "DELTA" ? 1 : std::min(request.size() - 1, kMostWords);
   std::string text(command.name);
   for (const Bytes word : request.subspan(1, words)) text += ' ' + printable(word.substr(0, kMostBytes));
-  log_request(text);
+  // An archive sends this every few seconds.
+  const bool routine = command.name == "DELTA" && asks(request, "MAKE", 2) && is_word(request[3], "TRUST");
+  routine ? log_routine_request(text) : log_request(text);
 }
 
 // redis-cli asks for these, and does without hints.
