@@ -77,6 +77,7 @@ class Machine {
   bool failing = false;  // until it next stops
   bool full = false;
   bool damaged = false;
+  uint64_t first_short_life = UINT64_MAX;  // the life() in which its disk first had little room
   // Whether it is being kept from starting by itself.
   bool held = false;
   bool audited = true;

@@ -121,6 +121,7 @@ void Nemesis::fill_disk(Machine& machine) {
           return cluster_.clock.now() < end && random_.chance(chance) ? DiskFault::kFull : DiskFault::kNone;
         });
   }
+  machine.first_short_life = std::min(machine.first_short_life, machine.life());
   machine.disk.set_capacity(machine.disk.bytes_in_use() +
                             random_.skewed(0, 100 * cluster_.settings.geometry.page_size));
   cluster_.scheduler.after(draw_span(), [this, &machine] {
