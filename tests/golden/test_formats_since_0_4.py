@@ -7,7 +7,7 @@ import pytest
 import redis
 
 from golden.commits import FIRST_SLICE, SECOND_SLICE, adding, computed, contents_after, within
-from golden.nodes import FILES, lay_out, supervised, traffic_of
+from golden.nodes import FILES, lay_out, slices_of, supervised, traffic_of
 from harness import free_address, wait_until
 from harness.archiver import version_of
 
@@ -58,6 +58,12 @@ def test_a_slice_serves_alone_and_goes_on_by_delta(lab, primary, ship, files, re
 def test_either_copy_of_a_definition_feeds_its_slice(lab, primary, ship, lost):
     (copy,) = lab.directory.glob(lost)
     shutil.rmtree(copy)
+    expect_to_be_fed(ship.start(), primary.start())
+
+
+def test_a_definition_that_was_learned_from_a_ship_feeds_its_slice(primary, ship, files):
+    for folder in primary.directory / "slices", slices_of(primary):
+        shutil.copytree(files / "learned.slices", folder, dirs_exist_ok=True)
     expect_to_be_fed(ship.start(), primary.start())
 
 

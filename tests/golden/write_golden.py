@@ -26,7 +26,7 @@ from golden.commits import (
     imported,
     stage,
 )
-from golden.nodes import FILES, lay_out, primary_of_notes, save, supervised, traffic_of
+from golden.nodes import FILES, lay_out, primary_of_notes, save, slices_of, supervised, traffic_of
 from harness import BINARY, RELEASE_0_3, Lab, wait_until
 from harness.witness import roll_back
 
@@ -193,6 +193,18 @@ def write_sliced(lab, out):
         save(node, out, name)
 
 
+def write_learned_definition(lab, out):
+    """What a primary saves of a definition that only a ship has shown it."""
+    primary = lay_out(lab.primary(name="learner", start=False), out)
+    for folder in primary.directory / "slices", slices_of(primary):
+        shutil.rmtree(folder)
+    ship = lab.follower(primary.start(), name="teacher", token_file=out / "ship.token", start=False)
+    lay_out(ship, out, "ship").start()
+    wait_until(slices_of(primary).exists)
+    primary.stop()
+    shutil.copytree(slices_of(primary), out / "learned.slices")
+
+
 if __name__ == "__main__":
     release = (FILES / sys.argv[1]).resolve()
     release.mkdir()
@@ -207,5 +219,6 @@ if __name__ == "__main__":
             write_told(lab, release)
             write_sliced(lab, release / "sliced")
             unseal(release)
+            write_learned_definition(lab, release / "sliced")
         finally:
             lab.close()
