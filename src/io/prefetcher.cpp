@@ -112,9 +112,12 @@ void Prefetcher::take_turn(uint64_t offset, uint64_t size) {
 }
 
 void Prefetcher::note_wait(Duration wait) {
-  if (wait < ReadPace::kLongWait) return;
+  if (wait < ReadPace::kLongWait) {
+    quick_reads_.fetch_add(1, std::memory_order_relaxed);
+    return;
+  }
   const std::scoped_lock lock(mutex_);
-  pace_.note_wait(wait, SteadyClock::now());
+  pace_.note_wait(wait, SteadyClock::now(), quick_reads_.exchange(0));
   review();
 }
 

@@ -52,7 +52,8 @@ class Prefetcher {
   const int descriptor_;
   Residency residency_{descriptor_};
   std::atomic<bool> paces_ = false;
-  std::mutex mutex_;  // guards the next six
+  std::atomic<uint64_t> quick_reads_ = 0;  // since the last long wait
+  std::mutex mutex_;                       // guards the next six
   std::vector<Range> prompt_;
   std::vector<Range> patient_;
   std::deque<Range> awaiting_turn_;

@@ -1,5 +1,6 @@
 #include "io/read_pace.h"
 
+#include <cmath>
 #include <utility>
 
 namespace tidemark {
@@ -12,6 +13,9 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestGapInJam = 250ms;
 // ...and one of this length shows what the disk can do. Hints come in bursts, so a shorter one says little.
 constexpr Duration kShortestJam = 350ms;
+// Among thousands of reads a second some always wait for a core, so waits count only above this share.
+constexpr double kLeastShareOfWaits = 0.02;
+constexpr Seconds kWaitsFadeIn(0.25);
 constexpr Duration kForgetAfter = 3s;
 // Turns that were not taken can be made up for this long.
 constexpr Duration kBurst = 30ms;
@@ -66,8 +70,16 @@ void ReadPace::note_read(uint64_t bytes, Instant now) {
 
 bool ReadPace::is_reached(Instant now) const { return limits() && next_turn() > now - kBurst / 2; }
 
-void ReadPace::note_wait(Duration wait, Instant now) {
-  if (wait < kLongWait) return;
+bool ReadPace::count_wait(uint64_t quick_reads, Instant now) {
+  const double passed = (now - std::exchange(last_counted_, now)) / kWaitsFadeIn;
+  const double kept = std::exp(-passed);
+  quick_reads_ = kept * quick_reads_ + static_cast<double>(quick_reads) / (1 + passed);
+  long_waits_ = kept * long_waits_ + 1;
+  return long_waits_ > kLeastShareOfWaits * quick_reads_;
+}
+
+void ReadPace::note_wait(Duration wait, Instant now, uint64_t quick_reads) {
+  if (wait < kLongWait || !count_wait(quick_reads, now)) return;
   const Instant began = now - wait;
   if (began - std::exchange(last_wait_, now) > kLongestGapInJam) jam_ = {now};
   if (began < last_cut_) return;

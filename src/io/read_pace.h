@@ -30,8 +30,8 @@ class ReadPace {
 
   // A patient read has gone to the disk.
   void note_read(uint64_t bytes, Instant now);
-  // Another read has just ended.
-  void note_wait(Duration wait, Instant now);
+  // Another read has just ended, after that many that were quick and have not been noted.
+  void note_wait(Duration wait, Instant now, uint64_t quick_reads = 0);
   // When the next patient read may go.
   [[nodiscard]] Instant next_turn() const { return std::max(operations_until_, bytes_until_); }
   [[nodiscard]] bool limits() const { return rate_ != 0; }
@@ -47,10 +47,15 @@ class ReadPace {
   };
 
   [[nodiscard]] bool is_reached(Instant now) const;
+  // Counts a long wait, and returns whether those are more than the odd one among the recent reads.
+  bool count_wait(uint64_t quick_reads, Instant now);
 
   Count jam_;  // since others began to wait
   Count sample_;
-  double best_rate_ = 0;  // of the recent samples
+  double best_rate_ = 0;   // of the recent samples
+  double long_waits_ = 0;  // these two fade
+  double quick_reads_ = 0;
+  Instant last_counted_;
   Instant last_read_;
   Instant last_wait_;
   Instant last_cut_;

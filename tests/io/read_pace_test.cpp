@@ -42,6 +42,7 @@ Outcome run(RationedDisk& disk, ReadPace& pace, uint64_t read_bytes, Instant sta
   std::deque<Instant> under_way;
   std::vector<Duration> waits;
   uint64_t reads = 0;
+  uint64_t quick_reads = 0;
   Instant asked = start;
   Instant answered = start;
   for (Instant now = start; now < start + kLength; now += 100us) {
@@ -51,7 +52,12 @@ Outcome run(RationedDisk& disk, ReadPace& pace, uint64_t read_bytes, Instant sta
       pace.note_read(read_bytes, now);
     }
     if (now == answered + 10ms) answered = disk.read(4096, asked = now);
-    if (now == answered) pace.note_wait(waits.emplace_back(answered - asked), now);
+    if (now != answered) continue;
+    if (waits.emplace_back(answered - asked) < ReadPace::kLongWait) {
+      ++quick_reads;
+    } else {
+      pace.note_wait(waits.back(), now, std::exchange(quick_reads, 0));
+    }
   }
   std::ranges::sort(waits);
   return {static_cast<double>(reads) / (kLength / 1s), waits[waits.size() * 99 / 100]};
@@ -109,6 +115,21 @@ TEST(ReadPace, AJamDuringALullIsNotTakenForWhatTheDiskCanDo) {
   const Instant limited = now;
   for (int i = 0; i < 1000; ++i) pace.note_read(4096, now = std::max(now, pace.next_turn()));
   EXPECT_LT(now - limited, 1s);
+}
+
+TEST(ReadPace, TheOddWaitAmongManyReadsIsNoJam) {
+  const auto limits_after = [](uint64_t quick_reads_per_wait) {
+    ReadPace pace;
+    bool limited = false;
+    for (Instant now(1h); now < Instant(1h + 5s); now += 50ms) {
+      pace.note_read(4096, now);
+      pace.note_wait(10ms, now, quick_reads_per_wait);
+      limited |= pace.limits();
+    }
+    return limited;
+  };
+  EXPECT_FALSE(limits_after(200));
+  EXPECT_TRUE(limits_after(20));
 }
 
 TEST(ReadPace, SetsALimitOnlyForWaitsInARowBesideItsOwnReads) {
