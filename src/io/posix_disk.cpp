@@ -60,7 +60,7 @@ class PosixFile final : public File {
 
   size_t read(uint64_t offset, std::span<char> into) override {
     const bool patient = PatientReads::active();
-    if (patient && prefetcher_.paces() && !into.empty() && !residency_.in_memory(offset, into.size()))
+    if (patient && !into.empty() && !residency_.in_memory(offset, into.size()))
       prefetcher_.take_turn(offset, into.size());
     const Instant began = std::chrono::steady_clock::now();
     size_t done = 0;

@@ -78,10 +78,7 @@ void Prefetcher::drain() {
 std::optional<Prefetcher::Range> Prefetcher::next_in_turn() {
   const std::scoped_lock lock(mutex_);
   const Instant now = SteadyClock::now();
-  if (awaiting_turn_.empty() || pace_.next_turn() > now || !has_room(now)) {
-    review();
-    return std::nullopt;
-  }
+  if (awaiting_turn_.empty() || pace_.next_turn() > now || !has_room(now)) return std::nullopt;
   const Range next = awaiting_turn_.front();
   awaiting_turn_.pop_front();
   return next;
@@ -118,7 +115,6 @@ void Prefetcher::note_wait(Duration wait) {
   }
   const std::scoped_lock lock(mutex_);
   pace_.note_wait(wait, SteadyClock::now(), quick_reads_.exchange(0));
-  review();
 }
 
 void Prefetcher::start(Range range) const {
@@ -136,7 +132,6 @@ void Prefetcher::start_patiently(Range range) {
   under_way_.push_back({range, now});
   if (under_way_.size() > kMostUnderWay) under_way_.pop_front();
   pace_.note_read(bytes, now);
-  review();
 }
 
 }  // namespace tidemark

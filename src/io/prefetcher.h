@@ -21,8 +21,6 @@ class Prefetcher {
 
   // A hint, so it is dropped if too many are waiting.
   void add(uint64_t offset, uint64_t size);
-  // Whether a patient read of what is not in memory has to take its turn.
-  [[nodiscard]] bool paces() const { return paces_.load(std::memory_order_relaxed); }
   // Waits for that turn, and starts the read, with the hints that were joined to it.
   void take_turn(uint64_t offset, uint64_t size);
   // A read that is not patient has just taken this long.
@@ -45,13 +43,11 @@ class Prefetcher {
   void drain();
   std::optional<Range> next_in_turn();
   bool has_room(Instant now);
-  void review() { paces_ = pace_.limits() || !awaiting_turn_.empty(); }
   void start(Range range) const;
   void start_patiently(Range range);
 
   const int descriptor_;
   Residency residency_{descriptor_};
-  std::atomic<bool> paces_ = false;
   std::atomic<uint64_t> quick_reads_ = 0;  // since the last long wait
   std::mutex mutex_;                       // guards the next six
   std::vector<Range> prompt_;
