@@ -3,7 +3,6 @@
 #include "io/read_pace.h"
 #include "page/page_pool.h"
 #include "page/page_writer.h"
-#include "store/disk/ordered_reads.h"
 #include "store/tree/tree_diff.h"
 
 namespace tidemark {
@@ -17,17 +16,6 @@ void remove_note(const StagedTree::Home& home) {
     home.disk.remove(home.path);
     home.disk.sync_directory(home.path.parent_path());
   });
-}
-
-// A body has not read the leaves that it deletes or rewrites, and counting them needs their patches. In the
-// order of the keys, each would be an operation.
-void read_unknown_patches(RecordFile& records, std::vector<uint64_t> pages) {
-  std::erase_if(pages, [&](uint64_t where) {
-    const Ref ref{.where = where};
-    return !ref.patch() || records.cache().earlier_of(ref.place()).has_value();
-  });
-  for (OrderedReads reads = OrderedReads::of_patches(records, pages); reads.step();) {
-  }
 }
 
 }  // namespace
@@ -257,7 +245,6 @@ StagedTree::Completion StagedTree::complete(const Ref& root) {
       built_on.insert(chain.begin() + 1, chain.end());
       return true;
     });
-    read_unknown_patches(home_.file.records(), change.dropped().singles);
     part.dropped.add_all(home_.file, change.dropped(),
                          [&](uint64_t record) { return built_on.contains(record); });
     const std::lock_guard lock(mutex);
