@@ -66,6 +66,26 @@ TEST_F(Cold, OnlyAFollowerThatHasRestartedGetsPatchesAndOnlyForAWhile) {
   expect_all_exact();
 }
 
+TEST_F(Cold, TheOnlyFollowerGetsBlindStepsAfterASlowRestart) {
+  stop(first);
+  first.options.fleet.ring_bytes = 256 << 10;
+  first.options.fleet.backlog_bytes = 8 << 20;
+  start_primary(first);
+  Host& ship = join(add_small("ship", first));
+  // Once the ring overflows, the primary finds that old steps save no bytes over a delta.
+  for (int i = 0; i < 500; ++i, run_for(50ms)) write(25, 25);
+  churn(2);
+  run_for(2s);
+  stop(ship);
+  run_for(8s);
+  start(ship);
+  ASSERT_TRUE(in_step(ship));
+  const NodeStatus back = ship.status();
+  EXPECT_GT(back.blind_steps, 130);
+  EXPECT_EQ(back.blind_steps, back.deltas_applied);
+  expect_all_exact();
+}
+
 TEST_F(Cold, AFollowerThatIsCutOffWhileBlindServesEveryKeyAlsoAfterAPowerLoss) {
   Host& ship = join(add_small("ship", first));
   warm_up();

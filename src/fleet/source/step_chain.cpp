@@ -41,9 +41,11 @@ void StepChain::advance(const SealedPtr& newest, bool following) {
   patches_->trim();
   if (encoding_ || head_ == newest_) return;
 
-  // The chain goes on for a while without followers, for one that is reconnecting.
+  // The chain goes on for a while without followers, for one that is reconnecting, and longer for one that
+  // will be cold when it has restarted.
   const bool wanted = !forwarding_ && last_followed_ &&
-                      (now - *last_followed_ <= context_.tuning.ring_reach || serves_the_absent());
+                      (now - *last_followed_ <= context_.tuning.ring_reach || serves_the_absent() ||
+                       patches_->worth_making());
   const bool chains = head_ && newest_ && relate(head_->position, newest_->position) == Relation::kAncestor;
   if (wanted && chains) {
     if (now >= due_ || hurried()) encode_step();
