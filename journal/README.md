@@ -177,3 +177,5 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [The figures of 0.1.0](figures-of-0.1.0.md)
 - [What the new store cost and gained where everything fits in memory](0.1.0-against-0.2.0.md)
 - [What 0.3.0's fixes cost](0.2.0-against-0.3.0.md)
+- [The figures of 0.2.0 and 0.3.0](figures-of-0.3.0.md)
+- [The figures of 0.4.0, beside 0.3.0](figures-of-0.4.0.md)

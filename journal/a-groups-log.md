@@ -48,7 +48,7 @@ ahead of a commit with a condition or a delete, because its dry run made every e
 commit waited for the round trip of the batch before, and then for its own.
 
 Now a dry run makes only the edits of keys that its batch reads (`ReadSet`), and a batch was what arrived during one sync, until the next section. The machines are those of
-[the manual](../docs/performance.md#a-group). Rows within a block took turns, and blocks cannot be compared.
+[the figures of 0.3.0](figures-of-0.3.0.md#a-group). Rows within a block took turns, and blocks cannot be compared.
 
 | `commits`, 256 clients | Commits a second | `live`, p99 in ms |
 |---|---:|---:|

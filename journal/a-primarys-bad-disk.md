@@ -23,7 +23,7 @@ would meet the same.
 - It tells a standby to poll at once, with the release of its lease. A switchover would need etcd to answer the sick machine, whose own etcd server may share the disk.
 - The watch counts ticks and not time, or a process that was frozen would blame its disk on waking.
 
-With the primary's file system frozen by `fsfreeze` at 15,000 commits a second, commits now pause as long as for a power loss. [The manual](../docs/performance.md#a-group) has the figure.
+With the primary's file system frozen by `fsfreeze` at 15,000 commits a second, commits now pause as long as for a power loss. [0.3.0's page](figures-of-0.3.0.md#a-group) has the figure.
 
 ## Wrong guesses
 

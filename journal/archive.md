@@ -62,7 +62,7 @@ once, would lift that. It needs another rebuilder: this one finds held pages fro
 
 ## On a quiet machine
 
-`bench archive` at c0bf4fc6; docs/performance.md has the table. Two runs at 2 GB (in memory, seeds 4402 and 4403) shared the machine with one at 20 GB (on disk, seed 4401), on 16 cores each.
+`bench archive` at c0bf4fc6; [figures-of-0.4.0.md](figures-of-0.4.0.md#an-archive) has the table. Two runs at 2 GB (in memory, seeds 4402 and 4403) shared the machine with one at 20 GB (on disk, seed 4401), on 16 cores each.
 
 - **At 2 GB every target is met:** 10.0 s, 0.25 of the log, restores of at most 1.35, and a commit p99 of 1.04 and 0.97 times that without. In memory that shows the processor's share alone.
 - **The age at 20 GB read 65.8 s, a miss as measured.** The scenario starts to look when the first base arrives, and a base is as old as its transfer took, here about a minute.

@@ -58,7 +58,7 @@ The filler is 87 bytes, a quarter of a round trip behind a step. Without it a lo
 
 ### At full size
 
-[docs/performance.md](../docs/performance.md#at-sea) has the two runs of 300 ships: 34.4 s, and 44.7 s with two relays frozen. They were not
+[figures-of-0.4.0.md](figures-of-0.4.0.md#at-sea) has the two runs of 300 ships: 34.4 s, and 44.7 s with two relays frozen. They were not
 alternated with the earlier commit, whose run is at the top. Two more, with only the 12 or 8 busiest ships, took 36.2 s before the last two
 changes of the table and 34.1 s after them.
 

@@ -47,7 +47,7 @@ page were 1.05 with one patch and 0.98 with eight, so that row's 4.6 s was a luc
 
 **A checkpoint on a saturated disk** is what breaks the bound. Two kills soon after the follower had got in step took 13.4 and 18.6 s, with 0.3 checkpoints a second
 before the second. The warm-up and the cleaner wait for the disk between a checkpoint's steps. A thread of their own for the warm-up and the scrub was the second of those two, so I dropped it.
-The cleaner and the warm-up now stand back while the next checkpoint is due (39357fc). That went in unmeasured. The [final runs](../docs/performance.md#at-larger-sizes), at 62e5c7d, then made
+The cleaner and the warm-up now stand back while the next checkpoint is due (39357fc). That went in unmeasured. The [final runs](figures-of-0.3.0.md#at-larger-sizes), at 62e5c7d, then made
 2.4 and 2.5 checkpoints a second at 60 GB and served in 5.1 and 5.8 s. But their follower was less aged and its cleaner had not begun, so they do not show what the change gains. **The 5 s are missed.**
 
 Not built:

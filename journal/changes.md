@@ -32,6 +32,6 @@ A cell that was only restamped ends a run, or its value would have to be sent ag
 | One thread, as a single waiter | Chosen. It rests nine times as long as it has worked, so more clients cost only their own latency. |
 
 A client's `since` moves on with each sweep that finds nothing, so a look costs two paths from the root however long it has waited.
-[performance.md](../docs/performance.md#other-requests-and-commands) has the figures.
+[0.3.0's page](figures-of-0.3.0.md#other-requests-and-commands) has the figures.
 
 A node that is behind `since` waits 2 s without `BLOCK`. HTTP's 5 s for `min_version` would race with clients' usual timeouts.

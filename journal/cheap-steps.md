@@ -217,7 +217,7 @@ machine begins a checkpoint of 6 to 7 s.
 Following a bulk load may have got worse. Its deltas add pages where these replace them, so one can now find too little room, and be rebuilt twice. The followers were level about 13 s after a load of 2,000 MB before c7d68ef, and
 15 and 19 s after it. In one more, whose commits began at once, they needed 22 to 48 s, and in the final run 33 s.
 
-[The final runs](../docs/performance.md#beyond-what-followers-can-do), at 62e5c7d and beside a fleet of 110 on the same hosts, were worse for the slowest machine, which then needed 0.8 cores at the ordinary load. At 37,500 commits/s one follower
+[The final runs](figures-of-0.3.0.md#beyond-what-followers-can-do), at 62e5c7d and beside a fleet of 110 on the same hosts, were worse for the slowest machine, which then needed 0.8 cores at the ordinary load. At 37,500 commits/s one follower
 fell 10 s behind, was sent no delta, and took 17 and 22 s to return. The [rule](steps-or-a-delta.md#the-rule) takes a page of a delta for eight of a step. One that is built in memory costs about three: 110,000 pages took 1.5 to 2 s.
 A source does not know that its follower builds in memory. Telling it is the next thing to try, and was not built.
 

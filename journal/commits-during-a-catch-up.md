@@ -35,7 +35,7 @@ also yields its core every 0.1 ms (09cf72f), as sealing does; that was not timed
 A catch-up lasts 3.5 s, so its p99 depends on whether a checkpoint falls in it. Over the 28 s of a catch-up at 20 GB, on one
 disk with no lead-in, it went from 2.67 to 4.32 ms. The two causes were not timed apart at 399f863.
 
-With the follower on a machine of its own and a lead-in, the ratios were 1.39, 0.79 and 1.05 (docs/performance.md). The driver was
+With the follower on a machine of its own and a lead-in, the ratios were 1.39, 0.79 and 1.05. The driver was
 2 ms from the primary there, which is in both figures. Taking it out of both gives 1.7, 0.7 and 1.06.
 
 ## Still open: 20 GB with little memory

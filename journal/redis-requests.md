@@ -53,7 +53,7 @@ Small writes lose no more than a plain `SET` does, so that gap is the commit pat
 
 ## Again, on a quiet machine
 
-At c0bf4fc6; docs/performance.md has the table. **The earlier pipelined rows had measured the client,** whose one thread stops near a million a second. With eight client processes, reads
+At c0bf4fc6; [figures-of-0.4.0.md](figures-of-0.4.0.md#rediss-requests) has the table. **The earlier pipelined rows had measured the client,** whose one thread stops near a million a second. With eight client processes, reads
 of small values run at 2.6 to 3.9 times Valkey's rate, and 2.1 to 3.6 times that with its I/O threads. The read path did not change, and takes twice Valkey's processor time.
 On a machine with no idle core it therefore loses: 0.60 for `TTL`.
 

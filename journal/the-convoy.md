@@ -4,7 +4,7 @@
 
 Shared bodies, composed steps and the tree's policy had each been measured alone, on loopback or in the simulator. With 110
 one-core followers, dc0b825 had taken 22 s for the median ship, over 84 s for the slowest, and 170 to 190 s to seed.
-[performance.md](../docs/performance.md#fleets-and-the-convoy) has the method and the present figures. Every figure here is one run.
+[0.3.0's page](figures-of-0.3.0.md#fleets-and-the-convoy) has the method and its figures. Every figure here is one run.
 
 ## What the first run showed
 

@@ -203,7 +203,7 @@ records to exist outside a header. It would not allow rarer checkpoints, since t
 
 ## The whole case at 62e5c7d
 
-[Three runs](../docs/performance.md#the-field-case) took 30.8, 32.9 and 35.8 s. **That is no better than the earlier runs below,** although the build was 3 to 5 s quicker in turn on the kept files.
+[Three runs](figures-of-0.3.0.md#the-field-case) took 30.8, 32.9 and 35.8 s. **That is no better than the earlier runs below,** although the build was 3 to 5 s quicker in turn on the kept files.
 The hosts, the day and the primary's share of the cores differ, and I have not separated them. The read p99 is met, and 0.4 MB/s less is written.
 
 Three figures got worse, and were not traced:
