@@ -59,5 +59,7 @@ void make_leaf_patch(const Page& source, const Page& leaf, std::string& patch);
 std::string pack_leaf_patches(Bytes patches, Bytes raw_chunk = {});
 // Throws Error(kCorrupt).
 std::string unpack_leaf_patches(Bytes packed, Bytes raw_chunk = {});
+// Without unpacking them. Throws Error(kCorrupt).
+uint64_t count_leaf_patches(Bytes packed);
 
 }  // namespace tidemark

@@ -101,6 +101,21 @@ TEST_F(Cold, AFollowerThatIsCutOffWhileBlindServesEveryKeyAlsoAfterAPowerLoss) {
   EXPECT_EQ(contents(*ship.node->replica().view()), data);
 }
 
+TEST_F(Cold, AStepThatWouldHaveToBeStagedIsAppliedBlindIfItsPendingLeavesFit) {
+  Host& ship = add_small("ship", first);
+  ship.options.replica.step_pages = 50;
+  join(ship);
+  warm_up();
+  churn(0);
+  lose_power(ship);
+  write(80, 1500);
+  run_for(3s);
+  start(ship);
+  expect_all_exact();
+  EXPECT_GT(ship.status().blind_steps, 0);
+  EXPECT_EQ(ship.status().blind_steps, ship.status().deltas_applied);
+}
+
 TEST_F(Cold, TheLogOfOrdinaryStepsIsReplayedWithoutItsLeaves) {
   Host& ship = add_small("ship", first);
   ship.options.store.cache_bytes = 400 << 10;

@@ -6,6 +6,7 @@
 
 #include "replica/follower/abandoned_records.h"
 #include "replica/stored_history.h"
+#include "transfer/leaf_patches.h"
 
 namespace tidemark {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
 // Staging a step costs several syncs, so a single one may have half of a small cache, free or not.
 constexpr uint64_t kLoneStepMemory = uint64_t{32} << 20;
+// In memory. Most take a sixteenth of a page, or less.
+constexpr uint64_t kPendingLeavesPerPage = 8;
 // Every core idles through the syncs of a save, so they are this much rarer while chunks are waiting.
 constexpr uint64_t kSavesJoined = 16;
 constexpr size_t kFirstLookPages = 1024;
@@ -107,8 +110,13 @@ Assembler::Composed Assembler::compose(std::span<const PackedStep> steps, bool m
         bytes += chunk.size();
         pages += describe_chunk(chunk).pages;
       }
-      for (size_t i = 0; blind && i < chunks.size(); ++i) bytes += patches->packed[i].size();
-      if (!fits_the_log(bytes, pages, room, count == 0)) break;
+      uint64_t pending = 0;
+      for (size_t i = 0; blind && i < chunks.size(); ++i) {
+        bytes += patches->packed[i].size();
+        // A run that is cut short loses little, but a step that is staged reads all its leaves.
+        if (count == 0) pending += count_leaf_patches(patches->packed[i]);
+      }
+      if (!fits_the_log(bytes, pages, room, count == 0, std::min(pending, pages))) break;
       if (blind) bodies.patches.insert(bodies.patches.end(), patches->packed.begin(), patches->packed.end());
       whole.target = offer->target;
       bodies.chunks.insert(bodies.chunks.end(), chunks.begin(), chunks.end());
@@ -270,14 +278,16 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
 }
 
 // Its pages must also be sure of room at the next checkpoint, or the log could never be let go.
-bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool alone) const {
+bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool alone,
+                             uint64_t pending) const {
   const ReplicaTuning& tuning = options_.tuning;
   const uint64_t cache = options_.store.cache_bytes;
   const uint64_t share = std::max(cache / 8, std::min(cache / 2, kLoneStepMemory));
   const uint64_t least = std::max(kLeastStepMemory, alone ? std::min(cache / 2, kLoneStepMemory) : 0);
   const uint64_t memory = std::max(least, std::min(share, store_.memory_for_a_change()));
   const uint64_t page_size = store_.geometry().page_size;
-  return bytes <= tuning.step_bytes && pages <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
+  const uint64_t frames = pages - pending + pending / kPendingLeavesPerPage;
+  return bytes <= tuning.step_bytes && frames <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
          room_for_logged_transfer(bytes, (pages + kReservedPages) * page_size) <= room;
 }
 

@@ -94,7 +94,9 @@ class Assembler {
   void reach(const Offer& offer, uint64_t restore_id);
   void adopt_staged(const Body& body, uint64_t restore_id);
   void save_if_abandoned(const Draft& draft, const Ref& root, const Position& target) const;
-  [[nodiscard]] bool fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool alone) const;
+  // Of its pages, `pending` will be pending leaves.
+  [[nodiscard]] bool fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool alone,
+                                  uint64_t pending = 0) const;
   void stage(Body& body);
   void hold(std::unique_ptr<StagedBody> staged);
   void drop_body();

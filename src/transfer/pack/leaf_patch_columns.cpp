@@ -167,6 +167,8 @@ std::string pack_leaf_patches(Bytes patches, Bytes raw_chunk) {
   return packed;
 }
 
+uint64_t count_leaf_patches(Bytes packed) { return ByteReader(packed).sized().size() / sizeof(Digest); }
+
 std::string unpack_leaf_patches(Bytes packed, Bytes raw_chunk) {
   ByteReader reader(packed);
   ByteReader hashes(reader.sized());
