@@ -71,6 +71,7 @@ struct Options {
   std::string ship_pace = "10s";
   double relay_kill_fraction = 0;
   bool kill_primary = false;
+  double kill_after_seconds = 1.5;
   std::vector<std::pair<std::string, std::string>> phases;  // names, and starts in Unix seconds
 
   bool outlasts_primary = false;  // which someone else may restart

@@ -18,9 +18,8 @@ constexpr double kSeaInterval = 0.5;            // or their probes would double 
 constexpr double kMostAskedOften = 250;         // followers, for their status
 constexpr double kDepartureShare = 60.0 / 216;  // of a shift: a minute at 2,000 MB
 constexpr double kLongestDeparture = 60;
-constexpr double kOperatorSeconds = 1800;    // for what is done from outside
-constexpr double kVictimsLastSeconds = 1.5;  // into the return
-constexpr double kRoundTripsToJoin = 3;      // TCP, TLS, and the hello
+constexpr double kOperatorSeconds = 1800;  // for what is done from outside
+constexpr double kRoundTripsToJoin = 3;    // TCP, TLS, and the hello
 
 using Seconds = std::vector<std::optional<double>>;
 using Prefixes = std::vector<std::string>;
@@ -300,7 +299,7 @@ class Convoy {
     report_.step("the ships returned at {:.2f} s, {:.2f} to {:.2f} shifts behind", from, least_away,
                  most_away);
     if (own_ && (!victims_.empty() || options_.kill_primary)) {
-      rig_.pass_time(from + kVictimsLastSeconds - now());
+      rig_.pass_time(from + options_.kill_after_seconds - now());
       // A machine that loses power closes no connection, and its followers are slow to notice that.
       for (const Observed& victim : victims_) victim.node->process->signal(SIGSTOP);
       if (options_.kill_primary) rig_.primary().process->signal(SIGSTOP);
