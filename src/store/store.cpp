@@ -17,6 +17,7 @@ Store::~Store() = default;
 SnapshotPtr Store::current() const { return impl_->tip.current(); }
 Geometry Store::geometry() const { return impl_->file.geometry(); }
 void Store::limit_cache(size_t bytes) { impl_->file.limit_cache(bytes); }
+void Store::expect_steps_of(uint64_t pages) { impl_->file.expect_steps_of(pages); }
 
 StoreStats Store::stats() const {
   const uint64_t page = geometry().page_size;

@@ -188,6 +188,8 @@ class Store {
   [[nodiscard]] StoreStats stats() const;
   // From any thread. The cache cannot grow beyond the size that it was opened with.
   void limit_cache(size_t bytes);
+  // From the next checkpoint on, cached records leave room for a few steps that fill this many pages.
+  void expect_steps_of(uint64_t pages);
   // Both ask the file system.
   [[nodiscard]] DiskFacts disk_facts() const;
   [[nodiscard]] uint64_t room_bytes() const { return disk_facts().room(); }

@@ -21,6 +21,10 @@ constexpr uint64_t kSavesJoined = 16;
 constexpr size_t kFirstLookPages = 1024;
 constexpr unsigned kMostLookGrowths = 8;
 
+uint64_t pages_in_memory(uint64_t pages, uint64_t pending) {
+  return pages - std::min(pages, pending) + pending / kPendingLeavesPerPage;
+}
+
 }  // namespace
 
 Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const ReplicaOptions& options,
@@ -116,7 +120,8 @@ Assembler::Composed Assembler::compose(std::span<const PackedStep> steps, bool m
         // A run that is cut short loses little, but a step that is staged reads all its leaves.
         if (count == 0) pending += count_leaf_patches(patches->packed[i]);
       }
-      if (!fits_the_log(bytes, pages, room, count == 0, std::min(pending, pages))) break;
+      if (!fits_the_log(bytes, pages, room, count == 0, pending)) break;
+      if (pending > 0) store_.expect_steps_of(pages_in_memory(pages, pending));
       if (blind) bodies.patches.insert(bodies.patches.end(), patches->packed.begin(), patches->packed.end());
       whole.target = offer->target;
       bodies.chunks.insert(bodies.chunks.end(), chunks.begin(), chunks.end());
@@ -286,8 +291,8 @@ bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool
   const uint64_t least = std::max(kLeastStepMemory, alone ? std::min(cache / 2, kLoneStepMemory) : 0);
   const uint64_t memory = std::max(least, std::min(share, store_.memory_for_a_change()));
   const uint64_t page_size = store_.geometry().page_size;
-  const uint64_t frames = pages - pending + pending / kPendingLeavesPerPage;
-  return bytes <= tuning.step_bytes && frames <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
+  return bytes <= tuning.step_bytes &&
+         pages_in_memory(pages, pending) <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
          room_for_logged_transfer(bytes, (pages + kReservedPages) * page_size) <= room;
 }
 

@@ -34,6 +34,14 @@ double records_share(uint64_t cache_bytes, uint64_t page_bytes, uint64_t stored_
   return std::clamp(wanted, 0.0, compresses ? 0.7 : 0.15);
 }
 
+// A step's size follows the load, and not the cache. With room for only one, each would wait for a
+// checkpoint: journal/scattered-changes.md.
+size_t left_by_steps(size_t cache_bytes, size_t step_bytes) {
+  constexpr size_t kSteps = 4;
+  constexpr size_t kMostBytes = size_t{32} << 20;
+  return cache_bytes - std::min({kSteps * step_bytes, kMostBytes, cache_bytes / 5 * 4});
+}
+
 // What a load leaves in the caches, if it uses them. An interior page is always inserted.
 struct Caching {
   enum class Leaf : uint8_t { kSkip, kOffer, kInsert };
@@ -93,7 +101,8 @@ void PageFile::note_saved(const SegmentUse& used) {
   saved_pages_ = used.pages();
   saved_bytes_ = used.bytes();
   const double share = records_share(allowed_bytes_, used.pages() * geometry_.page_size, used.bytes());
-  const auto wanted = static_cast<size_t>(share * static_cast<double>(allowed_bytes_));
+  const auto wanted = std::min(static_cast<size_t>(share * static_cast<double>(allowed_bytes_)),
+                               left_by_steps(allowed_bytes_, step_pages_ * geometry_.page_size));
   // A small change is ignored, since any copies all records.
   if (std::max<size_t>(wanted, records_bytes_) - std::min<size_t>(wanted, records_bytes_) >
       cache_bytes_ / 64) {

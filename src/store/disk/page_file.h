@@ -85,6 +85,8 @@ class PageFile final : public PageSource {
   void reserve(size_t pages);
   // As Store::limit_cache. The records give up their part at the next header.
   void limit_cache(size_t bytes);
+  // As Store::expect_steps_of. From one thread.
+  void expect_steps_of(uint64_t pages) { step_pages_ = std::max(step_pages_.load(), pages); }
 
   PageCache& cache() { return cache_; }
   SmallFrames& small_frames() { return small_frames_; }
@@ -127,6 +129,7 @@ class PageFile final : public PageSource {
   mutable std::set<Place> rotten_;
   mutable std::atomic<bool> any_rotten_ = false;
 
+  std::atomic<uint64_t> step_pages_ = 0;
   std::atomic<size_t> records_bytes_ = 0;  // of the cache, which they may not have been given yet
   std::atomic<size_t> allowed_bytes_ = cache_bytes_;
   std::atomic<size_t> reserved_pages_ = 0;
