@@ -50,6 +50,19 @@ TEST_F(WarmingUp, CachesTheLeavesThatChangedLast) {
   EXPECT_LT(reads_for_hot_keys(), cold / 4);
 }
 
+TEST_F(WarmingUp, RecordsLeaveRoomForLargeStepsAndOnlyForThose) {
+  store.crash();
+  const auto room_with_steps_of = [&](uint64_t pages) {
+    store->expect_steps_of(pages);
+    store.touch(kFirstHot);
+    store->checkpoint();
+    return store->memory_for_a_change();
+  };
+  const uint64_t usual = room_with_steps_of(0);
+  EXPECT_EQ(room_with_steps_of(1), usual);
+  EXPECT_GT(room_with_steps_of(1000), usual);
+}
+
 TEST_F(WarmingUp, GoesOnBesideChangesAndThenHoldsNothing) {
   store.crash();
   while (store->warm_up()) {
