@@ -28,6 +28,7 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [Cheap steps, and followers that are late with them](cheap-steps.md)
 - [A follower that cannot apply steps as fast as they come](slow-followers.md)
 - [Steps that read no leaf: pending leaves](blind-steps.md)
+- [Memory beyond the cache](beyond-the-cache.md)
 - [A cold follower: when steps go blind, and what a restart reads](a-cold-follower.md)
 
 ## The fleet

@@ -12,8 +12,8 @@ constexpr double kFillWhenPressed = 0.75;
 constexpr double kFillNearWaiting = 0.06;  // below what is allowed
 // A change that has to wait does so for one step.
 constexpr uint64_t kMostStepBytes = 2 << 20;
-// Of pages that old snapshots keep, so much may lie outside the cache: journal/the-convoy.md.
-constexpr uint64_t kMostExcusedBytes = uint64_t{128} << 20;
+// Of pages that old snapshots keep, so much may lie outside the cache: journal/beyond-the-cache.md.
+constexpr uint64_t kMostExcusedBytes = uint64_t{64} << 20;
 constexpr size_t kStepsAfterLongWait = 16;
 constexpr size_t kPagesPerCleaning = 256;
 // A small tree is counted again before its header is written.

@@ -24,7 +24,7 @@ void KeptPatches::trim() {
   const Version needed = needed_from().value_or(kVersionLimit);
   for (; !entries_.empty(); erase(entries_.begin()->first)) {
     const auto& [base, entry] = *entries_.begin();
-    if (bytes_ > std::max(tuning.ring_bytes, tuning.backlog_bytes)) {
+    if (bytes_ > std::max(tuning.ring_bytes, tuning.backlog_bytes / 2)) {
       lost_before_ = base + 1;
     } else if (base >= needed || context_.now() - entry.added <= tuning.ring_keep) {
       return;
