@@ -163,6 +163,7 @@ class GroupNemesis {
   void split_twice_without_etcd() { split_and_restart(true); }
 
   void calm() {
+    ++calms_;
     region_.network.heal();
     region_.coordinator.down = false;
     region_.scheduler.end_stalls();
@@ -201,7 +202,10 @@ class GroupNemesis {
     const std::string name = victim().name;
     region_.note("isolations", name);
     region_.network.isolate(name);
-    later([&network = region_.network, name] { network.rejoin(name); });
+    // After a calm it would end a drill's isolation instead.
+    later([this, name, calms = calms_] {
+      if (calms == calms_) region_.network.rejoin(name);
+    });
   }
   void block_one_way() {
     std::array<std::string, 2> ends{victim().name,
@@ -440,6 +444,7 @@ class GroupNemesis {
   SeededRandom& random_;
   const double identity_chance_ = random_.pick(std::array{0.0, 0.3, 0.7});
   std::map<const Machine*, SimDisk> old_copies_;
+  uint64_t calms_ = 0;
   uint64_t ambushes_left_ = 0;
   bool first_ambush_ = false;
   std::map<std::string, bool> doomed_;  // with whether its older entries still get through
