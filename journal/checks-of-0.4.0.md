@@ -11,6 +11,7 @@ Someone who wrote none of the release's code made these checks. They ran on a bu
 | `slices` seed 462001502 at dfdbb3ff | A lost commit was reported. | None was lost. A restored primary died before it showed its jump, and a successor whose clock was 36 days slow jumped lower. The auditor took the highest jump for the latest. | The auditor |
 | `cluster` seed 462004060 at dfdbb3ff | A resend got `UNKNOWN`. | The primary's disk was nearly full, so its oldest IDs left it, and then it lost power. That is by design, and nothing applies twice. | The simulated client allows it in that case alone, and the manual says so. |
 | `group` seed 462002894 at dfdbb3ff | A silent member was not marked away. | It was not silent: the timer of an earlier fault had ended its isolation. | That timer |
+| `cluster` seed 470000173 at 47b939c5 | Two versions were not on one history. | A replaced primary came back cut off, and skipped beyond its successor's jump: a [known limit](../docs/internals/limits.md). It was then fenced, and its followers reported a restore. | The auditor |
 | The fuzzer `slice_news` | A forged definition was taken. | A hash stands in for Ed25519 there, and libFuzzer copied the right one from `memcmp`. | The stand-in |
 | The golden slice | Its witness passed for a copy. | The tests' `roll_back` did not know that a slice's signed header is 32 bytes longer, and cleared the wrong bytes. | That helper |
 

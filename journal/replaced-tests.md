@@ -215,5 +215,6 @@ and its seed stands at 1.047. Of other seeds, 11 in 126 failed before, and 1 in 
 | The auditor forgets a jump that no node has shown, once a later one goes to a lower number. | It took the highest jump for the latest. A jump must still be above every version that was shown or acknowledged. |
 | A resend may get `UNKNOWN` if the primary has restarted since its disk was short, and two segments of IDs are newer. | The room policy has allowed that since 0.3.0. It is a narrow loosening: one seed in about 15,000 needs it. |
 | A group's isolation that `calm` has ended is not ended again by its timer. | The timer let back in a member that a later drill had cut off. |
+| The auditor takes a version beyond the next jump for the end of an old branch, if its lineage says so and it has that branch's last content. | It went by the number alone, though a replaced primary can skip that far. |
 | The simulator's stand-in for signatures compares in constant time. | libFuzzer read the right signature from the arguments of `memcmp`. |
 | The golden follower must have `shared-ids` only in 0.3.0, and `staging.chunks` is read only from 0.2.0 and 0.3.0. | 0.4.0 writes neither. |

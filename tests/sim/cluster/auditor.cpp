@@ -1,8 +1,17 @@
 #include "sim/cluster/auditor.h"
 
+#include "replica/stored_history.h"
+
 namespace tidemark::sim {
 
 void Auditor::shown(const std::string& node, const Label& label, std::optional<StateId> state) {
+  // A replaced primary can skip beyond its successor's jump. That version still ends its own branch.
+  if (const auto stored = state ? StoredHistory::of(label) : std::nullopt) {
+    const auto own = branches_.find(stored->lineage->latest_jump());
+    if (own != branches_.end() && std::next(own) != branches_.upper_bound(label.version) &&
+        state == own->second.state)
+      states_.emplace(label.version, own->second.state);
+  }
   if (state) found(label.version, *state);
   Reader& reader = nodes_[node];
   expect(label.version >= reader.at_least, "P6: {} answers at version {} before catching up to {}", node,
