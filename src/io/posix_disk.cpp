@@ -60,8 +60,9 @@ class PosixFile final : public File {
 
   size_t read(uint64_t offset, std::span<char> into) override {
     const bool patient = PatientReads::active();
+    std::optional<uint64_t> turn;
     if (patient && !into.empty() && !residency_.in_memory(offset, into.size()))
-      prefetcher_.take_turn(offset, into.size());
+      turn = prefetcher_.take_turn(offset, into.size());
     const Instant began = std::chrono::steady_clock::now();
     size_t done = 0;
     while (done < into.size()) {
@@ -71,6 +72,7 @@ class PosixFile final : public File {
       if (count == 0) break;
       done += static_cast<size_t>(count);
     }
+    if (turn) prefetcher_.end_turn(*turn);
     if (!patient) prefetcher_.note_wait(std::chrono::steady_clock::now() - began);
     return done;
   }

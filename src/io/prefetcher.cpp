@@ -93,11 +93,13 @@ bool Prefetcher::has_room(Instant now) {
   return true;
 }
 
-void Prefetcher::take_turn(uint64_t offset, uint64_t size) {
+uint64_t Prefetcher::take_turn(uint64_t offset, uint64_t size) {
   Range wanted{offset, size};
   std::unique_lock lock(mutex_);
   const auto hinted = std::ranges::find_if(
       awaiting_turn_, [&](const Range& each) { return each.offset <= offset && wanted.end() <= each.end(); });
+  // No needless hint, since a file system that reads past its cache would then read twice.
+  if (hinted == awaiting_turn_.end() && !pace_.limits()) return bytes_from_devices();
   if (hinted != awaiting_turn_.end()) {
     wanted = *hinted;
     awaiting_turn_.erase(hinted);
@@ -106,6 +108,14 @@ void Prefetcher::take_turn(uint64_t offset, uint64_t size) {
   lock.unlock();
   std::this_thread::sleep_until(turn);
   start_patiently(wanted);
+  return bytes_from_devices();
+}
+
+void Prefetcher::end_turn(uint64_t turn) {
+  const uint64_t bytes = bytes_from_devices() - turn;
+  if (bytes == 0) return;
+  const std::scoped_lock lock(mutex_);
+  pace_.note_read(bytes, SteadyClock::now());
 }
 
 void Prefetcher::note_wait(Duration wait) {

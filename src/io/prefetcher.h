@@ -21,8 +21,10 @@ class Prefetcher {
 
   // A hint, so it is dropped if too many are waiting.
   void add(uint64_t offset, uint64_t size);
-  // Waits for that turn, and starts the read, with the hints that were joined to it.
-  void take_turn(uint64_t offset, uint64_t size);
+  // Before and after a patient read of what is not in memory, on its thread. The first waits for the pace,
+  // and starts the hints that were joined to that read. Its result is for the second, which counts the read.
+  [[nodiscard]] uint64_t take_turn(uint64_t offset, uint64_t size);
+  void end_turn(uint64_t turn);
   // A read that is not patient has just taken this long.
   void note_wait(Duration wait);
   void stop() { executor_->stop(); }
