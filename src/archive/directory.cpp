@@ -31,7 +31,7 @@ Note read_note(const SignedFile& file) {
 }  // namespace
 
 bool is_archive(Disk& disk, const Path& directory) {
-  return !Store::exists(disk, directory) &&
+  return !store_exists(disk, directory) &&
          std::ranges::any_of(disk.list(directory), [](const std::string& name) {
            return name == kLockFile || FileName::parse(name);
          });

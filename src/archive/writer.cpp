@@ -34,7 +34,7 @@ std::string Order::ticket(const DatabaseId& database) const {
 Writer::Writer(Environment environment, Path directory, std::chrono::milliseconds keep)
     : disk_(environment.disk), clock_(environment.clock), directory_(std::move(directory)), keep_(keep) {
   disk_.make_directory(directory_);
-  if (Store::exists(disk_, directory_))
+  if (store_exists(disk_, directory_))
     fail(Code::kInvalid, "{} holds a node's data; give the archive a directory of its own",
          directory_.string());
   lock_ = disk_.open(directory_ / kLockFile, Open::kCreate);

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "replica/stored_history.h"
-#include "store/committer.h"
 #include "store/disk/read_count.h"
 #include "store/logged_commits.h"
 
@@ -95,7 +94,7 @@ void Applier::stop() {
 }
 
 void Applier::measure_ids() {
-  const IdReach ids = hooks_.store().id_reach();
+  const IdReach ids = hooks_.store().ids().reach();
   const Lock lock(mutex_);
   ids_ = ids;
 }
@@ -261,8 +260,8 @@ void Applier::summon() {
 void Applier::work() {
   const auto again_after = [this](Duration delay) { writer_->post_after(delay, [this] { work(); }); };
   Store& store = hooks_.store();
-  if (store.needs_checkpoint_first()) {
-    if (store.maintain()) return again_after({});
+  if (store.upkeep().needs_checkpoint_first()) {
+    if (store.upkeep().maintain()) return again_after({});
     const StoreStats stats = store.stats();
     if (!stats.out_of_space && stats.failure.empty()) return again_after(kPoll);
     const Lock lock(mutex_);
@@ -288,7 +287,7 @@ void Applier::work() {
   }
   if (to_skip_ == 0 && !unsure_ && can_rehearse() && !rehearse(lock)) {
     lock.unlock();
-    return again_after(store.maintain() ? Duration() : kPoll);
+    return again_after(store.upkeep().maintain() ? Duration() : kPoll);
   }
   room_wait_.end();
   summoned_ = false;
@@ -310,7 +309,7 @@ void Applier::apply_next(Lock& lock) {
     for (size_t i = 0; i < entries.size(); ++i) {
       apply_entry(hooks_.store(), *entries[i], store_epoch_);
       // A short entry can copy large values, by appending to them.
-      if (hooks_.store().needs_checkpoint_first()) entries.resize(i + 1);
+      if (hooks_.store().upkeep().needs_checkpoint_first()) entries.resize(i + 1);
     }
   } catch (const Error& error) {
     failure = error;
@@ -469,9 +468,9 @@ void Applier::propose_skip(Lock& lock) {
     to_skip_ = 0;
     return;
   }
-  EntryPtr entry = std::make_shared<const Entry>(
-      term_, std::max(to_skip_, last + 1) + 1,
-      Committer::record_of_no_commits(last + 1, clock_.unix_micros() / 1000), epoch_);
+  EntryPtr entry =
+      std::make_shared<const Entry>(term_, std::max(to_skip_, last + 1) + 1,
+                                    record_of_no_commits(last + 1, clock_.unix_micros() / 1000), epoch_);
   proposed_.push_back({entry});
   lock.unlock();
   hooks_.propose(std::move(entry));

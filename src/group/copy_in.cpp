@@ -37,7 +37,7 @@ struct CopyIn::Work {
       const Relation relation = relate(*held, start.position);
       if (relation == Relation::kSame || relation == Relation::kAncestor) {
         floors = Floors(held->version());
-        for (const Damage& page : store.damage()) floors.set(page.range, 0);
+        for (const Damage& page : store.damage().list()) floors.set(page.range, 0);
       } else if (relation == Relation::kAhead && (!first || start.logs(held->point()))) {
         return {.ahead = true};
       } else if (relation != Relation::kAbandoned) {
@@ -52,7 +52,7 @@ struct CopyIn::Work {
       return {.floors = body->floors(floors)};
     }
     body.reset();
-    store.discard_staging();
+    store.stager().discard();
     body.emplace(store, Offer{.target = start.position});
     staged = true;
     return {.floors = std::move(floors)};
@@ -62,7 +62,8 @@ struct CopyIn::Work {
   void require_room() const {
     const SealedPtr own = engine.newest();
     if (own && start.position.header.most_pages < own->position.header.most_pages) return;
-    if (engine.store().room_bytes() < kLeftOnStandbyByPut) fail(Code::kNoSpace, "the disk is all but full");
+    if (engine.store().space().room_bytes() < kLeftOnStandbyByPut)
+      fail(Code::kNoSpace, "the disk is all but full");
   }
 
   Outcome take(const CopyPages& pages) {
@@ -72,7 +73,7 @@ struct CopyIn::Work {
       // Only to free what it has superseded.
       if (!body->done()) body->save(UINT64_MAX);
     } catch (const LocalDamage& damage) {
-      engine.store().suspect(damage.key());
+      engine.store().damage().suspect(damage.key());
       throw;
     }
     require_room();
@@ -87,10 +88,10 @@ struct CopyIn::Work {
     if (const auto tree = std::exchange(root, std::nullopt)) {
       // A primary that has no quorum yet may not have applied all that this member once showed.
       engine.finish_copy(*tree, start.position, start.restore_id, first && !start.logs(engine.last_shown()));
-      store.forget_ids();
+      store.ids().forget();
       engine.count_copy(whole);
     }
-    for (const std::string& record : ids.records) store.adopt_ids(record, ids.complete_since);
+    for (const std::string& record : ids.records) store.ids().adopt(record, ids.complete_since);
     if (ids.last) store.checkpoint();
     engine.applier().measure_ids();
     return {.done = ids.last};
@@ -195,7 +196,7 @@ void CopyIn::abandon() {
       [work = std::move(work_)] {
         work->body.reset();
         // No later copy goes on from it, and it may have filled the disk.
-        if (work->staged) work->engine.store().discard_staging();
+        if (work->staged) work->engine.store().stager().discard();
       },
       [](const std::expected<void, Error>& /*discarded*/) {});
   // Until its first copy the store may be replaced, so nothing else uses it.

@@ -49,7 +49,7 @@ struct CopyOut::Work {
     if (!next_ids) engine.store().checkpoint();
     CopyIds ids;
     for (size_t taken = 0; !ids.last && taken < bytes;) {
-      SavedIdRecord saved = engine.store().saved_ids(next_ids.value_or(0));
+      SavedIdRecord saved = engine.store().ids().saved(next_ids.value_or(0));
       next_ids = saved.next;
       ids.complete_since = saved.complete_since;
       ids.last = saved.last;

@@ -66,7 +66,7 @@ void IdExchange::give(const Contact& to, const std::shared_ptr<Gift>& gift, uint
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
       [&engine = core_.engine, cursor = gift->cursor, bytes = core_.context.tuning.piece_bytes] {
-        return engine.store().read_ids(*cursor, bytes);
+        return engine.store().ids().read(*cursor, bytes);
       },
       [this, to, piece, wanted = std::weak_ptr(gift)](std::expected<std::optional<std::string>, Error> read) {
         const auto same = wanted.lock();
@@ -98,7 +98,7 @@ void IdExchange::take(IdPiece piece) {
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
       [&engine = core_.engine, ids = std::move(fetch_->ids)] {
-        engine.store().merge_ids(ids);
+        engine.store().ids().merge(ids);
         engine.applier().measure_ids();
         return ids.reach;
       },

@@ -32,7 +32,7 @@ void remove_leaving(Disk& disk, const Path& directory) {
 
 bool try_to_take_back(Disk& disk, const Path& directory) {
   if (!disk.exists(directory / kLeavingFile)) return true;
-  if (Store::exists(disk, directory)) {
+  if (store_exists(disk, directory)) {
     const auto lock = lock_store(disk, directory);
     if (read_wrapped(disk, directory / kLeavingFile, kLeavingEnvelope) != last_checkpoint(disk, directory))
       return false;
@@ -94,7 +94,7 @@ class SyncedLog {
     if (!history || has_jumped(*history)) return;
     const Version held = store.current()->version();
     const std::vector<EntryPtr> entries = entries_after(held, accept_damage);
-    store.end_replay();
+    store.replay().end();
     if (!disk.exists(directory / kLeavingFile)) {
       store.checkpoint();
       replace_file(disk, directory / kLeavingFile, kLeavingEnvelope.wrap(last_checkpoint(disk, directory)));

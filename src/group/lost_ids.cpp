@@ -21,8 +21,8 @@ void LostIds::give_up_if_no_heir() {
       core_.engine.applier().writer(),
       [&store, &engine = core_.engine] {
         engine.join_group();
-        store.discard_staging();
-        store.adopt_ids({}, store.sync()->version() + 1);
+        store.stager().discard();
+        store.ids().adopt({}, store.sync()->version() + 1);
         store.checkpoint();
         engine.applier().measure_ids();
       },

@@ -18,7 +18,7 @@ constexpr std::string_view kMendAlone = "start it as a single primary first, whi
 constexpr std::string_view kStandInDirectory = "stand-in";
 
 void remove_stand_in(Disk& disk, const Path& directory) {
-  Store::destroy(disk, directory / kStandInDirectory);
+  destroy_store(disk, directory / kStandInDirectory);
   disk.remove(directory / kStandInDirectory);
 }
 
@@ -29,10 +29,10 @@ void MemberEngine::open_store(bool replaceable) {
   const Path& directory = options().directory;
   Disk& disk = environment().disk;
   remove_stand_in(disk, directory);
-  if (!Store::exists(disk, directory)) {
+  if (!store_exists(disk, directory)) {
     if (files_->state().base.index != 0)
       return start_store_over(Error(Code::kCorrupt, "its headers are missing"));
-    Store::create(environment(), directory, {}, {});
+    create_store(environment(), directory, {}, {});
   }
   StoreOptions settings = store_options();
   settings.abandon_damaged_log = replaceable;
@@ -45,7 +45,7 @@ void MemberEngine::open_store(bool replaceable) {
   }
   try {
     // Before opening, which may cut the log.
-    if (const auto history = StoredHistory::of(Store::peek(disk, directory).label);
+    if (const auto history = StoredHistory::of(peek_store(disk, directory).label);
         history && history->key != database_key())
       fail(Code::kInvalid, "{} holds another database than the key's", directory.string());
     replace_store([&] { return std::make_unique<Store>(environment(), directory, settings); });
@@ -100,7 +100,7 @@ void MemberEngine::judge_files() {
 StartDecision MemberEngine::decide_as_primary() {
   const Standing standing = witness().standing();
   // A log that ends early with every version in it has lost conflicts.
-  const bool whole = !store().log_gap() && store().log_end() >= standing.record().log_end;
+  const bool whole = !store().replay().gap() && store().log_end() >= standing.record().log_end;
   return standing.as_primary({.damage = whole ? StoreDamage::kNone : StoreDamage::kLog,
                               .data = held(),
                               .witness_file = witness().file().path(),
@@ -109,11 +109,11 @@ StartDecision MemberEngine::decide_as_primary() {
 
 // Whether a single primary's directory may found a group. One that may not can still join one.
 bool MemberEngine::judge_founder() {
-  if (!store().log_gap()) store().end_replay();
-  if (store().current()->version() == 0 && !store().log_gap()) return false;
+  if (!store().replay().gap()) store().replay().end();
+  if (store().current()->version() == 0 && !store().replay().gap()) return false;
   const StartDecision decision = decide_as_primary();
   const bool copied = witness().standing().state() == Standing::State::kCopied;
-  if (copied || decision.action == Start::kMend || store().log_gap()) {
+  if (copied || decision.action == Start::kMend || store().replay().gap()) {
     fail(Code::kInvalid, "{} cannot found a group, since {}; {}", options().directory.string(),
          decision.reason, copied ? "accept it with `tidemark restore` first" : kMendAlone);
   }
@@ -162,14 +162,15 @@ void MemberEngine::finish_copy(const Ref& root, const Position& target, uint64_t
   remove_stand_in(environment().disk, options().directory);
   const auto data = held();
   if (data && relate(*data, target) == Relation::kAbandoned)
-    save_abandoned_records(environment().disk, options().directory, store().stage(), *data, root, target);
+    save_abandoned_records(environment().disk, options().directory, store().stager().stage(), *data, root,
+                           target);
   // Before the store, from which a second try could not tell that anything was taken back.
   const Standing standing =
       witness().apply(event::TakingCopy{data, store().current()->label().restore_id, target,
                                         primary_restore_id, first, Draw::from(environment())});
   in_group_ = true;
-  std::vector<Damage> damaged = store().damage();
-  store().finish_staging({root, label_for(database_key(), target, standing.record().restore_id)});
+  std::vector<Damage> damaged = store().damage().list();
+  store().stager().finish({root, label_for(database_key(), target, standing.record().restore_id)});
   note_data();
   note_repairs_among(std::move(damaged));
 }

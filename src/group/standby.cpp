@@ -206,7 +206,7 @@ void Standby::review_room() {
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
       [&engine = core_.engine] {
-        engine.store().free_disk();
+        engine.store().upkeep().free_disk();
         engine.room().measure(engine.store());
       },
       [](const std::expected<void, Error>& /*freed*/) {});

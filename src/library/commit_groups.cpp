@@ -49,14 +49,14 @@ void CommitGroups::lead(Group& group) try {
 std::vector<CommitResult> CommitGroups::write_some(std::span<const Commit> commits) {
   for (;;) {
     try {
-      store_.make_room();
+      store_.upkeep().make_room();
       local_.begin_commits();
       return store_.commit(commits);
     } catch (const Error& error) {
       if (error.code() != Code::kNoSpace) throw;
       // The version that readers are given keeps the pages that later ones have replaced.
       store_.sync();
-      if (!store_.free_disk()) return store_.refuse(commits.first(1), error);
+      if (!store_.upkeep().free_disk()) return store_.refuse(commits.first(1), error);
     }
   }
 }

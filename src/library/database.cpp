@@ -207,8 +207,8 @@ class Database::Impl {
 
  private:
   void maintain_after(Duration delay) {
-    upkeep_->post_after(delay,
-                        [this] { maintain_after(store_.maintain() ? Duration{} : kMaintenanceInterval); });
+    upkeep_->post_after(
+        delay, [this] { maintain_after(store_.upkeep().maintain() ? Duration{} : kMaintenanceInterval); });
   }
 
   void review_later() {

@@ -11,7 +11,7 @@ constexpr auto kAdvice = "closing puts back a deleted file; otherwise copy the d
 // A node's label holds its history, which a commit from here would fork. A new follower is at version 0.
 bool made_by_library(const Label& label) { return label.version != 0 && label.history->empty(); }
 
-DatabaseId database_of(const Store::Saved& saved) {
+DatabaseId database_of(const SavedStore& saved) {
   DatabaseId database{};
   store_fixed(reinterpret_cast<char*>(database.data()), saved.salt);
   return database;
@@ -28,13 +28,13 @@ Path witness_folder(Disk& disk, const Path& state_directory, const Path& directo
 }  // namespace
 
 bool is_library_directory(Disk& disk, const Path& directory) try {
-  return Store::exists(disk, directory) && made_by_library(Store::peek(disk, directory).label);
+  return store_exists(disk, directory) && made_by_library(peek_store(disk, directory).label);
 } catch (const Error&) {
   return false;
 }
 
 Version shown_by_library(Disk& disk, const Path& state_directory, const Path& directory) {
-  const DatabaseId database = database_of(Store::peek(disk, directory));
+  const DatabaseId database = database_of(peek_store(disk, directory));
   const Path folder = witness_folder(disk, state_directory, directory, database);
   if (!disk.exists(folder)) return 0;
   return Standing(database, WitnessFile(disk, folder, directory).read()).record().shown.version;
@@ -47,13 +47,13 @@ LocalStore::LocalStore(const Path& directory, const LocalStoreOptions& options)
       disk_(make_guarded_disk(guard_)) {
   const Environment system = system_environment();
   const Environment environment{*disk_, system.clock, system.random};
-  if (options.create_if_missing && !Store::exists(*disk_, directory_)) {
-    Store::require_no_remains(posix_disk(), directory_);
-    Store::create(environment, directory_, {},
-                  {.version = 1, .commit_time_ms = system.clock.unix_micros() / 1000});
+  if (options.create_if_missing && !store_exists(*disk_, directory_)) {
+    require_no_remains(posix_disk(), directory_);
+    create_store(environment, directory_, {},
+                 {.version = 1, .commit_time_ms = system.clock.unix_micros() / 1000});
     owes_skip_ = false;
   }
-  const Store::Saved saved = Store::peek(posix_disk(), directory_);
+  const SavedStore saved = peek_store(posix_disk(), directory_);
   if (!made_by_library(saved.label))
     fail(Code::kInvalid, "{} belongs to a primary or a follower: reach it through a client",
          directory_.string());
@@ -103,7 +103,7 @@ Standing LocalStore::standing() const {
 void LocalStore::settle_start(const LocalStoreOptions& options) {
   const Standing standing = this->standing();
   const Version held = store_->current()->version();
-  const LogGap gap = store_->log_gap().value_or(LogGap());
+  const LogGap gap = store_->replay().gap().value_or(LogGap());
   LibraryFacts facts{
       .version = held, .log_gap = gap.cause, .torn = gap.torn, .versions_in_gap = gap.most_versions};
   const auto [action, cause] = standing.as_library(facts);
@@ -116,7 +116,7 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
          witness_ ? " --state-dir " + options.state_directory.string() : "");
   }
   if (lost) lost_after_ = held;
-  store_->end_replay();
+  store_->replay().end();
   facts.log_end = store_->log_end();
 
   const std::optional<Skip> skip = standing.skip_in_library(facts);

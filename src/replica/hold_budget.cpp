@@ -88,7 +88,7 @@ void HoldBudget::lend_to_pins(Store& store, const SnapshotPtr& mended, const std
   const uint64_t page_bytes = store.geometry().page_size;
   for (const Damage& part : parts) {
     // Without the lock, since it may wait for the disk.
-    const SnapshotPtr copy = store.copy_mended(*mended, part, room_for_copies() / page_bytes);
+    const SnapshotPtr copy = store.repairs().copy_mended(*mended, part, room_for_copies() / page_bytes);
     if (!copy) continue;
     Snapshot::lend_pages(copy);
     const std::lock_guard lock(mutex_);

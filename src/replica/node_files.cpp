@@ -17,7 +17,7 @@ std::array<Path, 2> both_copies(Disk& disk, const ReplicaOptions& options, const
 }
 
 void require_database(Disk& disk, const Path& directory) {
-  if (!disk.exists(directory) || !Store::exists(disk, directory)) {
+  if (!disk.exists(directory) || !store_exists(disk, directory)) {
     fail(Code::kInvalid, "{} holds no database; check the path, or make one with `tidemark init`",
          directory.string());
   }

@@ -61,10 +61,10 @@ SnapshotPtr graft_repair(Store& store, const Damage& damage, const std::vector<s
     fail(Code::kCorrupt, "what was offered is not the damaged part");
   if (!stands_alone(first)) {
     const std::vector<Bytes> body(chunks.begin(), chunks.end());
-    return store.graft(damage, [&](Draft& draft) { return rebuild_whole(draft, body); });
+    return store.repairs().graft(damage, [&](Draft& draft) { return rebuild_whole(draft, body); });
   }
   const Bytes content = first.substr(kValueMark.size());
-  SnapshotPtr mended = store.graft_unlogged(damage, [&](Draft& draft) {
+  SnapshotPtr mended = store.repairs().graft_unlogged(damage, [&](Draft& draft) {
     return damage.is_value ? draft.add_value(content, damage.birth) : build_outline(draft, damage, content);
   });
   // No replay reads a value, but a later commit may need the page.

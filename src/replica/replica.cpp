@@ -180,7 +180,7 @@ void Replica::suspect(std::string key) {
   upkeep_->post([this, key = std::move(key)] {
     const std::shared_lock lock(store_mutex_);
     if (!store_) return;
-    store_->suspect(key);
+    store_->damage().suspect(key);
     review_damage();
   });
 }
@@ -253,7 +253,7 @@ std::expected<void, Error> Replica::graft(const Damage& damage, const std::vecto
     note_repairs(mended, {damage});
     spdlog::info("repaired a damaged page from a sound copy");
     const bool outline = !damage.is_value && stands_alone(chunks.front());
-    if (outline) store_->look_for_damage(damage.range.low, kNeighbourPages);
+    if (outline) store_->damage().look_from(damage.range.low, kNeighbourPages);
     // A review and a checkpoint for each of many pages would take time that grows with their square.
     if (!outline && strike_off(damage) > 0) return {};
     review_damage();
@@ -292,11 +292,11 @@ size_t Replica::strike_off(const Damage& mended) {
 }
 
 void Replica::review_damage() {
-  std::vector<Damage> found = store_->damage();
+  std::vector<Damage> found = store_->damage().list();
   // A bad sector holds several pages, which would otherwise be found and fetched one by one.
   if (!found.empty() && damage().empty()) {
-    store_->look_for_damage(found.front().range.low, kNeighbourPages);
-    found = store_->damage();
+    store_->damage().look_from(found.front().range.low, kNeighbourPages);
+    found = store_->damage().list();
   }
   const std::lock_guard lock(mutex_);
   if (found.size() > damage_.size()) {
@@ -311,10 +311,10 @@ void Replica::keep_up() {
   if (!store_) return;
   if (environment_.clock.now() < patient_until_ && applying()) return upkeep_alarm_.ring_within(kApplierPoll);
   published_ = false;
-  const bool busy = store_->maintain();
+  const bool busy = store_->upkeep().maintain();
   const bool warms =
-      (!busy || busy_turns_++ % kBusyTurnsPerWarming == 0) && !store_->needs_checkpoint_first();
-  const bool more = (warms && store_->warm_up()) || busy;
+      (!busy || busy_turns_++ % kBusyTurnsPerWarming == 0) && !store_->upkeep().needs_checkpoint_first();
+  const bool more = (warms && store_->warmer().step()) || busy;
   upkeep_alarm_.ring_within(more ? Duration::zero() : tuning().idle_upkeep_interval);
 
   const Instant now = environment_.clock.now();
@@ -369,11 +369,12 @@ void Replica::look_for_abandoned_file() {
 
 void Replica::scrub(Instant now) {
   if (tuning().scrub_bytes_per_second == 0 || now <= scrubbed_until_) return;
-  if (store_->behind() && now < scrubbed_until_ + kLongestScrubDelay) return;
+  if (store_->upkeep().behind() && now < scrubbed_until_ + kLongestScrubDelay) return;
   const std::chrono::duration<double> owed =
       std::min(now - scrubbed_until_, 2 * tuning().idle_upkeep_interval);
   const double bytes = owed.count() * static_cast<double>(tuning().scrub_bytes_per_second);
-  const bool pass_ended = store_->scrub(1 + static_cast<size_t>(bytes) / store_->geometry().page_size);
+  const bool pass_ended =
+      store_->damage().scrub(1 + static_cast<size_t>(bytes) / store_->geometry().page_size);
   scrubbed_until_ = pass_ended ? now + tuning().scrub_pause : now;
 }
 

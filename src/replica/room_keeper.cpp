@@ -36,7 +36,7 @@ RoomWish RoomKeeper::wish() const {
 }
 
 RoomShares RoomKeeper::measure(const Store& store) {
-  const DiskFacts disk = store.disk_facts();
+  const DiskFacts disk = store.space().disk_facts();
   const std::lock_guard lock(mutex_);
   facts_.disk = disk;
   if (clock_.now() >= wish_lapses_) facts_.wish = {};
@@ -47,9 +47,9 @@ void RoomKeeper::review(Store& store, const StoreStats& stats) {
   const uint64_t wanted = wish().bytes;
   if (wanted != 0) exact_until_ = clock_.now() + kExactAfterWish;
   const bool exact = clock_.now() < exact_until_;
-  const BytesByVersion held = store.held_disk_by_version();
+  const BytesByVersion held = store.space().held_disk_by_version();
   std::vector<HeldSpan> spans;
-  if (exact && !held.empty()) spans = holds_.own(store.held_spans());
+  if (exact && !held.empty()) spans = holds_.own(store.space().held_spans());
   uint64_t freed = 0;
   for (const HeldSpan& span : spans) freed += span.bytes;
   const uint64_t charged = holds_.disk_bytes(held);
@@ -67,7 +67,7 @@ void RoomKeeper::review(Store& store, const StoreStats& stats) {
   if (ended) next_ending_ = clock_.now() + kBetweenEndings;
   if (ended || (lacks && clock_.now() >= next_hurry_)) {
     next_hurry_ = clock_.now() + kBetweenHurries;
-    store.hurry_for_room();
+    store.upkeep().hurry_for_room();
   }
 }
 

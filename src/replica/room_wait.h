@@ -27,11 +27,11 @@ class RoomWait {
   // The same for the commit at which the store has just stopped. Returns whether it should wait on.
   bool goes_on(const Store& store, bool for_delete = false) {
     // After a large delete an earlier refusal says nothing, and room is on its way.
-    const Instant freed = store.freed_much_at();
+    const Instant freed = store.space().freed_much_at();
     if (std::exchange(freed_, freed) != freed) refused_ = delete_refused_ = std::nullopt;
     if (!would_wait(for_delete)) return false;
     const Instant now = clock_.now();
-    if (ask(store.stats(), store.room_wanted()) || now < freed + kToFreeMuch) hoped_ = now;
+    if (ask(store.stats(), store.space().room_wanted()) || now < freed + kToFreeMuch) hoped_ = now;
     // The room that a hold kept is nobody's for a moment after its end, so hope is not given up at once.
     if (now - std::max(progressed_, hoped_) < kWithoutHope &&
         now - progressed_ < kBeforeLastResort + kForLastResort && now - began_ < kLongest)

@@ -5,9 +5,9 @@
 #include "store/checkpoint_run.h"
 #include "store/cleaner.h"
 #include "store/commit_ids.h"
+#include "store/options.h"
 #include "store/recount.h"
 #include "store/room.h"
-#include "store/store.h"
 #include "store/tip.h"
 
 namespace tidemark {

@@ -53,7 +53,7 @@ class CommitIds {
   // For a tree that came from another node, on whose history these commits may not lie.
   void clear(Version version);
   [[nodiscard]] IdReach reach(Version tip) const { return {complete_since(), tip, window_.full(), gains_}; }
-  // As Store::read_ids.
+  // As StoreIds::read.
   std::optional<std::string> read_on(IdCursor& cursor, Version tip, size_t record_bytes) const;
   // It keeps them in order, so that the oldest still go first. They are in memory alone
   // until save_again().

@@ -1,13 +1,9 @@
 #include "store/committer.h"
 
-#include <deque>
-
+#include "store/commit_edits.h"
 #include "store/decision.h"
 #include "store/logged_commits.h"
-#include "store/tree/edit_read_ahead.h"
-#include "store/tree/inspector.h"
-#include "store/tree/subtree_record.h"
-#include "store/tree/tree_builder.h"
+#include "store/tip_mover.h"
 
 namespace tidemark {
 namespace {
@@ -17,23 +13,9 @@ using Use = StoreRoom::Use;
 
 // With less to spare than this, a rehearsal does not rely on an earlier measure of the room.
 constexpr uint64_t kStaleRoomBytes = uint64_t{256} << 20;
-// Bounds the memory that reading ahead takes for one huge commit.
-constexpr size_t kMostKeysAhead = 65'536;
 // A batch ends after this much, since a few bytes that are appended to a value may copy all of it.
 constexpr size_t kMostComputedBytes = 16 << 20;
-constexpr uint64_t kLeastReadsToReadAhead = 8;  // in a run of records
 constexpr size_t kKeptBufferBytes = 2 << 20;
-
-// Returns whether it may have erased a key.
-bool apply(TreeEditor& editor, const Operation& operation) {
-  const auto& [kind, key, value] = operation;
-  if (kind == Kind::kPut) editor.put(key, value);
-  if (kind == Kind::kAppend) editor.append(key, value);
-  if (kind == Kind::kErase) return editor.erase(key);
-  if (kind == Kind::kEraseRange) editor.erase_range(operation.range());
-  if (kind == Kind::kClearPage) editor.clear_page(operation.range(), operation.page_birth());
-  return kind == Kind::kEraseRange || kind == Kind::kClearPage;
-}
 
 // Here and below, `only` is null unless the other edits are to be left out.
 void apply_within(size_t most_pages, const TreeChange& change, TreeEditor& editor, const Commit& commit,
@@ -43,7 +25,7 @@ void apply_within(size_t most_pages, const TreeChange& change, TreeEditor& edito
   for (ByteReader reader(commit.encoded()); !reader.done();) {
     const Operation operation = read_operation(reader);
     if (only != nullptr && !only->is_changed_by(operation)) continue;
-    const bool erased = apply(editor, operation);
+    const bool erased = apply_operation(editor, operation);
     if (erased) erases.note(operation, result.version);
     if (operation.kind == Kind::kErase) result.erased.push_back(erased ? '1' : '0');
     if (change.made().size() - made_before > most_pages) {
@@ -86,40 +68,6 @@ bool needs_every_edit(const Commit& commit, size_t most_pages) {
          (commit.procedure() != nullptr && commit.procedure()->reads_ranges());
 }
 
-void require_next(const LoggedCommits& commits, const Label& label) {
-  if (commits.first == label.version + 1) return;
-  fail(Code::kCorrupt, "the log goes on at version {}, but the data is at version {}", commits.first,
-       label.version);
-}
-
-// Returns false if it met an edit that needs all the others.
-bool run_records(std::span<const Bytes> records, TreeEditor& editor, Label& label, CommitIds::Pending& ids,
-                 const ReadSet* only, RecentErases& erases) {
-  bool complete = true;
-  const auto begin_commit = [&](Bytes id, Bytes operations) {
-    if (only == nullptr || only->has_id(id)) {
-      recall_id(id, operations, label.version, ids);
-    } else if (id.size() != sizeof(LoggedConflict)) {
-      ++label.version;
-    }
-    editor.set_version(label.version);
-  };
-  for (const Bytes record : records) {
-    LoggedCommits commits(record);
-    require_next(commits, label);
-    // No limit on pages here: the commit may have been acknowledged under a larger cache.
-    commits.for_each(begin_commit, [&](const Operation& operation) {
-      if (only != nullptr && operation.kind == Kind::kClearPage) {
-        complete = false;
-      } else if (only == nullptr || only->is_changed_by(operation)) {
-        if (apply(editor, operation)) erases.note(operation, label.version);
-      }
-    });
-    if (label.version >= commits.first) label.commit_time_ms = commits.time_ms;
-  }
-  return complete;
-}
-
 // As if this disk had no more than another.
 StoreRoom within(StoreRoom room, uint64_t elsewhere) {
   room.bytes = std::min(room.bytes, elsewhere);
@@ -127,12 +75,6 @@ StoreRoom within(StoreRoom room, uint64_t elsewhere) {
 }
 
 }  // namespace
-
-void require_forward(const Label& from, const Label& to) {
-  if (to.version < from.version || to.version >= kVersionLimit) {
-    fail(Code::kInvalid, "a store at version {} cannot move to version {}", from.version, to.version);
-  }
-}
 
 std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uint64_t time_ms,
                                             SpareThreads threads, size_t edits_per_thread) {
@@ -277,7 +219,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   size_t bytes = 0;
   for (const Commit& commit : commits) bytes += commit.encoded().size() + sizeof(CommitId) + 8;
   record.reserve(bytes + 32);
-  put_fixed(record, Record::kCommits);
+  put_fixed(record, LogKind::kCommits);
   put_fixed(record, label.version + 1);
   put_fixed(record, time_ms);
   const size_t empty_size = record.size();
@@ -341,7 +283,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   }
   if (record.size() == empty_size) return true;
   const bool shared = !shared_edits.empty();
-  if (shared && !edit_shared(change, editor, shared_edits, threads)) return false;
+  if (shared && !edit_shared(file_, tip_, erases_, change, editor, shared_edits, threads)) return false;
   require_forward(tip_.snapshot()->label(), label);
   // In case the disk has less than it says.
   room_wanted_ = record.size() + change.made().size() * file_.geometry().page_size;
@@ -352,296 +294,6 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   tip_.advance_only(change, editor.root(), label);
   if (!shared) tip_.collect();
   return true;
-}
-
-bool Committer::holds_commits(Bytes record) {
-  return record.starts_with(bytes_of(Record::kCommits)) || record.starts_with(bytes_of(Record::kOldCommits));
-}
-
-std::optional<Committer::Span> Committer::span_of(Bytes record) {
-  if (holds_commits(record)) {
-    LoggedCommits commits(record);
-    Span span{commits.first - 1, commits.first - 1};
-    commits.for_each([&](Bytes id, Bytes) { span.after += id.size() == sizeof(LoggedConflict) ? 0 : 1; },
-                     [](const Operation&) {});
-    return span;
-  }
-  ByteReader reader(record);
-  if (const auto kind = reader.fixed<Record>(); kind != Record::kLabel && kind != Record::kSkip)
-    return std::nullopt;
-  const Label label = read_label(reader);
-  return Span{label.version, label.version, label};
-}
-
-void Committer::read_operations(Bytes record, const std::function<void(const Operation&)>& visit) {
-  LoggedCommits(record).for_each([](Bytes, Bytes) {}, visit);
-}
-
-std::string Committer::record_of_no_commits(Version first, uint64_t time_ms) {
-  std::string record(bytes_of(Record::kCommits));
-  put_fixed(record, first);
-  put_fixed(record, time_ms);
-  return record;
-}
-
-bool Committer::pass_over(Bytes record) {
-  const Version tip = tip_.snapshot()->version();
-  const auto span = span_of(record);
-  if (!span || span->before >= tip || span->after > tip) return false;
-  replay_singly_ = false;
-  // As a change, so that the next checkpoint starts the log after it.
-  advance_label(Label(tip_.snapshot()->label()), Leap::kSkip);
-  if (span->label) return true;
-  CommitIds::Pending ids;
-  Version version = span->before;
-  LoggedCommits(record).for_each([&](Bytes id, Bytes operations) { recall_id(id, operations, version, ids); },
-                                 [](const Operation&) {});
-  ids_.remember(ids);
-  return true;
-}
-
-// One change for many records copies the pages that they share only once. Returns how many it took. If one of
-// them fails, none has happened, and they go singly so that the log can be cut at the right one.
-size_t Committer::replay_together(std::span<const Bytes> records, const SpareThreads& threads) {
-  if (replay_singly_) return 0;
-  records = {records.begin(), std::ranges::find_if_not(records, holds_commits)};
-  if (records.empty()) return 0;
-  try {
-    // It takes two more descents for each key, which are in vain while the log changes only what it has made.
-    const uint64_t read_before = file_.pages_read();
-    if (replay_reads_) read_ahead(records, threads);
-    if (!replay_in_parallel(records, threads)) replay_commits(records);
-    replay_reads_ = file_.pages_read() - read_before >= kLeastReadsToReadAhead;
-    return records.size();
-  } catch (const Error&) {
-    replay_singly_ = true;
-    return 0;
-  }
-}
-
-// Returns false, with nothing changed, unless threads can share all of their edits.
-bool Committer::replay_in_parallel(std::span<const Bytes> records, const SpareThreads& threads) {
-  if (threads.count == 0 || !has_parts(file_, tip_.snapshot()->root())) return false;
-  Label label = tip_.snapshot()->label();
-  CommitIds::Pending new_ids;
-  std::vector<KeyEdit> edits;
-  std::deque<char> erased;
-  bool shared = true;
-  const auto begin_commit = [&](Bytes id, Bytes operations) {
-    recall_id(id, operations, label.version, new_ids);
-  };
-  const auto list = [&](const Operation& operation) {
-    const auto& [kind, key, value] = operation;
-    if (kind == Kind::kPut || kind == Kind::kErase) {
-      edits.push_back({key, value, label.version, kind == Kind::kErase ? &erased.emplace_back() : nullptr});
-    } else if (kind != Kind::kRequire && kind != Kind::kRequireAbsent && kind != Kind::kRequireUnwritten) {
-      shared = false;
-    }
-  };
-  for (const Bytes record : records) {
-    LoggedCommits commits(record);
-    require_next(commits, label);
-    commits.for_each(begin_commit, list);
-    if (label.version >= commits.first) label.commit_time_ms = commits.time_ms;
-  }
-  TreeChange change(file_, tip_.next_generation());
-  TreeEditor editor(file_, change, tip_.snapshot()->root());
-  if (!shared || edits.empty() || !edit_shared(change, editor, edits, threads)) return false;
-  ids_.remember(new_ids);
-  room_.note_change(change.made().size(), change.dropped_count());
-  tip_.advance_only(change, editor.root(), label);
-  return true;
-}
-
-bool Committer::edit_shared(TreeChange& change, TreeEditor& editor, std::span<const KeyEdit> edits,
-                            const SpareThreads& threads) {
-  if (!edit_in_parallel(file_, change, editor, edits, threads, [this] { tip_.collect(); })) return false;
-  for (const KeyEdit& edit : edits) {
-    if (edit.erased != nullptr && *edit.erased == '1') erases_.note({Kind::kErase, edit.key}, edit.version);
-  }
-  return true;
-}
-
-// Or a member, and a start after a power loss, would wait for each leaf in turn.
-void Committer::read_ahead(std::span<const Bytes> records, const SpareThreads& threads) const {
-  std::vector<Operation> operations;
-  const auto note = [&](const Operation& operation) {
-    if (operations.size() < kMostKeysAhead) operations.push_back(operation);
-  };
-  for (const Bytes record : records) read_operations(record, note);
-  read_ahead_of_edits(file_, tip_.snapshot()->root(), operations, threads);
-}
-
-void Committer::apply_record(Bytes record) {
-  const auto lock = tip_.lock();
-  if (!holds_commits(record)) fail(Code::kCorrupt, "a record holds no commits");
-  if (LoggedCommits(record).first <= tip_.snapshot()->version()) return;
-  read_ahead({&record, 1}, {});
-  replay_commits({&record, 1}, record);
-}
-
-void Committer::forget_ids() {
-  const auto lock = tip_.lock();
-  ids_.clear(0);
-}
-
-void Committer::save_ids_again() {
-  const auto lock = tip_.lock();
-  ids_.save_again();
-  // As a change, so that the next checkpoint has work.
-  advance_label(Label(tip_.snapshot()->label()), Leap::kSkip);
-}
-
-void Committer::lose_ids_before(Version version) {
-  const auto lock = tip_.lock();
-  ids_.skip_to(version);
-}
-
-void Committer::assume_history(std::shared_ptr<const std::string> history, Version version) {
-  const auto lock = tip_.lock();
-  Label label = tip_.snapshot()->label();
-  label.history = std::move(history);
-  label.version = version;
-  advance_label(label, Leap::kSkip);
-  tip_.publish(tip_.state());
-}
-
-void Committer::adopt_ids(Bytes record, Version complete_since) {
-  const auto lock = tip_.lock();
-  ids_.remember(CommitIds::read(record, tip_.snapshot()->version()));
-  ids_.skip_to(complete_since);
-  // As a change, so that the next checkpoint has work.
-  advance_label(Label(tip_.snapshot()->label()), Leap::kSkip);
-}
-
-void Committer::replay_commits(std::span<const Bytes> records, Bytes unlogged) {
-  TreeChange change(file_, tip_.next_generation());
-  TreeEditor editor(file_, change, tip_.snapshot()->root());
-  Label label = tip_.snapshot()->label();
-  CommitIds::Pending new_ids;
-  run_records(records, editor, label, new_ids, nullptr, erases_);
-  if (!unlogged.empty()) log_.append(unlogged);
-  ids_.remember(new_ids);
-  room_.note_change(change.made().size(), change.dropped_count());
-  tip_.advance(change, editor.root(), label);
-}
-
-void Committer::replay_graft(ByteReader& reader) {
-  const Damage damage{.range = {std::string(reader.sized()), std::string(reader.sized())},
-                      .hash = reader.fixed<Digest>()};
-  try {
-    advance_by_draft([&](Draft& draft) {
-      return Target{graft_subtree(draft, damage, read_subtree(reader, draft)), draft.base().label()};
-    });
-  } catch (const Error& error) {
-    // A tip that was mended may be past that page. A graft changes no content, so replay can do without it.
-    if (error.code() != Code::kCorrupt) throw;
-  }
-}
-
-void Committer::advance_by_draft(const Build& build, const std::string& record) {
-  TreeChange change(file_, tip_.next_generation());
-  MemoryDraft draft(*tip_.snapshot(), change);
-  advance_to(build(draft), draft, change, record);
-}
-
-void Committer::advance_to(const Target& target, MemoryDraft& draft, TreeChange& change,
-                           const std::string& record) {
-  require_forward(tip_.snapshot()->label(), target.label);
-  draft.finish(target.root);
-  if (!record.empty()) log_.append(record);
-  tip_.advance(change, target.root, target.label);
-}
-
-void Committer::apply_step(const std::string& payload, const Build& build) {
-  const auto lock = tip_.lock();
-  std::string record(bytes_of(Record::kStep));
-  const auto build_and_record = [&](Draft& draft) {
-    Target target = build(draft);
-    record += payload;
-    return target;
-  };
-  advance_by_draft(build_and_record, record);
-  ids_.clear(tip_.snapshot()->version());
-}
-
-void Committer::apply_step(Bytes payload, OpenStep& step, const Target& target) {
-  const auto lock = tip_.lock();
-  tip_.reserve_for_draft(0);
-  advance_to(target, step.draft, step.change, std::string(bytes_of(Record::kStep)).append(payload));
-  ids_.clear(tip_.snapshot()->version());
-}
-
-SnapshotPtr Committer::graft(const Damage& damage, const std::function<Ref(Draft&)>& build, bool logged) {
-  const auto lock = tip_.lock();
-  std::string record(bytes_of(Record::kGraft));
-  put_sized(record, damage.range.low);
-  put_sized(record, damage.range.high);
-  put_fixed(record, damage.hash);
-  const auto build_and_record = [&](Draft& draft) {
-    const Ref replacement = build(draft);
-    const Ref root = graft_subtree(draft, damage, replacement);
-    logged ? write_subtree(record, draft.pages(), replacement) : record.clear();
-    return Target{root, draft.base().label()};
-  };
-  advance_by_draft(build_and_record, record);
-  return tip_.snapshot();
-}
-
-void Committer::advance_label(const Label& label, Leap leap) {
-  if (leap == Leap::kJump && label.version != tip_.snapshot()->version()) ids_.skip_to(label.version);
-  TreeChange change(file_, tip_.next_generation());
-  tip_.advance(change, Ref(tip_.snapshot()->root()), label);
-}
-
-void Committer::relabel(const Label& label, Leap leap) {
-  const auto lock = tip_.lock();
-  require_forward(tip_.snapshot()->label(), label);
-  std::string record(bytes_of(leap == Leap::kJump ? Record::kLabel : Record::kSkip));
-  write_label(record, label);
-  log_.append(record);
-  advance_label(label, leap);
-}
-
-size_t Committer::replay(std::span<const Bytes> records, const StoreOptions& options) {
-  const auto lock = tip_.lock();
-  SpareThreads threads = options.spare_threads;
-  // Nothing else needs the cores yet, nor the two threads that write behind a checkpoint.
-  if (threads.count > 1) threads.count += std::min<size_t>(threads.count - 1, 2);
-  threads.prompt = true;
-  const size_t taken = pass_over(records.front()) ? 1 : replay_together(records, threads);
-  if (taken == 0) replay_one(records.front(), options);
-  // Nobody reads yet, and an older snapshot would keep every page that the replay replaces.
-  tip_.publish(tip_.state());
-  return std::max<size_t>(taken, 1);
-}
-
-void Committer::replay_one(Bytes record, const StoreOptions& options) {
-  ByteReader reader(record);
-  switch (const auto kind = reader.fixed<Record>()) {
-    case Record::kOldCommits:
-    case Record::kCommits:
-      replay_commits({&record, 1});
-      break;
-    case Record::kStep:
-      if (!options.replay_step)
-        fail(Code::kInvalid, "the log holds a follower's steps; open it as a follower");
-      advance_by_draft([&](Draft& draft) { return options.replay_step(draft, reader.rest()); });
-      ids_.clear(tip_.snapshot()->version());
-      break;
-    case Record::kLabel:
-    case Record::kSkip: {
-      const Label label = read_label(reader);
-      require_forward(tip_.snapshot()->label(), label);
-      advance_label(label, kind == Record::kLabel ? Leap::kJump : Leap::kSkip);
-      break;
-    }
-    case Record::kGraft:
-      replay_graft(reader);
-      break;
-    default:
-      fail(Code::kCorrupt, "the log holds a record of an unknown kind");
-  }
 }
 
 }  // namespace tidemark

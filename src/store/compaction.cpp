@@ -1,7 +1,8 @@
 // Store::compact(). The tree is written twice within its own file: beyond the end with new dictionaries, and
 // then back at the start. Each time a header adopts it as a checkpoint's would, so a crash needs no recovery
 // of its own: journal/text-in-dictionaries.md.
-#include "store/store_impl.h"
+#include "store/store.h"
+#include "store/store_core.h"
 
 namespace tidemark {
 namespace {
@@ -140,21 +141,21 @@ class Compaction {
 }  // namespace
 
 void Store::compact(std::unique_ptr<Store> store, const CompactionProgress& progress) {
-  store->discard_staging();
+  store->stager().discard();
   store->checkpoint();
-  Impl& impl = *store->impl_;
+  StoreCore& core = *store->core_;
   // Opening may have lacked the room to replace an older copy, which needs what is about to be erased.
-  write_manifest(impl.environment.disk, impl.health, impl.directory, impl.checkpointer.manifest());
-  impl.log.erase_before(impl.checkpointer.manifest().log_start);
+  write_manifest(core.environment.disk, core.health, core.directory, core.checkpointer.manifest());
+  core.log.erase_before(core.checkpointer.manifest().log_start);
   for (const char* name : {kStagingFile, kReceivedFile, kScrubFile}) {
-    impl.environment.disk.remove(impl.directory / name);
-    impl.environment.disk.remove((impl.directory / name) += ".new");
+    core.environment.disk.remove(core.directory / name);
+    core.environment.disk.remove((core.directory / name) += ".new");
   }
   // The lock goes with the file.
-  const std::unique_ptr<File> data = std::move(impl.data);
-  const Environment environment = impl.environment;
-  const Path directory = impl.directory;
-  const SpareThreads threads = impl.options.spare_threads;
+  const std::unique_ptr<File> data = std::move(core.data);
+  const Environment environment = core.environment;
+  const Path directory = core.directory;
+  const SpareThreads threads = core.options.spare_threads;
   store.reset();
   Compaction(environment, directory, *data, threads).run(progress);
 }

@@ -4,7 +4,6 @@
 #include "store/disk/manifest.h"
 #include "store/disk/page_sink.h"
 #include "store/scrub_note.h"
-#include "store/store.h"
 
 namespace tidemark {
 namespace {
@@ -25,7 +24,7 @@ bool is_among(std::string_view name, std::span<const char* const> names) {
 }
 
 void require_store(Disk& disk, const Path& directory) {
-  if (!Store::exists(disk, directory))
+  if (!store_exists(disk, directory))
     fail(Code::kInvalid, "{} holds no Tidemark database", directory.string());
 }
 
@@ -122,9 +121,9 @@ uint64_t occupied_by_store(Disk& disk, const Path& directory) {
   return bytes;
 }
 
-bool Store::exists(Disk& disk, const Path& directory) { return has_manifest(disk, directory); }
+bool store_exists(Disk& disk, const Path& directory) { return has_manifest(disk, directory); }
 
-void Store::require_no_remains(Disk& disk, const Path& directory) {
+void require_no_remains(Disk& disk, const Path& directory) {
   if (!disk.exists(directory)) return;
   require_no_foreign_files(disk, directory);
   const Path data = directory / kDataFile;
@@ -142,19 +141,19 @@ void Store::require_no_remains(Disk& disk, const Path& directory) {
   }
 }
 
-Store::Saved Store::peek(Disk& disk, const Path& directory) {
+SavedStore peek_store(Disk& disk, const Path& directory) {
   require_store(disk, directory);
   const Manifest manifest = read_manifest(disk, directory);
   return {manifest.label, manifest.log_salt};
 }
 
-void Store::create(Environment environment, const Path& directory, Geometry geometry, const Label& label) {
+void create_store(Environment environment, const Path& directory, Geometry geometry, const Label& label) {
   if (!geometry.valid()) fail(Code::kInvalid, "the page size must be a power of two from 512 to 16384");
   Disk& disk = environment.disk;
   disk.make_directory(directory);
-  if (!exists(disk, directory)) require_no_remains(disk, directory);
+  if (!store_exists(disk, directory)) require_no_remains(disk, directory);
   const auto data = lock_data(disk, directory, Open::kCreate);
-  if (exists(disk, directory)) fail(Code::kInvalid, "{} already holds a database", directory.string());
+  if (store_exists(disk, directory)) fail(Code::kInvalid, "{} already holds a database", directory.string());
   remove_all_but_data(disk, directory);
   data->truncate(kDataMagic.size());
   data->write(0, kDataMagic);
@@ -180,9 +179,9 @@ void Store::create(Environment environment, const Path& directory, Geometry geom
                   .used = std::move(used)});
 }
 
-void Store::destroy(Disk& disk, const Path& directory) {
+void destroy_store(Disk& disk, const Path& directory) {
   if (!disk.exists(directory)) return;
-  if (!exists(disk, directory)) require_no_foreign_files(disk, directory);
+  if (!store_exists(disk, directory)) require_no_foreign_files(disk, directory);
   const auto data = lock_data(disk, directory, Open::kCreate);
   if (data->size() >= kDataMagic.size()) {
     // Once the headers are gone, only the mark says whose file this is.

@@ -13,17 +13,32 @@ constexpr const char* kBallastFile = "ballast";
 constexpr const char* kStagingFile = "staging";
 constexpr const char* kReceivedFile = "staging.chunks";  // a follower's, which goes with its store
 
+// Makes an empty tree, born at the label's version. Refuses a directory that holds a store, or another
+// program's file under a name of ours.
+void create_store(Environment environment, const Path& directory, Geometry geometry, const Label& label);
+bool store_exists(Disk& disk, const Path& directory);
+// Throws kCorrupt if a directory with no store has the pages or the log of one, which a new one would erase.
+void require_no_remains(Disk& disk, const Path& directory);
+// What the last checkpoint saved. It takes no lock and changes nothing, and throws as opening does.
+struct SavedStore {
+  Label label;
+  uint32_t salt = 0;  // random, and the same in each copy of the directory
+};
+SavedStore peek_store(Disk& disk, const Path& directory);
+// Removes a closed store's files, and no others.
+void destroy_store(Disk& disk, const Path& directory);
+
 // Whether it names a file of the log with this stem.
 bool is_numbered(std::string_view name, std::string_view stem);
 
 // Opens the data file and takes the directory's lock. Throws kInvalid if there is no store, or it is in use.
 std::unique_ptr<File> lock_store(Disk& disk, const Path& directory);
 
-// Takes back the mark of a Store::destroy that stopped before the headers went, or their loss would be taken
+// Takes back the mark of a destroy_store that stopped before the headers went, or their loss would be taken
 // for its work.
 void unmark_discarded(File& data);
 
-// What Store::destroy would give back to the file system.
+// What destroy_store would give back to the file system.
 uint64_t occupied_by_store(Disk& disk, const Path& directory);
 
 }  // namespace tidemark

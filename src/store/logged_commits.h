@@ -5,6 +5,22 @@
 
 namespace tidemark {
 
+// A record's first byte. kOldCommits is no longer written. It is a kCommits that holds no conflict.
+enum class LogKind : uint8_t { kOldCommits = 1, kStep = 2, kLabel = 3, kGraft = 4, kCommits = 5, kSkip = 6 };
+
+// The versions between which a record of commits or a label moves the tip.
+struct LoggedSpan {
+  Version before = 0;
+  Version after = 0;
+  std::optional<Label> label;
+};
+
+std::optional<LoggedSpan> span_of(Bytes record);
+bool holds_commits(Bytes record);
+// Of a record of commits.
+void read_operations(Bytes record, const std::function<void(const Operation&)>& visit);
+std::string record_of_no_commits(Version first, uint64_t time_ms);
+
 // A conflict is logged in a commit's form, with this as its id and no operations. It takes no version.
 struct LoggedConflict {
   std::array<char, sizeof(CommitId)> id;
@@ -60,6 +76,9 @@ inline void recall_id(Bytes id, Bytes operations, Version& version, CommitIds::P
 struct LoggedCommits {
   explicit LoggedCommits(Bytes record)
       : reader(record.substr(1)), first(reader.fixed<Version>()), time_ms(reader.fixed<uint64_t>()) {}
+
+  // Throws kCorrupt unless they come next after that label.
+  void require_after(const Label& label) const;
 
   void for_each(const auto& on_commit, const auto& on_operation) {
     while (!reader.done()) {

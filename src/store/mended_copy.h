@@ -3,7 +3,7 @@
 // a crash leaks none. For the thread that checkpoints.
 #pragma once
 
-#include "store/store.h"
+#include "store/damage.h"
 
 namespace tidemark {
 

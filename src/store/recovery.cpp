@@ -1,5 +1,7 @@
 #include "store/recovery.h"
 
+#include "store/logged_commits.h"
+
 namespace tidemark {
 namespace {
 
@@ -13,7 +15,7 @@ void Recovery::replay(LogOffset start, const std::function<void()>& progress) {
   try {
     const uint64_t torn = log_.replay(start, std::nullopt, [&](std::span<const Bytes> records) {
       progress();
-      return committer_.replay(records, options_);
+      return replayer_.replay(records, options_);
     });
     if (torn == 0) return;
     gap_ = {.cause = fmt::format("the last {} bytes of the log cannot be read", torn),
@@ -31,7 +33,7 @@ void Recovery::survey(LogGap& gap) {
   LogOffset next = 0;
   bool unbroken = true;
   gap.unreadable = !log_.search(log_.end(), [&](LogOffset offset, Bytes record) {
-    const auto span = Committer::span_of(record);
+    const auto span = span_of(record);
     unbroken &= (!first || offset <= next) && !(span && span->label);
     if (span && unbroken) gap.unbroken_until = span->after;
     next = offset + RecordCoder::size_for(record);
@@ -50,7 +52,10 @@ void Recovery::replay_on(bool may_cross) {
   if (!may_cross || !gap_ || gap_->resumes_after == 0 || tip_.current()->version() < gap_->resumes_after)
     return replay(log_.end());
   // A hole that holds no version may still hold conflicts.
-  if (gap_->hole) committer_.lose_ids_before(gap_->resumes_after + 1);
+  if (gap_->hole) {
+    const auto lock = tip_.lock();
+    ids_.skip_to(gap_->resumes_after + 1);
+  }
   replay(resumes_at_);
 }
 
@@ -58,7 +63,7 @@ Version Recovery::newest_unlogged(Version target) const {
   Version reached = tip_.current()->version();
   Version unlogged = 0;
   log_.search(log_.end(), [&](LogOffset /*offset*/, Bytes record) {
-    const auto span = Committer::span_of(record);
+    const auto span = span_of(record);
     if (!span) return true;
     if (reached < target && span->before > reached) unlogged = std::min(span->before, target);
     reached = std::max(reached, span->after);

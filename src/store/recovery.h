@@ -2,15 +2,15 @@
 // One thread at a time, and no checkpoint meanwhile.
 #pragma once
 
-#include "store/committer.h"
 #include "store/log_gap.h"
+#include "store/replayer.h"
 
 namespace tidemark {
 
 class Recovery {
  public:
-  Recovery(Log& log, Committer& committer, Tip& tip, const StoreOptions& options)
-      : log_(log), committer_(committer), tip_(tip), options_(options) {}
+  Recovery(Log& log, Replayer& replayer, Tip& tip, CommitIds& ids, const StoreOptions& options)
+      : log_(log), replayer_(replayer), tip_(tip), ids_(ids), options_(options) {}
 
   // `progress` is called before each few records.
   void replay(LogOffset start, const std::function<void()>& progress = [] {});
@@ -25,8 +25,9 @@ class Recovery {
   void survey(LogGap& gap);
 
   Log& log_;
-  Committer& committer_;
+  Replayer& replayer_;
   Tip& tip_;
+  CommitIds& ids_;
   const StoreOptions& options_;
   std::optional<LogGap> gap_;
   LogOffset resumes_at_ = 0;

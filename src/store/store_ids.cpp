@@ -1,30 +1,70 @@
-// The commit ids that a store gives to the other members of its group, and takes back from them.
-#include "store/store_impl.h"
+#include "store/store_ids.h"
+
+#include "store/directory.h"
+#include "store/store_core.h"
+#include "store/store_space.h"
 
 namespace tidemark {
 
-IdReach Store::id_reach() const {
-  const auto lock = impl_->tip.lock();
-  return impl_->ids.reach(impl_->tip.snapshot()->version());
+SavedIdRecord StoreIds::saved(uint64_t from) {
+  const std::lock_guard lock(core_.checkpoint_mutex);
+  const Manifest& manifest = core_.checkpointer.manifest();
+  const SavedIds& saved = manifest.commit_ids;
+  SavedIdRecord found{.complete_since = saved.complete_since};
+  // A log of its own, since replaying moves its end.
+  Log log(core_.environment.disk, core_.health, core_.directory / kCommitIdsStem, ~manifest.log_salt, 0);
+  try {
+    found.record = log.read_one(std::max(from, saved.start), saved.end);
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt) throw;
+    save_again();
+    fail(Code::kCorrupt, "saved commit IDs are damaged, and are being written again: {}", error.what());
+  }
+  found.next = log.end();
+  found.last = found.next == saved.end;
+  return found;
 }
 
-std::optional<std::string> Store::read_ids(IdCursor& cursor, size_t record_bytes) const {
-  const auto lock = impl_->tip.lock();
-  return impl_->ids.read_on(cursor, impl_->tip.snapshot()->version(), record_bytes);
+void StoreIds::forget() {
+  const auto lock = core_.tip.lock();
+  core_.ids.clear(0);
 }
 
-void Store::merge_ids(const HeldIds& others) {
+void StoreIds::adopt(Bytes record, Version complete_since) {
+  const auto lock = core_.tip.lock();
+  core_.ids.remember(CommitIds::read(record, core_.tip.snapshot()->version()));
+  core_.ids.skip_to(complete_since);
+  core_.mover.touch();
+}
+
+void StoreIds::save_again() {
+  const auto lock = core_.tip.lock();
+  core_.ids.save_again();
+  core_.mover.touch();
+}
+
+IdReach StoreIds::reach() const {
+  const auto lock = core_.tip.lock();
+  return core_.ids.reach(core_.tip.snapshot()->version());
+}
+
+std::optional<std::string> StoreIds::read(IdCursor& cursor, size_t record_bytes) const {
+  const auto lock = core_.tip.lock();
+  return core_.ids.read_on(cursor, core_.tip.snapshot()->version(), record_bytes);
+}
+
+void StoreIds::merge(const HeldIds& others) {
   {
-    const auto lock = impl_->tip.lock();
-    impl_->ids.merge(others, impl_->tip.snapshot()->version());
+    const auto lock = core_.tip.lock();
+    core_.ids.merge(others, core_.tip.snapshot()->version());
   }
   // A checkpoint writes them all before it lets any go.
-  if (room_bytes() / 2 > impl_->ids.bytes()) impl_->committer.save_ids_again();
+  if (StoreSpace(core_).room_bytes() / 2 > core_.ids.bytes()) save_again();
 }
 
-bool Store::refuses_every_since() const {
-  const auto lock = impl_->tip.lock();
-  return impl_->ids.complete_since() > impl_->tip.snapshot()->version();
+bool StoreIds::refuses_every_since() const {
+  const auto lock = core_.tip.lock();
+  return core_.ids.complete_since() > core_.tip.snapshot()->version();
 }
 
 }  // namespace tidemark

@@ -176,8 +176,8 @@ TEST_F(LostPage, AnOutlineOfAnyLevelLeadsToAllBelowItThroughAPowerLoss) {
     }
     {
       Store store(first.environment, "/db", {});
-      store.suspect(TestStore::key(1001));
-      const Damage page = store.damage().at(0);
+      store.damage().suspect(TestStore::key(1001));
+      const Damage page = store.damage().list().at(0);
       graft_repair(store, page, {encode_outline(*sound.current(), page).value()});
       EXPECT_EQ(store.sync()->root_hash(), sound.current()->root_hash());
     }
@@ -268,7 +268,8 @@ TEST(UnshippedLog, IsKeptOnADiskThatReportsNoLimit) {
     store.fill(20, store.world.random.bytes(500));
     store->checkpoint();
   }
-  EXPECT_TRUE(store->read_old_commits(shipped, store->current()->version(), [](const Operation&) {}));
+  EXPECT_TRUE(
+      store->repairs().read_old_commits(shipped, store->current()->version(), [](const Operation&) {}));
 }
 
 }  // namespace

@@ -90,7 +90,7 @@ TEST(CommitPipeline, StaysWithinTheCacheUnderOverloadWhileTheFullestVersionIsHel
   SnapshotPtr held;
   // Nothing else maintains the store, so checkpoints are always as late as they can be.
   const auto sample = [&] {
-    if (!held && store->needs_checkpoint_first()) held = store->sync();
+    if (!held && store->upkeep().needs_checkpoint_first()) held = store->sync();
     const StoreStats stats = store->stats();
     peak = std::max(peak, stats.cached_bytes + stats.unsaved_bytes + stats.held_memory_bytes);
     return false;

@@ -16,7 +16,7 @@ class ShortDisk {
     for (int key = 0; key < keys;) {
       Commit some;
       for (int i = 0; i < 100; ++i) some.put(TestStore::key(key++), value());
-      store->make_room();
+      store->upkeep().make_room();
       store.commit(some);
     }
     store->checkpoint();
@@ -35,7 +35,7 @@ class ShortDisk {
     pipeline_->submit(std::move(commits), [&](auto answers) { results = std::move(answers); });
     for (int waited = 0; results.empty() && waited < 6000; ++waited) {
       store.world.scheduler.run_for(1ms);
-      store->maintain();
+      store->upkeep().maintain();
     }
     EXPECT_FALSE(results.empty()) << "neither taken nor refused";
     return results;
@@ -169,11 +169,11 @@ TEST(FullDiskHoles, AreNotTakenForRoom) {
   disk.store.commit(purge);
   disk.store->checkpoint();
   disk.store.world.scheduler.run_for(1min);
-  disk.store->free_disk();
+  disk.store->upkeep().free_disk();
   disk.store.open();
   disk.store.world.disk.set_capacity(disk.store.world.disk.bytes_in_use() + 3'000'000);
   ASSERT_GT(disk.store->stats().file_bytes, 2 * disk.store.world.disk.bytes_in_use());
-  EXPECT_LT(disk.store->room_bytes(), 4'000'000);
+  EXPECT_LT(disk.store->space().room_bytes(), 4'000'000);
 }
 
 TEST(FullDiskIds, AreLetGoEarlyAndTheirResendsThenGetUnknown) {
@@ -188,9 +188,9 @@ TEST(FullDiskIds, AreLetGoEarlyAndTheirResendsThenGetUnknown) {
   store.world.disk.set_capacity(100'000);
   constexpr int kCommits = 20'000;
   for (int number = 0; number < kCommits; ++number) {
-    store->make_room();
+    store->upkeep().make_room();
     ASSERT_EQ(store.commit(numbered(number)).version, 2 + number);
-    store->maintain();
+    store->upkeep().maintain();
   }
   store.crash();
   int remembered = 0;

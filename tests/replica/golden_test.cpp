@@ -153,7 +153,7 @@ TEST_F(Golden, DISABLED_WritePacked) {
     start_primary(head);
   }
   head.stop();
-  ASSERT_FALSE(Store(head.environment, head.options.directory, {}).scrub(200));
+  ASSERT_FALSE(Store(head.environment, head.options.directory, {}).damage().scrub(200));
   save(head, Path(out) / "packed");
 }
 
@@ -323,7 +323,7 @@ TEST_F(Golden, AScrubGoesOnFromItsNote) {
     lay_out(head, sample);
     const std::string noted = read_scrub_note(head.disk, head.options.directory).resume_at;
     ASSERT_FALSE(noted.empty());
-    Store(head.environment, head.options.directory, {}).scrub(10);
+    Store(head.environment, head.options.directory, {}).damage().scrub(10);
     EXPECT_GT(read_scrub_note(head.disk, head.options.directory).resume_at, noted);
   }
 }

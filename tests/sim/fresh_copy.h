@@ -10,11 +10,11 @@ namespace tidemark::sim {
 // The disk that one copy of a version takes, in a store that has never held another.
 inline uint64_t fresh_copy_bytes(const SnapshotPtr& version) {
   SimEnvironment world(1);
-  Store::create(world, "/db", version->pages().geometry(), {});
+  create_store(world, "/db", version->pages().geometry(), {});
   Store store(world, "/db", {});
-  Rebuilder rebuilder(store.stage());
+  Rebuilder rebuilder(store.stager().stage());
   for (Encoder encoder(version, Floors(0)); !encoder.done();) rebuilder.apply(encoder.next().raw);
-  store.finish_staging({rebuilder.root(), {.version = version->version()}});
+  store.stager().finish({rebuilder.root(), {.version = version->version()}});
   return world.disk.bytes_in_use();
 }
 

@@ -40,8 +40,8 @@ class GroupIds : public Group {
     region.run_for(1s);
     region.stop(machine, Stop::kClean);
     Store store(machine.environment(), kDataDirectory, settings.store);
-    store.forget_ids();
-    store.adopt_ids({}, version);
+    store.ids().forget();
+    store.ids().adopt({}, version);
     store.checkpoint();
   }
   Version begin_with_ids(Region& region) {

@@ -89,10 +89,11 @@ TEST(BarePages, AreConvertedWhereverThePowerFails) {
 TEST(BarePages, OfTheBaseOutliveATransferThatWasStagedBetweenThem) {
   OldStore store(Path(TIDEMARK_GOLDEN) / "0.1.0/interrupted/staged/db");
   store.open();
-  ASSERT_TRUE(store->has_staging());
+  ASSERT_TRUE(store->stager().has_tree());
   const SnapshotPtr reader = store->current();
-  const Ref root = store->stage().add_page(0, Cells{{.key = {"a", ""}, .value = "1", .stamp = 2}}, 2);
-  store->finish_staging({root, {.version = 2}});
+  const Ref root =
+      store->stager().stage().add_page(0, Cells{{.key = {"a", ""}, .value = "1", .stamp = 2}}, 2);
+  store->stager().finish({root, {.version = 2}});
   store.fill(500, "new");
   run_until_quiet(store);
   EXPECT_EQ(reader->get("a", Access::kFromDisk), std::nullopt);

@@ -104,7 +104,7 @@ TEST(Changes, ReportDamageForRepair) {
   for (unsigned copy = 0; copy < child.copies(); ++copy)
     store.world.disk.rot("/db/data", byte_of(child, {512}, copy));
   EXPECT_EQ(code_thrown_by([&] { list_changes(*now, {}, Access::kOnce); }), Code::kCorrupt);
-  EXPECT_EQ(store->damage().size(), 1);
+  EXPECT_EQ(store->damage().list().size(), 1);
 }
 
 }  // namespace

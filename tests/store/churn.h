@@ -51,7 +51,7 @@ inline uint64_t data_bytes(TestStore& store) { return store.world.disk.bytes_in_
 inline void run_until_quiet(TestStore& store, const std::function<void()>& after_each_step = [] {}) {
   for (int quiet = 0, steps = 0; quiet < 20 && !testing::Test::HasFatalFailure(); ++steps) {
     ASSERT_LT(steps, 100'000) << "it never comes to rest";
-    const bool busy = store->maintain();
+    const bool busy = store->upkeep().maintain();
     if (!busy) store.world.clock.advance(store.options.checkpoint_interval);
     quiet = busy ? 0 : quiet + 1;
     after_each_step();

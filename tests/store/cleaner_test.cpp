@@ -7,7 +7,7 @@ namespace {
 
 void churn_and_clean(ChurnedStore& store) {
   store.churn(25);
-  while (store->maintain()) {
+  while (store->upkeep().maintain()) {
   }
 }
 
@@ -34,7 +34,7 @@ TEST(Cleaner, AsksForNoCheckpointOfItsOwnUnderASteadyLoad) {
   for (int change = 0; change < kIntervals * kChangesInEach; ++change) {
     store.touch(static_cast<int>(store.world.random.below(3000)));
     store.world.clock.advance(store.options.checkpoint_interval / kChangesInEach);
-    store->maintain();
+    store->upkeep().maintain();
   }
   EXPECT_GT(store->stats().pages_moved, 0);
   EXPECT_LE(store->stats().checkpoints - before, kIntervals);
@@ -90,7 +90,7 @@ TEST(Cleaner, GivesTheDiskBackAfterAScatteredPurgeWithPagesOfTheUsualSize) {
     Commit some;
     for (int i = first; i < first + 1000; ++i) some.put(TestStore::key(i), store.world.random.bytes(900));
     store.commit(some);
-    store->make_room();
+    store->upkeep().make_room();
   }
   store->checkpoint();
   Commit purge;
@@ -128,7 +128,7 @@ TEST(Cleaner, GivesBackWhatAReaderKeptWhileACheckpointFindsTheDiskFull) {
   ASSERT_EQ(code_thrown_by([&] { store.churn(1); }), Code::kNoSpace);
   const uint64_t before = store.world.disk.bytes_in_use();
   readers.clear();
-  for (int step = 0; step < 50; ++step) store->maintain();
+  for (int step = 0; step < 50; ++step) store->upkeep().maintain();
   EXPECT_LT(store.world.disk.bytes_in_use(), before);
   store.world.disk.set_fault_hook({});
   store->checkpoint();
@@ -140,8 +140,9 @@ TEST(Cleaner, CountsOnPlentyOfRoomWhereTheDiskReportsNoLimit) {
   store.world.disk.set_capacity(UINT64_MAX);
   for (int round = 0; round < 100; ++round) {
     store.churn(25);
-    ASSERT_GT(store->room_bytes(), uint64_t{1} << 60) << round;
-    ASSERT_LT(store->room_bytes(), UINT64_MAX - (uint64_t{1} << 60)) << "a follower adds its staged pages";
+    ASSERT_GT(store->space().room_bytes(), uint64_t{1} << 60) << round;
+    ASSERT_LT(store->space().room_bytes(), UINT64_MAX - (uint64_t{1} << 60))
+        << "a follower adds its staged pages";
   }
 }
 
@@ -163,9 +164,9 @@ class Overwrites : public testing::Test {
   void write(const std::function<int()>& next_key) {
     Commit some;
     for (int i = 0; i < 50; ++i) some.put(TestStore::key(next_key()), store.world.random.bytes(300));
-    store->make_room();
+    store->upkeep().make_room();
     store.commit(some);
-    store->maintain();
+    store->upkeep().maintain();
   }
   void overwrite() {
     write([&] { return static_cast<int>(store.world.random.below(kKeys)); });
@@ -192,14 +193,14 @@ TEST_F(Overwrites, LeaveTheCleanerNoWayToTakeTheLastBlock) {
     store.open();
     store.world.disk.set_capacity(store.world.disk.bytes_in_use() + room);
     for (int step = 0; step < 300; ++step) {
-      store->maintain();
+      store->upkeep().maintain();
       store.world.disk.set_capacity(
           std::min(store.world.disk.bytes_in_use() + room,
                    store.world.disk.bytes_in_use() + *store.world.disk.free_bytes("/db")));
       ASSERT_FALSE(store->stats().write_lacked_room) << room;
     }
   }
-  store->free_disk();
+  store->upkeep().free_disk();
   Commit purge;
   purge.erase_range(TestStore::key(kKeys / 2), "");
   EXPECT_FALSE(store.commit(purge).error);
@@ -217,7 +218,7 @@ TEST_F(Overwrites, DoNotMakeTheTreeLargerOnADiskThatHasNoRoomForThat) {
 
 TEST_F(Overwrites, ThatAreBehindMakeTheCleanerWaitUntilThereIsFarTooMuchWaste) {
   const auto late_overwrite = [&] {
-    store->note_behind();
+    store->upkeep().note_behind();
     overwrite();
   };
   while (data_bytes(store) < 1.2 * store->stats().used_bytes + (14 << 20)) late_overwrite();
@@ -233,7 +234,7 @@ TEST(Cleaner, GoesOnWhenADiskThatFilledUnderItHasRoomAgain) {
     ChurnedStore store(1, 600);
     for (int round = 0; round < 40; ++round) store.churn(10);
     const uint64_t before = data_bytes(store);
-    for (int step = 0; step < steps; ++step) store->maintain();
+    for (int step = 0; step < steps; ++step) store->upkeep().maintain();
     store.world.disk.set_fault_hook([](const DiskOperation& operation) {
       return operation.kind == DiskOperation::Kind::kWrite ? DiskFault::kFull : DiskFault::kNone;
     });
@@ -288,7 +289,7 @@ TEST(Cleaner, GoesRoundADamagedPageAndReportsIt) {
   store.crash();
   run_until_quiet(store);
   EXPECT_LT(data_bytes(store), 0.7 * before);
-  EXPECT_FALSE(store->damage().empty());
+  EXPECT_FALSE(store->damage().list().empty());
   EXPECT_EQ(store->current()->get(TestStore::key(300)), store.model[TestStore::key(300)]);
 }
 
@@ -308,7 +309,7 @@ TEST(Cleaner, CopiesNoPatchThatPointsOutOfTheFile) {
   store.world.disk.open("/db/data", Open::kExisting)->write(extent.offset, patch);
   store.open();
   run_until_quiet(store);
-  EXPECT_EQ(store->damage().size(), 1);
+  EXPECT_EQ(store->damage().list().size(), 1);
 }
 
 // Dropping a page counts what its patch builds on, and no hash checks that.
@@ -322,7 +323,7 @@ TEST(Recount, APatchThatALostWriteLeftInPlaceFreesNothingOfOtherPages) {
     ASSERT_LT(store->stats().checkpoints, 5000) << "no place was used twice";
     store.touch(key);
     store->checkpoint();
-    while (store->maintain()) continue;
+    while (store->upkeep().maintain()) continue;
     const Ref leaf = page_of(*store->current(), TestStore::key(key));
     if (!leaf.patch()) continue;
     const Extent extent = FileLayout({512}).extent(leaf.where);
@@ -353,7 +354,7 @@ TEST(Recount, FindsWhatARottenPatchHidAndHoldsUpNoCheckpoint) {
     EXPECT_LT(store->stats().pages_read - read_before, store->stats().tree_bytes / 512 / 40);
 
     for (int round = 0; round < 50; ++round) {
-      store->maintain();
+      store->upkeep().maintain();
       for (int i = 0; i < 20; ++i) store.touch(1000 * round + 8 * i);
       store->checkpoint();
     }

@@ -30,7 +30,7 @@ TEST(Commit, IsNotReadBeforeItIsDurable) {
   TestStore store;
   const Commit commit = put("a", "1");
   store->commit({&commit, 1});
-  store->maintain();
+  store->upkeep().maintain();
   EXPECT_EQ(store->current()->get("a"), std::nullopt);
   EXPECT_EQ(store->sync()->get("a"), "1");
 }

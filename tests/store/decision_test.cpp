@@ -168,7 +168,7 @@ TEST(Decision, AppendsToALargeValueEndTheBatchAndCountAgainstTheRoom) {
   EXPECT_GT(dry_run.most_bytes, 2 * (uint64_t{18} << 20));
   EXPECT_EQ(dry_run.results.size(), 3);
   EXPECT_EQ(store->commit(appends).size(), 3);
-  EXPECT_EQ(store->room_wanted(), 0);
+  EXPECT_EQ(store->space().room_wanted(), 0);
 
   // Now that it is in memory, neither the log nor the tree gets a copy.
   const uint64_t logged = store->log_end();
@@ -193,7 +193,7 @@ TEST(Decision, AnAppendGivesTheHashesOfAPutAndSharesItsPagesSoundly) {
     plain.commit(commit_of({{Kind::kPut, key, value}}));
     ASSERT_FALSE(store.commit(anew ? commit_of({{Kind::kPut, key, value}}) : appending(key, suffix)).error);
     if (random.chance(0.1)) held.emplace_back(store->current(), values);
-    for (uint64_t steps = random.skewed(0, 4); steps > 0; --steps) store->maintain();
+    for (uint64_t steps = random.skewed(0, 4); steps > 0; --steps) store->upkeep().maintain();
     if (random.chance(0.05)) store->checkpoint();
     const bool crashes = random.chance(0.02);
     for (; held.size() > (crashes || round == 599 ? 0 : 3); held.pop_front()) {

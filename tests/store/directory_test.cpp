@@ -6,12 +6,12 @@ namespace {
 TEST(Directory, OneWhoseMarkIsDamagedCanBeRemovedAgainAfterACrash) {
   for (uint64_t changes = 0;; ++changes) {
     SimEnvironment world(changes);
-    Store::create(world, "/db", {}, {});
+    create_store(world, "/db", {}, {});
     world.disk.rot("/db/data", 1);
     world.disk.fault_after(changes, DiskFault::kHalt);
-    if (!code_thrown_by([&] { Store::destroy(world.disk, "/db"); })) break;
+    if (!code_thrown_by([&] { destroy_store(world.disk, "/db"); })) break;
     world.disk.crash();
-    Store::destroy(world.disk, "/db");
+    destroy_store(world.disk, "/db");
   }
 }
 
@@ -19,11 +19,11 @@ TEST(Directory, OneThatOutlivedItsRemovalIsNotErasedWhenItLosesItsHeaders) {
   size_t survivors = 0;
   for (uint64_t changes = 0;; ++changes) {
     SimEnvironment world(changes);
-    Store::create(world, "/db", {}, {});
+    create_store(world, "/db", {}, {});
     world.disk.fault_after(changes, DiskFault::kHalt);
-    if (!code_thrown_by([&] { Store::destroy(world.disk, "/db"); })) break;
+    if (!code_thrown_by([&] { destroy_store(world.disk, "/db"); })) break;
     world.disk.crash();
-    if (!Store::exists(world.disk, "/db")) continue;
+    if (!store_exists(world.disk, "/db")) continue;
     ++survivors;
     {
       Store store(world, "/db", {});
@@ -32,7 +32,7 @@ TEST(Directory, OneThatOutlivedItsRemovalIsNotErasedWhenItLosesItsHeaders) {
     }
     world.disk.crash();
     for (const char* header : {"/db/header.0", "/db/header.1"}) world.disk.remove(header);
-    EXPECT_EQ(code_thrown_by([&] { Store::create(world, "/db", {}, {}); }), Code::kCorrupt) << changes;
+    EXPECT_EQ(code_thrown_by([&] { create_store(world, "/db", {}, {}); }), Code::kCorrupt) << changes;
   }
   EXPECT_GT(survivors, 1);
 }
@@ -41,12 +41,12 @@ TEST(Directory, RefusesOneThatIsLockedForeignOrOfAnUnknownFormat) {
   TestStore store;
   SimEnvironment& world = store.world;
   EXPECT_EQ(code_thrown_by([&] { Store(world, "/db", {}); }), Code::kInvalid);
-  EXPECT_EQ(code_thrown_by([&] { Store::create(world, "/db", {}, {}); }), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { create_store(world, "/db", {}, {}); }), Code::kInvalid);
 
   world.disk.make_directory("/other");
   replace_file(world.disk, "/other/data", "somebody's file");
   EXPECT_EQ(code_thrown_by([&] { Store(world, "/other", {}); }), Code::kInvalid);
-  EXPECT_EQ(code_thrown_by([&] { Store::create(world, "/other", {}, {}); }), Code::kInvalid);
+  EXPECT_EQ(code_thrown_by([&] { create_store(world, "/other", {}, {}); }), Code::kInvalid);
   EXPECT_EQ(read_file(world.disk, "/other/data"), "somebody's file");
 
   replace_file(world.disk, "/db/header.1", Envelope{"TIDEHEAD", 99}.wrap(""));

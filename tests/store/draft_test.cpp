@@ -51,7 +51,7 @@ class Drafts : public testing::Test {
   }
   // Returns the page's depth.
   int damage_copy_at_level(int level) {
-    copy->finish_staging(copy_source(copy->stage()));
+    copy->stager().finish(copy_source(copy->stager().stage()));
     const int depth = height(*copy->current()) - level;
     copy.world.disk.rot("/db/data", byte_of(ref_at_depth(*copy->current(), depth)));
     copy.crash();
@@ -67,7 +67,7 @@ TEST_F(Drafts, AStepIsReplayedFromItsPayload) {
     EXPECT_EQ(payload, "note");
     return copy_source(draft);
   };
-  copy->apply_step("note", [&](Draft& draft) { return copy_source(draft); });
+  copy->steps().apply("note", [&](Draft& draft) { return copy_source(draft); });
   copy->sync();
   copy.crash();
   expect_copy();
@@ -78,32 +78,32 @@ TEST_F(Drafts, AStepThatThrowsLeavesNoTrace) {
     copy_source(draft);
     return Target{draft.add_page(0, Cells{{.key = {"b", ""}}, {.key = {"a", ""}}}, 2), {.version = 2}};
   };
-  EXPECT_EQ(code_thrown_by([&] { copy->apply_step("", unordered); }), Code::kCorrupt);
+  EXPECT_EQ(code_thrown_by([&] { copy->steps().apply("", unordered); }), Code::kCorrupt);
   EXPECT_EQ(copy->sync()->version(), 1);
   copy.expect_sound();
 }
 
 TEST_F(Drafts, SavedStagingResumesAfterACrashAndTheRestIsFreeAgain) {
-  const Target target = copy_source(copy->stage());
-  copy->stage().save(bytes_of(target.root));
-  copy_source(copy->stage());
+  const Target target = copy_source(copy->stager().stage());
+  copy->stager().stage().save(bytes_of(target.root));
+  copy_source(copy->stager().stage());
   copy.crash();
   EXPECT_EQ(copy->current()->version(), 1);
   copy.expect_sound();
-  copy->finish_staging({load_fixed<Ref>(copy->stage().progress().data()), target.label});
+  copy->stager().finish({load_fixed<Ref>(copy->stager().stage().progress().data()), target.label});
   expect_copy();
   copy.crash();
-  EXPECT_FALSE(copy->has_staging());
+  EXPECT_FALSE(copy->stager().has_tree());
   expect_copy();
 }
 
 TEST_F(Drafts, StagingSharesThePagesThatAreTheSame) {
-  copy->finish_staging(copy_source(copy->stage()));
+  copy->stager().finish(copy_source(copy->stager().stage()));
   source.commit(put(TestStore::key(2000), "other"));
   const Ref held = copy->current()->root();
-  const Target target = copy_source(copy->stage(), &held);
-  EXPECT_LT(copy->stage().staged_bytes(), 30 * 512);
-  copy->finish_staging(target);
+  const Target target = copy_source(copy->stager().stage(), &held);
+  EXPECT_LT(copy->stager().stage().staged_bytes(), 30 * 512);
+  copy->stager().finish(target);
   expect_copy();
 }
 
@@ -112,16 +112,16 @@ TEST_F(Drafts, TheFileStaysBoundedWhenOneStagedTreeFollowsAnother) {
   Commit all;
   for (int i = 0; i < 3000; ++i) all.put(TestStore::key(i), random.bytes(40));
   source.commit(all);
-  copy->finish_staging(copy_source(copy->stage()));
+  copy->stager().finish(copy_source(copy->stager().stage()));
   const uint64_t one_copy = copy.world.disk.bytes_in_use("/db/data");
   for (int round = 0; round < 200; ++round) {
     Commit some;
     for (int i = 0; i < 20; ++i)
       some.put(TestStore::key(static_cast<int>(random.below(3000))), random.bytes(40));
     source.commit(some);
-    Staging& staging = copy->stage();
+    Staging& staging = copy->stager().stage();
     const Ref held = staging.base().root();
-    copy->finish_staging(copy_source(staging, &held));
+    copy->stager().finish(copy_source(staging, &held));
     ASSERT_LT(copy.world.disk.bytes_in_use("/db/data"), 2.3 * one_copy) << round;
   }
   expect_copy();
@@ -129,11 +129,11 @@ TEST_F(Drafts, TheFileStaysBoundedWhenOneStagedTreeFollowsAnother) {
 
 TEST_F(Drafts, StagingFreesThePlacesOfLeavesThatWereCutOffTheFile) {
   // Unused copies leave room at the file's start, into which the path to the last leaf then moves.
-  for (int i = 0; i < 3; ++i) copy_source(copy->stage());
-  copy->finish_staging(copy_source(copy->stage()));
+  for (int i = 0; i < 3; ++i) copy_source(copy->stager().stage());
+  copy->stager().finish(copy_source(copy->stager().stage()));
   source.commit(put(TestStore::key(2999), "other"));
   const Ref held = copy->current()->root();
-  copy->finish_staging(copy_source(copy->stage(), &held));
+  copy->stager().finish(copy_source(copy->stager().stage(), &held));
 
   Ref last_but_one = copy->current()->root();
   for (int level = height(*copy->current()); level > 0; --level) {
@@ -149,7 +149,7 @@ TEST_F(Drafts, StagingFreesThePlacesOfLeavesThatWereCutOffTheFile) {
   EXPECT_FALSE(copy->verify().problems.empty());
 
   source.fill(3000, "again");
-  copy->finish_staging(copy_source(copy->stage()));
+  copy->stager().finish(copy_source(copy->stager().stage()));
   expect_copy();
 }
 
@@ -161,17 +161,17 @@ TEST_F(Drafts, ADamagedPageIsAnErrorForItsKeysAloneUntilItIsGrafted) {
     EXPECT_EQ(copy->current()->get(TestStore::key(2999)), "value");
     EXPECT_FALSE(copy->verify().problems.empty());
 
-    const std::vector<Damage> damage = copy->damage();
+    const std::vector<Damage> damage = copy->damage().list();
     ASSERT_EQ(damage.size(), 1);
     const auto subtree_at = [&](int at) {
       return [&, at](Draft& draft) {
         return copy_tree(source->current()->pages(), ref_at_depth(*source->current(), at), draft);
       };
     };
-    EXPECT_EQ(code_thrown_by([&] { copy->graft(damage[0], subtree_at(0)); }), Code::kCorrupt);
-    copy->graft(damage[0], subtree_at(depth));
+    EXPECT_EQ(code_thrown_by([&] { copy->repairs().graft(damage[0], subtree_at(0)); }), Code::kCorrupt);
+    copy->repairs().graft(damage[0], subtree_at(depth));
     copy->sync();
-    EXPECT_TRUE(copy->damage().empty());
+    EXPECT_TRUE(copy->damage().list().empty());
     copy->checkpoint();
     EXPECT_EQ(copy->stats().tree_bytes, (source->checkpoint(), source->stats().tree_bytes));
     expect_copy();
@@ -190,7 +190,7 @@ TEST_F(Drafts, AnOlderVersionReadsARepairForAsLongAsTheNewestHasThatPage) {
       return keys;
     };
     EXPECT_EQ(code_thrown_by(read_first), Code::kCorrupt);
-    copy->graft(copy->damage().at(0), [&](Draft& draft) {
+    copy->repairs().graft(copy->damage().list().at(0), [&](Draft& draft) {
       return copy_tree(source->current()->pages(), ref_at_depth(*source->current(), depth), draft);
     });
     for (TestStore* store : {&source, &copy}) store->commit(put(TestStore::key(2999), "far away"));
@@ -208,15 +208,15 @@ TEST_F(Drafts, AnOlderVersionReadsWhatAGraftLendsWhateverFollows) {
     const int depth = damage_copy_at_level(level);
     const SnapshotPtr older = copy->current();
     const auto expected = contents(*source->current());
-    copy->suspect(TestStore::key(0));
-    const Damage damage = copy->damage().at(0);
-    SnapshotPtr lender = copy->graft(damage, [&](Draft& draft) {
+    copy->damage().suspect(TestStore::key(0));
+    const Damage damage = copy->damage().list().at(0);
+    SnapshotPtr lender = copy->repairs().graft(damage, [&](Draft& draft) {
       return copy_tree(source->current()->pages(), ref_at_depth(*source->current(), depth), draft);
     });
     if (copied) {
-      EXPECT_EQ(copy->copy_mended(*lender, damage, 0), nullptr);
-      EXPECT_EQ(copy->copy_mended(*lender, damage, 1)->most_pages(), 1);
-      lender = copy->copy_mended(*lender, damage, 1000);
+      EXPECT_EQ(copy->repairs().copy_mended(*lender, damage, 0), nullptr);
+      EXPECT_EQ(copy->repairs().copy_mended(*lender, damage, 1)->most_pages(), 1);
+      lender = copy->repairs().copy_mended(*lender, damage, 1000);
     }
     Snapshot::lend_pages(lender);
     for (const char* value : {"again", "and again", "value"}) {
@@ -228,7 +228,7 @@ TEST_F(Drafts, AnOlderVersionReadsWhatAGraftLendsWhateverFollows) {
 }
 
 TEST_F(Drafts, AnOlderVersionReadsTheCopyOfAMendedValue) {
-  copy->finish_staging(copy_source(copy->stage()));
+  copy->stager().finish(copy_source(copy->stager().stage()));
   const auto first_value = [](const Snapshot& snapshot) {
     return snapshot.pages().load(ref_at_depth(snapshot, height(snapshot)), Access::kOnce)->ref(0);
   };
@@ -236,10 +236,11 @@ TEST_F(Drafts, AnOlderVersionReadsTheCopyOfAMendedValue) {
   copy.crash();
   const SnapshotPtr older = copy->current();
   ASSERT_EQ(code_thrown_by([&] { return older->get(TestStore::key(7)); }), Code::kCorrupt);
-  const Damage damage = unreadable_parts(copy->damage()).at(0);
+  const Damage damage = unreadable_parts(copy->damage().list()).at(0);
   ASSERT_TRUE(damage.is_value);
   const auto rebuild = [&](Draft& draft) { return draft.add_value(std::string(5000, 'x'), damage.birth); };
-  const SnapshotPtr lender = copy->copy_mended(*copy->graft_unlogged(damage, rebuild), damage, 1000);
+  const SnapshotPtr lender =
+      copy->repairs().copy_mended(*copy->repairs().graft_unlogged(damage, rebuild), damage, 1000);
   Snapshot::lend_pages(lender);
   copy.fill(3000, "again");
   copy->checkpoint();
@@ -252,8 +253,8 @@ TEST_F(Drafts, ACommitToAGraftedPageSurvivesACrashBeforeTheNextCheckpoint) {
   source.commit(mixed);
   for (const int level : {0, 1}) {
     const int depth = damage_copy_at_level(level);
-    copy->suspect(TestStore::key(0));
-    copy->graft(copy->damage().at(0), [&](Draft& draft) {
+    copy->damage().suspect(TestStore::key(0));
+    copy->repairs().graft(copy->damage().list().at(0), [&](Draft& draft) {
       return copy_tree(source->current()->pages(), ref_at_depth(*source->current(), depth), draft);
     });
     for (TestStore* store : {&source, &copy}) store->commit(put(TestStore::key(0), "acknowledged"));
@@ -265,54 +266,54 @@ TEST_F(Drafts, ACommitToAGraftedPageSurvivesACrashBeforeTheNextCheckpoint) {
 }
 
 TEST_F(Drafts, AStagedTreeWhoseNoteCannotBeReadIsDropped) {
-  copy_source(copy->stage());
-  copy->stage().save("progress");
+  copy_source(copy->stager().stage());
+  copy->stager().stage().save("progress");
   copy.world.disk.set_fault_hook([](const DiskOperation& operation) {
     const bool bad = operation.kind == DiskOperation::Kind::kRead && operation.path == "/db/staging";
     return bad ? DiskFault::kError : DiskFault::kNone;
   });
   copy.open();
-  EXPECT_FALSE(copy->has_staging());
+  EXPECT_FALSE(copy->stager().has_tree());
   copy.expect_sound();
 }
 
 TEST_F(Drafts, TheScrubFindsDamageThatNoReadHasMet) {
   damage_copy_at_level(0);
-  EXPECT_TRUE(copy->damage().empty());
-  while (!copy->scrub(10)) {
+  EXPECT_TRUE(copy->damage().list().empty());
+  while (!copy->damage().scrub(10)) {
   }
-  EXPECT_EQ(copy->damage().size(), 1);
+  EXPECT_EQ(copy->damage().list().size(), 1);
 }
 
 TEST_F(Drafts, AnUpperPageIsReadFromItsTwinAndMendedByTheScrub) {
   damage_copy_at_level(2);
   EXPECT_EQ(copy->current()->get(TestStore::key(0)), "value");
   EXPECT_FALSE(copy->verify().problems.empty());
-  copy->scrub(1);
+  copy->damage().scrub(1);
   expect_copy();
 }
 
 TEST_F(Drafts, AnOldSnapshotHoldsItsOwnPagesAndNoneOfLaterStagedTrees) {
-  copy->finish_staging(copy_source(copy->stage()));
+  copy->stager().finish(copy_source(copy->stager().stage()));
   SnapshotPtr old = copy->current();
   const auto before = contents(*old);
   std::vector<uint64_t> held;
   for (const char* value : {"other", "third", "again"}) {
     source.commit(put(TestStore::key(7), std::string(5000, *value)));
     source.fill(3000, value);
-    copy->finish_staging(copy_source(copy->stage()));
-    copy->maintain();
+    copy->stager().finish(copy_source(copy->stager().stage()));
+    copy->upkeep().maintain();
     held.push_back(copy->stats().held_disk_bytes);
   }
   EXPECT_GT(held.front(), 0U);
   EXPECT_EQ(held.back(), held.front());
-  EXPECT_EQ(copy->held_disk_by_version(), (BytesByVersion{{old->version(), held.back()}}));
+  EXPECT_EQ(copy->space().held_disk_by_version(), (BytesByVersion{{old->version(), held.back()}}));
   EXPECT_EQ(contents(*old), before);
   expect_copy();
   old.reset();
-  copy->maintain();
+  copy->upkeep().maintain();
   EXPECT_EQ(copy->stats().held_disk_bytes, 0U);
-  EXPECT_TRUE(copy->held_disk_by_version().empty());
+  EXPECT_TRUE(copy->space().held_disk_by_version().empty());
 }
 
 class DraftsWithThreads : public Drafts {
@@ -335,7 +336,7 @@ class DraftsWithThreads : public Drafts {
   }
   // Returns once a spare thread has met the fault.
   void stage_until_a_spare_thread_meets(DiskOperation::Kind kind, std::function<DiskFault()> fault) {
-    Staging& staging = copy->stage();
+    Staging& staging = copy->stager().stage();
     copy.world.disk.set_fault_hook(
         [=, this, owner = std::this_thread::get_id()](const DiskOperation& operation) {
           const bool strikes =
@@ -354,14 +355,14 @@ class DraftsWithThreads : public Drafts {
 };
 
 TEST_F(DraftsWithThreads, AFinishedTreeIsDurable) {
-  copy->finish_staging(copy_source(copy->stage()));
+  copy->stager().finish(copy_source(copy->stager().stage()));
   copy.world.disk.crash(0);
   copy.open();
   expect_copy();
 }
 
 TEST_F(DraftsWithThreads, AFullDiskShowsNothingAndLosesNoQueuedPage) {
-  Staging& staging = copy->stage();
+  Staging& staging = copy->stager().stage();
   copy.world.disk.set_capacity(copy.world.disk.bytes_in_use() + (200 << 10));
   std::vector<Ref> added;
   const auto add_pages = [&] {
@@ -369,12 +370,12 @@ TEST_F(DraftsWithThreads, AFullDiskShowsNothingAndLosesNoQueuedPage) {
   };
   EXPECT_EQ(code_thrown_by(add_pages), Code::kNoSpace);
   EXPECT_EQ(code_thrown_by([&] { staging.save("progress"); }), Code::kNoSpace);
-  EXPECT_EQ(code_thrown_by([&] { copy->finish_staging({added[0], {.version = 2}}); }), Code::kNoSpace);
+  EXPECT_EQ(code_thrown_by([&] { copy->stager().finish({added[0], {.version = 2}}); }), Code::kNoSpace);
   EXPECT_EQ(copy->sync()->version(), 1);
 
   copy.world.disk.set_capacity(UINT64_MAX);
   for (const Ref& ref : added) ASSERT_EQ(staging.pages().load(ref, Access::kFromDisk)->hash(), ref.hash);
-  copy->finish_staging(copy_source(staging));
+  copy->stager().finish(copy_source(staging));
   EXPECT_FALSE(copy->stats().out_of_space);
   copy.crash();
   expect_copy();
@@ -382,25 +383,25 @@ TEST_F(DraftsWithThreads, AFullDiskShowsNothingAndLosesNoQueuedPage) {
 
 TEST_F(DraftsWithThreads, ASyncThatFailsOnASpareThreadFailsTheFinish) {
   stage_until_a_spare_thread_meets(DiskOperation::Kind::kSync, [] { return DiskFault::kError; });
-  EXPECT_EQ(code_thrown_by([&] { copy->finish_staging(copy_source(copy->stage())); }), Code::kIo);
+  EXPECT_EQ(code_thrown_by([&] { copy->stager().finish(copy_source(copy->stager().stage())); }), Code::kIo);
   EXPECT_EQ(copy->current()->version(), 1);
 }
 
 TEST_F(DraftsWithThreads, NoQueuedWriteLandsAfterADiscard) {
   std::binary_semaphore discarded(0);
-  copy->stage().save("progress");
+  copy->stager().stage().save("progress");
   stage_until_a_spare_thread_meets(DiskOperation::Kind::kWrite, [&] {
     EXPECT_FALSE(discarded.try_acquire_for(std::chrono::milliseconds(100)));
     // The places are released just after the note is removed.
     EXPECT_TRUE(copy.world.disk.exists("/db/staging"));
     return DiskFault::kNone;
   });
-  copy->discard_staging();
+  copy->stager().discard();
   const uint64_t written = copy->stats().bytes_written;
   discarded.release();
   threads->stop();
   EXPECT_EQ(copy->stats().bytes_written, written);
-  copy->finish_staging(copy_source(copy->stage()));
+  copy->stager().finish(copy_source(copy->stager().stage()));
   copy.crash();
   expect_copy();
 }

@@ -42,7 +42,7 @@ TEST_F(WideRange, IsAccountedForAtEachStepOfItsCheckpointAndAfterACrash) {
   store.expect_sound();
   store.crash();
   store.world.scheduler.run_for(std::chrono::minutes(1));
-  for (int step = 0; store->maintain(); ++step) {
+  for (int step = 0; store->upkeep().maintain(); ++step) {
     if (step % 8 == 0) store.expect_sound();
   }
   EXPECT_LT(store->stats().used_bytes, before / 100);

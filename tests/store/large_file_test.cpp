@@ -18,7 +18,7 @@ class LargeFile : public testing::Test {
 
   void touch_and_maintain() {
     store.touch(static_cast<int>(store.world.random.below(kKeys)));
-    while (store->maintain()) {
+    while (store->upkeep().maintain()) {
     }
   }
   uint64_t most_pages_read_by_a_start() {
@@ -56,21 +56,21 @@ TEST_F(LargeFile, NewPagesDoNotCountSinceAStartNeedNotReadThem) {
   for (int i = kKeys; i < 2 * kKeys; ++i) more.put(TestStore::key(i), std::string(40, 'v'));
   store.commit(more);
   ASSERT_GT(store->stats().unsaved_bytes, 2 * kReplayPages * store->geometry().page_size);
-  store->maintain();
+  store->upkeep().maintain();
   EXPECT_EQ(store->stats().pages_written, 0);
-  EXPECT_FALSE(store->maintain());
+  EXPECT_FALSE(store->upkeep().maintain());
 }
 
 TEST_F(LargeFile, TheCleanerWaitsForACheckpointThatIsDue) {
   while (store->stats().pages_moved == 0) {
     store.churn(20);
-    store->maintain();
+    store->upkeep().maintain();
   }
   store->checkpoint();
   for (int key = 0; key < kKeys; key += 25) store.touch(key);
   store.world.clock.advance(std::chrono::seconds(1));
   const uint64_t moved = store->stats().pages_moved;
-  store->maintain();
+  store->upkeep().maintain();
   EXPECT_EQ(store->stats().pages_moved, moved);
   run_until_quiet(store);
   EXPECT_GT(store->stats().pages_moved, moved);

@@ -182,7 +182,7 @@ TEST(Patch, IsDamagedWithItsEarlierRecord) {
   store.crash();
   EXPECT_EQ(code_thrown_by([&] { return store->current()->get(TestStore::key(100)); }), Code::kCorrupt);
   EXPECT_EQ(store->current()->get(TestStore::key(200)), store.model[TestStore::key(200)]);
-  EXPECT_EQ(store->damage().size(), 1);
+  EXPECT_EQ(store->damage().list().size(), 1);
 }
 
 TEST(Patch, IsNotBuiltOnARecordThatHasRotted) {
@@ -201,7 +201,7 @@ TEST(Patch, IsNotBuiltOnACachedRecordThatTheScrubHasFoundRotten) {
   store->checkpoint();
   ASSERT_TRUE(leaf_of(store, 100).patch());
   store.world.disk.rot("/db/data", byte_of(earlier));
-  store->scrub(1000);
+  store->damage().scrub(1000);
   store.touch(100);
   store->checkpoint();
   store.crash();
@@ -274,12 +274,12 @@ TEST(Dictionary, ThatOnlyStagedPagesUseIsKeptWithThem) {
                             2);
   };
   Ref last;
-  for (int i = 600; i < 1000; ++i) last = add_leaf(store->stage(), fmt::format("k{}", i));
+  for (int i = 600; i < 1000; ++i) last = add_leaf(store->stager().stage(), fmt::format("k{}", i));
   ASSERT_LT(FileLayout({512}).extent(last.where).size, 100);
-  store->stage().save("progress");
+  store->stager().stage().save("progress");
   ASSERT_TRUE(saved_dictionaries(store).empty());
   store.crash();
-  store->finish_staging({last, {.version = 2}});
+  store->stager().finish({last, {.version = 2}});
   store.crash();
   EXPECT_EQ(contents(*store->current()), (Model{{"k999a", values[0]}, {"k999b", values[1]}}));
   store.expect_sound();

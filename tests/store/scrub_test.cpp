@@ -20,8 +20,8 @@ TEST(Scrub, FindsDamageThatTheSystemsCacheHides) {
   checkpoint_into_the_cache_alone(store);
   store.open();
   ASSERT_EQ(store->current()->get(TestStore::key(7)), "value");
-  store->scrub(1000);
-  EXPECT_THAT(store->damage(), testing::Not(testing::IsEmpty()));
+  store->damage().scrub(1000);
+  EXPECT_THAT(store->damage().list(), testing::Not(testing::IsEmpty()));
 }
 
 TEST(Scrub, WhatItFoundIsKnownAtOnceAfterARestart) {
@@ -30,10 +30,10 @@ TEST(Scrub, WhatItFoundIsKnownAtOnceAfterARestart) {
   store->checkpoint();
   spoil_page(store.world.disk, "/db", *store->current(), TestStore::key(7), 0);
   store.open();
-  while (!store->scrub(20)) continue;
-  ASSERT_EQ(store->damage().size(), 1);
+  while (!store->damage().scrub(20)) continue;
+  ASSERT_EQ(store->damage().list().size(), 1);
   store.open();
-  EXPECT_EQ(store->damage().size(), 1);
+  EXPECT_EQ(store->damage().list().size(), 1);
 }
 
 TEST(Scrub, SoDoesVerify) {
@@ -49,7 +49,7 @@ TEST(Scrub, ReachesTheLastKeyAlthoughTheNodeRestartsAllTheTime) {
   store.fill(3000, "value");
   store->checkpoint();
   int calls = 1;
-  for (; !store->scrub(20); ++calls) {
+  for (; !store->damage().scrub(20); ++calls) {
     ASSERT_LT(calls, 1000);
     store.open();
   }

@@ -33,7 +33,7 @@ TEST(Space, ALargeCacheDoesNotSwellTheFile) {
         some.put(TestStore::key(i % kKeys), store.world.random.bytes(200));
       store.commit(some);
       if (first + 100 == kKeys) store->checkpoint();
-      while (store->maintain()) {
+      while (store->upkeep().maintain()) {
       }
     }
     store->checkpoint();
@@ -65,7 +65,7 @@ TEST(Space, AnOldReaderCostsOneCopyAndAPurgeGivesTheDiskBack) {
   store.commit(purge);
   store.commit(put("a", "1"));
   store->checkpoint();
-  for (int call = 0; call < 100; ++call) store->maintain();
+  for (int call = 0; call < 100; ++call) store->upkeep().maintain();
   EXPECT_LT(store.world.disk.bytes_in_use(), one_copy / 10);
   store.expect_sound();
 }

@@ -17,7 +17,7 @@ class TestStore {
     options.cache_bytes = size_t{200} * geometry.page_size;
     options.log_segment_bytes = 32 << 10;
     options.pages_per_checkpoint_step = 16;
-    Store::create(world, "/db", geometry, {.version = 1});
+    create_store(world, "/db", geometry, {.version = 1});
     open();
   }
 

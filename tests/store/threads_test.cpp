@@ -26,9 +26,9 @@ TEST(Threads, ReadersSealersAndCheckpointsSeeOnlyWholeVersions) {
     }
   };
   {
-    const std::array threads{repeat(read), repeat(read), repeat([&] { store->maintain(); }),
+    const std::array threads{repeat(read), repeat(read), repeat([&] { store->upkeep().maintain(); }),
                              repeat([&] { static_cast<void>(store->sync()->root_hash()); }),
-                             repeat([&] { store->scrub(20); })};
+                             repeat([&] { store->damage().scrub(20); })};
     for (Version version = 3; version < 150 || store->stats().checkpoints < 3; ++version) {
       Commit commit;
       for (int key = static_cast<int>(version % kStride); key < kKeys; key += kStride) {
@@ -37,7 +37,7 @@ TEST(Threads, ReadersSealersAndCheckpointsSeeOnlyWholeVersions) {
       store->commit({&commit, 1});
     }
   }
-  EXPECT_TRUE(store->damage().empty());
+  EXPECT_TRUE(store->damage().list().empty());
   store.expect_sound();
 }
 
@@ -54,12 +54,12 @@ TEST(Threads, TheCleanerTakesNothingFromUnderReadersOrCommits) {
     }
   };
   const auto maintain = [&](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::yield()) store->maintain();
+    for (; !stop.stop_requested(); std::this_thread::yield()) store->upkeep().maintain();
   };
   {
     const std::array threads{std::jthread(read), std::jthread(read), std::jthread(maintain)};
     while (store->stats().pages_moved < 500) {
-      store->make_room();
+      store->upkeep().make_room();
       store.touch(static_cast<int>(store.world.random.below(kKeys)));
     }
   }

@@ -53,7 +53,7 @@ TEST_P(RandomHistory, MatchesAMapAndOldSnapshotsStayExact) {
     for (uint64_t left = random.skewed(1, 8); left > 0; --left) batch.push_back(commits.next(model));
     store->commit(batch);
     store->sync();
-    for (uint64_t steps = random.skewed(0, 12); steps > 0; --steps) store->maintain();
+    for (uint64_t steps = random.skewed(0, 12); steps > 0; --steps) store->upkeep().maintain();
     if (random.chance(0.04)) held.emplace_back(store->current(), model);
     if (!held.empty() && random.chance(0.03)) {
       std::swap(random.pick(held), held.back());
@@ -77,7 +77,7 @@ TEST_P(RandomHistory, RootDependsOnTheCommitsAlone) {
     std::vector<Commit> batch;
     for (int i = 0; i < 40; ++i) {
       store.commit(batch.emplace_back(commits.next(model)));
-      for (uint64_t steps = random.skewed(0, 6); steps > 0; --steps) store->maintain();
+      for (uint64_t steps = random.skewed(0, 6); steps > 0; --steps) store->upkeep().maintain();
       if (random.chance(0.02)) store.crash();
     }
     grouped->commit(batch);
@@ -100,7 +100,7 @@ TEST_P(RandomHistory, HelpersChangeNoResult) {
     }
     ASSERT_EQ(helped->sync()->root_hash(), store->sync()->root_hash());
     ASSERT_EQ(helped->current()->root().birth, store->current()->root().birth);
-    helped->maintain();
+    helped->upkeep().maintain();
   }
   helped.expect_sound();
 }

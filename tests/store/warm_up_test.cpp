@@ -36,7 +36,7 @@ class WarmingUp : public testing::Test {
   }
 
   void warm_up() {
-    for (int steps = 0; store->warm_up(); ++steps) ASSERT_LT(steps, 1000);
+    for (int steps = 0; store->warmer().step(); ++steps) ASSERT_LT(steps, 1000);
   }
 
   ChurnedStore store{1, kKeys};
@@ -65,9 +65,9 @@ TEST_F(WarmingUp, RecordsLeaveRoomForLargeStepsAndOnlyForThose) {
 
 TEST_F(WarmingUp, GoesOnBesideChangesAndThenHoldsNothing) {
   store.crash();
-  while (store->warm_up()) {
+  while (store->warmer().step()) {
     store.churn(300);
-    store->maintain();
+    store->upkeep().maintain();
   }
   run_until_quiet(store);
   EXPECT_EQ(store->stats().held_disk_bytes, 0);

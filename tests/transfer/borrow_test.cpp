@@ -102,7 +102,7 @@ TEST(Borrowing, ABodyThatBuildsOnAnAbandonedOneStillBorrowsFromTheBase) {
     const SnapshotPtr first = library.change();
     const ChunkLimits limits{1 + library.below(2000), 1 + library.below(40)};
     const Body begun = drain(by_prints(first, held, Floors(held->version()), limits));
-    Rebuilder rebuilder(library.receiver->stage());
+    Rebuilder rebuilder(library.receiver->stager().stage());
     for (size_t i = 0, count = library.below(begun.size()); i < count; ++i)
       rebuilder.apply(begun[i], next_threads());
     rebuilder.abandon_body(first->version());

@@ -42,9 +42,9 @@ class Holder {
   void take(const Body& body, const SnapshotPtr& whole, bool staged) {
     const auto build = [&](Draft& draft) { return Target{rebuild(draft, body), whole->label()}; };
     if (staged) {
-      store->finish_staging(build(store->stage()));
+      store->stager().finish(build(store->stager().stage()));
     } else {
-      store->apply_step("step", build);
+      store->steps().apply("step", build);
     }
     expect_slice_of(whole);
   }
@@ -190,7 +190,7 @@ TEST(ClippedTree, AChangeOfSliceIsOneBodyWhichResumesTowardLaterVersions) {
       if (history.below(2) == 0) {
         holder.take(body(Floors()), whole, false);
       } else {
-        Rebuilder rebuilder(holder.store->stage());
+        Rebuilder rebuilder(holder.store->stager().stage());
         for (uint64_t breaks = history.below(4); breaks > 0; --breaks) {
           const Body broken = body(rebuilder.floors(Floors()));
           for (const std::string& chunk : std::span(broken).first(history.below(broken.size())))
@@ -200,7 +200,7 @@ TEST(ClippedTree, AChangeOfSliceIsOneBodyWhichResumesTowardLaterVersions) {
         }
         for (const std::string& chunk : body(rebuilder.floors(Floors())))
           rebuilder.apply(chunk, next_threads());
-        holder.store->finish_staging({rebuilder.root(), whole->label()});
+        holder.store->stager().finish({rebuilder.root(), whole->label()});
         holder.expect_slice_of(whole);
       }
       holder.expect_changes_since(*earlier);

@@ -56,7 +56,7 @@ TEST(Delta, ResumesAfterCrashesAndTowardNewerTargets) {
     const Version base = seed % 3 == 0 ? 0 : target->version();
     follower.stage_to(drain(Encoder(target, Floors(0))), *target);
     const auto resume = [&] {
-      return std::make_unique<Rebuilder>(follower->stage(), follower->stage().progress());
+      return std::make_unique<Rebuilder>(follower->stager().stage(), follower->stager().stage().progress());
     };
     auto rebuilder = resume();
     for (uint64_t attempts = 1 + history.below(5); attempts-- > 0;) {
@@ -67,10 +67,10 @@ TEST(Delta, ResumesAfterCrashesAndTowardNewerTargets) {
       const Body body = drain(history.below(8) == 0 ? Encoder(target, held, history.small_chunks())
                                                     : Encoder(target, floors, history.small_chunks()));
       const size_t stop = attempts == 0 ? body.size() : history.below(body.size() + 1);
-      follower->stage().save(rebuilder->save());
+      follower->stager().stage().save(rebuilder->save());
       while (rebuilder->chunks() < stop) {
         rebuilder->apply(body[rebuilder->chunks()], next_threads());
-        if (history.below(3) == 0) follower->stage().save(rebuilder->save());
+        if (history.below(3) == 0) follower->stager().stage().save(rebuilder->save());
         if (history.below(20) != 0) continue;
         rebuilder.reset();
         follower.crash_and_reopen();
@@ -91,10 +91,10 @@ TEST(Delta, FreesSupersededPagesAndGivesBackTheLastOnes) {
     const Version base = seed % 2 == 0 ? 0 : target->version();
     if (base != 0) follower.stage_to(drain(Encoder(target, Floors(0))), *target);
     target = history.advance(100);
-    auto rebuilder = std::make_unique<Rebuilder>(follower->stage());
+    auto rebuilder = std::make_unique<Rebuilder>(follower->stager().stage());
     const auto free_superseded = [&] {
       rebuilder->drop_passed();
-      follower->stage().save_only(rebuilder->roots(), rebuilder->save());
+      follower->stager().stage().save_only(rebuilder->roots(), rebuilder->save());
     };
     for (uint64_t attempts = 1 + history.below(8); attempts-- > 0;) {
       rebuilder->abandon_body(target->version());
@@ -109,11 +109,12 @@ TEST(Delta, FreesSupersededPagesAndGivesBackTheLastOnes) {
         if (history.below(20) != 0) continue;
         rebuilder.reset();
         follower.crash_and_reopen();
-        rebuilder = std::make_unique<Rebuilder>(follower->stage(), follower->stage().progress());
+        rebuilder =
+            std::make_unique<Rebuilder>(follower->stager().stage(), follower->stager().stage().progress());
       }
     }
     free_superseded();
-    const uint64_t staged = follower->stage().staged_bytes();
+    const uint64_t staged = follower->stager().stage().staged_bytes();
     follower.finish_staging(rebuilder->root(), *target);
     follower.expect_equal(*target);
     if (base == 0 && target->root().birth > 1) {
@@ -140,7 +141,7 @@ TEST(Delta, ALiveStepReadsAheadOnlyIfItMeetsTheDisk) {
     if (in_memory) follower.disk().keep_all_in_memory();
     unsigned asked = 0;
     follower.disk().set_prefetch_hook([&](uint64_t, uint64_t) { ++asked; });
-    follower->apply_step("step", [&](Draft& draft) {
+    follower->steps().apply("step", [&](Draft& draft) {
       Rebuilder rebuilder(draft);
       rebuilder.apply(step.at(0));
       return Target{rebuilder.root(), target->label()};
@@ -158,7 +159,7 @@ TEST(Delta, AnAbandonedBodyIsNotSentAgain) {
   const SnapshotPtr first = history.primary.commit(load);
   const Body whole = drain(Encoder(first, Floors(0), {.pages = 10}));
   TestStore follower;
-  Rebuilder rebuilder(follower->stage());
+  Rebuilder rebuilder(follower->stager().stage());
   while (rebuilder.chunks() < whole.size() * 9 / 10) rebuilder.apply(whole[rebuilder.chunks()]);
   rebuilder.abandon_body(first->version());
 
@@ -183,8 +184,8 @@ TEST(Delta, ASnapshotSharesThePagesAlreadyHeld) {
   Commit change;
   change.put("01001", "changed");
   const SnapshotPtr second = primary.commit(change);
-  const Ref root = rebuild(follower->stage(), drain(Encoder(second, Floors(0))));
-  EXPECT_LE(follower->stage().staged_bytes(), 12 * kTinyPages.page_size);
+  const Ref root = rebuild(follower->stager().stage(), drain(Encoder(second, Floors(0))));
+  EXPECT_LE(follower->stager().stage().staged_bytes(), 12 * kTinyPages.page_size);
   follower.finish_staging(root, *second);
   follower.expect_equal(*second);
 }

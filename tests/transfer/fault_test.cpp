@@ -22,7 +22,7 @@ void rot_somewhere(TestStore& store, History& history) {
 }
 
 void scrub(TestStore& store) {
-  while (!store->scrub(1000)) {
+  while (!store->damage().scrub(1000)) {
   }
 }
 
@@ -42,10 +42,10 @@ TEST(Repair, AFollowerAsksForItsDamagedRanges) {
     follower.stage_to(drain(Encoder(base, Floors(0))), *base);
     rot_somewhere(follower, history);
     scrub(follower);
-    ASSERT_FALSE(follower->damage().empty());
+    ASSERT_FALSE(follower->damage().list().empty());
 
     Floors floors(base->version());
-    for (const Damage& damage : follower->damage()) floors.set(damage.range, 0);
+    for (const Damage& damage : follower->damage().list()) floors.set(damage.range, 0);
     const SnapshotPtr target = seed % 3 == 0 ? base : history.advance(20);
     follower.stage_to(drain(Encoder(target, floors, history.small_chunks())), *target);
     follower.expect_equal(*target);
@@ -67,12 +67,12 @@ TEST(Repair, APrimaryGraftsASubtreeFromAFollower) {
       drain(Encoder(primary->current(), Floors(0)));
       FAIL() << "a damaged page was shipped";
     } catch (const LocalDamage& damage) {
-      primary->suspect(damage.key());
+      primary->damage().suspect(damage.key());
     }
-    ASSERT_EQ(primary->damage().size(), 1U);
-    Damage damage = primary->damage().front();
+    ASSERT_EQ(primary->damage().list().size(), 1U);
+    Damage damage = primary->damage().list().front();
     const Body body = drain(Encoder::for_damage(follower->current(), damage, history.small_chunks()).value());
-    primary->graft(damage, [&](Draft& draft) { return rebuild(draft, body); });
+    primary->repairs().graft(damage, [&](Draft& draft) { return rebuild(draft, body); });
     primary->sync();
     primary->checkpoint();
     primary.expect_equal(*follower->current());
@@ -109,7 +109,7 @@ TEST(FullDisk, AChunkCanBeRepeated) {
   const SnapshotPtr target = history.primary.commit(commit);
   const Body body = drain(Encoder(target, Floors(0), {.pages = 50}));
   TestStore follower;
-  Rebuilder rebuilder(follower->stage());
+  Rebuilder rebuilder(follower->stager().stage());
   unsigned refusals = 0;
   follower.disk().set_capacity(follower.disk().bytes_in_use());
   while (!rebuilder.done()) {
@@ -201,7 +201,7 @@ TEST(BadBody, AChunkOutOfOrderOrFromAnotherHistoryChangesNothing) {
   const Body body = drain(Encoder(target, Floors(0), {.pages = 5}));
   const Body foreign = drain(Encoder(load(other), Floors(0), {.pages = 5}));
   TestStore follower;
-  Rebuilder rebuilder(follower->stage());
+  Rebuilder rebuilder(follower->stager().stage());
   rebuilder.apply(body[0]);
   for (const std::string& wrong : {body[0], body[2], foreign[1]}) EXPECT_THROW(rebuilder.apply(wrong), Error);
   while (!rebuilder.done()) rebuilder.apply(body[rebuilder.chunks()]);

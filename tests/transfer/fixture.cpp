@@ -47,7 +47,7 @@ Ref rebuild(Draft& draft, const Body& body) {
 
 TestStore::TestStore(Geometry geometry, StoreOptions options) : options_(std::move(options)) {
   world_.disk.make_directory(kDirectory);
-  Store::create(world_, kDirectory, geometry, {.version = 1});
+  create_store(world_, kDirectory, geometry, {.version = 1});
   open();
 }
 
@@ -63,7 +63,7 @@ bool TestStore::rebuilds(const Body& body, const Snapshot& target) {
     bool same;
   };
   try {
-    store_->apply_step({}, [&](Draft& draft) -> Target {
+    store_->steps().apply({}, [&](Draft& draft) -> Target {
       throw Outcome{hash_of(rebuild(draft, body)) == target.root_hash()};
     });
   } catch (const Outcome& outcome) {
@@ -73,17 +73,17 @@ bool TestStore::rebuilds(const Body& body, const Snapshot& target) {
 }
 
 void TestStore::step_to(const Body& body, const Snapshot& target) {
-  store_->apply_step("step", [&](Draft& draft) { return Target{rebuild(draft, body), target.label()}; });
+  store_->steps().apply("step", [&](Draft& draft) { return Target{rebuild(draft, body), target.label()}; });
   EXPECT_EQ(store_->sync()->root_hash(), target.root_hash());
 }
 
 void TestStore::stage_to(const Body& body, const Snapshot& target) {
-  finish_staging(rebuild(store_->stage(), body), target);
+  finish_staging(rebuild(store_->stager().stage(), body), target);
 }
 
 void TestStore::finish_staging(const Ref& root, const Snapshot& target) {
   ASSERT_EQ(hash_of(root), target.root_hash());
-  store_->finish_staging({root, target.label()});
+  store_->stager().finish({root, target.label()});
 }
 
 void TestStore::expect_equal(const Snapshot& target) {

@@ -60,7 +60,7 @@ class Thinning {
 void resume_toward(TestStore& follower, const SnapshotPtr& first, const SnapshotPtr& second, uint64_t draw) {
   const Floors held(follower->current()->version());
   const Body abandoned = drain(Encoder(first, held, {.pages = 1}));
-  Rebuilder rebuilder(follower->stage());
+  Rebuilder rebuilder(follower->stager().stage());
   while (rebuilder.chunks() < draw % abandoned.size()) rebuilder.apply(abandoned[rebuilder.chunks()]);
   rebuilder.abandon_body(first->version());
   for (const std::string& raw : drain(Encoder(second, rebuilder.floors(held)))) rebuilder.apply(raw);
@@ -129,7 +129,7 @@ class Twins : public testing::TestWithParam<unsigned> {
 
  private:
   SnapshotPtr make(Version version, const std::function<Cells(Draft&)>& children) {
-    primary->apply_step("step", [&](Draft& draft) {
+    primary->steps().apply("step", [&](Draft& draft) {
       return Target{draft.add_page(GetParam() + 1, children(draft), version), {.version = version}};
     });
     return primary->sync();

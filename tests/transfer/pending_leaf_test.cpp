@@ -42,7 +42,7 @@ Step step_between(const SnapshotPtr& base, const SnapshotPtr& target) {
 
 // Composes them. A step without patches is left with those that the follower made.
 void compose(TestStore& follower, std::span<Step> steps) {
-  follower->apply_step("step", [&](Draft& draft) {
+  follower->steps().apply("step", [&](Draft& draft) {
     std::optional<Ref> root;
     for (Step& step : steps) {
       auto rebuilder = root ? Rebuilder(draft, *root) : Rebuilder(draft);
@@ -96,7 +96,7 @@ TEST(PendingLeaves, FollowAnyHistoryBesideCheckpointsAndOldReaders) {
       made += blind ? 0 : steps.back().patches.size();
       pending += pending_below(follower->current()->root());
       compose(replayer, steps);
-      for (uint64_t calls = history.below(12); calls > 0; --calls) follower->maintain();
+      for (uint64_t calls = history.below(12); calls > 0; --calls) follower->upkeep().maintain();
       if (history.below(10) == 0) replayer->checkpoint();
       if (history.below(4) == 0) readers.emplace_back(follower->current(), newest);
       if (readers.size() > 2) {
@@ -148,14 +148,14 @@ TEST(PendingLeaves, OutlastPowerLossAndFullDisksAtAnyPoint) {
         const uint64_t next = shown + 1;
         try {
           if (follower->sync()->version() < steps[next].target->version())
-            follower->apply_step(std::string(bytes_of(next)),
-                                 [&](Draft& draft) { return build(draft, bytes_of(next)); });
+            follower->steps().apply(std::string(bytes_of(next)),
+                                    [&](Draft& draft) { return build(draft, bytes_of(next)); });
           follower->sync();
           shown = next;
         } catch (const Error& error) {
           ASSERT_TRUE(error.code() == Code::kNoSpace || follower.disk().halted()) << error.what();
         }
-        for (uint64_t calls = 1 + history.below(12); calls > 0; --calls) follower->maintain();
+        for (uint64_t calls = 1 + history.below(12); calls > 0; --calls) follower->upkeep().maintain();
         if (history.below(20) == 0) break;
       }
       follower.disk().fault_after(0, DiskFault::kNone);
@@ -272,11 +272,11 @@ TEST_F(ColdFollower, NeverServesWhatAWrongPatchMakes) {
   for (int saved = 0; saved < 2; ++saved) {
     EXPECT_THROW(static_cast<void>(follower->current()->get(key(1500))), Error);
     EXPECT_EQ(follower->current()->get(key(100)), newest->get(key(100)));
-    ASSERT_EQ(follower->damage().size(), 1);
+    ASSERT_EQ(follower->damage().list().size(), 1);
     follower->checkpoint();
   }
   Floors floors(newest->version());
-  floors.set(follower->damage().front().range, 0);
+  floors.set(follower->damage().list().front().range, 0);
   follower.stage_to(drain(Encoder(newest, floors)), *newest);
   follower.expect_equal(*newest);
 }
@@ -293,7 +293,7 @@ TEST_F(ColdFollower, SavesALeafWhoseStoredPatchIsDamagedAsDamaged) {
   EXPECT_EQ(follower->current()->get(key(100)), newest->get(key(100)));
   EXPECT_THROW(static_cast<void>(follower->current()->get(key(1500))), Error);
   Floors floors(newest->version());
-  floors.set(follower->damage().at(0).range, 0);
+  floors.set(follower->damage().list().at(0).range, 0);
   follower.stage_to(drain(Encoder(newest, floors)), *newest);
   follower.expect_equal(*newest);
 }

@@ -12,7 +12,7 @@ namespace {
 class RangeProof : public testing::Test {
  protected:
   RangeProof() {
-    Store::create(world, "/db", kGeometry, {.version = 1});
+    create_store(world, "/db", kGeometry, {.version = 1});
     store = std::make_unique<Store>(world, "/db", StoreOptions());
     for (int round = 0; round < 2; ++round) {
       Commit commit;

@@ -24,7 +24,7 @@ TEST(Scout, AsksForTheLeavesOfLaterChunksBeforeTheFirstIsBuilt) {
   const SnapshotPtr base = primary.commit(put_every(1, "old"));
   {
     // On one thread, so that the leaves lie in key order, as windows of reading ahead take for granted.
-    Rebuilder seeding(follower->stage());
+    Rebuilder seeding(follower->stager().stage());
     for (const std::string& chunk : drain(Encoder(base, Floors(0)))) seeding.apply(chunk);
     follower.finish_staging(seeding.root(), *base);
   }
@@ -34,7 +34,7 @@ TEST(Scout, AsksForTheLeavesOfLaterChunksBeforeTheFirstIsBuilt) {
   const std::vector<Outline> outlines = outlines_of(body);
   ASSERT_GT(body.size(), 5);
 
-  Rebuilder rebuilder(follower->stage());
+  Rebuilder rebuilder(follower->stager().stage());
   std::vector<std::pair<uint64_t, uint64_t>> asked;
   follower.disk().set_prefetch_hook(
       [&](uint64_t offset, uint64_t size) { asked.emplace_back(offset, size); });
@@ -64,7 +64,7 @@ TEST(Scout, ChangesNoTreeWhateverItIsToldIsComing) {
     if (seed % 2 == 1) std::ranges::shuffle(outlines, std::mt19937_64(seed));
 
     const SpareThreads threads = next_threads();
-    Rebuilder rebuilder(follower->stage());
+    Rebuilder rebuilder(follower->stager().stage());
     for (size_t i = 0; i < body.size(); ++i) {
       rebuilder.read_ahead(body[i], std::span(outlines).subspan(i + 1, history.below(body.size() - i)),
                            threads.executor);

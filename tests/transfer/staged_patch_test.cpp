@@ -73,14 +73,15 @@ TEST_P(StagedPatches, OutliveACrashAfterAnyChunkAndTheFreeingOfOthers) {
     const Body body = change();
     ASSERT_GT(body.size(), 3);
     for (const std::string& chunk : body) {
-      Staging& staging = follower->stage();
+      Staging& staging = follower->stager().stage();
       Rebuilder rebuilder(staging, staging.progress());
       rebuilder.apply(chunk, next_threads());
       frees ? staging.save_only(rebuilder.roots(), rebuilder.save()) : staging.save(rebuilder.save());
       follower.crash_and_reopen();
       EXPECT_EQ(follower->verify().problems, std::vector<std::string>{});
     }
-    follower.finish_staging(Rebuilder(follower->stage(), follower->stage().progress()).root(), *target);
+    follower.finish_staging(
+        Rebuilder(follower->stager().stage(), follower->stager().stage().progress()).root(), *target);
     follower.crash_and_reopen();
     EXPECT_TRUE(middle_leaf().patch());
     follower.expect_equal(*target);
@@ -90,10 +91,10 @@ TEST_P(StagedPatches, OutliveACrashAfterAnyChunkAndTheFreeingOfOthers) {
 TEST_P(StagedPatches, ThatAreDiscardedLeaveTheBaseAsItWas) {
   const SnapshotPtr base = target;
   const uint64_t used = follower->stats().used_bytes;
-  rebuild(follower->stage(), change());
-  follower->stage().save("progress");
+  rebuild(follower->stager().stage(), change());
+  follower->stager().stage().save("progress");
   follower.crash_and_reopen();
-  follower->discard_staging();
+  follower->stager().discard();
   EXPECT_EQ(follower->stats().used_bytes, used);
   follower.expect_equal(*base);
 }
@@ -101,7 +102,7 @@ TEST_P(StagedPatches, ThatAreDiscardedLeaveTheBaseAsItWas) {
 TEST_P(StagedPatches, AreNotBuiltOnARecordThatTheScrubHasFoundRotten) {
   ASSERT_TRUE(follower->current()->get(key(kKeys / 2)));
   follower.disk().rot("/store/data", byte_of(middle_leaf(), kGeometry));
-  follower->scrub(1000);
+  follower->damage().scrub(1000);
   catch_up();
   follower.crash_and_reopen();
   follower.expect_equal(*target);

@@ -62,7 +62,7 @@ TEST_F(StepBase, AWrongLeafWithARightChecksumSpoilsTheRootAndIsFoundByABody) {
     EXPECT_NE(hash_of(build(draft, body)), target->root_hash());
     fail(Code::kCorrupt, "refused");
   };
-  EXPECT_THROW(follower->apply_step("step", build_and_check), Error);
+  EXPECT_THROW(follower->steps().apply("step", build_and_check), Error);
   EXPECT_THROW(follower.rebuilds(drain(Encoder(target, Floors(base))), *target), LocalDamage);
   EXPECT_THROW(static_cast<void>(follower->current()->get(key(1500))), Error);
 }

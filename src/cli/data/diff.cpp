@@ -79,7 +79,7 @@ class Diff {
           StoreOptions{.cache_bytes = kScratchCacheBytes, .spare_threads = system_spare_threads()});
     }
     Store& store = scratch_->store();
-    return store.finish_staging({point.stage_into(store), {.version = point.position().version()}});
+    return store.stager().finish({point.stage_into(store), {.version = point.position().version()}});
   }
 
   // Merges the records that `scan` gives with the node's.

@@ -89,7 +89,7 @@ class Cluster {
     }
     const Local first{path_of(primary_name(1)), command_.local.state_directory};
     const Environment environment = system_environment();
-    if (!Store::exists(environment.disk, first.directory) && !has_run)
+    if (!store_exists(environment.disk, first.directory) && !has_run)
       init_database(environment, replica_options(first));
   }
 

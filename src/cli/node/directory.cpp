@@ -175,7 +175,7 @@ void run_promote(const PromoteCommand& command) {
   create_files_as_owner(command.local);
   const Environment environment = system_environment();
   const PrimaryKey key = read_primary_key(environment.disk, command.key_file);
-  if (!Store::exists(environment.disk, command.local.directory)) {
+  if (!store_exists(environment.disk, command.local.directory)) {
     fail(Code::kInvalid, "{} holds no database: name a follower's directory",
          command.local.directory.string());
   }

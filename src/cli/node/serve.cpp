@@ -134,7 +134,7 @@ void run_primary(const PrimaryCommand& command) {
   const Environment environment = process.environment();
   NodeOptions options = command.node;
   place_node(options, command.serving.local);
-  if (!Store::exists(environment.disk, options.directory)) {
+  if (!store_exists(environment.disk, options.directory)) {
     fail(Code::kInvalid, "{} holds no database: create one with 'tidemark init'", options.directory.string());
   }
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);

@@ -45,7 +45,7 @@ Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const Repli
     tip_ = position_of(*current, key, *history->lineage);
     if (history->header) tip_ = history->position();
   }
-  if (store.has_staging()) resume_staging();
+  if (store.stager().has_tree()) resume_staging();
   resume_received();
 }
 
@@ -105,7 +105,7 @@ Assembler::Composed Assembler::compose(std::span<const PackedStep> steps, bool m
   LoggedChunks bodies{.packed = true};
   size_t count = 0;
   try {
-    const uint64_t room = store_.room_bytes();
+    const uint64_t room = store_.space().room_bytes();
     for (uint64_t bytes = 0, pages = 0; count < steps.size(); ++count) {
       const auto& [offer, chunks, shows_base, patches, arrived] = steps[count];
       if (count > 0 && (shows_base || offer->base != whole.target.point())) break;
@@ -193,7 +193,8 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
   switch (relation) {
     case Relation::kSame:
       // The same version again can mend damage, or bring its signature.
-      if (!tip_signed_ || ((offer.base.none() || offer.base == held) && !store_.damage().empty())) break;
+      if (!tip_signed_ || ((offer.base.none() || offer.base == held) && !store_.damage().list().empty()))
+        break;
       [[fallthrough]];
     case Relation::kAhead:
       return refuse(Verdict::kDuplicate, "which includes it");
@@ -254,11 +255,11 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
   try {
     return work();
   } catch (const LocalDamage& damage) {
-    store_.suspect(damage.key());
+    store_.damage().suspect(damage.key());
     // Damage is seldom alone, and each page that the next body met would cost another body.
-    store_.look_for_damage(damage.key(),
-                           kFirstLookPages << (2 * std::min(stops_at_damage_++, kMostLookGrowths)));
-    const std::vector<Damage> in_base = store_.damage();
+    store_.damage().look_from(damage.key(),
+                              kFirstLookPages << (2 * std::min(stops_at_damage_++, kMostLookGrowths)));
+    const std::vector<Damage> in_base = store_.damage().list();
     const auto met = std::ranges::find_if(
         in_base, [&](const Damage& known) { return known.range.contains(damage.key()); });
     // Damage that the base does not have, or that a new body meets again, is in the staged pages.
@@ -289,7 +290,7 @@ bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool
   const uint64_t cache = options_.store.cache_bytes;
   const uint64_t share = std::max(cache / 8, std::min(cache / 2, kLoneStepMemory));
   const uint64_t least = std::max(kLeastStepMemory, alone ? std::min(cache / 2, kLoneStepMemory) : 0);
-  const uint64_t memory = std::max(least, std::min(share, store_.memory_for_a_change()));
+  const uint64_t memory = std::max(least, std::min(share, store_.space().memory_for_a_change()));
   const uint64_t page_size = store_.geometry().page_size;
   return bytes <= tuning.step_bytes &&
          pages_in_memory(pages, pending) <= std::min<uint64_t>(tuning.step_pages, memory / page_size) &&
@@ -297,8 +298,8 @@ bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool
 }
 
 Outcome Assembler::advance(Body& body) {
-  const bool small =
-      !building() && !body.must_stage && fits_the_log(body.bytes, body.pages, store_.room_bytes(), true);
+  const bool small = !building() && !body.must_stage &&
+                     fits_the_log(body.bytes, body.pages, store_.space().room_bytes(), true);
   if (!small && build_in_memory(body)) return {body_ ? Verdict::kTaken : Verdict::kApplied};
   if (!small) stage(body);
   if (!body.complete) return {.saved = body.staged && body.staged->saved()};
@@ -334,7 +335,7 @@ std::string Assembler::step_for(const Position& target, const LoggedChunks& bodi
 
 void Assembler::log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id) {
   std::string step = step_for(target, bodies, restore_id);
-  store_.apply_step(step, [&](Draft& draft) {
+  store_.steps().apply(step, [&](Draft& draft) {
     std::vector<std::string> made;
     Target built = build_step(draft, step, {threads_, options_.tuning.shared_step_pages}, made);
     require_signed_root(built.root, target.header);
@@ -349,12 +350,12 @@ void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
   const Position& target = body.offer->target;
   save_if_abandoned(body.staged->draft(), body.staged->root(), target);
   try {
-    store_.finish_staging(
-        {body.staged->root(), label_for(key_, target, restore_id, store_.stage().base().label())},
+    store_.stager().finish(
+        {body.staged->root(), label_for(key_, target, restore_id, store_.stager().stage().base().label())},
         /*keeps_reserve=*/true);
   } catch (const Error&) {
     // If the staging is gone, the target is the tip and only publishing failed, which the next sync repeats.
-    if (store_.has_staging()) throw;
+    if (store_.stager().has_tree()) throw;
   }
 }
 
@@ -381,9 +382,9 @@ void Assembler::stage(Body& body) {
 
 void Assembler::drop_body() {
   body_.reset();
-  if (!store_.has_staging()) return;
+  if (!store_.stager().has_tree()) return;
   try {
-    store_.discard_staging();
+    store_.stager().discard();
   } catch (const Error& error) {
     spdlog::warn("cannot free the pages of an unfinished transfer yet: {}", error.what());
   }
@@ -391,8 +392,8 @@ void Assembler::drop_body() {
 
 Floors Assembler::floors() const {
   Floors floors(tip_ && tip_signed_ ? tip_->version() : 0);
-  const std::vector<Damage> known = store_.damage();
-  if (known.size() >= Store::kMostDamage) return Floors();
+  const std::vector<Damage> known = store_.damage().list();
+  if (known.size() >= DamageFinder::kMostDamage) return Floors();
   for (const Damage& damage : known) floors.set(damage.range, 0);
   return floors;
 }
@@ -425,7 +426,7 @@ uint64_t Assembler::needed_bytes() const {
   const uint64_t so_far = std::max(body_->all_pages, staged_pages());
   const uint64_t rest = so_far * (1000 - body_->permille) / std::max(body_->permille, 1U);
   // The staged pages may be an earlier body's, and this one may have only begun.
-  return store_.bytes_to_store(std::min(body_->pages + rest, body_->offer->target.header.most_pages));
+  return store_.space().bytes_to_store(std::min(body_->pages + rest, body_->offer->target.header.most_pages));
 }
 
 }  // namespace tidemark

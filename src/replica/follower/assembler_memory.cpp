@@ -54,11 +54,11 @@ bool Assembler::fits_in_memory(const Body& body) const {
     packed_bytes += chunk.packed.size();
   }
   const uint64_t page_size = store_.geometry().page_size;
-  const uint64_t room = store_.memory_for_a_change();
+  const uint64_t room = store_.space().memory_for_a_change();
   return body.pages * page_size <= std::min(room, (room + store_.stats().unsaved_bytes) / 3 * 2) &&
          packed_bytes <= options_.store.cache_bytes / kCacheBytesPerPackedByte &&
          room_for_logged_transfer(2 * packed_bytes, (body.pages + kReservedPages) * page_size) <=
-             store_.room_bytes();
+             store_.space().room_bytes();
 }
 
 bool Assembler::build_in_memory(Body& body) try {

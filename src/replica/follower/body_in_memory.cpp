@@ -3,10 +3,10 @@
 namespace tidemark {
 
 BodyInMemory::BodyInMemory(Store& store, const Offer& offer)
-    : store_(store), target_(offer.target.header), rebuilder_(store.open_step()) {}
+    : store_(store), target_(offer.target.header), rebuilder_(store.steps().open()) {}
 
 void BodyInMemory::apply(Bytes raw, std::string& packed) {
-  store_.reserve_for_step(pages_ += describe_chunk(raw).pages);
+  store_.steps().reserve(pages_ += describe_chunk(raw).pages);
   rebuilder_.apply(raw);
   packed_bytes_ += packed.size();
   chunks_.push_back(std::move(packed));
@@ -14,7 +14,7 @@ void BodyInMemory::apply(Bytes raw, std::string& packed) {
 
 void BodyInMemory::finish(const std::function<std::string(const LoggedChunks&)>& encode, const Label& label) {
   require_signed_root(rebuilder_.root(), target_);
-  store_.finish_step(encode({{chunks_.begin(), chunks_.end()}, true}), {rebuilder_.root(), label});
+  store_.steps().finish(encode({{chunks_.begin(), chunks_.end()}, true}), {rebuilder_.root(), label});
 }
 
 }  // namespace tidemark

@@ -13,7 +13,7 @@ class BodyInMemory {
  public:
   BodyInMemory(Store& store, const Offer& offer);
   BodyInMemory(const BodyInMemory&) = delete;
-  ~BodyInMemory() { store_.discard_step(); }
+  ~BodyInMemory() { store_.steps().discard(); }
 
   // Takes `packed` unless it throws, as Rebuilder::apply does.
   void apply(Bytes raw, std::string& packed);

@@ -198,19 +198,19 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   // The rest of that checkpoint goes on beside the changes.
   void make_room() {
-    if (store().make_room()) hasten_upkeep();
+    if (store().upkeep().make_room()) hasten_upkeep();
   }
 
   size_t compose(std::span<const PackedStep> steps) override {
     if (file_has_the_turn() || stall_.outcome()) return 0;
-    if (steps.size() >= kStepsWhenBehind) store().note_behind();
+    if (steps.size() >= kStepsWhenBehind) store().upkeep().note_behind();
     try {
       make_room();
     } catch (const Error& error) {
       stall(error);
       return 0;
     }
-    if (store().warming_up()) coldness_.chill();
+    if (store().warmer().running()) coldness_.chill();
     const PackedStep& first = steps.front();
     const bool blind = coldness_.goes_blind(first.arrived, first.offer->target.header.commit_time_ms);
     // A trial may take as long as reading all of a step's leaves.
@@ -330,7 +330,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   bool has_room_again() {
     const std::optional<uint64_t> full_at = stall_.trial();
     const uint64_t page_size = store().geometry().page_size;
-    return full_at && store().room_bytes() + assembler_->staged_pages() * page_size >=
+    return full_at && store().space().room_bytes() + assembler_->staged_pages() * page_size >=
                           *full_at * page_size + stall_.report().needed_bytes;
   }
 

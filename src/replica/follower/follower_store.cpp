@@ -22,7 +22,7 @@ std::optional<StoredHistory> history_for(const PublicKey& key, const Label& labe
 std::unique_ptr<Store> open_checked(Environment environment, const Path& directory,
                                     const StoreOptions& options, const PublicKey& key) {
   // Before opening, which may cut the log.
-  history_for(key, Store::peek(environment.disk, directory).label, directory);
+  history_for(key, peek_store(environment.disk, directory).label, directory);
   auto store = std::make_unique<Store>(environment, directory, options);
   const SnapshotPtr current = store->current();
   const auto history = history_for(key, current->label(), directory);
@@ -37,7 +37,7 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
                                            Witness& witness) {
   environment.disk.make_directory(directory);
   try {
-    if (!Store::exists(environment.disk, directory)) Store::create(environment, directory, {}, {});
+    if (!store_exists(environment.disk, directory)) create_store(environment, directory, {}, {});
   } catch (const Error& error) {
     const StartDecision decision = witness.standing().as_follower({.damage = StoreDamage::kWhole});
     if (error.code() != Code::kCorrupt || decision.action == Start::kExit) throw;
@@ -66,8 +66,8 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
 
 std::unique_ptr<Store> make_empty_store(Environment environment, const Path& directory,
                                         const StoreOptions& options, Geometry geometry) {
-  Store::destroy(environment.disk, directory);
-  Store::create(environment, directory, geometry, {});
+  destroy_store(environment.disk, directory);
+  create_store(environment, directory, geometry, {});
   return std::make_unique<Store>(environment, directory, options);
 }
 

@@ -11,15 +11,15 @@ constexpr uint64_t kSupersededShare = 16;
 }  // namespace
 
 StagedBody::StagedBody(Store& store, Offer offer)
-    : staging_(store.stage()),
+    : staging_(store.stager().stage()),
       offer_(std::move(offer)),
       rebuilder_(staging_),
       most_pages_(offer_.target.header.most_pages) {}
 
-StagedBody::StagedBody(Store& store) : StagedBody(store, ByteReader(store.stage().progress())) {}
+StagedBody::StagedBody(Store& store) : StagedBody(store, ByteReader(store.stager().stage().progress())) {}
 
 StagedBody::StagedBody(Store& store, ByteReader note)
-    : staging_(store.stage()),
+    : staging_(store.stager().stage()),
       offer_(Offer::decode(note)),
       rebuilder_(staging_, note.rest()),
       most_pages_(std::max(offer_.target.header.most_pages, pages())),

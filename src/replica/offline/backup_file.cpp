@@ -67,8 +67,8 @@ Ref BackupFile::stage_into(Store& store) {
   for (SignedFile& file : files_) {
     // A delta serves every version from its base up to its target.
     if (file.target().version() > reached) {
-      if (reached != label.version) store.finish_staging({root, label});
-      root = file.rebuild(store.stage(), threads_, threads_, reporting_after(passed));
+      if (reached != label.version) store.stager().finish({root, label});
+      root = file.rebuild(store.stager().stage(), threads_, threads_, reporting_after(passed));
       reached = file.target().version();
     }
     passed += file.size();

@@ -11,7 +11,7 @@ namespace {
 
 // Only a node can mend damage, and for that it needs the logs that a compaction erases.
 void require_sound(Store& store, const RestoreProgress& progress) {
-  if (const auto gap = store.log_gap()) throw Error(Code::kCorrupt, gap->cause);
+  if (const auto gap = store.replay().gap()) throw Error(Code::kCorrupt, gap->cause);
   const DirectoryReport report = verify_store(store, progress);
   if (!report.problems.empty()) throw Error(Code::kCorrupt, report.problems.front());
 }
@@ -55,11 +55,11 @@ Compacted compact_directory(Environment environment, const ReplicaOptions& optio
   if (label.version < shown)
     fail(Code::kCorrupt, "the data, at version {}, lacks version {}, which it once had", label.version,
          shown);
-  store->end_replay();
+  store->replay().end();
   std::optional<SpareHeader> spare;
   if (witness) {
     remove_transfers(disk, directory);
-    store->discard_staging();
+    store->stager().discard();
     store->checkpoint();
     if (role) role(witness->path(), label);
     if (!spare.emplace(disk, directory, witness->path()).remove()) spare.reset();

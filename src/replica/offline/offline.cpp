@@ -26,7 +26,7 @@ std::string key_problem(Disk& disk, const Path& file, const PublicKey& key) try 
 DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry) {
   Disk& disk = environment.disk;
   const Path& directory = options.directory;
-  if (disk.exists(directory) && Store::exists(disk, directory)) {
+  if (disk.exists(directory) && store_exists(disk, directory)) {
     fail(Code::kInvalid, "{} already holds a database; choose another directory", directory.string());
   }
   for (const std::string_view name : {kKeyFile, kFirstTokenFile}) {
@@ -35,17 +35,17 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
          "{} already holds a database's {}; use `tidemark restore --from`, or another directory",
          directory.string(), name);
   }
-  Store::require_no_remains(disk, directory);
+  require_no_remains(disk, directory);
   WitnessFile witness(disk, options.state_directory, directory);
   const PrimaryKey key = PrimaryKey::generate(environment.random);
   const DatabaseId database = database_id_of(key.public_key());
   const auto lineage = std::make_shared<const Lineage>(Lineage().with({environment.random.next(), 0, 1}));
 
   disk.make_directory(directory);
-  Store::create(environment, directory, geometry,
-                {.version = 1,
-                 .commit_time_ms = environment.clock.unix_micros() / 1000,
-                 .history = StoredHistory{key.public_key(), lineage}.encode()});
+  create_store(environment, directory, geometry,
+               {.version = 1,
+                .commit_time_ms = environment.clock.unix_micros() / 1000,
+                .history = StoredHistory{key.public_key(), lineage}.encode()});
   replace_file(disk, directory / kKeyFile, key.text());
   replace_file(disk, directory / kFirstTokenFile, key.issue("join", environment.random).text());
   Witness(witness, database).apply(event::Created{lineage->point_at(1)});
@@ -60,8 +60,8 @@ void sign_directory(Environment environment, const ReplicaOptions& options, cons
   Store store(environment, options.directory, settings);
   const SnapshotPtr current = store.current();
   const auto history = StoredHistory::of(current->label());
-  if (const auto gap = store.log_gap(); !history || history->header || (gap && !gap->torn)) return;
-  store.end_replay();
+  if (const auto gap = store.replay().gap(); !history || history->header || (gap && !gap->torn)) return;
+  store.replay().end();
   Position position = position_of(*current, history->key, *history->lineage);
   position.header.sign(key);
   store.relabel(label_for(history->key, position, current->label().restore_id));
@@ -82,7 +82,7 @@ DirectoryReport verify_directory(Environment environment, const ReplicaOptions& 
   settings.keep_log_open = true;
   const auto disk = make_read_only_disk(environment.disk);
   Store store({*disk, environment.clock, environment.random}, options.directory, settings);
-  if (const auto gap = store.log_gap()) {
+  if (const auto gap = store.replay().gap()) {
     if (!gap->torn) fail(Code::kCorrupt, "{}", gap->cause);
     spdlog::warn("{}, which a power loss would explain; the node asks the fleet when it starts", gap->cause);
   }

@@ -69,8 +69,8 @@ class StoppedNode {
 
   // Gives up what could not be replayed. It must come before any other change of the store.
   void end_replay() {
-    if (const auto gap = store_->log_gap(); gap && !gap->torn) accept_damage(gap->cause);
-    store_->end_replay();
+    if (const auto gap = store_->replay().gap(); gap && !gap->torn) accept_damage(gap->cause);
+    store_->replay().end();
   }
 
   void require_sound(const RestoreProgress& progress) {
@@ -171,7 +171,7 @@ class StoppedNode {
   }
 
   void relabel(const Label& label) {
-    if (store_->has_staging()) store_->discard_staging();
+    if (store_->stager().has_tree()) store_->stager().discard();
     environment_.disk.remove(options_.directory / kReceivedFile);
     store_->relabel(label);
     store_->sync();
@@ -188,7 +188,7 @@ class StoppedNode {
     // Before the data, so that no interruption leaves a node that serves revoked tokens.
     SavedRevocations(environment_.disk, options_, key_).add(backup.revocations());
     SavedSlices(environment_.disk, options_, key_).add(backup.slices());
-    store_->finish_staging({backup.stage_into(*store_), label});
+    store_->stager().finish({backup.stage_into(*store_), label});
   }
 
   Restored tell_witness(bool primary, Version from) {
@@ -213,7 +213,7 @@ class StoppedNode {
 
   [[nodiscard]] bool has_store() const {
     return environment_.disk.exists(options_.directory) &&
-           Store::exists(environment_.disk, options_.directory);
+           store_exists(environment_.disk, options_.directory);
   }
   [[nodiscard]] Label label() const { return store_->current()->label(); }
   [[nodiscard]] Version version() const { return label().version; }
@@ -255,7 +255,7 @@ class StoppedNode {
     if (witnessed.primary || witnessed.fenced_by > witnessed.shown.version)
       plan.fenced_by = witnessed.fenced_by;
     // A follower's log has nothing that its witness does not know of.
-    if (const auto gap = store_ ? store_->log_gap() : std::nullopt;
+    if (const auto gap = store_ ? store_->replay().gap() : std::nullopt;
         gap && !gap->torn && !standing().was_follower()) {
       plan.doubt = gap->cause;
     }

@@ -9,7 +9,7 @@ ScratchStore::ScratchStore(Environment environment, const Path& parent, Geometry
     : disk_(environment.disk),
       directory_(parent / fmt::format("tidemark-scratch-{:016x}", environment.random.next())) {
   disk_.make_directory(directory_);
-  Store::create(environment, directory_, geometry, {});
+  create_store(environment, directory_, geometry, {});
   options.log_segment_bytes = 4096;
   store_ = std::make_unique<Store>(environment, directory_, std::move(options));
 }
@@ -17,7 +17,7 @@ ScratchStore::ScratchStore(Environment environment, const Path& parent, Geometry
 ScratchStore::~ScratchStore() {
   store_.reset();
   try {
-    Store::destroy(disk_, directory_);
+    destroy_store(disk_, directory_);
     disk_.remove(directory_);
   } catch (const Error& error) {
     spdlog::warn("{} can be removed: {}", directory_.string(), error.what());

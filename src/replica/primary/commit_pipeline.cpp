@@ -173,14 +173,14 @@ void CommitPipeline::write_batch(Lock& lock) {
     return resume_after(kPoll, writing_);
   }
   std::optional<Error> failure;
-  if (store_.needs_checkpoint_first()) {
+  if (store_.upkeep().needs_checkpoint_first()) {
     const StoreStats stats = store_.stats();
     if (stats.write_lacked_room && !room_wait_.goes_on(store_)) {
       failure.emplace(Code::kNoSpace, lately_out_of_descriptors()
                                           ? kOutOfDescriptors
                                           : "the disk is full; free some room, then send the commit again");
     } else if (stats.write_lacked_room || stats.failure.empty()) {
-      const bool helped = store_.maintain();
+      const bool helped = store_.upkeep().maintain();
       helped_ |= helped;
       lock.lock();
       resume_after(helped ? Duration::zero() : kPoll, writing_);
@@ -289,7 +289,8 @@ bool CommitPipeline::begins_with_delete(const Entries& batch) {
 // A much smaller commit behind the one that failed may fit, and a delete may be what frees the disk. So it
 // stops at a delete that has not had a wait of its own.
 void CommitPipeline::refuse(Entries& batch, const Error& why) {
-  size_t worth_trying = store_.needs_checkpoint_first() && store_.stats().write_lacked_room ? 0 : SIZE_MAX;
+  size_t worth_trying =
+      store_.upkeep().needs_checkpoint_first() && store_.stats().write_lacked_room ? 0 : SIZE_MAX;
   const auto answer = [&](const Commit& commit) -> std::optional<CommitResult> {
     const size_t bytes = RoomWait::only_deletes(commit) ? 0 : commit.encoded().size();
     if (bytes >= worth_trying) return store_.refuse({&commit, 1}, why).front();
@@ -315,7 +316,7 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
 }
 
 void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
-  const bool helped = store_.maintain();
+  const bool helped = store_.upkeep().maintain();
   helped_ |= helped;
   lock.lock();
   for (; !batch.empty() && !batch.back()->answered(); batch.pop_back()) {

@@ -136,7 +136,7 @@ class LonePrimary final : public Primary {
   }
 
   void look_at_data() {
-    start_.damage = store().log_gap() ? StoreDamage::kLog : StoreDamage::kNone;
+    start_.damage = store().replay().gap() ? StoreDamage::kLog : StoreDamage::kNone;
     start_.data = place_at(store().current()->label());
   }
 
@@ -146,7 +146,7 @@ class LonePrimary final : public Primary {
   void begin() {
     began_at_ = store().current()->version();
     if (decide().action != Start::kFence) {
-      if (!mending_) store().end_replay();
+      if (!mending_) store().replay().end();
       const SnapshotPtr data = store().current();
       if (store().log_end() < witness().standing().record().log_end)
         spdlog::warn("the log has lost its end, and the commit IDs in it; a resend gets UNKNOWN");
@@ -233,7 +233,7 @@ class LonePrimary final : public Primary {
     if (decision.action == Start::kServe) {
       // Clients need a version that their SINCE can name.
       const Skip skip = witness().standing().skip_after(store().current()->version()).value_or(Skip());
-      if (store().refuses_every_since() || skip.forgets_ids) take_an_empty_version();
+      if (store().ids().refuses_every_since() || skip.forgets_ids) take_an_empty_version();
       show();
     } else if (decision.action == Start::kAsk) {
       withhold(Error(Code::kLoading, decision.reason));

@@ -56,8 +56,9 @@ void keep_unshipped_log(Store& store, Version shipped, const ReplicaTuning& tuni
   const StoreStats stats = store.stats();
   const auto share =
       static_cast<uint64_t>(tuning.unshipped_log_share * static_cast<double>(stats.used_bytes));
-  const uint64_t room = needless || stats.out_of_space ? 0 : store.room_bytes();
-  store.keep_old_log(shipped, std::min({tuning.unshipped_log_bytes, share, old_log_allowance(room)}));
+  const uint64_t room = needless || stats.out_of_space ? 0 : store.space().room_bytes();
+  store.repairs().keep_old_log(shipped,
+                               std::min({tuning.unshipped_log_bytes, share, old_log_allowance(room)}));
 }
 
 std::string prove_older_records(const Snapshot& snapshot, const Position& position, const Damage& page,
@@ -78,7 +79,7 @@ Commit rebuild_lost_page(Store& store, const PublicKey& key, const Lineage& line
       older.point.version >= page.birth)
     fail(Code::kCorrupt, "version {} is not an earlier one of this history", older.point.version);
   Records records = read_proven_range(reader.rest(), page.range, older.root_hash, store.geometry());
-  if (!store.read_old_commits(
+  if (!store.repairs().read_old_commits(
           older.point.version, page.birth,
           [&](const Operation& operation) { apply(operation, page.range, records); },
           std::bind_front(&Lineage::past_skips, &lineage))) {

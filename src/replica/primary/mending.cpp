@@ -24,7 +24,7 @@ Mending::Mending(Store& store, Witness& witness, const PublicKey& key, const Sto
       witnessed_(witness.standing().record()),
       same_directory_(same_directory),
       versions_in_a_file_(options.log_segment_bytes / 2),
-      stuck_(!store.log_gap()) {}
+      stuck_(!store.replay().gap()) {}
 
 MendingStatus Mending::status() const { return {done_, stuck_ && !rebuilder_, done_ ? "" : trouble()}; }
 
@@ -37,12 +37,12 @@ Position Mending::held() const {
 bool Mending::has_all_known() const { return held().includes(shown_) && held().version() >= furthest_; }
 
 bool Mending::may_be_torn() const {
-  const auto gap = store_.log_gap();
+  const auto gap = store_.replay().gap();
   return gap && gap->torn && has_all_known();
 }
 
 std::string Mending::trouble() const {
-  const auto gap = store_.log_gap();
+  const auto gap = store_.replay().gap();
   const Version version = held().version();
   const bool hole = gap && gap->resumes_after > version && !gap->torn;
   const Version needed = hole ? gap->resumes_after : std::max(shown_.version, furthest_);
@@ -53,7 +53,7 @@ std::string Mending::trouble() const {
   if (may_be_torn()) return stop + ". It is asking whether a follower has more";
   if (needed <= version) return stop + ". It needs to hear from a follower how far it had got";
   return fmt::format("{}. It needs a follower that has version {} or a later one{}", stop, needed,
-                     store_.damage().empty() ? "" : ", or the damaged page");
+                     store_.damage().list().empty() ? "" : ", or the damaged page");
 }
 
 // The records beyond the gap name no epoch, and must not be replayed on a tree of another run.
@@ -62,7 +62,7 @@ bool Mending::continues_log(const Position& follower) const {
   if (follower.lineage->latest_jump() != own.lineage->latest_jump() || !follower.includes(own.point()))
     return false;
   if (follower.includes(shown_) || follower.point().epoch == shown_.epoch) return true;
-  const auto gap = store_.log_gap();
+  const auto gap = store_.replay().gap();
   return gap && std::ranges::any_of(gap->later_labels, [&](const Label& label) {
            const LineagePtr lineage = lineage_in(label);
            return lineage->contains(shown_) && lineage->contains(follower.point());
@@ -71,7 +71,7 @@ bool Mending::continues_log(const Position& follower) const {
 
 Mending::Need Mending::need_from(const Position& follower) {
   if (done_ || follower.slice || !follower.authentic(key_)) return {};
-  std::vector<Damage> damage = store_.damage();
+  std::vector<Damage> damage = store_.damage().list();
   if (held().includes(follower.point())) {
     heard_ = true;
     std::erase_if(damage, [&](const Damage& page) { return page.birth > follower.version(); });
@@ -98,8 +98,8 @@ void Mending::begin_delta(const Position& target) {
       !continues_log(target))
     fail(Code::kCorrupt, "version {} is not what this primary lacks", target.version());
   rebuilder_.reset();
-  store_.discard_staging();
-  rebuilder_ = std::make_unique<Rebuilder>(store_.stage());
+  store_.stager().discard();
+  rebuilder_ = std::make_unique<Rebuilder>(store_.stager().stage());
   target_ = target;
 }
 
@@ -108,18 +108,18 @@ bool Mending::take_chunk(Bytes chunk) {
   try {
     rebuilder_->apply(chunk);
   } catch (const LocalDamage& damage) {
-    store_.suspect(damage.key());
+    store_.damage().suspect(damage.key());
     throw;
   }
-  if (store_.stage().staged_bytes() > 2 * target_->header.most_pages * store_.geometry().page_size)
+  if (store_.stager().stage().staged_bytes() > 2 * target_->header.most_pages * store_.geometry().page_size)
     fail(Code::kCorrupt, "it has more pages than were signed for version {}", target_->version());
   if (!rebuilder_->done()) return false;
 
   const Ref root = std::exchange(rebuilder_, nullptr)->root();
   require_signed_root(root, target_->header);
   const Label before = store_.current()->label();
-  lost_its_end_ |= !store_.log_gap();
-  store_.finish_staging({root, label_for(key_, *target_, before.restore_id)});
+  lost_its_end_ |= !store_.replay().gap();
+  store_.stager().finish({root, label_for(key_, *target_, before.restore_id)});
   took_versions_ = true;
   stuck_ = false;
   spdlog::info("took versions {} to {} from a follower", before.version + 1, target_->version());
@@ -144,25 +144,25 @@ bool Mending::find_epoch_beyond(const LogGap& gap) {
                   .with({shown_.epoch, gap.resumes_after - 1, gap.resumes_after});
     if (lineage.hash() != witnessed_.header->lineage_hash) return false;
   }
-  store_.assume_history(StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode(),
-                        gap.resumes_after);
+  store_.replay().assume_history(StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode(),
+                                 gap.resumes_after);
   return true;
 }
 
 void Mending::replay_on() {
-  const auto gap = store_.log_gap();
+  const auto gap = store_.replay().gap();
   const bool may_cross = !gap || !gap->hole || find_epoch_beyond(*gap);
   if (gap && gap->hole && may_cross && gap->resumes_after != 0 && gap->resumes_after <= held().version()) {
     spdlog::warn("going on beyond a hole in the log, whose commit IDs are lost: {}; check the disk",
                  gap->cause);
   }
-  store_.replay_on(may_cross);
-  if (!store_.log_gap() && !lost_its_end_ && has_all_known()) finish();
+  store_.replay().go_on(may_cross);
+  if (!store_.replay().gap() && !lost_its_end_ && has_all_known()) finish();
 }
 
 void Mending::finish() {
   const bool only_torn = may_be_torn() && !took_versions_;
-  store_.end_replay();
+  store_.replay().end();
   done_ = true;
   if (only_torn) return;
   try {
@@ -175,11 +175,11 @@ void Mending::finish() {
 void Mending::go_on_alone() {
   if (done_) return;
   rebuilder_.reset();
-  store_.discard_staging();
+  store_.stager().discard();
   // A read may succeed this time, and a gap may hold nothing that the tree lacks.
   if (!may_be_torn()) replay_on();
   if (done_) return;
-  const auto gap = store_.log_gap();
+  const auto gap = store_.replay().gap();
   // An earlier release's witness may trail, so it takes a follower to say that nothing more was acknowledged.
   // A part that the disk will not read may come back, so it is then given up only for a follower's copy of
   // it.
@@ -191,7 +191,7 @@ void Mending::go_on_alone() {
 }
 
 void Mending::give_up_tail() {
-  const auto gap = store_.log_gap();
+  const auto gap = store_.replay().gap();
   const Version version = held().version();
   // No witness has ever trailed by as much as a file of the log.
   const Version spent = version + std::max(gap ? gap->most_versions : 0,

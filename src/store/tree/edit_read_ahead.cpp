@@ -1,6 +1,6 @@
 #include "store/tree/edit_read_ahead.h"
 
-#include "store/store.h"
+#include "store/options.h"
 #include "store/tree/tree_reader.h"
 
 namespace tidemark {

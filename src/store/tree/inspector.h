@@ -1,8 +1,9 @@
 // Rereads stored pages in key order, to find damage before a read does.
 #pragma once
 
+#include "store/damage.h"
 #include "store/disk/page_file.h"
-#include "store/store.h"
+#include "store/draft.h"
 
 namespace tidemark {
 

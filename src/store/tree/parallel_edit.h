@@ -3,7 +3,7 @@
 // so each such page's operations form a part that one thread runs in order.
 #pragma once
 
-#include "store/store.h"
+#include "store/options.h"
 #include "store/tree/tree_editor.h"
 
 namespace tidemark {

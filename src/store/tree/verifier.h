@@ -1,8 +1,9 @@
 // Checks a whole tree against its hashes and against the rules of docs/internals/format.md.
 #pragma once
 
+#include "io/spare_threads.h"
+#include "store/damage.h"
 #include "store/disk/page_file.h"
-#include "store/store.h"
 
 namespace tidemark {
 

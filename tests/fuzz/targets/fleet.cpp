@@ -129,7 +129,7 @@ class Receiver {
   // Nothing if the body is refused.
   std::optional<Digest> root_from(Bytes input, SpareThreads threads) {
     try {
-      store_->apply_step({}, [&](Draft& draft) -> tidemark::Target {
+      store_->steps().apply({}, [&](Draft& draft) -> tidemark::Target {
         Rebuilder rebuilder(draft);
         for (ByteReader reader(input); !rebuilder.done();) {
           const Bytes chunk = reader.sized();
@@ -151,7 +151,7 @@ class Receiver {
   Receiver() {
     sim::History history(3, kGeometry, 60);
     const auto open = [&](std::optional<Store>& store, const Path& directory) {
-      Store::create(world_, directory, kGeometry, {.version = 1});
+      create_store(world_, directory, kGeometry, {.version = 1});
       store.emplace(world_, directory, StoreOptions());
     };
     const auto document = [](double edition) {

@@ -38,7 +38,7 @@ std::string with_our_checksums(const Path& file) {
 
 struct Stored {
   Stored() {
-    Store::create(world, kDirectory, kGeometry, {.version = 1});
+    create_store(world, kDirectory, kGeometry, {.version = 1});
     Store store(world, kDirectory, {.log_segment_bytes = 4096});
     for (int round = 0; round < 30; ++round) {
       const Commit commit = round < 2 ? put(0, 1, world.random) : put(round, 37, world.random);
@@ -139,7 +139,7 @@ Target file_of_store(bool old, const char* name) {
     const Commit commit = put(0, 29, world.random);
     store.commit({&commit, 1});
     for (int step = 0; step < 30; ++step) {
-      if (!store.maintain()) store.checkpoint();
+      if (!store.upkeep().maintain()) store.checkpoint();
     }
   };
   return {[=] { return Samples{read_file(disk(), kDirectory / name)}; }, parse};

@@ -132,7 +132,7 @@ void Nemesis::fill_disk(Machine& machine) {
 
 void Nemesis::damage_pages(Machine& machine) {
   const Path data = kDataDirectory / "data";
-  if (!Store::exists(machine.disk, kDataDirectory)) return;
+  if (!store_exists(machine.disk, kDataDirectory)) return;
   machine.damaged = true;
   snapshots_excused_ = true;
   if (random_.chance(0.5)) {
@@ -168,7 +168,7 @@ void Nemesis::fail_reads(Machine& machine) {
 void Nemesis::damage_any_file(Machine& machine) {
   take_down(machine);
   // Before its first header, a data file with a rotten mark is rightly taken for a stranger's.
-  if (!Store::exists(machine.disk, kDataDirectory)) return bring_back(machine);
+  if (!store_exists(machine.disk, kDataDirectory)) return bring_back(machine);
   const std::vector<Path> files = machine.disk.files(kDataDirectory);
   const auto start = [&] { return replay_start(machine.disk, kDataDirectory, kStateDirectory); };
   const auto start_before = start();

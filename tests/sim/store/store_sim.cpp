@@ -17,7 +17,7 @@ StoreSim::StoreSim(uint64_t seed)
     : world_(seed),
       geometry_(draw_geometry(random_)),
       history_(random_.bits(), geometry_, random_.between(10, 400)) {
-  Store::create(world_, kDirectory, geometry_, {.version = 1});
+  create_store(world_, kDirectory, geometry_, {.version = 1});
   line_[1] = {0};
   // Stands in for the other threads, which go on while a checkpoint waits for the disk.
   disk().set_fault_hook([this](const DiskOperation& operation) {
@@ -87,7 +87,7 @@ void StoreSim::work(size_t steps) {
     } else if (draw < 96) {
       checkpoint();
     } else if (draw < 98) {
-      attempt([&] { store_->scrub(random_.between(1, 30)); });
+      attempt([&] { store_->damage().scrub(random_.between(1, 30)); });
     } else if (!faulty_ && !damaged_) {
       verify();
     }
@@ -159,7 +159,7 @@ void StoreSim::checkpoint() {
 void StoreSim::maintain() {
   for (size_t left = random_.skewed(1, 20); left > 0; --left) {
     maintaining_ = true;
-    const bool more = store_->maintain();
+    const bool more = store_->upkeep().maintain();
     maintaining_ = false;
     if (!more) break;
   }
@@ -271,7 +271,7 @@ bool StoreSim::recover() {
 // Grouping, timing, cache size, checkpoints and crashes must change no hashed byte.
 void StoreSim::compare_with_a_quiet_store() {
   SimEnvironment quiet;
-  Store::create(quiet, kDirectory, geometry_, {.version = 1});
+  create_store(quiet, kDirectory, geometry_, {.version = 1});
   Store store(quiet, kDirectory, {.commit_id_window = ids_.window()});
   StateId state = 0;
   for (const auto& [version, step] : line_) {

@@ -120,9 +120,9 @@ void measure(const std::vector<std::string>& words) {
   CountedDisk disk(device);
   SimClock clock;
   const Environment environment{disk, clock, system_environment().random};
-  Store::destroy(disk, directory);
-  Store::create(environment, directory,
-                {words.size() > 6 ? static_cast<uint32_t>(std::stoul(words[6])) : 4096}, {.version = 1});
+  destroy_store(disk, directory);
+  create_store(environment, directory,
+               {words.size() > 6 ? static_cast<uint32_t>(std::stoul(words[6])) : 4096}, {.version = 1});
   // The load and the earlier shifts would be slow with the cache that is measured.
   auto store = std::make_unique<Store>(environment, directory,
                                        StoreOptions{.cache_bytes = 3 * std::stoull(words[2]) << 20});
@@ -130,8 +130,8 @@ void measure(const std::vector<std::string>& words) {
     store->commit(commits);
     store->sync();
     const uint64_t reads = device.reads;
-    for (int step = 0; step < kStepsPerBatch && store->maintain(); ++step) continue;
-    store->make_room();
+    for (int step = 0; step < kStepsPerBatch && store->upkeep().maintain(); ++step) continue;
+    store->upkeep().make_room();
     device.upkeep_reads += device.reads - reads;
   };
   workload::Batch batch;
@@ -180,7 +180,7 @@ void measure(const std::vector<std::string>& words) {
   fmt::print("{} MB of keys and values in {} MB of pages; {} problems\n", report.key_value_bytes / 1'000'000,
              store->stats().tree_bytes / 1'000'000, report.problems.size());
   store.reset();
-  Store::destroy(disk, directory);
+  destroy_store(disk, directory);
 }
 
 }  // namespace

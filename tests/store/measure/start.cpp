@@ -22,7 +22,7 @@ struct Options {
 };
 
 void make_crashed_store(const Options& options) {
-  Store::create(system_environment(), options.directory, {}, {.version = 1});
+  create_store(system_environment(), options.directory, {}, {.version = 1});
   Store store(system_environment(), options.directory, {});
   const auto workload = workload::make(options.workload, options.parameters);
   workload::Batch batch;
@@ -32,7 +32,7 @@ void make_crashed_store(const Options& options) {
     group.emplace_back(commit_of(batch)).set_id(std::to_string(++commits));
     group.back().set_since(store.current()->version());
     if (group.size() >= group_size) store.commit(std::exchange(group, {}));
-    if (store.needs_checkpoint_first() && group_size != kSteadyBatch) store.checkpoint();
+    if (store.upkeep().needs_checkpoint_first() && group_size != kSteadyBatch) store.checkpoint();
   };
   const auto run = [&](uint64_t steps, size_t group_size) {
     for (uint64_t step = 0; step < steps; ++step) {
@@ -72,7 +72,7 @@ int main(int argc, char** argv) try {
   app.add_option("--logged-commits", options.logged_commits, "After the last checkpoint");
   CLI11_PARSE(app, argc, argv);
 
-  if (!Store::exists(system_environment().disk, options.directory)) make_crashed_store(options);
+  if (!store_exists(system_environment().disk, options.directory)) make_crashed_store(options);
   evict(options.directory);
   time_start("cold", options.directory);
   time_start("warm", options.directory);

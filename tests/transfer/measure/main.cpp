@@ -92,7 +92,7 @@ class Run {
   std::unique_ptr<Store> open(const char* name) const {
     const Environment environment = system_environment();
     environment.disk.make_directory(options_.directory / name);
-    Store::create(environment, options_.directory / name, options_.geometry, {.version = 1});
+    create_store(environment, options_.directory / name, options_.geometry, {.version = 1});
     return std::make_unique<Store>(environment, options_.directory / name, StoreOptions{});
   }
 
@@ -108,7 +108,7 @@ class Run {
     group_.clear();
     group_bytes_ = 0;
     SnapshotPtr newest = primary_->sync();
-    while (primary_->maintain()) {
+    while (primary_->upkeep().maintain()) {
     }
     return newest;
   }
@@ -170,12 +170,12 @@ class Run {
     const SnapshotPtr target = commit_group();
     static_cast<void>(target->root_hash());
     Cost cost;
-    Rebuilder rebuilder(follower_->stage());
+    Rebuilder rebuilder(follower_->stager().stage());
     for (Encoder encoder(target, Floors(floor), options_.limits); !encoder.done();) {
       const std::string raw = next_chunk(encoder, cost);
       timed(cost.rebuild, [&] { return rebuilder.apply(raw), true; });
     }
-    follower_->finish_staging(checked(rebuilder.root(), *target, cost));
+    follower_->stager().finish(checked(rebuilder.root(), *target, cost));
     report(name, cost, 1e6, "MB", 1, "s");
   }
 
@@ -205,9 +205,9 @@ class Run {
         }
         return checked(rebuilder->root(), *primary_->current(), cost);
       };
-      timed(cost.rebuild, [&] { return follower_->apply_step("step", build), true; });
+      timed(cost.rebuild, [&] { return follower_->steps().apply("step", build), true; });
       follower_->sync();
-      while (follower_->maintain()) {
+      while (follower_->upkeep().maintain()) {
       }
     }
     cost.rebuild -= cost.hash;

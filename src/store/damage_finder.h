@@ -1,0 +1,41 @@
+// Finds the pages of a store that cannot be read, and remembers them across a restart.
+#pragma once
+
+#include <mutex>
+
+#include "store/damage.h"
+#include "store/scrub_note.h"
+
+namespace tidemark {
+
+struct StoreCore;
+
+class DamageFinder {
+ public:
+  explicit DamageFinder(StoreCore& core);
+
+  // Rereads about this many stored pages, going on from the last call, even one before a restart. Returns
+  // true when a pass ends.
+  bool scrub(size_t pages);
+  // Reads, commits and scrub() note damage themselves. Other walks name a key whose path threw kCorrupt.
+  void suspect(Bytes key);
+  // Notes the damage from that key on, until a run of about this many pages has no more.
+  void look_from(Bytes from, size_t pages);
+  // What has been noted and is still damaged, in key order. If it has kMostDamage ranges, there may be more.
+  static constexpr size_t kMostDamage = 4096;
+  std::vector<Damage> list();
+
+ private:
+  // The caller of these two holds the mutex.
+  void update_note(ScrubNote note);
+  // Null unless the page was found damaged before, and is still in the tree.
+  [[nodiscard]] const Damage* known_at(const Snapshot& snapshot, Bytes key) const;
+
+  StoreCore& core_;
+  std::mutex mutex_;
+  std::vector<Damage> known_;
+  size_t reviews_ = 0;
+  ScrubNote note_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,38 @@
+// Brings a store from its last checkpoint to the end of its log.
+// With keep_log_open, one thread uses the store until end(), and changes it only by a graft or a staged tree
+// of the same history. Those are how it gets past a gap. A graft needs a checkpoint to last.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "store/log_gap.h"
+
+namespace tidemark {
+
+class CacheWarmer;
+class Stager;
+struct StoreCore;
+
+class LogReplay {
+ public:
+  // Replays as far as it can.
+  LogReplay(StoreCore& core, Stager& stager, CacheWarmer& warmer);
+
+  [[nodiscard]] std::optional<LogGap> gap() const;
+  // It crosses a hole only if it may, since the records beyond name no epoch. The ids in the hole are lost.
+  void go_on(bool may_cross = true);
+  // Stands in for a label that the hole held.
+  void assume_history(std::shared_ptr<const std::string> history, Version version);
+  // Gives up whatever has not been replayed.
+  void end();
+  // As in StoreOptions::abandon_damaged_log.
+  [[nodiscard]] bool log_abandoned() const { return log_abandoned_; }
+
+ private:
+  StoreCore& core_;
+  Stager& stager_;
+  bool log_abandoned_ = false;
+};
+
+}  // namespace tidemark

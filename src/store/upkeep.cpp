@@ -1,0 +1,88 @@
+#include "store/upkeep.h"
+
+#include "store/store_core.h"
+
+namespace tidemark {
+
+void Upkeep::save_tip() {
+  const auto finish_running = [&] {
+    while (core_.checkpointer.running()) core_.checkpointer.step();
+  };
+  finish_running();
+  if (core_.checkpointer.has_work()) core_.checkpointer.step();
+  finish_running();
+  core_.checkpointer.drop_spare_log();
+}
+
+bool Upkeep::take_step() {
+  if (const auto tip_lock = core_.tip.try_lock()) core_.tip.collect();
+  core_.checkpointer.measure_room();
+  if (!core_.health.failed())
+    core_.room.keep_ballast(core_.tip.unsaved_pages(), core_.write_found_disk_full());
+  if (step_open_) return false;
+  const bool shrinking = !tree_staged_ && !core_.health.failed() && core_.checkpointer.give_back_spare();
+  const bool cleaned = !tree_staged_ && core_.checkpointer.clean();
+  if (!core_.checkpointer.due() || (cleaned && core_.checkpointer.cleaning_goes_first()))
+    return cleaned || shrinking;
+  core_.checkpointer.step();
+  return true;
+}
+
+void Upkeep::clean_what_cannot_wait() {
+  do {
+    core_.checkpointer.note_behind();
+  } while (take_step() && (core_.checkpointer.cleaning_is_due() || core_.checkpointer.overdue()));
+}
+
+bool Upkeep::maintain() {
+  if (making_room_) return false;
+  const std::unique_lock lock(core_.checkpoint_mutex, std::try_to_lock);
+  if (!lock) return false;
+  try {
+    // Free segments may be all the room there is, and the step may need it for another file.
+    if (core_.health.out_of_space() && !tree_staged_) core_.checkpointer.shrink_files();
+    if (take_step()) return true;
+    if (!tree_staged_) core_.checkpointer.shrink_files();
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): Health has it, for stats() and the next change
+  }
+  return false;
+}
+
+bool Upkeep::make_room() {
+  if (!needs_checkpoint_first()) return false;
+  // The lock is not fair, and maintain() would keep it until the checkpoint's end.
+  making_room_ = true;
+  const std::lock_guard lock(core_.checkpoint_mutex);
+  making_room_ = false;
+  while (needs_checkpoint_first()) {
+    if (!take_step()) save_tip();
+  }
+  return true;
+}
+
+bool Upkeep::free_disk() {
+  const std::lock_guard lock(core_.checkpoint_mutex);
+  const uint64_t before = core_.room.measure();
+  const uint64_t unsaved = core_.tip.unsaved_pages();
+  try {
+    while (take_step()) {
+    }
+    if (!tree_staged_) core_.checkpointer.shrink_files();
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
+  }
+  return core_.room.measure() > before || core_.tip.unsaved_pages() < unsaved;
+}
+
+void Upkeep::hurry_for_room() { core_.checkpointer.hurry_for_room(); }
+
+void Upkeep::note_behind() { core_.checkpointer.note_behind(); }
+
+bool Upkeep::behind() const { return tree_staged_ || step_open_ || core_.checkpointer.behind(); }
+
+bool Upkeep::needs_checkpoint_first() const {
+  if (step_open_) return false;
+  return core_.checkpointer.overdue() || (!tree_staged_ && core_.checkpointer.awaits_review());
+}
+
+}  // namespace tidemark
