@@ -38,7 +38,7 @@ auto fields(Is<FollowerRow> auto& v) {
 }
 auto fields(Is<FollowerReport> auto& v) {
   // A node of 0.3.0 sends and expects these.
-  using Unused = std::tuple<ListMark, bool, std::optional<Point>, std::optional<Version>>;
+  using Unused = std::tuple<ListRevision, bool, std::optional<Point>, std::optional<Version>>;
   return std::tuple_cat(std::tie(v.row, v.progress, v.parent, v.capacity, v.children, v.bodies,
                                  v.round_trip_ms, v.quiet_ms, v.run, v.row.link, v.anchored),
                         Unused());
@@ -87,7 +87,7 @@ auto fields(Is<PrintRequest> auto& v) {
 }
 auto fields(Is<Prints> auto& v) { return std::tie(v.serial, v.prints, v.last); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
-auto fields(Is<ListMark> auto& v) { return std::tie(v.edition, v.serial); }
+auto fields(Is<ListRevision> auto& v) { return std::tie(v.edition, v.serial); }
 auto fields(Is<ListChanges> auto& v) { return std::tie(v.since, v.fleet); }
 auto fields(Is<Partial> auto& v) { return std::tie(v.offer, v.chunks, v.floors); }
 auto fields(Is<CopyRequest> auto& v) {

@@ -98,7 +98,7 @@ struct Hello {
   uint64_t max_bytes_per_second = 0;
   Ask ask;
   Question question;
-  ListMark list_held;
+  ListRevision list_held;
   uint64_t cache_bytes = 0;  // 0 if it does not say
 };
 
@@ -177,7 +177,7 @@ enum class FollowState : uint8_t { kInStep, kCatchingUp, kCutOff };
 
 // What the primary has heard from all that this list shows as neither away nor behind, by its wall clock.
 struct ListNews {
-  ListMark list;
+  ListRevision list;
   uint64_t heard_unix_ms = 0;  // each has reported since then
   uint64_t lag_ms = 0;         // and lagged by at most this at that time
 

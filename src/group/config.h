@@ -34,7 +34,7 @@ struct Contact {
 // How much a process has of what its seat has promised.
 enum class Memory : uint8_t {
   kNone,     // it has no log
-  kPartial,  // it began with a copy or was passed over, and has not been confirmed since
+  kPartial,  // it began with a refill or was passed over, and has not been confirmed since
   kWhole,    // as far as it can tell
   kTrusted,  // and its operator vouches for that
 };

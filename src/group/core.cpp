@@ -18,7 +18,7 @@ Core::Core(const GroupContext& shared, MemberEngine& own, Coordinator* coordinat
   if (coordinator != nullptr) registry.emplace(shared, *coordinator);
   self.id = log.state().seat;
   review_memory();
-  if (log.last() != 0 && !log.state().copying) decided_ = log.index_of(stored_version()).value_or(0);
+  if (log.last() != 0 && !log.state().refilling) decided_ = log.index_of(stored_version()).value_or(0);
 }
 
 void Core::send(const std::string& address, Content content, Route route) {
@@ -182,7 +182,7 @@ std::optional<Error> Core::cannot_sync() const {
 
 std::optional<Error> Core::unfit() const {
   if (auto why = cannot_sync()) return why;
-  if (log.last() == 0 || log.state().copying)
+  if (log.last() == 0 || log.state().refilling)
     return Error(Code::kLoading, "it has yet to copy the group's data");
   if (std::string fence = engine.fence(); !fence.empty()) return Error(Code::kFenced, std::move(fence));
   if (auto trouble = engine.applier().trouble()) return trouble;

@@ -88,7 +88,7 @@ class Core {
   // Entries are applied once this member has synced them, so that its store is never ahead of its log.
   void commit(Index index);
   void note_applied(Index index);
-  // A copy has brought the store there.
+  // A refill has brought the store there.
   void move_to(const Base& base);
   void tick();
   // It is unfit until the log's write ends.

@@ -37,7 +37,7 @@ class Election {
   [[nodiscard]] const std::optional<Process>& ahead() const { return ahead_; }
 
   // Whether it has no promise that the request would break.
-  [[nodiscard]] bool heeds(const VoteRequest& request) const { return is_free(request.released); }
+  [[nodiscard]] bool may_consider(const VoteRequest& request) const { return is_free(request.released); }
   // A request that is no poll must have the member's own term.
   void take(const Process& from, const VoteRequest& request);
   void take(const Process& from, Term term, const Vote& vote);

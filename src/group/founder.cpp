@@ -5,7 +5,7 @@
 
 namespace tidemark::group {
 
-void Founder::heed(const GroupRecord& record) {
+void Founder::take_record(const GroupRecord& record) {
   if (record.group == 0 || founding_) return;
   core_.take_seat(record.group, core_.self.id);
   if (record.group == core_.log.state().id && record.committed == Place()) found({});
@@ -13,7 +13,7 @@ void Founder::heed(const GroupRecord& record) {
 
 bool Founder::gathers() const {
   const MemberState& state = core_.log.state();
-  return !core_.registry && state.may_found && core_.log.last() == 0 && !state.copying;
+  return !core_.registry && state.may_found && core_.log.last() == 0 && !state.refilling;
 }
 
 std::string Founder::objection_to(const Process& from, const Join& join) const {

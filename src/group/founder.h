@@ -11,7 +11,7 @@ class Founder {
   explicit Founder(Core& core) : core_(core) {}
 
   // These are for a member that has no log.
-  void heed(const GroupRecord& record);
+  void take_record(const GroupRecord& record);
   void take(const Process& from, const Join& join);
   // The addresses that have yet to agree.
   [[nodiscard]] std::vector<std::string> awaited() const;

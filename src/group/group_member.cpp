@@ -24,7 +24,7 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
                  .won = [this](Victory victory, const Voters& polled) { lead(std::move(victory), polled); }}),
       standby_(std::in_place, core_, ids_, context_.now()) {
   if (core_.registry)
-    recorder_.emplace(core_, *core_.registry, [this](const GroupRecord& record) { heed(record); });
+    recorder_.emplace(core_, *core_.registry, [this](const GroupRecord& record) { take_record(record); });
   Executor& loop = context_.fleet.loop;
   engine.set_listener({.propose =
                            [this, &loop](EntryPtr entry) {
@@ -60,8 +60,8 @@ void GroupMember::start() {
        .turn_away = [this] { return turn_away(); },
        .overhear = [this](const Message& first) { fence_.overhear(first); }});
   if (core_.engine.store().current()->version() < core_.log.base().version)
-    core_.log.promise([](MemberState& state) { state.copying = true; });
-  if (core_.log.state().copying) core_.engine.applier().suspend();
+    core_.log.promise([](MemberState& state) { state.refilling = true; });
+  if (core_.log.state().refilling) core_.engine.applier().suspend();
   context_.fleet.repeat(context_.tuning.tick, [this] { tick(); });
 }
 
@@ -132,7 +132,7 @@ void GroupMember::await_successor() {
 
 void GroupMember::lead(Victory victory, const Voters& polled) {
   if (!standby_) return;
-  standby_->stop_copy();
+  standby_->stop_refill();
   core_.note_starved(false);
   leader_.emplace(core_, ids_, std::move(victory), polled, standby_->current_at());
   standby_.reset();
@@ -170,8 +170,8 @@ void GroupMember::enter_term(Term term) {
   });
 }
 
-void GroupMember::heed(const GroupRecord& record) {
-  if (core_.log.last() == 0) founder_.heed(record);
+void GroupMember::take_record(const GroupRecord& record) {
+  if (core_.log.last() == 0) founder_.take_record(record);
   enter_term(leader_ && leader_->roster().awaits_record() ? record.term : core_.recorded().term);
 }
 
@@ -211,12 +211,12 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
           enter_term(term);
           if (leader_ && term == log.term()) leader_->take(from, content);
           advance();
-        } else if constexpr (std::same_as<T, CopyRequest>) {
+        } else if constexpr (std::same_as<T, RefillRequest>) {
           if (leader_) leader_->take(from, std::move(content));
-        } else if constexpr (std::same_as<T, CopyPiece>) {
+        } else if constexpr (std::same_as<T, RefillPiece>) {
           if (standby_) standby_->take(std::move(content));
         } else if constexpr (std::same_as<T, PageRequest>) {
-          pages_.take(from, content, standby_ && standby_->needs_copy());
+          pages_.take(from, content, standby_ && standby_->needs_refill());
         } else if constexpr (std::same_as<T, PageReply>) {
           pages_.take(from, std::move(content));
         } else if constexpr (std::same_as<T, IdRequest>) {
@@ -273,7 +273,7 @@ void GroupMember::take(const Process& from, Term term, const Append& append) {
 }
 
 void GroupMember::take(const Process& from, Term term, const VoteRequest& request) {
-  if (!consulted() || (leader_ ? leader_->roster().in_touch() : !election_.heeds(request))) return;
+  if (!consulted() || (leader_ ? leader_->roster().in_touch() : !election_.may_consider(request))) return;
   // If the answer got through, this primary would have its quorum again.
   const Config& config = core_.log.config();
   if (leader_ && request.poll != 0 && config.present() == 2 && config.is_present(core_.self.id)) return;

@@ -45,7 +45,7 @@ class GroupMember {
   void take(const Process& from, Term term, const Append& append);
   void take(const Process& from, Term term, const VoteRequest& request);
   void dispatch(const Process& from, Term term, Content& message);
-  void heed(const GroupRecord& record);
+  void take_record(const GroupRecord& record);
   // If it is later than the member's.
   void enter_term(Term term);
   void lead(Victory victory, const Voters& polled);

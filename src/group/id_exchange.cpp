@@ -7,7 +7,7 @@
 namespace tidemark::group {
 
 std::optional<IdReach> IdExchange::own() const {
-  if (core_.log.last() == 0 || core_.log.state().copying) return std::nullopt;
+  if (core_.log.last() == 0 || core_.log.state().refilling) return std::nullopt;
   return core_.engine.applier().ids();
 }
 
@@ -60,7 +60,7 @@ void IdExchange::take(const Contact& from, const IdRequest& request) {
   if (request.piece == gift.last->piece + 1) give(from, found->second, request.piece);
 }
 
-// On the writer, so that the first step is ahead of any copy, and commits take turns with the others.
+// On the writer, so that the first step is ahead of any refill, and commits take turns with the others.
 void IdExchange::give(const Contact& to, const std::shared_ptr<Gift>& gift, uint64_t piece) {
   gift->last.reset();
   core_.context.fleet.offload(

@@ -10,7 +10,7 @@ class IdExchange {
  public:
   explicit IdExchange(Core& core) : core_(core) {}
 
-  // What to tell others. Nothing while a copy is replacing them.
+  // What to tell others. Nothing while a refill is replacing them.
   [[nodiscard]] std::optional<IdReach> own() const;
   // Whether that member has some that this one has yet to take.
   [[nodiscard]] bool wants(MemberId member, const std::optional<IdReach>& theirs) const;

@@ -3,7 +3,7 @@
 namespace tidemark::group {
 namespace {
 
-// Those that a standby close behind has yet to sync. Without them it would need a copy, which takes more
+// Those that a standby close behind has yet to sync. Without them it would need a refill, which takes more
 // room.
 uint64_t still_needed(const Core& core, const Leader& leader, Index applied) {
   uint64_t needed = 0;
@@ -21,7 +21,7 @@ void trim_entries(Core& core, const Leader* leader) {
   RoomKeeper& room = core.engine.room();
   const RoomShares shares = room.shares();
   core.log.limit_files(shares.entry_file);
-  if (core.log.state().copying) return room.note_entries(0, true);
+  if (core.log.state().refilling) return room.note_entries(0, true);
 
   const bool standby = leader == nullptr;
   const Index applied = std::min(core.applied(), core.engine.applier().saved());

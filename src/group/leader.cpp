@@ -155,8 +155,8 @@ void Leader::beat_past_entries(Progress& to) {
   core_.send(to.member.fleet_address, append_after(to, to.synced), Route::kSide);
 }
 
-Progress* Leader::heed(const Process& from, bool answers) {
-  if (Progress* same = roster_.heeded(from)) return same;
+Progress* Leader::track(const Process& from, bool answers) {
+  if (Progress* same = roster_.tracked(from)) return same;
   if (!roster_.prefers(from, answers)) return nullptr;
   Progress& other = roster_.turn_to(from);
   append({});
@@ -180,7 +180,7 @@ void Leader::admit(const Process& from) {
       return refuse(
           "a primary that commits alone adds no seat; give it the --name of the member that is lost");
   }
-  if (heed(from, false) == nullptr) {
+  if (track(from, false) == nullptr) {
     refuse(
         "it is a clone of a member that is running; stop it, or to add it, empty its directory and give it a "
         "name of its own");
@@ -188,9 +188,9 @@ void Leader::admit(const Process& from) {
 }
 
 void Leader::take(const Process& from, const Appended& answer) {
-  Progress* const heeded = heed(from, true);
-  if (heeded == nullptr) return;
-  Progress& other = *heeded;
+  Progress* const tracked = track(from, true);
+  if (tracked == nullptr) return;
+  Progress& other = *tracked;
   if (roster_.hindrance(from.id)) other.caught_up = false;
   const bool returns = !roster_.reachable(from.id);
   other.answered = true;
@@ -223,15 +223,15 @@ void Leader::take(const Process& from, const Appended& answer) {
   send(other, moved || returns);
 }
 
-void Leader::take(const Process& from, CopyRequest request) {
-  const Progress* other = roster_.heeded(from);
+void Leader::take(const Process& from, RefillRequest request) {
+  const Progress* other = roster_.tracked(from);
   if (other == nullptr || !other->answered) return;
   // It replaces files that may only be mislaid, so the quorum must not rest on a run that stopped with that
   // one.
-  if (from.memory == Memory::kNone && !roster_.has_answered_since(other->heeded_since)) return;
-  // The copy would replace ids that only it may have.
+  if (from.memory == Memory::kNone && !roster_.has_answered_since(other->tracked_since)) return;
+  // The refill would replace ids that only it may have.
   if (log_.config().has(from.id) && ids_.wants(from.id, other->ids)) return;
-  copies_.take(from, std::move(request));
+  refills_.take(from, std::move(request));
 }
 
 void Leader::confirm(Done<void> done) {
@@ -279,16 +279,16 @@ bool Leader::brakes() {
 void Leader::wait_for_those_behind() {
   unsigned divisor = 1;
   for (const auto& [id, other] : roster_.others()) {
-    const unsigned copies = copies_.in_a_row(id);
+    const unsigned refills = refills_.in_a_row(id);
     const bool behind = roster_.has_backlog(other.applied, core_.applied()) ||
                         log_.bytes_between(other.synced, core_.committed()) > tuning_.window_bytes;
-    if (!roster_.reachable(id) || (!other.fit && copies == 0) || !behind) continue;
-    // Time does not help one that has no room for its entries, or for its copy.
+    if (!roster_.reachable(id) || (!other.fit && refills == 0) || !behind) continue;
+    // Time does not help one that has no room for its entries, or for its refill.
     if (other.trouble && other.trouble->code() == Code::kNoSpace) continue;
     if (!other.fit && other.room.free == 0) continue;
-    copies_.keep_entries_for(id);
+    refills_.keep_entries_for(id);
     const bool far = log_.bytes_between(other.applied, core_.applied()) > tuning_.kept_bytes / 4;
-    divisor = std::max({divisor, far ? 4U : 2U, 1U << copies});
+    divisor = std::max({divisor, far ? 4U : 2U, 1U << refills});
   }
   Applier& applier = core_.engine.applier();
   const Applier::Queue queue = applier.queue();
@@ -349,7 +349,7 @@ void Leader::tick() {
     if (!other.parts.empty()) send_next_part(other);
     beat_past_entries(other);
   }
-  copies_.tick();
+  refills_.tick();
   wait_for_those_behind();
   watch_disk();
   lost_ids_.review(!refusal_);

@@ -2,11 +2,11 @@
 // refuses commits while it cannot.
 #pragma once
 
-#include "group/copy_out.h"
 #include "group/disk_watch.h"
 #include "group/leader_room.h"
 #include "group/lease.h"
 #include "group/lost_ids.h"
+#include "group/refill_out.h"
 #include "group/throttle.h"
 
 namespace tidemark::group {
@@ -26,7 +26,7 @@ class Leader {
   // One without commits.
   void append(Entry entry);
   void take(const Process& from, const Appended& answer);
-  void take(const Process& from, CopyRequest request);
+  void take(const Process& from, RefillRequest request);
   // It has asked to join.
   void admit(const Process& from);
   // As Node::confirm_lead().
@@ -38,7 +38,7 @@ class Leader {
   [[nodiscard]] SeatKeeper& seats() { return seats_; }
   [[nodiscard]] Switchover& switchover() { return switchover_; }
   [[nodiscard]] const Switchover& switchover() const { return switchover_; }
-  [[nodiscard]] size_t kept_bytes() const { return copies_.kept_bytes(); }
+  [[nodiscard]] size_t kept_bytes() const { return refills_.kept_bytes(); }
   // Why it takes no commits, or nothing.
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
   // How long its oldest entry has waited for a quorum.
@@ -51,7 +51,7 @@ class Leader {
  private:
   void take_commits();
   // Null if it keeps to another run of that member.
-  Progress* heed(const Process& from, bool answers);
+  Progress* track(const Process& from, bool answers);
   void send(Progress& to, bool even_if_empty);
   void send_to_all(bool even_if_empty);
   void send_next_part(Progress& to);
@@ -77,7 +77,7 @@ class Leader {
   Switchover switchover_;
   LeaderRoom room_{core_, roster_, switchover_};
   LostIds lost_ids_{core_, roster_, ids_};
-  CopyOut copies_{core_};
+  RefillOut refills_{core_};
   Throttle throttle_{tuning_.silence};
   bool told_of_throttle_ = false;
   DiskWatch disk_watch_{tuning_};

@@ -22,7 +22,7 @@ uint64_t LeaderRoom::room_for(const Progress& to, Index index, bool adds) const 
   return room_for_entry(log_.at(index)->record.size(), log_.bytes_between(to.applied, index - 1), adds);
 }
 
-// A disk that entries have filled can neither apply them nor take a copy.
+// A disk that entries have filled can neither apply them nor take a refill.
 bool LeaderRoom::has_room_for(const Progress& to, Index index) const {
   const Entry& entry = *log_.at(index);
   if (entry.record.empty()) return true;

@@ -10,11 +10,11 @@ uint64_t Lease::next_stamp() {
 
 void Lease::confirm(Done<void> done) { confirmations_.push_back({last_stamp_, std::move(done)}); }
 
-// A pair commits nothing while its standby takes a long copy, which need not stop reads.
+// A pair commits nothing while its standby takes a long refill, which need not stop reads.
 bool Lease::shows_every_commit() const {
   return roster_.established() ||
          (is_of_a_pair() && core_.context.now() - roster_.began() > core_.context.tuning.patience &&
-          !core_.log.state().copying && core_.stored_version() == core_.logged_version());
+          !core_.log.state().refilling && core_.stored_version() == core_.logged_version());
 }
 
 void Lease::renew(Instant promised) {
@@ -37,7 +37,7 @@ bool Lease::review() {
   renew(promised);
   while (!confirmations_.empty()) {
     const bool confirmed = promised > confirmations_.front().after;
-    // A full house that is in touch may have a member that needs a long copy before its stamps count.
+    // A full house that is in touch may have a member that needs a long refill before its stamps count.
     if (!confirmed && (promised != Instant() ? roster_.in_touch() : roster_.can_commit())) break;
     Done<void> done = std::move(confirmations_.front().done);
     confirmations_.pop_front();
@@ -51,7 +51,7 @@ bool Lease::review() {
 }
 
 void Lease::show_without() {
-  if (roster_.established() || shows_every_commit() || core_.engine.showing() || core_.log.state().copying)
+  if (roster_.established() || shows_every_commit() || core_.engine.showing() || core_.log.state().refilling)
     return;
   if (core_.engine.serve_as_standby()) current_before_ = std::min(current_before_, core_.stored_at());
 }

@@ -56,7 +56,7 @@ bool follow_on(std::span<const EntryPtr> entries, Version version) {
 // Why the group may have commits that this member lacks, now or later, or nothing.
 std::string tie_to_group(const MemberFiles& files) {
   if (!files.doubt().empty()) return files.doubt();
-  if (files.state().copying) return "it is in the middle of a copy";
+  if (files.state().refilling) return "it is in the middle of a copy";
   const Config& config = files.config();
   if (!config.has(files.state().seat)) return "it has no seat";
   if (config.members.size() == 1) return {};
@@ -81,7 +81,7 @@ class SyncedLog {
     }
     tie_to_group_ = tie_to_group(files);
     awaits_founding_ =
-        files.doubt().empty() && files.state().may_found && base_.index == 0 && !files.state().copying;
+        files.doubt().empty() && files.state().may_found && base_.index == 0 && !files.state().refilling;
     entries_ = files.take_entries();
   }
 
@@ -102,7 +102,7 @@ class SyncedLog {
     uint64_t epoch = 0;
     for (const EntryPtr& entry : entries) {
       if (entry->record.empty()) continue;
-      // A copy can have brought other versions than the log's, which then were never committed.
+      // A refill can have brought other versions than the log's, which then were never committed.
       if (const Version first = LoggedCommits(entry->record).first;
           first <= std::min(held, entry->version) &&
           (entry->version > held || !history->lineage->contains({entry->epoch, entry->version})))
@@ -172,7 +172,7 @@ class SyncedLog {
         start.action != Start::kServe)
       refuse(start.reason);
     keep_what_was_applied(key);
-    // It may date from before the founding, and be about a store that a copy has replaced.
+    // It may date from before the founding, and be about a store that a refill has replaced.
     witness.apply(event::Published{.log_end = 0});
   }
 

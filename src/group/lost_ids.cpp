@@ -7,7 +7,7 @@ namespace tidemark::group {
 // A caretaker that has its pages goes on without the commit ids that it lacks, if no member can do better.
 void LostIds::give_up_if_no_heir() {
   GroupLog& log = core_.log;
-  if (!log.state().copying || giving_up_) return;
+  if (!log.state().refilling || giving_up_) return;
   const Instant now = core_.context.now();
   const bool heir = std::ranges::any_of(roster_.others(), [&](const auto& each) {
     return log.config().has(each.first) && roster_.reachable(each.first) && each.second.fit;
@@ -33,7 +33,7 @@ void LostIds::give_up_if_no_heir() {
         if (!saved) return;
         spdlog::warn(
             "no member that answers has every commit ID, so an earlier commit's resend may get UNKNOWN");
-        log.promise([](MemberState& state) { state.copying = false; });
+        log.promise([](MemberState& state) { state.refilling = false; });
         core_.engine.applier().resume(log.base().index);
       });
 }

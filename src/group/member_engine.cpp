@@ -30,7 +30,7 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
   files_.emplace(environment, directory, witness().file().path(), this->options().store.log_segment_bytes);
   const MemberState found = files_->state();
   const bool founder = files_->was_member()
-                           ? found.may_found && found.base.index == 0 && !found.copying
+                           ? found.may_found && found.base.index == 0 && !found.refilling
                            : standing.record().primary || (standing.state() == Standing::State::kUnknown &&
                                                            disk.exists(directory / kKeyFile));
   open_store(!founder);
@@ -41,7 +41,7 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
   in_group_ = files_->state().base.index != 0;
   // Before any checkpoint, which would hide the loss from the next start.
   if (MemberState state = files_->state(); opened_without_ids_ && state.base.index != 0) {
-    state.copying = true;
+    state.refilling = true;
     files_->write({.state = std::move(state)});
   }
 

@@ -26,7 +26,7 @@ class MemberEngine final : public Primary {
   [[nodiscard]] MemberFiles& files() { return *files_; }
   [[nodiscard]] Executor& files_writer() { return *files_writer_; }
   [[nodiscard]] PageHolders& page_holders() { return page_holders_; }
-  // Not as a standby, since a repair would discard its copy.
+  // Not as a standby, since a repair would discard its refill.
   void take_repairs(bool takes) { takes_repairs_ = takes; }
   void note_full(bool full) { full_ = full; }
   using Replica::ask_for_room;
@@ -62,11 +62,11 @@ class MemberEngine final : public Primary {
   void adopt_page_size(uint32_t page_size);
   [[nodiscard]] std::optional<Position> held();
   [[nodiscard]] Point last_shown() { return witness().standing().record().shown; }
-  // For one that goes on with its own pages, and so may never have finished a copy.
+  // For one that goes on with its own pages, and so may never have finished a refill.
   void join_group();
-  // Makes a copy's staged tree the store's, and saves the records that this abandons.
-  void finish_copy(const Ref& root, const Position& target, uint64_t primary_restore_id, bool first);
-  void count_copy(bool whole) { ++(whole ? snapshots_applied_ : deltas_applied_); }
+  // Makes a refill's staged tree the store's, and saves the records that this abandons.
+  void finish_refill(const Ref& root, const Position& target, uint64_t primary_restore_id, bool first);
+  void count_refill(bool whole) { ++(whole ? snapshots_applied_ : deltas_applied_); }
 
   void commit(std::vector<Commit> commits, CommitDone done) override;
   void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) override {

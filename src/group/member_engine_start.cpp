@@ -67,7 +67,7 @@ void MemberEngine::start_store_over(const Error& damage) {
   }
   spdlog::error("{} is damaged: {}; copying the primary's data again; check the disk", directory.string(),
                 damage.what());
-  // The files stay until a copy begins, since the missing one may yet be put back.
+  // The files stay until a refill begins, since the missing one may yet be put back.
   replace_store(
       [&] { return make_empty_store(environment(), directory / kStandInDirectory, store_options(), {}); });
   store_lost_ = true;
@@ -156,8 +156,8 @@ void MemberEngine::join_group() {
   in_group_ = true;
 }
 
-void MemberEngine::finish_copy(const Ref& root, const Position& target, uint64_t primary_restore_id,
-                               bool first) {
+void MemberEngine::finish_refill(const Ref& root, const Position& target, uint64_t primary_restore_id,
+                                 bool first) {
   become_member();
   remove_stand_in(environment().disk, options().directory);
   const auto data = held();
@@ -166,8 +166,8 @@ void MemberEngine::finish_copy(const Ref& root, const Position& target, uint64_t
                            target);
   // Before the store, from which a second try could not tell that anything was taken back.
   const Standing standing =
-      witness().apply(event::TakingCopy{data, store().current()->label().restore_id, target,
-                                        primary_restore_id, first, Draw::from(environment())});
+      witness().apply(event::TakingRefill{data, store().current()->label().restore_id, target,
+                                          primary_restore_id, first, Draw::from(environment())});
   in_group_ = true;
   std::vector<Damage> damaged = store().damage().list();
   store().stager().finish({root, label_for(database_key(), target, standing.record().restore_id)});

@@ -116,10 +116,10 @@ void MemberFiles::finish_start() {
   started_ = true;
 }
 
-void MemberFiles::note_copying(Disk& disk, const Path& directory) {
+void MemberFiles::note_refilling(Disk& disk, const Path& directory) {
   auto saved = read_wrapped(disk, directory / kMemberFile, kStateEnvelope).transform(decoded<Saved>);
   if (!saved) return;
-  saved->state.copying = true;
+  saved->state.refilling = true;
   replace_file(disk, directory / kMemberFile, kStateEnvelope.wrap(encoded(*saved)));
 }
 
@@ -289,7 +289,7 @@ void MemberFiles::fill_reserves() {
 
 void MemberFiles::write_once(const Change& change) {
   if (!settled()) {
-    if (!change.state || (!change.state->copying && change.state->base.index == 0)) return;
+    if (!change.state || (!change.state->refilling && change.state->base.index == 0)) return;
     replace_old_files();
   }
   log_->set_segment_bytes(std::min(segment_bytes_, change.file_bytes));

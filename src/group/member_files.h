@@ -24,7 +24,7 @@ struct MemberState {
   bool may_found = false;  // its data was a single primary's
   Term term = 0;
   RunId voted_for = 0;
-  bool copying = false;  // the store may lack commit ids, until a copy ends
+  bool refilling = false;  // the store may lack commit ids, until a refill ends
   Base base;
   // These are saved at the file's end, where earlier releases have less.
   MemberId seat = 0;
@@ -32,7 +32,7 @@ struct MemberState {
   bool stood = false;    // for primary, in this term
 
   static auto fields(auto& v) {
-    return std::tie(v.id, v.group, v.may_found, v.term, v.voted_for, v.copying, v.base);
+    return std::tie(v.id, v.group, v.may_found, v.term, v.voted_for, v.refilling, v.base);
   }
 };
 
@@ -41,7 +41,7 @@ class MemberFiles {
   // The caller has locked the directory. It only reads, and begin() must come before any write().
   MemberFiles(Environment environment, const Path& directory, const Path& witness, uint64_t segment_bytes);
   // Before its store is moved on by other means than entries, which bring no commit ids.
-  static void note_copying(Disk& disk, const Path& directory);
+  static void note_refilling(Disk& disk, const Path& directory);
   // Removes them all, so that the directory is no member's any more.
   static void destroy(Disk& disk, const Path& directory, const Path& witness);
 
@@ -63,7 +63,7 @@ class MemberFiles {
   void distrust(std::string why);
 
   // With a doubt, it has no seat and no entries, but only in memory: the files stay as they are until
-  // a write says that a copy of the group's data has come. One that `may_found` a group replaces them at
+  // a write says that a refill has come. One that `may_found` a group replaces them at
   // once.
   void begin(bool may_found);
   // Whether state() is the files'. Until then the member counts toward no majority.

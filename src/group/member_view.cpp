@@ -6,8 +6,8 @@ namespace tidemark::group {
 namespace {
 
 LastSynced last_synced(const GroupLog& log, const MemberFiles& files) {
-  // One that distrusts its files keeps them until a copy comes, and a restore would apply them.
-  if (log.last() == 0 && !log.state().copying) return files.last_found();
+  // One that distrusts its files keeps them until a refill comes, and a restore would apply them.
+  if (log.last() == 0 && !log.state().refilling) return files.last_found();
   return {log.term_at(log.synced()), log.synced(), log.version_at(log.synced())};
 }
 

@@ -145,19 +145,19 @@ struct HandOver {
   static auto fields(auto& v) { return std::tie(v.term, v.released); }
 };
 
-constexpr unsigned kMostCopyChunks = 8;
+constexpr unsigned kMostRefillChunks = 8;
 
-// A copy is a start, then pages, then commit ids. Asking for a piece again gives the same.
-struct CopyRequest {
-  uint64_t copy = 0;
+// A refill is a start, then pages, then commit ids. Asking for a piece again gives the same.
+struct RefillRequest {
+  uint64_t refill = 0;
   uint64_t piece = 0;
   std::optional<Floors> floors;  // with piece 1
   unsigned chunks = 1;           // of pages, that the piece may have
 
-  static auto fields(auto& v) { return std::tie(v.copy, v.piece, v.floors, v.chunks); }
+  static auto fields(auto& v) { return std::tie(v.refill, v.piece, v.floors, v.chunks); }
 };
 
-struct CopyStart {
+struct RefillStart {
   Position position;
   uint64_t restore_id = 0;
   Base base;
@@ -178,13 +178,13 @@ struct CopyStart {
   }
 };
 
-struct CopyPages {
+struct RefillPages {
   std::vector<std::string> chunks;  // packed
 
   static auto fields(auto& v) { return std::tie(v.chunks); }
 };
 
-struct CopyIds {
+struct RefillIds {
   std::vector<std::string> records;
   Version complete_since = 0;
   bool last = false;
@@ -192,18 +192,18 @@ struct CopyIds {
   static auto fields(auto& v) { return std::tie(v.records, v.complete_since, v.last); }
 };
 
-struct CopyFailure {
+struct RefillFailure {
   std::string reason;
 
   static auto fields(auto& v) { return std::tie(v.reason); }
 };
 
-struct CopyPiece {
-  uint64_t copy = 0;
+struct RefillPiece {
+  uint64_t refill = 0;
   uint64_t piece = 0;
-  std::variant<CopyFailure, CopyStart, CopyPages, CopyIds> content;
+  std::variant<RefillFailure, RefillStart, RefillPages, RefillIds> content;
 
-  static auto fields(auto& v) { return std::tie(v.copy, v.piece, v.content); }
+  static auto fields(auto& v) { return std::tie(v.refill, v.piece, v.content); }
 };
 
 // What the primary knows of its followers, for whoever takes over.
@@ -264,8 +264,8 @@ struct Farewell {
 };
 
 // New kinds go at the end.
-using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, CopyRequest,
-                             CopyPiece, FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece,
+using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, RefillRequest,
+                             RefillPiece, FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece,
                              Seating, StandFor, Farewell, SliceNews>;
 
 struct GroupMessage {

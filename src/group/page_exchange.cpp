@@ -11,11 +11,11 @@ void PageExchange::ask(const Contact& member, const RepairRequest& request) {
                                                std::string(bytes_of(page.hash))});
 }
 
-void PageExchange::take(const Contact& from, const PageRequest& request, bool needs_copy) {
+void PageExchange::take(const Contact& from, const PageRequest& request, bool needs_refill) {
   if (request.hash.size() != sizeof(Digest)) return;
   const SealedPtr newest = core_.engine.newest();
-  // Entries may yet bring it the page. A copy cannot, since the primary has to read the page for that.
-  const bool final = (newest && newest->position.version() >= request.birth) || needs_copy;
+  // Entries may yet bring it the page. A refill cannot, since the primary has to read the page for that.
+  const bool final = (newest && newest->position.version() >= request.birth) || needs_refill;
   const Damage page{.range = {request.low, request.high},
                     .birth = request.birth,
                     .hash = load_fixed<Digest>(request.hash.data())};

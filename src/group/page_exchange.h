@@ -11,7 +11,7 @@ class PageExchange {
   PageExchange(Core& core, Root& root) : core_(core), root_(root) {}
 
   void ask(const Contact& member, const RepairRequest& request);
-  void take(const Contact& from, const PageRequest& request, bool needs_copy);
+  void take(const Contact& from, const PageRequest& request, bool needs_refill);
   void take(const Contact& from, PageReply reply);
 
  private:

@@ -42,7 +42,7 @@ void Recorder::tick(const Leader* leader, bool hears_primary) {
         if (!record) return;
         if (core_.log.last() != 0 && !std::exchange(probing_, true))
           registry_.probe([this](const std::expected<void, Error>& /*answered*/) { probing_ = false; });
-        heed_(*record);
+        on_record_(*record);
       });
 }
 

@@ -8,9 +8,9 @@ namespace tidemark::group {
 
 class Recorder {
  public:
-  // `heed` gets each record that is read.
-  Recorder(Core& core, Registry& registry, std::function<void(const GroupRecord&)> heed)
-      : core_(core), registry_(registry), heed_(std::move(heed)) {}
+  // `on_record` gets each record that is read.
+  Recorder(Core& core, Registry& registry, std::function<void(const GroupRecord&)> on_record)
+      : core_(core), registry_(registry), on_record_(std::move(on_record)) {}
 
   // `leader` is null on a standby.
   void tick(const Leader* leader, bool hears_primary);
@@ -31,7 +31,7 @@ class Recorder {
 
   Core& core_;
   Registry& registry_;
-  const std::function<void(const GroupRecord&)> heed_;
+  const std::function<void(const GroupRecord&)> on_record_;
   bool consulting_ = false;
   bool probing_ = false;
   Instant consulted_at_ = core_.context.now() + 2 * core_.context.tuning.silence;

@@ -28,7 +28,7 @@ Roster::Roster(Core& core, const Voters& polled, bool alone)
   }
 }
 
-Progress* Roster::heeded(const Process& process) {
+Progress* Roster::tracked(const Process& process) {
   const auto found = others_.find(process.id);
   return found != others_.end() && found->second.member.run == process.run ? &found->second : nullptr;
 }
@@ -49,7 +49,7 @@ Progress& Roster::turn_to(const Process& process) {
   Progress& other = others_.try_emplace(process.id, Progress{.next = house_from_}).first->second;
   return other = {.member = process,
                   .next = other.next,
-                  .heeded_since = core_.context.now(),
+                  .tracked_since = core_.context.now(),
                   .heard = core_.context.now(),
                   .able = other.able,
                   .round_trip = other.round_trip};
@@ -181,7 +181,7 @@ bool Roster::confirmed(MemberId id) const {
 }
 
 bool Roster::late(const Progress& other) const {
-  return core_.context.now() - std::max({other.promised, other.heeded_since, began_}) > tuning_.silence;
+  return core_.context.now() - std::max({other.promised, other.tracked_since, began_}) > tuning_.silence;
 }
 
 bool Roster::reachable(MemberId id) const {

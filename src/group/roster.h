@@ -1,5 +1,5 @@
-// What a primary knows of the others in its term. It heeds one run of each, and answers every question of the
-// kind "has a quorum...?".
+// What a primary knows of the others in its term. It tracks one run of each, and answers every question of
+// the kind "has a quorum...?".
 #pragma once
 
 #include "group/brake.h"
@@ -7,7 +7,7 @@
 
 namespace tidemark::group {
 
-// Of the run that is heeded.
+// Of the run that is tracked.
 struct Progress {
   Process member;  // whose run is 0 until one is heard
   Index next = 0;
@@ -28,7 +28,7 @@ struct Progress {
   Version version = 0;
   std::optional<IdReach> ids;
   Index told_shown = 0;
-  Instant heeded_since;
+  Instant tracked_since;
   Instant sent;
   Instant beaten_past;
   Instant heard;
@@ -52,9 +52,9 @@ class Roster {
   // Those with seats, and those that join.
   [[nodiscard]] std::map<MemberId, Progress>& others() { return others_; }
   [[nodiscard]] const std::map<MemberId, Progress>& others() const { return others_; }
-  // Null unless that very run is heeded.
-  [[nodiscard]] Progress* heeded(const Process& process);
-  // Whether to heed it in place of another run. `answers` is whether it has shown that it hears this member.
+  // Null unless that very run is tracked.
+  [[nodiscard]] Progress* tracked(const Process& process);
+  // Whether to track it in place of another run. `answers` is whether it has shown that it hears this member.
   [[nodiscard]] bool prefers(const Process& process, bool answers) const;
   // The caller must append an entry next.
   Progress& turn_to(const Process& process);
@@ -145,8 +145,8 @@ class Roster {
   const Instant began_;
   Instant ticked_ = began_;
   std::map<MemberId, Progress> others_;
-  // It was appended while all the heeded runs were there. Answers from before it could add up to a full house
-  // whose runs never were at one time.
+  // It was appended while all the tracked runs were there. Answers from before it could add up to a full
+  // house whose runs never were at one time.
   Index house_from_;
   Alone alone_;  // in memory only, since a snapshot of it would make a second primary
 };

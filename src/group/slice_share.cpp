@@ -39,13 +39,13 @@ void SliceShare::review() {
   follow_term();
   const Roster* const roster = roster_();
   if (roster != nullptr) {
-    std::set<RunId> heeded;
+    std::set<RunId> tracked;
     for (const auto& [id, other] : roster->others()) {
       if (!other.answered) continue;
-      heeded.insert(other.member.run);
+      tracked.insert(other.member.run);
       peer_for(other.member);
     }
-    std::erase_if(peers_, [&](const auto& each) { return !heeded.contains(each.first); });
+    std::erase_if(peers_, [&](const auto& each) { return !tracked.contains(each.first); });
   }
 
   const Instant now = core_.context.now();

@@ -34,10 +34,10 @@ void Standby::take(const Process& from, const Append& append) {
   primary_serves_ = append.serving;
   primary_seeks_heir_ = append.seeks_heir;
   primarys_ids_ = append.ids;
-  // What it is applying counts against its room only until then. Trying again after a failed copy is not
+  // What it is applying counts against its room only until then. Trying again after a failed refill is not
   // that.
-  const bool applying = core_.applied() < core_.committed() && !core_.engine.applier().trouble() && !copy_ &&
-                        !core_.log.state().copying && !core_.starved();
+  const bool applying = core_.applied() < core_.committed() && !core_.engine.applier().trouble() &&
+                        !refill_ && !core_.log.state().refilling && !core_.starved();
   withheld_since_ =
       append.withholds && !applying ? withheld_since_.value_or(heard_) : std::optional<Instant>();
   review_room();
@@ -94,7 +94,7 @@ void Standby::take(const JoinRefusal& refusal) {
 
 bool Standby::overfull() const {
   const GroupLog& log = core_.log;
-  // A primary that does not serve makes no commits, and may need this member before it can give it a copy.
+  // A primary that does not serve makes no commits, and may need this member before it can give it a refill.
   return primary_serves_ && log.bytes_between(core_.applied(), std::min(core_.committed(), log.last())) >
                                 4 * core_.context.tuning.kept_bytes;
 }
@@ -146,7 +146,7 @@ void Standby::answer() {
              Appended{.stamp = stamp_,
                       .synced = answered_,
                       .retry_at = retry_at_,
-                      .fit = !copy_ && !core_.unfit(),
+                      .fit = !refill_ && !core_.unfit(),
                       .version = log.version_at(log.synced()),
                       .applied = core_.applied(),
                       .clock = static_cast<uint64_t>(answered_at_.time_since_epoch().count()) + clock_offset_,
@@ -161,7 +161,7 @@ void Standby::answer() {
 void Standby::advance() {
   core_.commit(0);
   if (owes_answer_ || std::min(matched_, core_.log.synced()) > answered_) answer();
-  if (!goal_ || core_.applied() < goal_->first || core_.log.state().copying) return;
+  if (!goal_ || core_.applied() < goal_->first || core_.log.state().refilling) return;
   if (core_.engine.showing() || core_.engine.serve_as_standby())
     current_at_ = std::max(current_at_, goal_->second);
   goal_.reset();
@@ -169,7 +169,7 @@ void Standby::advance() {
 
 // On a full disk it cannot catch up, so it shows what it has.
 void Standby::review_reads() {
-  if (core_.engine.showing() || !primary_serves() || core_.log.last() == 0 || core_.log.state().copying)
+  if (core_.engine.showing() || !primary_serves() || core_.log.last() == 0 || core_.log.state().refilling)
     return;
   if (const auto why = core_.unfit(); !why || why->code() != Code::kNoSpace || !core_.engine.fence().empty())
     return;
@@ -177,31 +177,31 @@ void Standby::review_reads() {
   current_at_ = std::min(current_at_, core_.stored_at());
 }
 
-// A first copy replaces whatever the member was before, which a group without a quorum may yet need.
-bool Standby::may_copy() const { return core_.log.last() != 0 || primary() != nullptr; }
+// A first refill replaces whatever the member was before, which a group without a quorum may yet need.
+bool Standby::may_refill() const { return core_.log.last() != 0 || primary() != nullptr; }
 
-void Standby::take(CopyPiece piece) {
-  if (copy_ && may_copy()) copy_->take(std::move(piece));
+void Standby::take(RefillPiece piece) {
+  if (refill_ && may_refill()) refill_->take(std::move(piece));
 }
 
-void Standby::stop_copy() {
-  if (copy_ && !copy_->done()) copy_->abandon();
-  copy_.reset();
+void Standby::stop_refill() {
+  if (refill_ && !refill_->done()) refill_->abandon();
+  refill_.reset();
 }
 
-bool Standby::needs_copy() const {
+bool Standby::needs_refill() const {
   const auto trouble = core_.engine.applier().trouble();
-  return out_of_reach_ || core_.starved() || core_.log.state().copying ||
+  return out_of_reach_ || core_.starved() || core_.log.state().refilling ||
          (trouble && trouble->code() == Code::kCorrupt);
 }
 
-// What it cannot free for the next entry, later commits may have freed, and a copy goes straight to those.
+// What it cannot free for the next entry, later commits may have freed, and a refill goes straight to those.
 void Standby::review_room() {
   const Instant now = core_.context.now();
   const GroupTuning& tuning = core_.context.tuning;
   if (silence() >= tuning.silence) withheld_since_.reset();
   core_.note_starved(withheld_since_ && now - *withheld_since_ > tuning.silence);
-  if (!withheld_since_ || copy_ || now < next_freeing_ || core_.log.last() == 0) return;
+  if (!withheld_since_ || refill_ || now < next_freeing_ || core_.log.last() == 0) return;
   next_freeing_ = now + tuning.silence;
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
@@ -212,42 +212,43 @@ void Standby::review_room() {
       [](const std::expected<void, Error>& /*freed*/) {});
 }
 
-void Standby::review_copy() {
+void Standby::review_refill() {
   const Instant now = core_.context.now();
   const GroupTuning& tuning = core_.context.tuning;
-  if (copy_) {
-    if (copy_->done()) {
-      copy_failure_.clear();
+  if (refill_) {
+    if (refill_->done()) {
+      refill_failure_.clear();
       out_of_reach_ = false;
       withheld_since_.reset();
       core_.note_starved(false);
-      next_copy_ = now + tuning.retry;
-    } else if (!copy_->failure().empty()) {
-      if (copy_failure_ != copy_->failure())
-        spdlog::warn("cannot copy the primary's data: {}", plain_text(copy_->failure()));
-      copy_failure_ = copy_->failure();
-      next_copy_ = now + tuning.silence;
-      if (copy_->lacked_room()) short_of_room_until_ = now + tuning.patience;
-    } else if (copy_->primary().id == primary_.id && silence() < tuning.silence) {
-      return copy_->tick();
+      next_refill_ = now + tuning.retry;
+    } else if (!refill_->failure().empty()) {
+      if (refill_failure_ != refill_->failure())
+        spdlog::warn("cannot copy the primary's data: {}", plain_text(refill_->failure()));
+      refill_failure_ = refill_->failure();
+      next_refill_ = now + tuning.silence;
+      if (refill_->lacked_room()) short_of_room_until_ = now + tuning.patience;
+    } else if (refill_->primary().id == primary_.id && silence() < tuning.silence) {
+      return refill_->tick();
     }
-    return stop_copy();
+    return stop_refill();
   }
-  // After a copy that did not fit, only much more room is a reason to try again at once.
+  // After a refill that did not fit, only much more room is a reason to try again at once.
   const uint64_t room = core_.engine.applier().room().own();
-  if (now < short_of_room_until_ && room / 2 <= room_before_copy_ + kLeftOnStandbyByPut) return;
-  if (now < next_copy_ || primary_.id == 0 || silence() >= tuning.silence || !may_copy()) return;
-  if (!needs_copy() && (now < next_repair_ || core_.engine.damage().empty())) return copy_failure_.clear();
+  if (now < short_of_room_until_ && room / 2 <= room_before_refill_ + kLeftOnStandbyByPut) return;
+  if (now < next_refill_ || primary_.id == 0 || silence() >= tuning.silence || !may_refill()) return;
+  if (!needs_refill() && (now < next_repair_ || core_.engine.damage().empty()))
+    return refill_failure_.clear();
   next_repair_ = now + 4 * tuning.patience;
-  room_before_copy_ = room;
-  copy_.emplace(core_, primary_);
+  room_before_refill_ = room;
+  refill_.emplace(core_, primary_);
 }
 
 void Standby::tick() {
   review_room();
-  review_copy();
+  review_refill();
   review_reads();
-  if (primary_serves() && !needs_copy()) ids_.fetch(primary_, primarys_ids_);
+  if (primary_serves() && !needs_refill()) ids_.fetch(primary_, primarys_ids_);
 }
 
 std::string Standby::trouble() const {
@@ -260,9 +261,9 @@ std::string Standby::trouble() const {
   if (forked_) return fmt::format("this member serves nothing, since {}", kForked);
   if (!refused_.empty() && core_.context.now() < refused_until_)
     return "the primary refuses this member: " + plain_text(refused_);
-  if (!copy_failure_.empty())
-    return "this member cannot copy the primary's data: " + plain_text(copy_failure_);
-  if (copy_) return "this member is copying the primary's data";
+  if (!refill_failure_.empty())
+    return "this member cannot copy the primary's data: " + plain_text(refill_failure_);
+  if (refill_) return "this member is copying the primary's data";
   if (primary() == nullptr) return why_no_primary();
   if (!primary_seeks_heir_ || core_.log.config().present() != 2) return {};
   return "the primary cannot take commits; see `tidemark status` there, or run `tidemark takeover` on this "

@@ -1,10 +1,10 @@
 // The side of a member that is not the primary: it takes entries, answers for those that it has synced, and
-// gets a copy when they do not reach back to its store.
+// gets a refill when they do not reach back to its store.
 #pragma once
 
-#include "group/copy_in.h"
 #include "group/id_exchange.h"
 #include "group/parcel.h"
+#include "group/refill_in.h"
 
 namespace tidemark::group {
 
@@ -14,14 +14,14 @@ class Standby {
   Standby(Core& core, IdExchange& ids, Instant current_at)
       : core_(core), ids_(ids), current_at_(current_at) {}
   // Before it is dropped.
-  void stop_copy();
+  void stop_refill();
 
   void tick();
   // After the log was synced or applied further.
   void advance();
   // From the primary of the member's term.
   void take(const Process& from, const Append& append);
-  void take(CopyPiece piece);
+  void take(RefillPiece piece);
   void take(const JoinRefusal& refusal);
 
   // Null unless it has lately heard one that has a quorum.
@@ -35,7 +35,7 @@ class Standby {
   // It has all that had been committed by then.
   [[nodiscard]] Instant current_at() const { return current_at_; }
   // Whether entries alone cannot bring it further.
-  [[nodiscard]] bool needs_copy() const;
+  [[nodiscard]] bool needs_refill() const;
   // Why it is not in step, or nothing.
   [[nodiscard]] std::string trouble() const;
 
@@ -51,9 +51,9 @@ class Standby {
   void try_coordinator();
   void answer();
   [[nodiscard]] std::string why_no_primary() const;
-  [[nodiscard]] bool may_copy() const;
+  [[nodiscard]] bool may_refill() const;
   void review_room();
-  void review_copy();
+  void review_refill();
   void review_reads();
 
   Core& core_;
@@ -83,13 +83,13 @@ class Standby {
   Instant current_at_;
   const std::shared_ptr<bool> trying_coordinator_ = std::make_shared<bool>();
   Instant could_claim_until_;
-  std::optional<CopyIn> copy_;
-  Instant next_copy_;
+  std::optional<RefillIn> refill_;
+  Instant next_refill_;
   Instant next_repair_;
   bool asked_for_room_ = false;
   Instant short_of_room_until_;
-  uint64_t room_before_copy_ = 0;
-  std::string copy_failure_;
+  uint64_t room_before_refill_ = 0;
+  std::string refill_failure_;
   std::string refused_;
   Instant refused_until_;
 };

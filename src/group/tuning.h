@@ -18,7 +18,7 @@ struct GroupTuning {
   Duration retry = Millis(150);  // of an election, a dial or a write
   Duration coordinator_interval = Millis(2000);
   Duration fleet_interval = Millis(2000);  // between copies of the list of followers
-  Duration patience = Millis(5000);        // for a silent seat, a command or a piece of a copy
+  Duration patience = Millis(5000);        // for a silent seat, a command or a piece of a refill
 
   // Of applied entries, in memory and on disk. A standby that is further behind is sent pages.
   size_t kept_bytes = size_t{64} << 20;
@@ -27,7 +27,7 @@ struct GroupTuning {
   size_t backlog_bytes = size_t{1} << 20;
   // While a member is behind, a standing queue of this many commits, or of backlog_bytes, is slowed.
   size_t queued_commits = 512;
-  size_t piece_bytes = size_t{1} << 20;  // of a message on a link, and of a copy
+  size_t piece_bytes = size_t{1} << 20;  // of a message on a link, and of a refill
 };
 
 }  // namespace tidemark

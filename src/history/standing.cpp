@@ -51,10 +51,10 @@ std::string_view Standing::broken_by(const event::Any& event, const Standing& ne
   if (was.copied && !is.copied && !reported && !is_one_of<BecameMember, LibraryOpened>(event))
     return "going on from a copy is reported as a restore";
   if (next.state() == State::kLeading && state() != State::kLeading &&
-      !is_one_of<Created, Restored, BecameMember, TakingCopy>(event))
+      !is_one_of<Created, Restored, BecameMember, TakingRefill>(event))
     return "only an operator or a group lets a node lead";
   if (is.fenced_by < was.fenced_by && is.shown.version < was.fenced_by && was.primary &&
-      !is_one_of<Restored, TakingCopy>(event))
+      !is_one_of<Restored, TakingRefill>(event))
     return "a fence stands until the node is past it";
   if (is_one_of<Settled>(event) && !serves() && next.serves() &&
       (is.primary || is.copied || needs_voucher(is.doubt)))
@@ -249,19 +249,20 @@ void Standing::take(const event::FoundedGroup& /*founded*/) {
   record_.log_end = 0;
 }
 
-void Standing::take(const event::TakingCopy& copy) {
+void Standing::take(const event::TakingRefill& refill) {
   const bool has_shown = !record_.shown.none();
-  // A first copy has all that the group has shown, so what else this node has shown is not the group's.
-  const bool takes_back = (copy.data && relate(*copy.data, copy.target) == Relation::kAbandoned) ||
-                          (copy.first && has_shown && !copy.target.includes(record_.shown));
-  record_.restore_id = std::max(record_.restore_id, copy.data_restore_id);
-  if (!copy.data && !has_shown) record_.restore_id = std::max(record_.restore_id, copy.primary_restore_id);
+  // A first refill has all that the group has shown, so what else this node has shown is not the group's.
+  const bool takes_back = (refill.data && relate(*refill.data, refill.target) == Relation::kAbandoned) ||
+                          (refill.first && has_shown && !refill.target.includes(record_.shown));
+  record_.restore_id = std::max(record_.restore_id, refill.data_restore_id);
+  if (!refill.data && !has_shown)
+    record_.restore_id = std::max(record_.restore_id, refill.primary_restore_id);
   if (takes_back) {
-    record_.restore_id = next_restore_id(record_.restore_id, copy.draw);
-    record_.shown = copy.target.point();
+    record_.restore_id = next_restore_id(record_.restore_id, refill.draw);
+    record_.shown = refill.target.point();
   }
   record_.doubt = Doubt::kNone;
-  if (!copy.first) return;
+  if (!refill.first) return;
   take(event::FoundedGroup());
   record_.fenced_by = 0;
 }

@@ -168,7 +168,7 @@ class Standing {
   void take(const event::GroupContradicted& contradicted);
   void take(const event::BecameMember& became);
   void take(const event::FoundedGroup& founded);
-  void take(const event::TakingCopy& copy);
+  void take(const event::TakingRefill& copy);
   void take(const event::LibraryOpened& opened);
 
   bool known_;

@@ -105,7 +105,7 @@ struct BecameMember {
 };
 struct FoundedGroup {};
 // A member is about to replace its data with the primary's.
-struct TakingCopy {
+struct TakingRefill {
   std::optional<Position> data;
   uint64_t data_restore_id = 0;
   Position target;
@@ -122,7 +122,7 @@ struct LibraryOpened {
 using Any =
     std::variant<Created, FoundCopied, GivingUpData, Restored, FollowerStarted, Advanced, FollowerPublished,
                  Vouched, Settled, TookNewId, Published, PrimaryStarted, VersionsSpent, Contradicted,
-                 GroupContradicted, BecameMember, FoundedGroup, TakingCopy, LibraryOpened>;
+                 GroupContradicted, BecameMember, FoundedGroup, TakingRefill, LibraryOpened>;
 
 }  // namespace event
 }  // namespace tidemark

@@ -136,7 +136,7 @@ class Succession {
   void fetch(const std::vector<SurveyedNode>& sources) const {
     FollowerNodeOptions follower{node_};
     follower.token = key_.own_token().text();
-    if (is_member()) group::MemberFiles::note_copying(disk_, node_.directory);
+    if (is_member()) group::MemberFiles::note_refilling(disk_, node_.directory);
     // It fetches as a follower, and a primary that is refused after all must keep its own witness.
     const bool was_primary = plan_.fetching == Fetching::kOwnHistory;
     if (was_primary) {

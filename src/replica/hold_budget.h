@@ -33,7 +33,7 @@ class HoldBudget {
 
   // What counts against that share. It leaves out what newer snapshots keep, such as the node's own.
   [[nodiscard]] uint64_t disk_bytes(const BytesByVersion& held_disk);
-  // Those of Store::held_spans() that ending holders would free, each with the holders that this takes.
+  // Those of StoreSpace::held_spans() that ending holders would free, each with the holders that this takes.
   [[nodiscard]] std::vector<HeldSpan> own(std::vector<HeldSpan> spans);
   // Ends the holders that holds_to_end() chooses among those. Returns whether there were any.
   bool give_back(uint64_t bytes, const std::vector<HeldSpan>& spans);

@@ -38,7 +38,7 @@ IssuedToken IssuedToken::decode(ByteReader& reader) {
 }
 
 void KnownFleet::encode(std::string& out) const {
-  put_fixed(out, list.mark);
+  put_fixed(out, list.revision);
   put_varint(out, list.as_of);
   put_unused(out, 1);
   put_varint(out, list.followers.size());
@@ -64,7 +64,7 @@ void KnownFleet::encode(std::string& out) const {
 }
 
 KnownFleet KnownFleet::decode(ByteReader& reader) {
-  KnownFleet known{.list = {.mark = reader.fixed<ListMark>(), .as_of = reader.varint()}};
+  KnownFleet known{.list = {.revision = reader.fixed<ListRevision>(), .as_of = reader.varint()}};
   reader.varint();
   for (uint64_t left = read_count(reader); left > 0; --left) {
     KnownFollower& follower = known.list.followers[reader.fixed<uint64_t>()];

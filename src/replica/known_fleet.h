@@ -17,11 +17,11 @@ constexpr size_t kMostKnownFollowers = 16384;
 constexpr size_t kMaxLabelBytes = 512;  // of a name or an address
 
 // Names one state of the list. Within an edition followers are only added or changed.
-struct ListMark {
+struct ListRevision {
   uint64_t edition = 0;  // 0 until the node has had a list
   uint64_t serial = 0;   // of the last change
 
-  auto operator<=>(const ListMark&) const = default;
+  auto operator<=>(const ListRevision&) const = default;
 };
 
 // What the primary last heard from a follower. An older one can only overstate its lag.
@@ -47,7 +47,7 @@ struct KnownFollower {
 };
 
 struct FollowerList {
-  ListMark mark;
+  ListRevision revision;
   Version as_of = 0;                            // the version at the last change; only 0.3.0 reads it
   std::map<uint64_t, KnownFollower> followers;  // by follower id
   std::set<uint64_t> forgotten;                 // by an operator or a promotion, before this edition

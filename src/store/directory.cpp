@@ -9,7 +9,7 @@ namespace tidemark {
 namespace {
 
 constexpr Bytes kDataMagic = "TIDEDATA";
-// Once destroy() has begun. It tells what that left behind from a store that lost its headers.
+// Once destroy_store() has begun. It tells what that left behind from a store that lost its headers.
 constexpr Bytes kDiscardedMagic = "TIDEDATAGONE";
 // The names that are replaced or removed in a directory of ours: the store's, and those of the layers above.
 constexpr std::array kHeaderFiles{"header.0", "header.1"};
@@ -55,7 +55,7 @@ std::string start_of(File& file, size_t bytes) {
   return start;
 }
 
-// An unfinished create() leaves a data file with all, part or none of its mark, and then nothing more.
+// An unfinished create_store() leaves a data file with all, part or none of its mark, and then nothing more.
 bool is_our_data(File& data, Bytes start) {
   return start == kDataMagic ||
          (data.size() <= kDataMagic.size() &&
@@ -131,7 +131,7 @@ void require_no_remains(Disk& disk, const Path& directory) {
     return;
   for (const std::string& name : disk.list(directory)) {
     if (name != kDataFile && !is_numbered(name, kLogStem)) continue;
-    // An unfinished create() leaves one page and an empty log.
+    // An unfinished create_store() leaves one page and an empty log.
     if (disk.open(directory / name, Open::kRead)->size() >
         (name == kDataFile ? 2 * Geometry::kLargestPage : 0)) {
       fail(Code::kCorrupt,

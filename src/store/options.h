@@ -52,7 +52,7 @@ struct StoreOptions {
   // They help a checkpoint and the end of a Staging, and two more of the executor's threads write behind it.
   SpareThreads spare_threads;
 
-  // Whether the caller will call Store::warm_up() until it is done.
+  // Whether the caller will call CacheWarmer::step() until it is done.
   bool warms_up = false;
 
   // Rebuilds a logged step during recovery, from the payload that Steps::apply was given.

@@ -45,7 +45,7 @@ std::string pack(Bytes raw, Effort effort = Effort::kNormal);
 // Throws Error(kCorrupt) for bad bytes, and Error(kInvalid) for an unknown format.
 std::string unpack(Bytes packed);
 
-// A page of this node's own tree cannot be read, on the path to `key`. Pass that to Store::suspect.
+// A page of this node's own tree cannot be read, on the path to `key`. Pass that to DamageFinder::suspect.
 class LocalDamage : public Error {
  public:
   LocalDamage(std::string key, const std::string& message)

@@ -31,7 +31,7 @@ class Encoder {
   Encoder(const SnapshotPtr& target, const SnapshotPtr& base, ChunkLimits limits = {});
   // Likewise. If they are clipped, both are clipped to the same ranges.
   Encoder(TargetTree target, const TargetTree& base, ChunkLimits limits = {});
-  // A body for the subtree that another node has lost, whose rebuilt root suits Store::graft.
+  // A body for the subtree that another node has lost, whose rebuilt root suits Repairs::graft.
   // Empty if `source` has no page with that range and hash. Throws LocalDamage.
   static std::optional<Encoder> for_damage(const SnapshotPtr& source, const Damage& damage,
                                            ChunkLimits limits = {});

@@ -20,7 +20,7 @@ class Rebuilder {
   ~Rebuilder();
 
   // Takes the next raw chunk. If it throws, the rebuilder is as it was, so a chunk can be tried again:
-  //   LocalDamage      a page held here is bad; ask again with floor 0 on Store::damage()
+  //   LocalDamage      a page held here is bad; ask again with floor 0 on DamageFinder::list()
   //   Error(kCorrupt)  the chunk is malformed, out of order, or does not fit what is held here
   //   other Errors     come from the draft, such as kNoSpace
   // `check_root` sees the root that the last chunk makes, and may throw too.

@@ -56,7 +56,7 @@ std::vector<Frame> downward(const std::string& kind) {
     return {Pulse{.path = ids, .clones = ids, .trouble = filler.substr(100'000)}};
   }
   if (kind == "ListChanges") {
-    ListChanges changes{.fleet = {.list = {.mark = {UINT64_MAX, 1}}}};
+    ListChanges changes{.fleet = {.list = {.revision = {UINT64_MAX, 1}}}};
     changes.fleet.list.followers[1] = {.name = filler, .serial = 1};
     return {changes};
   }

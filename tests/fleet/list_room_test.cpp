@@ -8,7 +8,7 @@ namespace {
 class FullList : public testing::Test {
  protected:
   uint64_t add(std::string_view token, uint64_t link, KnownFollower follower = {}) {
-    const uint64_t id = follower.serial = ++list.mark.serial;
+    const uint64_t id = follower.serial = ++list.revision.serial;
     list.followers[id] = std::move(follower);
     room.note_reporter(id, token, link);
     return id;

@@ -73,7 +73,7 @@ TEST(Standing, EveryEventInEveryState) {
       {"-CFFFSBPN", {Contradicted{5}}},
       {"-CLFXSBPN", {GroupContradicted{at(3).header}, FoundedGroup()}},
       {"LXLFXLXXX", {BecameMember()}},
-      {"LLLLLLLLL", {BecameMember(), TakingCopy{.target = at(3), .first = true}}},
+      {"LLLLLLLLL", {BecameMember(), TakingRefill{.target = at(3), .first = true}}},
       {"SSSSNSBPN", {LibraryOpened{3}}},
   };
   std::set<size_t> tried;

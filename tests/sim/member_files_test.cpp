@@ -18,7 +18,7 @@ struct Member {
     disk.make_directory("/state");
     start();
     group::MemberState joined = files->state();
-    joined.copying = true;
+    joined.refilling = true;
     files->write({.state = joined});
   }
   void start(const Path& witness = "/state/witness") {
@@ -108,7 +108,7 @@ TEST(MemberFiles, ADoubtChangesNothingUntilACopyHasCome) {
     EXPECT_THAT(member.files->doubt(), testing::HasSubstr("--state-dir"));
     EXPECT_TRUE(member.files->take_entries().empty());
     stranger.term = 7;
-    stranger.copying = copied;
+    stranger.refilling = copied;
     member.files->write({.state = stranger});
     member.lose_power();
     member.start(copied ? "/typo/witness" : "/state/witness");

@@ -150,7 +150,7 @@ void Source::send_list(Child& child) {
                          from_millis(child.follower.row.lag_ms) > context_.tuning.ring_keep;
   if (returning && !cut_off && child.link->age() < context_.tuning.drop_limit) return;
   if (auto changes = fleet_list_.changes_since(child.list_held, cut_off)) {
-    const ListMark mark = changes->fleet.list.mark;
+    const ListRevision revision = changes->fleet.list.revision;
     Message frame = encode_frame(std::move(*changes));
     // A quiet follower earns the changes to its first list by its pings.
     if (child.follower.quiet_ms != 0 && child.list_held.edition != 0) {
@@ -158,7 +158,7 @@ void Source::send_list(Child& child) {
       if (child.list_waits) return;
       child.list_credit -= frame->size();
     }
-    child.list_held = mark;
+    child.list_held = revision;
     child.link->send(std::move(frame));
   }
 }

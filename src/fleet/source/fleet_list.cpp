@@ -28,11 +28,12 @@ FleetList::~FleetList() {
   }
 }
 
-std::optional<ListChanges> FleetList::changes_since(const ListMark& held, bool cut_off) const {
+std::optional<ListChanges> FleetList::changes_since(const ListRevision& held, bool cut_off) const {
   const FollowerList& list = known_.list;
-  const bool same_edition = held.edition == list.mark.edition;
-  if (list.mark.edition == 0 || (same_edition ? held >= list.mark : cut_off)) return {};
-  ListChanges changes{.since = same_edition ? held.serial : 0, .fleet = {.list = {list.mark, list.as_of}}};
+  const bool same_edition = held.edition == list.revision.edition;
+  if (list.revision.edition == 0 || (same_edition ? held >= list.revision : cut_off)) return {};
+  ListChanges changes{.since = same_edition ? held.serial : 0,
+                      .fleet = {.list = {list.revision, list.as_of}}};
   if (changes.since == 0) changes.fleet.list.forgotten = list.forgotten;
   for (const auto& [id, follower] : list.followers) {
     if (changes.since == 0 || follower.serial > changes.since)
@@ -157,11 +158,11 @@ void FleetList::gather_news() {
     heard_ms = std::min(heard_ms, follower.last.unix_ms);
     current_ms = std::min(current_ms, current_at(follower.last.unix_ms, follower.last.lag_ms));
   }
-  news_ = {known_.list.mark, heard_ms, heard_ms - current_ms};
+  news_ = {known_.list.revision, heard_ms, heard_ms - current_ms};
 }
 
 void FleetList::take(const ListNews& news) {
-  const ListMark& held = known_.list.mark;
+  const ListRevision& held = known_.list.revision;
   if (held.edition != news.list.edition || held.serial < news.list.serial || news_ == news) return;
   news_ = news;
   for (auto& [id, follower] : known_.list.followers) {
@@ -176,14 +177,15 @@ void FleetList::take(const ListNews& news) {
 }
 
 void FleetList::stamp(KnownFollower& follower) {
-  follower.serial = ++known_.list.mark.serial;
+  follower.serial = ++known_.list.revision.serial;
   if (const SealedPtr newest = context_.replica.newest()) known_.list.as_of = newest->position.version();
   unsaved_ = true;
 }
 
 void FleetList::begin_edition() {
   FollowerList& list = known_.list;
-  list.mark.edition = std::max<uint64_t>(list.mark.edition + 1, context_.environment.clock.unix_micros());
+  list.revision.edition =
+      std::max<uint64_t>(list.revision.edition + 1, context_.environment.clock.unix_micros());
   list.as_of = context_.replica.status().label.version;
   unsaved_ = true;
 }
@@ -206,7 +208,7 @@ void FleetList::note(AddressesLead lead) {
   unsaved_ = true;
 }
 
-// A report changes no mark, and a standby is sent the whole list again and again.
+// A report changes no revision, and a standby is sent the whole list again and again.
 void FleetList::take_reports(const FollowerList& list) {
   for (auto& [id, follower] : known_.list.followers) {
     const auto sent = list.followers.find(id);
@@ -219,10 +221,10 @@ void FleetList::take_reports(const FollowerList& list) {
 void FleetList::take(ListChanges changes) {
   FollowerList& held = known_.list;
   FollowerList& list = changes.fleet.list;
-  if (list.mark == held.mark) take_reports(list);
-  if (list.mark.edition == held.mark.edition && list.mark <= held.mark) return;
+  if (list.revision == held.revision) take_reports(list);
+  if (list.revision.edition == held.revision.edition && list.revision <= held.revision) return;
   if (changes.since != 0) {
-    if (list.mark.edition != held.mark.edition || changes.since > held.mark.serial)
+    if (list.revision.edition != held.revision.edition || changes.since > held.revision.serial)
       fail(Code::kIo, "it sent changes to a list of followers that this node does not have");
     const auto added = std::ranges::count_if(
         list.followers, [&](const auto& each) { return !held.followers.contains(each.first); });

@@ -18,7 +18,7 @@ class FleetList {
 
   [[nodiscard]] const KnownFleet& known() const { return known_; }
   // What a follower with that list lacks. A source that is `cut_off` cannot tell if its edition is the later.
-  [[nodiscard]] std::optional<ListChanges> changes_since(const ListMark& held, bool cut_off) const;
+  [[nodiscard]] std::optional<ListChanges> changes_since(const ListRevision& held, bool cut_off) const;
   // For pulses, so that whoever is promoted knows how recent each follower's last report was.
   [[nodiscard]] const std::optional<ListNews>& news() const { return news_; }
   void tick();

@@ -33,7 +33,7 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
 void Root::feed(const std::string& address) {
   FleetList& list = source_.fleet_list();
   // Its file is damaged or missing, or the directory is from 0.1.0.
-  if (list.known().list.mark.edition == 0) {
+  if (list.known().list.revision.edition == 0) {
     for (const FollowerNote& note : primary_.follower_notes().all()) list.recall(note.follower_id, note.name);
   }
   list.lead();

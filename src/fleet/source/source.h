@@ -144,7 +144,7 @@ class Source {
     FollowerReport follower;
     bool tied = false;
     bool promoting = false;
-    ListMark list_held;
+    ListRevision list_held;
     std::optional<SliceExchange> definitions;
     ReportClock clock;
     std::deque<WaitingPing> pings;

@@ -149,11 +149,11 @@ Message Source::pulse_for(const Child& child, Message pulse) {
 
 // A slice's follower learns nothing of the fleet but its own relay, which it dials if the primary is down.
 void Source::send_own_row(Child& child) {
-  const ListMark mark{.edition = context_.id, .serial = 1};
+  const ListRevision revision{.edition = context_.id, .serial = 1};
   const auto& followers = fleet_list_.known().list.followers;
   const auto own = followers.find(context_.id);
-  if (own == followers.end() || std::exchange(child.list_held, mark) == mark) return;
-  ListChanges changes{.fleet = {.list = {mark}}};
+  if (own == followers.end() || std::exchange(child.list_held, revision) == revision) return;
+  ListChanges changes{.fleet = {.list = {revision}}};
   changes.fleet.list.followers[context_.id] = {.name = own->second.name, .address = own->second.address};
   child.link->send(encode_frame(std::move(changes)));
 }

@@ -20,7 +20,7 @@ Hello LinkReporter::hello(Ask ask) const {
           .max_bytes_per_second = parts_.allowance.ration().max_bytes_per_second,
           .ask = std::move(ask),
           .question = question,
-          .list_held = parts_.source.fleet_list().known().list.mark,
+          .list_held = parts_.source.fleet_list().known().list.revision,
           .cache_bytes = context_.replica.options().store.cache_bytes};
 }
 

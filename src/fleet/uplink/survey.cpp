@@ -51,7 +51,7 @@ void Survey::opened(Call& call) {
                   .follower = {.row = {.name = kName, .state = NodeState::kCatchingUp},
                                .progress = {.follower_id = run_}},
                   .approach = Approach::kPromoting,
-                  .list_held = list_.mark});
+                  .list_held = list_.revision});
 }
 
 void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
@@ -95,7 +95,7 @@ void Survey::take(Peer& peer, Frame& frame) {
   } else if (auto* changes = std::get_if<ListChanges>(&frame)) {
     FollowerList& list = changes->fleet.list;
     // The later list need not be the fuller: a primary that starts on an old disk begins a new edition too.
-    if (list.mark < list_.mark) std::swap(list, list_);
+    if (list.revision < list_.revision) std::swap(list, list_);
     for (auto& [id, follower] : list_.followers) {
       if (!list.forgotten.contains(id) && list.followers.size() < kMostKnownFollowers)
         list.followers.try_emplace(id, std::move(follower));

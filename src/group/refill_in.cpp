@@ -1,15 +1,15 @@
-#include "group/copy_in.h"
+#include "group/refill_in.h"
 
 #include <spdlog/spdlog.h>
 
-#include "group/copy_out.h"
+#include "group/refill_out.h"
 #include "replica/follower/staged_body.h"
 #include "replica/logged_step.h"
 
 namespace tidemark::group {
 
 // For the applier's writer alone.
-struct CopyIn::Work {
+struct RefillIn::Work {
   struct Outcome {
     std::optional<Floors> floors;
     bool ahead = false;  // of the primary's store, so nothing can be copied yet
@@ -19,15 +19,15 @@ struct CopyIn::Work {
 
   MemberEngine& engine;
   bool first = false;  // since it had no log
-  CopyStart start;
+  RefillStart start;
   std::optional<StagedBody> body;
   std::optional<Ref> root;
   bool whole = false;
   bool staged = false;
 
-  static Outcome take(const CopyFailure& failure) { throw Error(Code::kIo, failure.reason); }
+  static Outcome take(const RefillFailure& failure) { throw Error(Code::kIo, failure.reason); }
 
-  Outcome take(CopyStart& given) {
+  Outcome take(RefillStart& given) {
     start = std::move(given);
     engine.adopt_page_size(start.position.header.page_size);
     Store& store = engine.store();
@@ -66,7 +66,7 @@ struct CopyIn::Work {
       fail(Code::kNoSpace, "the disk is all but full");
   }
 
-  Outcome take(const CopyPages& pages) {
+  Outcome take(const RefillPages& pages) {
     if (!body) fail(Code::kCorrupt, "pages came out of turn");
     try {
       for (const std::string& chunk : pages.chunks) body->apply(unpack(chunk), {});
@@ -83,13 +83,14 @@ struct CopyIn::Work {
     return {.has_pages = true};
   }
 
-  Outcome take(const CopyIds& ids) {
+  Outcome take(const RefillIds& ids) {
     Store& store = engine.store();
     if (const auto tree = std::exchange(root, std::nullopt)) {
       // A primary that has no quorum yet may not have applied all that this member once showed.
-      engine.finish_copy(*tree, start.position, start.restore_id, first && !start.logs(engine.last_shown()));
+      engine.finish_refill(*tree, start.position, start.restore_id,
+                           first && !start.logs(engine.last_shown()));
       store.ids().forget();
-      engine.count_copy(whole);
+      engine.count_refill(whole);
     }
     for (const std::string& record : ids.records) store.ids().adopt(record, ids.complete_since);
     if (ids.last) store.checkpoint();
@@ -98,22 +99,23 @@ struct CopyIn::Work {
   }
 };
 
-CopyIn::CopyIn(Core& core, Contact primary)
+RefillIn::RefillIn(Core& core, Contact primary)
     : core_(core),
       primary_(std::move(primary)),
       work_(std::make_shared<Work>(core.engine, core.log.last() == 0)) {
-  // On the writer, so that it follows the end of any earlier copy.
+  // On the writer, so that it follows the end of any earlier refill.
   core.engine.applier().writer().post([&applier = core.engine.applier()] { applier.suspend(); });
   begin();
 }
 
-void CopyIn::begin() {
-  state_->request = {.copy = core_.context.fleet.environment.random.next(), .chunks = state_->request.chunks};
+void RefillIn::begin() {
+  state_->request = {.refill = core_.context.fleet.environment.random.next(),
+                     .chunks = state_->request.chunks};
   state_->asked = {};
   ask();
 }
 
-void CopyIn::ask() {
+void RefillIn::ask() {
   // Otherwise it is sent at a later tick.
   if (!core_.log.promised()) return;
   state_->asked = core_.context.now();
@@ -122,25 +124,25 @@ void CopyIn::ask() {
 
 // On a long way one chunk in each round trip could be slower than the commits. A piece must still arrive
 // before it is asked for again.
-void CopyIn::size_next_piece() {
+void RefillIn::size_next_piece() {
   const Duration took = core_.context.now() - state_->wanted;
   const Duration silence = core_.context.tuning.silence;
   unsigned& chunks = state_->request.chunks;
-  if (took < silence * 2 / 3) chunks = std::min(chunks + 1, kMostCopyChunks);
+  if (took < silence * 2 / 3) chunks = std::min(chunks + 1, kMostRefillChunks);
   if (took > silence * 4 / 3) chunks = std::max(chunks / 2, 1U);
 }
 
-void CopyIn::tick() {
+void RefillIn::tick() {
   if (!state_->working && core_.context.now() - state_->asked > 2 * core_.context.tuning.silence) ask();
 }
 
-void CopyIn::take(CopyPiece piece) {
+void RefillIn::take(RefillPiece piece) {
   State& state = *state_;
-  if (piece.copy != state.request.copy || piece.piece != state.request.piece || state.working) return;
-  const auto* failure = std::get_if<CopyFailure>(&piece.content);
-  if (failure != nullptr && failure->reason == kCopyGivenUp && !state.has_pages) return begin();
-  if (const auto* start = std::get_if<CopyStart>(&piece.content)) state.base = start->base;
-  if (std::holds_alternative<CopyPages>(piece.content)) size_next_piece();
+  if (piece.refill != state.request.refill || piece.piece != state.request.piece || state.working) return;
+  const auto* failure = std::get_if<RefillFailure>(&piece.content);
+  if (failure != nullptr && failure->reason == kRefillGivenUp && !state.has_pages) return begin();
+  if (const auto* start = std::get_if<RefillStart>(&piece.content)) state.base = start->base;
+  if (std::holds_alternative<RefillPages>(piece.content)) size_next_piece();
   state.working = true;
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
@@ -157,7 +159,7 @@ void CopyIn::take(CopyPiece piece) {
         if (outcome->ahead) return wait_for_primary();
         if (outcome->done) return finish();
         state_->has_pages |= outcome->has_pages;
-        if (outcome->has_pages) core_.log.promise([](MemberState& member) { member.copying = true; });
+        if (outcome->has_pages) core_.log.promise([](MemberState& member) { member.refilling = true; });
         state_->working = false;
         state_->asked = {};
         state_->wanted = core_.context.now();
@@ -168,15 +170,15 @@ void CopyIn::take(CopyPiece piece) {
 }
 
 // A new primary applies nothing until a quorum takes its entries, which may need this member. So the log
-// moves up to what both stores hold, and a later copy brings the commit ids.
-void CopyIn::wait_for_primary() {
+// moves up to what both stores hold, and a later refill brings the commit ids.
+void RefillIn::wait_for_primary() {
   state_->failure = "it holds a later version than the primary; if that stays so, empty its directory";
   if (core_.log.holds(state_->base)) return;
-  core_.log.promise([](MemberState& member) { member.copying = true; });
+  core_.log.promise([](MemberState& member) { member.refilling = true; });
   core_.move_to(state_->base);
 }
 
-void CopyIn::finish() {
+void RefillIn::finish() {
   const Base& base = state_->base;
   if (base.version < core_.log.base().version) {
     state_->failure = "the primary's version is older than this member's log";
@@ -184,23 +186,23 @@ void CopyIn::finish() {
   }
   spdlog::info("took version {} from the primary", base.version);
   core_.move_to(base);
-  core_.log.promise([](MemberState& member) { member.copying = false; });
+  core_.log.promise([](MemberState& member) { member.refilling = false; });
   core_.engine.applier().resume(base.index);
   state_->done = true;
 }
 
-void CopyIn::abandon() {
+void RefillIn::abandon() {
   // The body uses the staged tree, so it goes first.
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
       [work = std::move(work_)] {
         work->body.reset();
-        // No later copy goes on from it, and it may have filled the disk.
+        // No later refill goes on from it, and it may have filled the disk.
         if (work->staged) work->engine.store().stager().discard();
       },
       [](const std::expected<void, Error>& /*discarded*/) {});
-  // Until its first copy the store may be replaced, so nothing else uses it.
-  if (core_.log.last() != 0 && !core_.log.state().copying) core_.engine.applier().resume(0);
+  // Until its first refill the store may be replaced, so nothing else uses it.
+  if (core_.log.last() != 0 && !core_.log.state().refilling) core_.engine.applier().resume(0);
 }
 
 }  // namespace tidemark::group

@@ -1,18 +1,18 @@
-// A standby's side of one copy. The store keeps what it has until every page has come, and the member is
-// marked as `copying` from just before then until it has the commit ids too.
+// A standby's side of one refill. The store keeps what it has until every page has come, and the member is
+// marked as `refilling` from just before then until it has the commit ids too.
 #pragma once
 
 #include "group/core.h"
 
 namespace tidemark::group {
 
-class CopyIn {
+class RefillIn {
  public:
-  CopyIn(Core& core, Contact primary);
+  RefillIn(Core& core, Contact primary);
 
   void tick();
-  void take(CopyPiece piece);
-  // It must be called before the copy is dropped, unless it is done().
+  void take(RefillPiece piece);
+  // It must be called before the refill is dropped, unless it is done().
   void abandon();
 
   [[nodiscard]] const Contact& primary() const { return primary_; }
@@ -24,7 +24,7 @@ class CopyIn {
   struct Work;
   // Shared with tasks, which do nothing once it is their alone.
   struct State {
-    CopyRequest request;
+    RefillRequest request;
     Instant asked;
     Instant wanted;  // when it first asked for this piece
     bool working = false;
