@@ -56,7 +56,7 @@ TEST_F(WarmingUp, RecordsLeaveRoomForLargeStepsAndOnlyForThose) {
     store->expect_steps_of(pages);
     store.touch(kFirstHot);
     store->checkpoint();
-    return store->memory_for_a_change();
+    return store->space().memory_for_a_change();
   };
   const uint64_t usual = room_with_steps_of(0);
   EXPECT_EQ(room_with_steps_of(1), usual);

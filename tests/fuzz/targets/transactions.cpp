@@ -74,7 +74,7 @@ void transact(Bytes input) {
 
   SimEnvironment world;
   const StoreOptions options{.cache_bytes = 256 << 10, .log_segment_bytes = 16 << 10};
-  Store::create(world, "/db", {512}, {.version = 1});
+  create_store(world, "/db", {512}, {.version = 1});
   std::optional<Store> store(std::in_place, world, "/db", options);
   Commit first;
   for (int number = 1; number < 40; ++number) first.put(fmt::format("a{}", number), std::to_string(number));
