@@ -172,6 +172,7 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [The scripts that moved to a pair](scripts-moved-to-a-pair.md)
 - [Build time](build-time.md)
 - [Why the source grew](why-the-source-grew.md)
+- [Dividing `Store` and `Uplink`](dividing-store-and-uplink.md)
 
 ## Releases compared
 
