@@ -19,6 +19,7 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [Why a catch-up at 20 GB left the link idle](reading-ahead.md)
 - [Back in step on a cheap disk](the-field-return.md)
 - [The long body, at both ends](the-long-body.md)
+- [A depot's return: what kept it from its link's speed](a-depots-return.md)
 - [At 60 and 120 GB](at-size.md)
 - [A body without an end](endless-bodies.md)
 
