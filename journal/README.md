@@ -31,6 +31,7 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [Steps that read no leaf: pending leaves](blind-steps.md)
 - [Memory beyond the cache](beyond-the-cache.md)
 - [A cold follower: when steps go blind, and what a restart reads](a-cold-follower.md)
+- [Scattered changes, on a follower with little memory](scattered-changes.md)
 
 ## The fleet
 

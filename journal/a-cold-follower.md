@@ -96,5 +96,5 @@ and took 77 s at 5.9 MB/s. So it goes at the link's speed, but the link is now w
 - **No return was run at 12,000 MB, and I ran no restart above that size.** At 200 GB the hot parents may not be read in 2 s, and each new cold one is a read.
 - After that return at 120,000 MB the follower stayed blind, with its disk at 2,700 reads a second. Blind steps do not fill the cache; only the trials do.
 - In two of the three smaller returns, the applier and a reader both stood for about 2 s as the first checkpoint after the body ended. It did not recur while I sampled the threads' stacks. I suspect the holes that are punched then.
-- A blind step's pages count as whole against the limit for a step in the log, though its leaves take a twentieth of that.
+- In a run of blind steps, leaves count as whole pages against the log's limit, though they take a twentieth of that. [A single step's no longer do](scattered-changes.md).
 - Steps that were sent before a follower turned cold stay ordinary. Old steps that a source has moved to files get patches only if the usual rule prefers them to a delta.

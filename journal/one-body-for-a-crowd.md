@@ -80,6 +80,18 @@ So the counts are exact and the times are poor.
 The new build was slower in all three, in joining and before the first byte, and I did not find out why. Ships of both waited seconds for the disk. With five ships and the files in memory, one pair took 2.56 s before and 2.12 s after.
 Ten ships of the new build alone on that disk took 2.28 s. Those two runs made two bodies, since so few ships are not a crowd until the first has its own, and in the second one relay of six got five ships.
 
+**With the files in memory, that did not repeat.** The same command with `--lead-in 25 --dir /dev/shm`, side by side on four cores each, at a load average over 100:
+
+| Seeds 8201, 8202, 8203 | bd0e122 | About a82519a9 |
+|---|---:|---:|
+| The median ship, s | 2.74, 4.24, 2.76 | 2.67, 4.45, 2.55 |
+| The slowest | 3.00, 4.47, 2.93 | 2.92, 6.01, 3.02 |
+| Its time to join | 1.0, 0.4, 1.2 | 0.9, 0.5, 1.2 |
+| And then to its first byte | 0.0, 0.0, 0.0 | 0.3, 0.6, 0.2 |
+| Bodies by the primary | 2, 2, 3 | 1, 1, 2 |
+
+Two other benchmarks shared the cores during the second pair. The first byte does come later in all three, and I did not trace why. No pair was run on a quiet disk, so a cost that only a disk shows is not ruled out.
+
 ## At 1,210 followers
 
 On 119 machines at 15da92eb, before the last change to the dials; `voyages` at 2,000 MB, where the link needs 4.4 s. One run each.
@@ -91,12 +103,28 @@ On 119 machines at 15da92eb, before the last change to the dials; `voyages` at 2
 
 The first body broke off after about 100 chunks, so all took a rest. But a ship rebuilds a delta of that size in memory, and can build only on a part that it has staged. So each did its first part again, on disk, and staged the rest too.
 After the last byte that took 2.6 s on average, and 7 to 9 s on one slow machine, which had the six slowest ships. I had counted only the link. A crowd now starts over within 192 chunks, which keeps it in memory and costs each ship
-up to 30 MB. **That was not measured.** Better would be to go on in memory, but the step in the follower's log would then have to hold two bodies.
+up to 30 MB. **Its gain [has not been shown](#trying-to-measure-the-new-start).** Better would be to go on in memory, but the step in the follower's log would then have to hold two bodies.
+
+### Trying to measure the new start
+
+Losing relays alone loses no body, so the primary must go too, while the ships hold 65 to 192 chunks. I ran `convoy --members 3 --kill-relays 0.1 --kill-primary` with three relays and one-core ships, beside a build with the old limit of 64.
+Each had four cores of a full machine, where a body was encoded at 1 to 7 MB/s. One run each; no answer was wrong in the five that reached the final check. The sixth ended before it: the benchmark asked to switch back to a member 65 ms after that had caught up, and was refused.
+
+| Seed | Workload, ships | The primary froze after, s | The slowest ship: limit 64, limit 192 | Bodies by relays |
+|---|---|---:|---:|---:|
+| 8401 | `freight`, 500 MB, four shifts; 4 | 3 | 19.2, 20.6 s | 1, 0 |
+| 8402 | `rewrite`, 130 MB; 4 | 4.1, 3.5 | 20.6, 20.2 s | 0, 1 |
+| 8403 | `rewrite`, 100 MB, three shifts; 6 | 6 | 24.2, 39.0 s | 3, 5 |
+
+**These settle nothing.** The starved encoder set the times. The first pair broke off too early for the limit to matter, and in the second neither build seems to have started over. In the third, relays encoded for their ships,
+probably since no copy came within their patience, and I do not know whether the limit had a part in the 39 s. The target of 10 s stands at the 29.6 s above.
 
 ## What is left
 
 - **The link's share.** On one machine, with a core for each of six ships, the slowest took 5.7 s (ef511dda): 1.1 to join, 4.2 for a body that needs 3.2, and 0.4 after it. Six round trips of joining and TCP's start are
   about 1.5 s that no tuning removes, and among 300 ships some lose a packet of a handshake. Beyond that, the slowest ship is the one on the slowest machine.
 - **`dispatch`** is bound by the ship's one core. At 700 MB, with the rate and the link scaled alike, ships took 11.7 s for 8.0 of link, and 5 s of a core, which would be 14 at full size. At full size on one core, they were not in step after 20 s (ef511dda).
-- **The field crowd** was not run. A late relay still [sends a chunk a tick](the-convoy.md#a-relay-that-sends-a-crowd-its-bodies), even if it is late for its disk, and that may be too strict now.
+  A later run says otherwise. One such ship at 2,000 MB, fed by the primary, took 16.3 s where its link needs 7.6, and used 0.42 of its core (about a82519a9, seed 8105). The body took 12.0 s to come from a primary on three busy cores,
+  and the commits since took 3.6 s. That is 2.1 times the link, against a target of 2. No convoy of them was run.
+- **The field crowd** has [its figures](figures-of-0.4.0.md#a-crowd). A late relay still [sends a chunk a tick](the-convoy.md#a-relay-that-sends-a-crowd-its-bodies), even if it is late for its disk, and that may be too strict now.
 - A relay that is loading still gets the rest of its own snapshot alone.

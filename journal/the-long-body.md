@@ -97,4 +97,4 @@ One run at 8b08ce7c, which has the scout and neither change to the primary, was 
 - One thread walks the tree for the encoder, and waits for each batch of leaves.
 - The first second of a return is mostly the redial, three round trips and TCP's start, by their arithmetic.
 - With the field's caps at 1,000 MB, before blind steps, the body was 6 s of `dispatch`'s 70, 9 of `counters`' 74, and 47 of `uniform`'s 97, each near the link's speed. The rest was the tail, on the follower's disk, and the
-  primary could not keep up its own commits. `documents` took 17 s, where its log needs 87. None was run again.
+  primary could not keep up its own commits. `documents` took 17 s, where its log needs 87. [Later runs](scattered-changes.md) have the first three.
