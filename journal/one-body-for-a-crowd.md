@@ -108,7 +108,7 @@ up to 30 MB. **Its gain [has not been shown](#trying-to-measure-the-new-start).*
 ### Trying to measure the new start
 
 Losing relays alone loses no body, so the primary must go too, while the ships hold 65 to 192 chunks. I ran `convoy --members 3 --kill-relays 0.1 --kill-primary` with three relays and one-core ships, beside a build with the old limit of 64.
-Each had four cores of a full machine, where a body was encoded at 1 to 7 MB/s. One run each; no answer was wrong in the five that reached the final check. The sixth ended before it: the benchmark asked to switch back to a member 65 ms after that had caught up, and was refused.
+Each had four cores of a full machine, where a body was encoded at 1 to 7 MB/s. One run each; no answer was wrong in the five that reached the final check. The sixth ended before it: the switch back to the old primary was refused, since that member was not in step. I did not trace why.
 
 | Seed | Workload, ships | The primary froze after, s | The slowest ship: limit 64, limit 192 | Bodies by relays |
 |---|---|---:|---:|---:|
