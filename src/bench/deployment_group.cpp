@@ -53,7 +53,13 @@ void Deployment::lead_from_first_member() {
   await_whole_group();
   for (const NodeUnderTest* member : followers("member")) {
     if (member->info()["role"] != "primary") continue;
-    member->endpoint.connect().call({"GROUP", "SWITCHOVER", primary().info()["name"]});
+    // A member that counts may still be too far behind to succeed.
+    for (const double deadline = now() + options_.give_up_seconds;; sleep_for(0.1)) try {
+        member->endpoint.connect().call({"GROUP", "SWITCHOVER", primary().info()["name"]});
+        break;
+      } catch (const Error& error) {
+        if (!Bytes(error.what()).contains("is in step") || now() > deadline) throw;
+      }
     return await_whole_group();
   }
 }
