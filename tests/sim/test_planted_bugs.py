@@ -20,7 +20,7 @@ BUGS = {
     "entries are not synced": ("member_files.cpp", "  sync_with_mark(std::move(records));", ""),
     "a short log gets votes": ("election.cpp", "const bool complete =", "const bool complete = true ||"),
     "the lease outlasts the promise": ("lease.cpp", "tuning.silence / 5 * 4", "tuning.silence * 2"),
-    "a copy leaves out the commit IDs": ("copy_in.cpp", "store.adopt_ids(record,", "store.adopt_ids({},"),
+    "a copy leaves out the commit IDs": ("refill_in.cpp", "ids().adopt(record,", "ids().adopt({},"),
     "a disk has the vote": (
         "quorum.cpp",
         "process.memory == Memory::kTrusted",
