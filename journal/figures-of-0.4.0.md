@@ -7,22 +7,31 @@ Unless a section says otherwise, four runs went side by side on eight cores each
 ## The field case
 
 `field --dir /dev/shm --age 0.1 --follow 0.07 --hold 10 --seconds 50 --restart-gap 10`, at 12,000 MB. That takes 12 minutes, since the follower is aged by a sixth of a shift.
-After a whole one [0.3.0 took 31 to 36 s](figures-of-0.3.0.md#the-field-case), so this is the easier case. Old and new ran side by side, each with its own driver.
+After a whole one [0.3.0 took 31 to 36 s](figures-of-0.3.0.md#the-field-case), so this is the easier case. Runs with one seed went side by side, each with its own driver.
 
 | Commit | Seed | In step, s | MB | Commit p99, ms: calm, meanwhile | Longest read, ms | Lag p99 in the next 50 s | In step after a kill, a power loss, s | Cores | The run |
 |---|---:|---:|---:|---:|---:|---:|---:|---:|---|
 | 0.3.0 | 9401 | 27.7 | 107.5 | 3.1, 52 | 87 | 0.54 | 26.5, 30.6 | 0.64 | Passed |
 | 0.3.0 | 9402 | 28.3 | 107.6 | 3.0, 166 | 72 | 0.47 | 32.9, 22.7 | 0.65 | Passed |
+| 0.3.0 | 9407 | 28.5 | 107.6 | 3.0, 6.6 | 79 | 0.44 | 39.1, 26.9 | 0.72 | Passed |
 | a82519a9 | 9401 | 47.8 | 150.7 | 3.2, 166 | 4,400 | 2.33 | 4.2, 32.6 | 0.55 | **Failed:** the follower fell out of step, and was later killed |
 | a82519a9 | 9402 | 45.3 | 148.0 | 3.2, 11 | 2,690 | 1.76 | 3.6, 32.8 | 0.55 | Passed, with the follower at its cap on memory |
 | 168ded72 | 9403 | | | | | | | | **Failed:** the primary was killed while ageing |
 | 168ded72 | 9404 | 22.8 | 123.9 | 4.2, 7.9 | 36 | 1.09 | 3.5, 5.3 | 0.56 | Passed |
 | 168ded72 | 9405 | 22.8 | 123.7 | 4.2, 5.1 | 42 | 0.62 | 3.2, 5.2 | 0.58 | Passed |
 | 168ded72, `--roomy-primary` | 9406 | 23.0 | 125.1 | 4.1, 8.3 | 34 | 0.60 | 3.2, 4.9 | 0.55 | Passed |
+| 47b939c5 | 9407 | 23.2 | 124.5 | 3.6, 7.6 | 33 | 0.59 | 3.4, 5.3 | 0.62 | Passed |
+| 47b939c5 | 9408 | 22.6 | 123.5 | 3.8, 238 | 31 | 1.69 | 3.2, 4.6 | 0.62 | Passed |
+| 47b939c5 | 9409 | 22.9 | 123.8 | 3.7, 187 | 34 | 0.59 | 3.3, 4.7 | 0.64 | Passed |
 
 **The first comparison found a regression.** Each part of the new return had gained in its own runs, at 2 to 5 GB and at 120, and the whole had not been run at the case's own size.
 There it took 46 s against 28. A checkpoint started thousands of reads that it did not wait for (6d3522ff), and pending leaves' memory lay beside the cache's (168ded72).
 These runs do not tell the two fixes apart. Each killed node ended with code 137, which I take for its cap on memory; the kernel's log was not read.
+
+**The primary's memory.** 47b939c5 keeps less beyond its cache. Up to the end of the return, its three runs peaked at 1,115 to 1,129 MiB under a cap of 1,216, and 0.3.0's at 1,134.
+
+**Commits still stall during a return.** In two of the last three runs the longest took 0.27 and 0.37 s, which is enough to set the p99 of 23 s. Two of 0.3.0's three did the same, and none at 168ded72.
+I did not find the cause. More reads under way for the encoder (6573cf50) came between those commits, but three runs cannot tell that from chance.
 
 ## Where everything fits in memory
 
@@ -38,6 +47,7 @@ a82519a9 in turns with 0.3.0, with seeds 9411 to 9413. All but `live` had `--dir
 | `live --seconds 35`: commit p99, ms | 5.38, 5.49, 5.43 | 5.01, 5.38, 4.72 |
 | Its lag p99, ms | 180, 180, 178 | 176, 180, 176 |
 
+At 47b939c5, `catch-up` took 3.91, 4.10 and 4.01 s with seeds 9414 to 9416, and 0.3.0 beside them 4.19.
 Nothing moved but the commits' p99 during a return, which is 0.2 ms worse.
 
 Valkey 9.1.0 took 28.83, 28.80 and 28.81 s with the same seeds, for 177.7, 177.5 and 177.5 MB, counted from its replica's connecting. Beside 0.1.0 it had taken 29.0 s.
