@@ -169,6 +169,7 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [The code against the manuals of what it uses](checked-assumptions.md)
 - [Caveats and contradictions](caveats-and-contradictions.md)
 - [Fuzzers, seeds, golden files and upgrades for 0.4.0](checks-of-0.4.0.md)
+- [The promises of 0.4.0, checked against a record](promises-of-0.4.0.md)
 - [The features of 0.4.0, timed on small and large inputs](new-features-timed.md)
 - [Replaced tests](replaced-tests.md)
 - [The scripts that moved to a pair](scripts-moved-to-a-pair.md)
