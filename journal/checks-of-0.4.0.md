@@ -43,23 +43,25 @@ These have no target:
 
 | Folder | Formats |
 |---|---|
-| `sliced` | A log with `APPEND`, `INCRBY` and `ADD`; both copies of a definition; a slice's directory, witness, token, ticket, backup and delta file; a backup with definitions; an archive; both counts of a month's bytes |
+| `sliced` | A log with `APPEND`, `INCRBY` and `ADD`; both copies of a definition, and one that was learned from a ship; a slice's directory, witness, token, ticket, backup and delta file; a backup with definitions; an archive; both counts of a month's bytes |
 | `interrupted/blind` | Logged steps with leaf patches, and a chunk of format 4 |
 | `interrupted/inbox` | An inbox |
+
+They were written before the last changes, and all of them, with the earlier releases', pass their tests at 5eec4098.
 
 The first `blind` held no patch, which its test showed by reading as many pages with patches as without. Only a step that was encoded from its very base gets them.
 Likewise only a renamed large value gives format 4, and one that is edited in place does not. The noise in `member-room` and `ballast` is not kept.
 
 ## Upgrades from 0.3.0
 
-`tests/e2e/test_upgrade.py` had the last two rows, and gained the first two. For this table each case ran once at 70042dd8, with one more client that
+`tests/e2e/test_upgrade.py` had the last two rows, and gained the first two. For this table each case ran once at 5eec4098, with one more client that
 sent 15,000 commits a second. Every acknowledged commit was there afterwards, and no follower took a snapshot or a new restore id.
 
 | Upgrade | Cases | Commits acknowledged | Longest pause in commits |
 |---|---|---:|---:|
-| A lone primary, a relay and a follower, with a ship away | 4 orders | 999,000 | 1.3 to 2.2 s |
-| A follower killed with part of a 40 MB delta staged, which it does not fetch again | It, the primary, or both upgraded | 421,500 | 0.1 to 1.8 s |
-| `--sync-followers` into a pair, and then a takeover | 1 | 139,500 | 1.5 s |
-| A group of three with etcd, and then its primary killed | 1 | 189,000 | 2.6 s |
+| A lone primary, a relay and a follower, with a ship away | 4 orders | 1,065,000 | 1.4 to 2.4 s |
+| A follower killed with part of a 40 MB delta staged, which it does not fetch again | It, the primary, or both upgraded | 419,028 | 0.1 to 2.4 s |
+| `--sync-followers` into a pair, and then a takeover | 1 | 141,000 | 1.4 s |
+| A group of three with etcd, and then its primary killed | 1 | 195,000 | 3.1 s |
 
-The group's pause lasts from the second member's upgrade to the third's, which here followed at once.
+The group's pause lasts from the second member's upgrade to the third's, which here followed at once. An earlier run of all nine also passed, with pauses of up to 2.6 s.
