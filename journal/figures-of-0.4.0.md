@@ -84,6 +84,7 @@ That load left a directory of 2.31 times its keys and values. One client's scan 
 |---|---:|---:|---:|---:|---|
 | ed86ac46 | 9421 | 4,000 | 9.9, 11.0, 14.5 | 6.0 | Passed, with one body encoded and both relays in step |
 | b194ee81 | 9431 | 12,000 | | | **Failed:** the primary was killed 16 s into the shift |
+| 801da98a | 9431 | 12,000 | | | Stopped by me two minutes into the shift. The primary lived, but peaked at 1,208 MiB under its cap of 1,216. |
 
 ## At sea
 
