@@ -13,10 +13,30 @@ Someone who wrote none of the release's code made these checks. They ran on a bu
 | `group` seed 462002894 at dfdbb3ff | A silent member was not marked away. | It was not silent: the timer of an earlier fault had ended its isolation. | That timer |
 | `cluster` seed 470000173 at 47b939c5 | Two versions were not on one history. | A replaced primary came back cut off, and skipped beyond its successor's jump: a [known limit](../docs/internals/limits.md). It was then fenced, and its followers reported a restore. | The auditor |
 | `cluster` seed 470013065 at 5eec4098 | A promotion jumped below versions that had been shown. | A restored primary skipped to the time, and was lost before any follower heard of it. Its successor's clock was 18 s slow. No survivor could know. | The guarantees now list this limit. The check is unchanged, so this seed still fails. |
+| `cluster` seed 470021787 at 5eec4098 | The same | A wrong clock had put versions ahead of the time, and no survivor had heard of the last two restores. | None. It still fails. |
+| `group` seed 470012101 at 5eec4098 | A commit got no answer in 20 s. | Both standbys' disks were full, and one was catching up. It took the same version from the primary again and again. This was not traced further. | Open. `tests/sim/test_open_seeds.py` is expected to fail. |
 | The fuzzer `slice_news` | A forged definition was taken. | A hash stands in for Ed25519 there, and libFuzzer copied the right one from `memcmp`. | The stand-in |
 | The golden slice | Its witness passed for a copy. | The tests' `roll_back` did not know that a slice's signed header is 32 bytes longer, and cleared the wrong bytes. | That helper |
 
+## Seeds
+
+The aim was 100,000 on the final code, which is 5eec4098. That ran 73,750, and the two commits just before it another 25,315. Failures are in brackets.
+
+| Code | Seeds from | `cluster` | `group` | `slices` | `ships` | `store` |
+|---|---|---:|---:|---:|---:|---:|
+| a82519a9 | 460000000, 461000000 | 4,100 | 3,100 | 3,100 (1) | 100 | 100 |
+| dfdbb3ff, with the ship's fix | 462000000 | 6,000 (2) | 3,000 (1) | 6,000 (1) | 300 | 10,000 |
+| 5b66ce0b | 463000000 | 3,000 | | 4,000 | | |
+| 47b939c5 and 94162813, before `Store` was divided | 470000000 | 5,610 (1) | 3,276 | 3,825 | 104 | 12,500 |
+| 5eec4098 | The next ones | 16,170 (2) | 9,261 (1) | 11,025 | 294 | 37,000 |
+| Processor seconds a seed, over the first 100 | | 0.21 | 0.48 | 0.29 | 2.6 | 0.03 |
+
+Seven more seeds hit the runner's limit of 120 s while they had little processor time. Each passed alone, and `group` seed 470001821 took 20 s.
+
 ## Fuzzers
+
+All 90 targets ran for 60 s each on the final code, from the corpora of earlier runs, and none failed. That made 8.6 million inputs, but the median target got
+about 5,000, and the slowest that start a whole node under 400. So those are searched thinly. Two earlier timeouts came from a starved process, and their inputs take 0.1 s.
 
 These parsers are new or changed since 0.3.0. All 69 earlier targets still built, and 21 were added.
 
