@@ -339,4 +339,15 @@ gave it a slope of 2.3 MB an hour in this short run, though it ended at 4.3 MB, 
 - **A relay leaks half a chunk in `Copier`.** The stack said where the block was made, not who held it, which was the spool. Its test passed without the fix, which was dropped.
 - **zstd's contexts leak.** The paced follower had 7, 7, 7, 8, 8 and 9, and then 5.
 
-**No soak of the full 140 minutes has run since cc45801.**
+## The soak before 0.4.0
+
+The documented soak ran for its 140 minutes at a82519a9, with seed 4041. That is before the release's last changes, among them [those to memory](beyond-the-cache.md) and the division of `Store`.
+It had four cores of an overloaded machine, and so reached about 8,200 commits a second: 66 million and 468 faults by its last quiet point. Its record was not checked for wrong reads.
+
+| | Result |
+|---|---|
+| Memory | Level on all five nodes. Live memory gained 0.08 to 0.27 MB an hour, against a limit of 1.5. |
+| Lag | Level on all five |
+| Disk | Level on four. **One follower missed:** it gained 3.0 MB in minutes 20 to 90, against a limit of 2.85, and 3.4 an hour against 1.75. |
+
+That follower's medians were 57, 57, 58, 59, 57, 61, 60, 62, 56, 60, 59 and 59 MB. That looks like [the noise above](#the-disks-follow-the-load), but the verdict is a miss, and no limit was changed.
