@@ -218,3 +218,6 @@ and its seed stands at 1.047. Of other seeds, 11 in 126 failed before, and 1 in 
 | The auditor takes a version beyond the next jump for the end of an old branch, if its lineage says so and it has that branch's last content. | It went by the number alone, though a replaced primary can skip that far. |
 | The simulator's stand-in for signatures compares in constant time. | libFuzzer read the right signature from the arguments of `memcmp`. |
 | The golden follower must have `shared-ids` only in 0.3.0, and `staging.chunks` is read only from 0.2.0 and 0.3.0. | 0.4.0 writes neither. |
+
+The fault scripts' `whole()` now also needs every other member to be a standby. `pair/takeover_waits_for_followers` once took a primary that had just been thawed for the current one,
+and its commit there rightly got `TIMEOUT`. The change only adds a condition. It has had no second reader.

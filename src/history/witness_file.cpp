@@ -268,8 +268,21 @@ void WitnessFile::require_writable() {
 }
 
 void WitnessFile::look_after(Sync sync) {
+  const auto disown_unfit_canary = [this] {
+    // A canary beside a witness of an older format would pass for the sign of a copy.
+    if (last_.before_canaries ||
+        (!last_.canary.none() && fate_of(disk_, path_, last_.canary) != CanaryFate::kUntouched))
+      write(*record_, {});
+  };
   require_writable();
-  sync_renewal();
+  try {
+    sync_renewal();
+  } catch (const Error&) {
+    // If the directory was deleted, the witness must not be put back naming a canary that is gone.
+    const std::lock_guard lock(writing_);
+    if (record_) disown_unfit_canary();
+    throw;
+  }
   if (path_owed_) {
     adopted_ = false;
     adopt_directory();
@@ -277,10 +290,7 @@ void WitnessFile::look_after(Sync sync) {
   std::unique_lock lock(writing_);
   if (!record_) return;
   if (last_.count_owed) write_count();
-  // A canary beside a witness of an older format would pass for the sign of a copy.
-  if (last_.before_canaries ||
-      (!last_.canary.none() && fate_of(disk_, path_, last_.canary) != CanaryFate::kUntouched))
-    write(*record_, {});
+  disown_unfit_canary();
   // A witness that was deleted is put back as a copy, which later writes do not reach.
   if ((!last_.canary.none() && !changed_under_canary_) || !disk_.failure().empty()) return;
   lock.unlock();

@@ -125,6 +125,8 @@ class Group:
                 len(rows) == len(self.members)
                 and all(row["counts"] and row.get("reachable") for row in rows)
                 and all(m.status().get("state") in ("serving", "in_step") for m in self.members)
+                # One that has just been thawed may not yet know that it was passed over.
+                and all(m is primary or m.status().get("role") != "primary" for m in self.members)
             )
 
         return until(test, seconds)
