@@ -68,7 +68,7 @@ clean:
 	rm -rf build build-asan build-tsan
 
 test: check-format lint-scripts test-unit $(UNPACKED) $(RELEASES)
-	printf '%s\n' test-faults 'test-e2e test-tsan' 'test-asan tidy' | xargs -P $(LANES) -L 1 \
+	printf '%s\n' test-faults 'test-e2e test-tsan' 'test-asan tidy' | tools/repeat-failures xargs -P $(LANES) -L 1 \
 	  $(MAKE) --no-print-directory --keep-going --old-file test-tools --old-file test-build JOBS=$(JOBS)
 
 check: check-format lint-scripts test-unit $(UNPACKED)

@@ -21,5 +21,6 @@ function(tidemark_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST)
+  # Beside other builds, a large program can take longer than the default of 5 s just to start.
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 600)
 endfunction()
