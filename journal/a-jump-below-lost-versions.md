@@ -1,0 +1,43 @@
+# A jump below lost versions
+
+**Problem.** `simulate cluster` fails on seeds 470013065 and 470021787, where a promotion jumps below versions that the lost primary had acknowledged. In both, that primary had been
+restored, which moved its versions far ahead, and no survivor had heard of it. In the first, the successor's clock was 18 s slow. In the second, an earlier wrong clock had put versions
+ahead of the time, so each restore and the promotion went [two strides](forbid-and-never-permit.md#the-clock) past what it knew.
+
+It was first listed as a limit. But it breaks promises that 0.3.0 made, so it is a known issue, and the promises stand.
+
+## What it costs
+
+`promotion/slow_clock_gives_out_a_lost_version_again` shows it on the real programs. It stops the clock just short of the lost version, to save time. A jump that is 2 s short
+gets there after 133 s of 15,000 commits a second.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| A second commit gets the lost one's version | Yes | Yes |
+| `WAITVERSION` for the lost commit | Succeeds, which is wrong | The same |
+| A ship that has the lost commit, and turns to the successor | Keeps what it has, or takes a new restore id | The same |
+
+So 0.3.0 had it too, and its manual only said that the clock must be right. A client can be told that a lost commit survived. No follower mixes the two histories, since nodes compare epochs, where a client has only
+the number. The history checker's `earlier_jump` checks that.
+
+Two things differ from 0.3.0. A primary now skips at its first commit, so a clock that is put right after `promote` and before that commit avoids the first case. My first script passed for that reason.
+But 0.3.0 refused every jump while versions were ahead of the time, so the second seed's case is new, and there the successor's own clock may be right.
+
+## Why no rule prevents it
+
+A successor has its disk, what the survivors say, its clock and random numbers. Take any number that it may come to give out. There is another run in which the lost primary was restored under a clock that read that number,
+acknowledged a commit, and was heard by nobody who survived. The successor sees the same in both. So it must never go on, or risk the number, unless numbers were set aside for it beforehand.
+
+| Option | Verdict |
+|---|---|
+| Jump a margin past the clock | No. The lost primary's restore would have added it too. |
+| Distrust a clock that is behind the last known commit's time | No. In the first seed it was 1.7 s past that time, and in the second it was distrusted already. One fast primary would also put its successor ahead of the time, which opens the second case. |
+| Take the latest clock among the survivors | No. There may be none but the successor, and one fast ship would do the same harm. |
+| A promotion strides further than a restore | No. It covers some fixed number of restores, and no promotion that went unheard. |
+| Refuse while versions are ahead of the time, as 0.3.0 did | No. It leaves the first case, and a clock that was a year fast bars every promotion for a year. |
+| A restored primary commits only once a follower has heard of it | No. That follower may be lost too, or at sea. And absent followers would stop commits, against P7. |
+| Count promotions in a version's top bits | No. The time takes 51 of the 53 bits, and two promotions from one version get the same count. |
+| Jump to a random place | It only lowers the odds. And followers go toward the higher jump, so of two promotions with right clocks the earlier would win half of the time. |
+| `WAITVERSION` names the epoch too | It would end the wrong answer, though not the shared number. But a commit's reply is one integer, so every client would have to change. |
+
+A takeover in a pair or a group is safe, since it does not jump, and a survivor has every acknowledged version.
