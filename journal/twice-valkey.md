@@ -45,9 +45,17 @@ So all three targets are missed. Two thirds of a lone client's processor time ar
 
 | Switch | Thousands a second | Verdict |
 |---|---|---|
-| The syncing thread goes straight on to the next sync, and hands its replies to another | 167, 202, 190 against 161, 168, 175 | A gain in each round, since the disk no longer waits for a thread to wake. Not kept: `simulate cluster --seed 880028` failed with it. My guess, not traced, is that a later batch's reply overtakes an earlier one's, which the pipeline allows and the simulator's writer does not expect. The code is in the commit "Go straight on to the next sync". |
+| The syncing thread goes straight on to the next sync, and hands its replies to another (932049ba) | 167, 202, 190 against 161, 168, 175 | A gain in each round, since the disk no longer waits for a thread to wake. [See below](#the-next-sync). |
 | A standby rests 2 ms between showings | 53, 56, 57 against 56, 56, 55 | Dropped |
 | Three network threads on eight cores, not seven | 117 against 119, one run | Dropped |
+
+## The next sync
+
+932049ba was taken back because `simulate cluster --seed 880028` failed with it: "commit 143 met a conflict, though its conditions hold". A trace shows that the simulator was wrong.
+Commit 140 met a rotten page and was refused, so 141 to 143, which build on it, rightly conflicted. But the call with 143 ended first, and the writer had yet to hear of 140.
+
+The pipeline has always said that its callbacks run in any order, and they can without that change: the next sync begins before the last one's replies are handed out.
+`CommitQueue` puts each connection's results back in order, which `Ordering.PipelinedCommitsDoNotWaitForEachOther` checks with calls that end in reverse. With [the writer's check put right](replaced-tests.md), the seed passes at 932049ba.
 
 ## A member
 

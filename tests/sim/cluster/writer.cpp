@@ -151,8 +151,12 @@ void Writer::take(StateId id, const CommitResult& result, bool again, bool disk_
   const Code code = result.error->code();
   if (code == Code::kConflict) {
     if (since_.contains(id) && conflicted_.insert(id).second) resendable_.push_back(id);
-    expect(entry.conflicts || !tip_ || overtaken(id), "commit {} met a conflict, though its conditions hold",
-           id);
+    if (!entry.conflicts && tip_ && !overtaken(id)) {
+      // Calls end in any order. So its parent's refusal may be yet to come, and that must never show.
+      expect(calls_in_flight_ > 0 && entry.parent > acknowledged_,
+             "commit {} met a conflict, though its conditions hold", id);
+      cluster_.auditor.refused(entry.parent);
+    }
   } else if (code == Code::kUnknown) {
     expect(cluster_.auditor.may_lack_ids(), "commit {} is new, and got: {}", id, result.error->what());
     seen_ = cluster_.version(cluster_.primary());
