@@ -12,9 +12,9 @@ Someone who wrote none of the release's code made these checks. They ran on a bu
 | `cluster` seed 462004060 at dfdbb3ff | A resend got `UNKNOWN`. | The primary's disk was nearly full, so its oldest IDs left it, and then it lost power. That is by design, and nothing applies twice. | The simulated client allows it in that case alone, and the manual says so. |
 | `group` seed 462002894 at dfdbb3ff | A silent member was not marked away. | It was not silent: the timer of an earlier fault had ended its isolation. | That timer |
 | `cluster` seed 470000173 at 47b939c5 | Two versions were not on one history. | A replaced primary came back cut off, and skipped beyond its successor's jump: a [known limit](../docs/internals/limits.md). It was then fenced, and its followers reported a restore. | The auditor |
-| `cluster` seed 470013065 at 5eec4098 | A promotion jumped below versions that had been shown. | A restored primary skipped to the time, and was lost before any follower heard of it. Its successor's clock was 18 s slow. No survivor could know. | The guarantees now list this limit. The check is unchanged, so this seed still fails. |
+| `cluster` seed 470013065 at 5eec4098 | A promotion jumped below versions that had been shown. | A restored primary skipped to the time, and was lost before any follower heard of it. Its successor's clock was 18 s slow. No survivor could know. | None: [no rule prevents it](a-jump-below-lost-versions.md), so it is a known issue. The check is unchanged, and this seed still fails. |
 | `cluster` seed 470021787 at 5eec4098 | The same | A wrong clock had put versions ahead of the time, and no survivor had heard of the last two restores. | None. It still fails. |
-| `group` seed 470012101 at 5eec4098 | A commit got no answer in 20 s. | Both standbys' disks were full, and one was catching up. It took the same version from the primary again and again. This was not traced further. | Open. `tests/sim/test_open_seeds.py` is expected to fail. |
+| `group` seed 470012101 at 5eec4098 | A commit got no answer in 20 s. | Both standbys' disks were full, and one was catching up. It took the same version from the primary again and again, and after each time said that it could sync. | [Fixed](bugs/full_standby_whose_refills_succeed_hangs_commits.md), after the runs of 5eec4098 |
 | The fuzzer `slice_news` | A forged definition was taken. | A hash stands in for Ed25519 there, and libFuzzer copied the right one from `memcmp`. | The stand-in |
 | The golden slice | Its witness passed for a copy. | The tests' `roll_back` did not know that a slice's signed header is 32 bytes longer, and cleared the wrong bytes. | That helper |
 

@@ -25,7 +25,8 @@ uint64_t LeaderRoom::room_for(const Progress& to, Index index, bool adds) const 
 // A disk that entries have filled can neither apply them nor take a refill.
 bool LeaderRoom::has_room_for(const Progress& to, Index index) const {
   const Entry& entry = *log_.at(index);
-  if (entry.record.empty()) return true;
+  // It does not write one that a refill has passed.
+  if (entry.record.empty() || index <= to.applied) return true;
   // Its room was counted when that was rehearsed, and nothing can be committed without it.
   const uint64_t majoritys = core_.engine.applier().room().majoritys();
   if (index > core_.committed() && log_.config().has(to.member.id) &&

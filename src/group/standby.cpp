@@ -219,9 +219,8 @@ void Standby::review_refill() {
     if (refill_->done()) {
       refill_failure_.clear();
       out_of_reach_ = false;
-      withheld_since_.reset();
-      core_.note_starved(false);
-      next_refill_ = now + tuning.retry;
+      // The refill may not have passed the entry, so it stays starved until the primary sends that.
+      next_refill_ = now + (core_.starved() ? tuning.silence : tuning.retry);
     } else if (!refill_->failure().empty()) {
       if (refill_failure_ != refill_->failure())
         spdlog::warn("cannot copy the primary's data: {}", plain_text(refill_->failure()));

@@ -246,6 +246,23 @@ TEST_F(Quorum, CommitsStopShortOfAMajoritysRoomAndADeleteIsTakenThen) {
   }
 }
 
+TEST_F(Quorum, AStandbyNeedsNoRoomForAnEntryThatItsRefillHasPassed) {
+  Region& region = begin();
+  region.converge();
+  Machine& primary = *region.primary();
+  const std::vector<Machine*> standbys = region.standbys();
+  standbys[0]->disk.set_capacity(standbys[0]->disk.bytes_in_use() + (5 << 20));
+  region.run_for(1s);
+  Commit large;
+  for (int times = 0; times < 3; ++times) large.put("bulk", region.random.bytes(1 << 20));
+  large.erase("bulk");
+  ASSERT_FALSE(send(primary, large).error);
+  region.run_for(10s);
+
+  region.stop(*standbys[1], Stop::kKill);
+  EXPECT_FALSE(commit_on(primary).error) << region.describe();
+}
+
 TEST_F(Quorum, IfEveryMemberLacksIdsOneGoesOnAndSaysWhatItCannotTell) {
   for (const size_t members : {1, 3}) {
     settings.members = members;

@@ -61,6 +61,7 @@ TEST_F(Seeds, ThatOnceFailed) {
   EXPECT_NO_THROW(run_cluster_seed(34919162));  // a sum of free space that wrapped
   EXPECT_NO_THROW(run_cluster_seed(81123));     // a kill while the primary wrote a header
   EXPECT_NO_THROW(run_cluster_seed(45102526));  // steps for a follower that could not make its store
+  EXPECT_NO_THROW(run_group_seed(470012101));   // a full standby that took one refill after another
 }
 
 TEST_F(Seeds, ARunDependsOnItsSeedAlone) {
