@@ -123,7 +123,7 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Calle
   arrived_.push_back(entry);
   if (here) {
     write_batch(lock);
-    if (can_sync()) return sync_written(lock);
+    if (can_sync()) return sync_written(lock, 0);
   }
   if (entry->most_cold > 0) unloaded_.push_back(entry);
   const Entries loadable = take_loadable();
@@ -154,7 +154,7 @@ void CommitPipeline::work() {
   Lock lock(mutex_);
   summoned_ = false;
   if (!can_sync()) keep_writing(lock);
-  if (can_sync()) return sync_written(lock);
+  if (can_sync()) return sync_written(lock, kBatchesPerTask);
   summon(lock);
 }
 
@@ -333,7 +333,7 @@ void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
   resume_after(helped ? Duration::zero() : kPoll, writing_);
 }
 
-void CommitPipeline::sync_written(Lock& lock) {
+void CommitPipeline::sync_written(Lock& lock, int more) {
   syncing_ = true;
   Entries group = std::exchange(written_, {});
   summon(lock);
@@ -355,10 +355,21 @@ void CommitPipeline::sync_written(Lock& lock) {
     lock.unlock();
     return hooks_.out_of_space();
   }
+  if (more > 0 && !failure && !written_.empty()) {
+    // The disk would stand idle while another thread is woken for the next sync.
+    lock.unlock();
+    writers_->post([this, group = std::move(group)] { acknowledge(group); });
+    lock.lock();
+    return sync_written(lock, more - 1);
+  }
   syncing_ = false;
   summon(lock);
-  end(group, failure);
-  if (!failure) hooks_.after_sync();
+  failure ? end(group, failure) : acknowledge(group);
+}
+
+void CommitPipeline::acknowledge(const Entries& group) {
+  end(group);
+  hooks_.after_sync();
 }
 
 void CommitPipeline::resume_after(Duration delay, bool& flag) {

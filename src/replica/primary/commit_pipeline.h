@@ -88,8 +88,9 @@ class CommitPipeline {
   static bool begins_with_delete(const Entries& batch);
   // Puts the entries that lack results back in the queue, and the others on their way.
   void wait_for_room(Lock& lock, Entries batch);
-  // Unlocks.
-  void sync_written(Lock& lock);
+  // Unlocks. While others have written meanwhile, it goes on with up to so many more syncs.
+  void sync_written(Lock& lock, int more);
+  void acknowledge(const Entries& group);
   // Clears `flag`, and goes on, after a while.
   void resume_after(Duration delay, bool& flag);
   static Entries take_all(Queue& queue);
