@@ -57,6 +57,20 @@ Commit 140 met a rotten page and was refused, so 141 to 143, which build on it, 
 The pipeline has always said that its callbacks run in any order, and they can without that change: the next sync begins before the last one's replies are handed out.
 `CommitQueue` puts each connection's results back in order, which `Ordering.PipelinedCommitsDoNotWaitForEachOther` checks with calls that end in reverse. With [the writer's check put right](replaced-tests.md), the seed passes at 932049ba.
 
+So the change is back, as b5d4df4b. Replies are still handed over only after their own sync. Of the pool's three threads one syncs and one writes, so a sync that hangs keeps back
+no earlier reply. I timed it against its parent on the idle machine, alternately, with seeds 4811 to 4815, for 2 s each.
+
+| Thousands of commits a second | Without | With | Medians |
+|---|---|---|---:|
+| 256 clients | 126, 140, 160, 167, 152 | 176, 161, 132, 196, 182 | +16% |
+| In turns with Valkey | 113, 131, 132, 140, 126 | 145, 133, 97, 148, 150 | +10% |
+| Over Valkey's | 1.49, 1.52, 1.41, 1.48, 1.43 | 1.58, 1.57, 1.51, 1.51, 1.61 | +6% |
+| 8 clients | 6.6, 8.2, 8.6, 8.0, 7.9 | 10.6, 9.8, 5.3, 10.1, 9.6 | +22% |
+| 256 clients on eight cores | 75, 93, 112, 111, 94 | 104, 91, 58, 99, 117 | Within the noise |
+| 16 clients on two cores | 14.8, 12.8, 16.3, 13.9, 12.5 | 14.4, 15.4, 11.4, 13.3, 14.9 | Within the noise |
+
+The host was busiest in the third run with the change, when Valkey lost 30% too. Twice Valkey's rate is still missed.
+
 ## A member
 
 A member synced its witness on its only applying thread, for 39 to 52% of that thread's time. Showing now has a thread of its own (5c4f7427), so the next entries are applied and rehearsed
