@@ -6,6 +6,7 @@
 
 #include "store/directory.h"
 #include "store/store.h"
+#include "support/forwarding_disk.h"
 #include "support/measuring.h"
 #include "support/sim_clock.h"
 #include "workload/workload.h"
@@ -49,55 +50,41 @@ struct Device {
   }
 };
 
-class CountedFile final : public File {
+class CountedFile final : public ForwardingFile {
  public:
-  CountedFile(std::unique_ptr<File> file, Device* device) : file_(std::move(file)), device_(device) {}
+  CountedFile(std::unique_ptr<File> file, Device* device)
+      : ForwardingFile(std::move(file)), device_(device) {}
   size_t read(uint64_t offset, std::span<char> into) override {
     prefetch(offset, into.size());
-    return file_->read(offset, into);
+    return ForwardingFile::read(offset, into);
   }
   bool read_if_in_memory(uint64_t offset, std::span<char> into) override {
     return (device_ == nullptr || device_->has(offset, into.size())) && read(offset, into) == into.size();
   }
-  size_t read_from_device(uint64_t offset, std::span<char> into) override { return read(offset, into); }
-  void drop_cached_copy() override {}
   void write(uint64_t offset, Bytes bytes) override {
     if (device_ != nullptr) device_->keep(offset, bytes.size());
-    file_->write(offset, bytes);
+    ForwardingFile::write(offset, bytes);
   }
   void sync() override {}
-  uint64_t size() override { return file_->size(); }
-  void truncate(uint64_t size) override { file_->truncate(size); }
-  bool discard(uint64_t offset, uint64_t size) override { return file_->discard(offset, size); }
   void prefetch(uint64_t offset, uint64_t size) override {
     if (device_ != nullptr) device_->read(offset, size);
   }
   bool try_lock() override { return true; }
 
  private:
-  std::unique_ptr<File> file_;
   Device* device_;
 };
 
-class CountedDisk final : public Disk {
+class CountedDisk final : public ForwardingDisk {
  public:
-  explicit CountedDisk(Device& device) : device_(device) {}
+  explicit CountedDisk(Device& device) : ForwardingDisk(system_environment().disk), device_(device) {}
   std::unique_ptr<File> open(const Path& path, Open mode) override {
-    return std::make_unique<CountedFile>(disk_.open(path, mode),
+    return std::make_unique<CountedFile>(ForwardingDisk::open(path, mode),
                                          path.filename() == kDataFile ? &device_ : nullptr);
   }
-  bool exists(const Path& path) override { return disk_.exists(path); }
-  FileTimes times(const Path& path) override { return disk_.times(path); }
-  std::vector<std::string> list(const Path& directory) override { return disk_.list(directory); }
-  void make_directory(const Path& directory) override { disk_.make_directory(directory); }
   void sync_directory(const Path& /*directory*/) override {}
-  void rename(const Path& from, const Path& to) override { disk_.rename(from, to); }
-  void remove(const Path& path) override { disk_.remove(path); }
-  Path canonical(const Path& path) override { return disk_.canonical(path); }
-  std::optional<uint64_t> free_bytes(const Path& directory) override { return disk_.free_bytes(directory); }
 
  private:
-  Disk& disk_ = system_environment().disk;
   Device& device_;
 };
 
