@@ -90,6 +90,11 @@ void Replica::stop() {
   try_to_save([this] { save_notes(); });
 }
 
+void Replica::prepare_for_put_back() {
+  // Once a file in use has gone, no canary is renewed, so this can run beside the timer.
+  if (!environment_.disk.failure().empty()) try_to_save([this] { witness_.look_after(); });
+}
+
 SnapshotPtr Replica::view() {
   if (!showing()) throw refusal();
   return store_->current();

@@ -36,6 +36,9 @@ class Replica {
   void stop();
   // The same, but writes nothing more.
   void halt();
+  // Call it before each FileGuard::review(). A deleted witness must drop its canary before it is put back, or
+  // it passes for a copy, and the timer that does so may come late.
+  void prepare_for_put_back();
 
   // The version to read at; its label has the restore id. Throws kLoading or kFenced.
   virtual SnapshotPtr view();

@@ -72,6 +72,7 @@ void serve(ServerProcess& process, const Serving& serving, const Token& token, T
                  server->http_address());
   const auto review = [&] {
     if (duties.supervised) answer_supervisor(*node);
+    node->replica().prepare_for_put_back();
   };
   duties.supervised ? review() : tell_systemd_ready();
   const int signal = process.attend([&] { reload(*server, *node, serving, duties.reread_limits); }, review,
