@@ -12,7 +12,7 @@ from rig import Client, encode, finish, until
 group = Group(options=("--cache-mb", 16, "--scrub-rate", 0, "--trust-disk"))
 primary, (mending, sound) = group.primary(), group.standbys()
 client = Client(primary.port)
-for at in range(0, 1000000, 10000):  # IDs, as after a minute at the brief's rate.
+for at in range(0, 1000000, 10000):  # IDs, as after a minute of 15,000 a second.
     client.sock.sendall(
         b"".join(
             encode(["COMMIT", "ID", n, "SINCE", 1, "PUT", f"k{n % 5000}", n]) for n in range(at, at + 10000)

@@ -4,35 +4,16 @@ If the command fails, either the follower should stay where it was, or the comma
 apply the file. The disk is a FUSE mount in a namespace of the script's own, so it needs root. CONTROL=1
 leaves the slow syncs out.
 """
-import os
 import subprocess
 import threading
 
-from faults import CONTROL, Link, own_mounts, put, sh
+from faults import CONTROL, Link, own_mounts, put
 
 own_mounts()
-import atexit
+from hanging_disk import hang, mount
+from rig import BIN, TMP, Node, finish
 
-from rig import BIN, TMP, Node, finish, until
-
-backing, disk, fault = f"{TMP}/backing", f"{TMP}/disk", f"{TMP}/fault"
-os.mkdir(backing), os.mkdir(disk)
-sh(
-    "cc",
-    "-o",
-    f"{TMP}/fs",
-    f"{os.path.dirname(os.path.abspath(__file__))}/hanging_fs.c",
-    "-I/usr/include/fuse3",
-    "-lfuse3",
-)
-fs = subprocess.Popen([f"{TMP}/fs", backing, fault, disk])
-atexit.register(lambda: (fs.kill(), fs.wait(), subprocess.run(["umount", "-l", disk])))
-assert until(lambda: os.path.ismount(disk), 10)
-
-
-def hang(what):
-    with open(fault, "w") as file:
-        file.write(what)
+disk = mount()
 
 
 def run(*words):

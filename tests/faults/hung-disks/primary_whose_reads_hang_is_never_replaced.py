@@ -5,37 +5,16 @@ A standby should take over, so that commits go on. The disk is a FUSE mount in a
 own, so it needs root. CONTROL=1 has the syncs hang instead.
 """
 import os
-import subprocess
 import time
 
-from faults import CONTROL, own_mounts, sh
+from faults import CONTROL, own_mounts
 
 own_mounts()
-import atexit
-
 from group_rig import Group
-from rig import TMP, Node, finish, until
+from hanging_disk import hang, mount
+from rig import Node, finish, until
 
-backing, disk, fault = f"{TMP}/backing", f"{TMP}/disk", f"{TMP}/fault"
-os.mkdir(backing), os.mkdir(disk)
-sh(
-    "cc",
-    "-o",
-    f"{TMP}/fs",
-    f"{os.path.dirname(os.path.abspath(__file__))}/hanging_fs.c",
-    "-I/usr/include/fuse3",
-    "-lfuse3",
-)
-fs = subprocess.Popen([f"{TMP}/fs", backing, fault, disk])
-atexit.register(lambda: (fs.kill(), fs.wait(), subprocess.run(["umount", "-l", disk])))
-assert until(lambda: os.path.ismount(disk), 10)
-
-
-def hang(what):
-    with open(fault, "w") as file:
-        file.write(what)
-
-
+disk = mount()
 first = Node("m1")
 first.dir = f"{disk}/m1"
 group = Group(founder=first.init(), options=("--cache-mb", 16))

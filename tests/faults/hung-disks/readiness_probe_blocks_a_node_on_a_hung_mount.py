@@ -4,36 +4,16 @@
 The disk is a FUSE mount in a namespace of the script's own, so it needs root. CONTROL=1 leaves the /readyz
 probes out.
 """
-import os
 import socket
-import subprocess
 import time
 
-from faults import CONTROL, own_mounts, put, read, sh
+from faults import CONTROL, own_mounts, put, read
 
 own_mounts()
-import atexit
+from hanging_disk import hang, mount
+from rig import Node, finish, free_port
 
-from rig import TMP, Node, finish, free_port, until
-
-backing, disk, fault = f"{TMP}/backing", f"{TMP}/disk", f"{TMP}/fault"
-os.mkdir(backing), os.mkdir(disk)
-sh(
-    "cc",
-    "-o",
-    f"{TMP}/fs",
-    f"{os.path.dirname(os.path.abspath(__file__))}/hanging_fs.c",
-    "-I/usr/include/fuse3",
-    "-lfuse3",
-)
-fs = subprocess.Popen([f"{TMP}/fs", backing, fault, disk])
-atexit.register(lambda: (fs.kill(), fs.wait(), subprocess.run(["umount", "-l", disk])))
-assert until(lambda: os.path.ismount(disk), 10)
-
-
-def hang(what):
-    with open(fault, "w") as file:
-        file.write(what)
+disk = mount()
 
 
 def get(path, timeout):

@@ -2,30 +2,16 @@
 its data disk is sound, so it must go on feeding a ship that comes back. CONTROL=1 revokes nothing.
 """
 import os
-import subprocess
 import time
 
 from faults import CONTROL, own_mounts, put, sh
 
 own_mounts()
-import atexit
-
-from rig import BIN, TMP, Node, finish, until
+from hanging_disk import hang, mount
+from rig import BIN, TMP, Node, finish
 
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
-backing, disk, fault = f"{TMP}/backing", f"{TMP}/disk", f"{TMP}/fault"
-os.mkdir(backing), os.mkdir(disk)
-sh("cc", "-o", f"{TMP}/fs", "tests/faults/hung-disks/hanging_fs.c", "-I/usr/include/fuse3", "-lfuse3")
-fs = subprocess.Popen([f"{TMP}/fs", backing, fault, disk])
-atexit.register(lambda: (fs.kill(), fs.wait(), subprocess.run(["umount", "-l", disk])))
-assert until(lambda: os.path.ismount(disk), 10)
-
-
-def hang(what):
-    with open(fault, "w") as file:
-        file.write(what)
-
-
+disk = mount()
 primary, relay, ship = Node("primary").init().primary(), Node("relay"), Node("ship")
 address = f"127.0.0.1:{primary.port}"
 sh(BIN, "token", "issue", "other", "--address", address, "--output", f"{TMP}/other.token")

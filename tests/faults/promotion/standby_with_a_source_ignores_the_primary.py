@@ -5,55 +5,14 @@ reach the primary throughout. `promote` without --force must exit 6, since the p
 runs as a primary, it must fence the old one. CONTROL=1 leaves --source out, and cuts the same link; the
 promotion is then forced.
 """
-import contextlib
 import os
-import socket
-import threading
 import time
 
-from rig import TMP, Client, Node, finish, free_port
-
-
-class Link:
-    """A way to a port that can be cut and mended."""
-
-    def __init__(self, port):
-        self.port, self.up, self.sockets = port, True, []
-        self.server = socket.create_server(("127.0.0.1", free_port()))
-        self.addr = f"127.0.0.1:{self.server.getsockname()[1]}"
-        threading.Thread(target=self.accept, daemon=True).start()
-
-    def accept(self):
-        while True:
-            near = self.server.accept()[0]
-            try:
-                if not self.up:
-                    raise OSError
-                far = socket.create_connection(("127.0.0.1", self.port))
-            except OSError:
-                near.close()
-                continue
-            self.sockets += [near, far]
-            for pair in ((near, far), (far, near)):
-                pair[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=self.carry, args=pair, daemon=True).start()
-
-    def carry(self, source, target):
-        with contextlib.suppress(OSError):
-            while (data := source.recv(1 << 16)) and self.up:
-                target.sendall(data)
-        with contextlib.suppress(OSError):
-            target.shutdown(socket.SHUT_RDWR)
-
-    def cut(self):
-        self.up = False
-        for each in self.sockets:
-            with contextlib.suppress(OSError):
-                each.shutdown(socket.SHUT_RDWR)
-
+from fronts import Cable
+from rig import TMP, Client, Node, finish
 
 primary, relay, standby = Node("primary").init(), Node("relay"), Node("standby")
-link = Link(primary.fleet)
+link = Cable(primary.fleet)
 primary.primary()
 relay.follower(f"{link.addr},{standby.addr}")
 standby.follower(primary.addr, *(() if os.environ.get("CONTROL") else ("--source", relay.addr)))
