@@ -1,49 +1,18 @@
-// Every command and option. CLI11 is slow to compile, so it stays in this one file.
+// Every command. CLI11 is slow to compile, so the larger sets of options are in headers of this one file.
 #include "cli/command_line.h"
 
 #include <CLI/CLI.hpp>
-#include <set>
 
 #include "cli/arguments.h"
 #include "cli/commands.h"
-#include "cli/config_file.h"
+#include "cli/config_options.h"
 #include "cli/exit_code.h"
 #include "cli/group_options.h"
+#include "cli/node_options.h"
 #include "cli/option_kinds.h"
-#include "io/memory_limit.h"
 
 namespace tidemark::cli {
 namespace {
-
-// Gives the options that the command line left out.
-void apply_settings(App& app, std::vector<Setting>& settings, const std::string& path) {
-  std::set<const Option*> given;
-  for (Setting& setting : settings) {
-    Option* option = app.get_option_no_throw("--" + setting.name);
-    if (option == nullptr) option = app.get_option_no_throw(setting.name);
-    try {
-      if (option == nullptr || setting.name == "config") {
-        throw CLI::ValidationError(fmt::format("'{}' is not an option of {}", setting.name, app.get_name()));
-      }
-      if (!given.insert(option).second) throw CLI::ValidationError(option->get_name(), "it is given twice");
-      if (option->count() > 0 || setting.values.empty()) continue;
-      for (SettingValue& value : setting.values) {
-        if (is_flag(*option)) check_flag_value(setting.name, value.text);
-        if (takes_number(*option)) value.text = value.number.value_or(value.text);
-        option->add_result(value.text);
-      }
-      option->run_callback();
-    } catch (const CLI::ParseError& error) {
-      fail(Code::kInvalid, "{}, line {}: {}", path, setting.line, error.what());
-    }
-  }
-}
-
-// It runs first, so before any check for required options.
-void apply_config(App& app, const std::string& path) {
-  std::vector<Setting> settings = read_config_file(path);
-  apply_settings(app, settings, path);
-}
 
 template <class Command>
 std::pair<App&, Command&> add_command(App& parent, const std::string& name, void (*run)(const Command&),
@@ -57,17 +26,6 @@ std::pair<App&, Command&> add_command(App& parent, const std::string& name, void
          "A TOML file of options; the command line wins")
       ->type_name("FILE");
   return {app, *command};
-}
-
-void add_state_directory(App& app, Path& directory, const std::string& purpose) {
-  add_path(
-      app, "--state-dir", "DIR", directory,
-      purpose + " (default $STATE_DIRECTORY, else $XDG_STATE_HOME/tidemark, else ~/.local/state/tidemark)");
-}
-
-void add_local(App& app, Local& local) {
-  add_path(app, "dir", "DIR", local.directory, "The data directory")->required();
-  add_state_directory(app, local.state_directory, "Where the witness lives, outside DIR");
 }
 
 void add_access(App& app, Remote& remote) {
@@ -99,92 +57,6 @@ void add_slice(App& app, std::optional<std::string>& slice, const std::string& h
 
 void add_file(App& app, FileCommand& command, const std::string& help) {
   add_path(app, "file", "FILE", command.file, help)->required();
-}
-
-void add_serving(App& app, Serving& serving, NodeOptions& node) {
-  ServerOptions& server = serving.server;
-  add_local(app, serving.local);
-  add_text(app, "--listen", "ADDR", server.listen, "Where clients connect");
-  add_text(app, "--fleet-listen", "ADDR", node.fleet_listen, "Where followers connect");
-  add_text(app, "--http", "ADDR", server.http, "Where to serve HTTP, metrics and the fleet page");
-  add_text(app, "--name", "NAME", node.name, "Its label in status (default HOST/DIR)");
-  add_path(app, "--password-file", "FILE", serving.password_file, "Holds the password for everything");
-  add_path(app, "--read-password-file", "FILE", serving.read_password_file,
-           "Holds a password for reads only");
-  add_path(app, "--users-file", "FILE", serving.users_file, "Named users, each with its keys and rights");
-  app.add_flag("--plain-reads", server.plain_reads, "Serve GET and its kin as a follower or a standby");
-  add_time(app, "--password-grace", server.password_grace, "How long an old password lasts after SIGHUP");
-  add_path(app, "--tls-cert", "FILE", server.tls_cert, "A PEM certificate: clients must then use TLS");
-  add_path(app, "--tls-key", "FILE", server.tls_key, "The certificate's key");
-  node.store.cache_bytes = default_cache_mb(usable_memory_bytes()) << 20;
-  add_megabytes(app, "--cache-mb", node.store.cache_bytes, 1,
-                "Memory for pages; unless given, a third of the machine's or container's, up to 1536");
-  Option* proxy =
-      add_text(app, "--proxy", "ADDR", serving.proxy.address, "An HTTP proxy for every outgoing fleet link");
-  Option* user =
-      add_text(app, "--proxy-user", "NAME", serving.proxy.user, "A user of the proxy")->needs(proxy);
-  user->needs(
-      add_path(app, "--proxy-password-file", "FILE", serving.proxy_password_file, "Holds its password")
-          ->needs(user));
-  add_text(app, "--congestion-control", "NAME", serving.congestion_control, "For fleet links, if allowed");
-  add_text(app, "--log-level", "LEVEL", serving.log_level, "How much to log")
-      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
-
-  app.option_defaults()->group("Limits");
-  add_megabytes(app, "--spool-mb", node.fleet.spool_budget_bytes, 1,
-                "Disk for catch-up bodies (default the data's unpacked size, at least 64)");
-  add_megabytes(app, "--pin-mb", node.replica.hold_budget_bytes, 1,
-                "Room for the old pages of pins and backups (default the data's size, at least 256)");
-  add_rate(app, "--scrub-rate", node.replica.scrub_bytes_per_second,
-           "How fast to reread the disk for damage; 0 never does");
-  add_count(
-      app, "--replay-pages", node.store.replay_pages, 1,
-      "Beyond 8 GiB stored, the pages that a start after a crash may have to read; fewer take more writes");
-  add_count(app, "--max-children", node.fleet.max_children, 1,
-            "Followers to feed before sending more to relays");
-  add_count(app, "--max-connections", server.limits.max_connections, 1, "Clients at once");
-  add_megabytes(app, "--max-buffer-mb", server.limits.max_buffered_bytes, 1,
-                "Memory for requests and replies");
-  add_time(app, "--idle-timeout", server.limits.idle_timeout, "Closes an idle client; 0 never does");
-  add_time(app, "--stall-timeout", server.limits.stall_timeout, "Closes a client that stalls in a request");
-  add_count(app, "--network-threads", server.network_threads, 0, "Threads for clients; 0 goes by the cores");
-  app.option_defaults()->group("Options");
-}
-
-void add_following(App& app, FollowerCommand& command) {
-  FollowerNodeOptions& node = command.node;
-  add_addresses(app, "--primary", node.primaries,
-                "The primary's fleet address, and those that it may move to")
-      ->required();
-  add_path(app, "--token-file", "FILE", command.token_file, "A token from the primary")->required();
-  node.store.replay_pages = kFollowerReplayPages;
-  add_serving(app, command.serving, node);
-  add_text(app, "--advertise", "ADDR", node.advertise, "Where others reach --fleet-listen");
-  add_text(app, "--source", "ADDR", node.source, "Take data only from this fleet address");
-  add_text(app, "--convert-to", "SLICE", node.convert_to,
-           "If the token is for this slice, or for 'everything', erase a copy that is not");
-  add_time(app, "--pace", node.pace, "The least time between steps: more lag for fewer bytes");
-  add_rate(app, "--max-rate", node.max_bytes_per_second,
-           "The most to receive in a second, such as 500kB or 10Mbit");
-  add_size(app, "--monthly-budget", node.monthly_bytes,
-           "The most to send and receive in a month, such as 50GB");
-}
-
-// What a follower would start with now, on the same command line.
-LinkLimits reread_limits(const App& started, const LinkLimits& first) {
-  const Option& config = *started.get_option("--config");
-  // A pipe would now read as empty.
-  if (std::error_code unknown; config.empty() || std::filesystem::is_other(config.as<std::string>(), unknown))
-    return first;
-  FollowerCommand command;
-  App app("", started.get_name());
-  add_following(app, command);
-  for (const Option* typed : started.parse_order()) {
-    Option* option = app.get_option_no_throw(typed->get_name());
-    if (option != nullptr && option->empty()) option->add_result(typed->results())->run_callback();
-  }
-  apply_config(app, config.as<std::string>());
-  return static_cast<const LinkLimits&>(command.node);
 }
 
 void add_followers_command(App& root) {

@@ -63,8 +63,7 @@ class Tip {
   [[nodiscard]] SnapshotPtr current() const { return published_.get(); }
   void publish(State state) { published_.publish(std::move(state)); }
   [[nodiscard]] uint64_t unsaved_pages() const { return unsaved_pages_; }
-  // Of those, and the memory that they all take.
-  [[nodiscard]] uint64_t pending_leaves() const { return pending_leaves_; }
+  // The memory that they take.
   [[nodiscard]] uint64_t unsaved_memory() const { return unsaved_memory_; }
   // By changes, of the tree that the last checkpoint captured. It leaves out those that a replay would not
   // read.
