@@ -487,7 +487,7 @@ At 15,000 (seed 9804, files in memory) there was no breach in 78.0 million commi
 ### The longer test (e9a891f)
 
 Seven periods are too few for those limits. Records resampled from that soak to have no trend failed 22 to 42% of the time, and a planted leak of
-6 MB an hour passed 15% of the time. The first proposal was the same limits over 140 minutes. A reviewer showed that this was less strict:
+6 MB an hour passed 15% of the time. The first proposal was the same limits over 140 minutes. A second reading showed that this was less strict:
 it dilutes an early rise that stays, and would have passed the very rise that had failed. So the [test](../docs/internals/testing.md#judging-a-soak) also
 judges minutes 20 to 90, unless their rise is given back. It was fixed before any new sample was seen.
 

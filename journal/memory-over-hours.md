@@ -168,9 +168,9 @@ are probably glibc's cache for each thread.
 | Taking and giving back a frame, with eight threads contending | 95 ns | 190 ns |
 | 4 GB cached, and 80% deleted in scattered ranges | Nothing returned | 4,198 to 991 MiB in 80 s |
 
-A reviewer found that the last figure was false at first. A hole in a huge page lowers the resident size, but the kernel keeps the whole page
+A review found that the last figure was false at first. A hole in a huge page lowers the resident size, but the kernel keeps the whole page
 until memory is short: all 1,981 in a test of the allocator. `MADV_COLD` on a part splits it at once (1552638). No test sees that, and nor does a
-soak. The reviewer also planted 18 bugs, of which the tests missed six. They now miss one, which only repeats a trim.
+soak. That review also planted 18 bugs, of which the tests missed six. They now miss one, which only repeats a trim.
 
 ### Wrong guesses
 

@@ -27,7 +27,7 @@ Other scripts that put back a copy of a state directory may pass for that same r
 | `live_damage` | Spared new pages. | Spares none (read only). |
 | `roll_back`, and the golden files' `lay_out` | Left a newer attribute on an old witness, as no snapshot does. | No assertion changed (read only). |
 
-The testers' 213 scripts and rigs were compared with their copies in `tests/faults` by syntax tree, and the C files by text. Beyond the scripts above, code was only moved or
+The 213 scripts and rigs that found the bugs were compared with their copies in `tests/faults` by syntax tree, and the C files by text. Beyond the scripts above, code was only moved or
 added to: no limit, timing, workload or seed differs.
 
 ## A later review
@@ -62,7 +62,7 @@ The cluster's seeds were traced at 6a098f0, since they draw other faults now.
 
 The other changes add cases or reformat.
 
-The tester of the last changes to a group's room read five more.
+A check of the last changes to a group's room took in five more.
 
 | Test | Verdict |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 49ace3a the check had grown by excuses, and testers turned each into a loss with exit code 0. `promote` and `restore` also
+At 49ace3a the check had grown by excuses, and fault scripts turned each into a loss with exit code 0. `promote` and `restore` also
 had different verdicts, and `promote` opened the directory as a follower before it had decided anything.
 
 ## The rule

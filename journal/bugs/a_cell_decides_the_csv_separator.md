@@ -1,6 +1,6 @@
 # A cell decided the CSV separator
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: a sound sheet with semicolons was refused for a remark in row 501.
 - Cause: any row of the first 64 KiB could pass for the header.
 - Fix: only the first row that is not blank or Excel's hint is tried.

@@ -1,6 +1,6 @@
 # A group's large commits take memory beyond the budget (K26's rest)
 
-- **Found by:** the developer of the server, in measuring the fix for a single primary.
+- **Found by:** work on the server, in measuring the fix for a single primary.
 - **How it showed:** one commit of 63 MB raises the peak of a group's primary by 360 MB, and of its standbys by 190.
 - **Cause:** by reading, the entry, its record in the member's files and the messages to the standbys are further copies.
 - **Tried:** the [fix in the log](large_commits_take_memory_beyond_the_budget.md), which a member's files use too. It took the peak from 389 to 360 MB.

@@ -1,6 +1,6 @@
 # A source's large frame aborted the relay below
 
-- **Found by:** the tester of limits.
+- **Found by:** a check of limits.
 - **How it showed:** SIGABRT in the honest relay.
 - **Cause:** it joined two frames into one past the limit, which was an assertion.
 - **Fix:** too large a message closes its link. No other assertion of the fleet, the group or the server tests what a

@@ -1,6 +1,6 @@
 # Abandoned commits filled the buffers
 
-- **Found by:** the tester of limits.
+- **Found by:** a check of limits.
 - **How it showed:** status counted 511 MB with 39 MB resident, and a read got NOSPACE.
 - **Cause:** the claim lasted until the acknowledgement, though the bytes are freed at the sync.
 - **Fix:** a commit carries a receipt, whose end gives its bytes back to the budget.

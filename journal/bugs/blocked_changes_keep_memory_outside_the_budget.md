@@ -1,6 +1,6 @@
 # A blocked CHANGES kept memory outside the budget
 
-- **Found by:** the tester of limits.
+- **Found by:** a check of limits.
 - **How it showed:** 40 clients with padded numbers held 1.9 GB.
 - **Cause:** the wait kept a copy of the request.
 - **Fix:** it keeps the parsed numbers and the bounds, which are at most 2 KiB.

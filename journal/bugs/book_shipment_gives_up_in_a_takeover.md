@@ -1,6 +1,6 @@
 # The booking example gave up in a takeover
 
-- Found by: the tester of the clients.
+- Found by: a check of the clients.
 - Showed: exit 1, which means that another has the slot, for a booking that was made.
 - Cause: the reply `TIMEOUT` was not resent, and every failure exited with 1.
 - Fix: it is resent with the same ID, and other failures exit with 2.

@@ -1,6 +1,6 @@
 # A chown changes a follower's restore id
 
-- **Found by:** the tester of the core.
+- **Found by:** a check of the core.
 - **Showed:** A new restore id at the same version.
 - **Cause:** As in chown_fences_a_primary.md.
 - **Fix:** The same.

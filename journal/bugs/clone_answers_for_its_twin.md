@@ -1,6 +1,6 @@
 # A clone answered a promotion for its twin (K12)
 
-- Found by: the authors of the manual, which admitted it.
+- Found by: the manual, which admitted it.
 - Showed: exit 0, and a commit that only the twin had confirmed was lost.
 - Cause: the list and the survey went by id alone.
 - Fix: they also go by name; see ../who-must-answer.md.

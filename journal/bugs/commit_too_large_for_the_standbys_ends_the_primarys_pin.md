@@ -1,6 +1,6 @@
 # A commit too large for the standbys ends the primary's pin
 
-- **Found by:** the tester of the last changes to a group's room.
+- **Found by:** a check of the last changes to a group's room.
 - **Showed:** NOSPACE, and the pin had expired.
 - **Cause:** The primary asks only whether the commit could fit on its own disk.
 - **Fix:** [The policy](../room-policy.md) asks nobody for room unless a quorum could have it.

@@ -1,6 +1,6 @@
 # Commits that waited for followers grew memory without bound
 
-- **Found by:** the tester of limits.
+- **Found by:** a check of limits.
 - **How it showed:** 1.2 million resends held 1.9 GB with every client gone, and no TIMEOUT came.
 - **Cause:** each waiting commit kept its closed connection, a batch's first 8 KiB were not counted, and results left
   in the order of the whole loop, so a refusal queued behind the first wait.

@@ -1,6 +1,6 @@
 # `compact` accepted a log that was cut short
 
-- Found by: the tester of disks.
+- Found by: a check of disks.
 - Showed: it reported success on data without its last commits, and putting the right log back no longer helped.
 - Cause: a log that ends between two records looks whole, and it never asked the witness.
 - Fix: it refuses data below the witness's version, a library's too. It only reads the library's witness: opening the store as

@@ -1,6 +1,6 @@
 # A config file rewrote a numeric prefix
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: `key-prefix = 1.10` imported over the records of `1.1`.
 - Cause: the parsed number was printed again.
 - Fix: an option that takes no number gets the file's own spelling. Refusing it would have stopped nodes with `name =

@@ -1,6 +1,6 @@
 # Conflict in a dropped tail succeeds
 
-- **Found by:** the tester of damage and mending.
+- **Found by:** a check of damage and mending.
 - **Showed:** A commit that had got `CONFLICT` was applied when resent, after the primary gave up its log's tail.
 - **Cause:** A tail of conflicts passed for a torn write, or for a clean end if it was zeroed.
 - **Fix:** The witness notes where the synced log ends. A start that finds less skips a version and marks the IDs before it

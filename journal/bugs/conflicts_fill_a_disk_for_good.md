@@ -1,6 +1,6 @@
 # Conflicts take the reserve
 
-- **Found by:** the tester of clients on short disks.
+- **Found by:** a check of clients on short disks.
 - **Showed:** After 130,000 conflicts with IDs on a full disk, no delete was taken.
 - **Cause:** A conflict was logged with no look at the room.
 - **Fix:** It needs the room that a put does.

@@ -1,6 +1,6 @@
 # Connections used up the descriptors
 
-- **Found by:** the tester of limits.
+- **Found by:** a check of limits.
 - **How it showed:** with 128 descriptors, strangers left the primary `failed` until a restart.
 - **Cause:** the caps left out the node's own descriptors, an accept could take the one that the reserve gave up, and
   EMFILE passed for a failed disk.

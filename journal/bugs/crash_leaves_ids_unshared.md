@@ -1,6 +1,6 @@
 # A crash in a burst left a lasting hole in the shared IDs
 
-- **Found by:** the tester of the clients.
+- **Found by:** a check of the clients.
 - **Showed:** After a kill, a later backup and its restore, 20,572 to 32,512 of 60,000 commits with no `SINCE` applied again.
 - **Cause:** A restart shared only the last 4,096 IDs of its replay, and a pipeline fits far more between two seals.
 - **Fix:** It shares the last 131,072, which is more than the 70,000 that the manual promises.

@@ -1,6 +1,6 @@
 # A cut-off primary acknowledges doomed commits (K9, a limit)
 
-- Found by: the authors of the manual, which admitted it.
+- Found by: the manual, which admitted it.
 - Showed: it answers a commit with a version that the new history has abandoned.
 - Cause: it hears only silence, as when every follower is at sea.
 - Fix: none without a pair or a group, since P7 says that it goes on; see ../proof-of-another-history.md.

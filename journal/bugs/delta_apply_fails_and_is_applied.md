@@ -1,6 +1,6 @@
 # `delta apply` failed, and the file was applied
 
-- Found by: the tester of hung disks.
+- Found by: a check of hung disks.
 - Showed: exit 1 at `--timeout`, with no word that the outcome was open.
 - Cause: silence was reported as for a read.
 - Fix: the error says that the request may still take effect, as it does for `give-up`, `forget`, `switchover` and

@@ -1,6 +1,6 @@
 # diff failed if its connection closed while it checked the backup
 
-- **Found by:** the tester of the clients.
+- **Found by:** a check of the clients.
 - **Showed:** Exit 1 after a switchover or the idle limit.
 - **Cause:** A regression. Its question about lag went around the client that reconnects.
 - **Fix:** It goes through it.

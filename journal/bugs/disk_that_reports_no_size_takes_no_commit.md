@@ -1,6 +1,6 @@
 # A disk that reports no size takes no commit
 
-- **Found by:** a tester of the surroundings.
+- **Found by:** a check of the surroundings.
 - **Showed:** On `tmpfs` with `size=0`, a primary's first commit got NOSPACE.
 - **Cause:** 0 free blocks of 0 were taken for a full disk. Pins, spools and the old log took a failed call for one too.
 - **Fix:** `Disk::free_bytes` gives nothing for an error or impossible figures, and [the policy](../room-policy.md#a-file-system-that-cannot-say) then goes by failed writes.

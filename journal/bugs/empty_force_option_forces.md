@@ -1,6 +1,6 @@
 # `--force=` forced
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: with an unset variable, `restore --force=$FORCE` abandoned 200 commits.
 - Cause: CLI11 reads `--option=` as `--option`: a flag is then true, and any other option takes the next word.
 - Fix: one pass over the arguments, by the table of options, makes an empty value a word of its own, refuses it for a

@@ -1,6 +1,6 @@
 # An empty `--start` made an undo revert keys outside its range
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: `diff --start= --end=KEY` lost its end, and its import undid 200 commits.
 - Cause: CLI11 reads `--option=` as `--option`: a flag is then true, and any other option takes the next word.
 - Fix: one pass over the arguments, by the table of options, makes an empty value a word of its own, refuses it for a

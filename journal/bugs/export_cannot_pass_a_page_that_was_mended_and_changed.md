@@ -1,6 +1,6 @@
 # An export could not pass a page that was mended and then changed
 
-- **Found by:** the developer of import and export.
+- **Found by:** work on import and export.
 - **How it showed:** `--resume` exited 3 for good.
 - **Cause:** only the newest version lent its pages.
 - **Fix:** a pin also [keeps the version that a repair makes](../pins-that-last.md#a-mended-page).

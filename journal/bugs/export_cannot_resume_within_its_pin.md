@@ -1,6 +1,6 @@
 # An export could not resume within its pin
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: with `--pin 20s`, the version was gone after 17 s.
 - Cause: the time counted from the last renewal.
 - Fix: each renewal adds the interval between renewals.

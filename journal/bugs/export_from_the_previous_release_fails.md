@@ -1,6 +1,6 @@
 # An export of a 0.1.0 node failed
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: `tidemark: stod`.
 - Cause: the estimate of progress needed fields that 0.1.0 lacks.
 - Fix: without them there is no estimate.

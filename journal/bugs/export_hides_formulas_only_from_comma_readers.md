@@ -1,6 +1,6 @@
 # Export hid formulas only from readers that split at commas
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: read with semicolons or tabs, `dented;=1+1` gave a formula; `.tsv` had commas.
 - Cause: only a value's start was looked at.
 - Fix: every part after a semicolon, tab or line break is, and `.tsv` gets tabs.

@@ -1,6 +1,6 @@
 # An export never resumed past a page that was mended
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: `--resume` exited 3 again and again, while plain reads of the key worked.
 - Cause: a repair reaches only the newest version, and the pin held an older one.
 - Fix: a read that meets a damaged page or value takes the one with the same hash from the newest version. If a commit

@@ -1,6 +1,6 @@
 # An export's resume was refused for a pin that it did not need
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: `NOSPACE`, while the node still kept its version.
 - Cause: it pinned the current version before it read its note.
 - Fix: it renews the old pin, and takes a new one only if the node is still at that version.

@@ -1,6 +1,6 @@
 # An export stopped renewing its pin
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: `EXPIRED` in mid-export on a node with a short idle limit.
 - Cause: the renewing connection was closed, and its first error ended the renewals.
 - Fix: it connects again, and goes on after any error.

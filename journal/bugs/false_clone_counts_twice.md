@@ -1,6 +1,6 @@
 # A follower that took a new id and name counted twice
 
-- Found by: the tester of promotions and restores.
+- Found by: a check of promotions and restores.
 - Showed: a commit was acknowledged with one copy too few.
 - Cause: only the name tied a new id to the old one, whose confirmation still stood.
 - Fix: a new id voids all standing confirmations. One for an earlier version counts again once its follower reports a list that has the new id, which the old id never can.

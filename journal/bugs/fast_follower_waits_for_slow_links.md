@@ -1,6 +1,6 @@
 # A fast follower waited for slow links
 
-- Found by: the second tester of followers and relays.
+- Found by: a second check of followers and relays.
 - Showed: 8 MB in 25 s, against 128 MB in 2 s.
 - Cause: the new limit on chunks in memory stopped every body once a few large values had filled it. No release had it.
 - Fix: bodies that can be shared have a limit four times as high.

@@ -1,6 +1,6 @@
 # A fenced primary took a revocation
 
-- **Found by:** the tester of credentials.
+- **Found by:** a check of credentials.
 - **How it showed:** `token revoke` exited 0, and no node ever heard of it.
 - **Cause:** issuing and revoking did not look at the fence.
 - **Fix:** both wait up to 5 s for the primary to serve, and otherwise fail as a read would.

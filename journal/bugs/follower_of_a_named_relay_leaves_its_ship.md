@@ -1,6 +1,6 @@
 # A follower of a named relay left its ship
 
-- Found by: the second tester of followers and relays.
+- Found by: a second check of followers and relays.
 - Showed: it turned to a relay on shore.
 - Cause: its addresses were compared with the list's as text. No release had it.
 - Fix: an address at which a relay has answered counts too. One that starts while its relay is down can still go only by the text.

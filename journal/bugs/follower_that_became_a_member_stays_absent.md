@@ -1,6 +1,6 @@
 # A follower that became a member stays absent
 
-- **Found by:** the tester of the operator's tools, as a lead.
+- **Found by:** a check of the operator's tools, as a lead.
 - **Showed:** The primary listed it as an absent follower for ever, which raises alerts.
 - **Cause:** A member takes a new id, and nothing forgot the old one.
 - **Fix:** A group's primary forgets an absent follower that has the name of a member that counts. Sending the old id would be

@@ -1,6 +1,6 @@
 # A follower whose clocks all stopped understates its lag (K16)
 
-- Found by: reading. Shown by the developer of the fleet, with libfaketime.
+- Found by: reading. Shown by work on the fleet, with libfaketime.
 - Showed: after 15 s frozen, and with its link down, `in_step` with 72 ms. It said `offline` 1.5 s later, and its lag stayed 15 s too low.
 - Cause: nothing on that machine counted the time. With a link, the first heartbeat from the future makes it forget its dates.
 - Fix: none is possible for the lag. In one history the link goes down at time T, and status is asked for at T + 1 s. In the other the link goes down at T, the machine stands still

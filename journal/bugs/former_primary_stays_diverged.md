@@ -1,6 +1,6 @@
 # A killed former primary stayed `diverged`, and fenced nobody (K25)
 
-- Found by: the tester of promotions and restores.
+- Found by: a check of promotions and restores.
 - Showed: the primary that lacked its commit went on serving.
 - Cause: a primary signed its own data only at a clean stop, and a follower has no key.
 - Fix: the witness, which is written with each version anyway, also takes the last sealed header. The first version of a run is signed

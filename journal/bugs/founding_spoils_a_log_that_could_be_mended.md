@@ -1,6 +1,6 @@
 # Founding spoils a log that could be mended
 
-- **Found by:** the tester of the group.
+- **Found by:** a check of the group.
 - **Showed:** A primary with a damaged log, once started with `--group`, ran neither way.
 - **Cause:** `DIR/member` was written before the witness was checked.
 - **Fix:** The check comes first, and a refusal changes nothing.

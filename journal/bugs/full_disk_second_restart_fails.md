@@ -1,6 +1,6 @@
 # A node does not start on a full XFS disk
 
-- **Found by:** the tester of the library's fixes.
+- **Found by:** a check of the library's fixes.
 - **Showed:** The second restart exited.
 - **Cause:** The first had given up its seal, and making a new one at the start had to succeed.
 - **Fix:** Lack of room for a seal is no error, and it is tried again later.

@@ -1,6 +1,6 @@
 # A full disk stopped taking single deletes
 
-- **Found by:** the tester of clients on short disks.
+- **Found by:** a check of clients on short disks.
 - **Showed:** After about 40 scattered DELs, no more were taken. A large DELRANGE was.
 - **Cause:** Each DEL writes a page and frees part of one. Their share of the reserve was gone before any segment was 5% waste, which the cleaner asked for.
   And much of what they wrote was waste in the segments that were still being filled, which it never looked at.

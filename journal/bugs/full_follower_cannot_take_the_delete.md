@@ -1,6 +1,6 @@
 # A full follower could not take the delete (N1)
 
-- Found by: the tester of full disks.
+- Found by: a check of full disks.
 - Showed: 4 to 6 of 6 full followers stayed `no_space` after the data was deleted, most also after a restart.
 - Cause: three.
   1. Its source gave it the body that had not fitted again and again, since by numbers of commits that was nearly fresh.

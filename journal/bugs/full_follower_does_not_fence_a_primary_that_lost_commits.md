@@ -1,6 +1,6 @@
 # A follower with a full disk fenced nobody
 
-- Found by: the tester of promotions and restores.
+- Found by: a check of promotions and restores.
 - Showed: a rolled-back primary listed the follower at a later version, and went on.
 - Cause: the header travelled only as the base of a want, and a full follower wants nothing.
 - Fix: a Hello without a base carries the header as evidence.

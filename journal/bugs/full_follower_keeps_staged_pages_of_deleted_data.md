@@ -1,6 +1,6 @@
 # A full follower kept the staged pages of deleted data
 
-- **Found by:** the tester of operations.
+- **Found by:** a check of operations.
 - **How it showed:** with an idle primary it stayed `no_space` for good, though the newest version fitted its disk twice.
 - **Cause:** each version got one try, which freed only a few staged pages. The body needed more room before it reached the range that superseded the rest.
 - **Fix:** a try that earlier bodies' pages have stopped is repeated, and frees twice as many. It follows after 1 s only if the last used its room, or a program that takes all free room would cost a ship its whole transfer in seconds.

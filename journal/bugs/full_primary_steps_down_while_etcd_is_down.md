@@ -1,6 +1,6 @@
 # Full primary steps down while etcd is down
 
-- **Found by:** the tester of the group.
+- **Found by:** a check of the group.
 - **Showed:** A second of full disk with etcd down stopped the group until etcd was back. K21 is the same with a stall.
 - **Cause:** The primary stepped down without knowing that anyone could claim a term.
 - **Fix:** It steps down only once a standby has just reached etcd.

@@ -1,6 +1,6 @@
 # Full standby is not no space
 
-- **Found by:** the tester of the group.
+- **Found by:** a check of the group.
 - **Showed:** A full standby said `catching_up`.
 - **Cause:** Only the store's trouble set the state, and not that of the group's log.
 - **Fix:** Both do.

@@ -1,6 +1,6 @@
 # Give up deletes sound keys
 
-- **Found by:** the tester of damage and mending.
+- **Found by:** a check of damage and mending.
 - **Showed:** `give-up` of one rotten value deleted 117 sound keys beside it.
 - **Cause:** A bad value was booked to its leaf, which `give-up` cleared.
 - **Fix:** A bad value is listed by its own key, and `give-up` deletes that key alone, unless it has been written since.

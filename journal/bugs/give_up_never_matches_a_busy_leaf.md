@@ -1,6 +1,6 @@
 # Give up never matches a busy leaf
 
-- **Found by:** the tester of damage and mending.
+- **Found by:** a check of damage and mending.
 - **Showed:** `give-up` failed ten times of ten while a neighbouring key was being written.
 - **Cause:** A bad value was booked to its leaf, whose name changed with every commit.
 - **Fix:** A value is named by its own hash, birth and key.

@@ -1,6 +1,6 @@
 # A planned handover lost what a slow standby lacked
 
-- Found by: the tester of the operator's tools.
+- Found by: a check of the operator's tools.
 - Showed: exit 0, and about 210 of 300 commits were abandoned. 0.2.0 did the same.
 - Cause: the verdict did not compare the version at which the list was closed with the one that is kept.
 - Fix: it does, and refuses.

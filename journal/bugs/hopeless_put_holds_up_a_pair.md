@@ -1,6 +1,6 @@
 # A put that could never fit held up a pair for 3 s at a time
 
-- Found by: the tester of disks, who saw `NOSPACE` take 3.0 s in a group and 0.5 s on a single primary.
+- Found by: a check of disks, which saw `NOSPACE` take 3.0 s in a group and 0.5 s on a single primary.
 - Showed: beside a client that kept sending such a put, another made 43 commits in 6 s, and 3 if each had a small `DELRANGE`.
 - Cause: room counted as coming while a short standby had any entry left to apply, and empty ones keep coming. Also, every
   range delete, however small, made the primary forget its last refusal.

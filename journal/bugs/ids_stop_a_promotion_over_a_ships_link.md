@@ -1,6 +1,6 @@
 # Shared IDs stop a promotion over a slow link
 
-- **Found by:** the tester of the shared IDs.
+- **Found by:** a check of the shared IDs.
 - **Showed:** `promote` exited with 6 after 2.5 MB, where one small commit was to be fetched.
 - **Cause:** The peer sent all its IDs ahead of the data, and they did not count as progress.
 - **Fix:** The heir gets the data as any follower does, and then asks for the IDs that it lacks, for half its patience at most.

@@ -1,6 +1,6 @@
 # An import never finished if sorting outlasted the idle limit
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: each try read everything, and then found its connection closed.
 - Cause: one connection had to last from start to end.
 - Fix: with no commit outstanding, the writer first asks for its last version, on a new connection if the old one is

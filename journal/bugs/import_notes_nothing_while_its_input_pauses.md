@@ -1,6 +1,6 @@
 # An import noted nothing while its input paused
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: `--resume` sent acknowledged records again, over a later commit.
 - Cause: replies were read, and the note saved, only when the next commit was sent.
 - Fix: a thread of the writer does both each second.

@@ -1,6 +1,6 @@
 # A resumed import took a lost majority for a restore
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: exit 2 and the advice to start over, with every record there.
 - Cause: every error of `WAITVERSION` counted as a lost version. A first fix still trusted its `TIMEOUT`, which a
   primary without a majority gives too.

@@ -1,6 +1,6 @@
 # Inbox outlives the turn into a slice
 
-- **Found by:** the tester of slices.
+- **Found by:** a check of slices.
 - **Showed:** A whole follower that was killed during a transfer and started with a slice's token kept outside values in `inbox`.
 - **Cause:** The file was missing from the list of those that a change of token erases.
 - **Fix:** It is erased with them, before the directory is marked as the slice's.

@@ -1,6 +1,6 @@
 # Inline commands left memory behind
 
-- **Found by:** the tester of limits.
+- **Found by:** a check of limits.
 - **How it showed:** 9,000 idle clients held 540 MB.
 - **Cause:** the parser kept its buffer of unquoted words.
 - **Fix:** it frees any over 4 KiB after the request.

@@ -1,6 +1,6 @@
 # Joining a group brings back an old restore id
 
-- **Found by:** the tester of the group.
+- **Found by:** a check of the group.
 - **Showed:** A follower that joined a group went back to restore id 0.
 - **Cause:** A member's copy took the primary's restore id along.
 - **Fix:** A member that has data keeps its own, or takes a new one if its version was abandoned.

@@ -1,6 +1,6 @@
 # Applied entries keep the room of a group's large commit
 
-- **Found by:** a developer, when `group/pin_takes_a_groups_room` failed once in about 35 runs of it and of copies that print more.
+- **Found by:** chance, when `group/pin_takes_a_groups_room` failed once in about 35 runs of it and of copies that print more.
 - **Showed:** A commit of 26 MiB ended a pin, and got NOSPACE for 15 s while the member's `entries.*` files kept 42 MiB. It happens with 54 MiB free or less.
   That other script leaves 57 to 71 MiB as a rule, by how those files happen to be cut, so it can fail for this reason.
 - **Cause:** Applied entries may have a quarter of the room, and more until a whole file can go, whatever a waiting commit needs.

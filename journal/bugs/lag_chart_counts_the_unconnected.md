@@ -1,6 +1,6 @@
 # The lag chart counted the wrong nodes (V5)
 
-- Found by: the tester of status and the fleet page.
+- Found by: a check of status and the fleet page.
 - Showed: the node itself and offline followers were "connected followers".
 - Cause: only absent rows were left out.
 - Fix: so are those.

@@ -1,6 +1,6 @@
 # Large commits took memory beyond the budget (K26)
 
-- **Found by:** the developer of the server, in [measuring](../client-memory.md).
+- **Found by:** work on the server, in [measuring](../client-memory.md).
 - **How it showed:** one commit of 63 MB raised the peak by 317 MB, whatever `--max-buffer-mb` was.
 - **Cause:** the budget counts a request once. Beside the parsed commit lay the store's record, the new pages and the log's record, twice, since its last eight bytes outgrew its buffer.
 - **Fix:** the log reserves the whole record (254 MB), and frames one of over 8 MiB in the store's own buffer (190 MB). Its bytes, writes and syncs are the same.

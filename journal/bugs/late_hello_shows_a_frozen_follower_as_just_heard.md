@@ -1,6 +1,6 @@
 # A late hello showed a frozen follower as just heard
 
-- Found by: the developer of the fleet, in looking for other reports that were dated by their arrival.
+- Found by: work on the fleet, in looking for other reports that were dated by their arrival.
 - Showed: `last_contact_ms` 31, for a follower that had been frozen for 3 s.
 - Cause: a hello comes before any stamp, and counted as new.
 - Fix: it is as old as its connection.

@@ -1,6 +1,6 @@
 # The library acknowledges into deleted files
 
-- **Found by:** the tester of the library.
+- **Found by:** a check of the library.
 - **Showed:** 100 commits succeeded after `rm data`, and nothing could be opened afterwards.
 - **Cause:** It had no FileGuard.
 - **Fix:** It uses the node's, which also puts the file back.

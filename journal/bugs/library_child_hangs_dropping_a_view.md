@@ -1,6 +1,6 @@
 # A forked child hangs when it drops a View
 
-- **Found by:** the tester of the library's fixes.
+- **Found by:** a check of the library's fixes.
 - **Showed:** One child in about 200 never ended.
 - **Cause:** Letting a snapshot go takes a lock, which another thread held at the fork.
 - **Fix:** A child leaves the snapshot alone, as it does the store.

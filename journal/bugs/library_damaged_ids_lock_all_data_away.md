@@ -1,6 +1,6 @@
 # Damaged IDs lock a library's data away
 
-- **Found by:** the tester of the library.
+- **Found by:** a check of the library.
 - **Showed:** Every opening threw kCorrupt.
 - **Cause:** It did not allow IDs to be lost.
 - **Fix:** It goes on without them, as a primary does.

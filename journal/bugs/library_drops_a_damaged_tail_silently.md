@@ -1,6 +1,6 @@
 # The library drops a damaged tail and reuses its version
 
-- **Found by:** the tester of the library.
+- **Found by:** a check of the library.
 - **Showed:** It opened with 99 of 100 commits, and gave version 101 out again.
 - **Cause:** Without a witness, a damaged last record looks like a torn one.
 - **Fix:** It has a witness: journal/library-witness.md. That also closes K18.

@@ -1,6 +1,6 @@
 # The library opens a restored home in silence
 
-- **Found by:** the tester of the library's fixes.
+- **Found by:** a check of the library's fixes.
 - **Showed:** 10 of 50 keys, and no error.
 - **Cause:** A copied witness only made the version jump.
 - **Fix:** It is refused until the loss is accepted.

@@ -1,6 +1,6 @@
 # A chdir sends commits to another directory
 
-- **Found by:** the tester of the library.
+- **Found by:** a check of the library.
 - **Showed:** 116 of 200 acknowledged commits were gone, and a second database was unreadable.
 - **Cause:** New log files and headers were opened by the relative path.
 - **Fix:** The path is resolved once, at opening.

@@ -1,6 +1,6 @@
 # The library claimed a loss after its witness was deleted
 
-- **Found by:** the tester of clients.
+- **Found by:** a check of clients.
 - **How it showed:** a program that reopened at once after `kIo` got `kCorrupt`.
 - **Cause:** closing put the witness back before it had dropped its deleted seal, so it passed for a copy.
 - **Fix:** closing reviews the files twice.

@@ -1,6 +1,6 @@
 # `restore` misses a program's witness
 
-- **Found by:** the tester of the library's fixes.
+- **Found by:** a check of the library's fixes.
 - **Showed:** It said that nothing was lost, and the program still could not open.
 - **Cause:** The shell had another state directory.
 - **Fix:** `--accept-damage` always jumps, and the error names the state directory.

@@ -1,6 +1,6 @@
 # A forked worker kept the library's lock after its parent's crash
 
-- **Found by:** the tester of the core.
+- **Found by:** a check of the core.
 - **How it showed:** the restart was refused as locked while the worker lived.
 - **Cause:** a child shares an `flock`, and a crash does not unlock it.
 - **Fix:** a child gets a useless descriptor in place of each locked one.

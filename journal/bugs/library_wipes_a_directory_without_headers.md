@@ -1,6 +1,6 @@
 # The library erases a directory that lacks its headers
 
-- **Found by:** the tester of the library's fixes.
+- **Found by:** a check of the library's fixes.
 - **Showed:** It opened as new, and 100 keys were gone for good.
 - **Cause:** Any store without headers was taken for an unfinished creation.
 - **Fix:** The library and `init` refuse more than one page, or any log.

@@ -1,6 +1,6 @@
 # Long waits for followers did not show
 
-- **Found by:** the tester of limits.
+- **Found by:** a check of limits.
 - **How it showed:** every commit waited 6 s, and status said nothing.
 - **Cause:** any progress restarted the clock.
 - **Fix:** status goes by the age of the oldest waiting commit.

@@ -1,6 +1,6 @@
 # Member machine put back
 
-- **Found by:** the tester of old disks.
+- **Found by:** a check of old disks.
 - **Showed:** A member whose directory and state directory were copied back helped to elect a log that lacked acknowledged commits (K7).
 - **Cause:** The two agreed with each other.
 - **Fix:** A copied witness puts the member in doubt. A volume's snapshot still cannot be told.

@@ -1,6 +1,6 @@
 # A mistyped directory loses its files
 
-- **Found by:** the tester of the library.
+- **Found by:** a check of the library.
 - **Showed:** `restore --from` deleted the backup itself, named `staging.backup`.
 - **Cause:** As in library_deletes_foreign_files.md.
 - **Fix:** The same.

@@ -1,6 +1,6 @@
 # A moved heir listed itself
 
-- **Found by:** the tester of the changes to promotions.
+- **Found by:** a check of the changes to promotions.
 - **Showed:** The next handover was refused for lack of word from its old id.
 - **Cause:** A regression of [a new id for each copy](told_follower_put_back_confirms_again.md).
 - **Fix:** That was undone.

@@ -1,6 +1,6 @@
 # A moved node inherits its new path's count of copies
 
-- **Found by:** the tester of the shared IDs.
+- **Found by:** a check of the shared IDs.
 - **Showed:** It was fenced at its second start there, as a copy.
 - **Cause:** The move read the new path's count, and then replaced it with the old path's.
 - **Fix:** It keeps the higher.

@@ -1,6 +1,6 @@
 # A clone with the same name answers for its twin (K12)
 
-- Found by: the authors of the manual, which admitted it.
+- Found by: the manual, which admitted it.
 - Showed: exit 0, and a confirmed commit is lost.
 - Cause: both machines have the same bytes, name and address.
 - Fix: none is possible. The clone is byte for byte the follower that was cut off at the time of the image, and that promotion must pass.

@@ -1,6 +1,6 @@
 # One node's copy fenced its neighbour
 
-- **Found by:** the tester of the core.
+- **Found by:** a check of the core.
 - **Showed:** Containers with one data path and state directories side by side. After one went on from a copy, the other was fenced at a plain restart.
 - **Cause:** A regression. The count of copies beside the state directory was named after the data path alone.
 - **Fix:** It is named after the witness's whole path.

@@ -1,6 +1,6 @@
 # A newcomer was redirected in a circle
 
-- Found by: the tester of followers and relays.
+- Found by: a check of followers and relays.
 - Showed: 130 calls a second, and no data.
 - Cause: a redirect in answer to a redirected dial was followed without any count.
 - Fix: an address that has already redirected it is shunned, so the primary takes it. A chain ends after 32.

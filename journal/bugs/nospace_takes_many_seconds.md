@@ -1,6 +1,6 @@
 # A refusal on a full disk took up to 29 s
 
-- **Found by** the tester of full disks.
+- **Found by** a check of full disks.
 - **How it showed.** With two free blocks on ext4, a commit waited 10 to 29 s for `NOSPACE`.
 - **Cause.** The wait was 500 polls, and each repeated a write that ext4 is slow to refuse.
 - **Fix.** The wait goes by the clock. See [one room](../one-room.md).

@@ -1,6 +1,6 @@
 # A restart of the primary forgot a follower's old name
 
-- **Found by:** the tester of the core.
+- **Found by:** a check of the core.
 - **Showed:** With the other follower at sea, commits waited under the old name too.
 - **Cause:** The old name was only in memory.
 - **Fix:** It [stays in the list](old_name_counts_though_its_clone_has_the_list.md).

@@ -1,6 +1,6 @@
 # One relay's reports stopped a group's commits
 
-- **Found by:** the tester of limits.
+- **Found by:** a check of limits.
 - **How it showed:** 5 MB of reports every 2 s left 39 of 40 s without a commit.
 - **Cause:** each reported follower cost passes over the whole list, on the loop that sends heartbeats.
 - **Fix:** full tables choose what to drop an eighth at a time, departures and newcomers are indexed, a round of

@@ -1,6 +1,6 @@
 # A paced follower showed abandoned data for a whole pace
 
-- Found by: the second tester of followers and relays.
+- Found by: a second check of followers and relays.
 - Showed: the undone value, 30 s after a restore.
 - Cause: the pace held back the snapshot.
 - Fix: it does not hold back a follower whose version was abandoned.

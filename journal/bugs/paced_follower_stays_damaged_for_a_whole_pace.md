@@ -1,6 +1,6 @@
 # A paced follower stayed damaged for a whole pace
 
-- Found by: the tester of followers and relays.
+- Found by: a check of followers and relays.
 - Showed: CORRUPT with an idle link.
 - Cause: the pace held back repairs.
 - Fix: each request is answered at once.

@@ -1,6 +1,6 @@
 # A paced relay kept a newcomer loading
 
-- Found by: the developer of the fleet, by reading.
+- Found by: work on the fleet, by reading.
 - Showed: a new follower below a relay with `--pace 1h` answered LOADING until the relay's next step.
 - Cause: its voucher names the primary's version, which the relay would not get before then.
 - Fix: the relay asks for that version when a follower has been loading for a second with all that the relay has. At first that worked only above a pace of 10 s, since

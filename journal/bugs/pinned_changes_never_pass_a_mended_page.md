@@ -1,6 +1,6 @@
 # AT CHANGES never passed a mended page
 
-- **Found by:** the tester of clients.
+- **Found by:** a check of clients.
 - **How it showed:** `CORRUPT` for as long as the pin lasted, while `AT READ` worked.
 - **Cause:** the walk for changes read pages by itself, without the repairs.
 - **Fix:** it loads them through the same reader as the other reads.

@@ -1,6 +1,6 @@
 # Power loss lifts a groups fence
 
-- **Found by:** the tester of the group.
+- **Found by:** a check of the group.
 - **Showed:** A member that had said `fenced` took a commit after a power loss.
 - **Cause:** That field of the witness was synced only now and then, and a failed write left no fence at all.
 - **Fix:** Every write of the witness is durable. A fence that cannot be saved holds in memory, and is tried again.

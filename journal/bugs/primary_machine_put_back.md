@@ -1,6 +1,6 @@
 # Primary machine put back
 
-- **Found by:** the tester of old disks.
+- **Found by:** a check of old disks.
 - **Showed:** After `cp -a` of both its directories, a primary gave 100 versions out twice.
 - **Cause:** The witness came back with the data, and agreed with it.
 - **Fix:** A [seal](../a-durable-witness.md#telling-a-copy) tells a copied witness. The primary takes what its followers

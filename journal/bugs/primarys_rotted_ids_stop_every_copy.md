@@ -1,6 +1,6 @@
 # Primary's rotted IDs stop every copy
 
-- **Found by:** the tester of the group.
+- **Found by:** a check of the group.
 - **Showed:** After rot in the running primary's `ids.*`, no member could ever join.
 - **Cause:** A copy reads the IDs from the disk, and nothing wrote them again.
 - **Fix:** The failed read makes the next checkpoint save the whole window from memory.

@@ -1,6 +1,6 @@
 # A kept probe connection was cut
 
-- **Found by:** the tester of clients.
+- **Found by:** a check of clients.
 - **How it showed:** 4 of 50 probes failed.
 - **Cause:** a probe gives no password, so its connection was closed as never logged in.
 - **Fix:** each probe starts that time again.

@@ -1,6 +1,6 @@
 # Promote blames the fleet for a full disk
 
-- **Found by:** the tester of the operator's tools, as a lead.
+- **Found by:** a check of the operator's tools, as a lead.
 - **Showed:** `promote` exited with 6, and advised starting followers or `--force`.
 - **Cause:** A catch-up that failed, for any reason, only left the directory behind its peer.
 - **Fix:** If the node was `no_space` when its catch-up ended, the refusal says so and has exit code 4. A member's restore, which

@@ -1,6 +1,6 @@
 # `promote` exited with 6 though every ship had been told
 
-- Found by: the tester of the operator's tools.
+- Found by: a check of the operator's tools.
 - Showed: in 10 runs of 10, with ships that had settled below a relay. A retry in `succession_rule_test.cpp` had hidden the same in 2 seeds of 200.
 - Cause: a ship that had called once was expected to call again.
 - Fix: as in promote_leaves_a_relays_ship_untold.md. The retry is gone.

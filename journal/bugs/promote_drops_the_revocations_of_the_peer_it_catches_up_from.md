@@ -1,6 +1,6 @@
 # `promote` drops the revocations of the peer that it catches up from
 
-- **Found by:** the tester of revocations.
+- **Found by:** a check of revocations.
 - **Showed:** A revoked token was accepted after an ordinary promotion.
 - **Cause:** The survey took versions from its peers, and not their lists of revocations.
 - **Fix:** It merges every list that it is sent, and `promote` saves the result.

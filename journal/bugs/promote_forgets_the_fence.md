@@ -1,6 +1,6 @@
 # `promote` ignored a former primary's fence and witness
 
-- Found by: the tester of promotions and restores.
+- Found by: a check of promotions and restores.
 - Showed: exit 0, although the witness named a version that was then abandoned.
 - Cause: the directory was opened as a follower, which replaced the witness, before any check.
 - Fix: `promote` reads the directory as `restore` does, and shares its verdict.

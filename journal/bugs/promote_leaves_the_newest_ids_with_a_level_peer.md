@@ -1,6 +1,6 @@
 # A promotion left the newest IDs with a level peer
 
-- **Found by:** the tester of the shared IDs.
+- **Found by:** a check of the shared IDs.
 - **Showed:** A capped heir was promoted beside a level follower that had every ID, and 100 of 200 resends applied again.
 - **Cause:** `promote` called a level peer only for a gap between batches. Nothing marks batches that are missing at the end.
 - **Fix:** It also calls if its newest batch ends before its version. That costs up to three calls and a second survey, also when the last commits simply had no such ID.

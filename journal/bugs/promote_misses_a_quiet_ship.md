@@ -1,6 +1,6 @@
 # `promote` did not hear of a ship with a long pace
 
-- Found by: the tester of the core.
+- Found by: a check of the core.
 - Showed: exit 6 for 28 s.
 - Cause: the ship counted itself in step until its next report was due, though its relay had said that it was cut off.
 - Fix: that word makes it `offline`, in which state it reports every second.

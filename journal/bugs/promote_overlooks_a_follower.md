@@ -1,6 +1,6 @@
 # `promote` overlooks a follower that joined unseen (K10)
 
-- Found by: the tester of promotions and restores.
+- Found by: a check of promotions and restores.
 - Showed: exit 0 without `--sync-followers`, and 100 commits on a running relay were abandoned.
 - Cause: nobody had to have seen the primary go.
 - Fix: partly. A standby that was stopped is now refused (`STANDBY=stopped`). One that was cut off, with every other listed follower, cannot tell that from the primary's death: see ../who-must-answer.md.

@@ -1,6 +1,6 @@
 # A ship in its first second passed for one on an old disk
 
-- Found by: the tester of the core.
+- Found by: a check of the core.
 - Showed: exit 6, and a second try passed.
 - Cause: the survey ended on a call that the ship made while it was still asking the primary.
 - Fix: it waits for another call while a caller is in doubt, for as long as it waits for a silent one.

@@ -1,6 +1,6 @@
 # The read-only password ran DAMAGE
 
-- **Found by:** the tester of credentials.
+- **Found by:** a check of credentials.
 - **How it showed:** the request was answered, against the manual.
 - **Cause:** a wrong right in the table of commands.
 - **Fix:** it needs the full password.

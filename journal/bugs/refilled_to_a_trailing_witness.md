@@ -1,6 +1,6 @@
 # Refilled to a trailing witness
 
-- **Found by:** the tester of old disks.
+- **Found by:** a check of old disks.
 - **Showed:** A follower with an empty disk, refilled by a relay, read 3 and then 2 under one restore id.
 - **Cause:** Its goal was a witness that trailed after a power loss.
 - **Fix:** The witness is [durable](../a-durable-witness.md).

@@ -1,6 +1,6 @@
 # Refounding under the old name
 
-- **Found by:** the tester of the group.
+- **Found by:** a check of the group.
 - **Showed:** One start under the dead group's name kept the survivor from ever founding a group.
 - **Cause:** It stored that group's id.
 - **Fix:** A member that has no entries forgets at each start which group it was waiting for.

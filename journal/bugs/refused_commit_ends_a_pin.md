@@ -1,6 +1,6 @@
 # A commit that could not fit anyway ended a pin
 
-- **Found by:** the tester of the core.
+- **Found by:** a check of the core.
 - **How it showed:** a commit of 45 MB got `NOSPACE` with 36 MiB free, and a pin that kept 3 MiB got `EXPIRED`.
 - **Cause:** any commit that waited for room ended the holders.
 - **Fix:** they end only if the room, what they keep and the waste together could take the commit.

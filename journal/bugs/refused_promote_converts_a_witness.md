@@ -1,6 +1,6 @@
 # A refused promotion converts a witness
 
-- **Found by:** the tester of the operator's tools, as a lead.
+- **Found by:** a check of the operator's tools, as a lead.
 - **Showed:** After this release's `promote` or `restore` had refused, 0.2.0 would not start on that directory.
 - **Cause:** Opening a witness sealed it at once, which needs format 3.
 - **Fix:** A witness of an older format is converted at its first change, or when a server first looks after it. A promotion

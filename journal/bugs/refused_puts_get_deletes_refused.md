@@ -1,6 +1,6 @@
 # Refused puts got deletes refused
 
-- **Found by:** the tester of commit IDs and full disks.
+- **Found by:** a check of commit IDs and full disks.
 - **Showed:** On a disk that its own data had filled, 10 to 29% of single deletes got `NOSPACE` at once while another client retried its puts.
 - **Cause:** The cleaner's pass takes the deletes' room for a moment, and no commit could wait for half a second after any refusal.
 - **Fix:** Only a refused delete ends the waiting of deletes. One that is behind a refused put goes back into the queue. A group's primary does the same.

@@ -1,6 +1,6 @@
 # Refused restore strands the witness
 
-- **Found by:** the tester of promotions.
+- **Found by:** a check of promotions.
 - **Showed:** A refused `restore` of a moved directory took the witness along, and the primary was fenced after the next
   move.
 - **Cause:** The directory's new path was noted only when the witness was saved.

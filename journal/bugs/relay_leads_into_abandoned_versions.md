@@ -1,6 +1,6 @@
 # A relay that has not heard of a jump leads a follower into abandoned versions (K15)
 
-- Found by: the tester of promotions and restores.
+- Found by: a check of promotions and restores.
 - Showed: the follower read a version that the primary called `ABANDONED`.
 - Cause: neither had heard.
 - Fix: partly. Once either has heard, it saves the jump, tells the other, and takes or feeds nothing that it abandons. Before that, nothing differs from an outage: see ../proof-of-another-history.md.

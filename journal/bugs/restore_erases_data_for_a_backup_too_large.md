@@ -1,6 +1,6 @@
 # Restore erases the data for a backup that is too large
 
-- **Found by:** the tester of the operator's tools, as a lead.
+- **Found by:** a check of the operator's tools, as a lead.
 - **Showed:** `restore --from` exited with 4, and the follower then had nothing to serve.
 - **Cause:** The old store is removed first, so that no room for two copies is needed, and nothing compared the sizes.
 - **Fix:** The pass that verifies the backup also compresses its pages as a new store would. If that, a 32nd more and 1 MiB exceed the

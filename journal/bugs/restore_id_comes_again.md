@@ -1,6 +1,6 @@
 # Restore id comes again
 
-- **Found by:** the tester of old disks.
+- **Found by:** a check of old disks.
 - **Showed:** A follower showed the restore ids 0, X and, once its machine was rebuilt across a promotion, 0 again.
 - **Cause:** A follower with no witness started at 0, unless the primary had a note with its name.
 - **Fix:** A new node cannot be told from a wiped one, so each takes a fresh id from the clock. Better notes were no fix: a

@@ -1,6 +1,6 @@
 # A restore over the old directory drops the backup's IDs
 
-- **Found by:** the tester of the shared IDs.
+- **Found by:** a check of the shared IDs.
 - **Showed:** After 600,000 later IDs, nearly all of 1,000 resends ran again.
 - **Cause:** The abandoned IDs were newer, and crowded them out.
 - **Fix:** The restore first drops those past the backup's version.

@@ -1,6 +1,6 @@
 # `restore` on a replaced primary deposed its successor
 
-- Found by: the tester of promotions and restores.
+- Found by: a check of promotions and restores.
 - Showed: exit 0, and commits that the promoted primary had acknowledged were abandoned.
 - Cause: a sound witness excused every silent follower, though one of them had been promoted.
 - Fix: `restore` has the verdict of `promote`, and listens at the primary's fleet address so that followers can answer.

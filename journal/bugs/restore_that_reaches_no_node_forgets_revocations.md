@@ -1,6 +1,6 @@
 # A restore that reaches no node forgets later revocations
 
-- **Found by:** the tester of credentials.
+- **Found by:** a check of credentials.
 - **How it showed:** a token that was revoked after the backup read the restored primary.
 - **Cause:** both of the primary's directories are lost, so nothing on the new machine has the revocation.
 - **Fix:** that primary feeds nobody until `token confirm`, and meanwhile takes revocations from its callers. This note used to

@@ -1,6 +1,6 @@
 # A resume took an earlier import's note
 
-- Found by: the tester of the operator's tools.
+- Found by: a check of the operator's tools.
 - Showed: after a run that could not connect, `--resume` sent nothing and exited 0.
 - Cause: a note is named by the database, so such a run could not replace that of a finished import.
 - Fix: an import from the top first leaves word of itself under its input's name. A resume that finds such word, newer

@@ -1,6 +1,6 @@
 # A resumed import was undone by the first run's late commits
 
-- Found by: the tester of import, export and diff.
+- Found by: a check of import, export and diff.
 - Showed: after a cut link, the kernel delivered the first run's commits once `--resume` had ended, and up to 2,622
   corrected keys went back.
 - Cause: nothing tied a commit to its run.

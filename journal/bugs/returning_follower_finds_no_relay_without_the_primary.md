@@ -1,6 +1,6 @@
 # A restarted follower tried no relay
 
-- Found by: the tester of followers and relays.
+- Found by: a check of followers and relays.
 - Showed: it stayed behind for as long as the primary was down.
 - Cause: it dialled only the addresses that it was given.
 - Fix: after 10 s it also tries the relays in its list of followers.

@@ -1,6 +1,6 @@
 # A returning standby filled its disk for good
 
-- **Found by** the tester of the group's fixes.
+- **Found by** a check of the group's fixes.
 - **How it showed.** A standby with less room than the others came back to 86 MB of overwrites and a delete of everything, and stayed `no_space`, also after a restart. So did one whose copy had not fit.
 - **Cause.** It was sent entries whatever its room. Unapplied ones cannot be trimmed, so its store had no room to apply them. A copy that failed kept its pages.
 - **Fix.** The primary sends an entry only if it fits beside a reserve, unless the majority needs that standby for it. One that has waited 750 ms frees what it can and asks for a copy,

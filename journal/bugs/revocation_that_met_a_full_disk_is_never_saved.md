@@ -1,6 +1,6 @@
 # A revocation that met a full disk was never saved
 
-- **Found by:** the tester of credentials.
+- **Found by:** a check of credentials.
 - **How it showed:** the follower, once promoted, fed the revoked token.
 - **Cause:** the list was saved once, when it grew.
 - **Fix:** a failed save is tried again each second and at a stop, in every role.

@@ -1,6 +1,6 @@
 # A revoked token took links and memory
 
-- **Found by:** the tester of credentials.
+- **Found by:** a check of credentials.
 - **How it showed:** 100 links, each with an unfinished message, held 1.9 GB.
 - **Cause:** the token was checked only after a whole message, and nothing counted unfinished ones.
 - **Fix:** a source closes such a link as it takes it, and a closed link keeps nothing that still arrives. The large

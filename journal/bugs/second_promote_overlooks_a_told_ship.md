@@ -1,6 +1,6 @@
 # A second `promote` overlooked a ship that had been told
 
-- Found by: the tester of the changes to promotions.
+- Found by: a check of the changes to promotions.
 - Showed: exit 6, and then exit 0 with the commits abandoned.
 - Cause: one field of the witness served for the jump heard of and for the data given up, so the jump hid the data.
 - Fix: they are two fields.

@@ -1,6 +1,6 @@
 # A ship that came back to a full list dropped its link
 
-- **Found by:** the tester of the changes to promotions.
+- **Found by:** a check of the changes to promotions.
 - **Showed:** 123 dropped links in 25 s, and no new version.
 - **Cause:** It kept rows of its older list up to the limit, and then refused any change that added one.
 - **Fix:** Those rows make way, as they do when a whole list comes.

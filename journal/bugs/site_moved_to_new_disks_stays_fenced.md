@@ -1,6 +1,6 @@
 # A site moved to new disks stayed fenced
 
-- **Found by:** the tester of the changes to promotions.
+- **Found by:** a check of the changes to promotions.
 - **Showed:** The primary waited for a follower's old id for good.
 - **Cause:** A regression of [a new id for each copy](told_follower_put_back_confirms_again.md).
 - **Fix:** That was undone.

@@ -1,6 +1,6 @@
 # Slice's backup replaces a primary
 
-- **Found by:** the tester of slices.
+- **Found by:** a check of slices.
 - **Showed:** `restore` replaced a primary's data with a slice's backup, if `primary.key` was not in the directory.
 - **Cause:** Only the key file told it that the directory was a primary's.
 - **Fix:** It also asks the witness, and refuses unless the directory has been emptied.

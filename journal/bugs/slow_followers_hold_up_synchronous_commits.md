@@ -1,6 +1,6 @@
 # Slow followers held up synchronous commits
 
-- Found by: the second tester of followers and relays.
+- Found by: a second check of followers and relays.
 - Showed: 13 to 17 s for each commit of 8 MB.
 - Cause: the new limit on chunks in memory stopped every body once a few large values had filled it. No release had it.
 - Fix: bodies that can be shared have a limit four times as high.

@@ -1,6 +1,6 @@
 # Spilled pages passed `--spool-mb`
 
-- Found by: the third tester of promotion.
+- Found by: a third check of promotion.
 - Showed: 100 MB in files without a name, beside `--spool-mb 16`, and in no figure of status. No release had it.
 - Cause: the files heeded only the free disk and the size of the tree.
 - First fix: they counted as old versions' disk, and heeded `--pin-mb` when they were made. Then neither limit held, since segments that were held later came on top.

@@ -1,6 +1,6 @@
 # A stalled link shows a frozen follower in step
 
-- Found by: the second tester of followers and relays.
+- Found by: a second check of followers and relays.
 - Showed: `in_step` for 2 s, on reports that were 12 s old.
 - Cause: a report is dated by its arrival.
 - Fix: a report names the last stamp that its sender had from the source: see [late reports](../every-follower-converges.md#late-reports).

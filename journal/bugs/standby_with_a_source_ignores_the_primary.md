@@ -1,6 +1,6 @@
 # A standby with `--source` never dialled its primary
 
-- Found by: the tester of promotions and restores.
+- Found by: a check of promotions and restores.
 - Showed: `promote` exited 0 beside a primary that it could reach, and never fenced it.
 - Cause: only the source was saved as the address of a primary.
 - Fix: both `--primary` and `--source` are saved.

@@ -1,6 +1,6 @@
 # Standby with damaged IDs takes over
 
-- **Found by:** the tester of the group.
+- **Found by:** a check of the group.
 - **Showed:** After one bad sector in a standby's `ids.*` and a switchover, 500 of 500 resends ran again.
 - **Cause:** The store forgot the damaged IDs, and nobody was told.
 - **Fix:** The member notes durably that it needs a copy, and is unfit until it has one.

@@ -1,6 +1,6 @@
 # Survivors show one version and hold different commits
 
-- **Found by:** the tester of the operator's tools.
+- **Found by:** a check of the operator's tools.
 - **Showed:** After a lost majority the manual picked the survivor "with the highest version". Two showed the same one, only one had synced the last
   acknowledged commit, and the procedure then emptied its directory.
 - **Cause:** `version` is what a member has applied, and a standby applies an entry only once a later message says so. Only the primary showed how

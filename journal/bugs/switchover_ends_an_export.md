@@ -1,6 +1,6 @@
 # A switchover ended an export
 
-- **Found by:** the tester of clients.
+- **Found by:** a check of clients.
 - **How it showed:** all 18 exports on the primary stopped with `LOADING`, which lasted 20 ms.
 - **Cause:** long commands reconnected, but did not wait.
 - **Fix:** once a node has served them, they ask again for up to 10 s.

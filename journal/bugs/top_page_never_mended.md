@@ -1,6 +1,6 @@
 # Top page never mended
 
-- **Found by:** the tester of damage and mending.
+- **Found by:** a check of damage and mending.
 - **Showed:** A damaged root above more than 256 MiB was never mended.
 - **Cause:** A repair was the whole subtree, held in memory.
 - **Fix:** A large subtree comes [a level at a time](../repairs-of-any-size.md).

@@ -1,6 +1,6 @@
 # A replaced primary that was mending its log dropped the proof
 
-- Found by: the tester of promotions and restores.
+- Found by: a check of promotions and restores.
 - Showed: hundreds of doomed commits, for up to 21 s.
 - Cause: the successor took `LOADING` for an answer, and waited 20 s.
 - Fix: it is no answer, so the successor calls again within the roll call that follows the mending.

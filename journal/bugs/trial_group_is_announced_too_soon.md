@@ -1,6 +1,6 @@
 # A trial group's addresses were printed before it served
 
-- **Found by** two developers, as a test that failed now and then on a loaded machine.
+- **Found by** a test that failed now and then on a loaded machine.
 - **How it showed.** After a second start of `cluster --members 3`, a client found no master, or got `LOADING`.
 - **Cause.** The command waited for a majority of three members. A group that restarts has that before its primary has called the roll.
 - **Fix.** It also waits until each member answers reads.

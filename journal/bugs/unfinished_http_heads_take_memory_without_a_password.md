@@ -1,6 +1,6 @@
 # Unfinished HTTP heads took memory without a password
 
-- **Found by:** the tester of limits.
+- **Found by:** a check of limits.
 - **How it showed:** 3,000 connections held 1.7 GB.
 - **Cause:** Beast stored every field, at about 75 bytes each, and only bodies were claimed.
 - **Fix:** a parser of our own on Beast's keeps only the fields that are used, and they are claimed.

@@ -1,6 +1,6 @@
 # An unfinished promotion needs `--force` after a start
 
-- **Found by:** the tester of the operator's tools.
+- **Found by:** a check of the operator's tools.
 - **Showed:** `promote` exited with 4 on a full disk, and the node was started as a primary, which was fenced. Every later `promote` exited with 6.
 - **Cause:** A fenced primary began an edition of the list of followers like any other. That list was then the newest, and nobody had outlived its
   primary. The start also replaced the list's `synchronous`, and the node's saved name and address.

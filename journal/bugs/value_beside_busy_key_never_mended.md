@@ -1,6 +1,6 @@
 # Value beside busy key never mended
 
-- **Found by:** the tester of damage and mending.
+- **Found by:** a check of damage and mending.
 - **Showed:** A bad value was not mended while a neighbouring key was being written.
 - **Cause:** A bad value was booked to its leaf, which had changed before any answer came.
 - **Fix:** The value is asked for, and put in place, by its own key and hash.

@@ -1,6 +1,6 @@
 # Verify calls a damaged header sound
 
-- **Found by:** the tester of the operator's tools.
+- **Found by:** a check of the operator's tools.
 - **Showed:** `verify` exited with 0 on a directory one of whose two headers was zeros, and left it so.
 - **Cause:** A regression. Opening a store silently rewrites such a header, and since `verify` was made read-only that write goes nowhere.
 - **Fix:** `verify` names a header that is damaged, unreadable or missing, says that a start mends it, and calls the directory "otherwise sound". It

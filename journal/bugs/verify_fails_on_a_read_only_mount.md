@@ -1,6 +1,6 @@
 # Verify fails on a read-only mount
 
-- **Found by:** the tester of the operator's tools, as a lead.
+- **Found by:** a check of the operator's tools, as a lead.
 - **Showed:** `verify` exited with 1, "Read-only file system".
 - **Cause:** Opening a store takes its files for writing, and tidies up: it mends a header's copy, trims `ids.*` and drops
   an outdated `staging`.
