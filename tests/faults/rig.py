@@ -184,6 +184,18 @@ class Node:
         return int(subprocess.run(["du", "-sm", self.dir], capture_output=True, text=True).stdout.split()[0])
 
 
+def show_logs():
+    """They go with the scratch folder, and a rare failure may not come again."""
+    for path in sorted({node.log for node in NODES}):
+        if os.path.isfile(path):
+            print(f"--- {os.path.basename(path)}\n{open(path, errors='replace').read()[-3000:]}")
+
+
+sys.excepthook = lambda *error: (show_logs(), sys.__excepthook__(*error))
+
+
 def finish(right, figure):
+    if not right:
+        show_logs()
     print(("RIGHT: " if right else "WRONG: ") + figure)
     sys.exit(0 if right else 1)
