@@ -348,6 +348,18 @@ TEST_F(Mend, SoIsOneThatSkipped) {
   expect_whole();
 }
 
+TEST_F(Mend, AHoleJustBeforeASkipNeedsOnlyTheVersionBeforeThat) {
+  commit(0, 11);
+  ship_stops_here();
+  kill();
+  start_primary(first);
+  commit(11, 20);
+  kill();
+  ruin_record(10);
+  restart_both();
+  expect_whole();
+}
+
 TEST_F(Mend, APrimarySkipsAtEveryStartAndKeepsItsIds) {
   const Version last = commit(0, 2);
   ship_stops_here();

@@ -129,10 +129,22 @@ bool Mending::take_chunk(Bytes chunk) {
 
 bool Mending::find_epoch_beyond(const LogGap& gap) {
   const Position own = held();
-  const auto has_shown = [&](const Label& label) { return lineage_in(label)->contains(shown_); };
-  if (own.lineage->contains(shown_) || std::ranges::any_of(gap.later_labels, has_shown)) return true;
-  // The hole held the start of that epoch. With no version in it and no second hole, the start is known.
   const Version last = own.version();
+  const auto assume = [&](const Lineage& lineage) {
+    store_.replay().assume_history(StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode(),
+                                   gap.resumes_after);
+  };
+  const auto has_shown = [&](const Label& label) { return lineage_in(label)->contains(shown_); };
+  if (const auto label = std::ranges::find_if(gap.later_labels, has_shown); label != gap.later_labels.end()) {
+    // No follower need have the version that a skip leads to.
+    const Lineage lineage = lineage_in(*label)->up_to(gap.resumes_after);
+    if (gap.resumes_after > last && lineage.contains(own.point()) &&
+        lineage.past_skips(last) == gap.resumes_after)
+      assume(lineage);
+    return true;
+  }
+  if (own.lineage->contains(shown_)) return true;
+  // The hole held the start of that epoch. With no version in it and no second hole, the start is known.
   if (!same_directory_ || gap.resumes_after < last || shown_.version <= last ||
       gap.unbroken_until < shown_.version)
     return false;
@@ -144,8 +156,7 @@ bool Mending::find_epoch_beyond(const LogGap& gap) {
                   .with({shown_.epoch, gap.resumes_after - 1, gap.resumes_after});
     if (lineage.hash() != witnessed_.header->lineage_hash) return false;
   }
-  store_.replay().assume_history(StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode(),
-                                 gap.resumes_after);
+  assume(lineage);
   return true;
 }
 
