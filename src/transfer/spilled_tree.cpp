@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/byte_patch.h"
+#include "base/give_way.h"
 #include "page/page_image.h"
 #include "page/page_pool.h"
 #include "page/pending_leaf.h"
@@ -11,7 +12,7 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kWriteBytes = size_t{1} << 20;
+constexpr size_t kWriteBytes = 256 << 10;
 
 // A spilled page's `where` has its offset and its size, and a pair of flags that no stored page has.
 // A pending leaf is marked as childless, and is spilled as the place that it builds on and its patch.
@@ -71,13 +72,14 @@ class SpilledPages final : public PageSource {
 class SpillWriter {
  public:
   // With no file, it only counts.
-  SpillWriter(const Snapshot& snapshot, File* file, uint64_t most_bytes)
-      : snapshot_(snapshot), file_(file), most_bytes_(most_bytes) {}
+  SpillWriter(const Snapshot& snapshot, File* file, uint64_t most_bytes, SyncsSpill syncs = {})
+      : snapshot_(snapshot), file_(file), most_bytes_(most_bytes), syncs_(std::move(syncs)) {}
 
   // Children go first, since a parent names their places.
   Ref add(const Ref& ref) {
     const Page* page = ref.unsaved();
     if (page == nullptr) return ref;
+    give_way();
     std::vector<Ref> children;
     for (size_t i = 0; i < page->ref_count(); ++i) children.push_back(add(page->ref(i)));
     const Recipe recipe = page->pending() ? snapshot_.file().recipe_of(*page) : Recipe();
@@ -97,6 +99,7 @@ class SpillWriter {
     if (file_ != nullptr) file_->write(written_, waiting_);
     written_ += waiting_.size();
     waiting_.clear();
+    if (syncs_ && syncs_(written_)) file_->sync();
     return written_;
   }
 
@@ -113,6 +116,7 @@ class SpillWriter {
   const Snapshot& snapshot_;
   File* const file_;
   const uint64_t most_bytes_;
+  const SyncsSpill syncs_;
   uint64_t written_ = 0;
   std::string waiting_;
   std::string flat_;
@@ -126,8 +130,9 @@ uint64_t spill_bytes(const Snapshot& snapshot) {
   return writer.flush();
 }
 
-SpilledTree spill(const Snapshot& snapshot, std::unique_ptr<File> file, uint64_t most_bytes) {
-  SpillWriter writer(snapshot, file.get(), most_bytes);
+SpilledTree spill(const Snapshot& snapshot, std::unique_ptr<File> file, uint64_t most_bytes,
+                  const SyncsSpill& syncs) {
+  SpillWriter writer(snapshot, file.get(), most_bytes, syncs);
   const Ref root = writer.add(snapshot.root());
   const uint64_t bytes = writer.flush();
   return {{std::make_shared<SpilledPages>(snapshot, std::move(file)), root, snapshot.version()}, bytes};

@@ -84,5 +84,22 @@ TEST(SpilledTree, KeepsToItsLimitAndChecksWhatItReads) {
   EXPECT_EQ(code_of([&] { drain(Encoder(spilled.tree, Floors())); }), Code::kIo);
 }
 
+TEST(SpilledTree, SyncsEachWriteUnlessItIsInAHurry) {
+  History history(1);
+  const SnapshotPtr target = history.advance(100);
+  for (const bool has_time : {true, false}) {
+    SimDisk disk;
+    auto file = scratch_file(disk);
+    std::map<DiskOperation::Kind, unsigned> counts;
+    disk.set_fault_hook([&](const DiskOperation& operation) {
+      ++counts[operation.kind];
+      return DiskFault::kNone;
+    });
+    spill(*target, std::move(file), UINT64_MAX, [&](uint64_t) { return has_time; });
+    EXPECT_GT(counts[DiskOperation::Kind::kWrite], 0);
+    EXPECT_EQ(counts[DiskOperation::Kind::kSync], has_time ? counts[DiskOperation::Kind::kWrite] : 0);
+  }
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -5,6 +5,19 @@
 #include "transfer/spilled_tree.h"
 
 namespace tidemark {
+namespace {
+
+// A sync of the log waits for whatever the system is writing back, so a spill syncs each small write itself.
+// Commits need its memory even more: journal/commits-during-a-catch-up.md.
+bool has_time_to_sync(const FleetContext& context, Instant began, uint64_t written) {
+  constexpr double kLeastBytesPerSecond = 100e6;
+  constexpr uint64_t kMostHeldOverRoom = 5;
+  const StoreStats store = context.replica.status().store;
+  return store.held_memory_bytes <= kMostHeldOverRoom * store.room_for_unsaved_bytes &&
+         static_cast<double>(written) >= kLeastBytesPerSecond * to_seconds(context.now() - began);
+}
+
+}  // namespace
 
 BodyTarget::BodyTarget(const FleetContext& context, const Sealed& sealed)
     : context_(context),
@@ -31,12 +44,13 @@ std::weak_ptr<const uint64_t> BodyTarget::begin_spill(const Path& directory) {
   file_ = std::make_shared<const uint64_t>(likely_size());
   context_.offload(
       context_.workers,
-      [&disk = context_.environment.disk, snapshot = snapshot_, size = file_,
+      [&context = context_, &disk = context_.environment.disk, snapshot = snapshot_, size = file_,
        path = directory / fmt::format("{:016x}", context_.environment.random.next())] {
         disk.make_directory(path.parent_path());
         auto file = disk.open(path, Open::kCreate);
         disk.remove(path);
-        return spill(*snapshot, std::move(file), *size);
+        return spill(*snapshot, std::move(file), *size,
+                     std::bind_front(has_time_to_sync, std::cref(context), context.now()));
       },
       [weak = weak_from_this()](std::expected<SpilledTree, Error> spilled) {
         const auto self = weak.lock();
