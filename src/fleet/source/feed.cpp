@@ -71,6 +71,7 @@ void Feed::take(const Ack& ack) {
   for (auto sent = std::ranges::upper_bound(unapplied_, settled, {}, &SentChunk::end);
        sent != unapplied_.end() && sent->end <= flow_.settled(); ++sent)
     sent->reader->pass(sent->chunk);
+  if (!unapplied_.empty()) last_in_body_ = context_.now();
   while (!unapplied_.empty() && unapplied_.front().end <= flow_.applied()) unapplied_.pop_front();
   pump();
 }
@@ -149,6 +150,8 @@ bool Feed::link_takes_more() {
 // A follower composes the steps that it is late with, so it gets them for as long as it has room.
 bool Feed::send_next() {
   if (!flow_.window_open(context_.tuning.window_bytes) || !flow_.link_has_room()) return false;
+  // The window can hold minutes of small steps, and only while they wait here can a delta replace them.
+  if (flow_.has_kept_waiting(2 * context_.tuning.ring_reach, last_in_body_)) return false;
   // One that reads its disk gains little on steps, so few wait there. And only when it is nearly through a
   // body can one tell whether steps will do for the rest.
   const bool busy = unapplied_.empty() ? !flow_.keeps_up(context_.now())

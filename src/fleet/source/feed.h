@@ -129,6 +129,7 @@ class Feed {
   std::optional<Position> position_;
   Digest lineage_sent_{};
   Instant asked_;
+  Instant last_in_body_;               // when the follower last had chunks to apply
   std::optional<Instant> last_body_;   // for this Ask
   std::shared_ptr<ValueQuery> query_;  // for the next body
   Instant next_query_;

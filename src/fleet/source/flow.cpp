@@ -50,6 +50,10 @@ void Flow::take(const Ack& ack, Instant now) {
       ack.applied < applied_) {
     fail(Code::kCorrupt, "an acknowledgement does not match what was sent");
   }
+  for (auto frame = std::ranges::upper_bound(unapplied_, received_, {}, &SentFrame::end);
+       frame != unapplied_.end() && frame->end <= ack.received; ++frame)
+    frame->received = now;
+  last_ack_ = now;
   received_ = ack.received;
   applied_ = ack.applied;
   filed_ = std::max(filed_, ack.filed);
@@ -86,6 +90,11 @@ bool Flow::link_has_room() const {
 
 bool Flow::keeps_up(Instant now) const {
   return unapplied_.empty() || now - unapplied_.front().sent < round_trip_ + tuning_.in_step_lag;
+}
+
+bool Flow::has_kept_waiting(Duration time, Instant since) const {
+  return !unapplied_.empty() &&
+         last_ack_ - std::max(unapplied_.front().received.value_or(last_ack_), since) > time;
 }
 
 bool Flow::underfed() const { return in_flight_within(round_trip_); }

@@ -35,6 +35,8 @@ class Flow {
   [[nodiscard]] bool keeps_up(Instant now) const;
   // Whether so much has arrived and waits that the follower is the limit, and the link's speed is unknown.
   [[nodiscard]] bool waits_to_be_applied() const { return received_ - applied_ >= tuning_.window_bytes / 2; }
+  // Whether, by its last word, the follower has had a frame for that long since then, and not applied it.
+  [[nodiscard]] bool has_kept_waiting(Duration time, Instant since) const;
   // Whether the link could carry more than it has been given.
   [[nodiscard]] bool underfed() const;
   // What the link has lately carried in such a time.
@@ -56,6 +58,7 @@ class Flow {
   struct SentFrame {
     uint64_t end = 0;
     Instant sent;
+    std::optional<Instant> received;
   };
 
   // Of frames, under the cap.
@@ -70,6 +73,7 @@ class Flow {
   uint64_t applied_ = 0;
   uint64_t filed_ = 0;
   std::deque<SentFrame> unapplied_;
+  Instant last_ack_;
   Instant next_send_;
   double bytes_per_second_ = 0;
   double full_speed_ = 0;   // when data last queued
