@@ -54,7 +54,9 @@ void StepRoom::read(const Extent& extent, std::move_only_function<void(std::vect
         return frames;
       },
       [done = std::move(done)](std::expected<std::vector<Message>, Error> frames) mutable {
-        if (!frames) spdlog::warn("old steps cannot be read, so a delta is sent: {}", frames.error().what());
+        if (!frames)
+          spdlog::warn("steps in a temporary file cannot be read, so their changes travel again: {}",
+                       frames.error().what());
         done(std::move(frames).value_or(std::vector<Message>()));
       });
 }

@@ -1,5 +1,6 @@
 // Where all of a source's chains keep their steps: memory, and then a few files that are filled in turn and
-// dropped oldest first. Nothing is synced, and nothing outlives the process.
+// dropped oldest first. Nothing is synced, and nothing outlives the process. A follower has one too, for
+// the steps that wait behind a long body.
 #pragma once
 
 #include <deque>

@@ -25,13 +25,13 @@ FeedReceiver::FeedReceiver(const FleetContext& context, Follower& follower, Even
     : context_(context),
       follower_(follower),
       events_(std::move(events)),
-      inbox_(context,
-             [this](uint64_t mark) {
-               counts_.filed = std::max(counts_.filed, counted_to(mark));
-               acknowledge(context_.tuning.window_bytes / 4);
-             }),
-      unpacker_(context, follower,
-                [this](const Outcome& outcome, uint64_t mark) { finished(outcome, mark); }) {}
+      inbox_(context, [this](uint64_t mark) { note_filed(mark); }),
+      unpacker_(
+          context, follower, [this](const Outcome& outcome, uint64_t mark) { finished(outcome, mark); },
+          [this](uint64_t mark) {
+            steps_aside_ = mark;
+            note_filed(0);
+          }) {}
 
 void FeedReceiver::recover() {
   recovering_ = true;
@@ -141,11 +141,19 @@ void FeedReceiver::take(Step& step, const Message& message) {
   events_.step_arrived(LiveStep::of(step, lineage_, message, slice_));
   count(message->size());
   inbox_.give_up_rest();
-  unpacker_.add({.offer = std::make_shared<const Offer>(Offer{target, step.base}),
-                 .mark = mark_,
-                 .step = std::move(step.chunks),
-                 .shows_base = events_.must_show(step.base),
-                 .patches = std::exchange(patches_, {})});
+  ChunkUnpacker::Arrival arrival{.offer = std::make_shared<const Offer>(Offer{target, step.base}),
+                                 .mark = mark_,
+                                 .shows_base = events_.must_show(step.base)};
+  if (after_long_body_ && (!arrived_.empty() || unpacker_.frames_wait())) {
+    if (patches_) arrival.frames.push_back(patches_frame_);
+    arrival.frames.push_back(message);
+  } else {
+    arrival.step = std::move(step.chunks);
+    arrival.patches = std::move(patches_);
+  }
+  patches_.reset();
+  patches_frame_.reset();
+  unpacker_.add(std::move(arrival));
 }
 
 void FeedReceiver::take(StepPatches& patches, const Message& message) {
@@ -154,6 +162,7 @@ void FeedReceiver::take(StepPatches& patches, const Message& message) {
   events_.patches_arrived(patches);
   count(message->size());
   patches_ = std::move(patches.patches);
+  patches_frame_ = message;
 }
 
 void FeedReceiver::take(StepToPass& passed) {
@@ -204,6 +213,10 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
   if (chunk->ends_body) {
     in_body_ = false;
     arrived_.push_back({mark_, transfer_, transfer_began_, context_.now()});
+    // With more steps than that, another delta may be quicker.
+    after_long_body_ = transfer_.bytes_done > context_.tuning.window_bytes;
+    if (after_long_body_)
+      unpacker_.limit_file(std::min(transfer_.bytes_done, context_.replica.measure_room().spools) / 2);
   }
   stage(chunk);
 }
@@ -227,6 +240,13 @@ void FeedReceiver::count(size_t bytes) {
   }
   last_progress_ = context_.now();
   acknowledge(context_.tuning.piece_bytes);
+}
+
+// The count covers all that came before, so steps count only once their body has left memory.
+void FeedReceiver::note_filed(uint64_t mark) {
+  if (steps_aside_ > mark && inbox_.backlog_in_memory() == 0) mark = steps_aside_;
+  counts_.filed = std::max(counts_.filed, counted_to(mark));
+  acknowledge(context_.tuning.window_bytes / 4);
 }
 
 uint64_t FeedReceiver::owed_bytes() const {

@@ -96,6 +96,7 @@ class FeedReceiver {
   [[nodiscard]] bool can_ask_for_rest() const;
   void stage(const Inbox::ChunkPtr& chunk);
   void count(size_t bytes);
+  void note_filed(uint64_t mark);
   // What is counted for this Ask, up to that mark.
   [[nodiscard]] uint64_t counted_to(uint64_t mark) const {
     return counts_.received - std::min(counts_.received, mark_ - mark);
@@ -129,7 +130,10 @@ class FeedReceiver {
 
   LineagePtr lineage_;
   std::optional<SignedPatches> patches_;  // of the next step
-  SlicePtr slice_;                        // of the steps to come, since only a body changes it
+  Message patches_frame_;
+  bool after_long_body_ = false;
+  uint64_t steps_aside_ = 0;  // a mark
+  SlicePtr slice_;            // of the steps to come, since only a body changes it
   bool in_body_ = false;
   std::optional<Instant> chunk_began_;
   Instant last_piece_;

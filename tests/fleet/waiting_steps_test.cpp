@@ -1,0 +1,142 @@
+// Steps that arrive while a follower's engine is busy.
+#include "fleet/fleet_rig.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+// Holds back the tasks of a follower's applier, and no others.
+class ApplierBrake final : public Scheduler {
+ public:
+  explicit ApplierBrake(Scheduler& inner) : inner_(inner) {}
+
+  std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) override {
+    auto executor = inner_.make_executor(name, threads);
+    if (name != "apply") return executor;
+    applier_ = std::move(executor);
+    return std::make_unique<Braked>(*this);
+  }
+  void hold() { holding_ = true; }
+  void release() {
+    holding_ = false;
+    for (Task& task : std::exchange(held_, {})) applier_->post(std::move(task));
+  }
+
+ private:
+  class Braked final : public Executor {
+   public:
+    explicit Braked(ApplierBrake& brake) : brake_(brake) {}
+    void post(Task task) override {
+      brake_.held_.push_back(std::move(task));
+      if (!brake_.holding_) brake_.release();
+    }
+    void post_after(Duration delay, Task task) override {
+      brake_.applier_->post_after(delay, std::move(task));
+    }
+    void stop() override { brake_.applier_->stop(); }
+
+   private:
+    ApplierBrake& brake_;
+  };
+
+  Scheduler& inner_;
+  std::unique_ptr<Executor> applier_;
+  bool holding_ = false;
+  std::vector<Task> held_;
+};
+
+class WaitingSteps : public Fleet {
+ protected:
+  ~WaitingSteps() override { stop(ship); }
+
+  void start_ship() {
+    ship.process = std::make_unique<SimProcess>(world.scheduler);
+    ship.network = network.attach(ship.name, Token::parse(ship.options.token));
+    brake = std::make_unique<ApplierBrake>(*ship.process);
+    ship.node = open_follower(ship.environment, *brake, *ship.network, ship.options);
+  }
+
+  // Returns the body's size.
+  uint64_t receive_a_body_and_apply_none() {
+    load(12'000);
+    network.set_conditions(ship.name, {.bytes_per_second = 1'000'000, .delay = 10ms});
+    start_ship();
+    EXPECT_TRUE(within(10s, [&] { return received(ship) > 100'000; }));
+    brake->hold();
+    run_for(3s);
+    churn(10);
+    return received(ship);
+  }
+
+  uint64_t filed_bytes() {
+    uint64_t bytes = 0;
+    if (!ship.disk.exists(spool)) return 0;
+    for (const std::string& name : ship.disk.list(spool))
+      bytes += ship.disk.open(spool / name, Open::kRead)->size();
+    return bytes;
+  }
+
+  void expect_recovery() {
+    tamper<Ask>([this](const auto&, const auto&, Ask&) { ++asks; });
+    brake->release();
+    expect_all_exact();
+    run_for(1s);
+    EXPECT_EQ(filed_bytes(), 0);
+    EXPECT_EQ(ship.status().snapshots_applied, 1);
+    EXPECT_EQ(ship.status().transfers_refused, 0);
+  }
+
+  Host& ship = add("ship");
+  const Path spool = "/db/spool";
+  const uint64_t window = ship.options.fleet.window_bytes;
+  std::unique_ptr<ApplierBrake> brake;
+  unsigned asks = 0;  // since the brake was released
+};
+
+TEST_F(WaitingSteps, BehindALongBodyGoToAFileOfUpToHalfItsSize) {
+  const uint64_t body = receive_a_body_and_apply_none();
+  run_for(18s);
+  EXPECT_GT(filed_bytes(), body / 3);
+  EXPECT_LE(filed_bytes(), body / 2);
+  EXPECT_LT(received(ship), body + filed_bytes() + 4 * window);
+  expect_recovery();
+  EXPECT_EQ(asks, 0);
+}
+
+TEST_F(WaitingSteps, TravelAgainIfTheirFileIsDamaged) {
+  receive_a_body_and_apply_none();
+  run_for(8s);
+  ASSERT_GT(filed_bytes(), window);
+  ship.disk.ruin(spool / ship.disk.list(spool).front(), window);
+  expect_recovery();
+  EXPECT_EQ(asks, 1);
+}
+
+TEST_F(WaitingSteps, StopComingIfTheirFileCannotBeWritten) {
+  ship.disk.set_fault_hook([](const DiskOperation& operation) {
+    return operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("spool")
+               ? DiskFault::kError
+               : DiskFault::kNone;
+  });
+  const uint64_t body = receive_a_body_and_apply_none();
+  run_for(18s);
+  EXPECT_LT(received(ship), body + 4 * window);
+  expect_recovery();
+}
+
+TEST_F(WaitingSteps, GiveWayToADeltaThoughTheWindowHasRoomForThemAll) {
+  stop(first);
+  first.options.fleet.window_bytes = ship.options.fleet.window_bytes = FleetTuning().window_bytes;
+  start_primary(first);
+  load(2000);
+  start_ship();
+  ASSERT_TRUE(in_step(ship));
+  brake->hold();
+  churn(2);
+  run_for(60s);
+  expect_recovery();
+  EXPECT_EQ(primary->status().bodies_encoded, 2);
+  EXPECT_LT(ship.status().deltas_applied, 12s / first.options.replica.seal_interval);
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
