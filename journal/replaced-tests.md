@@ -224,3 +224,7 @@ and its commit there rightly got `TIMEOUT`. The change only adds a condition. It
 
 The simulator's writer took a conflict for wrong unless it had already heard of an earlier commit's failure. But calls [end in any order](twice-valkey.md#the-next-sync). It now also
 allows one while the commit before is unacknowledged and a call is in flight, and then demands that no version ever holds that commit.
+
+`group/repairing_standby_blocks_the_takeover` raced with its own setup. It froze one standby, started the other, and committed at once. When that start took over 0.75 s,
+the primary had no majority and rightly said `READONLY`. The script now first waits until the restarted standby counts, and its checks are the same.
+With a pause of 1 s planted before the start, it failed 1 run in 2 before, and none in 20 after.

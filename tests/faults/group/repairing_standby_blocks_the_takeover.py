@@ -32,8 +32,15 @@ def copies():
     return (lambda s: s.get("deltas_applied", 0) + s.get("snapshots_applied", 0))(mending.status())
 
 
+def has_majority():
+    status = primary.status()
+    row = next(row for row in status["members"] if row["name"] == mending.name)
+    return status["state"] == "serving" and row["counts"] and row.get("reachable")
+
+
 sound.proc.send_signal(signal.SIGSTOP)
 mending.start()
+assert until(has_majority, 5, 0.005), primary.tail()
 for n in range(3):
     assert isinstance(client("COMMIT", "PUT", f"scan/{n}", os.urandom(4 << 20)), int)
 mending.call("RANGE", "", "", "LIMIT", 10000)
