@@ -34,7 +34,8 @@ inline void add_serving(App& app, Serving& serving, NodeOptions& node) {
   add_time(app, "--password-grace", server.password_grace, "How long an old password lasts after SIGHUP");
   add_path(app, "--tls-cert", "FILE", server.tls_cert, "A PEM certificate: clients must then use TLS");
   add_path(app, "--tls-key", "FILE", server.tls_key, "The certificate's key");
-  node.store.cache_bytes = default_cache_mb(usable_memory_bytes()) << 20;
+  node.replica.machine_memory_bytes = usable_memory_bytes();
+  node.store.cache_bytes = default_cache_mb(node.replica.machine_memory_bytes) << 20;
   add_megabytes(app, "--cache-mb", node.store.cache_bytes, 1,
                 "Memory for pages; unless given, a third of the machine's or container's, up to 1536");
   Option* proxy =

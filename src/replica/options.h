@@ -55,6 +55,7 @@ struct ReplicaTuning {
   // A larger delta goes through the log too, if its pages fit the cache. With no core to compress them on
   // meanwhile, its version is then shown far sooner: journal/cheap-staging.md.
   bool deltas_in_memory = usable_cores() == 1;
+  uint64_t machine_memory_bytes = 0;    // 0 if unknown
   size_t save_bytes = size_t{8} << 20;  // of a staged body, unpacked, between durable notes of its progress
 };
 

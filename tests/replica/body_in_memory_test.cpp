@@ -115,6 +115,22 @@ TEST_F(DeltaInMemory, KeepsTheChunksBeforeABadOne) {
   expect_level();
 }
 
+TEST_F(DeltaInMemory, MayHaveMoreBytesOnAMachineWithMemoryToSpare) {
+  const uint64_t cache = ship_a.options.store.cache_bytes;
+  ship_a.stop();
+  for (const bool spare : {false, true}) {
+    ship_a.options.tuning.machine_memory_bytes = spare ? 3 * cache : cache + cache / 4;
+    start_follower(ship_a);
+    vouch(head, ship_a);
+    write(15'000, Values::kNoise);
+    const Body large = body_for(want(ship_a), head);
+    ASSERT_EQ(send(ship_a, large, 0, large.chunks.size() - 1), Verdict::kTaken);
+    EXPECT_EQ(stages(), !spare);
+    ASSERT_EQ(send(ship_a, large, large.chunks.size() - 1), Verdict::kApplied);
+    expect_level();
+  }
+}
+
 TEST_F(DeltaInMemory, IsStagedOnceItOutgrowsTheCache) {
   ship_a.stop();
   ship_a.options.store.cache_bytes = 256 << 10;

@@ -9,8 +9,13 @@
 namespace tidemark {
 namespace {
 
-// A body in memory also keeps its packed chunks, outside the cache, and a restart rebuilds from them.
-constexpr uint64_t kCacheBytesPerPackedByte = 32;
+// A body in memory also keeps its packed chunks, outside the cache, and a restart rebuilds from them. One
+// that outgrows this is built twice, so a machine with memory to spare allows more:
+// journal/the-fleets-tails.md.
+uint64_t most_packed_bytes(const ReplicaOptions& options) {
+  const uint64_t cache = options.store.cache_bytes;
+  return cache / (options.tuning.machine_memory_bytes >= 2 * cache ? 16 : 32);
+}
 
 struct ReceivedChunks {
   Offer offer;
@@ -56,7 +61,7 @@ bool Assembler::fits_in_memory(const Body& body) const {
   const uint64_t page_size = store_.geometry().page_size;
   const uint64_t room = store_.space().memory_for_a_change();
   return body.pages * page_size <= std::min(room, (room + store_.stats().unsaved_bytes) / 3 * 2) &&
-         packed_bytes <= options_.store.cache_bytes / kCacheBytesPerPackedByte &&
+         packed_bytes <= most_packed_bytes(options_) &&
          room_for_logged_transfer(2 * packed_bytes, (body.pages + kReservedPages) * page_size) <=
              store_.space().room_bytes();
 }
