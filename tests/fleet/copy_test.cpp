@@ -258,6 +258,22 @@ TEST_F(Copies, ACrowdWhoseBodyHadHardlyBegunWhenThePrimaryWentSharesOneNewOne) {
   expect_all_exact();
 }
 
+TEST_F(Copies, AShipKeepsARelayFromItsListUntilItHasCaughtUp) {
+  load(kKeys);
+  const Host& relay = join(add_relay("relay"));
+  Host& ship = *ships.emplace_back(&join(add("ship")));
+  run_for(30s);
+  send_ships_away();
+  network.set_conditions(ship.name, {.bytes_per_second = 4000});
+  stop(first);
+  start(ship);
+  ASSERT_TRUE(within(1min, [&] { return ship.status().transfer.bytes_done > 0; }));
+  start_primary(first);
+  ASSERT_TRUE(within(10min, [&] { return ship.status().source != relay.address(); }));
+  EXPECT_EQ(ship.version(), first.version());
+  expect_all_exact();
+}
+
 // Its floors are the same for every key, like those of a body that starts over.
 TEST_F(Copies, TheRestForAPartThatHasEveryKeyBuildsOnThatPart) {
   load(kKeys);

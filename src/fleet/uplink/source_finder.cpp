@@ -59,10 +59,10 @@ void SourceFinder::probe(const std::string& current, bool patient) {
   dial_after({});
 }
 
-void SourceFinder::content() {
+void SourceFinder::content(bool catching_it_up) {
   failing_since_.reset();
   if (context_.now() - greeted_ > context_.tuning.absent_after) thrift_.forgive();
-  if (!next_look_home_ || context_.now() < *next_look_home_) return;
+  if (catching_it_up || !next_look_home_ || context_.now() < *next_look_home_) return;
   next_look_home_ = context_.now() + context_.jittered(thrift_.stretch(context_.tuning.drop_limit));
   probe({}, true);
 }

@@ -40,7 +40,8 @@ class SourceFinder final : private Call::Owner {
   // One try at these relays, or without any at the primary.
   void follow(const Redirect& advice);
   // Call it while the source is of use. One from the list was nobody's choice, and is left when that can be.
-  void content();
+  // A move throws away what is in flight, so it waits while a source that is in step is `catching_it_up`.
+  void content(bool catching_it_up);
   // Does nothing once a hello is on its way.
   void stop();
   // Keeps away from that relay for a while.
