@@ -34,15 +34,6 @@ class Copies : public Fleet {
     for (int i = 0; i < 3; ++i) join(add_relay(fmt::format("relay{}", i)));
     for (int i = 0; i < count; ++i) ships.push_back(&join(add(fmt::format("ship{}", i))));
   }
-  void let_relays_ask_for_copies() {
-    for (Host& host : hosts) {
-      if (host.options.fleet_listen.empty()) continue;
-      stop(host);
-      host.options.fleet.relay_delta_pages = 100;
-      join(host);
-    }
-    run_for(30s);
-  }
   // One by one over that many commits, and then for a thousand.
   void send_ships_away(int leaving = 100) {
     for (Host* ship : ships) {
@@ -245,7 +236,13 @@ TEST_F(Copies, TheRestOfABodyThatWentWithThePrimaryIsMadeOnceForAll) {
 
 TEST_F(Copies, ACrowdWhoseBodyHadHardlyBegunWhenThePrimaryWentSharesOneNewOne) {
   add_free_ships(8);
-  let_relays_ask_for_copies();
+  for (Host& host : hosts) {
+    if (host.options.fleet_listen.empty()) continue;
+    stop(host);
+    host.options.fleet.relay_delta_pages = 100;
+    join(host);
+  }
+  run_for(30s);
   send_ships_away(320);
   // So that they have come unequally far.
   for (int i = 0; i < 3; ++i)
@@ -258,29 +255,6 @@ TEST_F(Copies, ACrowdWhoseBodyHadHardlyBegunWhenThePrimaryWentSharesOneNewOne) {
   ASSERT_TRUE(all_in_step(20s));
   EXPECT_EQ(encoded().second, 0);
   EXPECT_LE(first.status().bodies_encoded, 2) << "one is for the relays";
-  expect_all_exact();
-}
-
-TEST_F(Copies, ACrowdThatWillStartOverIsSentNoMoreOfTheBodyThatBrokeOff) {
-  add_free_ships(8);
-  let_relays_ask_for_copies();
-  send_ships_away(320);
-  for (const Host* ship : ships) network.set_conditions(ship->name, {.bytes_per_second = 60'000});
-  for (int i = 0; i < 3; ++i)
-    network.set_conditions(fmt::format("relay{}", i), {.bytes_per_second = 600'000});
-  start_ships();
-  const auto relay_has_most = [&](const Host& host) {
-    return !host.options.fleet_listen.empty() && host.status().spool_bytes > first.status().spool_bytes * 0.8;
-  };
-  ASSERT_TRUE(within(10s, [&] { return std::ranges::any_of(hosts, relay_has_most); }));
-  const uint64_t whole = first.status().spool_bytes;
-  lose_power(first);
-  start_primary(first);
-  ASSERT_TRUE(all_in_step(30s));
-  uint64_t most = 0;
-  for (const Host* ship : ships) most = std::max(most, ship->status().fleet_bytes_received);
-  EXPECT_GT(most, 1.1 * whole) << "none started over";
-  EXPECT_LT(most, 1.6 * whole);
   expect_all_exact();
 }
 

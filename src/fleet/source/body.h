@@ -92,8 +92,6 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] bool own() const { return plan_.own; }
   [[nodiscard]] const std::optional<Partial>& builds_on() const { return plan_.builds_on; }
   [[nodiscard]] bool for_a_crowd() const { return plan_.for_a_crowd; }
-  // Whether those who lose it early may be sent a whole new one, in place of its rest.
-  [[nodiscard]] bool may_start_over() const { return plan_.for_a_crowd && !plan_.builds_on; }
   void open_to_a_crowd() { plan_.for_a_crowd = true; }
   // Of all its chunks. Nothing while too few are ready to tell.
   [[nodiscard]] std::optional<uint64_t> estimated_bytes() const;
@@ -107,7 +105,6 @@ class Body : public std::enable_shared_from_this<Body> {
   // Cuts it, because its target's old pages are needed back.
   void let_go();
   [[nodiscard]] bool open() const { return open_; }
-  [[nodiscard]] bool broke_off() const { return !open_ && !ends_; }
   // The index of the chunk that comes next.
   [[nodiscard]] uint64_t added() const { return added_; }
   [[nodiscard]] uint64_t packing() const { return added_ - ready_; }

@@ -375,19 +375,7 @@ void Feed::read_from(std::shared_ptr<Body> body, uint64_t chunk, uint64_t byte) 
   spools_.forget_absent(follower_);
 }
 
-// A relay's copy runs far ahead of a ship's link. If the ship will start over, more of it only delays that.
-// It gets one chunk even so, since having a part is what keeps the next body from starting over in its turn.
-bool Feed::sends_in_vain() const {
-  const Body& body = sending_->body();
-  return body.broke_off() && body.may_start_over() && is_little(body.added()) && !flow_.narrow() &&
-         sending_->chunk() > 0;
-}
-
 bool Feed::send_piece() {
-  if (sends_in_vain()) {
-    lose_body();
-    return false;
-  }
   // A chunk that has begun is sent whole, since only whole chunks are applied.
   if (sending_->between_chunks() &&
       (!flow_.window_open(context_.tuning.window_bytes) || yields_to_own_steps()))

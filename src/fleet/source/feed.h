@@ -74,7 +74,6 @@ class Feed {
   bool send_step(const LiveStep& step);
   // `floors` are those of a body that must be made for this follower alone.
   bool send_body(const std::optional<Floors>& floors);
-  [[nodiscard]] bool sends_in_vain() const;
   bool send_piece();
 
   // Where a body ends. A pace holds back only a follower that is sound and serves.

@@ -101,12 +101,10 @@ bool may_end_at(const Need& need, const Position& target) {
   return cost && *cost <= kMostExtraCost - kMostFloorCost;
 }
 
-bool is_little(uint64_t chunks) { return chunks <= kMostChunksStartedOver; }
-
 Partial widened(Partial part, Version floor, bool may_start_over) {
   const Version base = part.offer.base.version;
   for (const KeyRange& range : part.floors.ranges_at(base)) part.floors.set(range, std::min(base, floor));
-  if (may_start_over && is_little(part.chunks)) {
+  if (may_start_over && part.chunks <= kMostChunksStartedOver) {
     part.chunks = 0;
     part.floors = Floors(std::min(floor, part.floors.lowest()));
   }

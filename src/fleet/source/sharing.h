@@ -51,8 +51,6 @@ std::optional<double> extra_cost(const Need& need, Version floor, const Position
 // Whether a new body for that need may end at this earlier target instead of the head.
 bool may_end_at(const Need& need, const Position& target);
 
-// Whether a crowd that holds this many chunks of a lost body does better to start over.
-bool is_little(uint64_t chunks);
 // The part to build on, so that the rest also serves others who were reading that body, whose floor is given.
 // They have come unequally far, so if this one has little and `may_start_over`, it is nothing at all.
 Partial widened(Partial part, Version floor, bool may_start_over);

@@ -100,7 +100,8 @@ std::optional<Version> Spools::join_crowd(const Need& need) {
 std::optional<Partial> Spools::widened(std::optional<Partial> rest) const {
   for (const Entry& entry : entries_) {
     if (!rest || entry.body->id() != rest->offer.body_id) continue;
-    return tidemark::widened(std::move(*rest), entry.body->floors().lowest(), entry.body->may_start_over());
+    const bool may_start_over = entry.body->for_a_crowd() && !entry.body->builds_on();
+    return tidemark::widened(std::move(*rest), entry.body->floors().lowest(), may_start_over);
   }
   return rest;
 }
