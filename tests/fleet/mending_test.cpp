@@ -379,6 +379,30 @@ TEST_F(Mend, APrimarySkipsAtEveryStartAndKeepsItsIds) {
   expect_whole();
 }
 
+TEST_F(Mend, DataFromBeforeARestoreDoesNotBringBackTheRestoreId) {
+  for (const bool commits_since : {false, true}) {
+    ASSERT_TRUE(in_step(ship));
+    stop(first);
+    SimDisk before;
+    before.copy_tree(first.disk, "/db", "/db");
+    ASSERT_EQ(attempt(restore_primary, first).refusal, "");
+    start_primary(first);
+    ASSERT_TRUE(serves());
+    const uint64_t restore_id = first.status().label.restore_id;
+    if (commits_since) {
+      ASSERT_FALSE(send(put("since", "the restore")).error);
+      expected["since"] = "the restore";
+    }
+    ASSERT_TRUE(in_step(ship));
+    kill();
+    first.disk.copy_tree(before, "/db", "/db");
+    start_primary(first);
+    ASSERT_TRUE(serves()) << first.status().state_reason;
+    EXPECT_EQ(first.status().label.restore_id, restore_id) << commits_since;
+    EXPECT_TRUE(contents(*first.node->replica().view()) == expected);
+  }
+}
+
 class PutBack : public Mend {
  protected:
   PutBack() {

@@ -152,6 +152,7 @@ class LonePrimary final : public Primary {
         spdlog::warn("the log has lost its end, and the commit IDs in it; a resend gets UNKNOWN");
       witness().apply(event::PrimaryStarted{data->version(), store().log_end(), start_.key_stamp});
       bear_witness(*data);
+      keep_restore_id(data->label());
       moves_witness_ = true;
     }
     note_data();
@@ -161,6 +162,15 @@ class LonePrimary final : public Primary {
     seal();
     keep_unshipped_log(store(), follower_notes().furthest(), tuning(), false);
     start_upkeep();
+  }
+
+  // A spare header, or data that was put back, can be from before a restore that abandoned nothing.
+  void keep_restore_id(Label label) {
+    const uint64_t shown = witness().standing().record().restore_id;
+    if (label.restore_id >= shown) return;
+    label.restore_id = shown;
+    store().relabel(label);
+    store().sync();
   }
 
   void submit(std::vector<Commit> commits, CommitDone done, CommitPipeline::Caller caller) {
