@@ -39,8 +39,8 @@ class Checkpointer {
   // Takes a step of the cleaner and of a recount, if due. It moves the tip, so there may be no staged tree.
   bool clean();
   bool cleaning_is_due();
-  // Whether the disk is so short that the checkpoint must wait for that.
-  bool cleaning_goes_first() { return cleaner_.urgent() && cleaning_is_due(); }
+  // Whether the disk is so short that the checkpoint must wait for that. Settling takes no room.
+  bool cleaning_goes_first() { return !settling_ && cleaner_.urgent() && cleaning_is_due(); }
   // Makes a staged tree the header's and the tip's. Nothing may be unsaved. All commit ids are forgotten,
   // unless the tree is on the log's own history and `lost_ids` is the newest version whose id is missing.
   void adopt_staged(const Target& target, const SegmentUse& added, const DroppedRecords& dropped,

@@ -23,6 +23,10 @@ constexpr double kFullestVictim = 0.8;
 constexpr double kFullestUrgentVictim = 0.95;
 // Where the waste is spread thinly, and a commit lacks room.
 constexpr double kFullestLastVictim = 0.995;
+// A pass over a large tree takes minutes, and changes that wait for it stop for many seconds at a time. With
+// this much room, and a share of the waste, it has time to work beside them.
+constexpr uint64_t kAmpleSegments = 256;
+constexpr double kAmpleOfWaste = 0.25;
 // Changes wait rather than take the room that the cleaner needs to make more.
 constexpr uint64_t kReservedSegments = 6;
 // Of room and waste together. With less, few segments are sparse enough to be worth emptying.
@@ -68,15 +72,17 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
     waste += segment_bytes - std::min(segment_bytes, needed_bytes(used[segment]));
   });
   uint64_t allowed = allowed_waste(used, needed);
-  pressed_ = waste > share_of(allowed, kFarTooMuch);
   const bool starved = room_bytes < kReservedSegments * segment_bytes + room_.now().for_parents();
-  urgent_ = starved || room_wanted || room_bytes < waste;
+  const bool ample = room_bytes >= std::max(kAmpleSegments * segment_bytes, share_of(waste, kAmpleOfWaste));
+  tight_ = starved || room_wanted || room_bytes < waste;
+  urgent_ = starved || room_wanted || (tight_ && !ample);
+  pressed_ = waste > share_of(allowed, kFarTooMuch) || (tight_ && !urgent_);
   cramped_ = room_bytes + waste < share_of(needed, kLeastSlack) + 2 * kReservedSegments * segment_bytes;
   waste_ = waste;
-  fullest_victim_ = urgent_ ? kFullestUrgentVictim : kFullestVictim;
+  fullest_victim_ = tight_ ? kFullestUrgentVictim : kFullestVictim;
   if (room_bytes < waste || (starved && room_wanted))
     fullest_victim_ = std::clamp(ratio(needed, needed + waste), kFullestUrgentVictim, kFullestLastVictim);
-  if (urgent_) allowed = std::min(allowed, (waste + (starved || room_wanted ? 0 : room_bytes)) / 2);
+  if (tight_) allowed = std::min(allowed, (waste + (starved || room_wanted ? 0 : room_bytes)) / 2);
   if (victims_.segments.size() == 0 && !yields && waste > allowed && may_gain(waste, room_wanted))
     begin_pass(used, candidates, waste, allowed, room_bytes);
 
@@ -162,7 +168,7 @@ void Cleaner::step(size_t pages, const SpareThreads& threads) {
       file_, *sink_,
       {.victims = victims_.segments,
        .oldest_birth = victims_.oldest_birth,
-       .cold_until = urgent_ ? 0 : version - std::min(version, kColdCommitsPerPage * file_.saved_pages()),
+       .cold_until = tight_ ? 0 : version - std::min(version, kColdCommitsPerPage * file_.saved_pages()),
        .made = state.generation + 1,
        .from = from_},
       std::clamp<uint64_t>(most_step_pages(), 1,

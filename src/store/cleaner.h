@@ -88,6 +88,7 @@ class Cleaner {
   double fullest_victim_ = 0;
   bool walking_ = false;
   bool pressed_ = false;
+  bool tight_ = false;  // the disk allows less waste than usual
   bool urgent_ = false;
   bool cramped_ = false;
   std::string from_;

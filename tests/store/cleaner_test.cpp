@@ -229,6 +229,26 @@ TEST_F(Overwrites, ThatAreBehindMakeTheCleanerWaitUntilThereIsFarTooMuchWaste) {
   }
 }
 
+TEST(Cleaner, WorksBesideChangesOnADiskWithLessRoomThanWasteButAmple) {
+  constexpr int kKeys = 200'000;
+  ChurnedStore store(1, kKeys);
+  const uint64_t one_copy = data_bytes(store);
+  while (data_bytes(store) < one_copy * 3 / 2) store.churn(2000);
+  store.world.disk.set_capacity(store.world.disk.bytes_in_use() + one_copy / 3);
+  store.options.cache_bytes = 16 << 20;
+  store.open();
+  for (int round = 0; round < 20'000; ++round) {
+    const uint64_t moved = store->stats().pages_moved;
+    store->upkeep().make_room();
+    ASSERT_EQ(store->stats().pages_moved, moved) << "change " << round << " waited for the cleaner";
+    store.touch(static_cast<int>(store.world.random.below(kKeys)));
+    store->upkeep().maintain();
+    ASSERT_FALSE(store->stats().out_of_space) << round;
+  }
+  EXPECT_GT(store->stats().pages_moved, 1000);
+  store.expect_whole();
+}
+
 TEST(Cleaner, GoesOnWhenADiskThatFilledUnderItHasRoomAgain) {
   for (int steps = 1; steps < 40; ++steps) {
     ChurnedStore store(1, 600);
