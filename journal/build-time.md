@@ -44,3 +44,20 @@ of a test had to change. The history checker's runs start first, each on a worke
 
 My first split put both sanitizers and clang-tidy in one lane, on the guess that each fills the machine. Each sanitizer ends with minutes of a few slow tests, so
 that lane took 18 minutes while the others had finished.
+
+## A failure that was not found
+
+One `make test` of ee2f5931 failed, and only the end of its output was kept, which was another lane's success. pytest's numbered folders showed that it had run three times and not
+four, so the ASan lane had failed in its build or its C++ tests. I could not make that happen again, mostly on a machine with a load of 40 to 90:
+
+| Under ASan, at that commit | Passes | Failures |
+|---|---:|---:|
+| All 1,463 tests, one of the times built with no compiler cache in another folder | 2 | 0 |
+| All but the seeds, with an empty environment, no standard input and 1,024 descriptors | 1 | 0 |
+| The store's, the replicas', the fleet's and the simulator's | 3 more | 0 |
+| Those on real files and sockets | 72 | 0 |
+| Those on links that lose packets | 190 | 0 |
+| Those on real threads, the server's, and the quicker parsers' | Some tens | 0 |
+
+**The cause is unknown.** My one suspect is CMake's limit of 5 s for a program to list its tests, just after 4 GB have been linked and while other lanes sync to the same disk. Listing takes
+0.2 s otherwise. That limit checks nothing, and is now 600 s. `tools/repeat-failures` ends the output with what failed, so that the next one has a name.

@@ -168,3 +168,20 @@ The last run was on another, busy machine, and had restarts before its sizes wer
 
 I expected the rule to shrink a load of random keys too, and it did not: side by side, 1,000 MB left 2.45 times with it and 2.35 without, both at 22 MB/s. Probably a load outruns the
 checkpoint, and fills the memory whenever that begins. Making it wait at the same bound was not built. With 512 MiB, which has that effect, such a load takes twice as long.
+
+## A short disk at 200 GB
+
+[At 200 GB](at-200-gb.md) all commits stopped for 17 to 26 s, again and again, with 6 to 8 GB free. The room had fallen below the waste, so the cleaner went before the checkpoints, and they could hold
+only a few hundred MB unsaved. In a small tree that slows changes evenly. In a large one a pass walks for many seconds between victims, and a blocked writer even looks like an idle store, for
+which the pass goes to its end.
+
+Now changes wait only once the room is also under a quarter of the waste or 256 segments, and a finished checkpoint settles first. Until then the cleaner allows less waste and does not yield.
+In `Cleaner.WorksBesideChanges…`, the most pages that were moved while one change waited:
+
+| Steps of upkeep for each change | Settling first, alone | With the new threshold |
+|---|---:|---:|
+| 1 | 1,100 | 0 |
+| 1/2 | 1,346 | 670 |
+| 1/10 | 2,830, as with neither | 2,110 |
+
+So settling first gains nothing at that size, and the threshold helps only where upkeep has time. Below the threshold the pauses remain. Pacing a pass by the keys that it has walked would even them out, and was not built.
