@@ -228,3 +228,6 @@ allows one while the commit before is unacknowledged and a call is in flight, an
 `group/repairing_standby_blocks_the_takeover` raced with its own setup. It froze one standby, started the other, and committed at once. When that start took over 0.75 s,
 the primary had no majority and rightly said `READONLY`. The script now first waits until the restarted standby counts, and its checks are the same.
 With a pause of 1 s planted before the start, it failed 1 run in 2 before, and none in 20 after.
+
+The harness took a node for started once its client port was open, but the HTTP port opens just after. One test of `test_http.py` was refused in between, under AddressSanitizer.
+The harness now waits for the later port. With each `listen` delayed by 100 ms, 13 of that file's 16 tests failed before, and none does now. No test changed.

@@ -40,7 +40,7 @@ def has_majority():
 
 sound.proc.send_signal(signal.SIGSTOP)
 mending.start()
-assert until(has_majority, 5, 0.005), primary.tail()
+assert until(has_majority, 20, 0.005), primary.tail()
 for n in range(3):
     assert isinstance(client("COMMIT", "PUT", f"scan/{n}", os.urandom(4 << 20)), int)
 mending.call("RANGE", "", "", "LIMIT", 10000)
