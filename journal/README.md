@@ -21,6 +21,7 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [The long body, at both ends](the-long-body.md)
 - [A depot's return: what kept it from its link's speed](a-depots-return.md)
 - [At 60 and 120 GB](at-size.md)
+- [At 200 GB](at-200-gb.md)
 - [A body without an end](endless-bodies.md)
 
 ## A follower's steps
