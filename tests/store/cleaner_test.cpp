@@ -185,6 +185,41 @@ TEST_F(Overwrites, NeverFillADiskWithLittleToSpare) {
   store.expect_sound();
 }
 
+// Commits that wait for that memory make the store look idle, and an idle store's pass does not pause.
+TEST_F(Overwrites, OnAShortDiskGetACheckpointsMemoryBackInMidPass) {
+  store.options.cache_bytes = 256 << 20;
+  store.open();
+  for (int round = 0; round < 400; ++round) {
+    Commit some;
+    for (int i = 0; i < 50; ++i)
+      some.put(TestStore::key(static_cast<int>(store.world.random.below(kKeys))),
+               store.world.random.bytes(900));
+    store.commit(some);
+    if (round % 5 == 4) store->checkpoint();
+  }
+  const uint64_t waste = data_bytes(store) - store->stats().used_bytes;
+  store.world.disk.set_capacity(store.world.disk.bytes_in_use() + waste / 4 * 3);
+  store.commit(put(TestStore::key(0), "changed"));
+  store->upkeep().maintain();
+  store.world.clock.advance(store.options.checkpoint_interval);
+  for (const uint64_t before = store->stats().checkpoints; store->stats().checkpoints == before;)
+    ASSERT_TRUE(store->upkeep().maintain());
+
+  const auto first_leaf_is_in_memory = [&] {
+    const SnapshotPtr current = store->current();
+    const Page* page = current->root().unsaved();
+    while (page != nullptr && page->is_interior()) page = page->ref(0).unsaved();
+    return page != nullptr;
+  };
+  ASSERT_TRUE(first_leaf_is_in_memory());
+  store->upkeep().maintain();
+  EXPECT_FALSE(first_leaf_is_in_memory());
+  const uint64_t moved = store->stats().pages_moved;
+  store->upkeep().maintain();
+  EXPECT_GT(store->stats().pages_moved, moved);
+  store.expect_sound();
+}
+
 // Each leaf that it moves has another parent, and those take more than the segment gives.
 TEST_F(Overwrites, LeaveTheCleanerNoWayToTakeTheLastBlock) {
   for (int round = 0; round < 1500; ++round) overwrite();
