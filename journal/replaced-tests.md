@@ -231,3 +231,8 @@ With a pause of 1 s planted before the start, it failed 1 run in 2 before, and n
 
 The harness took a node for started once its client port was open, but the HTTP port opens just after. One test of `test_http.py` was refused in between, under AddressSanitizer.
 The harness now waits for the later port. With each `listen` delayed by 100 ms, 13 of that file's 16 tests failed before, and none does now. No test changed.
+
+The history checker knew only a promotion as a successor, so it once failed a pair for a documented answer. The primary was cut off and an operator had the standby take over.
+A follower then showed the old primary a version of the new one. It said `FENCED` for 30 ms, until it heard from its successor, and counted as a standby 0.1 s later.
+The checker now allows `FENCED` for 10 s after such a takeover: for reads only from the member that was cut off, and for commits from either, since the record does not say which refused.
+It is a narrow loosening. Six new doctored records show that a fence outside those bounds still fails.

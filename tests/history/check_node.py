@@ -4,7 +4,7 @@ import math
 
 from .check_commits import TEARS_A_LOG, Frontier
 from .lineage import Lineage
-from .record import Finding, Read, Record, Refused, Span, Status, node_stream
+from .record import Finding, Read, Record, Refused, Span, Status, node_stream, passed_over
 from .report import Report
 
 _CODES = {"READONLY", "LOADING", "TIMEOUT", "EXPIRED", "ABANDONED", "CORRUPT", "NOSPACE", "FENCED"}
@@ -162,6 +162,7 @@ class NodeCheck:
 
     def _may_be_fenced(self, time: float) -> bool:
         replaced = any(f.kind == "promote" and f.time < time for f in self._all_faults)
+        replaced = replaced or passed_over(self._all_faults, time) == self._node
         causes = "old-copy", "rollback", "wipe", "replace", "damage-files"
         return replaced or bool(self._suffered(-math.inf, time, *causes))
 

@@ -8,7 +8,19 @@ from dataclasses import dataclass, field
 from .keyspace import ABSENT
 from .lineage import Lineage
 from .model import Model
-from .record import Commit, Finding, Race, Read, Record, Refused, Resend, Span, node_stream, writer_stream
+from .record import (
+    Commit,
+    Finding,
+    Race,
+    Read,
+    Record,
+    Refused,
+    Resend,
+    Span,
+    node_stream,
+    passed_over,
+    writer_stream,
+)
 from .report import Report
 
 # The faults that can explain each refusal of a sound commit, and for how long.
@@ -116,6 +128,8 @@ class StateCheck:
         self._report.checked[f"refusals of commits: {refused.code}"] += 1
         if self._has_group and refused.code in ("READONLY", "LOADING", "TIMEOUT"):
             return  # The primary is changing. What became of the commit shows when it is resent.
+        if refused.code == "FENCED" and passed_over(self._faults, refused.time):
+            return
         kinds, within_s = _CAUSES.get(refused.code, ((), 0.0))
         if not any(f.kind in kinds and 0 < refused.time - f.time < within_s for f in self._faults):
             self._report.fail(refused.time, "protocol", f"a sound commit was refused: {refused}")

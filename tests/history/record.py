@@ -12,6 +12,7 @@ from .keyspace import Keyspace
 from .resp import Connection
 
 FORMAT = 2
+_CUT_OFF_AFTER_TAKEOVER_S = 10.0
 
 # A name and two numbers: PUT key digest, DEL key 0, DELRANGE start end, IF key digest, IFABSENT key 0.
 Operation = tuple[str, int, int]
@@ -127,6 +128,15 @@ class Fault(NamedTuple):
     time: float
     node: str
     kind: str
+
+
+def passed_over(faults: list[Fault], time: float) -> str | None:
+    """The member that was cut off when an operator had another take over, until the next such fault."""
+    kinds = "partition", "pause", "kill", "takeover"
+    match [fault for fault in faults if fault.kind in kinds and fault.time < time]:
+        case [*_, Fault(_, lost, "partition" | "pause"), Fault(taken, heir, "takeover")]:
+            return lost if lost != heir and time - taken < _CUT_OFF_AFTER_TAKEOVER_S else None
+    return None
 
 
 class Finding(NamedTuple):

@@ -213,6 +213,27 @@ def test_a_promotion_may_drop_commits_and_a_takeover_may_not(tmp_path, cause, br
     assert broken_promises(tmp_path, history) == broken
 
 
+@pytest.mark.parametrize(
+    "faults, broken",
+    [
+        ([(1, "p", "partition"), (2, "f", "takeover")], set()),
+        ([(1, "p", "pause"), (2, "f", "takeover")], set()),
+        ([(1, "p", "partition")], {"P6", "protocol"}),
+        ([(1, "p", "partition"), (4, "f", "takeover")], {"P6", "protocol"}),
+        ([(1, "p", "partition"), (2, "p", "takeover")], {"P6", "protocol"}),
+        ([(1, "f", "partition"), (2, "p", "takeover")], {"P6"}),
+        ([(1, "p", "kill"), (2, "f", "takeover")], {"P6", "protocol"}),
+        ([(-9, "p", "partition"), (-8, "f", "takeover")], {"P6", "protocol"}),
+    ],
+)
+def test_a_takeover_fences_only_the_member_that_it_has_just_passed_over(tmp_path, faults, broken):
+    history = sound_history()
+    history["run"] |= {fault: Fault(*fault) for fault in faults}
+    history["node-p"]["fresh"] = Refused(3.6, "READ", "FENCED", "")
+    history["writer-0"]["resend"] = Refused(3.5, "COMMIT", "FENCED", "")
+    assert broken_promises(tmp_path, history) == broken
+
+
 def test_a_fork_is_found_past_jumps_that_nobody_saw():
     jumps = {JUMP: 7, 2 * JUMP: JUMP, 3 * JUMP: 2 * JUMP}
     assert [find_fork(jumps, known) for known in ([0], [0, JUMP])] == [7, JUMP]
