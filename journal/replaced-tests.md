@@ -220,7 +220,7 @@ and its seed stands at 1.047. Of other seeds, 11 in 126 failed before, and 1 in 
 | The golden follower must have `shared-ids` only in 0.3.0, and `staging.chunks` is read only from 0.2.0 and 0.3.0. | 0.4.0 writes neither. |
 
 The fault scripts' `whole()` now also needs every other member to be a standby. `pair/takeover_waits_for_followers` once took a primary that had just been thawed for the current one,
-and its commit there rightly got `TIMEOUT`. The change only adds a condition. It has had no second reader.
+and its commit there rightly got `TIMEOUT`. The change only adds a condition. A second reading agrees, and found no script that wants it false.
 
 The simulator's writer took a conflict for wrong unless it had already heard of an earlier commit's failure. But calls [end in any order](twice-valkey.md#the-next-sync). It now also
 allows one while the commit before is unacknowledged and a call is in flight, and then demands that no version ever holds that commit.
