@@ -106,11 +106,33 @@ The follower returned under full load and its readers, three minutes after a sta
 
 Its directory grew by 1.5 GB, since a leaf with one changed value is stored as a patch. Staging took 1.5 to 1.9 cores, and at times the disk's 125 MB a second.
 
-## Memory and answers
+The commits' p99 was 9.9 ms before, 19.9 up to the kill, and 23 in the next 500 s. The reads' p99 was 12 ms up to the kill, and the longest of the whole return took 118.
+This also tried the cleaner's fix: the primary's disk came down to 5.6 GB free, and the cleaner moved a million pages, but commits slowed only in its last four seconds, when memory ran out.
 
-Neither node was killed for memory. The primary's own memory peaked at 16,037 MiB, and the follower's at 7,824.
+### The next delta was as large
 
-None of 447,981 checked answers was wrong.
+**The follower never got in step under load.** The next delta, for those 376 s of commits, came to about 240 MB and as many pages again. After the shift the same span had taken 67 MB.
+I infer from `shared_floor` that it carried the whole change once more. A delta reaches back to any listed follower's version if that adds at most 15%, counted in commits.
+The list probably still had this follower's own former version, which added 10% of the commits, and those were the large ones. The floor was not logged. Leaving out the asker's row, or counting pages, would avoid it.
+
+### Both nodes were killed for memory
+
+Four minutes into that delta the kernel killed the primary at its cap, and 14 s later the follower.
+
+| MiB | Cache | Its own memory | The kernel's, for it | Cap |
+|---|---:|---:|---:|---:|
+| Primary | 16,000 | 16,146 | 107 | 16,256 |
+| Follower | 8,000 | 8,034 | 93 | 8,128 |
+
+The primary had grown by 1.8 MiB a second since the delta began. I take that for the steps and patches that it keeps for a follower, which come on top of the cache. In the shift's return it had reached 16,037.
+The follower grew by 120 MiB after it lost its source, and I do not know why. The field case's fixed 128 and 256 MiB do not fit this size, where the kernel alone takes 100. The manual now asks for more.
+
+They were started again under caps of 18 and 9 GB, with no load and no limit on the disk. The primary served after 29 s. The follower served its last version at once, went on with what it had staged, and had caught up after four minutes.
+
+## Answers
+
+**None of 658,011 checked answers was wrong.** They were read from the follower throughout, and include 11,786 of the overwritten events. The two roots were equal at each check that found the nodes at one version:
+before the shift, after it, and after the large delta and its kills.
 
 ## Not run
 
