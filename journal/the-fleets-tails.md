@@ -8,3 +8,91 @@
 2. Does a convoy on `dispatch` return in twice its link's time, through relays that have one core? Five machines, 34 cores.
 3. How long does `crowd` take at 12,000 MB? Its thirteen disks do not fit on one machine beside other work. Fourteen machines, 50 cores.
 4. Do the answers to the first hold for 1,200 followers and 300 more at sea? About 950 cores, once.
+
+**All four targets are still missed.** The method is [as before](the-whole-fleet.md#the-method), and each machine also sampled its own ships' status ten times a second. Machines differ in speed by a factor of two, and
+change over minutes. Every figure is one run, and old and new were not alternated. 39f49185 and e2061e38 were measured on top of 0b372722 or earlier, so without the three changes to steps and spills that now lie between.
+
+## `dispatch`: a cliff at the last chunk
+
+Fourteen relays and six ships, each on a core. The link needs 8.1 s, so the target is 16.2. No answer of 1.2 million was wrong, and no relay fell out of step.
+
+| The ships, on one machine | Median, slowest, s | The slowest: joining, body, applying after it, steps |
+|---|---:|---:|
+| ee2f5931 | 30.5, 31.2 | 0.3, 10.2, 10.0, 10.7 |
+| **A sixteenth of the cache for chunks** (39f49185) | 18.9, 20.2 | 0.4, 9.5, 0.2, 10.1 |
+
+A delta in memory could have a thirty-second of the cache, or 50,331,648 bytes. This one had 50,334,363, so each ship built it in memory as it came, and then staged it all again.
+
+| Option | Verdict |
+|---|---|
+| Foresee the size, and stage early | Not built. A chunk's progress counts keys passed, and changes crowd into a few ranges. |
+| A sixteenth everywhere | Not built. The chunks are copied twice on their way to the log, and a capped follower has only 128 MiB beside its cache. |
+| **A sixteenth if the machine has twice the cache** | Kept. It moves the cliff, and does not remove it. |
+
+That is 2.5 times the link. In the remaining 10 s the ship's core is full, applying steps at twice the rate at which they come. Merely following `dispatch` took 0.86 of such a core.
+
+## `crowd` at 12,000 MB
+
+Each node had its own machine, with the field case's caps and packets of 1,500 bytes. The hold was 30 s. No answer of 938,000 was wrong.
+
+| Followers | Shifts away | The link needs, s | In step: first, median, slowest | The slowest: joining, body, applying after it, the rest |
+|---|---:|---:|---:|---:|
+| ee2f5931 | 1.2, since I let them back late | 18.8 | 26.3, 27.3, 38.9 | 0.9, 24.6, 6.1, 7.4 |
+| With e2061e38 | 1.0 | 16.7 | 23.1, 24.3, 44.2 | 1.0, 19.5, 13.1, 10.6 |
+
+In the first run six ships changed their link 16 to 26 s in, most of them in the middle of the body. That fits the rule that a relay from the list is left after about 20 s, so the move now waits until the follower has caught up.
+In the second run none moved. The shifts differ, so the gain is not measured; the first run's movers lost about a second.
+
+Eight ships then took 25.3 s or less. The other two had the body on time, but needed 38 and 43 processor seconds for it, against 26 to 34. The slowest was another machine in each run. Its disk was not sampled.
+
+**Both relays were killed for memory** early in the second shift, which is committed at about four times the usual rate. They were at ee2f5931, with 600 MiB of their own under a cap of 608. I started them again, and they were in step
+before the return. Their ships' silent links were still open, so I suspect the steps kept for those. That is untested, and not fixed.
+
+## A lost primary, at 18 ships
+
+| Relays | Code | Median, slowest, s |
+|---|---|---:|
+| 42, two to a core | ee2f5931 | 12.4, 20.7; with nothing lost 8.1, 11.9 |
+| 36, twelve sharing eight cores | ee2f5931 | 10.6, 15.2 |
+| The same | 03141b4e | 35, over 40 |
+
+On half a core a relay is soon late, and then [sends a chunk a tick](the-convoy.md#a-relay-that-sends-a-crowd-its-bodies): bodies took up to 9 s. That part of the tail was the test's own crowding.
+
+**A failed cure.** A relay's copy runs far ahead of a ship's link, so ships went on taking the dead body until up to 9.7 s, and only then started over. 03141b4e dropped it as soon as it broke off. Its unit test passed. But real ships
+asked to resume that body, got it, and lost it again, every 0.3 s for over 20 s. 6de2944c removes it. Refusing the resumption too should mend that, and was not tried. Going on in memory would be better still, but `inbox` holds one body, so a crash would lose both.
+
+**A wrong guess:** a ship's profile had 28% in the checkpoint, and I meant to make that wait for the steps. It already does.
+
+## 1,200 followers and 300 at sea
+
+129 machines for about 22 minutes, which took 400 core-hours. Twelve relays shared eight cores. `voyages`, seed 9604. **The benchmark failed both returns, and neither has a complete check of answers.**
+
+| From each ship's own status, s: median, p90, most | Calm | The primary and 90 relays lose power |
+|---|---:|---:|
+| Shifts away, and what the link needs | 1.00 to 1.24; 4.2 | 0.91 to 1.02; 3.7 |
+| Joined at | 1.1, 1.5, 1.9 | 1.1, 1.4, 2.4 |
+| The last body began at | 1.1, 1.6, 2.0 | 4.0, 5.8, 8.6 |
+| It took | 5.1, 5.6, 7.4 | 4.0, 4.4, 5.4 |
+| Applying after it | 0.2, 0.4, 1.2 | 0.2, 0.4, 2.4 |
+| Steps, until the last lag over 2 s | 1.3, 2.3, 7.6 | 0.8, 2.3, over 28 |
+| **In step at** | 7.8, 9.8, 15.3 | 9.2, 13.6, over 40 |
+| Sampled for | 25 | 40 |
+
+**Calm.** The benchmark gave 7.6 s for the median and 14.5 for the slowest but one. That one was in step at 9.7 s, and lagged by over 2 s at some time after my limit of 70 s, with no change of source. The five slowest shared one machine.
+Twelve relays fell out of step, for up to 1.3 s, and 47 had done so while the ships were away. At sea the median was 15.7 s and the slowest 39.2. The primary encoded one body, and the longest commit took 0.34 s.
+Joining and the body alone take 6.2 s, so this workload cannot meet 6.
+
+**Its check reported 2 wrong of 15.9 million, which I put down to my script.** All 1,203 whole nodes had one root, and 79 slices equalled the primary. Then, 697 s into the run, the script's next driver began to commit. That comparison
+reads both ends' newest records, so the two slices compared from then on had to differ, and the other 219 were never compared. The report names only the first of the two.
+
+**With power losses.** The standbys' versions stood still for about 0.9 s. No follower took a snapshot, and all 300 ships started over on one shared body, so [that cure](one-body-for-a-crowd.md#at-1210-followers) works:
+applying takes 0.2 s where it took 2.6. 224 ships were in step within 10 s, though after a shorter absence than planned. The tail has three parts:
+
+- Ships whose relay died began their last body at 7 to 8.6 s, and were in step at about 15.
+- Those of two slow machines gained little on their steps, at up to 0.9 of a core.
+- Six were in step, and lagged again by up to 2.6 s between 15 and 24 s. They were idle, and receiving 85 to 170 kB/s where steps need about 240. That looks like [BBR's probe](the-convoy.md#ships-that-fell-out-of-step-again), whose remedy would then be incomplete.
+
+By the benchmark's count, **271 ships lagged again between 70 and 107 s.** I had started the lost nodes at 68 s, inside the hold, on the other relays' cores. No ship logged anything then, and sampling had ended, so the cause is not known.
+The machines' time ran out before that run's check, so **its answers are unchecked.**
+
+Next time, wait for one driver to end before starting the next, allow five minutes for comparing 300 slices, and start lost nodes only when the benchmark asks.
