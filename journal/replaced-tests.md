@@ -236,3 +236,6 @@ The history checker knew only a promotion as a successor, so it once failed a pa
 A follower then showed the old primary a version of the new one. It said `FENCED` for 30 ms, until it heard from its successor, and counted as a standby 0.1 s later.
 The checker now allows `FENCED` for 10 s after such a takeover: for reads only from the member that was cut off, and for commits from either, since the record does not say which refused.
 It is a narrow loosening. Six new doctored records show that a fence outside those bounds still fails.
+
+`Late.ARelaySendsBodiesSlowly…` seeded from one stalled relay twice, and took it to be 10 s late the second time. With another order of tasks the relay had got a delta by then, which needs no write to its log.
+It was 1.8 s late, and rightly sent slowly. The two cases are now the tests of `LateSender`, each with a stall of its own and the same limits. The second is 6 s late, which is nearer to the rule's edge of 4 s.

@@ -97,26 +97,38 @@ TEST_F(Late, ARelayThatAppliesNothingNeverUnderstatesItsLag) {
   cluster.follower().disk.set_fault_hook({});
 }
 
-TEST_F(Late, ARelaySendsBodiesSlowlyOnlyWhileThatMayKeepItInStep) {
-  settings.keys = 2000;
-  settings.fleet.chunk_bytes = 1000;
-  Cluster& cluster = begin_chain();
-  const auto time_to_seed = [&](Duration relay_takes, Duration slow_for = 6s) {
-    Machine& ship = cluster.follower(1);
-    slow_down(cluster, cluster.follower(), relay_takes);
-    cluster.stop(ship, Stop::kKill);
-    wipe_data(cluster, ship);
-    cluster.run_for(slow_for);
-    const Instant began = cluster.clock.now();
-    cluster.start(ship);
-    EXPECT_TRUE(cluster.run_until([&] { return ship.status().snapshots_applied > 0; }, 2min));
-    return cluster.clock.now() - began;
-  };
-  const Duration prompt = time_to_seed(0ms);
-  // Within one long write, it is late by just the time that has passed.
-  EXPECT_GT(time_to_seed(30s, 2s), 4 * prompt);
-  EXPECT_LT(time_to_seed(30s), 2 * prompt);
-  cluster.follower().disk.set_fault_hook({});
+class LateSender : public Late {
+ protected:
+  // Against the time that it took while the relay was in step.
+  double time_to_seed_from_a_relay_that_is(Duration late) {
+    settings.keys = 2000;
+    settings.fleet.chunk_bytes = 1000;
+    Cluster& cluster = begin_chain();
+    const auto time_to_seed = [&](Duration relay_takes, Duration slow_for) {
+      Machine& ship = cluster.follower(1);
+      slow_down(cluster, cluster.follower(), relay_takes);
+      cluster.stop(ship, Stop::kKill);
+      wipe_data(cluster, ship);
+      cluster.run_for(slow_for);
+      const Instant began = cluster.clock.now();
+      cluster.start(ship);
+      EXPECT_TRUE(cluster.run_until([&] { return ship.status().snapshots_applied > 0; }, 2min));
+      return std::chrono::duration<double>(cluster.clock.now() - began);
+    };
+    const auto prompt = time_to_seed(0ms, 6s);
+    // Within one long write, it is late by just the time that has passed, until a delta comes.
+    const auto taken = time_to_seed(30s, late);
+    cluster.follower().disk.set_fault_hook({});
+    return taken / prompt;
+  }
+};
+
+TEST_F(LateSender, SendsBodiesSlowlyWhileThatMayKeepItInStep) {
+  EXPECT_GT(time_to_seed_from_a_relay_that_is(2s), 4);
+}
+
+TEST_F(LateSender, SendsThemAtFullSpeedOnceItIsTooLateForThat) {
+  EXPECT_LT(time_to_seed_from_a_relay_that_is(6s), 2);
 }
 
 TEST_F(Late, NorDoesOneWhoseDiskIsFull) {
