@@ -43,8 +43,12 @@ Seven more seeds hit the runner's limit of 120 s while they had little processor
 
 ## Fuzzers
 
-All 90 targets ran for 60 s each on the final code, from the corpora of earlier runs, and none failed. That made 8.6 million inputs, but the median target got
+All 90 targets ran for 60 s each at 5eec4098, from the corpora of earlier runs, and none failed. That made 8.6 million inputs, but the median target got
 about 5,000, and the slowest that start a whole node under 400. So those are searched thinly. Two earlier timeouts came from a starved process, and their inputs take 0.1 s.
+
+Twelve ran again on 98a0a307 with [stacks of patches](scattered-changes.md), the one later change to a stored format: `pages`, `record`, `bare_pages`, `scrub`, `header`, `segments`, `staging`,
+`steps`, `blind_steps`, `source`, `uplink` and `cold_uplink`. Each had 80 s, from the corpus of a run of 40 s, and none failed. That made 918,000 inputs, of which `record` had 862,000, and the slowest 1,400.
+No first input was made to hold a stack, so they may never have met a sound one.
 
 These parsers are new or changed since 0.3.0. All 69 earlier targets still built, and 21 were added.
 
