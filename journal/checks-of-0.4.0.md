@@ -47,7 +47,7 @@ All 90 targets ran for 60 s each at 5eec4098, from the corpora of earlier runs, 
 about 5,000, and the slowest that start a whole node under 400. So those are searched thinly. Two earlier timeouts came from a starved process, and their inputs take 0.1 s.
 
 Twelve ran again on 98a0a307 with [stacks of patches](scattered-changes.md), the one later change to a stored format: `pages`, `record`, `bare_pages`, `scrub`, `header`, `segments`, `staging`,
-`steps`, `blind_steps`, `source`, `uplink` and `cold_uplink`. Each had 80 s, from the corpus of a run of 40 s, and none failed. That made 918,000 inputs, of which `record` had 862,000, and the slowest 1,400.
+`steps`, `blind_steps`, `source`, `uplink` and `cold_uplink`. Each had 80 s, from the corpus of a run of 40 s, and none failed. That made 917,000 inputs, of which `record` had 862,000, and the slowest 1,400.
 No first input was made to hold a stack, so they may never have met a sound one.
 
 These parsers are new or changed since 0.3.0. All 69 earlier targets still built, and 21 were added.
