@@ -86,3 +86,33 @@ which needs steps that span many seconds, made and signed by the primary.
 
 Nothing above 40 GB was run with these changes, nor a delta that changes 40 GB. The 30 s of staging after the last byte at [120 GB](the-long-body.md#what-limits-it-at-120-gb) may have been the pace's fault, but that follower's disk was also at its limit of bytes.
 The commits' p99 on a primary with a rationed disk was measured again only by the fault script.
+
+## Against 0.3.0 at 5,000 MB
+
+Alternated three times, there is no gain at this size.
+
+| | Seconds | MB | Commit p99, ms |
+|---|---|---:|---|
+| bd0e122 | 9.94, 9.77, 10.12 | 44.6 | 2.0, 3.0, 4.0 |
+| 689b010c | 9.68, 11.51, 9.68 | 51 | 5.2, 3.6, 4.8 |
+
+## Steps in a file
+
+This was built after all (83b7aef1). In a return of 26.8 s at 12,000 MB on five cores, the body was applied 3 s after its last byte. The window of steps filled, and the link stood still for 1.6 s and took 0.8 s to regain its speed.
+Now steps behind a long body first take the memory that its unpacked chunks had, and then a file of up to half its size. The protocol did not change.
+
+These are the [alternated returns](commits-during-a-catch-up.md#the-stall-of-200-ms-in-the-field-case) after a tenth of a shift, whose body of 19 MB takes 10 to 12 s to apply.
+
+| The follower's disk | Build | In step, s | Of that, after the body |
+|---|---|---|---|
+| 125 MB/s | 960cd6b6 | 11.3, 10.9, 11.1, 12.0 | 1.3, 1.1, 1.3, 1.4 |
+| | With the change | 10.9, 11.7, 11.0, 12.3 | 1.2, 1.2, 1.3, 1.4 |
+| 80 MB/s | 960cd6b6 | 13.3, 14.2 | 2.3, 2.2 |
+| | With the change | 11.1, 12.5 | 1.1, 1.4 |
+
+The link no longer stood still. **That gained nothing with the field's disk,** and about a second with the slower one, in two runs each. These tails were short enough for memory, so the file
+itself has only its tests, and no timing. It is for sizes where staging outlasts the link by minutes.
+
+Not built: blind steps of 2 s for the tail, from a paced chain. I reckon a quarter fewer bytes of tail, or 1 s at 12,000 MB, for a second set of patches and 130 MB of held pages on the primary.
+
+**83 MB is out of reach.** The body alone is 101 MB, and 82.5 from an exact base, which the primary would have to hold for each absent follower. The tail adds 22.

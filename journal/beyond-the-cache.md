@@ -28,3 +28,9 @@ which I take to be mostly leaf patches: the last 20 s of them are kept in case a
 
 Now 64 MiB are excused, which is where a body's target goes to a file anyway. Patches take at most a sixteenth of the cache, which is still twice the tail of a return in the field case.
 Charging both to the cache would be exact, but the pool returns memory only after a minute.
+
+### Where it goes
+
+One burst of 290 s at 40,000 commits a second, with one late follower, had its mappings read each second. The process peaked at 1,108 MiB. Pages and cached records together stayed at about the cache's 960.
+The heap grew from 39 MiB to 147, of which patches may take 60. Three more bursts peaked at 1,085 to 1,104. Old and unsaved pages together once reached 688 MiB, which is all that pages had, so I expect
+several targets at once to pass it. **That is not bounded, and has no test.**

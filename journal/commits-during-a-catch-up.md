@@ -44,3 +44,30 @@ With 4,700 MB for both nodes, one disk and a tenth of a shift, the p99 was 3.5 s
 a lead-in of 40 s (399f863, one run each). So the seconds need the peak. Neither run was traced. Smaller ones were, and there the peak
 left the unsaved pages near their limit, and the writer waited for the end of a checkpoint:
 [waiting-for-a-checkpoint.md](waiting-for-a-checkpoint.md).
+
+## The stall of 200 ms in the field case
+
+At 12,000 MB, 47b939c5 had a commit p99 of 7.6, 187 and 238 ms during a return, and 168ded72 5 to 8.
+
+**A wrong guess.** I suspected 47b939c5's smaller allowance for old pages. A patched primary logged each wait for a checkpoint, and each slow read, write and sync.
+The slow commits of five returns came during [the target's spill](the-convoy.md#spilling-a-target), and those that I read waited for the disk and not for a checkpoint. About 2 s into a body the spill wrote 120 to 290 MiB,
+mostly within half a second, and synced none. The system had 190 MiB to cache files in. Syncs of the log took up to 154 ms meanwhile, and reads 40. The spill's size depends on
+when the last checkpoint was, which I take for the reason that some runs are spared.
+
+| Option | Verdict |
+|---|---|
+| Excuse more old pages | Not the cause, and it had got a primary killed. |
+| Compress the spill | Not built. It would hold the memory for about a second more, and still write in one burst. |
+| Sync every 256 KiB, always | Not built. Where a sync takes 10 ms, commits would lack that memory for 10 s. |
+| **That, while the spill keeps to 100 MB/s and memory is not short,** and giving way on its core (0dbda0f1) | Chosen. The two parts were not timed apart. |
+
+A throwaway variant of `bench field --age 0.2` repeated returns after a tenth of a shift, restarting both nodes with each build in turn. Four pairs ran side by side on a quiet machine, with eight cores each.
+One pair's output was lost to a time limit. The new build also had [the file for steps](a-depots-return.md#steps-in-a-file), and lacked the rule about memory. The calm p99 was 1.7 to 4.2 ms.
+
+| Six returns each, ms | p99 | The longest |
+|---|---|---|
+| 960cd6b6 | 359, 6.4, 60, 23, 338, 66 | 454, 27, 99, 68, 392, 169 |
+| **With the syncs** | 5.7, 4.7, 3.6, 3.6, 7.9, 6.4 | 17, 39, 8, 10, 23, 16 |
+
+Those are 2.2, 2.6, 1.8, 0.9, 2.1 and 3.8 times each return's calm p99, so **twice is still missed in four of six.** What is left is spread over the whole body. I put it down to the encoder's
+share of the cores and the disk, and did not trace it. A disk that writes under 100 MB/s still gets the burst.

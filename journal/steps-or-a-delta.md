@@ -57,3 +57,11 @@ Two more things were wrong.
 
 A bound on the old pages that encoding may hold on the primary, beyond the cache's size, which is the bound now. A primary that refuses a body passes the work to one-core
 relays, which is worse, and one that cuts a body short makes every follower's remainder a body of its own.
+
+## Steps that have already been sent
+
+A starved follower [once stayed on steps when 100 s behind](promises-of-0.4.0.md#odd-but-no-breach). That run was not traced, but a simulated follower with a stopped engine has the makings of it.
+The rule weighs only steps that wait at the source, and under a light load the window of 8 MiB holds minutes of them, each sent while it was fresh.
+
+Now a source sends no more once the follower has left one waiting for 8 s, not counting the time in a body (03423d7e). The rest then age at the source, where the rule sees them.
+A smaller window would have slowed long links. Having the follower drop its queue and ask again would be prompter, but wastes what has arrived. Neither was built, and the change was not timed on real programs.
