@@ -140,4 +140,4 @@ So the follower goes blind only while it is cold. The prototype's 0.57 for this 
 ## Not built
 
 A checkpoint that reads nothing. One bit in a pointer could mark a patch that was put on top of another unread. Only such a patch would have to be read to replace it, and it is recent, so a chain would have three
-records at most. That changes the format, and reading the old patches in the order of the file came first.
+records at most. That changes the format, and reading the old patches in the order of the file came first. It later became [stacks](scattered-changes.md#stacks), for which one bit was too few.

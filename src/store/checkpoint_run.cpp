@@ -22,12 +22,19 @@ CheckpointRun::CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const Pag
   if (const Ref& root = tree_.snapshot->root(); root.unsaved() != nullptr) stack_.push_back({root, 0});
 }
 
+void CheckpointRun::begin_to_stack() {
+  if (tree_.blind.changes == 0 || std::exchange(stacks_, true)) return;
+  boost::unordered_flat_set<uint64_t> dropped(tree_.dropped.singles.begin(), tree_.dropped.singles.end());
+  for (const uint64_t where : copied_.passed) dropped.erase(where);
+  saver_.stack_on(std::move(dropped));
+}
+
 void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
   // Blind steps have not read the patches that it replaces. In the order of the keys, each would be an
   // operation.
-  if (tree_.has_pending && !old_patches_)
+  if (tree_.has_pending && !old_patches_ && !stacks_)
     old_patches_.emplace(OrderedReads::of_patches(file_.records(), tree_.dropped.singles));
-  if (old_patches_ && old_patches_->step()) return;
+  if (old_patches_ && !stacks_ && old_patches_->step()) return;
   if (batch_.empty()) gather(pages);
   if (!batch_.empty()) return save_batch(threads);
   count_dropped(pages * kDroppedPerPage, threads);
@@ -35,22 +42,30 @@ void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
 
 void CheckpointRun::count_dropped(size_t most_pages, const SpareThreads& threads) {
   std::vector<uint64_t> places = uncounted_.next(most_pages);
-  // Their records are right in the count, and their number is not.
-  dropped_.leaked |=
-      std::erase_if(places, [&](uint64_t where) { return saver_.inherited().contains(where); }) != 0;
+  dropped_.use.add_pages_alone(
+      std::erase_if(places, [&](uint64_t where) { return saver_.inherited().contains(where); }));
   const size_t pages = places.size();
   const auto still_needed = [&](uint64_t record) {
     return saver_.builds_on(record) || copied_.built_on.contains(record);
   };
+  const auto known = [&](uint64_t where) {
+    const auto found = copied_.folded.find(where);
+    return found != copied_.folded.end() ? &found->second : nullptr;
+  };
+  std::vector<uint64_t> stacks;
+  std::ranges::copy_if(places, std::back_inserter(stacks), [&](uint64_t where) {
+    return FileLayout::stack_height(where) != 0 && known(where) == nullptr;
+  });
+  file_.records().prefetch_chains(std::move(stacks), Links::kPatches);
   std::vector parts(threads.count, DroppedRecords(file_.geometry()));
   const size_t jobs = parts.size() + 1;
   threads.share(jobs, [&](size_t job) {
     DroppedRecords& part = job < parts.size() ? parts[job] : dropped_;
     for (size_t i = job * pages / jobs; i < (job + 1) * pages / jobs; ++i)
-      part.add(file_, places[i], still_needed);
+      part.add(file_, places[i], still_needed, known(places[i]));
   });
   for (const DroppedRecords& part : parts) dropped_.add(part);
-  dropped_.leaked |= uncounted_.leaked();
+  dropped_.leaked |= uncounted_.leaked() || saver_.met_damage();
 }
 
 void CheckpointRun::gather(size_t pages) {
@@ -61,10 +76,10 @@ void CheckpointRun::gather(size_t pages) {
         stack_.push_back({child, 0});
     } else {
       batch_.push_back(visit.ref);
-      if (page.pending()) saver_.prefetch_for(page);
       stack_.pop_back();
     }
   }
+  saver_.prefetch_for(batch_);
 }
 
 void CheckpointRun::save_batch(const SpareThreads& threads) {

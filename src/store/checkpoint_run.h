@@ -19,6 +19,10 @@ class CheckpointRun {
   [[nodiscard]] bool done() const { return stack_.empty() && batch_.empty() && uncounted_.done(); }
   // Saves about this many pages.
   void step(size_t pages, const SpareThreads& threads);
+  // As PageSaver::stack_on.
+  void begin_to_stack();
+  [[nodiscard]] uint64_t stacked() const { return saver_.inherited().size(); }
+  [[nodiscard]] uint64_t pages() const { return pages_; }
   // From 0 to 1.
   [[nodiscard]] double progress() const {
     return static_cast<double>(saved_) / static_cast<double>(pages_ + 1);
@@ -44,6 +48,7 @@ class CheckpointRun {
   CopiedLeaves copied_;
   PageSaver saver_;
   std::optional<OrderedReads> old_patches_;
+  bool stacks_ = false;
   std::vector<Visit> stack_;
   std::vector<Ref> batch_;
   uint64_t saved_ = 0;

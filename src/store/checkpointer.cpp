@@ -16,6 +16,8 @@ constexpr uint64_t kMostStepBytes = 2 << 20;
 constexpr uint64_t kMostExcusedBytes = uint64_t{64} << 20;
 constexpr size_t kStepsAfterLongWait = 16;
 constexpr size_t kPagesPerCleaning = 256;
+// After a checkpoint that stacked one in so many, the next does not wait to be pressed.
+constexpr uint64_t kPagesPerStacked = 32;
 // A small tree is counted again before its header is written.
 constexpr size_t kPagesRecountedAtOnce = 1024;
 constexpr std::chrono::milliseconds kLongWait(3);
@@ -146,6 +148,7 @@ void Checkpointer::step() {
     const size_t pages = parts_.options.pages_per_checkpoint_step / 2 + 1;
     const bool waited = parts_.environment.clock.now() - asked >= kLongWait;
     settling_ = !parts_.tip.settle(waited ? kStepsAfterLongWait * pages : pages);
+    if (!settling_ && stacked_) cleaner_first_until_ = asked + (asked - last_begun_) / 2;
   } else if (!run_) {
     begin();
   } else if (!run_->pages.done()) {
@@ -166,8 +169,17 @@ bool Checkpointer::clean() {
   return move_pages() || (recount_ && !recount_->done());
 }
 
+bool Checkpointer::cleaning_goes_first() {
+  const bool owed =
+      parts_.environment.clock.now() < cleaner_first_until_ && !(cleaner_.can_wait() && overdue());
+  // Settling takes no room.
+  return !settling_ && (cleaner_.urgent() || owed) && cleaning_is_due();
+}
+
 // The pages that it changes take room from those of commits.
 bool Checkpointer::cleaning_is_due() {
+  // A leaf that has been stacked may need a victim, and the cleaner cannot move it before it has settled.
+  if (running() && stacked_) return false;
   if (replay_is_long() && cleaner_.can_wait()) return false;
   const uint64_t pages = memory_for_unsaved() / parts_.file.geometry().page_size;
   using enum Cleaner::Changes;
@@ -233,19 +245,23 @@ void Checkpointer::begin() {
   last_begun_ = parts_.environment.clock.now();
   const auto lock = parts_.tip.lock();
   // NOLINTNEXTLINE(modernize-make-unique): its first member cannot be moved
-  run_.reset(new Run{.pages = {parts_.tip,
-                               parts_.file,
-                               sink_,
-                               {.saved_root = manifest_.root,
-                                .avoided = cleaner_.victims(),
-                                .patched_levels = patched_levels()},
-                               cleaner_.take_copied()},
-                     .ids = parts_.ids.capture(),
-                     .log_end = parts_.log.end(),
-                     .changes = parts_.tip.changes(),
-                     .fill = std::clamp(fill(), kFillWhenDue, 1.0),
-                     .after_a_pass = !cleaner_.walking(),
-                     .hurried = hurried_.exchange(false)});
+  run_.reset(
+      new Run{.pages = {parts_.tip,
+                        parts_.file,
+                        sink_,
+                        {.saved_root = manifest_.root,
+                         .avoided = cleaner_.victims(),
+                         .patched_levels = patched_levels(),
+                         .left_to_cleaner =
+                             [this](uint64_t where) { return !cleaner_.copied().passed.contains(where); }},
+                        cleaner_.take_copied()},
+              .ids = parts_.ids.capture(),
+              .log_end = parts_.log.end(),
+              .changes = parts_.tip.changes(),
+              .fill = std::clamp(fill(), kFillWhenDue, 1.0),
+              .after_a_pass = !cleaner_.walking(),
+              .hurried = hurried_.exchange(false)});
+  stacked_ = false;
   pace();
 }
 
@@ -258,7 +274,9 @@ void Checkpointer::write_pages() {
   // Saving pending leaves can take all of a cold follower's disk, which its steps and readers need first.
   std::optional<PatientReads> patient;
   if (gentle && run_->pages.tree().has_pending) patient.emplace();
+  if ((pressed() || stacked_many_) && !cleaner_.tight()) run_->pages.begin_to_stack();
   run_->pages.step(gentle ? most / 2 + 1 : most, gentle ? SpareThreads() : options.spare_threads);
+  stacked_ = run_->pages.stacked() != 0;
   // Otherwise the sink syncs beside the next steps, unless the disk falls behind.
   if (parts_.file.records().unsynced_bytes() >= (gentle ? options.page_bytes_per_sync : 2 * kMostStepBytes))
     parts_.file.records().sync();
@@ -295,6 +313,9 @@ void Checkpointer::finish() {
   if (recount_) recount_->hold(tree.snapshot);
   saved_changes_ = run_->changes;
   pass_saved_ = run_->after_a_pass;
+  cleaner_.note_stacked(run_->pages.stacked());
+  stacked_many_ = run_->pages.stacked() > run_->pages.pages() / kPagesPerStacked;
+  scattered_ = stacked_many_ && 2 * tree.blind.scattered > tree.blind.changes;
   run_.reset();
   settling_ = true;
   parts_.log.release(manifest_.log_start);

@@ -39,8 +39,8 @@ class Checkpointer {
   // Takes a step of the cleaner and of a recount, if due. It moves the tip, so there may be no staged tree.
   bool clean();
   bool cleaning_is_due();
-  // Whether the disk is so short that the checkpoint must wait for that. Settling takes no room.
-  bool cleaning_goes_first() { return !settling_ && cleaner_.urgent() && cleaning_is_due(); }
+  // Whether the checkpoint must wait for that: the disk is short, or the cleaner has waited for the last one.
+  bool cleaning_goes_first();
   // Makes a staged tree the header's and the tip's. Nothing may be unsaved. All commit ids are forgotten,
   // unless the tree is on the log's own history and `lost_ids` is the newest version whose id is missing.
   void adopt_staged(const Target& target, const SegmentUse& added, const DroppedRecords& dropped,
@@ -73,6 +73,8 @@ class Checkpointer {
   void note_behind();
   [[nodiscard]] bool behind() const { return parts_.environment.clock.now() < behind_until_.load(); }
   [[nodiscard]] bool overdue() const;
+  // Whether blind changes outrun the disk, and are too scattered for a warm cache to help.
+  [[nodiscard]] bool scattered() const { return scattered_; }
   // Whether the disk is all but full, and the cleaner has yet to see what it can do about that.
   [[nodiscard]] bool awaits_review() const { return review_due_ && !parts_.health.failed() && nearly_full(); }
   // Whether the next checkpoint is due for that. Work that waits for the disk should then not come before it.
@@ -128,6 +130,10 @@ class Checkpointer {
   Cleaner cleaner_;
   std::unique_ptr<Run> run_;
   bool settling_ = false;
+  bool stacked_ = false;       // by the latest checkpoint, so far
+  bool stacked_many_ = false;  // by the last one that ended
+  std::atomic<bool> scattered_ = false;
+  Instant cleaner_first_until_;  // after it has waited for such a checkpoint
   std::atomic<bool> review_due_ = true;
   uint64_t held_at_review_ = 0;  // segments, by old snapshots
   bool pass_saved_ = false;

@@ -39,6 +39,9 @@ constexpr uint64_t kReviewsWhileStuck = 256;
 constexpr uint64_t kMostVainPasses = 4;
 // A pass of one full segment gains less than it wastes in parents, which comes back only when theirs is full.
 constexpr uint64_t kMostVainPassesWhenWanted = 32;
+// A pass reads every patch, so it comes once the mean leaf has gained this many:
+// journal/scattered-changes.md.
+constexpr uint64_t kStackedPerLeaf = 2;
 // So that a pass also ends under a trickle of changes.
 constexpr Duration kLongestPause = std::chrono::milliseconds(500);
 
@@ -55,9 +58,10 @@ double ratio(uint64_t bytes, uint64_t other) {
 void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes, bool room_wanted,
                      bool yields) {
   made_since_review_ = 0;
+  const bool had_victims = victims_.segments.size() != 0;
   victims_.segments.keep_only(used.segments());
   stuck_.keep_only(++reviews_ % kReviewsWhileStuck == 0 ? SegmentSet() : used.segments());
-  if (victims_.segments.size() == 0) walking_ = false;
+  if (had_victims && victims_.segments.size() == 0) walking_ = false;
   if (!walking_ && pass_saved) stuck_.insert(std::exchange(victims_.segments, {}));
 
   SegmentSet candidates = file_.space().settled();
@@ -76,7 +80,8 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   const bool ample = room_bytes >= std::max(kAmpleSegments * segment_bytes, share_of(waste, kAmpleOfWaste));
   tight_ = starved || room_wanted || room_bytes < waste;
   urgent_ = starved || room_wanted || (tight_ && !ample);
-  pressed_ = waste > share_of(allowed, kFarTooMuch) || (tight_ && !urgent_);
+  pressed_ = waste > share_of(allowed, kFarTooMuch) || (tight_ && !urgent_) ||
+             stacked_ > kStackedPerLeaf * (2 * used.pages() + (walking_ ? leaves_seen_ : 0));
   cramped_ = room_bytes + waste < share_of(needed, kLeastSlack) + 2 * kReservedSegments * segment_bytes;
   waste_ = waste;
   fullest_victim_ = tight_ ? kFullestUrgentVictim : kFullestVictim;
@@ -85,6 +90,10 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   if (tight_) allowed = std::min(allowed, (waste + (starved || room_wanted ? 0 : room_bytes)) / 2);
   if (victims_.segments.size() == 0 && !yields && waste > allowed && may_gain(waste, room_wanted))
     begin_pass(used, candidates, waste, allowed, room_bytes);
+  if (victims_.segments.size() == 0 && !walking_ && !tight_ && stacked_ > kStackedPerLeaf * used.pages()) {
+    victims_ = {.oldest_birth = 0};
+    begin_walk();
+  }
 
   // A pass gains only a part of the room, and the checkpoints between two passes must take less than that.
   const uint64_t page_size = file_.geometry().page_size;
@@ -126,17 +135,24 @@ void Cleaner::begin_pass(const SegmentUse& used, const SegmentSet& candidates, u
   const uint64_t room = room_bytes - std::min(room_bytes, tip_.lifetimes().held_segments() * segment_bytes);
   const uint64_t most_bytes = std::min(std::max(room / 3, std::min(room / 3 * 2, segment_bytes)),
                                        used.bytes() / 4 + kIgnoredSegments * segment_bytes);
-  victims_ = chooser_.choose(used, candidates,
-                             {.gained_bytes = waste - share_of(allowed, kLeftByPass),
-                              .most_bytes = most_bytes,
-                              .most_needed_bytes = allowed / 2,
-                              .fullest = fullest_victim_});
+  Victims chosen = chooser_.choose(used, candidates,
+                                   {.gained_bytes = waste - share_of(allowed, kLeftByPass),
+                                    .most_bytes = most_bytes,
+                                    .most_needed_bytes = allowed / 2,
+                                    .fullest = fullest_victim_});
+  if (chosen.segments.size() == 0) return;
+  victims_ = std::move(chosen);
   pace_ =
       ratio(std::min(share_of(victims_.gained_bytes, kWrittenDuringPass), room_bytes / 4), victims_.bytes);
   paid_until_ = bytes_saved();
-  walking_ = victims_.segments.size() != 0;
-  if (walking_) ++vain_passes_;
+  ++vain_passes_;
+  begin_walk();
+}
+
+void Cleaner::begin_walk() {
+  walking_ = true;
   from_.clear();
+  stacked_ = leaves_seen_ = 0;
 }
 
 // A page that it looks at may be written twice, or stand for several patched leaves.
@@ -151,9 +167,12 @@ bool Cleaner::step_is_due(Changes changes, uint64_t most_pages) {
   if (!walking_ || made_since_review_ > (urgent_ ? std::min(most_pages, room_for_pages_) : most_pages))
     return false;
   // Making up for the pause later would only put the changes behind again.
-  if (changes == Changes::kBehind && !urgent_ && !pressed_)
+  if (changes == Changes::kBehind && can_wait()) {
     paid_until_ = std::max(paid_until_, bytes_saved());
-  return bytes_saved() > paid_until_ || changes == Changes::kNone || holds_changes() ||
+    return false;
+  }
+  return (victims_.segments.size() != 0 && bytes_saved() > paid_until_) ||
+         stacked_ > kStackedPerLeaf * leaves_seen_ || changes == Changes::kNone || holds_changes() ||
          (changes == Changes::kSteady && clock_.now() - last_step_ >= kLongestPause);
 }
 
@@ -190,6 +209,8 @@ void Cleaner::step(size_t pages, const SpareThreads& threads) {
   }
   bytes_copied_ += file_.records().bytes_written() - written;
   paid_until_ += share_of(sweep.bytes_left_behind(), pace_);
+  copied_.passed.insert(sweep.passed().begin(), sweep.passed().end());
+  leaves_seen_ += sweep.leaves_seen();
   pages_moved_ += sweep.moving();
   walking_ = sweep.until().has_value();
   from_ = sweep.until().value_or("");

@@ -32,6 +32,9 @@ class Cleaner {
   // another if there is too much waste, which is less than usual if the disk has little room, or a
   // commit has wanted more. It begins none while it `yields` to one that is about to fit.
   void review(const SegmentUse& used, bool pass_saved, uint64_t room_bytes, bool room_wanted, bool yields);
+  // A checkpoint has put so many patches on top of others. Enough of those begin a pass too, which folds
+  // them.
+  void note_stacked(uint64_t patches) { stacked_ += patches; }
   [[nodiscard]] bool walking() const { return walking_; }
   // Between two reviews it leaves about `most_pages` for the checkpoints to write.
   bool step_is_due(Changes changes, uint64_t most_pages);
@@ -43,6 +46,7 @@ class Cleaner {
   void step(size_t pages, const SpareThreads& threads);
   // Whether the disk is so short that checkpoints, and so changes, must wait for the steps that are due.
   [[nodiscard]] bool urgent() const { return urgent_; }
+  [[nodiscard]] bool tight() const { return tight_; }
   [[nodiscard]] bool can_wait() const { return !urgent_ && !pressed_; }
   // Whether the disk is so short that patches, which make the tree larger, would take the room for cleaning.
   [[nodiscard]] bool cramped() const { return cramped_; }
@@ -68,6 +72,7 @@ class Cleaner {
   [[nodiscard]] uint64_t allowed_waste(const SegmentUse& used, uint64_t needed) const;
   void begin_pass(const SegmentUse& used, const SegmentSet& candidates, uint64_t waste, uint64_t allowed,
                   uint64_t room_bytes);
+  void begin_walk();
   [[nodiscard]] uint64_t most_step_pages() const;
   bool may_gain(uint64_t waste, bool room_wanted);
   void close_sink();
@@ -92,6 +97,9 @@ class Cleaner {
   bool urgent_ = false;
   bool cramped_ = false;
   std::string from_;
+
+  uint64_t stacked_ = 0;      // since the last pass began
+  uint64_t leaves_seen_ = 0;  // likewise
 
   double pace_ = 0;          // what the checkpoints may write for each byte that leaves a victim
   uint64_t paid_until_ = 0;  // no step is due before bytes_saved() passes this

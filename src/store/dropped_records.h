@@ -9,11 +9,13 @@ namespace tidemark {
 struct DroppedRecords {
   explicit DroppedRecords(Geometry geometry) : use(geometry) {}
 
-  // `still_needed` names the records that a newer page builds on.
-  void add(PageFile& file, uint64_t where, const auto& still_needed) {
+  // `still_needed` names the records that a newer page builds on. The chain is read unless it is given.
+  void add(PageFile& file, uint64_t where, const auto& still_needed, const ChainPlaces* known = nullptr) {
     file.cache().erase(Ref{.where = where}.place());
     try {
-      for (const uint64_t record : file.count({.where = where}, use)) {
+      const ChainPlaces chain = known != nullptr ? *known : file.records().trace(where);
+      file.count(chain, 0, use);
+      for (const uint64_t record : chain) {
         if (!still_needed(record)) file.records().cache().erase(Ref{.where = record}.place());
       }
     } catch (const Error&) {

@@ -13,15 +13,13 @@ namespace {
 constexpr size_t kInteriorPatches = 8;
 // A smaller patch is replaced by the next one, which then holds both changes.
 constexpr size_t kSmallPatch = 160;
-// Of its whole record, the most that the patches of a leaf may come to.
-constexpr size_t kLeafPercent = 60;
 
 bool is_replaced(const Page& page, size_t patch_bytes, size_t whole_bytes) {
   return patch_bytes < std::max(kSmallPatch, page.is_leaf() ? whole_bytes / 5 : 0);
 }
 
 size_t room_for_patches(const Page& page, size_t whole_bytes) {
-  return page.is_leaf() ? whole_bytes * kLeafPercent / 100 : whole_bytes;
+  return page.is_leaf() ? whole_bytes * kLeafPatchPercent / 100 : whole_bytes;
 }
 
 // Most pages of a bulk load have no predecessor, and trying to patch them would double their cost.
@@ -38,6 +36,14 @@ bool is_pooled(const Page& leaf, const Page& parent, size_t child) {
   const size_t end =
       child + 1 == parent.count() ? leaf.count() : leaf.lower_bound(parent.key(child + 1).str());
   return 5 * (end - first) < 4 * leaf.count();
+}
+
+// With this patch on top of the one at `below`. It is 0 if a place cannot say so.
+unsigned height_with(uint64_t below, Bytes byte_patch) {
+  const unsigned height = std::max(FileLayout::stack_height(below), 1U) + 1;
+  const bool fits = height <= FileLayout::kHighestStack &&
+                    kPatchHeaderBytes + byte_patch.size() <= FileLayout::kLargestStacked;
+  return Ref{.where = below}.patch() && fits ? height : 0;
 }
 
 }  // namespace
@@ -90,10 +96,22 @@ std::optional<PageSaver::Record> PageSaver::make_patch(const Page& page, const R
   return patch;
 }
 
-void PageSaver::prefetch_for(const Page& pending) const {
-  const Ref base{.where = file_.recipe_of(pending).where};
-  if (is_unfit(base.where) || (base.patch() && !file_.records().cache().contains(base.place())))
-    file_.records().prefetch(base.where);
+bool PageSaver::may_stack(const Page& pending) const {
+  const auto [where, patches] = file_.recipe_of(pending);
+  return PendingLeaf::of(pending).blind && patched_levels_ > 0 && stackable_.contains(where) &&
+         (!Ref{.where = where}.patch() || height_with(where, patches.front()) != 0) &&
+         file_.layout().extent(where).size != 0 && !file_.has_rot() && left_to_cleaner_(where);
+}
+
+void PageSaver::prefetch_for(std::span<const Ref> pages) const {
+  std::vector<uint64_t> patched;
+  for (const Ref& ref : pages) {
+    if (!ref.unsaved()->pending() || may_stack(*ref.unsaved())) continue;
+    const Ref base{.where = file_.recipe_of(*ref.unsaved()).where};
+    if (is_unfit(base.where)) file_.records().prefetch(base.where);
+    if (base.patch()) patched.push_back(base.where);
+  }
+  file_.records().prefetch_chains(std::move(patched), Links::kPatches);
 }
 
 std::optional<PageSaver::Record> PageSaver::try_whole(const Ref& pending, Access access) const {
@@ -111,19 +129,21 @@ std::optional<PageSaver::Record> PageSaver::try_whole(const Ref& pending, Access
 }
 
 // Its patch takes the place of the stored one, so the leaf is read only if that is no wait, or nothing else
-// will do. Nothing if damage prevents both.
-std::optional<PageSaver::Record> PageSaver::record_of_pending(const Ref& ref) const {
+// will do. Nothing if damage or the access prevents both.
+std::optional<PageSaver::Record> PageSaver::record_of_pending(const Ref& ref, Access access) const {
   const Page& leaf = *ref.unsaved();
   const auto [where, patches] = file_.recipe_of(leaf);
   TIDEMARK_CHECK(patches.size() == 1);
   std::optional<Record> patch;
   bool small = false;
   try {
-    const auto base = PatchBase::of(file_, where, Access::kOnce);
+    const auto base = PatchBase::of(file_, where, access);
+    if (!base && !waits_for_disk(access)) return std::nullopt;
     if (auto record = base ? base->adapt(patch_record(where, patches.front()), file_.geometry().page_size)
                            : std::nullopt) {
       // Dropping the stored leaf needs it again.
-      if (!base->replaced.empty()) file_.records().keep(where, base->replaced, std::nullopt);
+      if (!base->replaced.empty() && FileLayout::stack_height(where) == 0)
+        file_.records().keep(where, base->replaced, std::nullopt);
       const size_t whole_bytes = file_.layout().extent(base->record.where).size;
       small = is_replaced(leaf, base->replaced.size(), whole_bytes) &&
               record->size() <= room_for_patches(leaf, whole_bytes);
@@ -134,33 +154,44 @@ std::optional<PageSaver::Record> PageSaver::record_of_pending(const Ref& ref) co
   const bool fit = patch && patched_levels_ > 0 &&
                    std::ranges::none_of(patch->earlier, std::bind_front(&PageSaver::is_unfit, this));
   if (fit && small) return patch;
-  std::optional<Record> whole = try_whole(ref, fit ? Access::kOfferIfFree : Access::kOnce);
-  return whole ? std::move(whole) : std::move(patch);
+  std::optional<Record> whole = try_whole(ref, fit ? Access::kOfferIfFree : access);
+  return whole || !(fit || waits_for_disk(access)) ? std::move(whole) : std::move(patch);
 }
 
-// The disk may yet recover, so the patch goes on top of what cannot be read. Those records cannot be counted
-// either, so the leaf keeps the count of the one that it replaced. Only one leaf can.
-void PageSaver::save_unread(const Ref& pending) {
+// Unread records cannot be counted, so the leaf keeps the count of the one that it replaced. Only one leaf
+// can.
+bool PageSaver::save_unread(const Ref& pending) {
   const Page& leaf = *pending.unsaved();
   const auto [where, patches] = file_.recipe_of(leaf);
   const std::lock_guard lock(mutex_);
-  if (inherited_.contains(where)) {
-    leaf.saved_where = Ref::kChildless | FileLayout::lost(load_fixed<uint32_t>(bytes_of(leaf.hash()).data()));
-    return;
-  }
-  leaf.saved_where = sink_.add_patch(leaf, pending.birth, patch_record(where, patches.front()));
+  if (inherited_.contains(where)) return false;
+  leaf.saved_where = sink_.add_patch(leaf, pending.birth, patch_record(where, patches.front()),
+                                     height_with(where, patches.front()));
   inherited_.insert(where);
+  return true;
+}
+
+void PageSaver::save_pending(const Ref& ref) {
+  const Page& leaf = *ref.unsaved();
+  std::optional<Record> record;
+  if (may_stack(leaf)) {
+    record = record_of_pending(ref, Access::kOfferIfFree);
+    if (!record && save_unread(ref)) return;
+  }
+  if (!record) record = record_of_pending(ref, Access::kOnce);
+  if (record)
+    return add(ref, std::move(*record), false,
+               file_.records().age_since(PendingLeaf::of(leaf).busy_since, ref.birth));
+  met_damage_ = true;
+  // The disk may yet recover, so the patch goes on top of what cannot be read.
+  if (!save_unread(ref))
+    leaf.saved_where = Ref::kChildless | FileLayout::lost(load_fixed<uint32_t>(bytes_of(leaf.hash()).data()));
 }
 
 void PageSaver::save(const Ref& ref) {
   const Page& page = *ref.unsaved();
   static_cast<void>(page.hash());
-  if (page.pending()) {
-    if (std::optional<Record> record = record_of_pending(ref))
-      return add(ref, std::move(*record), false,
-                 file_.records().age_since(PendingLeaf::of(page).busy_since, ref.birth));
-    return save_unread(ref);
-  }
+  if (page.pending()) return save_pending(ref);
   // Only the cleaner and repairs save an old leaf, and both want it to need none of its old records.
   const bool cold = page.ref_count() == 0 && ref.birth <= saved_root_.birth;
   const bool may_patch = !cold && page.level() < patched_levels_;

@@ -4,7 +4,7 @@
 
 #include "page/page_image.h"
 #include "page/page_writer.h"
-#include "store/disk/record.h"
+#include "store/disk/patch_base.h"
 
 namespace tidemark {
 namespace {
@@ -13,14 +13,40 @@ namespace {
 constexpr size_t kTracesPerPage = 4;
 // Enough work to repay waking a thread.
 constexpr size_t kLeavesPerJob = 32;
+// A lower stack stays, unless it has to move.
+constexpr unsigned kLowestFolded = 3;
+// That is up to its checkpoint, which must read it again.
+constexpr unsigned kLowestFoldedIfPending = 8;
 
 }  // namespace
 
 void Sweep::look(const Ref& root, const SpareThreads& threads) {
   look_at(root, {});
+  // Asked for together, neighbours in the file share an operation of the disk.
+  std::vector<uint64_t> wanted;
+  wanted.reserve(leaves_.size());
+  for (const Leaf& leaf : leaves_) wanted.push_back(leaf.ref.where);
+  file_.records().prefetch_chains(std::move(wanted), Links::kPatches);
+  for_each_leaf(threads, [&](Leaf& leaf) {
+    leaf.chain = file_.records().trace(leaf.ref.where);
+    if (!leaf.pending) leaf.to_move = records_to_move(leaf.chain);
+  });
+  for (const Leaf& leaf : leaves_) {
+    if (leaf.pending && (FileLayout::stack_height(leaf.ref.where) >= kLowestFoldedIfPending ||
+                         std::ranges::any_of(leaf.chain, std::bind_front(&Sweep::lies_in_victim, this))))
+      passed_.push_back(leaf.ref.where);
+  }
+  std::erase_if(leaves_, [](const Leaf& leaf) { return leaf.to_move == 0; });
+  for (const Leaf& leaf : leaves_) {
+    if (leaf.to_move == leaf.chain.size() || goes_whole(leaf)) file_.records().prefetch(leaf.chain.back());
+  }
+  for_each_leaf(threads, [&](Leaf& leaf) { copy_leaf(leaf); });
+}
+
+void Sweep::for_each_leaf(const SpareThreads& threads, const auto& work) {
   threads.share((leaves_.size() + kLeavesPerJob - 1) / kLeavesPerJob, [&](size_t job) {
-    for (const Leaf& leaf : leaves_ | std::views::drop(job * kLeavesPerJob) | std::views::take(kLeavesPerJob))
-      despite_damage(leaf.low, [&] { copy_leaf(leaf.ref); });
+    for (Leaf& leaf : leaves_ | std::views::drop(job * kLeavesPerJob) | std::views::take(kLeavesPerJob))
+      despite_damage(leaf.low, [&] { work(leaf); });
   });
 }
 
@@ -36,9 +62,12 @@ void Sweep::despite_damage(const Key& low, const auto& work) {
 bool Sweep::look_at(const Ref& ref, const Key& low) {
   if (ref.birth < plan_.oldest_birth) return true;
   if (ref.childless()) {
-    const bool moves = ref.unsaved() == nullptr && lies_in_victim(ref.where);
-    if (moves || (ref.unsaved() == nullptr && ref.patch())) leaves_.push_back({ref, low});
-    if (moves || (ref.patch() && leaves_.size() % kTracesPerPage == 0)) count_page();
+    ++leaves_seen_;
+    const Page* pending = ref.unsaved();
+    const Ref stored = pending != nullptr ? Ref{.where = file_.recipe_of(*pending).where} : ref;
+    const bool moves = lies_in_victim(stored.where);
+    if (moves || stored.patch()) leaves_.push_back({stored, low, pending != nullptr});
+    if (moves || (stored.patch() && leaves_.size() % kTracesPerPage == 0)) count_page();
     return true;
   }
   count_page();
@@ -70,32 +99,53 @@ size_t Sweep::records_to_move(const ChainPlaces& chain) {
     bytes_left_behind_ += file_.layout().extent(chain[i]).size * Ref{.where = chain[i]}.copies();
     count = i + 1;
   }
+  if (FileLayout::stack_height(chain.front()) >= kLowestFolded) count = std::max(count, chain.size() - 1);
   if (count > 0) ++moving_;
   return count;
 }
 
-void Sweep::copy_leaf(const Ref& ref) {
-  ChainPlaces chain = file_.records().trace(ref.where);
-  size_t count = records_to_move(chain);
-  if (count == 0) return;
+bool Sweep::goes_whole(const Leaf& leaf) const {
+  const auto& [ref, low, pending, chain, count] = leaf;
+  if (!ref.patch()) return ref.bare();
   // If its whole record moves, that may as well take in the patch.
-  const bool merges = ref.patch() && (count == chain.size() || ref.birth <= plan_.cold_until);
-  if (merges || ref.bare() || !try_copy(chain, count)) {
+  if (count == chain.size() || ref.birth <= plan_.cold_until) return true;
+  uint64_t patch_bytes = 0;
+  for (size_t i = 0; i + 1 < chain.size(); ++i) patch_bytes += file_.layout().extent(chain[i]).size;
+  return 100 * patch_bytes > kLeafPatchPercent * file_.layout().extent(chain.back()).size;
+}
+
+void Sweep::copy_leaf(Leaf& leaf) {
+  auto& [ref, low, pending, chain, count] = leaf;
+  const ChainPlaces old_chain = chain;
+  const bool stacked = FileLayout::stack_height(ref.where) != 0;
+  const bool whole = goes_whole(leaf);
+  if (stacked) count = 1;
+  if (whole || is_doubtful(chain) || !(stacked ? try_fold(chain) : try_copy(chain, count))) {
     chain.front() = write_whole(ref, chain.back());
     chain.resize(1);
     count = 1;
   }
   const std::lock_guard lock(mutex_);
-  copies_.emplace(ref.where, Copy{chain, count});
+  copies_.emplace(ref.where, Copy{chain, count, old_chain});
+}
+
+// Only a checksum covers a place, and one outside the file must not size the count.
+bool Sweep::is_doubtful(const ChainPlaces& chain) const {
+  return std::ranges::any_of(chain, [&](uint64_t where) {
+    return file_.is_rotten(where) || !file_.space().may_hold(file_.layout().segment_of(where));
+  });
+}
+
+// Makes one patch of a stack, which needs no read of the whole record.
+bool Sweep::try_fold(ChainPlaces& chain) {
+  std::optional<PatchBase> base = PatchBase::of(file_, chain.front(), Access::kOnce);
+  if (!base || base->record.patch() || base->replaced.size() > file_.geometry().page_size) return false;
+  chain = {sink_.add_copy({chain.front(), std::move(base->replaced)}, plan_.made), base->record.where};
+  return true;
 }
 
 // Copying records needs no unpacking, and no read of those that stay.
 bool Sweep::try_copy(ChainPlaces& chain, size_t count) {
-  // Only a checksum covers a place, and one outside the file must not size the count.
-  const auto doubtful = [&](uint64_t where) {
-    return file_.is_rotten(where) || !file_.space().may_hold(file_.layout().segment_of(where));
-  };
-  if (std::ranges::any_of(chain, doubtful)) return false;
   Chain records(count);
   for (size_t i = 0; i < count; ++i) {
     records[i].where = chain[i];
@@ -135,7 +185,8 @@ bool Sweep::look_below(const Page& page, const Key& low) {
 
 Ref Sweep::move(TreeChange& change, const Ref& ref, CopiedLeaves& copied) const {
   if (const auto found = copies_.find(ref.where); found != copies_.end()) {
-    const auto& [chain, count] = found->second;
+    const auto& [chain, count, old_chain] = found->second;
+    if (FileLayout::stack_height(ref.where) != 0) copied.folded[ref.where] = old_chain;
     copied.use.add_page({chain.data(), chain.size()}, ref.birth);
     copied.built_on.insert(chain.begin() + static_cast<ptrdiff_t>(count), chain.end());
     change.drop(ref);

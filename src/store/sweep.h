@@ -17,7 +17,11 @@ struct CopiedLeaves {
 
   SegmentUse use;
   boost::unordered_flat_set<uint64_t> built_on;  // the records that stayed
-  SegmentSet segments;                           // to which nothing more is written
+  // The stacks that they had, so that dropping those needs no second read.
+  boost::unordered_flat_map<uint64_t, ChainPlaces> folded;
+  // The chains that it could not move, since pending leaves build on them. Their checkpoint must do that.
+  boost::unordered_flat_set<uint64_t> passed;
+  SegmentSet segments;  // to which nothing more is written
 };
 
 class Sweep {
@@ -41,6 +45,8 @@ class Sweep {
   // Unset if the walk reached the last key.
   [[nodiscard]] const std::optional<std::string>& until() const { return until_; }
   [[nodiscard]] size_t moving() const { return moving_; }
+  [[nodiscard]] size_t leaves_seen() const { return leaves_seen_; }
+  [[nodiscard]] const std::vector<uint64_t>& passed() const { return passed_; }
   // Of the victims' records that those pages had.
   [[nodiscard]] uint64_t bytes_left_behind() const { return bytes_left_behind_; }
 
@@ -52,11 +58,15 @@ class Sweep {
   struct Copy {
     ChainPlaces chain;
     size_t copied;  // from its front
+    ChainPlaces old_chain;
   };
 
   struct Leaf {
     Ref ref;
     Key low;
+    bool pending = false;  // `ref` is then of what it builds on
+    ChainPlaces chain{};
+    size_t to_move = 0;  // from its front
   };
 
   // Both return whether to go on.
@@ -66,7 +76,11 @@ class Sweep {
   void despite_damage(const Key& low, const auto& work);
   [[nodiscard]] bool lies_in_victim(uint64_t where) const;
   size_t records_to_move(const ChainPlaces& chain);
-  void copy_leaf(const Ref& ref);
+  void for_each_leaf(const SpareThreads& threads, const auto& work);
+  [[nodiscard]] bool goes_whole(const Leaf& leaf) const;
+  void copy_leaf(Leaf& leaf);
+  [[nodiscard]] bool is_doubtful(const ChainPlaces& chain) const;
+  bool try_fold(ChainPlaces& chain);
   bool try_copy(ChainPlaces& chain, size_t count);
   uint64_t write_whole(const Ref& ref, uint64_t old_whole);
 
@@ -79,6 +93,8 @@ class Sweep {
   std::optional<std::string> until_;
   boost::unordered_flat_map<uint64_t, Seen> seen_;
   std::vector<Leaf> leaves_;  // childless pages that may have to move
+  size_t leaves_seen_ = 0;
+  std::vector<uint64_t> passed_;  // as in CopiedLeaves
   std::mutex mutex_;
   boost::unordered_flat_map<uint64_t, Copy> copies_;
 };

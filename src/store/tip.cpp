@@ -64,6 +64,7 @@ void Tip::adopt(TreeChange& change) {
   pending_leaves_ = pending;
   unsaved_memory_ = memory;
   leaked_ |= change.leaked();
+  blind_.add(change.blind());
 }
 
 void Tip::advance(TreeChange& change, const Ref& root, const Label& label) {
@@ -111,8 +112,12 @@ Tip::Capture Tip::begin_checkpoint() {
   file_.note_captured(generation_);
   file_.small_frames().start_afresh();
   replaced_pages_ = 0;
-  return {snapshot_, generation_, std::exchange(dropped_, {}), std::exchange(leaked_, false),
-          pending_leaves_ != 0};
+  return {snapshot_,
+          generation_,
+          std::exchange(dropped_, {}),
+          std::exchange(leaked_, false),
+          pending_leaves_ != 0,
+          std::exchange(blind_, {})};
 }
 
 void Tip::end_checkpoint(const Capture& capture, const std::vector<RetiredSegment>& retired) {

@@ -19,6 +19,7 @@ class Tip {
     DroppedPages dropped;
     bool leaked = false;
     bool has_pending = false;  // leaves
+    BlindCount blind;
   };
 
   Tip(PageFile& file, const Ref& root, const Label& label);
@@ -94,6 +95,7 @@ class Tip {
 
   DroppedPages dropped_;
   bool leaked_ = false;
+  BlindCount blind_;
   Generation being_saved_ = 0;
   std::vector<const Page*> dropped_while_saving_;  // their places are known when the checkpoint ends
   std::string settle_from_;

@@ -80,6 +80,8 @@ void Upkeep::note_behind() { core_.checkpointer.note_behind(); }
 
 bool Upkeep::behind() const { return tree_staged_ || step_open_ || core_.checkpointer.behind(); }
 
+bool Upkeep::changes_are_scattered() const { return core_.checkpointer.scattered(); }
+
 bool Upkeep::needs_checkpoint_first() const {
   if (step_open_) return false;
   return core_.checkpointer.overdue() || (!tree_staged_ && core_.checkpointer.awaits_review());

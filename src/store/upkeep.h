@@ -27,6 +27,8 @@ class Upkeep {
   void note_behind();
   // Then, or while there is a staged tree or an open step.
   [[nodiscard]] bool behind() const;
+  // As Checkpointer::scattered.
+  [[nodiscard]] bool changes_are_scattered() const;
 
  private:
   friend class Stager;

@@ -68,7 +68,7 @@ bool WarmUp::step() {
   if (!patches_) {
     std::vector<Wanted> patched = found_;
     std::erase_if(patched, [](const Wanted& leaf) { return !Ref{.where = leaf.where}.patch(); });
-    patches_.emplace(file_.records(), std::move(patched), OrderedReads::Links::kPatches);
+    patches_.emplace(file_.records(), std::move(patched), Links::kPatches);
   }
   if (patches_->step()) return true;
   if (!leaves_) leaves_.emplace(file_.records(), std::move(found_));

@@ -63,10 +63,20 @@ uint64_t pending_below(const Ref& ref) {
   return count;
 }
 
-// So small that most histories outgrow it, and checkpoints take many steps.
-StoreOptions cramped() {
+uint64_t stacks_below(const PageSource& pages, const Ref& ref) {
+  if (ref.childless()) return ref.unsaved() == nullptr && FileLayout::stack_height(ref.where) != 0 ? 1 : 0;
+  const PageHandle page = pages.load(ref, Access::kOnce);
+  uint64_t count = 0;
+  for (size_t i = 0; i < page->ref_count(); ++i) count += stacks_below(pages, page->ref(i));
+  return count;
+}
+
+uint64_t stacks_in(const Snapshot& snapshot) { return stacks_below(snapshot.pages(), snapshot.root()); }
+
+// So small that most histories outgrow it, and checkpoints take many steps. In the smaller, most are pressed.
+StoreOptions cramped(uint64_t seed = 1) {
   StoreOptions options;
-  options.cache_bytes = 16 << 10;
+  options.cache_bytes = seed % 2 == 1 ? 16 << 10 : 4 << 10;
   options.pages_per_checkpoint_step = 4;
   return options;
 }
@@ -74,11 +84,12 @@ StoreOptions cramped() {
 TEST(PendingLeaves, FollowAnyHistoryBesideCheckpointsAndOldReaders) {
   uint64_t pending = 0;
   uint64_t made = 0;
+  uint64_t stacks = 0;
   for (uint64_t seed = 1; seed <= histories(); ++seed) {
     SCOPED_TRACE(seed);
     History history(seed);
     SnapshotPtr newest = history.advance(100);
-    TestStore follower(kTinyPages, cramped());
+    TestStore follower(kTinyPages, cramped(seed));
     TestStore replayer;
     for (TestStore* store : {&follower, &replayer})
       store->stage_to(drain(Encoder(newest, Floors(0))), *newest);
@@ -86,7 +97,7 @@ TEST(PendingLeaves, FollowAnyHistoryBesideCheckpointsAndOldReaders) {
     std::vector<std::pair<SnapshotPtr, SnapshotPtr>> readers;
     for (int round = 0; round < 40; ++round) {
       std::vector<Step> steps;
-      const bool blind = history.below(2) == 0;
+      const bool blind = history.below(seed % 2 == 1 ? 2 : 8) != 1;
       for (uint64_t count = 1 + history.below(3); count > 0; --count) {
         const SnapshotPtr base = std::exchange(newest, history.advance(1 + history.below(4)));
         steps.push_back(step_between(base, newest));
@@ -95,6 +106,7 @@ TEST(PendingLeaves, FollowAnyHistoryBesideCheckpointsAndOldReaders) {
       compose(follower, steps);
       made += blind ? 0 : steps.back().patches.size();
       pending += pending_below(follower->current()->root());
+      stacks += stacks_in(*follower->current());
       compose(replayer, steps);
       for (uint64_t calls = history.below(12); calls > 0; --calls) follower->upkeep().maintain();
       if (history.below(10) == 0) replayer->checkpoint();
@@ -116,10 +128,12 @@ TEST(PendingLeaves, FollowAnyHistoryBesideCheckpointsAndOldReaders) {
   }
   EXPECT_GT(pending, 100 * histories());
   EXPECT_GT(made, 100 * histories());
+  EXPECT_GT(stacks, histories() / 2);
 }
 
 // The log names each step by its number, and a restart replays it from the patches that it came with or made.
 TEST(PendingLeaves, OutlastPowerLossAndFullDisksAtAnyPoint) {
+  uint64_t stacks = 0;
   for (uint64_t seed = 1; seed <= histories() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     History history(seed);
@@ -130,7 +144,7 @@ TEST(PendingLeaves, OutlastPowerLossAndFullDisksAtAnyPoint) {
       step.patches += rebuilder.apply_patched(step.raw, step.patches);
       return Target{rebuilder.root(), step.target->label()};
     };
-    StoreOptions options = cramped();
+    StoreOptions options = cramped(seed);
     options.replay_step = build;
     TestStore follower(kTinyPages, options);
     follower.stage_to(drain(Encoder(steps[0].target, Floors(0))), *steps[0].target);
@@ -138,7 +152,7 @@ TEST(PendingLeaves, OutlastPowerLossAndFullDisksAtAnyPoint) {
     while (steps.size() < 60) {
       const SnapshotPtr base = steps.back().target;
       Step step = step_between(base, history.advance(1 + history.below(4)));
-      if (history.below(2) == 0) step.patches.clear();
+      if (history.below(seed % 2 == 1 ? 2 : 8) == 0) step.patches.clear();
       if (step.target->version() != base->version()) steps.push_back(std::move(step));
     }
     for (uint64_t shown = 0; shown + 1 < steps.size();) {
@@ -162,8 +176,10 @@ TEST(PendingLeaves, OutlastPowerLossAndFullDisksAtAnyPoint) {
       follower.crash_and_reopen();
       if (follower->current()->version() > steps[shown].target->version()) ++shown;
       follower.expect_equal(*steps.at(shown).target);
+      stacks += stacks_in(*follower->current());
     }
   }
+  EXPECT_GT(stacks, histories() / 2);
 }
 
 TEST(PendingLeaves, AreReadOnOtherThreadsWhileCheckpointsFreeTheirRecords) {
@@ -198,11 +214,50 @@ TEST(PendingLeaves, AreReadOnOtherThreadsWhileCheckpointsFreeTheirRecords) {
   follower.expect_equal(*newest);
 }
 
+TEST(PendingLeaves, AreStackedAndFoldedUnderALoadWithoutLosingSpace) {
+  constexpr uint64_t kKeys = 3000;
+  SeededRandom random(1);
+  TestStore primary;
+  TestStore follower(kTinyPages, {.cache_bytes = 32 << 10, .pages_per_checkpoint_step = 64});
+  const auto write = [&](uint64_t count) {
+    Commit commit;
+    for (uint64_t i = 0; i < count; ++i)
+      commit.put(fmt::format("{:06}", count == kKeys ? i : random.below(kKeys)), random.bytes(20));
+    return primary.commit(commit);
+  };
+  SnapshotPtr newest = write(kKeys);
+  follower.stage_to(drain(Encoder(newest, Floors(0))), *newest);
+  uint64_t stacks = 0;
+  for (int round = 0; round < 200; ++round) {
+    const SnapshotPtr base = std::exchange(newest, write(60));
+    Step step = step_between(base, newest);
+    compose(follower, {&step, 1});
+    for (uint64_t calls = random.below(20); calls > 0; --calls) follower->upkeep().maintain();
+    stacks += stacks_in(*follower->current());
+    if (round % 10 == 0) follower.expect_equal(*newest);
+  }
+  EXPECT_GT(stacks, 2000);
+  do {
+    follower->checkpoint();
+  } while (follower->upkeep().maintain());
+  follower.expect_equal(*newest);
+  EXPECT_LT(follower->stats().file_bytes, 3 * follower->stats().used_bytes);
+}
+
+TEST(PendingLeaves, NoOrdinaryPatchIsTakenForAStack) {
+  const FileLayout layout({Geometry::kLargestPage});
+  for (uint64_t size = 0; size <= Geometry::kLargestPage; ++size) {
+    const uint64_t where = Ref::kPatch | FileLayout::where({12345, size});
+    ASSERT_EQ(FileLayout::stack_height(where), 0);
+    ASSERT_EQ(layout.extent(where).size, size);
+  }
+}
+
 class ColdFollower : public testing::Test {
  protected:
   static constexpr int kKeys = 3000;
 
-  ColdFollower() {
+  explicit ColdFollower(const StoreOptions& options = {}) : follower({4096}, options) {
     Commit all;
     for (int i = 0; i < kKeys; ++i) all.put(key(i), random.bytes(100));
     newest = primary.commit(all);
@@ -227,7 +282,7 @@ class ColdFollower : public testing::Test {
 
   SeededRandom random{1};
   TestStore primary{{4096}};
-  TestStore follower{{4096}};
+  TestStore follower;
   SnapshotPtr newest;
 };
 
@@ -327,6 +382,116 @@ TEST_F(ColdFollower, SpillsPendingLeavesUnreadAndEncodesFromThem) {
     follower->checkpoint();
   }
   EXPECT_TRUE(TestStore({4096}).rebuilds(drain(Encoder(spilled.tree, Floors(0))), *then));
+}
+
+// Each step changes every leaf, and fills so much of the cache that its checkpoint is pressed.
+class PressedFollower : public ColdFollower {
+ protected:
+  static constexpr int kStride = 25;
+
+  PressedFollower() : ColdFollower({.cache_bytes = 32 << 10, .pages_per_checkpoint_step = 16}) {}
+
+  Step scatter() {
+    return change([&](Commit& commit) {
+      for (int i = 0; i < kKeys; i += kStride)
+        commit.put(key(i + static_cast<int>(random.below(3))), random.bytes(100));
+    });
+  }
+  void save_rounds(int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      follow(scatter());
+      follower->checkpoint();
+    }
+  }
+  unsigned height(int number) {
+    return FileLayout::stack_height(page_of(*follower->current(), key(number)).where);
+  }
+  int highest_key() {
+    int highest = 0;
+    for (int i = 0; i < kKeys; i += kStride) highest = height(i) > height(highest) ? i : highest;
+    return highest;
+  }
+  int reads_during(const std::function<void()>& work) {
+    int reads = 0;
+    follower.disk().set_fault_hook([&](const DiskOperation& operation) {
+      reads += operation.kind == DiskOperation::Kind::kRead && operation.path.ends_with("data") ? 1 : 0;
+      return DiskFault::kNone;
+    });
+    work();
+    follower.disk().set_fault_hook({});
+    return reads;
+  }
+};
+
+TEST_F(PressedFollower, StacksPatchesWithoutReadingAndKeepsAnExactCount) {
+  save_rounds(2);
+  follow(scatter());
+  EXPECT_LT(reads_during([&] { follower->checkpoint(); }), kKeys / kStride / 4);
+  EXPECT_EQ(height(highest_key()), 3);
+  follower.expect_equal(*newest);
+  follower.crash_and_reopen();
+  follower.expect_equal(*newest);
+}
+
+TEST_F(PressedFollower, KeepsItsStacksReadableThoughTheCleanerNeverRuns) {
+  unsigned highest = 0;
+  for (int round = 0; round < 50; ++round) {
+    save_rounds(1);
+    follower.crash_and_reopen();
+    highest = std::max(highest, height(highest_key()));
+  }
+  EXPECT_EQ(highest, FileLayout::kHighestStack);
+  follower.expect_equal(*newest);
+}
+
+TEST_F(PressedFollower, HasItsStacksFoldedByTheCleaner) {
+  save_rounds(8);
+  ASSERT_EQ(height(highest_key()), 8);
+  while (follower->upkeep().maintain()) {
+  }
+  follower.crash_and_reopen();
+  EXPECT_LE(height(highest_key()), 2);
+  follower.expect_equal(*newest);
+}
+
+TEST_F(PressedFollower, StagesADeltaOnItsStacks) {
+  save_rounds(5);
+  const Version held = newest->version();
+  scatter();
+  follower.stage_to(drain(Encoder(newest, Floors(held))), *newest);
+  EXPECT_EQ(height(highest_key()), 0);
+  follower.expect_equal(*newest);
+}
+
+TEST_F(PressedFollower, ServesNothingFromAStackWithADamagedPatchAndIsRepaired) {
+  save_rounds(3);
+  const int number = highest_key();
+  ASSERT_EQ(height(number), 3);
+  const Ref stack = page_of(*follower->current(), key(number));
+  follower.rot(stack);
+  save_rounds(8);
+  for (int cleaned = 0; cleaned < 2; ++cleaned) {
+    EXPECT_THROW(static_cast<void>(follower->current()->get(key(number))), Error);
+    while (follower->upkeep().maintain()) {
+    }
+  }
+  ASSERT_EQ(follower->damage().list().size(), 1);
+  Floors floors(newest->version());
+  floors.set(follower->damage().list().front().range, 0);
+  follower.stage_to(drain(Encoder(newest, floors)), *newest);
+  follower.expect_equal(*newest);
+}
+
+TEST_F(PressedFollower, ScrubsPendingLeavesInAsFewReadsAsSavedOnes) {
+  const auto scrub = [&] {
+    while (!follower->damage().scrub(1000)) {
+    }
+  };
+  const int saved = reads_during(scrub);
+  follow(scatter());
+  ASSERT_GT(pending_below(follower->current()->root()), 80);
+  EXPECT_LE(reads_during(scrub), saved);
+  EXPECT_TRUE(follower->damage().list().empty());
 }
 
 }  // namespace

@@ -210,12 +210,18 @@ class FollowerEngine final : public Follower, private Applier::Work {
       stall(error);
       return 0;
     }
-    if (store().warmer().running()) coldness_.chill();
+    if (store().warmer().running() || store().upkeep().changes_are_scattered()) coldness_.chill();
     const PackedStep& first = steps.front();
     const bool blind = coldness_.goes_blind(first.arrived, first.offer->target.header.commit_time_ms);
     // A trial may take as long as reading all of a step's leaves.
     if (first.patches && !blind) steps = steps.first(1);
-    const auto [count, were_blind] = assembler_->compose(steps, blind);
+    Assembler::Composed composed = assembler_->compose(steps, blind);
+    // A step that is too large for a trial would be staged, and read all its leaves.
+    if (composed.steps == 0 && first.patches && !blind) {
+      coldness_.chill();
+      composed = assembler_->compose(steps, true);
+    }
+    const auto [count, were_blind] = composed;
     if (count > 0) note_applied(count);
     if (were_blind) blind_steps_ += count;
     return count;

@@ -43,19 +43,35 @@ class FileLayout {
   // For a page whose place is not known. It reads as a damaged patch, which no count of space takes in.
   // The number keeps siblings apart.
   static uint64_t lost(uint32_t number) { return Ref::kPatch | where({number, 0}); }
+  // The same for a patch that is the last of `height` in a row. No size has these bits, since none is beyond
+  // a page's.
+  static uint64_t stacked(Extent patch, unsigned height) {
+    return where(patch) | kStacked | height << kStackedSizeBits;
+  }
+  // That number, and 0 for any other record.
+  static unsigned stack_height(uint64_t where) {
+    return Ref{.where = where}.patch() && (where & kStacked) != 0
+               ? (where & (kStacked - 1)) >> kStackedSizeBits
+               : 0;
+  }
   // Of a record, or of a bare page, which is what 0.1.0 stored.
   [[nodiscard]] Extent extent(uint64_t where, unsigned copy = 0) const {
     const uint64_t bits = where & (Ref::kPatch - 1);
     if ((where & Ref::kRecord) == 0) return {(bits + copy) * page_size_, page_size_};
-    const uint64_t size = bits & ((1 << kSizeBits) - 1);
+    const uint64_t size = bits & ((1 << (stack_height(where) != 0 ? kStackedSizeBits : kSizeBits)) - 1);
     return {(bits >> kSizeBits) + copy * whole_blocks(size), size};
   }
   [[nodiscard]] Segment segment_of(uint64_t where) const { return segment_at(extent(where).offset); }
 
   static constexpr unsigned kSizeBits = 15;
+  static constexpr unsigned kStackedSizeBits = 10;
+  static constexpr uint64_t kLargestStacked = (1 << kStackedSizeBits) - 1;
+  static constexpr unsigned kHighestStack = 15;
   static constexpr uint64_t kLargestFile = Ref::kPatch >> kSizeBits;
 
  private:
+  static constexpr uint64_t kStacked = 1 << (kSizeBits - 1);
+  static_assert(Geometry::kLargestPage <= kStacked);
   static constexpr uint64_t kBlock = 4096;
   static constexpr uint64_t kSegment = uint64_t{1} << 20;
 

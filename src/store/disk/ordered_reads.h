@@ -13,8 +13,6 @@ class OrderedReads {
     Version age;  // since its page last changed
   };
 
-  enum class Links : uint8_t { kAll, kPatches };
-
   OrderedReads(RecordFile& records, std::vector<Wanted> wanted, Links links = Links::kAll)
       : records_(records), links_(links), next_(std::move(wanted)) {}
   // For those of the pages' patches that are not cached.

@@ -235,8 +235,11 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
 
 PageHandle PageFile::load(const Ref& ref, DeviceReader& device) const {
   Chain chain;
-  if (ref.unsaved() == nullptr) {
-    if (PageHandle page = read_copy(ref, {.access = Access::kFromDisk, .device = &device}, chain)) {
+  if (const Page* unsaved = ref.unsaved(); unsaved == nullptr || ref.childless()) {
+    const auto [where, patches] = unsaved != nullptr ? recipe_of(*unsaved) : Recipe{ref.where};
+    if (PageHandle page =
+            read_copy({ref.birth, hash_of(ref), where}, {.access = Access::kFromDisk, .device = &device},
+                      chain, {patches.data(), patches.size()})) {
       pages_read_.fetch_add(1, std::memory_order_relaxed);
       return page;
     }
@@ -265,12 +268,16 @@ void PageFile::prefetch_all(std::span<const Ref> refs) const {
 
 ChainPlaces PageFile::count(const Ref& ref, SegmentUse& use, Access access) {
   ChainPlaces chain = records_.trace(ref.where, access);
+  count(chain, ref.birth, use);
+  return chain;
+}
+
+void PageFile::count(const ChainPlaces& chain, Version birth, SegmentUse& use) {
   // A place comes from a pointer that only a checksum covers, and must not size the count.
   if (!std::ranges::all_of(chain,
                            [&](uint64_t where) { return space_.may_hold(layout().segment_of(where)); }))
-    fail(Code::kCorrupt, "a page lies in free space, at byte {}", layout().extent(ref.where).offset);
-  use.add_page({chain.data(), chain.size()}, ref.birth);
-  return chain;
+    fail(Code::kCorrupt, "a page lies in free space, at byte {}", layout().extent(chain.front()).offset);
+  use.add_page({chain.data(), chain.size()}, birth);
 }
 
 bool PageFile::has_bad_copy(const Ref& ref, bool mend) {

@@ -51,10 +51,12 @@ class PageFile final : public PageSource {
 
   // Adds the records of a stored page to `use`, and returns them. Throws kCorrupt if damage hides some.
   ChainPlaces count(const Ref& ref, SegmentUse& use, Access access = Access::kOnce);
+  void count(const ChainPlaces& chain, Version birth, SegmentUse& use);
   // Whether a page that is written twice has one bad copy. With `mend`, the good one is written over it.
   bool has_bad_copy(const Ref& ref, bool mend);
   // Whether the device gave wrong bytes for this record, which a cache may still have sound.
   [[nodiscard]] bool is_rotten(uint64_t where) const;
+  [[nodiscard]] bool has_rot() const { return any_rotten_; }
   // Makes the next kFromFile of each page read the device.
   void drop_cached_copies();
 
@@ -81,6 +83,7 @@ class PageFile final : public PageSource {
     const size_t allowed = allowed_bytes_;
     return allowed - std::min<size_t>(records_bytes_, allowed / 4 * 3);
   }
+  [[nodiscard]] uint64_t most_cached_leaves() const { return allowed_bytes_ / usual_record_bytes(); }
   // Leaves this much of that to pages that cannot be evicted.
   void reserve(size_t pages);
   // As Store::limit_cache. The records give up their part at the next header.

@@ -41,8 +41,8 @@ uint64_t PageSink::add_whole(const Page& page, std::span<const Ref> children, Ve
   return add({page, birth, whole_record(file_.records().codec(), page, flat)});
 }
 
-uint64_t PageSink::add_patch(const Page& page, Version birth, std::string record) {
-  return add({page, birth, std::move(record)}, true);
+uint64_t PageSink::add_patch(const Page& page, Version birth, std::string record, unsigned stack_height) {
+  return add({.page = page, .birth = birth, .record = std::move(record), .stack_height = stack_height}, true);
 }
 
 uint64_t PageSink::add(Entry entry) {
@@ -54,7 +54,8 @@ uint64_t PageSink::add(Entry entry, bool patch) {
   const bool twin = is_written_twice(entry.page) && !patch;
   const uint64_t flags = (twin ? Ref::kTwin : 0) | (entry.page.ref_count() == 0 ? Ref::kChildless : 0) |
                          (patch ? Ref::kPatch : 0);
-  const Ref ref{.where = append(stream_for(entry, patch), entry.record, flags, entry.page.maker)};
+  const Ref ref{
+      .where = append(stream_for(entry, patch), entry.record, flags, entry.page.maker, entry.stack_height)};
   if (!entry.cold && file_.records().has_cache())
     file_.records().keep(ref.where, entry.record,
                          entry.age ? entry.age : file_.records().age_of(entry.page, entry.birth));
@@ -75,7 +76,8 @@ uint64_t PageSink::add_copy(StoredRecord record, Generation made) {
   return ref.where;
 }
 
-uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Generation made) {
+uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Generation made,
+                          unsigned stack_height) {
   const FileLayout& layout = file_.layout();
   const bool twin = (flags & Ref::kTwin) != 0;
   std::unique_lock lock(mutex_);
@@ -99,7 +101,9 @@ uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Ge
     open.made = made;
     file_.space().set_made(layout.segment_at(open.batch.end()), made);
   }
-  const Ref ref{.where = FileLayout::where({open.batch.end(), record.size()}) | flags};
+  const Extent extent{open.batch.end(), record.size()};
+  const Ref ref{.where = flags | (stack_height != 0 ? FileLayout::stacked(extent, stack_height)
+                                                    : FileLayout::where(extent))};
   file_.records().seal(record, ref.place());
   // Growing by steps would keep the other threads waiting.
   if (open.batch.bytes.size() >= kBatchBytes / 16)

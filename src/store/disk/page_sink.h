@@ -20,6 +20,7 @@ class PageSink {
     std::span<const uint64_t> earlier;
     bool cold = false;             // it has not changed for long, and is only being moved
     std::optional<Version> age{};  // for the cache, if more is known than the page shows
+    unsigned stack_height = 0;     // as in FileLayout
   };
 
   explicit PageSink(PageFile& file, Executor* spare_threads = nullptr);
@@ -30,7 +31,7 @@ class PageSink {
   // With these in place of its own pointers.
   uint64_t add_whole(const Page& page, std::span<const Ref> children, Version birth);
   // The records that it builds on are left out of added().
-  uint64_t add_patch(const Page& page, Version birth, std::string record);
+  uint64_t add_patch(const Page& page, Version birth, std::string record, unsigned stack_height = 0);
   // A copy of a childless page's record, which is left out of added().
   uint64_t add_copy(StoredRecord record, Generation made);
   // Writes all that was added. The last block of each run is never written again.
@@ -65,7 +66,8 @@ class PageSink {
 
   [[nodiscard]] Stream stream_for(const Entry& entry, bool patch) const;
   uint64_t add(Entry entry, bool patch);
-  uint64_t append(Stream stream, std::string& record, uint64_t flags, Generation made);
+  uint64_t append(Stream stream, std::string& record, uint64_t flags, Generation made,
+                  unsigned stack_height = 0);
   void pad(Batch& batch) const;
   void close(Open& open, size_t bytes);
   void write_until(size_t batches_left);

@@ -63,10 +63,10 @@ std::optional<std::string> patch_record(uint64_t earlier_where, const Page& earl
   return patch_record(earlier_where, earlier_flat, flat, most_bytes);
 }
 
-std::optional<std::string> joined_patch_record(Bytes earlier, Bytes later, size_t most_bytes) {
+std::string joined_patch_record(Bytes earlier, Bytes later) {
   std::string record(earlier.substr(0, kPatchHeaderBytes));
   record += join_byte_patches(earlier.substr(kPatchHeaderBytes), later.substr(kPatchHeaderBytes));
-  return record.size() <= most_bytes ? std::optional(std::move(record)) : std::nullopt;
+  return record;
 }
 
 uint64_t earlier_record(Bytes patch) { return after_checksum(patch).fixed<uint64_t>(); }

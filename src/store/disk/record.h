@@ -24,8 +24,8 @@ std::optional<std::string> patch_record(uint64_t earlier_where, const Page& earl
 // Of a byte patch on the flat form of that record's page.
 std::string patch_record(uint64_t earlier_where, Bytes byte_patch);
 
-// One patch that does the work of two in a row. Nothing, likewise.
-std::optional<std::string> joined_patch_record(Bytes earlier, Bytes later, size_t most_bytes);
+// One patch that does the work of two in a row.
+std::string joined_patch_record(Bytes earlier, Bytes later);
 
 // For a patch whose earlier record has been copied there.
 void set_earlier_record(std::string& patch, uint64_t where);

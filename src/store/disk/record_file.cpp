@@ -92,7 +92,7 @@ void RecordFile::expand(std::span<const StoredRecord> chain, std::string& flat) 
   }
 }
 
-std::optional<uint64_t> RecordFile::prefetch(uint64_t where) {
+std::optional<uint64_t> RecordFile::first_uncached(uint64_t where) {
   // A patch that has been cut is not contained, and so is read.
   for (size_t length = 0; cache_.contains(Ref{.where = where}.place()); ++length) {
     const Ref ref{.where = where};
@@ -100,13 +100,20 @@ std::optional<uint64_t> RecordFile::prefetch(uint64_t where) {
     if (!earlier || length == kLongestChain) return std::nullopt;
     where = *earlier;
   }
+  return where;
+}
+
+void RecordFile::prefetch(uint64_t where) {
+  if (const std::optional<uint64_t> lacking = first_uncached(where)) ask_around(*lacking);
+}
+
+void RecordFile::ask_around(uint64_t where) {
   const Extent record = layout_.extent(where);
-  if (record.size == 0) return std::nullopt;
+  if (record.size == 0) return;
   read_ahead_.note_asked(record);
   const std::optional<Extent> window = read_ahead_.note(record);
   const Extent wide = window ? *window : widen(record);
   if (wide.size != 0) file_.prefetch(wide.offset, wide.size);
-  return where;
 }
 
 void RecordFile::ask_for(uint64_t where) {
@@ -116,12 +123,14 @@ void RecordFile::ask_for(uint64_t where) {
   file_.prefetch(record.offset, record.size);
 }
 
-void RecordFile::prefetch_chains(std::vector<uint64_t> chains) {
+void RecordFile::prefetch_chains(std::vector<uint64_t> chains, Links links) {
   for (size_t length = 0; length < kLongestChain && !chains.empty(); ++length) {
     std::vector<uint64_t> patches;
     for (const uint64_t where : std::exchange(chains, {})) {
-      if (const auto asked = prefetch(where); asked && Ref{.where = *asked}.patch())
-        patches.push_back(*asked);
+      const std::optional<uint64_t> lacking = first_uncached(where);
+      const bool patch = lacking && Ref{.where = *lacking}.patch();
+      if (patch || (lacking && links == Links::kAll)) ask_around(*lacking);
+      if (patch) patches.push_back(*lacking);
     }
     for (const uint64_t where : patches) {
       StoredRecord patch{.where = where};

@@ -23,6 +23,9 @@ struct StoredRecord {
 using Chain = boost::container::small_vector<StoredRecord, 4>;
 using ChainPlaces = boost::container::small_vector<uint64_t, 4>;
 
+// Which records of a chain.
+enum class Links : uint8_t { kAll, kPatches };
+
 struct Reading {
   Access access;
   unsigned copy = 0;
@@ -51,12 +54,12 @@ class RecordFile {
   ChainPlaces trace(uint64_t where, Access access = Access::kOnce);
   // The flat form of the page that the chain's first record makes. Throws kCorrupt.
   void expand(std::span<const StoredRecord> chain, std::string& flat) const;
-  // Starts reading the first record of the chain that is not cached, and returns it.
-  std::optional<uint64_t> prefetch(uint64_t where);
+  // Starts reading the first record of the chain that is not cached.
+  void prefetch(uint64_t where);
   // Starts reading just that record, unless it is cached.
   void ask_for(uint64_t where);
   // Starts reading all that the chains lack, for which it waits for their patches.
-  void prefetch_chains(std::vector<uint64_t> chains);
+  void prefetch_chains(std::vector<uint64_t> chains, Links links = Links::kAll);
   [[nodiscard]] bool is_worth_caching(uint64_t where) const;
   // Offers them to the cache: see RecordCache::offer.
   void keep(std::span<const StoredRecord> records);
@@ -90,6 +93,8 @@ class RecordFile {
   Version now(Version seen);
   // Without a cache of records, misses are few.
   Extent widen(Extent record) { return has_cache() ? read_ahead_.widen(record) : record; }
+  std::optional<uint64_t> first_uncached(uint64_t where);
+  void ask_around(uint64_t where);
   bool read_around(Extent record, Access access, std::span<char> into);
   bool fill(Extent extent, const Reading& reading, std::span<char> into);
 

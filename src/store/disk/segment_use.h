@@ -23,6 +23,8 @@ class SegmentUse {
 
   // Takes the Ref::where of each record of one page.
   void add_page(std::span<const uint64_t> chain, Version birth);
+  // For pages whose records have passed to others.
+  void add_pages_alone(uint64_t pages) { pages_ += pages; }
   void add(const SegmentUse& other);
   // Returns false if they were not all there.
   bool remove(const SegmentUse& other);

@@ -65,6 +65,8 @@ std::optional<Ref> LeafPatcher::add_pending(PatchedLeaf& leaf) {
   if (fields.earlier != nullptr && file_.is_saved(*fields.earlier))
     fields.stored = std::exchange(fields.earlier, nullptr)->saved_where;
   if (leaf.built && file_.is_rotten(fields.stored)) return std::nullopt;
+  fields.blind = !leaf.built;
+  if (fields.blind) change_.note_blind(leaf.birth > leaf.held.birth + file_.most_cached_leaves());
   fields.busy_since = busy_since(leaf);
   Page* page = file_.small_frames().take(PendingLeaf::image_bytes(patch));
   change_.take_pending(PendingLeaf::make(page, fields, patch, leaf.hash));

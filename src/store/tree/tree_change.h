@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "store/generation.h"
+#include "store/tree/blind_count.h"
 #include "store/tree/dropped_pages.h"
 
 namespace tidemark {
@@ -47,6 +48,8 @@ class TreeChange {
   [[nodiscard]] uint64_t dropped_count() const { return dropped_.singles.size() + pages_in_subtrees_; }
   // Whether damage hid some of the pages that should have been dropped.
   [[nodiscard]] bool leaked() const { return leaked_; }
+  void note_blind(bool scattered) { blind_.add({1, scattered ? 1U : 0U}); }
+  [[nodiscard]] BlindCount blind() const { return blind_; }
   // Counts a dropped leaf that replaying this change will not read.
   void note_patched() { ++patched_; }
   [[nodiscard]] uint64_t patched() const { return patched_; }
@@ -86,6 +89,7 @@ class TreeChange {
   uint64_t patched_ = 0;
   uint64_t exceptions_ = 0;  // pages that drop_tree() has let stay, or could not read
   bool leaked_ = false;
+  BlindCount blind_;
 };
 
 template <class Stays>
