@@ -66,7 +66,7 @@ The 160 s were a second delta of 67 MB for 68 s, some 30 s with the link idle an
 
 ### Commits stopped on a tight disk
 
-All commits stopped for 17 to 22 s, three times during that return, and once for 26 s before it. The primary still had 5 to 8 GB free.
+All commits stopped for up to 22 s, three times during that return, and once for 26 s before it. The primary still had 5 to 8 GB free.
 But that was less than the waste in its file, which made the cleaner urgent, and an urgent cleaner went before the checkpoint that commits were waiting for.
 With commits stopped the store looked idle, so the cleaner's next step was always due. For 10 to 14 s of a stall the checkpoint had even been written, and only had to give its memory back.
 A pass over a small tree ends too soon for that to show. I read the cause from each second's counters and the code, and took no stack. 3bc66ca3 is the fix.
@@ -129,13 +129,34 @@ The follower grew by 120 MiB after it lost its source, and I do not know why. Th
 
 They were started again under caps of 18 and 9 GB, with no load and no limit on the disk. The primary served after 29 s. The follower served its last version at once, went on with what it had staged, and had caught up after four minutes.
 
+## Half a shift, with the fixes
+
+3bc66ca3's code also keeps the steps that arrive behind a body in a file. There was time for 162 million commits, under the larger caps.
+
+| | |
+|---|---:|
+| The delta, MB | 880 |
+| The link needs, s | 147 |
+| It was applied after | 320 |
+| **In step after** | **411** |
+| Times the link | 2.8 |
+| MB in all | 1,194 |
+| Commit p99 before, ms | 7.9 |
+| Meanwhile, and the longest | 30, 1,200 |
+| Read p99 meanwhile, and the longest, ms | 10.5, 85 |
+
+**The long stalls are gone, but the return is no better against its link.** With 5 to 7 GB free, the primary twice ended the body because its version held too many old pages, and the follower went on toward a newer one.
+The spool reached 2.9 GB, far more than the body, and the link was mostly under half full for the first 140 s. The data had also been through more, so this trial cannot be set against the first.
+The cleaner still goes first once the room is under a quarter of the waste, so I expect stalls there. That was not reached.
+
 ## Answers
 
-**None of 658,011 checked answers was wrong.** They were read from the follower throughout, and include 11,786 of the overwritten events. The two roots were equal at each check that found the nodes at one version:
-before the shift, after it, and after the large delta and its kills.
+**None of 865,536 checked answers was wrong.** They were read from the follower throughout, and include 11,786 of the overwritten events. The two roots were equal at each check that found the nodes at one version:
+before the shift, after it, after the large delta and its kills, and at the end.
 
 ## Not run
 
+- A whole shift with the fixes
 - A shift of ordinary commits, a follower aged by one, or a second follower
 - A snapshot, a backup or `verify`
 - Disks of the advised size, and a primary on a real disk
