@@ -113,7 +113,10 @@ This also tried the cleaner's fix: the primary's disk came down to 5.6 GB free, 
 
 **The follower never got in step under load.** The next delta, for those 376 s of commits, came to about 240 MB and as many pages again. After the shift the same span had taken 67 MB.
 I infer from `shared_floor` that it carried the whole change once more. A delta reaches back to any listed follower's version if that adds at most 15%, counted in commits.
-The list probably still had this follower's own former version, which added 10% of the commits, and those were the large ones. The floor was not logged. Leaving out the asker's row, or counting pages, would avoid it.
+The list probably still had this follower's own former version, which added 10% of the commits, and those were the large ones. The floor was not logged.
+
+`fleet/delta_repeats_large_commits` shows the same rule at work in small, with a second follower's row: 20.1 MB for 1,000 short values, in 0.3.0 too. The floor now stays where it is if widening would
+double the estimated pages, and that delta takes under 0.1 MB. The estimate leaves out large values and pages that are not cached, so those can still widen one. The run at 200 GB was not repeated.
 
 ### Both nodes were killed for memory
 

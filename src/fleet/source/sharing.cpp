@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "transfer/delta_size.h"
+
 namespace tidemark {
 namespace {
 
@@ -9,6 +11,9 @@ namespace {
 constexpr double kStalenessWeight = 3;
 // The rest of the extra cost is left for the body to grow stale.
 constexpr double kMostFloorCost = 0.75 * kMostExtraCost;
+// The same bound in pages, which is far looser because their estimates are rough.
+constexpr uint64_t kMostWidening = 2;
+constexpr uint64_t kFewPages = 256;
 // With what shared_floor adds, this stays below kMostExtraCostInACrowd.
 constexpr double kMostSpreadOfACrowd = 0.25;
 constexpr size_t kLeastCrowd = 4;
@@ -138,13 +143,18 @@ std::optional<Version> crowds_base(Version base, const Position& target, std::sp
   return alike >= kLeastCrowd ? std::optional(earliest) : std::nullopt;
 }
 
-Version shared_floor(Version base, const Position& target, std::span<const Version> others) {
+Version shared_floor(Version base, const Sealed& target, std::span<const Version> others) {
+  const Position& end = target.position;
   Version floor = base;
   for (const Version other : others) {
-    if (other != 0 && other < floor && cost_of(target, other, base, target.version()) <= kMostFloorCost)
+    if (other != 0 && other < floor && cost_of(end, other, base, end.version()) <= kMostFloorCost)
       floor = other;
   }
-  return floor;
+  if (floor == base) return base;
+  // A few commits can change more than all the rest.
+  const std::optional<uint64_t> wide = estimate_delta_pages(*target.snapshot, floor);
+  const std::optional<uint64_t> own = estimate_delta_pages(*target.snapshot, base);
+  return wide && own && *wide > kMostWidening * *own + kFewPages ? base : floor;
 }
 
 }  // namespace tidemark

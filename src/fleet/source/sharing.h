@@ -61,6 +61,6 @@ bool serves_the_rest(const Need& need, const Partial& builds_on, const Position&
 std::optional<Version> crowds_base(Version base, const Position& target, std::span<const Version> callers);
 
 // The floor for a new delta from `base`: the earliest of the other followers' versions that costs it little.
-Version shared_floor(Version base, const Position& target, std::span<const Version> others);
+Version shared_floor(Version base, const Sealed& target, std::span<const Version> others);
 
 }  // namespace tidemark

@@ -161,7 +161,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   if (long_delta) {
     std::vector<Version> others;
     for (const FollowerRow& row : roster_.rows()) others.push_back(row.version);
-    floors = Floors(shared_floor(crowd.value_or(base), need.head->position, others));
+    floors = Floors(shared_floor(crowd.value_or(base), *need.head, others));
   }
   Entry& entry = add({.id = context_.environment.random.next() | 1U,
                       .target = std::move(end),
