@@ -239,3 +239,6 @@ It is a narrow loosening. Six new doctored records show that a fence outside tho
 
 `Late.ARelaySendsBodiesSlowly…` seeded from one stalled relay twice, and took it to be 10 s late the second time. With another order of tasks the relay had got a delta by then, which needs no write to its log.
 It was 1.8 s late, and rightly sent slowly. The two cases are now the tests of `LateSender`, each with a stall of its own and the same limits. The second is 6 s late, which is nearer to the rule's edge of 4 s.
+
+`PendingLeaves.AreStackedAndFolded…` allowed a data file three times as long as what it needs, and failed 5 of 24 repeats, since staging on several threads varies the layout. But the length includes holes.
+It now stages on one thread, and allows twice what is needed in allocated bytes. That is 1.52 in each of 30 runs, and was 1.36 to 1.70 with the threads.

@@ -99,7 +99,7 @@ The scrub was a surprise. It reads past the system's cache, so the probe missed 
 
 ### Results
 
-**One run each,** with seed 9511, `--follow 0.05 --lead-in 1`, five side by side on a quiet machine of 32 cores. The code was 0b372722 with these changes. None of the three shapes gave a wrong answer.
+**One run each,** with seed 9511, `--follow 0.05 --lead-in 1`, five side by side on a quiet machine of 32 cores. The code was 0b372722 with the changes of 3335eae0. None of the three shapes gave a wrong answer.
 
 | | In step after, s | Before | The log | Floor | Held for, s; lag p99 | Then: reads/s, MB/s read and written, cores |
 |---|---:|---:|---:|---:|---|---|

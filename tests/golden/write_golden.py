@@ -1,6 +1,6 @@
 """Writes the golden files of a new release: PYTHONPATH=tests python3 -m golden.write_golden VERSION
 
-It needs build/tidemark, build/replica_test, build/release-0.3.0 and etcd.
+It needs build/tidemark, build/replica_test, build/transfer_test, build/release-0.3.0 and etcd.
 Files of earlier releases are never written again. The key and token in them are made here, for nothing else.
 """
 
@@ -83,15 +83,12 @@ def write(lab, out):
     for node in (follower, primary):
         node.kill()
         save(node, out, node.role)
-    subprocess.run(
-        [
-            BINARY.with_name("replica_test"),
-            "--gtest_also_run_disabled_tests",
-            "--gtest_filter=Golden.*Write*",
-        ],
-        env={**os.environ, "TIDEMARK_GOLDEN_OUT": str(out / "interrupted")},
-        check=True,
-    )
+    for program, writers in ("replica_test", "Golden.*Write*"), ("transfer_test", "*_WriteStacks"):
+        subprocess.run(
+            [BINARY.with_name(program), "--gtest_also_run_disabled_tests", f"--gtest_filter={writers}"],
+            env={**os.environ, "TIDEMARK_GOLDEN_OUT": str(out / "interrupted")},
+            check=True,
+        )
 
 
 def write_member(lab, release):

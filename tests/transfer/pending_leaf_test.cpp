@@ -1,4 +1,8 @@
 // Leaves that a follower holds as patches: given with a step, or made by the follower as it builds one.
+#include <zstd.h>
+
+#include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "store/spoil.h"
@@ -226,7 +230,13 @@ TEST(PendingLeaves, AreStackedAndFoldedUnderALoadWithoutLosingSpace) {
     return primary.commit(commit);
   };
   SnapshotPtr newest = write(kKeys);
-  follower.stage_to(drain(Encoder(newest, Floors(0))), *newest);
+  // On one thread, so that the file is laid out alike in every run.
+  const Ref root = [&] {
+    Rebuilder rebuilder(follower->stager().stage());
+    for (const std::string& raw : drain(Encoder(newest, Floors(0)))) rebuilder.apply(raw);
+    return rebuilder.root();
+  }();
+  follower.finish_staging(root, *newest);
   uint64_t stacks = 0;
   for (int round = 0; round < 200; ++round) {
     const SnapshotPtr base = std::exchange(newest, write(60));
@@ -241,7 +251,9 @@ TEST(PendingLeaves, AreStackedAndFoldedUnderALoadWithoutLosingSpace) {
     follower->checkpoint();
   } while (follower->upkeep().maintain());
   follower.expect_equal(*newest);
-  EXPECT_LT(follower->stats().file_bytes, 3 * follower->stats().used_bytes);
+  // Each call makes only a few holes.
+  for (int call = 0; call < 100; ++call) follower->upkeep().maintain();
+  EXPECT_LT(follower.disk().bytes_in_use("/store/data"), 2 * follower->stats().used_bytes);
 }
 
 TEST(PendingLeaves, NoOrdinaryPatchIsTakenForAStack) {
@@ -452,6 +464,46 @@ TEST_F(PressedFollower, HasItsStacksFoldedByTheCleaner) {
   follower.crash_and_reopen();
   EXPECT_LE(height(highest_key()), 2);
   follower.expect_equal(*newest);
+}
+
+// Run by golden.write_golden.
+TEST_F(PressedFollower, DISABLED_WriteStacks) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  save_rounds(5);
+  follower.crash_and_reopen();
+  const Path saved = Path(out) / "stacked";
+  std::filesystem::create_directories(saved);
+  replace_file(follower.disk(), "/store/root", to_hex(bytes_of(newest->root_hash())));
+  for (const Path& file : follower.disk().files("/store")) {
+    const std::string bytes = read_file(follower.disk(), file);
+    std::string packed(ZSTD_compressBound(bytes.size()), '\0');
+    packed.resize(ZSTD_compress(packed.data(), packed.size(), bytes.data(), bytes.size(), 3));
+    std::ofstream((saved / file.filename()).concat(".zst"), std::ios::binary) << packed;
+  }
+}
+
+TEST(GoldenStacks, AreReadAndCounted) {
+  int samples = 0;
+  for (const Path& release : std::filesystem::directory_iterator(TIDEMARK_GOLDEN)) {
+    const Path saved = release / "interrupted/stacked";
+    if (!std::filesystem::exists(saved)) continue;
+    ++samples;
+    SimEnvironment world;
+    world.disk.make_directory("/db");
+    for (const Path& file : std::filesystem::directory_iterator(saved)) {
+      const std::string packed = read_file(system_environment().disk, file);
+      std::string bytes(ZSTD_getFrameContentSize(packed.data(), packed.size()), '\0');
+      ASSERT_EQ(ZSTD_decompress(bytes.data(), bytes.size(), packed.data(), packed.size()), bytes.size());
+      replace_file(world.disk, "/db" / file.stem(), bytes);
+    }
+    Store store(world, "/db", {});
+    EXPECT_EQ(to_hex(bytes_of(store.current()->root_hash())), read_file(world.disk, "/db/root"));
+    EXPECT_GT(stacks_in(*store.current()), 50);
+    EXPECT_EQ(contents(*store.current()).size(), 3000);
+    EXPECT_EQ(store.verify().problems, std::vector<std::string>{});
+  }
+  EXPECT_GT(samples, 0);
 }
 
 TEST_F(PressedFollower, StagesADeltaOnItsStacks) {
