@@ -82,8 +82,7 @@ asked to resume that body, got it, and lost it again, every 0.3 s for over 20 s.
 Twelve relays fell out of step, for up to 1.3 s, and 47 had done so while the ships were away. At sea the median was 15.7 s and the slowest 39.2. The primary encoded one body, and the longest commit took 0.34 s.
 Joining and the body alone take 6.2 s, so this workload cannot meet 6.
 
-**Its check reported 2 wrong of 15.9 million, which I put down to my script.** All 1,203 whole nodes had one root, and 79 slices equalled the primary. Then, 697 s into the run, the script's next driver began to commit. That comparison
-reads both ends' newest records, so the two slices compared from then on had to differ, and the other 219 were never compared. The report names only the first of the two.
+**Its check reported 2 wrong of 15.9 million.** The next load had begun during that check, and [correct followers then get the same report](#the-two-reported-wrong-answers).
 
 **With power losses.** The standbys' versions stood still for about 0.9 s. No follower took a snapshot, and all 300 ships started over on one shared body, so [that cure](one-body-for-a-crowd.md#at-1210-followers) works:
 applying takes 0.2 s where it took 2.6. 224 ships were in step within 10 s, though after a shorter absence than planned. The tail has three parts:
@@ -96,3 +95,38 @@ By the benchmark's count, **271 ships lagged again between 70 and 107 s.** I had
 The machines' time ran out before that run's check, so **its answers are unchecked.**
 
 Next time, wait for one driver to end before starting the next, allow five minutes for comparing 300 slices, and start lost nodes only when the benchmark asks.
+
+## The two reported wrong answers
+
+The final check assumes that nothing commits. It asks whether a node is at the last version, here 9,125,003, and then compares a slice's newest records with the primary's newest. It ignores the versions in those replies.
+A slice that differs counts as one wrong answer, in one sum with the wrong reads, and only the first is named.
+
+**The logs show this.** The nodes' clocks are matched to the run's by the first ship's return, and the report's file time agrees within a second.
+
+| Seconds into the run | Event |
+|---:|---|
+| 608.8 | The check begins. All 1,203 whole nodes have one root, and the first 79 slices equal the primary. |
+| 695.5 | The script's next driver is committing: a relay sends version 9,125,081. |
+| By 697.9 | `sea79`, which had reported the last version, "has other records under v/079/ than the primary". Its `ports/` were equal. |
+| 697.9 to 703.9 | 219 slices do not report the last version, and are not compared. |
+| 698.5 to 698.8 | `sea93` still reports it, and is compared. The primary is at least 28,000 commits further on. |
+
+Both ships later took deltas, whose roots a follower checks against the primary's signature. Neither logged an error or needed another snapshot.
+
+**The rest is inferred.** About 125 of those commits belong to the voyage of `sea93`, so it had to differ. That makes it the second of the two, and leaves none for the 15,855,119 reads.
+`sea79` was the last slice before the others were seen to have moved on, and its voyage changes 70 times a second, against once for `ports/`. But the report does not say when its comparison began, and neither ship's records were kept.
+
+**A small run gives the same report.** It was `convoy --workload voyages --size-mb 10 --rate 2000` on a running primary, with a relay, a ship and six slices. One follower was paused to hold up the check, and `live` was the second load.
+Before the check went on, a separate client read the voyage of each running slice, with its version.
+
+| The check is held at | Second load | Reported wrong, by run | Slices equal to the primary at their own version | Equal to its newest |
+|---|---|---|---:|---:|
+| The fifth slice | No | 0, 0, 0, 0 | 20 of 20 | 20 |
+| The fifth slice | Yes | 2, 2, 2, in the same words | 15 of 15 | 0 |
+| The whole ship, before any slice | No | 0, 0, 0 | 18 of 18 | 18 |
+| The whole ship, before any slice | Yes | 75, 93, and one run out of time | 18 of 18 | 0 |
+
+The last row has more than its six slices, since a whole node is then read at versions whose commits the first driver never saw. Without slices, two runs of three reported 281 and 333, and the first of each was at such a version.
+The third skipped the ship. In the fleet, every whole node was read before any slice. Three further runs began the load before the check had begun, and compared nothing.
+
+So the report is no evidence of a wrong answer, and 221 slices lack a valid final comparison. The benchmark is unchanged. It should compare the replies' versions, and say so when another client has committed.
