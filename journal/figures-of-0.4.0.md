@@ -30,8 +30,18 @@ These runs do not tell the two fixes apart. Each killed node ended with code 137
 
 **The primary's memory.** 47b939c5 keeps less beyond its cache. Up to the end of the return, its three runs peaked at 1,115 to 1,129 MiB under a cap of 1,216, and 0.3.0's at 1,134.
 
-**Commits still stall during a return.** In two of the last three runs the longest took 0.27 and 0.37 s, which is enough to set the p99 of 23 s. Two of 0.3.0's three did the same, and none at 168ded72.
-I did not find the cause. More reads under way for the encoder (6573cf50) came between those commits, but three runs cannot tell that from chance.
+**Commits stalled during a return.** In two of 47b939c5's three runs the longest took 0.27 and 0.37 s, which is enough to set the p99 of 23 s. Two of 0.3.0's three did the same, and none at 168ded72.
+The cause was [the spill of the body's target](commits-during-a-catch-up.md#the-stall-of-200-ms-in-the-field-case).
+
+With that mended, 98a0a307 ran three times side by side, with `--seconds 10 --restart-gap 0`. **A time limit ended these runs after the return and its hold, before their final check and verdict.**
+
+| Seed | In step, s | MB | Commit p99, ms: following, the 10 s before the return, meanwhile | Longest commit, read, ms | Cores before leaving |
+|---:|---:|---:|---:|---:|---:|
+| 9451 | 22.6 | 123.8 | 3.9, 5.0, 8.7 | 33, 31 | 0.54 |
+| 9452 | 23.0 | 124.2 | 3.8, 2.1, 9.1 | 35, 41 | 0.55 |
+| 9453 | 22.5 | 123.6 | 3.6, 2.4, 8.7 | 41, 37 | 0.54 |
+
+I know of no change that saved the follower's cores, so that may be the machine. The time is [the link's](a-depots-return.md#the-limit-that-remains), which needs 20.7 s for 124 MB.
 
 ## Where everything fits in memory
 
