@@ -31,7 +31,7 @@ acknowledged a commit, and was heard by nobody who survived. The successor sees 
 | Option | Verdict |
 |---|---|
 | Jump a margin past the clock | No. The lost primary's restore would have added it too. |
-| Distrust a clock that is behind the last known commit's time | No. In the first seed it was 1.7 s past that time, and in the second it was distrusted already. By their traces it would have saved two of [four later seeds](checks-of-0.4.0.md). But one fast primary would put its successor ahead of the time, which opens the second case. |
+| Distrust a clock that is behind the last known commit's time | No. In the first seed it was 1.7 s past that time, and in the second it was distrusted already. By their traces it would have saved some of the [later seeds](checks-of-0.4.0.md). But one fast primary would put its successor ahead of the time, which opens the second case. |
 | Take the latest clock among the survivors | No. There may be none but the successor, and one fast ship would do the same harm. |
 | A promotion strides further than a restore | No. It covers some fixed number of restores, and no promotion that went unheard. |
 | Refuse while versions are ahead of the time, as 0.3.0 did | No. It leaves the first case, and a clock that was a year fast bars every promotion for a year. |

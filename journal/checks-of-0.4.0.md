@@ -17,14 +17,15 @@ Someone who wrote none of the release's code made these checks, but for the seed
 | `group` seed 470012101 at 5eec4098 | A commit got no answer in 20 s. | Both standbys' disks were full, and one was catching up. It took the same version from the primary again and again, and after each time said that it could sync. | [Fixed](bugs/full_standby_whose_refills_succeed_hangs_commits.md), after the runs of 5eec4098 |
 | `cluster` seed 480006077 at b5d4df4b | A primary did not mend itself. | The hole in its log ended at a skip. | [Fixed](bugs/hole_just_before_a_skip_is_not_mended.md) |
 | `cluster` seed 482003128 at 0b372722 | A primary went back to its former restore id. | Its spare header was from before a restore. | [Fixed](bugs/data_from_before_a_restore_brings_back_its_restore_id.md) |
-| `cluster` seeds 481002965 and 481002988, with the mending's fix, and 490010723 and 490011169 at 3bc66ca3 | A jump went below versions that had been shown. | A clock had been wrong, and the command reached no node that knew of the last restore. | None: the [known issue](a-jump-below-lost-versions.md) |
+| `cluster` seeds 481002965 and 481002988 with the mending's fix; 490010723 and 490011169 at 3bc66ca3; 510008811 and 510012218 at 8df53bb4, and there also 10152 and 9601154, from other runs | A jump went below versions that had been shown. | A clock had been wrong, and the command reached no node that knew of the last restore. | None: the [known issue](a-jump-below-lost-versions.md) |
 | `slices` seed 490001466 at 3bc66ca3 | A ship was not in step after two minutes. | It was slow, and not stuck. Under stalls and a tiny budget for old versions, the ships' transfers kept ending early and took turns. With a longer limit it is in step about 7 s later. | None. The check is unchanged, so this seed still fails. |
+| `slices` seed 510004077 at 8df53bb4 | A ship that had no data yet would not start. | Three of its few files had rotted, and none was left that began with Tidemark's mark. So it took the directory for another program's. Emptying that loses nothing. | None. This seed still fails. |
 | The fuzzer `slice_news` | A forged definition was taken. | A hash stands in for Ed25519 there, and libFuzzer copied the right one from `memcmp`. | The stand-in |
 | The golden slice | Its witness passed for a copy. | The tests' `roll_back` did not know that a slice's signed header is 32 bytes longer, and cleared the wrong bytes. | That helper |
 
 ## Seeds
 
-The aim was 100,000 on the final code. The last run was of 3bc66ca3, and had time for 65,748. Failures are in brackets.
+The aim was 100,000 on the final code, which is 8df53bb4. That run had time for 92,063. Failures are in brackets.
 
 | Code | Seeds from | `cluster` | `group` | `slices` | `ships` | `store` |
 |---|---|---:|---:|---:|---:|---:|
@@ -37,6 +38,8 @@ The aim was 100,000 on the final code. The last run was of 3bc66ca3, and had tim
 | That, with the mending's fix | 481000000 | 4,000 (2) | | | | |
 | 0b372722 | 482000000 | 3,520 (1) | 2,016 | 2,400 | 64 | 7,750 |
 | 3bc66ca3 | 490000000 | 14,520 (2) | 8,316 | 9,900 (1) | 262 | 32,750 |
+| 3335eae0 | 500000000 | 1,210 | 693 | 825 | 22 | 2,500 |
+| 8df53bb4 | 510000000 | 20,240 (2) | 11,655 | 13,800 (1) | 368 | 46,000 |
 | Processor seconds a seed, over the first 100 | | 0.21 | 0.48 | 0.29 | 2.6 | 0.03 |
 
 Seven more seeds hit the runner's limit of 120 s while they had little processor time. Each passed alone, and `group` seed 470001821 took 20 s.
