@@ -25,7 +25,7 @@ Someone who wrote none of the release's code made these checks, but for the seed
 
 ## Seeds
 
-The aim was 100,000 on the final code, which is 8df53bb4. That run had time for 92,063. Failures are in brackets.
+The aim was 100,000 on the final code, which is 8df53bb4. Its two runs come to 100,070. Failures are in brackets.
 
 | Code | Seeds from | `cluster` | `group` | `slices` | `ships` | `store` |
 |---|---|---:|---:|---:|---:|---:|
@@ -40,6 +40,7 @@ The aim was 100,000 on the final code, which is 8df53bb4. That run had time for 
 | 3bc66ca3 | 490000000 | 14,520 (2) | 8,316 | 9,900 (1) | 262 | 32,750 |
 | 3335eae0 | 500000000 | 1,210 | 693 | 825 | 22 | 2,500 |
 | 8df53bb4 | 510000000 | 20,240 (2) | 11,655 | 13,800 (1) | 368 | 46,000 |
+| 8df53bb4 | 520000000 | 1,760 | 1,015 | 1,200 | 32 | 4,000 |
 | Processor seconds a seed, over the first 100 | | 0.21 | 0.48 | 0.29 | 2.6 | 0.03 |
 
 Seven more seeds hit the runner's limit of 120 s while they had little processor time. Each passed alone, and `group` seed 470001821 took 20 s.
