@@ -16,14 +16,15 @@ BUILD_PACKAGES = g++ cmake ninja-build libboost1.81-dev libssl-dev libisal-dev l
   libspdlog-dev libcli11-dev libtomlplusplus-dev libsimdjson-dev libcsv-dev
 TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist python3-redis redis-tools \
   openssl chromium dpkg-dev e2fsprogs file fuse3 iproute2 libfaketime libfuse3-dev mount nftables pkgconf spin strace \
-  php-cli php-redis rsync xfsprogs $(if $(shell command -v npm),,nodejs npm)
+  php-cli php-redis rsync xfsprogs btrfs-progs exfat-fuse exfatprogs gdb $(if $(shell command -v npm),,nodejs npm)
 # For promtool and etcd. Installing these would leave servers running.
 UNPACKED = build/prometheus build/etcd-server build/etcd-client
 # Some scripts run earlier releases, which are built from their commits if the clone has them.
 COMMIT_0.1.0 = dc0b825
 COMMIT_0.2.0 = 49ace3a
 COMMIT_0.3.0 = bd0e122
-RELEASES = $(foreach release,0.1.0 0.2.0 0.3.0, \
+COMMIT_0.4.0 = 55fdac45
+RELEASES = $(foreach release,0.1.0 0.2.0 0.3.0 0.4.0, \
   $(if $(shell git rev-parse -q --verify '$(COMMIT_$(release))^{commit}'),build/release-$(release)/build/tidemark))
 LINT_PACKAGES = clang-format-19 clang-tidy-19 black flake8 mypy shellcheck
 
@@ -48,7 +49,7 @@ PYTEST = env PATH="$(shell printf '$(CURDIR)/%s/usr/bin:' $(UNPACKED))$$PATH" $(
 
 .NOTPARALLEL:
 .PHONY: all demo install package clean test check lint format check-format tidy lint-scripts test-build test-unit \
-  test-e2e test-faults test-asan test-tsan build-tools test-tools
+  test-e2e test-faults test-large test-asan test-tsan build-tools test-tools
 
 all: build-tools
 	$(call configure,build)
@@ -109,7 +110,18 @@ test-e2e: test-build $(UNPACKED) $(RELEASES)
 	$(PYTEST) --ignore tests/faults
 
 test-faults: test-build $(UNPACKED) $(RELEASES)
-	$(PYTEST) --numprocesses $(FAULT_JOBS) tests/faults
+	$(PYTEST) --numprocesses $(FAULT_JOBS) -m 'not large' tests/faults
+
+test-large: test-build $(UNPACKED) build/guest
+	$(PYTEST) --numprocesses 0 -m large tests/faults
+
+# The kernel and shell of a virtual machine.
+build/guest:
+	@tools/install-packages qemu-system-x86 cpio
+	mkdir -p $@.new && cd $@.new && \
+	  apt-get -qq download busybox-static $$(apt-cache depends linux-image-amd64 | grep -om1 'linux-image-[0-9].*') && \
+	  for package in *.deb; do dpkg-deb --extract $$package . && rm $$package || exit; done
+	mv $@.new $@
 
 build/release-%/build/tidemark:
 	mkdir -p build/release-$* && git archive $(COMMIT_$*) | tar -x -C build/release-$*

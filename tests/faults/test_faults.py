@@ -1,6 +1,7 @@
 """Runs each script of the folders beside this file, which shows one bug on the real programs.
 
-A script exits 0 only on the right behaviour. One that the README's known issues name is expected to fail.
+A script exits 0 only on the right behaviour. One with a line "# Known issue: NAME" is expected to give the
+verdict WRONG, and the README's known issues must have a row for that name.
 With CONTROL=1 in the environment every script leaves its trigger out, and must pass.
 """
 
@@ -17,8 +18,17 @@ from harness import BINARY, ROOT
 HERE = Path(__file__).resolve().parent
 SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/*.py"))
 KNOWN_ISSUES = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
-OPEN = set(re.findall(r"\| `([\w-]+/\w+)` \|$", KNOWN_ISSUES, re.MULTILINE))
-RELEASE_VARIABLES = {"TIDEMARK_OLD": "0.1.0", "TIDEMARK_PREVIOUS": "0.2.0", "TIDEMARK_0_3": "0.3.0"}
+OPEN = {
+    script: found[1]
+    for script in SCRIPTS
+    if (found := re.search(r"^# Known issue: (.+)$", (HERE / f"{script}.py").read_text(), re.MULTILINE))
+}
+RELEASE_VARIABLES = {
+    "TIDEMARK_OLD": "0.1.0",
+    "TIDEMARK_PREVIOUS": "0.2.0",
+    "TIDEMARK_0_3": "0.3.0",
+    "TIDEMARK_0_4": "0.4.0",
+}
 RELEASES = {
     variable: os.environ.get(variable, f"{ROOT}/build/release-{release}/build/tidemark")
     for variable, release in RELEASE_VARIABLES.items()
@@ -30,15 +40,21 @@ ISOLATED = "unshare --net --pid --fork --kill-child --mount-proc sh -c".split()
 ISOLATED += ['ip link set lo up && "$@"; exit', "sh"]
 
 
+class WrongVerdict(Exception):
+    pass
+
+
 def case(script):
-    # Not strict, since some bugs show only in some runs.
-    is_open = script in OPEN and not os.environ.get("CONTROL")
-    return pytest.param(script, marks=pytest.mark.xfail(is_open, reason="a known issue", strict=False))
+    marks = [pytest.mark.large] if script.startswith("large/") else []
+    if script in OPEN and not os.environ.get("CONTROL"):
+        # Not strict, since some bugs show only in some runs.
+        marks.append(pytest.mark.xfail(reason=OPEN[script], raises=WrongVerdict, strict=False))
+    return pytest.param(script, marks=marks)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 @pytest.mark.parametrize("script", map(case, SCRIPTS))
-def test_script(script, scratch):
+def test_script(script, scratch, capfd):
     path = HERE / f"{script}.py"
     if any(variable in path.read_text() and not Path(built).exists() for variable, built in RELEASES.items()):
         pytest.skip("needs an earlier release, which is built from the git history")
@@ -50,6 +66,10 @@ def test_script(script, scratch):
     }
     command = [*ISOLATED, sys.executable, path]
     done = subprocess.run(command, cwd=ROOT, env=os.environ | settings, stdin=subprocess.DEVNULL, timeout=400)
+    output, errors = capfd.readouterr()
+    print(output, errors)
+    if done.returncode and (verdict := re.search(r"^WRONG: .*", output, re.MULTILINE)):
+        raise WrongVerdict(verdict[0])
     assert done.returncode == 0
 
 
@@ -61,5 +81,5 @@ def scratch():
         yield folder
 
 
-def test_every_known_issue_names_a_script():
-    assert OPEN <= set(SCRIPTS)
+def test_the_readme_describes_exactly_the_open_scripts():
+    assert set(re.findall(r"\| `([\w-]+)` \|$", KNOWN_ISSUES, re.MULTILINE)) == set(OPEN.values())

@@ -2,6 +2,7 @@
 a clock from just before that commit. It must not give its version to another commit, or say that it has
 it. A ship that has the commit must not change history under its restore id. CONTROL=1 leaves the clock right.
 """
+# Known issue: version-given-twice
 import glob
 import time
 

@@ -1,0 +1,23 @@
+"""In `bench convoy --workload voyages`, a proxy before one ship with a slice turns the reply to every READ of
+its own keys into OUTSIDE. In a second run it leaves the values out of each reply.
+
+The benchmark must fail both runs.
+CONTROL=1 changes one bit of a value instead, which it does notice.
+"""
+# Known issue: checks
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import convoy_front
+import rig
+
+faults = ["value"] if os.environ.get("CONTROL") else ["outside", "no_values"]
+runs = list(ThreadPoolExecutor().map(lambda fault: convoy_front.convoy("sea-1", fault), faults))
+assert all(count > 0 for _, _, count in runs), runs
+rig.finish(
+    all(code == 1 for code, _, _ in runs),
+    "; ".join(
+        f"{count} replies with {fault}: exit {code}, {convoy_front.verdict(text)}"
+        for fault, (code, text, count) in zip(faults, runs)
+    ),
+)

@@ -1,0 +1,49 @@
+"""A database has been promoted once. Its primary, of this release, stops and is replaced by a promotion. It
+starts again with no node of the new history in reach, takes a commit, and a ship that still runs 0.3.0
+follows it there. The ship then moves to the successor, which calls that version abandoned.
+
+The ship must leave the abandoned history and get in step, as one of this release does. TIDEMARK_0_3 names
+that release.
+CONTROL=1 runs this release on the ship.
+"""
+# Known issue: history
+import os
+import time
+
+from faults import CONTROL, promote, put, read
+from rig import Node, finish, free_port, until
+
+first = Node("first").init().primary()
+old = Node("old").follower(first.addr)
+assert old.reaches(put(first, "k", "first"), 20)
+first.stop()
+began = time.time()
+assert promote(old)[0] == 0
+old.primary()
+heir = Node("heir").follower(old.addr)
+assert heir.reaches(put(old, "k", "kept"), 20)
+old.stop()
+assert promote(heir)[0] == 0
+
+# At addresses that the other does not know.
+for node in (old, heir):
+    node.fleet = free_port()
+    node.addr = f"127.0.0.1:{node.fleet}"
+put(heir.primary(), "k", "current")
+time.sleep(time.time() - began)  # It stays away for longer than it had been the primary.
+abandoned = put(old.start(), "k", "abandoned")
+ship = Node("ship")
+ship.program = [] if CONTROL else [os.environ["TIDEMARK_0_3"]]
+assert ship.follower(old.addr).reaches(abandoned, 20)
+ship.stop()
+old.stop()
+
+ship.follower(heir.addr)
+left = until(lambda: put(heir, "tick", "v") and read(ship, "k")[2] == [b"current"], 45, 0.5)
+status = ship.status()
+finish(
+    left,
+    f"the ship is {status['state']}, reads {read(ship, 'k')[2]}, and has refused"
+    f" {status['transfers_refused']} transfers;"
+    f" the successor says {heir.call('WAITVERSION', abandoned, 0)[:9]}",
+)

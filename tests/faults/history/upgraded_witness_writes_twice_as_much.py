@@ -1,0 +1,44 @@
+"""Two primaries of this release each have their state directory on an ext4 volume of its own. One was first
+run by 0.3.0. Each takes the same commits from one client, and the volumes count what is written.
+
+The changelog promises that the witness writes about half as much as in 0.3.0, so the upgraded one must not
+write much more than the new one. TIDEMARK_0_3 names that release.
+CONTROL=1 begins both with this release.
+"""
+# Known issue: history
+from faults import CONTROL, Disk, own_mounts, put
+
+own_mounts()
+
+import glob
+import os
+from pathlib import Path
+
+from rig import Client, Node, finish
+
+COMMITS = 1000
+
+
+def cost(name, first_program):
+    disk, node = Disk(f"{name}.disk", 600), Node(name)
+    node.state, node.program = f"{disk.root}/state", first_program
+    put(node.init().primary(), "k", 1)
+    node.stop()
+    node.program = []
+    client, device, sectors = Client(node.start().port), os.stat(disk.root).st_dev, []
+    for _ in range(2):
+        for _ in range(COMMITS):
+            assert isinstance(client("COMMIT", "PUT", "k", os.urandom(500)), int)
+        sectors.append(
+            int(Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()[6])
+        )
+    node.kill()
+    return (sectors[1] - sectors[0]) * 512 // COMMITS, os.listxattr(glob.glob(f"{node.state}/*.witness")[0])
+
+
+new, _ = cost("new", [])
+upgraded, names = cost("upgraded", [] if CONTROL else [os.environ["TIDEMARK_0_3"]])
+finish(
+    upgraded < 1.4 * new,
+    f"a commit writes {upgraded} bytes, and {new} on a new node; the witness has {names}",
+)
