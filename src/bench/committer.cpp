@@ -34,6 +34,7 @@ uint64_t Committer::load() {
 
 void Committer::assume_loaded(uint64_t steps) {
   const auto version = static_cast<uint64_t>(client_.call({"VERSION"}).at(0).integer);
+  ledger_.begin_at(version);
   while (const auto commit = cursor_.next()) ledger_.acknowledge(commit->ticket, version);
   for (; steps_ < steps; ++steps_) ledger_.acknowledge(cursor_.next()->ticket, version);
   timeline_.acknowledge(version, now());

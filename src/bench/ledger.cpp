@@ -54,6 +54,11 @@ void Ledger::acknowledge(Ticket ticket, uint64_t version) {
   for (size_t index = ticket.begin; index < ticket.end; ++index) writes_[index].version = version;
 }
 
+void Ledger::begin_at(uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  first_version_ = version;
+}
+
 std::optional<Ledger::Key> Ledger::pick(workload::SplitMix& random) const {
   const std::lock_guard lock(mutex_);
   if (keys_.empty()) return std::nullopt;
@@ -115,8 +120,12 @@ Ledger::Verdict Ledger::judge() const {
 
   Verdict verdict{.wrong = violations_.size(), .first_wrong = violations_.empty() ? "" : violations_.front()};
   for (const auto& [node, answers] : answers_) {
-    verdict.checked += answers.size();
     for (const Answer& answer : answers) {
+      if (answer.version < first_version_) {
+        ++verdict.too_old;
+        continue;
+      }
+      ++verdict.checked;
       if (held_at(answer.key, answer.version) == answer.value || verdict.wrong++ > 0) continue;
       verdict.first_wrong = fmt::format("{} answered {} for the key {} (hex) at version {}", node,
                                         answer.value == kAbsent ? "nil" : "a wrong value",

@@ -34,6 +34,7 @@ class Ledger {
   struct Verdict {
     uint64_t checked = 0;
     uint64_t wrong = 0;
+    uint64_t too_old = 0;  // to be judged
     std::string first_wrong;
   };
 
@@ -45,6 +46,8 @@ class Ledger {
   // Before the commit is sent. One that is never acknowledged counts as never sent.
   Ticket note(const workload::Batch& batch);
   void acknowledge(Ticket ticket, uint64_t version);
+  // An earlier run made the commits up to this version, so what older ones held is not known.
+  void begin_at(uint64_t version);
 
   // Half of the picks are keys written lately, where a stale or mixed answer would show.
   [[nodiscard]] std::optional<Key> pick(workload::SplitMix& random) const;
@@ -70,6 +73,7 @@ class Ledger {
   const uint64_t one_key_in_;
   const size_t prefix_bytes_;
   mutable std::mutex mutex_;
+  uint64_t first_version_ = 0;
   std::deque<std::string> keys_;
   std::unordered_map<Bytes, uint32_t> ids_;
   std::deque<Write> writes_;                                        // within one commit, in its order

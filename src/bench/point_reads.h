@@ -20,7 +20,7 @@ class PointReads final : public Conversation {
   }
   void hear(const resp::Reply& reply) override {
     const resp::Reply& value = reply.elements.at(2).elements.at(0);
-    answers_.add_version(reply.elements[0].integer, reply.elements[1].integer);
+    answers_.add_version(reply.elements[0].integer);
     answers_.add_value(key_.id,
                        value.type == resp::Reply::Type::kNil ? std::nullopt : std::optional(value.text));
   }

@@ -4,12 +4,11 @@
 
 namespace tidemark::bench {
 
-void AnswerLog::add_version(int64_t version, int64_t restore_id) {
-  if (version < version_ && restore_id == restore_id_) {
+void AnswerLog::add_version(int64_t version) {
+  if (version < version_) {
     ledger_.submit_violation(fmt::format("{} went back from version {} to {}", node_, version_, version));
   }
   version_ = version;
-  restore_id_ = restore_id;
 }
 
 void AnswerLog::add_value(uint32_t key, std::optional<Bytes> value) {
@@ -20,11 +19,18 @@ void AnswerLog::read(Client& client, std::span<const Ledger::Key> keys) {
   if (keys.empty()) return;
   std::vector<Bytes> words{"READ"};
   for (const Ledger::Key& key : keys) words.push_back(key.bytes);
-  const Reply reply = client.call(words);
-  add_version(reply.at(0).integer, reply.at(1).integer);
-  for (size_t index = 0; index < keys.size(); ++index) {
-    const Reply& value = reply.at(2).at(index);
-    add_value(keys[index].id, value.is_nil() ? std::nullopt : std::optional<Bytes>(value.text));
+  try {
+    const Reply reply = client.call(words);
+    add_version(reply.at(0).integer);
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const Reply& value = reply.at(2).at(index);
+      add_value(keys[index].id, value.is_nil() ? std::nullopt : std::optional<Bytes>(value.text));
+    }
+  } catch (const Error& error) {
+    // A reply that lacks values is corrupt too.
+    if (error.code() == Code::kOutside || error.code() == Code::kCorrupt)
+      ledger_.submit_violation(fmt::format("{} failed a read of its own keys: {}", node_, error.what()));
+    throw;
   }
 }
 

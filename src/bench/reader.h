@@ -16,11 +16,11 @@ class AnswerLog {
   AnswerLog(const AnswerLog&) = delete;
   ~AnswerLog() { ledger_.submit(node_, std::move(answers_)); }
 
-  // A step backward with the same restore id is a violation.
-  void add_version(int64_t version, int64_t restore_id);
+  // No scenario restores a node that it reads, so any step backward is a violation.
+  void add_version(int64_t version);
   // At the version last added.
   void add_value(uint32_t key, std::optional<Bytes> value);
-  // Sends one READ for these keys.
+  // Sends one READ for these keys, which the node must hold.
   void read(Client& client, std::span<const Ledger::Key> keys);
   void read_all(Client& client, std::span<const Ledger::Key> keys, size_t per_request);
   void read_some(Client& client, size_t count, workload::SplitMix& random,
@@ -30,7 +30,6 @@ class AnswerLog {
   std::string node_;
   Ledger& ledger_;
   int64_t version_ = 0;
-  int64_t restore_id_ = 0;
   std::vector<Ledger::Answer> answers_;
 };
 

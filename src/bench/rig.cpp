@@ -13,6 +13,7 @@ constexpr uint64_t kKeysPerMb = 7000;  // as in freight
 constexpr uint64_t kFewestSampledKeys = 20'000;
 constexpr size_t kListedOfEachGroup = 3;
 constexpr size_t kFinalReads = 100'000;
+constexpr size_t kKeysPerFinalRead = 64;
 constexpr double kSettleSeconds = 30;
 
 uint64_t one_key_in(const Options& options) {
@@ -88,7 +89,7 @@ void Rig::await_caught_up(const std::vector<NodeUnderTest*>& followers) {
 }
 
 Watcher& Rig::watch(const NodeUnderTest& follower, double interval) {
-  return watchers_.emplace_back(follower.endpoint, timeline, ledger, interval);
+  return watchers_.emplace_back(follower.endpoint, timeline, stalls_, ledger, interval);
 }
 
 void Rig::check_health() {
@@ -116,6 +117,13 @@ std::vector<std::optional<double>> Rig::await_in_step(const std::vector<Watcher*
       seconds[index] = in_time ? std::optional(*since - from) : std::nullopt;
       settled &= elapsed >= (in_time ? *seconds[index] + options.hold_seconds : options.give_up_seconds);
     }
+  }
+  for (size_t index = 0; index < watchers.size(); ++index) {
+    const auto since = watchers[index]->in_step_since(from, now());
+    if (seconds[index] || !since) continue;
+    report.step("{} was last late {:.1f} s after its return; since --give-up its lag was {}",
+                watchers[index]->name(), *since - from,
+                watchers[index]->lags(from + options.give_up_seconds, now()).summary());
   }
   return seconds;
 }
@@ -146,7 +154,10 @@ void Rig::compare_roots() {
       report.problem(fmt::format("{} never reached the last version, {}", node.name(), newest));
       continue;
     }
+    Client client = node.endpoint.connect();
     if (!node.endpoint.slice.empty()) {
+      workload::SplitMix random{slices};
+      AnswerLog(node.name(), ledger).read_some(client, kKeysPerFinalRead, random, node.endpoint.slice);
       if (const auto fault = find_slice_fault(node.endpoint, primary().endpoint))
         ledger.submit_violation(*fault);
       ++slices;
@@ -155,8 +166,7 @@ void Rig::compare_roots() {
     if (own != root)
       ledger.submit_violation(fmt::format("{} has the root {}, not {}", node.name(), own, root));
     same += own == root ? 1 : 0;
-    Client client = node.endpoint.connect();
-    AnswerLog(node.name(), ledger).read_all(client, keys, 64);
+    AnswerLog(node.name(), ledger).read_all(client, keys, kKeysPerFinalRead);
   }
   report.figure("root hash", "{:.16} at version {}, on {} of {} nodes", root, newest, same,
                 deployment.nodes().size() - slices);
@@ -189,6 +199,10 @@ void Rig::conclude() {
   report_resources();
   const Ledger::Verdict verdict = ledger.judge();
   report.figure("answers", "{} checked, {} wrong", verdict.checked, verdict.wrong);
+  if (verdict.too_old > 0)
+    report.figure("not checked", "{} answers at versions of an earlier run", verdict.too_old);
+  if (const double stalled = stalls_.seconds_since(0); stalled > 0)
+    report.figure("the benchmark stalled", "for {:.1f} s, which counts as no node's lag", stalled);
   report.headline("wrong", static_cast<double>(verdict.wrong), 0);
   if (verdict.wrong > 0) report.problem(verdict.first_wrong);
 }

@@ -54,6 +54,7 @@ class Rig {
   void report_resources();
 
   std::unique_ptr<const workload::Workload> shape_;
+  OwnStalls stalls_{0.25};
   std::deque<Watcher> watchers_;
 };
 

@@ -14,6 +14,7 @@ bool Scan::step(Client& client) {
     bytes_ += word.text.size();
     if (fingerprint_) *fingerprint_ = *fingerprint_ * 31 + std::hash<Bytes>{}(word.text);
   }
+  if (fingerprint_) versions_.insert(reply.elements[0].integer);
   keys_ += words.size() / 2;
   const bool more = reply.elements.at(3).integer != 0;
   bound_ = more ? words.at(words.size() - 2).text : "";

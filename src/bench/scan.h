@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "client/client.h"
 
@@ -33,6 +34,8 @@ class Scan {
   [[nodiscard]] double keys() const { return static_cast<double>(keys_); }
   [[nodiscard]] double bytes() const { return static_cast<double>(bytes_); }
   [[nodiscard]] std::optional<uint64_t> fingerprint() const { return fingerprint_; }
+  // Those at which its requests were answered.
+  [[nodiscard]] const std::set<int64_t>& versions() const { return versions_; }
 
  private:
   std::string limit_;
@@ -42,6 +45,7 @@ class Scan {
   size_t keys_ = 0;
   size_t bytes_ = 0;
   std::optional<uint64_t> fingerprint_;
+  std::set<int64_t> versions_;  // kept only with a fingerprint
 };
 
 }  // namespace tidemark::bench

@@ -11,9 +11,14 @@ std::optional<std::string> find_slice_fault(const Endpoint& ship, const Endpoint
     std::string end = prefix;
     ++end.back();
     const auto records_of = [&](Client& node) {
-      return Scan(Scan::kLargeLimit, prefix, end).with_fingerprint().finish(node).fingerprint();
+      return Scan(Scan::kLargeLimit, prefix, end).with_fingerprint().finish(node);
     };
-    if (records_of(on_board) != records_of(ashore))
+    const Scan own = records_of(on_board);
+    const Scan expected = records_of(ashore);
+    if (own.versions().size() > 1 || own.versions() != expected.versions())
+      fail(Code::kConflict, "{} cannot be compared with the primary, since another client is committing",
+           ship.name);
+    if (own.fingerprint() != expected.fingerprint())
       return fmt::format("{} has other records under {} than the primary", ship.name, prefix);
     on_board.send({"READ", end});
     if (!on_board.receive().text.starts_with("OUTSIDE"))

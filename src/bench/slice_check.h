@@ -6,7 +6,7 @@
 
 namespace tidemark::bench {
 
-// What is wrong with a ship's slice, if anything. Both nodes must rest at one version.
+// What is wrong with a ship's slice, if anything. Fails unless both nodes rest at one version.
 std::optional<std::string> find_slice_fault(const Endpoint& ship, const Endpoint& primary);
 
 }  // namespace tidemark::bench

@@ -11,9 +11,11 @@ constexpr double kRetryInterval = 0.05;
 
 }  // namespace
 
-Watcher::Watcher(Endpoint follower, const Timeline& timeline, Ledger& ledger, double interval)
+Watcher::Watcher(Endpoint follower, const Timeline& timeline, const OwnStalls& stalls, Ledger& ledger,
+                 double interval)
     : follower_(std::move(follower)),
       timeline_(timeline),
+      stalls_(stalls),
       random_{std::hash<std::string>{}(follower_.address)},
       answers_(follower_.name, ledger),
       record_(now() + interval * random_.unit(), interval,
@@ -27,7 +29,12 @@ Histogram Watcher::lags(double from, double to) const {
 
 std::optional<double> Watcher::in_step_since(double from, double to) const {
   const std::lock_guard lock(mutex_);
-  return record_.in_step_since(from, to, now());
+  return record_.in_step_since(from, to, present_for_next_tick());
+}
+
+double Watcher::present_for_next_tick() const {
+  const double present = now();
+  return present - stalls_.seconds_since(record_.next_tick());
 }
 
 LagRecord Watcher::record() const {
@@ -57,11 +64,11 @@ void Watcher::await_next_tick(Client& client) {
   if (reply.is_error() && reply.text.starts_with("TIMEOUT")) return;
   reply.throw_if_error();
   const double seen = now();
-  answers_.add_version(reply.at(0).integer, reply.at(1).integer);
+  answers_.add_version(reply.at(0).integer);
   const auto version = static_cast<uint64_t>(reply.at(0).integer);
   const std::lock_guard lock(mutex_);
   while (record_.next_tick() <= seen && timeline_.version_at(record_.next_tick()) <= version) {
-    record_.see_next_tick(seen);
+    record_.see_next_tick(std::max(record_.next_tick(), present_for_next_tick()));
   }
 }
 

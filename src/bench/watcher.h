@@ -4,6 +4,7 @@
 #pragma once
 
 #include "bench/lag_record.h"
+#include "bench/own_stalls.h"
 #include "bench/reader.h"
 #include "bench/timeline.h"
 
@@ -11,7 +12,8 @@ namespace tidemark::bench {
 
 class Watcher {
  public:
-  Watcher(Endpoint follower, const Timeline& timeline, Ledger& ledger, double interval);
+  Watcher(Endpoint follower, const Timeline& timeline, const OwnStalls& stalls, Ledger& ledger,
+          double interval);
 
   [[nodiscard]] const std::string& name() const { return follower_.name; }
   [[nodiscard]] Histogram lags(double from, double to) const;
@@ -23,9 +25,12 @@ class Watcher {
  private:
   void run(const std::stop_token& stop);
   void await_next_tick(Client& client);
+  // The present, less what the benchmark itself has stalled since the next tick was due.
+  [[nodiscard]] double present_for_next_tick() const;
 
   Endpoint follower_;
   const Timeline& timeline_;
+  const OwnStalls& stalls_;
   workload::SplitMix random_;
   AnswerLog answers_;
   mutable std::mutex mutex_;

@@ -58,13 +58,22 @@ TEST_F(LedgerTest, ARangeDeleteRemovesEarlierWritesWithinItsBounds) {
   EXPECT_TRUE(accepts(4, "new"));
 }
 
-TEST_F(LedgerTest, AStepBackwardIsWrongUnlessItIsReportedAsARestore) {
+TEST_F(LedgerTest, AStepBackwardIsWrong) {
   AnswerLog answers("node", ledger_);
-  answers.add_version(10, 0);
-  answers.add_version(4, 77);
+  answers.add_version(10);
+  answers.add_version(10);
   EXPECT_EQ(ledger_.judge().wrong, 0);
-  answers.add_version(3, 77);
+  answers.add_version(9);
   EXPECT_EQ(ledger_.judge().wrong, 1);
+}
+
+TEST_F(LedgerTest, VersionsOfAnEarlierRunAreNotJudged) {
+  ledger_.begin_at(5);
+  ledger_.acknowledge(put("k", "old"), 5);
+  EXPECT_TRUE(accepts(4, "old"));
+  EXPECT_FALSE(accepts(5, std::nullopt));
+  EXPECT_EQ(ledger_.judge().too_old, 1);
+  EXPECT_EQ(ledger_.judge().checked, 1);
 }
 
 LagRecord record_of(std::initializer_list<double> seen) {

@@ -1,10 +1,9 @@
-"""K8's report. During the last check of `bench convoy --workload voyages`, another client makes one commit in
+"""During the last check of `bench convoy --workload voyages`, another client makes one commit in
 a ship's voyage, just as that ship's `ports/` are compared. No reply is changed.
 
 The benchmark may fail the run, but must count no wrong answer.
 CONTROL=1 leaves the commit out.
 """
-# Known issue: checks
 import os
 import re
 

@@ -4,7 +4,6 @@ its own keys into OUTSIDE. In a second run it leaves the values out of each repl
 The benchmark must fail both runs.
 CONTROL=1 changes one bit of a value instead, which it does notice.
 """
-# Known issue: checks
 import os
 from concurrent.futures import ThreadPoolExecutor
 

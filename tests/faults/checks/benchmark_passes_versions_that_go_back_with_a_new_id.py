@@ -1,10 +1,9 @@
 """In `bench convoy --workload voyages`, which restores nothing, a proxy makes a whole ship report version 1
-now and then, under another restore id. The next reply has the first id again, which P3 also forbids.
+now and then, under another restore id. The next reply has the first id again.
 
 The benchmark must fail: "no node's version may go back".
 CONTROL=1 keeps the id, and it does notice that.
 """
-# Known issue: checks
 import os
 
 import convoy_front

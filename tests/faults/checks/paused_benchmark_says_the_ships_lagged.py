@@ -1,11 +1,10 @@
-"""A way to K26's report. `bench convoy --workload voyages` drives running nodes, as in the large run. Five
+"""`bench convoy --workload voyages` drives running nodes, as in the large run. Five
 ships have returned and are in step. During the hold, and after --give-up, the driver alone is paused for 2.3
 s. This script reads each ship's own lag meanwhile.
 
 The benchmark may say that it stalled, but must not say that ships did not get in step.
 CONTROL=1 leaves the pause out.
 """
-# Known issue: checks
 import os
 import signal
 import subprocess

@@ -6,7 +6,6 @@ against what the primary had.
 The benchmark must count no wrong answer.
 CONTROL=1 makes the same commits in one run.
 """
-# Known issue: checks
 import os
 import re
 import signal
