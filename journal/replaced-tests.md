@@ -242,3 +242,19 @@ It was 1.8 s late, and rightly sent slowly. The two cases are now the tests of `
 
 `PendingLeaves.AreStackedAndFolded…` allowed a data file three times as long as what it needs, and failed 5 of 24 repeats, since staging on several threads varies the layout. But the length includes holes.
 It now stages on one thread, and allows twice what is needed in allocated bytes. That is 1.52 in each of 30 runs, and was 1.36 to 1.70 with the threads.
+
+## Tests that failed by chance, before 0.5.0
+
+The tester of chance failures traced each. The lead made these changes.
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `bulk/diff_fails_if_its_connection_closed_during_the_check` | Its set-up threw if `diff` closed a descriptor while it looked. | It looks again. The verdict is unchanged. |
+| `full-disks/refused_puts_get_deletes_refused` | Filling the disk had 30 s, and takes 15 to 21. | It has 200 s. The verdict is unchanged. |
+| The field case's device | It wanted 250 writes a second of the primary, which measures the host's syncs. The ship made 50 with its limit of 200 or without. | Both devices must count writes. Another test writes 750 blocks from within the ship's control group, and must get under 250 a second, so it fails without the limit. |
+| `PacketLinkTest.ASilenceOnlyDelays…` | The reset could reach the write. | The write or the read must throw. |
+| `LossyLink.ANarrowOneIsNotOverflowed…` | The emulated way overflows by itself after a stall of its process. | The limit is the same. It skips only if the limit is missed and the process is shown to have stalled for over 0.2 s. |
+| `test_a_pair_and_its_standby` | It started over on any loss of the majority. | It does so only if the standby is shown to have been silent for 0.6 s. |
+| `PendingLeaves.AreStackedAndFolded…` | It had lost its threads, and its bound on the file's length. | Both are back, beside the bound on allocated bytes. The length was 1.78 to 3.03 times the need in 40 runs, so the old limit of 3 was wrong; it is 4. |
+| `Space.ALongReaderCostsOneCopy…` | It allowed a fresh copy, though a hold keeps whole segments. Two seeds of 120 failed. | It allows what the data file held when the reader began, with no margin: 0.66 to 0.94 of that in 81 seeds. "It comes back" is again compared with the peak of the first ten rounds. |
+| `LateSender.*` | A delta could move the stalled relay on as the ship called: 8 cases in 100 seeds. | It asserts the relay's lag half a second into the call, and sets up once more if that is gone. 100 of 100 seeds pass. Checking the lag before the call, or at its first bytes, did not help. |

@@ -61,8 +61,12 @@ TEST_F(PacketLinkTest, ASilenceOnlyDelaysAConnectionAndACutResetsIt) {
   EXPECT_EQ(asio::read(near, asio::buffer(word)), 4);
 
   link_->set_state(LinkState::kCut);
-  asio::write(near, asio::buffer(word));
-  EXPECT_THROW(asio::read(near, asio::buffer(word)), boost::system::system_error);
+  // A late acknowledgement can bring the reset before the write.
+  const auto exchange = [&] {
+    asio::write(near, asio::buffer(word));
+    asio::read(near, asio::buffer(word));
+  };
+  EXPECT_THROW(exchange(), boost::system::system_error);
   EXPECT_THROW(dial(), boost::system::system_error);
   link_->set_state(LinkState::kUp);
   dial();

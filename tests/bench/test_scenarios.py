@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -135,9 +136,9 @@ BRIEF_FIELD = ("field", *SMALL, "--hold=0", "--seconds=1", "--lead-in=0")
 
 
 @needs_root
-def test_the_field_case_counts_at_a_device_that_keeps_to_its_limit(lab):
+def test_the_field_case_counts_at_each_device(lab):
     figures, _ = bench(lab, *BRIEF_FIELD, "--restart-gap=0.2", "--disk-iops=200")
-    assert 0 < float(figures["before.ship_writes_s"]) < 250 < float(figures["before.primary_writes_s"])
+    assert 0 < float(figures["before.ship_writes_s"]) < 250 and float(figures["before.primary_writes_s"]) > 0
     assert {"ship_peak_size", "ship_power_loss_s", "primary_kill_s", "read_p99_ratio"} <= figures.keys()
 
 
@@ -149,13 +150,27 @@ def test_a_crowd_returns_through_relays_after_a_hurried_shift(lab):
     assert figures["steady.depth"] == "2" and "let all ships back in 1 s" in output
 
 
+def seconds_to_write_beside_the_node(group, count):
+    pid = (group / "cgroup.procs").read_text().split()[0]
+    directory = Path(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2])
+    write = f"dd if=/dev/zero of=/proc/{pid}/root{directory}/probe bs=4k count={count} oflag=direct"
+    began = time.monotonic()
+    subprocess.run(["sh", "-c", f"echo $$ > {group}/cgroup.procs && exec {write}"], check=True)
+    return time.monotonic() - began
+
+
 @needs_root
-def test_a_killed_field_case_leaves_nothing_behind(lab):
-    command = [str(word) for word in (BINARY, "bench", *BRIEF_FIELD, "--follow=100", "--dir", lab.directory)]
+def test_the_field_case_limits_the_ships_device_and_leaves_nothing_behind_if_killed(lab):
+    words = (BINARY, "bench", *BRIEF_FIELD, "--follow=100", "--disk-iops=200", "--dir", lab.directory)
+    command = [str(word) for word in words]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as run:
         assert any("following" in line for line in run.stdout)
         groups = list(Path("/sys/fs/cgroup").rglob(f"tidemark-bench-{run.pid}-*"))
-        run.kill()
+        try:
+            (ship,) = (group for group in groups if "primary" not in group.name)
+            assert 750 / seconds_to_write_beside_the_node(ship, 750) < 250
+        finally:
+            run.kill()
     assert len(groups) == 2
     wait_until(lambda: not any(group.exists() for group in groups))
     wait_until(lambda: str(lab.directory) not in subprocess.check_output(["losetup", "-a"], text=True))

@@ -1,6 +1,9 @@
 """Random requests get the same bytes from Tidemark as from Redis."""
 
 import random
+import threading
+import time
+from contextlib import contextmanager
 
 import pytest
 
@@ -122,13 +125,37 @@ def test_a_primary_and_the_replay_of_its_log(lab, primary, follower):
     assert follower.info()["snapshots_applied"] == "1"
 
 
+@contextmanager
+def timing_status(node):
+    """Gives the seconds between the node's answers, as they come."""
+    gaps, done = [], threading.Event()
+
+    def ask():
+        last = time.monotonic()
+        while not done.is_set():
+            time.sleep(0.02)
+            node.status()
+            gaps.append(time.monotonic() - last)
+            last += gaps[-1]
+
+    thread = threading.Thread(target=ask)
+    thread.start()
+    try:
+        yield gaps
+    finally:
+        done.set()
+        thread.join()
+
+
 def test_a_pair_and_its_standby(lab):
     pair = lab.pair()
     for tries_left in (2, 1, 0):
         try:
-            expected = compare_with_redis(lab, pair.primary(), 2, 600)
+            with timing_status(pair.standbys()[0]) as gaps:
+                expected = compare_with_redis(lab, pair.primary(), 2, 600)
             break
         except Interrupted:
+            assert max(gaps) > 0.6, "the pair lost its majority, though the standby never stalled"
             assert tries_left
             wait_until(lambda: isinstance(Wire(pair.primary().address).call("DEL", *KEYS), int))
     (standby,) = pair.standbys()

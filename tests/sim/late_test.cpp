@@ -107,11 +107,21 @@ class LateSender : public Late {
     const auto time_to_seed = [&](Duration relay_takes, Duration slow_for) {
       Machine& ship = cluster.follower(1);
       slow_down(cluster, cluster.follower(), relay_takes);
-      cluster.stop(ship, Stop::kKill);
-      wipe_data(cluster, ship);
-      cluster.run_for(slow_for);
-      const Instant began = cluster.clock.now();
-      cluster.start(ship);
+      const Machine& relay = cluster.follower();
+      const Duration least_lag = std::min(relay_takes, slow_for) - 500ms;
+      Instant began;
+      // A delta may move a stalled relay on just as the ship calls, and then it is not late.
+      const auto calls_a_late_relay = [&] {
+        cluster.stop(ship, Stop::kKill);
+        wipe_data(cluster, ship);
+        cluster.run_for(slow_for);
+        began = cluster.clock.now();
+        cluster.start(ship);
+        while (ship.status().snapshots_applied == 0 && cluster.clock.now() < began + 500ms)
+          cluster.run_for(1ms);
+        return Duration(1ms * relay.status().lag_ms) >= least_lag;
+      };
+      EXPECT_TRUE(calls_a_late_relay() || calls_a_late_relay());
       EXPECT_TRUE(cluster.run_until([&] { return ship.status().snapshots_applied > 0; }, 2min));
       return std::chrono::duration<double>(cluster.clock.now() - began);
     };

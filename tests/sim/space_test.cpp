@@ -96,17 +96,20 @@ TEST_F(Space, ALongReaderCostsOneCopyAndItComesBack) {
   Cluster& cluster = begin();
   Machine& primary = cluster.primary();
   watch(primary);
-  churn(cluster, 30);  // as long as with the reader, since a longer run meets a higher peak
+  churn(cluster, 10);
+  const uint64_t early_peak = peak_;
+  churn(cluster, 20);  // as long in all as with the reader, since a longer run meets a higher peak
   const uint64_t usual_peak = peak_;
-  const uint64_t one_copy = fresh_copy_bytes(cluster.view(primary));
+  // A hold keeps whole segments, with their waste.
+  const uint64_t one_copy = primary.disk.bytes_in_use(Path(kDataDirectory) / "data");
   SnapshotPtr reader = cluster.view(primary);
   churn(cluster, 30);
   EXPECT_TRUE(cluster.audit(primary, *reader, true));
-  EXPECT_LE(peak_, 1.1 * (usual_peak + one_copy));
+  EXPECT_LE(peak_, usual_peak + one_copy);
   reader.reset();
   churn(cluster, 3);
   cluster.run_for(5s);
-  EXPECT_LE(directory_bytes(primary), usual_peak) << one_copy << ' ' << peak_;
+  EXPECT_LE(directory_bytes(primary), early_peak) << one_copy << ' ' << peak_;
 }
 
 TEST_F(Space, AFollowersPeakIsItsBasePlusTheChangedPages) {

@@ -230,13 +230,7 @@ TEST(PendingLeaves, AreStackedAndFoldedUnderALoadWithoutLosingSpace) {
     return primary.commit(commit);
   };
   SnapshotPtr newest = write(kKeys);
-  // On one thread, so that the file is laid out alike in every run.
-  const Ref root = [&] {
-    Rebuilder rebuilder(follower->stager().stage());
-    for (const std::string& raw : drain(Encoder(newest, Floors(0)))) rebuilder.apply(raw);
-    return rebuilder.root();
-  }();
-  follower.finish_staging(root, *newest);
+  follower.stage_to(drain(Encoder(newest, Floors(0))), *newest);
   uint64_t stacks = 0;
   for (int round = 0; round < 200; ++round) {
     const SnapshotPtr base = std::exchange(newest, write(60));
@@ -251,6 +245,8 @@ TEST(PendingLeaves, AreStackedAndFoldedUnderALoadWithoutLosingSpace) {
     follower->checkpoint();
   } while (follower->upkeep().maintain());
   follower.expect_equal(*newest);
+  // The length includes holes, whose places depend on the order of the staging threads.
+  EXPECT_LT(follower->stats().file_bytes, 4 * follower->stats().used_bytes);
   // Each call makes only a few holes.
   for (int call = 0; call < 100; ++call) follower->upkeep().maintain();
   EXPECT_LT(follower.disk().bytes_in_use("/store/data"), 2 * follower->stats().used_bytes);

@@ -24,7 +24,10 @@ put(p, "ship/7", "bad")
 
 
 def has_backup_open():
-    return any(os.path.realpath(each) == backup for each in glob.glob(f"/proc/{diff.pid}/fd/*"))
+    try:
+        return any(os.path.realpath(each) == backup for each in glob.glob(f"/proc/{diff.pid}/fd/*"))
+    except OSError:  # it closed a descriptor meanwhile
+        return False
 
 
 diff = subprocess.Popen([BIN, "diff", address, backup], stdout=subprocess.PIPE, stderr=subprocess.PIPE)

@@ -31,7 +31,7 @@ def write():
 
 
 threading.Thread(target=write, daemon=True).start()
-assert full.wait(30)
+assert full.wait(200)  # each of the last puts may wait 5 s for the cleaner
 time.sleep(1)
 client, replies, end = Client(p.port), [], time.time() + 30
 for key in random.Random(2).sample(sorted(keys.copy()), 1500):
