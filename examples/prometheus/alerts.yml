@@ -41,6 +41,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged pages. Check that they were repaired, and check its disk."
 
+      - alert: TidemarkTokensHeld
+        expr: tidemark_tokens_held == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} feeds nobody, since it may lack revocations. Run tidemark status against it."
+
       - alert: TidemarkNoSpace
         expr: tidemark_state{state="no_space"} == 1
         labels: { severity: critical }

@@ -307,7 +307,7 @@ void add_token_commands(App& root) {
   add_shared(revoke, revoked);
   auto [confirm, confirmed] = add_command(
       token, "confirm", run_confirm_tokens,
-      "Let a restored primary that may have forgotten revocations feed followers", "tidemark token confirm");
+      "Let a primary feed followers after a promotion, a restore or damage", "tidemark token confirm");
   add_primary(confirm, confirmed.remote);
 }
 
@@ -355,7 +355,7 @@ void add_delta_commands(App& root) {
   add_remote(make, made.remote);
   add_path(make, "ticket", "FILE", made.ticket, "The follower's ticket")->required();
   add_file(make, made, "The delta to write");
-  add_slice(make, made.slice, "Refuse a ticket that asks for anything but this slice");
+  add_slice(make, made.slice, "The slice of whoever gets the file, or 'everything'");
   make.add_flag("--trust", made.trust, "Take an unsigned ticket, as followers before release 0.4.0 write");
   auto [apply, applied] =
       add_command(delta, "apply", run_apply_delta, "Apply a delta to the running follower",

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "group/logged_slice.h"
+
 namespace tidemark::group {
 
 void FleetShare::tell(const Roster& roster) {
@@ -15,6 +17,8 @@ void FleetShare::tell(const Roster& roster) {
 }
 
 void FleetShare::take(FleetNotes notes) try {
+  // Before it can lead, the log and a quorum give it all that this primary knows.
+  root_.source().revocations().trust();
   root_.source().fleet_list().note_issued(notes.issued);
   root_.source().fleet_list().take({.fleet = std::move(notes.fleet)});
   core_.engine.follower_notes().merge(notes.notes);
@@ -25,6 +29,7 @@ void FleetShare::take(FleetNotes notes) try {
 void FleetShare::revoke_tokens() {
   const std::vector<std::string>& names = core_.decided_config().revoked;
   for (; revoked_ < names.size(); ++revoked_) {
+    if (is_slice_slot(names[revoked_])) continue;
     try {
       if (!root_.revoked({.name = names[revoked_]})) root_.revoke(names[revoked_]);
     } catch (const Error& error) {

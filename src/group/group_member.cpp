@@ -87,12 +87,13 @@ void GroupMember::tick() {
   if (recorder_) recorder_->tick(leader_ ? &*leader_ : nullptr, heard_primary() != nullptr);
   if (leader_ && serving_) fleet_.tell(leader_->roster());
   slices_.review();
-  trim_entries(core_, leader_ ? &*leader_ : nullptr);
+  trim_entries(core_, leader_ ? &*leader_ : nullptr, slices_.saved_up_to());
   publish_view();
 }
 
 void GroupMember::advance() {
   fleet_.revoke_tokens();
+  slices_.take_committed();
   if (leader_) {
     leader_->advance();
     if (auto successor = leader_->switchover().take_successor()) {
@@ -314,6 +315,12 @@ void GroupMember::confirm_lead(Done<void> done) {
 void GroupMember::revoke(const std::string& name, Done<void> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));
   if (leader_) leader_->seats().revoke(name, std::move(done));
+}
+
+void GroupMember::define(const SignedSlice& definition, Done<void> done) {
+  if (const auto why = not_primary()) return done(std::unexpected(*why));
+  if (leader_) leader_->seats().define(definition.encode(), std::move(done));
+  advance();
 }
 
 void GroupMember::settle_slices(Done<Term> done) {

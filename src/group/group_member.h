@@ -25,6 +25,7 @@ class GroupMember {
   void takeover(bool force, Done<void> done);
   void remove(const std::string& name, Done<void> done);
   void revoke(const std::string& name, Done<void> done);
+  void define(const SignedSlice& definition, Done<void> done);
   void settle_slices(Done<Term> done);
   void confirm_lead(Done<void> done);
   // For a standby that is about to stop.

@@ -16,7 +16,7 @@ uint64_t still_needed(const Core& core, const Leader& leader, Index applied) {
 
 }  // namespace
 
-void trim_entries(Core& core, const Leader* leader) {
+void trim_entries(Core& core, const Leader* leader, Index slices_saved) {
   const GroupTuning& tuning = core.context.tuning;
   RoomKeeper& room = core.engine.room();
   const RoomShares shares = room.shares();
@@ -24,7 +24,7 @@ void trim_entries(Core& core, const Leader* leader) {
   if (core.log.state().refilling) return room.note_entries(0, true);
 
   const bool standby = leader == nullptr;
-  const Index applied = std::min(core.applied(), core.engine.applier().saved());
+  const Index applied = std::min({core.applied(), core.engine.applier().saved(), slices_saved});
   const uint64_t least = standby ? 0 : still_needed(core, *leader, applied);
   const uint64_t usual = std::max({shares.entries, standby ? 0 : tuning.window_bytes, tuning.piece_bytes});
   const uint64_t most = standby ? tuning.kept_bytes : leader->kept_bytes();

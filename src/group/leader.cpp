@@ -231,6 +231,8 @@ void Leader::take(const Process& from, RefillRequest request) {
   if (from.memory == Memory::kNone && !roster_.has_answered_since(other->tracked_since)) return;
   // The refill would replace ids that only it may have.
   if (log_.config().has(from.id) && ids_.wants(from.id, other->ids)) return;
+  // The entries that it passes over may define slices.
+  if (request.floors && !core_.has_slices(from)) return;
   refills_.take(from, std::move(request));
 }
 

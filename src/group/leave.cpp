@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "group/applier.h"
+#include "group/logged_slice.h"
 #include "group/member_files.h"
 #include "history/witness.h"
 #include "replica/logged_step.h"
 #include "replica/saved_revocations.h"
+#include "replica/saved_slices.h"
 #include "replica/stored_history.h"
 #include "store/directory.h"
 #include "store/disk/manifest.h"
@@ -130,7 +132,7 @@ class SyncedLog {
                       .kept = {history->lineage, label.version, label.version},
                       .fetching = Fetching::kOwnHistory,
                       .known = read_known_fleet(disk, options_.directory),
-                      .revoked = SavedRevocations(disk, options_, history->key).read()};
+                      .revoked = SavedRevocations(disk, options_, history->key).read().list};
     if (base_.version > label.version && !follow_on(past_damage_, label.version)) return survivor;
     for (const EntryPtr& entry : follow_on(past_damage_, label.version) ? past_damage_ : entries_)
       survivor.logged[entry->epoch] = entry->version;
@@ -178,8 +180,18 @@ class SyncedLog {
 
   void keep_what_was_applied(const PrimaryKey& key) const {
     Revocations revoked;
-    for (const std::string& name : revoked_) revoked.revoke(name, key);
+    for (const std::string& name : revoked_) {
+      if (!is_slice_slot(name)) revoked.revoke(name, key);
+    }
     SavedRevocations(environment_.disk, options_, key.public_key()).add(revoked);
+    SliceCatalog slices;
+    for (const auto* entries : {&entries_, &past_damage_}) {
+      for (const EntryPtr& entry : *entries) {
+        if (const auto& config = entry->config; config && !logged_slice(*config).empty())
+          slices.take(logged_slice(*config), key.public_key());
+      }
+    }
+    SavedSlices(environment_.disk, options_, key.public_key()).add(slices);
     remove_leaving(environment_.disk, options_.directory);
   }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/printable.h"
+#include "group/logged_slice.h"
 
 namespace tidemark::group {
 
@@ -161,6 +162,14 @@ void SeatKeeper::revoke(const std::string& name, Done<void> done) {
   const auto step = [this, name] {
     Revocations().revoke(name, core_.engine.key());  // throws for a name that no token can have
     return revoking_step({name});
+  };
+  ask(step, std::move(done));
+}
+
+void SeatKeeper::define(std::string definition, Done<void> done) {
+  const auto step = [this, definition = std::move(definition)]() mutable -> std::optional<Config> {
+    if (definition.empty() && logged_slice(log_.config()).empty()) return std::nullopt;
+    return with_logged_slice(log_.config(), std::exchange(definition, {}));
   };
   ask(step, std::move(done));
 }

@@ -24,6 +24,8 @@ class SeatKeeper {
   void remove(const std::string& name, Done<void> done);
   [[nodiscard]] bool removes(const std::string& name) const;
   void revoke(const std::string& name, Done<void> done);
+  // Takes a SignedSlice's encoding.
+  void define(std::string definition, Done<void> done);
   // Puts in the log those that this member alone has learnt, as from a follower.
   void share_revocations(const std::set<std::string, std::less<>>& names);
 

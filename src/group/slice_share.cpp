@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "group/logged_slice.h"
+
 namespace tidemark::group {
 
 SliceShare::SliceShare(Core& core, SliceFile& file, std::function<const Roster*()> roster)
@@ -25,6 +27,26 @@ SliceShare::Peer& SliceShare::peer_for(const Process& member) {
                                                  SliceExchange(fleet_.slices, roster_() != nullptr));
   if (is_new) peer->second.exchange.repeat();
   return peer->second;
+}
+
+void SliceShare::take_committed() {
+  const GroupLog& log = core_.log;
+  const auto take_from = [this](const Config& config) {
+    const Bytes definition = logged_slice(config);
+    if (definition.empty()) return;
+    if (const auto merged = attempt([&] { file_.merge({std::string(definition)}); }); !merged)
+      spdlog::warn("ignored a slice in the group's log: {}", merged.error().what());
+    awaits_save_ = true;
+  };
+  if (taken_up_to_ < log.base().index) {
+    take_from(log.base().config);
+    taken_up_to_ = log.base().index;
+  }
+  for (const Index committed = core_.committed_place().index; taken_up_to_ < committed;) {
+    if (const auto& config = log.at(++taken_up_to_)->config) take_from(*config);
+  }
+  awaits_save_ = awaits_save_ && !file_.saved();
+  if (!awaits_save_) saved_up_to_ = taken_up_to_;
 }
 
 void SliceShare::take(const Process& from, SliceNews news) {

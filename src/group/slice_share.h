@@ -1,6 +1,5 @@
-// Makes slices' definitions as durable as commits. They can be too large for the config, so the primary
-// exchanges them with each member: a new one counts once a quorum has saved it, and a new primary first
-// learns all that a quorum has.
+// Gives a member the slices' definitions. A new one comes in the log: see logged_slice.h. The primary also
+// exchanges them all with each member, for those that a refill passes over or a follower brings.
 #pragma once
 
 #include "fleet/slice_exchange.h"
@@ -17,6 +16,10 @@ class SliceShare {
 
   // At each tick, and when the role or the catalog has changed.
   void review();
+  // Puts in force those of the entries that are committed.
+  void take_committed();
+  // No entry up to this one has a definition that is yet to be saved.
+  [[nodiscard]] Index saved_up_to() const { return std::max(saved_up_to_, core_.log.base().index); }
   // From a member in the present term.
   void take(const Process& from, SliceNews news);
   // Ends once this primary and a quorum have the same definitions, on disk.
@@ -37,6 +40,9 @@ class SliceShare {
   SliceFile& file_;
   const std::function<const Roster*()> roster_;
   const FleetContext& fleet_ = core_.context.fleet;
+  Index taken_up_to_ = 0;
+  Index saved_up_to_ = 0;
+  bool awaits_save_ = false;
   Term term_ = 0;
   std::map<RunId, Peer> peers_;  // in that term
   Instant next_repeat_;

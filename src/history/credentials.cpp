@@ -161,6 +161,22 @@ bool Revocations::merge(Bytes encoded, const PublicKey& key) {
   return !added.entries_.empty();
 }
 
+Revocations Revocations::salvage(Bytes encoded, const PublicKey& key) {
+  Revocations sound;
+  try {
+    ByteReader reader(encoded);
+    for (reader.take(sizeof(kRevocationsFormat)); !reader.done();) {
+      const Bytes name = reader.sized();
+      const auto signature = reader.fixed<Signature>();
+      if (key.verify(kRevocationPurpose, name, signature) && sound.names_.emplace(name).second)
+        put_entry(sound.entries_, name, signature);
+    }
+  } catch (const Error& error) {
+    if (error.code() != Code::kCorrupt) throw;
+  }
+  return sound;
+}
+
 bool Revocations::covers(const Identity& identity) const {
   return !identity.is_primary && (names_.contains(identity.name) || removes(identity.slice));
 }

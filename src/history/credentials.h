@@ -101,6 +101,8 @@ class Revocations {
   // Takes in another list's encode(), and returns whether this one grew. Throws kCorrupt, having changed
   // nothing, if any entry is malformed or not signed by `key`.
   bool merge(Bytes encoded, const PublicKey& key);
+  // Those entries of a saved list that are still sound.
+  static Revocations salvage(Bytes encoded, const PublicKey& key);
 
   [[nodiscard]] bool covers(const Identity& identity) const;
   [[nodiscard]] bool removes(uint64_t slice) const;

@@ -28,9 +28,7 @@ Position Position::decode(ByteReader& reader) {
 Relation relate(const Position& base, const Position& source) {
   if (base.header.database != source.header.database) return Relation::kOtherDatabase;
   if (base.header.slice_hash != source.header.slice_hash && source.includes(base.point())) {
-    const bool older_definition = base.point() == source.point() && base.slice && source.slice &&
-                                  base.slice->id() == source.slice->id() &&
-                                  base.slice->number() > source.slice->number();
+    const bool older_definition = base.point() == source.point() && supersedes(base.slice, source.slice);
     return older_definition ? Relation::kAhead : Relation::kOtherSlice;
   }
   if (base.point() == source.point()) return Relation::kSame;

@@ -19,6 +19,10 @@ using SlicePtr = std::shared_ptr<const Slice>;
 
 class Slice {
  public:
+  // Orders the definitions of one name. Only a primary that has forgotten one can use its number again, and
+  // the start of the hash then decides.
+  using Rank = std::pair<uint64_t, uint64_t>;
+
   Slice(SliceId id, uint64_t number, std::string name, SliceRanges ranges);
 
   [[nodiscard]] SliceId id() const { return id_; }
@@ -28,6 +32,7 @@ class Slice {
   [[nodiscard]] const SliceRanges& ranges() const { return ranges_; }
   // Of all four. A signed header names it.
   [[nodiscard]] const Digest& hash() const { return hash_; }
+  [[nodiscard]] Rank rank() const { return {number_, load_fixed<uint64_t>(bytes_of(hash_).data())}; }
 
   void encode(std::string& out) const;
   // Throws Error(kCorrupt).
@@ -44,6 +49,10 @@ class Slice {
 inline SliceId slice_id_of(const SlicePtr& slice) { return slice ? slice->id() : kWholeDatabase; }
 inline std::optional<Digest> slice_hash_of(const SlicePtr& slice) {
   return slice ? std::optional(slice->hash()) : std::nullopt;
+}
+// Whether both define one slice, and `later` is the later.
+inline bool supersedes(const SlicePtr& later, const SlicePtr& earlier) {
+  return later && earlier && later->id() == earlier->id() && later->rank() > earlier->rank();
 }
 
 }  // namespace tidemark

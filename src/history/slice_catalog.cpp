@@ -18,10 +18,6 @@ bool SignedSlice::signed_by(const PublicKey& key) const {
   return key.verify(kPurpose, bytes_of(slice->hash()), std::get<Signature>(proof));
 }
 
-SignedSlice::Rank SignedSlice::rank() const {
-  return {slice->number(), load_fixed<uint64_t>(bytes_of(slice->hash()).data())};
-}
-
 std::string SignedSlice::encode() const {
   std::string out;
   slice->encode(out);
@@ -126,7 +122,7 @@ SlicePtr require_slice(const SliceCatalog& catalog, std::string_view name) {
   require_valid_name(name, "slice");
   const std::vector<SlicePtr> named = catalog.named(name);
   if (named.empty()) fail(Code::kInvalid, "there is no slice named {}; see 'tidemark slice list'", name);
-  return std::ranges::max(named, {}, &Slice::number);
+  return std::ranges::max(named, {}, &Slice::rank);
 }
 
 }  // namespace tidemark

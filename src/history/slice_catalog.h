@@ -13,9 +13,7 @@ namespace tidemark {
 constexpr size_t kMostSlices = 2000;
 
 struct SignedSlice {
-  // Orders the definitions of one slice. Only a primary that has forgotten one can use its number again, and
-  // the start of the hash then decides.
-  using Rank = std::pair<uint64_t, uint64_t>;
+  using Rank = Slice::Rank;
 
   SlicePtr slice;  // never null
   // A slice's follower has no catalog, and can show only the header of its version, which names the slice.
@@ -23,7 +21,7 @@ struct SignedSlice {
 
   static SignedSlice sign(SlicePtr slice, const PrimaryKey& key);
   [[nodiscard]] bool signed_by(const PublicKey& key) const;
-  [[nodiscard]] Rank rank() const;
+  [[nodiscard]] Rank rank() const { return slice->rank(); }
 
   [[nodiscard]] std::string encode() const;
   // Throws Error. Check the result with signed_by().

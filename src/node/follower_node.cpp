@@ -31,9 +31,12 @@ class FollowerNode final : public ReplicaNode {
               std::move_only_function<void(std::vector<CommitResult>)> done) override {
     done(std::vector(commits.size(), CommitResult{.error = read_only()}));
   }
-  std::string ticket() override { return make_ticket(follower_, &token_); }
+  std::string ticket() override {
+    return make_ticket(follower_, &token_, uplink_ ? uplink_->source().revocations().encoded() : "");
+  }
   std::unique_ptr<Upload> apply_delta() override {
-    return accept_delta_file(follower_, context().workers, context().environment.disk, context().directory);
+    return accept_delta_file(follower_, context().workers, context().environment.disk, context().directory,
+                             std::bind_front(&FollowerNode::take_lists, this));
   }
   void issue_token(std::string /*name*/, Done<std::string> done) override {
     done(std::unexpected(read_only()));
@@ -66,6 +69,20 @@ class FollowerNode final : public ReplicaNode {
 
  private:
   Source* source() override { return uplink_ ? &uplink_->source() : nullptr; }
+
+  void take_lists(std::string revocations, std::vector<std::string> definitions, Done<void> done) {
+    context().loop.post([this, revocations = std::move(revocations), definitions = std::move(definitions),
+                         done = std::move(done)]() mutable {
+      RevocationFile& file = source()->revocations();
+      const auto merged = attempt([&] {
+        file.merge(revocations);
+        source()->slice_file().merge(definitions);
+      });
+      if (!merged) return done(merged);
+      file.trust();
+      file.when_saved(std::move(done));
+    });
+  }
 
   Follower& follower_;
   const Token token_;

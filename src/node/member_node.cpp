@@ -68,6 +68,7 @@ class MemberNode final : public RootNode {
                 engine_, coordinator, *port_, root_, contact_of(options, port_->address())) {
     const Duration interval = options.group_tuning.fleet_interval;
     context().repeat(interval, [this] { forget_followers_that_joined(); }, interval);
+    watch_slices();
   }
   ~MemberNode() override { stop(); }
 
@@ -88,7 +89,6 @@ class MemberNode final : public RootNode {
       done(attempt([&] { return root_.issue(name); }));
     });
   }
-  Version token_hold() override { return root_.source().token_gate().hold(); }
   void revoke_token(std::string name, Done<void> done) override {
     context().loop.post([this, name = std::move(name), done = std::move(done)]() mutable {
       member_.revoke(name, std::move(done));
@@ -167,6 +167,9 @@ class MemberNode final : public RootNode {
   Root& root() override { return root_; }
   void settle_slices(Done<uint64_t> done) override {
     context().loop.post([this, done = std::move(done)]() mutable { member_.settle_slices(std::move(done)); });
+  }
+  void enact(SignedSlice definition, Done<void> done) override {
+    member_.define(definition, std::move(done));
   }
 
   // A follower that is made a member keeps its name, but not its id. The member has all that it had.

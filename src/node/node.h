@@ -57,6 +57,8 @@ class Node {
   virtual void revoke_token(std::string name, Done<void> done) = 0;
   // The hold that keeps it from feeding followers, or 0: see replica/token_hold.h.
   virtual Version token_hold() { return 0; }
+  // Ends that hold, and any doubt about its list. Otherwise as revoke_token().
+  virtual void confirm_tokens(Done<void> done) { done(std::unexpected(no_primary())); }
   virtual void list_tokens(Done<std::vector<TokenRow>> done) { done(std::unexpected(no_primary())); }
 
   // These three need a primary too. A change ends once it is as durable as a commit.

@@ -10,7 +10,9 @@ class PrimaryNode final : public RootNode {
               const std::shared_ptr<Primary>& primary)
       : RootNode(environment, scheduler, network, options, primary, 0),
         primary_(*primary),
-        root_(context(), primary_, options.fleet_listen) {}
+        root_(context(), primary_, options.fleet_listen) {
+    watch_slices();
+  }
   ~PrimaryNode() override { stop(); }
 
   void commit(std::vector<Commit> commits, CommitDone done) override {
@@ -31,7 +33,6 @@ class PrimaryNode final : public RootNode {
     once_serving(std::move(done), [this, name = std::move(name)](auto& done) { done(root_.issue(name)); });
   }
 
-  Version token_hold() override { return root_.source().token_gate().hold(); }
   void revoke_token(std::string name, Done<void> done) override {
     once_serving(std::move(done), [this, name = std::move(name)](auto& done) {
       root_.revoke(name);
@@ -62,6 +63,9 @@ class PrimaryNode final : public RootNode {
   Root& root() override { return root_; }
   void settle_slices(Done<uint64_t> done) override {
     once_serving(std::move(done), [](auto& done) { done(1); });
+  }
+  void enact(SignedSlice definition, Done<void> done) override {
+    root_.source().slice_file().define(std::move(definition), std::move(done));
   }
 
   // Runs `work` on the fleet's loop. It ends `done`, or throws before it has taken that. No node would hear

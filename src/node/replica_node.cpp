@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "io/cores.h"
+#include "node/gated_download.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
@@ -20,6 +21,8 @@ FleetTuning fleet_tuning(const NodeOptions& options, unsigned most_workers) {
   if (tuning.backlog_bytes == 0) tuning.backlog_bytes = options.store.cache_bytes / 8;
   return tuning;
 }
+
+Identity receiver_of(const Ticket& ticket) { return ticket.signer.value_or(Identity{.slice = ticket.slice}); }
 
 }  // namespace
 
@@ -54,10 +57,41 @@ FileSource ReplicaNode::file_source() {
           }};
 }
 
+void ReplicaNode::require_admitted(const Identity& receiver) {
+  // The client is the operator, who has logged in, and for whom waiting will not end a hold.
+  if (const auto refusal = source()->token_gate().refusal(receiver))
+    throw Error(refusal->code == Code::kNoAuth ? Code::kInvalid : Code::kConflict, refusal->reason);
+}
+
+Done<std::unique_ptr<Download>> ReplicaNode::through_gate(Identity receiver,
+                                                          Done<std::unique_ptr<Download>> done) {
+  return [this, receiver = std::move(receiver),
+          done = std::move(done)](std::expected<std::unique_ptr<Download>, Error> file) mutable {
+    if (!file) return done(std::move(file));
+    done(std::make_unique<GatedDownload>(std::move(*file), std::move(receiver), source()->token_gate(),
+                                         *loop_));
+  };
+}
+
+Ticket ReplicaNode::take_ticket(Bytes file, const TicketTerms& terms) {
+  Ticket ticket = Ticket::decode(file, replica_->database_key());
+  if (!ticket.revocations.empty()) source()->revocations().merge(ticket.revocations);
+  if (ticket.want.base) source()->learn_slice_from(*ticket.want.base);
+  // An archive is the operator's own, like a backup of everything.
+  if (!ticket.archived || !terms.trusted || ticket.slice != kWholeDatabase)
+    require_admitted(receiver_of(ticket));
+  require_terms(ticket, terms, context_.slices, context_.revoked);
+  return ticket;
+}
+
 void ReplicaNode::back_up_slice(const std::string& name, Done<std::unique_ptr<Download>> done) {
   find_slice(name, [this, done = std::move(done)](const std::expected<SlicePtr, Error>& slice) mutable {
     if (!slice) return done(std::unexpected(slice.error()));
-    start_backup(*replica_, *workers_, file_source(), std::move(done), (*slice)->id());
+    const Identity receiver{.slice = (*slice)->id()};
+    if (const auto admitted = attempt([&] { require_admitted(receiver); }); !admitted)
+      return done(std::unexpected(admitted.error()));
+    start_backup(*replica_, *workers_, file_source(), through_gate(receiver, std::move(done)),
+                 receiver.slice);
   });
 }
 
@@ -69,7 +103,10 @@ void ReplicaNode::backup(Done<std::unique_ptr<Download>> done) {
 
 void ReplicaNode::make_delta(std::string ticket, TicketTerms terms, Done<std::unique_ptr<Download>> done) {
   loop_->post([this, ticket = std::move(ticket), terms = std::move(terms), done = std::move(done)]() mutable {
-    start_delta_file(*replica_, *workers_, ticket, file_source(), std::move(done), terms);
+    const auto asked = attempt([&] { return take_ticket(ticket, terms); });
+    if (!asked) return done(std::unexpected(asked.error()));
+    start_delta_file(*replica_, *workers_, *asked, file_source(),
+                     through_gate(receiver_of(*asked), std::move(done)));
   });
 }
 
@@ -113,8 +150,9 @@ NodeStatus ReplicaNode::common_status() {
     status.root_hash = to_hex(bytes_of(newest->position.header.root_hash));
   }
   if (const Source* source = this->source()) {
-    if (source->token_gate().shut())
-      status.state_reason.append(status.state_reason.empty() ? "" : "; ").append(kTokenHoldReason);
+    const std::string_view hold = source->token_gate().why_shut();
+    status.tokens_held = !hold.empty();
+    if (status.tokens_held) status.state_reason.append(status.state_reason.empty() ? "" : "; ").append(hold);
     status.slices = source->slice_file().count();
     status.direct_followers = source->counts().followers;
     status.bodies_encoded = source->counts().bodies_encoded;

@@ -33,8 +33,13 @@ class ReplicaNode : public Node {
   [[nodiscard]] NodeStatus common_status();
 
  private:
-  // On the loop.
+  // These three are for the loop.
   FileSource file_source();
+  // Learns what the ticket knows of tokens and slices. Throws unless the gate and the terms let it pass.
+  Ticket take_ticket(Bytes file, const TicketTerms& terms);
+  // Throws if the gate refuses that receiver.
+  void require_admitted(const Identity& receiver);
+  Done<std::unique_ptr<Download>> through_gate(Identity receiver, Done<std::unique_ptr<Download>> done);
 
   const std::shared_ptr<Replica> replica_;
   const FleetTuning tuning_;

@@ -1,5 +1,7 @@
 #include "node/root_node.h"
 
+#include <spdlog/spdlog.h>
+
 namespace tidemark {
 
 void RootNode::issue_slice_token(const std::string& name, const std::string& slice, Done<std::string> done) {
@@ -14,45 +16,118 @@ void RootNode::list_tokens(Done<std::vector<TokenRow>> done) {
   context().loop.post([this, done = std::move(done)]() mutable { done(root().tokens()); });
 }
 
+void RootNode::confirm_tokens(Done<void> done) {
+  revoke_token(end_of_hold(token_hold()),
+               [this, done = std::move(done)](const std::expected<void, Error>& ended) mutable {
+                 if (!ended) return done(ended);
+                 source()->revocations().trust();
+                 source()->revocations().when_saved(std::move(done));
+               });
+}
+
+// Even the same ranges are defined again, or a forgotten definition could yet replace them.
 void RootNode::define_slice(const std::string& name, const SliceRanges& ranges, Done<void> done) {
-  context().loop.post([this, wanted = Definition{name, ranges, std::move(done)}]() mutable {
-    to_define_.push_back(std::move(wanted));
-    if (to_define_.size() == 1) define_first();
+  const auto define = [this, name, ranges](uint64_t term, Done<void> made) {
+    auto next = attempt([&] { return next_definition(name, ranges, term); });
+    next ? enact(std::move(*next), std::move(made)) : made(std::unexpected(next.error()));
+  };
+  queue(define, std::move(done));
+}
+
+// Even an unknown name is removed, since this primary may have forgotten the slice.
+void RootNode::remove_slice(const std::string& name, Done<void> done) {
+  const auto remove = [this, name](uint64_t term, Done<void> made) {
+    if (const auto valid = attempt([&] { require_valid_name(name, "slice"); }); !valid) return made(valid);
+    const auto known = attempt([&] {
+      if (!source()->token_gate().shut()) require_slice(context().slices, name);
+    });
+    revoke_token(root().slice_names().removal(name, next_number(name, term)),
+                 [known, made = std::move(made)](const std::expected<void, Error>& removed) mutable {
+                   made(removed ? known : removed);
+                 });
+  };
+  queue(remove, std::move(done));
+}
+
+// The version puts it after those that a restore or a promotion has forgotten, and the time after those that
+// a rollback has. The term puts it after one that a primary of release 0.4.0 made, and no quorum saved.
+uint64_t RootNode::next_number(const std::string& name, uint64_t term) {
+  const uint64_t now_ms = context().environment.clock.unix_micros() / 1000;
+  return std::max(root().slice_names().last_number(name), replica().status().label.version + now_ms) + term;
+}
+
+SignedSlice RootNode::next_definition(const std::string& name, const SliceRanges& ranges, uint64_t term) {
+  require_valid_name(name, "slice");
+  const std::vector<SliceId> ids = root().slice_names().ids_of(name);
+  if (ids.empty() && context().slices.all().size() >= kMostSlices) {
+    fail(Code::kInvalid, "a database can have at most {} slices: remove one, or let followers share one",
+         kMostSlices);
+  }
+  spdlog::info("{} the slice {}; ranges: {}", ids.empty() ? "defining" : "changing", name,
+               ranges.ranges().size());
+  const SliceId id = ids.empty() ? context().environment.random.next() | 1U : ids.front();
+  return SignedSlice::sign(std::make_shared<const Slice>(id, next_number(name, term), name, ranges),
+                           root().key());
+}
+
+// A follower can bring a slice that was overruled at any time.
+void RootNode::watch_slices() {
+  context().loop.post([this] {
+    source()->slice_file().on_change([this] { align_slices(); });
+    align_slices();
   });
 }
 
-// It comes back here after each change, and so ends only when the slice is settled as it was asked for.
-void RootNode::define_first() {
+void RootNode::align_slices() {
+  if (root().slice_names().overruled().empty() || std::exchange(aligning_, true)) return;
+  // It fails until this node is the primary.
+  queue([](uint64_t /*term*/, Done<void> made) { made({}); },
+        [this](const std::expected<void, Error>& /*aligned*/) {
+          context().loop.post_after(context().tuning.heartbeat, [this] {
+            aligning_ = false;
+            align_slices();
+          });
+        });
+}
+
+void RootNode::queue(Change change, Done<void> done) {
+  context().loop.post([this, change = std::move(change), done = std::move(done)]() mutable {
+    changes_.emplace_back(std::move(change), std::move(done));
+    if (changes_.size() == 1) begin_first();
+  });
+}
+
+void RootNode::begin_first() {
   settle_slices([this](const std::expected<uint64_t, Error>& term) {
     if (!term) return end_first(std::unexpected(term.error()));
-    const Definition& wanted = to_define_.front();
-    const auto next = attempt([&] { return root().next_definition(wanted.name, wanted.ranges, *term); });
-    if (!next) return end_first(std::unexpected(next.error()));
-    const std::optional<SignedSlice>& definition = *next;
-    if (!definition) return end_first({});
-    root().source().slice_file().define(*definition, [this](std::expected<void, Error> saved) {
-      saved ? define_first() : end_first(std::move(saved));
-    });
+    // It may end at once, and so leave the queue.
+    Change change = std::move(changes_.front().first);
+    change(*term, std::bind_front(&RootNode::finish_first, this));
+  });
+}
+
+// It comes back here until every slice is as the last word on its name has it.
+void RootNode::finish_first(const std::expected<void, Error>& so_far) {
+  if (!so_far) return end_first(so_far);
+  settle_slices([this](const std::expected<uint64_t, Error>& term) {
+    if (!term) return end_first(std::unexpected(term.error()));
+    const SliceNames::Overruled& overruled = root().slice_names().overruled();
+    if (overruled.empty()) return end_first({});
+    const auto [id, last] = *overruled.begin();
+    const auto again = std::bind_front(&RootNode::finish_first, this);
+    if (!last) return revoke_token(removal_of(id), again);
+    // No higher than it must be, so that a still later word wins if it turns up.
+    const uint64_t number = std::max(last->number(), context().slices.find(id)->number() + 1);
+    enact(SignedSlice::sign(std::make_shared<const Slice>(id, number, last->name(), last->ranges()),
+                            root().key()),
+          again);
   });
 }
 
 void RootNode::end_first(std::expected<void, Error> result) {
-  to_define_.front().done(std::move(result));
-  to_define_.pop_front();
-  if (!to_define_.empty()) define_first();
-}
-
-void RootNode::remove_slice(const std::string& name, Done<void> done) {
-  settle_slices([this, name, done = std::move(done)](const std::expected<uint64_t, Error>& term) mutable {
-    if (!term) return done(std::unexpected(term.error()));
-    const auto slice = attempt([&] { return require_slice(context().slices, name); });
-    if (!slice) return done(std::unexpected(slice.error()));
-    const bool more = context().slices.named(name).size() > 1;
-    revoke_token(removal_of((*slice)->id()),
-                 [this, name, more, done = std::move(done)](std::expected<void, Error> revoked) mutable {
-                   revoked&& more ? remove_slice(name, std::move(done)) : done(std::move(revoked));
-                 });
-  });
+  changes_.front().second(std::move(result));
+  changes_.pop_front();
+  if (!changes_.empty()) begin_first();
 }
 
 }  // namespace tidemark

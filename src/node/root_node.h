@@ -12,6 +12,8 @@ class RootNode : public ReplicaNode {
  public:
   void issue_slice_token(const std::string& name, const std::string& slice, Done<std::string> done) final;
   void list_tokens(Done<std::vector<TokenRow>> done) final;
+  Version token_hold() final { return source()->token_gate().hold(); }
+  void confirm_tokens(Done<void> done) final;
   void define_slice(const std::string& name, const SliceRanges& ranges, Done<void> done) final;
   void remove_slice(const std::string& name, Done<void> done) final;
 
@@ -23,18 +25,26 @@ class RootNode : public ReplicaNode {
   // Ends on the fleet's loop, once this node is the primary, and has just the definitions that any later
   // primary will have. It gives the term, which is 1 without a group.
   virtual void settle_slices(Done<uint64_t> done) = 0;
+  // Puts it in force, but only once it is as durable as a commit. On the fleet's loop.
+  virtual void enact(SignedSlice definition, Done<void> done) = 0;
+  // A derived constructor calls this last.
+  void watch_slices();
 
  private:
-  struct Definition {
-    std::string name;
-    SliceRanges ranges;
-    Done<void> done;
-  };
+  // It is given the term, and ends the Done.
+  using Change = std::move_only_function<void(uint64_t, Done<void>)>;
 
-  void define_first();
+  void align_slices();
+  void queue(Change change, Done<void> done);
+  void begin_first();
+  void finish_first(const std::expected<void, Error>& so_far);
   void end_first(std::expected<void, Error> result);
+  uint64_t next_number(const std::string& name, uint64_t term);
+  // Throws kInvalid.
+  SignedSlice next_definition(const std::string& name, const SliceRanges& ranges, uint64_t term);
 
-  std::deque<Definition> to_define_;  // one at a time, so that each has the number of the last to go by
+  std::deque<std::pair<Change, Done<void>>> changes_;  // one at a time, so that each has the last to go by
+  bool aligning_ = false;
 };
 
 }  // namespace tidemark

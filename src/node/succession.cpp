@@ -10,7 +10,6 @@
 #include "group/member_files.h"
 #include "node/replica_node.h"
 #include "replica/saved_slices.h"
-#include "replica/token_hold.h"
 
 namespace tidemark {
 namespace {
@@ -85,20 +84,14 @@ class Succession {
       if (node.position) findings_.slices.learn_from(*node.position, findings_.revoked);
     }
     saved_slices.add(findings_.slices);
-    return {findings_.highest_signed(), findings_.revoked, may_have_forgotten_revocations()};
+    // Nothing proves the list current: another machine may have been the primary since, and a node that
+    // answers may have been away, or be the very thief.
+    return {findings_.highest_signed(), findings_.revoked, /*hold_tokens=*/true};
   }
 
   void refuse_if_forbidden(const JumpPlan& plan) const {
     if (const std::string words = objection(plan, findings_); !words.empty() && !options_.abandon)
       fail(Code::kConflict, "commits after version {} may be lost: {}", plan.kept.version, words);
-  }
-
-  // No node's word can rule that out: it may have been away, or be the very thief. An operator who abandons
-  // nothing vouches for the copy being the newest, which later commits disprove.
-  [[nodiscard]] bool may_have_forgotten_revocations() const {
-    const bool vouched_for = plan_.fetching == Fetching::kOwnHistory && !options_.abandon &&
-                             !plan_.has_fetched && plan_.kept.version == began_at_;
-    return last_hold_stands(plan_.revoked) || (plan_.may_be_old && !vouched_for);
   }
 
   [[nodiscard]] Findings ask(Survey::Errand errand) const {

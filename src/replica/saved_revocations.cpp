@@ -5,36 +5,58 @@
 #include "replica/node_files.h"
 
 namespace tidemark {
+namespace {
+
+// In place of the list's format, which follows it.
+constexpr Bytes kInDoubt = "\x02";
+
+std::string encode(const SavedRevocations::Content& content) {
+  return std::string(content.in_doubt ? kInDoubt : "") + content.list.encode();
+}
+
+}  // namespace
 
 SavedRevocations::SavedRevocations(Disk& disk, const ReplicaOptions& options, const PublicKey& key)
     : disk_(disk), key_(key), files_(both_copies(disk, options, key, kRevocationsFile)) {}
 
-Revocations SavedRevocations::read() const {
-  Revocations list;
+SavedRevocations::Content SavedRevocations::read() const {
+  Content content;
+  bool damaged = false;
+  bool sound = false;
   for (const Path& file : files_) {
     try {
-      if (disk_.exists(file)) list.merge(read_file(disk_, file), key_);
+      if (!disk_.exists(file)) continue;
+      const std::string saved = read_file(disk_, file);
+      Content copy{.in_doubt = saved.starts_with(kInDoubt)};
+      copy.list = Revocations::salvage(Bytes(saved).substr(copy.in_doubt ? kInDoubt.size() : 0), key_);
+      content.list.merge(copy.list.encode(), key_);
+      if (encode(copy) != saved) fail(Code::kCorrupt, "it is damaged");
+      content.in_doubt |= copy.in_doubt;
+      sound = true;
     } catch (const Error& error) {
+      damaged = true;
       spdlog::error("the revoked tokens in {} cannot be read, and must come from its copy or a peer: {}",
                     file.string(), error.what());
     }
   }
-  return list;
+  content.in_doubt |= damaged && !sound;
+  return content;
 }
 
-bool SavedRevocations::hold(const Revocations& list) const try {
-  return list.names().empty() || std::ranges::all_of(files_, [&](const Path& file) {
-           return read_file(disk_, file) == list.encode();
-         });
+bool SavedRevocations::hold(const Content& content) const try {
+  const bool is_nothing = content.list.names().empty() && !content.in_doubt;
+  return std::ranges::all_of(files_, [&](const Path& file) {
+    return disk_.exists(file) ? read_file(disk_, file) == encode(content) : is_nothing;
+  });
 } catch (const Error&) {
   return false;
 }
 
-void SavedRevocations::write(const Revocations& list) const {
+void SavedRevocations::write(const Content& content) const {
   std::optional<Error> failure;
   for (const Path& file : files_) {
     try {
-      replace_file(disk_, file, list.encode());
+      replace_file(disk_, file, encode(content));
     } catch (const Error& error) {
       failure = error;
     }
@@ -42,10 +64,11 @@ void SavedRevocations::write(const Revocations& list) const {
   if (failure) throw Error(*failure);
 }
 
-void SavedRevocations::add(const Revocations& more) const {
-  Revocations list = read();
-  list.merge(more.encode(), key_);
-  if (!hold(list)) write(list);
+void SavedRevocations::add(const Revocations& more, bool in_doubt) const {
+  Content content = read();
+  content.list.merge(more.encode(), key_);
+  content.in_doubt |= in_doubt;
+  if (!hold(content)) write(content);
 }
 
 }  // namespace tidemark

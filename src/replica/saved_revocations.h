@@ -9,16 +9,21 @@ namespace tidemark {
 
 class SavedRevocations {
  public:
+  struct Content {
+    Revocations list;
+    bool in_doubt = false;  // it may lack some, so the node feeds nobody
+  };
+
   SavedRevocations(Disk& disk, const ReplicaOptions& options, const PublicKey& key);
 
-  // All that either copy has. A damaged one is logged.
-  [[nodiscard]] Revocations read() const;
-  // Whether both copies are just that list.
-  [[nodiscard]] bool hold(const Revocations& list) const;
+  // All that is sound in either copy. A damaged one is logged.
+  [[nodiscard]] Content read() const;
+  // Whether both copies are just that.
+  [[nodiscard]] bool hold(const Content& content) const;
   // Durably. Throws Error, after trying both.
-  void write(const Revocations& list) const;
+  void write(const Content& content) const;
   // For a stopped node.
-  void add(const Revocations& more) const;
+  void add(const Revocations& more, bool in_doubt = false) const;
 
  private:
   Disk& disk_;

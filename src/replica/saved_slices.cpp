@@ -48,6 +48,9 @@ SavedSlices::Found SavedSlices::read() const {
     const auto first = take(folders_[0] / name_of(id));
     return take(folders_[1] / name_of(id)) == first && first;
   });
+  for (const SliceId id : found.uneven) {
+    if (!found.catalog.find(id)) found.lost.insert(id);
+  }
   return found;
 }
 

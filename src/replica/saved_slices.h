@@ -12,6 +12,7 @@ class SavedSlices {
   struct Found {
     SliceCatalog catalog;      // all that either copy has
     std::set<SliceId> uneven;  // those that the copies do not both have so
+    std::set<SliceId> lost;    // those of which no copy can be read
   };
   // For each slice its definition, or nothing to remove it.
   using Changes = std::map<SliceId, std::optional<SignedSlice>>;

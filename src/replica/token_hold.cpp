@@ -12,24 +12,18 @@ namespace {
 
 constexpr std::string_view kStart = ".unconfirmed.";
 
-std::set<Version> all_holds(const Revocations& list) {
-  std::set<Version> holds;
-  for (const std::string_view name : list.names()) {
-    Version hold = 0;
-    if (name.starts_with(kStart)) std::from_chars(name.begin() + kStart.size(), name.end(), hold);
-    if (hold != 0) holds.insert(hold);
-  }
-  return holds;
-}
-
 }  // namespace
 
 std::string start_of_hold(Version hold) { return fmt::format("{}{}", kStart, hold); }
 std::string end_of_hold(Version hold) { return fmt::format(".confirmed.{}", hold); }
 
 std::set<Version> standing_holds(const Revocations& list) {
-  std::set<Version> holds = all_holds(list);
-  std::erase_if(holds, [&](Version hold) { return list.names().contains(end_of_hold(hold)); });
+  std::set<Version> holds;
+  for (const std::string_view name : list.names()) {
+    Version hold = 0;
+    if (name.starts_with(kStart)) std::from_chars(name.begin() + kStart.size(), name.end(), hold);
+    if (hold != 0 && !list.names().contains(end_of_hold(hold))) holds.insert(hold);
+  }
   return holds;
 }
 
@@ -43,11 +37,6 @@ Version hold_on(const Label& label, const std::set<Version>& holds) {
     return hold == jump || (hold > jump && skipped);
   });
   return binding == holds.end() ? 0 : *binding;
-}
-
-bool last_hold_stands(const Revocations& list) {
-  const std::set<Version> holds = all_holds(list);
-  return !holds.empty() && !list.names().contains(end_of_hold(*holds.rbegin()));
 }
 
 }  // namespace tidemark

@@ -10,8 +10,11 @@
 namespace tidemark {
 
 constexpr std::string_view kTokenHoldReason =
-    "the primary feeds nobody, since its restore may have forgotten revocations. Repeat any later "
-    "'tidemark token revoke' or change of a slice, then run 'tidemark token confirm'";
+    "the primary feeds nobody, since a restore, a promotion or damage may have cost it revocations. Repeat "
+    "any "
+    "recent 'tidemark token revoke' or change of a slice, then run 'tidemark token confirm'";
+constexpr std::string_view kRelayHoldReason =
+    "it may lack revocations, so it feeds nobody until it hears from a source or applies a delta file";
 
 // The names to revoke.
 std::string start_of_hold(Version hold);
@@ -21,7 +24,5 @@ std::string end_of_hold(Version hold);
 std::set<Version> standing_holds(const Revocations& list);
 // The one among them that binds data with this label, or 0.
 Version hold_on(const Label& label, const std::set<Version>& holds);
-// A further restore must keep such a hold.
-bool last_hold_stands(const Revocations& list);
 
 }  // namespace tidemark

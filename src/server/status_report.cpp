@@ -117,6 +117,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"database_id", status.database_id},
           {"slice", describe_slice(status.slice)},
           {"slices", status.slices},
+          {"tokens_held", status.tokens_held},
           {"version", status.label.version},
           {"restore_id", status.label.restore_id},
           {"commit_time_ms", status.label.commit_time_ms},

@@ -33,7 +33,8 @@ struct NodeStatus {
   Label label;  // of the version held, shown or not; version 0 if there is none
   // Null unless it follows one. That has no ranges until it has data.
   std::shared_ptr<const Slice> slice;
-  uint64_t slices = 0;  // whose definitions it has
+  uint64_t slices = 0;       // whose definitions it has
+  bool tokens_held = false;  // so it feeds nobody
   Version sealed_version = 0;
   std::string root_hash;  // of sealed_version, in hex
 

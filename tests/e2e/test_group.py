@@ -287,6 +287,7 @@ def test_a_group_that_has_lost_its_majority_is_founded_again(lab, group):
         group.members.remove(member)
         group.enlist(member, "--key-file", group.key_file)
     group.wait_whole()
+    lab.run("token", "confirm", "--address", last.address)
     expect_level(group, depot)
     assert depot.read("a") == b"1"
 

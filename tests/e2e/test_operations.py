@@ -237,6 +237,17 @@ def test_restoring_the_primary(lab, primary, follower, steps):
         follower.call("WAITVERSION", bad, 0)
 
 
+@procedure("A primary that feeds nobody")
+def test_confirming_the_tokens(lab, primary, follower, steps):
+    primary.stop()
+    lab.run_on(primary, "restore", "--force")
+    primary.confirms_at_start = False
+    version = primary.start().put({"after": "the restore"})
+    wait_until(lambda: "token confirm" in follower.status()["state_reason"])
+    follow(lab, steps, {"primary": primary})
+    follower.wait_version(version)
+
+
 @procedure("A primary that was moved or put back")
 def test_a_primary_put_back(lab, primary, follower, steps):
     follower.wait_version(primary.put(records(3000)))

@@ -329,7 +329,7 @@ def test_a_ship_without_a_link_is_seeded_and_updated_by_files(lab, hq, secrets):
     define(lab, hq, "a/", "b/")
     for node, maker in ((ship, hq), (empty, ship)):
         lab.run("delta", "ticket", node.address, "ticket")
-        lab.run("delta", "make", maker.address, "ticket", f"{node.name}.delta")
+        lab.run("delta", "make", maker.address, "ticket", f"{node.name}.delta", "--slice", "aurora")
         lab.run("delta", "apply", node.address, f"{node.name}.delta")
     expect_to_hold(lab, ship, hq, "a/", "b/")
     assert empty.status()["root_hash"] == ship.status()["root_hash"]
@@ -428,7 +428,8 @@ def test_a_ticket_gets_no_more_than_its_token_may_have(lab, hq):
     assert "other keys" in answer(whole, "--slice", "aurora")
     assert not (lab.directory / "delta").exists()
     answer(own, expect=0)
-    answer(whole, expect=0)
+    assert "bearer" in answer(whole)
+    answer(whole, "--slice", "everything", expect=0)
     answer(ticket_file(everything), "--trust", expect=0)
 
     lab.run("token", "revoke", "ship", hq.address)
@@ -464,6 +465,7 @@ def test_definitions_outlast_a_crash_a_lost_folder_and_a_restore(lab, hq):
     spare.directory.mkdir()
     shutil.copy(hq.key_file, spare.key_file)
     lab.run_on(spare, "restore", "--from", "backup", "--force")
+    spare.confirms_at_start = False
     assert defined_on(spare.start()) == {"aurora": ["a/", "c/"]}
     assert "change of a slice" in spare.status()["state_reason"]
 

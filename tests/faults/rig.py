@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 
 BIN = os.path.abspath(os.environ.get("TIDEMARK", "build/tidemark"))
@@ -48,6 +49,28 @@ class Err(str):
 def encode(words):
     words = [w if isinstance(w, bytes) else str(w).encode() for w in words]
     return b"*%d\r\n" % len(words) + b"".join(b"$%d\r\n%b\r\n" % (len(w), w) for w in words)
+
+
+class Grants:
+    """What the script has done to tokens and slices, by command or by Node.call().
+
+    After a promotion or a restore, the manual has the operator repeat such changes and run `token confirm`.
+    Node.start() takes that step if there is nothing to repeat. Otherwise it is the script's to take.
+    """
+
+    slices, to_repeat = set(), False
+
+    @classmethod
+    def note(cls, words):
+        words = [word.lower() for word in words if isinstance(word, str)]
+        for kind, verb, name in zip(words, words[1:], words[2:]):
+            cls.to_repeat |= (kind, verb) in (("token", "revoke"), ("slice", "remove"))
+            if (kind, verb) == ("slice", "set"):
+                cls.to_repeat |= name in cls.slices
+                cls.slices.add(name)
+
+
+sys.addaudithook(lambda event, details: event == "subprocess.Popen" and Grants.note(details[1]))
 
 
 class Client:
@@ -142,8 +165,14 @@ class Node:
                 stderr=log,
             )
         if wait:
-            until(lambda: self.proc.poll() is not None or self.status(), wait, 0.02)
+            status = until(lambda: self.proc.poll() is not None or self.status(), wait, 0.02)
+            held = isinstance(status, dict) and status.get("tokens_held") and status["role"] != "follower"
+            if held and not Grants.to_repeat:
+                threading.Thread(target=self._confirm_once_serving, args=[self.proc], daemon=True).start()
         return self
+
+    def _confirm_once_serving(self, process):
+        until(lambda: process.poll() is not None or self.call("TOKEN", "CONFIRM") == b"OK", 120, 0.2)
 
     def kill(self, sig=signal.SIGKILL):
         if self.proc and self.proc.poll() is None:
@@ -154,6 +183,7 @@ class Node:
         return self.kill(signal.SIGTERM)
 
     def call(self, *words, timeout=30):
+        Grants.note(words[:3])
         try:
             client = Client(self.port, timeout)
             try:

@@ -6,7 +6,6 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/offline/offline.h"
-#include "replica/token_hold.h"
 
 namespace tidemark::fleet_test {
 
@@ -47,6 +46,11 @@ Fleet::~Fleet() {
 }
 
 void Fleet::start_primary(Host& host) {
+  start_unconfirmed(host);
+  if (host.status().tokens_held) host.node->confirm_tokens([](const auto& /*unless_fenced*/) {});
+}
+
+void Fleet::start_unconfirmed(Host& host) {
   primary = &host;
   NodeOptions options{host.options};
   options.fleet_listen = host.address();
@@ -169,10 +173,9 @@ bool Fleet::all_in_step(Duration limit) {
 }
 
 void Fleet::confirm_tokens() {
-  const Version hold = primary->node->token_hold();
-  EXPECT_NE(hold, 0);
-  primary->node->revoke_token(end_of_hold(hold), [](const auto& result) { EXPECT_TRUE(result); });
-  EXPECT_TRUE(within(5s, [&] { return primary->node->token_hold() == 0; }));
+  EXPECT_TRUE(primary->status().tokens_held);
+  primary->node->confirm_tokens([](const auto& result) { EXPECT_TRUE(result); });
+  EXPECT_TRUE(within(5s, [&] { return !primary->status().tokens_held; }));
 }
 
 void Fleet::expect_all_exact(Duration limit) {

@@ -40,7 +40,9 @@ class Fleet : public testing::Test {
   Fleet();
   ~Fleet() override;
 
+  // The first also confirms the tokens, as an operator does after a promotion or a restore.
   void start_primary(Host& host);
+  void start_unconfirmed(Host& host);
   void start(Host& host);
   // Not started yet, so that its options can be changed.
   Host& add(const std::string& name);

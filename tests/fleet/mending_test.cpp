@@ -451,7 +451,6 @@ TEST_F(PutBack, APrimaryWaitsForARestoreAndThenReusesNoVersionOrRestoreId) {
   EXPECT_TRUE(contents(*first.node->replica().view()) == expected);
   EXPECT_EQ(send(numbered(30, versions[9])).error.value().code(), Code::kUnknown);
   EXPECT_GT(write(), unshipped + 1'000'000);
-  confirm_tokens();
   expect_all_exact();
 }
 

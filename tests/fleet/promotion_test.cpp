@@ -226,7 +226,7 @@ TEST_F(MachinePutBack, ARestoreTakesADeltaFromAShipThatCalls) {
   ASSERT_EQ(tried.from, last) << tried.refusal;
   EXPECT_LT(bytes, 20'000);
   EXPECT_EQ(tried.unheard, "\"heir\"");
-  start_primary(first);
+  start_unconfirmed(first);
   confirm_tokens();
   start(heir);
   write();
@@ -269,7 +269,7 @@ TEST_F(MachinePutBack, WheneverThePowerFailsTheRestoreCanBeRunAgain) {
     first.disk.set_fault_hook({});
     const Tried again = attempt(restore_primary, first, {}, 4s);
     ASSERT_EQ(again.from, last) << operations << again.refusal;
-    start_primary(first);
+    start_unconfirmed(first);
     ASSERT_NE(first.node->token_hold(), 0) << operations;
     lose_power(first);
     if (done) break;

@@ -91,7 +91,7 @@ def test_a_backup_restores_and_a_delta_file_applies_to_it(lab, old_primary, rele
 
 
 def test_a_ticket_still_gets_a_delta(lab, old_primary, release):
-    lab.run("delta", "make", old_primary.start().address, release / "ticket", "delta")
+    lab.run("delta", "make", old_primary.start().address, release / "ticket", "delta", "--trust")
     follower = lab.follower(old_primary, source=free_address(), start=False)
     lab.run_on(follower, "restore", "--from", release / "backup")
     follower.start().wait_version(1)

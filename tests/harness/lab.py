@@ -39,7 +39,10 @@ class Lab:
 
     def run_on(self, node, command, *words, **run_options):
         """Runs a command, such as verify, on a stopped node's directory."""
-        return self.run(command, node.directory, "--state-dir", node.state_dir, *words, **run_options)
+        done = self.run(command, node.directory, "--state-dir", node.state_dir, *words, **run_options)
+        if "token confirm" in str(done.stdout):
+            node.confirms_at_start = True
+        return done
 
     def refusal_to_start(self, node, expect=2):
         """What a node says as it exits instead of serving."""

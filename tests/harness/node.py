@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import redis
@@ -57,6 +58,7 @@ class Node:
         self.http_address = None
         self.options = [str(option) for option in options]
         self.client_options = client_options or {}
+        self.confirms_at_start = False  # as an operator does after a promotion or a restore
         self.process = None
         self._client = None
 
@@ -93,6 +95,10 @@ class Node:
             self.process = subprocess.Popen(self.command(), stdout=log, stderr=log, **popen_options)
         self._client = None
         wait_until(self._listening, f"{self.directory.name} to listen")
+        if self.confirms_at_start and self.role == "primary":
+            self.confirms_at_start = False
+            with suppress(redis.ResponseError):  # It may be fenced.
+                self.call("TOKEN", "CONFIRM")
         return self
 
     def start_as(self, role):

@@ -25,6 +25,7 @@ def expect_jump(stage: Stage, least_fork: int, most_fork: int | None = None) -> 
     fork = stage.record.eras()[-1].fork
     if fork < least_fork or (most_fork is not None and fork > most_fork):
         raise Unexpected("restore", f"history forked at {fork}, outside {least_fork} to {most_fork}")
+    stage.fleet.run("token", "confirm", "--address", stage.fleet.primary.address)
 
 
 def expect_no_service(stage: Stage, node: Node, why: str) -> None:

@@ -127,7 +127,6 @@ def lost_primary_witness(stage: Stage) -> None:
         expect_no_service(stage, node, "without a witness")
         stage.restore(node, None)
         expect_jump(stage, acknowledged)
-    stage.fleet.run("token", "confirm", "--address", node.address)
 
 
 def lost_log(stage: Stage) -> None:

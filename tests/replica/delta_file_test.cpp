@@ -6,8 +6,10 @@ namespace {
 class DeltaFile : public Restore {
  protected:
   std::string make(Machine& source, const std::string& ticket) {
-    return drain(world.await<std::expected<std::unique_ptr<Download>, Error>>(
-        [&](auto done) { start_delta_file(source.node(), *workers, ticket, {}, done); }));
+    return drain(world.await<std::expected<std::unique_ptr<Download>, Error>>([&](auto done) {
+      start_delta_file(source.node(), *workers, Ticket::decode(ticket, source.node().database_key()), {},
+                       done);
+    }));
   }
   std::expected<Version, Error> apply(Machine& to, const std::string& delta) {
     const auto upload = accept_delta_file(*to.follower, *workers, to.disk, to.options.directory);

@@ -4,6 +4,15 @@ rule_files:
 tests:
   - interval: 1m
     input_series:
+      - { series: 'tidemark_tokens_held{instance="bad"}', values: 1+0x5 }
+      - { series: 'tidemark_tokens_held{instance="good"}', values: 0+0x5 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TidemarkTokensHeld", instance="bad"}', value: 1 }
+  - interval: 1m
+    input_series:
       - { series: 'tidemark_certificate_expiry_timestamp_seconds{instance="bad"}', values: 1000000+0x5 }
       - { series: 'tidemark_certificate_expiry_timestamp_seconds{instance="good"}', values: 2000000+0x5 }
     promql_expr_test:

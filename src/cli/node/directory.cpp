@@ -53,7 +53,6 @@ Succeeded succeed(decltype(promote)& procedure, const SuccessionCommand& command
   if (!done.overruled.empty()) fmt::print("Going on, although {}.\n", without_controls(done.overruled));
   if (!done.unheard.empty())
     fmt::print("There is no word of {}, which may have later commits.\n", without_controls(done.unheard));
-  if (done.holds_tokens) fmt::print("For now {}.\n", kTokenHoldReason);
   return done;
 }
 
@@ -71,6 +70,8 @@ void say_restored(const Path& directory, const Restored& restored) {
              restored.restore_id);
 }
 
+void say_tokens_are_held() { fmt::print("For now {}.\n", kTokenHoldReason); }
+
 void restore_as_primary(const RestoreCommand& command, const std::optional<BackupSource>& backup) {
   Disk& disk = system_environment().disk;
   const Path& directory = command.local.directory;
@@ -84,13 +85,14 @@ void restore_as_primary(const RestoreCommand& command, const std::optional<Backu
   if (was_member)
     fmt::print("It has left its group. Never start the other members on their old directories.\n");
   if (command.force) {
-    return fmt::print(
-        "It is the primary, and goes on from version {}. Commits after version {} are abandoned.\n",
-        done.version, done.from);
+    fmt::print("It is the primary, and goes on from version {}. Commits after version {} are abandoned.\n",
+               done.version, done.from);
+  } else {
+    fmt::print(
+        "It is the primary. You vouch that this copy is the newest, and that no other will run. Nothing is "
+        "abandoned: a follower that turns up with later commits keeps them, and fences this primary.\n");
   }
-  fmt::print(
-      "It is the primary. You vouch that this copy is the newest, and that no other will run. Nothing is "
-      "abandoned: a follower that turns up with later commits keeps them, and fences this primary.\n");
+  say_tokens_are_held();
 }
 
 void restore_for_library(const RestoreCommand& command) {
@@ -186,9 +188,9 @@ void run_promote(const PromoteCommand& command) {
   fmt::print(
       "Promoted {} at version {}. It goes on from version {}. Acknowledged commits may be lost: any later "
       "ones of the old primary are abandoned.\n"
-      "Start it with 'tidemark primary', on a fleet address that the followers have in --primary.\n"
-      "Then repeat any recent 'tidemark token revoke' or change of a slice, which may be lost too.\n",
+      "Start it with 'tidemark primary', on a fleet address that the followers have in --primary.\n",
       command.local.directory.string(), promoted.from, promoted.version);
+  say_tokens_are_held();
 }
 
 }  // namespace tidemark::cli

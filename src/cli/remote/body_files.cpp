@@ -70,8 +70,7 @@ void run_make_delta(const MakeDeltaCommand& command) {
   if (command.slice && command.trust)
     fail(Code::kInvalid, "a slice's ticket is always signed, so give --slice without --trust");
   const std::string ticket = read_small_file(command.ticket);
-  if (command.slice)
-    return download(command, {"DELTA", "MAKE", ticket, "SLICE", *command.slice}, "slice's delta");
+  if (command.slice) return download(command, {"DELTA", "MAKE", ticket, "SLICE", *command.slice}, "delta");
   if (command.trust) return download(command, {"DELTA", "MAKE", ticket, "TRUST"}, "delta");
   download(command, {"DELTA", "MAKE", ticket}, "delta");
 }

@@ -126,12 +126,13 @@ void Source::admit(Child& child, Hello& hello) {
 
   chain_home_.feeds_0_3 |= child.link->speaks_0_3();
   const auto chain = chain_for(child, from_millis(hello.pace_ms));
-  child.feed = std::make_unique<Feed>(context_, *child.link, spools_, chain, *chain_for(child, {}), hello,
-                                      [this, serial = child.serial](Instant when) {
-                                        context_.loop.post_after(when - context_.now(), [this, serial] {
-                                          if (Child* woken = find(serial)) woken->feed->pump();
-                                        });
-                                      });
+  child.feed =
+      std::make_unique<Feed>(context_, token_gate_, *child.link, spools_, chain, *chain_for(child, {}), hello,
+                             [this, serial = child.serial](Instant when) {
+                               context_.loop.post_after(when - context_.now(), [this, serial] {
+                                 if (Child* woken = find(serial)) woken->feed->pump();
+                               });
+                             });
   child.awaits_a_relay = context_.id == 0 && clips_for(child) && hello.approach < Approach::kInsisting;
   if (child.slice() == kWholeDatabase && context_.replica.options().slice == kWholeDatabase)
     child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.follower.row.id);

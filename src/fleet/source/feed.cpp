@@ -14,9 +14,11 @@ constexpr uint64_t kMostChunksWaitedFor = 2400;
 
 }  // namespace
 
-Feed::Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
-           const StepChain& live, const Hello& hello, std::function<void(Instant)> wake)
+Feed::Feed(const FleetContext& context, const TokenGate& tokens, Link& link, Spools& spools,
+           std::shared_ptr<StepChain> chain, const StepChain& live, const Hello& hello,
+           std::function<void(Instant)> wake)
     : context_(context),
+      tokens_(tokens),
       link_(link),
       spools_(spools),
       chain_(std::move(chain)),
@@ -48,7 +50,7 @@ void Feed::take(Ask ask) {
   active_ = ask.want.has_value();
   rest_ = ask.resumed();
   want_ = std::move(ask.want);
-  if (want_ && want_->partial && slice_id_of(want_->partial->offer.target.slice) != link_.peer().slice)
+  if (want_ && want_->partial && !tokens_.allows(link_.peer(), want_->partial->offer.target.slice))
     want_->partial.reset();
   fresh_ = ask.fresh;
   held_ = steps_sent_ = ask.held;
@@ -186,7 +188,7 @@ void Feed::pass_steps() {
 
 std::optional<bool> Feed::send_rest(const Rest& rest) {
   const Offer& offer = rest.offer;
-  if (fresh_ || offer.body_id == kNoBodyId || slice_id_of(offer.target.slice) != link_.peer().slice ||
+  if (fresh_ || offer.body_id == kNoBodyId || !tokens_.allows(link_.peer(), offer.target.slice) ||
       (head() && relate(offer.target, head()->position) == Relation::kAbandoned))
     return std::nullopt;
   if (auto body = spools_.resumable({offer, rest.chunk, Floors()})) {
@@ -253,6 +255,7 @@ void Feed::advance_to(const Position& target) {
 
 bool Feed::can_take(const LiveStep& step) const {
   return step.target.header.slice_hash == position_->header.slice_hash &&
+         tokens_.allows(link_.peer(), step.target.slice) &&
          !(link_.speaks_0_3() && (step.borrows || breaks_the_cap(step)));
 }
 
@@ -376,6 +379,10 @@ void Feed::read_from(std::shared_ptr<Body> body, uint64_t chunk, uint64_t byte) 
 }
 
 bool Feed::send_piece() {
+  if (!tokens_.allows(link_.peer(), sending_->body().target().slice)) {
+    lose_body();
+    return false;
+  }
   // A chunk that has begun is sent whole, since only whole chunks are applied.
   if (sending_->between_chunks() &&
       (!flow_.window_open(context_.tuning.window_bytes) || yields_to_own_steps()))
@@ -419,14 +426,11 @@ void Feed::send_data(Message frame) {
 }
 
 // Spools, and a chain that is encoding, outlast the definition of their slice.
-bool Feed::is_redefined(const Position& target) const {
-  const SlicePtr latest = context_.slices.find(slice_id_of(target.slice));
-  return latest && latest->hash() != target.header.slice_hash;
-}
+bool Feed::is_redefined(const Position& target) const { return tokens_.is_redefined(target.slice); }
 
 bool Feed::token_allows(const Position& target) {
-  active_ = slice_id_of(target.slice) == link_.peer().slice &&
-            target.header.slice_hash == slice_hash_of(target.slice);
+  active_ =
+      tokens_.allows(link_.peer(), target.slice) && target.header.slice_hash == slice_hash_of(target.slice);
   if (!active_)
     spdlog::warn("sending {} nothing, since its token is not for what this node has ready", name_);
   return active_;

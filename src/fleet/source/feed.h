@@ -10,14 +10,16 @@
 #include "fleet/source/patch_sender.h"
 #include "fleet/source/spools.h"
 #include "fleet/source/step_picker.h"
+#include "fleet/source/token_gate.h"
 
 namespace tidemark {
 
 class Feed {
  public:
   // `live` is the chain without a pace. `wake` has pump() called at the given time.
-  Feed(const FleetContext& context, Link& link, Spools& spools, std::shared_ptr<StepChain> chain,
-       const StepChain& live, const Hello& hello, std::function<void(Instant)> wake);
+  Feed(const FleetContext& context, const TokenGate& tokens, Link& link, Spools& spools,
+       std::shared_ptr<StepChain> chain, const StepChain& live, const Hello& hello,
+       std::function<void(Instant)> wake);
   Feed(const Feed&) = delete;
 
   void take(Ask ask);
@@ -100,6 +102,7 @@ class Feed {
   void lose_body();
 
   const FleetContext& context_;
+  const TokenGate& tokens_;
   Link& link_;
   Spools& spools_;
   std::shared_ptr<StepChain> chain_;

@@ -9,19 +9,33 @@ namespace tidemark {
 RevocationFile::RevocationFile(const FleetContext& context)
     : context_(context),
       saved_(context.environment.disk, context.replica.options(), context.replica.database_key()),
-      list_(context.revoked = saved_.read()) {
+      list_(context.revoked) {
+  const SavedRevocations::Content found = saved_.read();
+  list_ = found.list;
+  in_doubt_ = found.in_doubt;
   context.take_revocations = [this](Bytes list) { merge(list); };
   if (!list_.names().empty()) publish();
   // Not save(), whose work would outlive a node that fails to open.
-  if (saved_.hold(list_) || write_now()) saved_names_ = list_.names().size();
+  if (!saved_.hold(found) && !write_now()) ++changes_;
 }
 
 RevocationFile::~RevocationFile() {
-  if (saved_names_ < list_.names().size()) write_now();
+  if (saved_changes_ != changes_) write_now();
+}
+
+void RevocationFile::doubt() {
+  in_doubt_ = true;
+  if (!write_now()) ++changes_;
+}
+
+void RevocationFile::trust() {
+  if (!in_doubt_.exchange(false)) return;
+  ++changes_;
+  save();
 }
 
 bool RevocationFile::write_now() try {
-  saved_.write(list_);
+  saved_.write({list_, in_doubt_});
   return true;
 } catch (const Error& error) {
   spdlog::warn("a copy of the revoked tokens cannot be saved yet: {}", error.what());
@@ -29,19 +43,23 @@ bool RevocationFile::write_now() try {
 }
 
 void RevocationFile::revoke(std::string_view name, const PrimaryKey& key) {
-  list_.revoke(name, key);
+  if (!list_.names().contains(name)) {
+    list_.revoke(name, key);
+    ++changes_;
+  }
   publish();
   save();
 }
 
 void RevocationFile::when_saved(Done<void> done) {
-  if (saved_names_ == list_.names().size()) return done({});
-  awaiting_save_.emplace_back(list_.names().size(), std::move(done));
+  if (saved_changes_ == changes_) return done({});
+  awaiting_save_.emplace_back(changes_, std::move(done));
   save();
 }
 
 void RevocationFile::merge(Bytes list) {
   if (!list_.merge(list, context_.replica.database_key())) return;
+  ++changes_;
   publish();
   save();
 }
@@ -58,21 +76,28 @@ void RevocationFile::publish() {
   context_.slices.drop_removed(list_);
   frame_ = encode_frame(Revoked{list_.encode()});
   for (const auto& listener : listeners_) context_.loop.post(listener);
+  const std::lock_guard lock(mutex_);
+  encoded_ = list_.encode();
+}
+
+std::string RevocationFile::encoded() const {
+  const std::lock_guard lock(mutex_);
+  return encoded_;
 }
 
 void RevocationFile::save() {
-  const size_t names = list_.names().size();
-  if (saved_names_ == names || std::exchange(saving_, true)) return;
+  if (saved_changes_ == changes_ || std::exchange(saving_, true)) return;
   context_.offload(
-      context_.saves, [this, list = list_] { saved_.write(list); },
-      [this, names](const std::expected<void, Error>& saved) { finish_save(names, saved); });
+      context_.saves,
+      [this, content = SavedRevocations::Content{list_, in_doubt_}] { saved_.write(content); },
+      [this, changes = changes_](const std::expected<void, Error>& saved) { finish_save(changes, saved); });
 }
 
-void RevocationFile::finish_save(size_t names, const std::expected<void, Error>& result) {
+void RevocationFile::finish_save(size_t changes, const std::expected<void, Error>& result) {
   saving_ = false;
-  if (result) saved_names_ = names;
+  if (result) saved_changes_ = changes;
   for (auto& [awaited, done] : std::exchange(awaiting_save_, {})) {
-    if (awaited <= names) {
+    if (awaited <= changes) {
       done(result);
     } else {
       awaiting_save_.emplace_back(awaited, std::move(done));

@@ -1,7 +1,9 @@
 // The revoked tokens that this node knows of, saved until that works.
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <mutex>
 #include <vector>
 
 #include "fleet/context.h"
@@ -24,6 +26,13 @@ class RevocationFile {
   void when_saved(Done<void> done);
   // Throws Error(kCorrupt) for a list that the primary did not sign.
   void merge(Bytes list);
+  // As the node starts, if it finds that it has lost a change of a slice.
+  void doubt();
+  // An operator has confirmed the list, or the node has taken that of one that feeds.
+  void trust();
+  // Both from any thread. The first is empty while the list is, and the second is as in SavedRevocations.
+  [[nodiscard]] std::string encoded() const;
+  [[nodiscard]] bool in_doubt() const { return in_doubt_; }
 
   [[nodiscard]] const Revocations& list() const { return list_; }
   [[nodiscard]] bool covers(const Identity& identity) const { return list_.covers(identity); }
@@ -36,17 +45,21 @@ class RevocationFile {
   void publish();
   // Off the loop, since a disk may hang. It is tried again until it works.
   void save();
-  void finish_save(size_t names, const std::expected<void, Error>& result);
+  void finish_save(size_t changes, const std::expected<void, Error>& result);
   bool write_now();
 
   const FleetContext& context_;
   const SavedRevocations saved_;
   Revocations& list_;
-  size_t saved_names_ = 0;  // the list only grows
+  std::atomic<bool> in_doubt_ = false;
+  size_t changes_ = 0;
+  size_t saved_changes_ = 0;
   bool saving_ = false;
   bool failed_ = false;
   bool retrying_ = false;
-  std::vector<std::pair<size_t, Done<void>>> awaiting_save_;  // with how many names each needs saved
+  std::vector<std::pair<size_t, Done<void>>> awaiting_save_;  // with how many changes each needs saved
+  mutable std::mutex mutex_;
+  std::string encoded_;  // under the mutex
   Message frame_;
   std::vector<std::function<void()>> listeners_;
 };

@@ -19,9 +19,8 @@ class Root final : private Upstream {
   std::string issue(std::string_view name, const Slice* slice = nullptr);
   // Those that it has issued, that followers have used, and that are revoked.
   [[nodiscard]] std::vector<TokenRow> tokens();
-  // What gives the slice of that name those ranges, or nothing if it has them. Throws kInvalid.
-  [[nodiscard]] std::optional<SignedSlice> next_definition(const std::string& name, const SliceRanges& ranges,
-                                                           uint64_t term) const;
+  [[nodiscard]] const PrimaryKey& key() const { return primary_.key(); }
+  [[nodiscard]] SliceNames& slice_names() { return slice_names_; }
   // As RevocationFile::revoke.
   void revoke(std::string_view name) { revocations_.revoke(name, primary_.key()); }
   void when_revocations_saved(Done<void> done) { revocations_.when_saved(std::move(done)); }
@@ -64,7 +63,8 @@ class Root final : private Upstream {
   RevocationFile revocations_;
   Source source_;
   Mender mender_;
-  SliceSigner slice_signer_{context_, primary_.key(), source_};
+  SliceNames slice_names_{context_.slices, context_.revoked, primary_.key()};
+  SliceSigner slice_signer_{context_, primary_.key(), slice_names_, source_};
   std::optional<RollCall> roll_call_;
   std::map<uint64_t, Challenge> unanswered_;  // by follower id, until the roll call ends
   std::optional<RivalProbe> rival_probe_;     // for the primary that this one replaced

@@ -1,8 +1,5 @@
-// What a primary grants: tokens, and the slices that they can be limited to.
-#include <spdlog/spdlog.h>
-
+// The tokens that a primary grants.
 #include "fleet/source/root.h"
-#include "replica/stored_history.h"
 
 namespace tidemark {
 
@@ -42,30 +39,6 @@ std::vector<TokenRow> Root::tokens() {
     list.push_back(std::move(row));
   }
   return list;
-}
-
-std::optional<SignedSlice> Root::next_definition(const std::string& name, const SliceRanges& ranges,
-                                                 uint64_t term) const {
-  require_valid_name(name, "slice");
-  const std::vector<SlicePtr> named = context_.slices.named(name);
-  if (named.empty() && context_.slices.all().size() >= kMostSlices) {
-    fail(Code::kInvalid, "a database can have at most {} slices: remove one, or let followers share one",
-         kMostSlices);
-  }
-  const Label label = primary_.status().label;
-  const auto history = StoredHistory::of(label);
-  // One from before a jump is made again even with the same ranges, or a forgotten one could yet replace it.
-  const Version jump = history ? history->lineage->latest_jump(label.version) : 0;
-  const auto other = std::ranges::find_if(
-      named, [&](const SlicePtr& each) { return each->ranges() != ranges || each->number() < jump; });
-  if (!named.empty() && other == named.end()) return std::nullopt;
-  const SliceId id = named.empty() ? context_.environment.random.next() | 1U : (*other)->id();
-  // The version puts it after those that a restore or a promotion has forgotten. The term puts it after one
-  // that an earlier primary of the group made, and no quorum saved.
-  const uint64_t number = std::max(named.empty() ? 0 : (*other)->number(), label.version) + term;
-  spdlog::info("{} the slice {}; ranges: {}", named.empty() ? "defining" : "changing", name,
-               ranges.ranges().size());
-  return SignedSlice::sign(std::make_shared<const Slice>(id, number, name, ranges), primary_.key());
 }
 
 }  // namespace tidemark

@@ -23,6 +23,10 @@ SliceFile::SliceFile(const FleetContext& context, RevocationFile& revocations)
   count_ = catalog_.all().size();
   on_disk_ = found.catalog.ranks();
   for (const SliceId id : found.uneven) on_disk_[id] = {};
+  // Its ship could bring back an earlier definition, which this node would sign.
+  if (context.id == 0 &&
+      !std::ranges::all_of(found.lost, [&](SliceId id) { return context.revoked.removes(id); }))
+    revocations.doubt();
   revocations.on_growth([this] { review(); });
   // Not save(), whose work would outlive a node that fails to open.
   if (some_unsaved().empty()) saved_changes_ = catalog_.changes();
@@ -46,8 +50,12 @@ void SliceFile::merge(const std::vector<std::string>& definitions) {
 }
 
 bool SliceFile::learn_from(const Position& position) {
-  if (context_.replica.options().slice != kWholeDatabase || !catalog_.learn_from(position, context_.revoked))
-    return false;
+  // The holder of a slice keeps only a definition that is later than its data's.
+  if (context_.replica.options().slice != kWholeDatabase) {
+    const SealedPtr own = context_.replica.newest();
+    if (!own || !supersedes(position.slice, own->position.slice)) return false;
+  }
+  if (!catalog_.learn_from(position, context_.revoked)) return false;
   spdlog::info("took a later definition of the slice {} from its follower",
                printable(position.slice->name()));
   review();

@@ -26,6 +26,7 @@ void SliceSigner::schedule() {
 void SliceSigner::sign() {
   std::vector<SlicePtr> slices;
   for (const SliceId id : std::exchange(requested_, {})) {
+    if (names_.overruled().contains(id)) continue;
     if (SlicePtr slice = context_.slices.find(id); slice && slices.size() < kMaxListItems)
       slices.push_back(std::move(slice));
   }

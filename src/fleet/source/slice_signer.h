@@ -4,13 +4,14 @@
 #include <set>
 
 #include "fleet/source/source.h"
+#include "history/slice_names.h"
 
 namespace tidemark {
 
 class SliceSigner {
  public:
-  SliceSigner(const FleetContext& context, const PrimaryKey& key, Source& source)
-      : context_(context), key_(key), source_(source) {}
+  SliceSigner(const FleetContext& context, const PrimaryKey& key, SliceNames& names, Source& source)
+      : context_(context), key_(key), names_(names), source_(source) {}
 
   void take(const SignRequest& request);
 
@@ -21,6 +22,7 @@ class SliceSigner {
 
   const FleetContext& context_;
   const PrimaryKey& key_;
+  SliceNames& names_;
   Source& source_;
   std::set<SliceId> requested_;
   bool busy_ = false;  // a signing is scheduled or under way

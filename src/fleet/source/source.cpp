@@ -10,15 +10,6 @@ namespace {
 
 constexpr size_t kMaxEvidence = 4;
 
-Refusal revoked(const Identity& identity) {
-  if (identity.slice != kWholeDatabase) {
-    return {Code::kNoAuth,
-            fmt::format("the token {} has been revoked, or its slice {} has been removed; ask for a new one",
-                        identity.name, identity.slice_name)};
-  }
-  return {Code::kNoAuth, fmt::format("the token {} has been revoked; ask for a new one", identity.name)};
-}
-
 }  // namespace
 
 Source::Source(const FleetContext& context, RevocationFile& revocations, Upstream& upstream)
@@ -71,7 +62,7 @@ void Source::accept(std::unique_ptr<Link> link) {
             close(*gone);
           },
   });
-  if (revocations_.covers(child.link->peer())) close(child, revoked(child.link->peer()));
+  if (const auto revoked = token_gate_.revocation(child.link->peer())) close(child, *revoked);
 }
 
 Source::Child* Source::find(uint64_t serial) {
@@ -81,7 +72,7 @@ Source::Child* Source::find(uint64_t serial) {
 
 void Source::receive(Child& child, const Message& message) try {
   child.heard = context_.now();
-  if (revocations_.covers(child.link->peer())) return close(child, revoked(child.link->peer()));
+  if (const auto revoked = token_gate_.revocation(child.link->peer())) return close(child, *revoked);
   Frame frame = decode_frame(*message);
   if (child.refusal) {
     if (const auto* known = std::get_if<Revoked>(&frame)) revocations_.merge(known->list);
@@ -116,7 +107,8 @@ void Source::receive(Child& child, const Message& message) try {
 void Source::handle(Child& child, Hello& hello) {
   take_evidence(hello.ask, hello.question);
   handle(child, hello.question);
-  auto refusal = refusal_of_all();
+  // An Inquiry gets only a position, which a replaced primary must hear of even during a hold.
+  auto refusal = hello.follower.row.id == 0 ? upstream_.refusal() : refusal_of(child);
   // A fenced primary may be the only node that knows of one.
   if (refusal || hello.follower.row.id == 0) revocations_.send_to_caller(*child.link);
   if (refusal && hello.follower.row.id != 0 && token_gate_.asks_for_revocations(hello.run)) {
@@ -143,14 +135,14 @@ void Source::handle(Child& child, Ask& ask) {
   Question question;
   take_evidence(ask, question);
   handle(child, question);
-  if (auto refusal = refusal_of_all()) return close(child, std::move(*refusal));
+  if (auto refusal = refusal_of(child)) return close(child, std::move(*refusal));
   if (child.link->unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the follower asks but does not read");
   child.link->send(encode_frame(answer(ask)));
   child.feed->take(std::move(ask));
 }
 
-std::optional<Refusal> Source::refusal_of_all() {
-  return upstream_.refusal().or_else([this] { return token_gate_.refusal(); });
+std::optional<Refusal> Source::refusal_of(const Child& child) {
+  return upstream_.refusal().or_else([&] { return token_gate_.refusal(child.link->peer()); });
 }
 
 Answer Source::answer(const Ask& ask) const {
@@ -165,9 +157,7 @@ void Source::take_evidence(const Ask& ask, Question& question) {
   if (!base.authentic(context_.replica.database_key())) {
     fail(Code::kCorrupt, "the follower's base is not signed by this database's key");
   }
-  // After a promotion or a restore it may alone know that its slice has lost a range. What is ready for the
-  // earlier definition must go before it is fed.
-  if (slice_file_.learn_from(base)) slices_.review(head());
+  learn_slice_from(base);
   const SealedPtr newest = context_.replica.newest();
   if (newest && newest->position.includes(base.point())) return;
   question.evidence.push_back(base.header);
@@ -286,10 +276,11 @@ void Source::count_followers() {
 void Source::refuse_revoked() {
   for (auto& [serial, child] : children_) {
     if (child.feed) revocations_.send_to(*child.link);
-    if (!revocations_.covers(child.link->peer())) continue;
+    const auto revoked = token_gate_.revocation(child.link->peer());
+    if (!revoked) continue;
     if (child.feed)
       spdlog::info("cut off follower {}, whose token has been revoked", printable(child.follower.row.name));
-    close(child, revoked(child.link->peer()));
+    close(child, *revoked);
   }
 }
 
@@ -434,9 +425,9 @@ void Source::tick() {
   outdated_.tick();
   spread_list();
   const Instant now = context_.now();
-  const auto refusal = children_.empty() ? std::nullopt : refusal_of_all();
+  const bool refuses = !children_.empty() && (upstream_.refusal() || token_gate_.shut());
   for (auto& [serial, child] : children_) {
-    if (refusal && child.feed) close(child, *refusal);
+    if (const auto refusal = refuses && child.feed ? refusal_of(child) : std::nullopt) close(child, *refusal);
     if (child.feed && pulse_.follow_state == FollowState::kCutOff) child.feed->source_cut_off(last_fed_);
     if (child.feed) child.feed->set_silent(is_silent(child));
     const Duration limit = child.feed ? context_.tuning.stall_limit : context_.tuning.drop_limit;

@@ -44,6 +44,8 @@ class Upstream {
   virtual void take_from_rival(const Question& question) { take(question); }
   // An authentic position that this node's history lacks.
   virtual void hear_of(const Position& /*position*/) {}
+  // The authentic position of a slice's follower.
+  virtual void hear_of_slice(const Position& /*position*/) {}
   // What a survey is told of this node itself.
   virtual std::optional<FollowerReport> account() { return std::nullopt; }
   // As in a relay's Hello.
@@ -98,6 +100,8 @@ class Source {
   // With each version that a relay shows, since slices may be signed at it.
   void reach(const SealedPtr& version) { signings_.reach(version); }
   [[nodiscard]] bool awaits(const Point& point) const { return signings_.awaits(point); }
+  // From the authentic base of a follower, which may alone know that its slice has lost a range.
+  void learn_slice_from(const Position& base);
   // Ends with that slice at this node's version or a later one. Without the primary, it ends with the last
   // that was signed for this node, or with kLoading. Needs the whole database.
   void seal_slice(SliceId id, Done<SealedPtr> done);
@@ -114,6 +118,7 @@ class Source {
   [[nodiscard]] Copier& copier() { return spools_.copier(); }
   [[nodiscard]] FleetList& fleet_list() { return fleet_list_; }
   [[nodiscard]] const FleetList& fleet_list() const { return fleet_list_; }
+  [[nodiscard]] RevocationFile& revocations() { return revocations_; }
   [[nodiscard]] SliceFile& slice_file() { return slice_file_; }
   [[nodiscard]] const SliceFile& slice_file() const { return slice_file_; }
   [[nodiscard]] Absentees& absentees() { return absentees_; }
@@ -184,7 +189,7 @@ class Source {
   void note_if_ahead(const Child& caller, FollowerReport follower);
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
   [[nodiscard]] Pulse full_pulse() const;
-  std::optional<Refusal> refusal_of_all();
+  std::optional<Refusal> refusal_of(const Child& child);
   [[nodiscard]] bool is_silent(const Child& child) const;
   void count_followers();
   void refuse_revoked();

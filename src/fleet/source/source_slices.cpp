@@ -31,6 +31,12 @@ std::optional<Refusal> Source::slice_refusal(const Child& child, const Hello& he
       "an older release"};
 }
 
+// What is ready for the earlier definition must go before that follower is fed.
+void Source::learn_slice_from(const Position& base) {
+  if (slice_file_.learn_from(base)) slices_.review(head());
+  if (base.slice) upstream_.hear_of_slice(base);
+}
+
 void Source::handle(Child& child, SignRequest& request) {
   if (child.slice() != kWholeDatabase) fail(Code::kCorrupt, "the follower of a slice asked for signatures");
   std::erase_if(request.slices, [&](SliceId id) { return !context_.slices.find(id); });

@@ -6,8 +6,10 @@ Hello inquiry_hello(std::string name, const std::optional<Position>& evidence, c
   Hello hello{.follower = {.row = {.name = std::move(name)}}, .approach = Approach::kPromoting};
   if (!evidence) return hello;
   hello.question.evidence.push_back(evidence->header);
-  // A follower needs the lineage to learn of a jump. To a primary that mends itself, a base says more.
-  if (!link.peer().is_primary) hello.ask.want = Want{.base = evidence, .floors = Floors(evidence->version())};
+  // A follower needs the lineage to learn of a jump. To a primary that mends itself, a base says more,
+  // unless it is of a slice, whose definition may be news.
+  if (!link.peer().is_primary || evidence->slice)
+    hello.ask.want = Want{.base = evidence, .floors = Floors(evidence->version())};
   return hello;
 }
 

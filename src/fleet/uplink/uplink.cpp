@@ -171,6 +171,7 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
 void Uplink::handle(const Answer& answer) {
   if (answer.position) hear_of(*answer.position);
   if (answer.serial == kUnasked) return;
+  revocations_.trust();  // the source has sent its list by now
   receiver_.take(answer);
   if (answer.position) asker_.source_has(answer.position->version());
   if (!history_.take_answer(answer.position, receiver_.forked()))
@@ -281,6 +282,7 @@ void Uplink::tick() {
     reporter_.report(status);
     if (receiver_.owed_bytes() > 0 && chatter_.time_to_acknowledge()) receiver_.acknowledge();
     source_.slice_file().tell(definitions_, *call_->link);
+    if (allowance_.ration().takes_data()) slice_messenger_.tell(call_->address);
     asker_.review(status, status_.view().held);
   }
   if (call_ && addresses_ > 1) history_.look_elsewhere();

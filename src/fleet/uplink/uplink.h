@@ -10,6 +10,7 @@
 #include "fleet/uplink/history_watch.h"
 #include "fleet/uplink/link_reporter.h"
 #include "fleet/uplink/link_status.h"
+#include "fleet/uplink/slice_messenger.h"
 #include "fleet/uplink/source_finder.h"
 #include "fleet/uplink/source_requests.h"
 #include "fleet/uplink/source_watch.h"
@@ -65,6 +66,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void take(const SignRequest& request) override;
   void seek_proof() override { chatter_.want_proof(); }
   void hear_of(const Position& position) override { history_.hear_of(position); }
+  void hear_of_slice(const Position& position) override { slice_messenger_.hear_of(position); }
   void keep_evidence(const Question& question) override;
   // A primary's own versions prove no loss, and the relay above would keep them as if they did. A jump
   // comes through hear_of().
@@ -93,6 +95,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   SourceFinder finder_;
   Chatter chatter_{context_};
   SourceWatch watch_{context_};
+  SliceMessenger slice_messenger_{context_};
 
   // The parts below read these two, and only this class changes them.
   CallPtr call_;

@@ -2,7 +2,7 @@
 // `workers` runs the reading and packing. Stop it, and drop each Download and Upload, before the replica.
 #pragma once
 
-#include "history/slice_catalog.h"
+#include "replica/carried/ticket.h"
 #include "replica/follower/follower.h"
 
 namespace tidemark {
@@ -18,6 +18,8 @@ class Download {
 
   virtual ~Download() = default;
   [[nodiscard]] virtual Version version() const = 0;
+  // The definition that it goes by.
+  [[nodiscard]] virtual SlicePtr slice() const = 0;
   // One call at a time.
   virtual void next(Done<Piece> done) = 0;
 };
@@ -43,17 +45,14 @@ struct FileSource {
 // Of all that the node holds, or of one slice.
 void start_backup(Replica& replica, Executor& workers, FileSource source,
                   Done<std::unique_ptr<Download>> done, std::optional<SliceId> slice = {});
-std::string make_ticket(Follower& follower, const Token* signer = nullptr);
-// What the operator says of a ticket. Without that, it gets no more than the token that signed it may have.
-struct TicketTerms {
-  std::optional<std::string> slice;  // it must be for the slice of that name
-  bool trusted = false;              // it need not be signed
-};
-// A snapshot, if the ticket's base was abandoned or it has none. Only an archive is sent the lists.
-void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, FileSource source,
-                      Done<std::unique_ptr<Download>> done, const TicketTerms& terms = {});
+std::string make_ticket(Follower& follower, const Token* signer = nullptr, std::string revocations = {});
+// A snapshot, if the ticket's base was abandoned or it has none. The caller has checked the ticket's right.
+void start_delta_file(Replica& replica, Executor& workers, const Ticket& ticket, FileSource source,
+                      Done<std::unique_ptr<Download>> done);
+// Takes a file's encoded revocations and definitions, and ends once the node may have the file's data.
+using TakeLists = std::function<void(std::string, std::vector<std::string>, Done<void>)>;
 // The file is kept in `directory`, the follower's own, until it is applied.
 std::unique_ptr<Upload> accept_delta_file(Follower& follower, Executor& workers, Disk& disk,
-                                          const Path& directory);
+                                          const Path& directory, TakeLists take_lists = {});
 
 }  // namespace tidemark

@@ -5,7 +5,6 @@
 #include "base/attempt.h"
 #include "replica/body_header.h"
 #include "replica/carried/carried.h"
-#include "replica/carried/ticket.h"
 #include "replica/file_lists.h"
 #include "replica/sliced.h"
 #include "transfer/body_file.h"
@@ -150,18 +149,19 @@ class Export : public std::enable_shared_from_this<Export> {
 
 class ExportDownload final : public Download {
  public:
-  ExportDownload(std::shared_ptr<Export> source, Version version)
-      : source_(std::move(source)), version_(version) {
-    source_->start(version);
+  ExportDownload(std::shared_ptr<Export> source, Position target)
+      : source_(std::move(source)), target_(std::move(target)) {
+    source_->start(target_.version());
   }
   ~ExportDownload() override { source_->abort(Error(Code::kInvalid, "the download was dropped")); }
 
-  [[nodiscard]] Version version() const override { return version_; }
+  [[nodiscard]] Version version() const override { return target_.version(); }
+  [[nodiscard]] SlicePtr slice() const override { return target_.slice; }
   void next(Done<Piece> done) override { source_->next(std::move(done)); }
 
  private:
   std::shared_ptr<Export> source_;
-  Version version_;
+  Position target_;
 };
 
 // Whether a delta will do, as opposed to a snapshot.
@@ -173,10 +173,11 @@ bool proves_base(const Ticket& ticket, const Position& target) {
          want.base->version(), target.version(), why);
   };
   const Relation relation = relate(*want.base, target);
+  // An archive keeps both histories.
+  if (ticket.archived && (relation == Relation::kForked || relation == Relation::kSuperseding)) return false;
   if (relation == Relation::kAhead || relation == Relation::kSuperseding)
     refuse("so use a node that is ahead");
-  // An archive keeps both histories.
-  if (relation == Relation::kForked && ticket.archived) return false;
+  if (supersedes(want.base->slice, target.slice)) refuse("with an earlier definition of the slice");
   if (relation == Relation::kForked) refuse("of another history");
   return relation != Relation::kAbandoned;
 }
@@ -203,14 +204,15 @@ std::unique_ptr<Download> open_export(Replica& replica, Executor& workers, BodyF
   const std::string lists =
       FileLists{source.revocations.encode(), slices.all().size(), slices.digest()}.encode();
   const Want want = want_for(asked, target.position);
-  const bool with_lists =
-      kind == BodyFileKind::kBackup || (asked.archived && (!want.base || asked.archived != sha256({lists})));
+  // A follower that signs no ticket cannot read them.
+  const bool with_lists = kind == BodyFileKind::kBackup || asked.signer ||
+                          (asked.archived && (!want.base || asked.archived != sha256({lists})));
   const Point base = want.base ? want.base->point() : Point();
   return std::make_unique<ExportDownload>(
       std::make_shared<Export>(replica, workers, target, kind, base, want.floors,
                                with_lists ? lists : Bytes(), with_lists ? slices : none,
                                effort_for(kind, asked)),
-      target.position.version());
+      target.position);
 } catch (const LocalDamage& damage) {
   replica.suspect(damage.key());
   throw;
@@ -239,21 +241,6 @@ void start_export(Replica& replica, Executor& workers, BodyFileKind kind, const 
   });
 }
 
-void check_right(const Ticket& ticket, const TicketTerms& terms, const FileSource& source) {
-  if (terms.slice && ticket.slice != require_slice(source.slices, *terms.slice)->id())
-    fail(Code::kInvalid, "the ticket asks for other keys than those of the slice {}", *terms.slice);
-  if (ticket.signer && source.revocations.covers(*ticket.signer))
-    fail(Code::kInvalid, "the ticket's token {} has been revoked, or its slice removed", ticket.signer->name);
-  // Until there is a slice, every follower may have everything.
-  const bool limits_anyone =
-      ticket.slice != kWholeDatabase || !source.slices.all().empty() || source.revocations.removes_any();
-  if (!ticket.signer && !terms.trusted && limits_anyone) {
-    fail(Code::kInvalid,
-         "the ticket is not signed, so the holder of a slice could have written it. If you know that it is "
-         "from a follower of release 0.3.0 or older, give --trust");
-  }
-}
-
 }  // namespace
 
 void start_backup(Replica& replica, Executor& workers, FileSource source,
@@ -263,26 +250,20 @@ void start_backup(Replica& replica, Executor& workers, FileSource source,
                std::move(done));
 }
 
-void start_delta_file(Replica& replica, Executor& workers, Bytes ticket, FileSource source,
-                      Done<std::unique_ptr<Download>> done, const TicketTerms& terms) {
-  const auto asked = attempt([&] {
-    Ticket decoded = Ticket::decode(ticket, replica.database_key());
-    check_right(decoded, terms, source);
-    return decoded;
-  });
-  if (!asked) return done(std::unexpected(asked.error()));
-  start_export(replica, workers, BodyFileKind::kDelta, *asked, std::move(source), std::move(done));
+void start_delta_file(Replica& replica, Executor& workers, const Ticket& ticket, FileSource source,
+                      Done<std::unique_ptr<Download>> done) {
+  start_export(replica, workers, BodyFileKind::kDelta, ticket, std::move(source), std::move(done));
 }
 
-std::string make_ticket(Follower& follower, const Token* signer) {
+std::string make_ticket(Follower& follower, const Token* signer, std::string revocations) {
   Want want;
   if (const SealedPtr held = follower.newest()) {
     want.base = held->position;
     want.floors = Floors(held->position.version());
     for (const Damage& damage : follower.damage()) want.floors.set(damage.range, 0);
   }
-  return Ticket{.want = want, .slice = follower.options().slice}.encode(
-      database_id_of(follower.database_key()), signer);
+  return Ticket{.want = want, .slice = follower.options().slice, .revocations = std::move(revocations)}
+      .encode(database_id_of(follower.database_key()), signer);
 }
 
 }  // namespace tidemark

@@ -7,6 +7,11 @@ constexpr Envelope kTicketEnvelope{"TIDETCKT"};
 // A release that would answer it with the whole database refuses it.
 constexpr Envelope kSliceTicketEnvelope{kTicketEnvelope.magic, 2, 1};
 constexpr std::string_view kPurpose = "ticket";
+// Revocations follow the signer's certificate, where release 0.4.0 passes over them. Each is signed by
+// itself.
+constexpr Bytes kEndOfCertificate = "-----END CERTIFICATE-----\n";
+// A ticket must stay below a megabyte.
+constexpr size_t kMostRevocationBytes = size_t{256} << 10;
 
 }  // namespace
 
@@ -16,6 +21,7 @@ std::string Ticket::encode(const DatabaseId& database, const Token* token) const
   if (slice != kWholeDatabase) put_fixed(content, slice);
   if (archived) put_fixed(content, *archived);
   if (token != nullptr) content += token->attest(kPurpose, content);
+  if (token != nullptr && revocations.size() <= kMostRevocationBytes) content += revocations;
   return (slice == kWholeDatabase ? kTicketEnvelope : kSliceTicketEnvelope).wrap(content);
 }
 
@@ -39,10 +45,42 @@ Ticket Ticket::decode(Bytes file, const PublicKey& key) {
     if (!ticket.signer) fail(Code::kInvalid, "the ticket was changed after its follower had signed it");
     if (ticket.signer->slice != ticket.slice)
       fail(Code::kInvalid, "the ticket asks for other keys than its token may have");
+    if (const size_t end = rest.find(kEndOfCertificate); end != Bytes::npos)
+      ticket.revocations = rest.substr(end + kEndOfCertificate.size());
   }
   if (const auto& base = ticket.want.base; base && slice_id_of(base->slice) != ticket.slice)
     fail(Code::kInvalid, "the ticket asks for other keys than its follower holds");
   return ticket;
+}
+
+void require_terms(const Ticket& ticket, const TicketTerms& terms, const SliceCatalog& slices,
+                   const Revocations& revoked) {
+  if (terms.trusted) return;
+  const SlicePtr asked = slices.find(ticket.slice);
+  if (terms.slice) {
+    // The holder of a slice has only the token to go by.
+    const bool fits = ticket.slice == kWholeDatabase
+                          ? *terms.slice == "everything" && slices.named(*terms.slice).empty()
+                          : ticket.signer && ticket.signer->slice_name == *terms.slice;
+    if (!fits)
+      fail(Code::kInvalid, "the ticket asks for other keys than those of the slice {}", *terms.slice);
+  }
+  const bool others_differ = slices.all().size() > (asked ? 1 : 0) || revoked.removes_any();
+  // Holds are names that begin with a dot.
+  const bool any_revoked =
+      std::ranges::any_of(revoked.names(), [](const std::string& name) { return !name.starts_with('.'); });
+  if (!ticket.signer && (others_differ || any_revoked || ticket.slice != kWholeDatabase)) {
+    fail(Code::kInvalid,
+         "the ticket is not signed, so the holder of a slice or of a revoked token could have written it. If "
+         "you "
+         "know that it is from a follower of release 0.3.0 or older, give --trust");
+  }
+  // A node that does not know the slice either holds only that, or has nothing to send.
+  if (!terms.slice && others_differ && (asked || ticket.slice == kWholeDatabase)) {
+    fail(Code::kInvalid,
+         "the ticket may be a copy of another follower's, so say what its bearer may have: give --slice with "
+         "the name of that ship's slice, or --slice everything");
+  }
 }
 
 }  // namespace tidemark

@@ -1,6 +1,7 @@
 // What the maker of a delta file needs to know of its receiver.
 #pragma once
 
+#include "history/slice_catalog.h"
 #include "replica/offer.h"
 
 namespace tidemark {
@@ -12,10 +13,21 @@ struct Ticket {
   std::optional<Digest> archived;
   SliceId slice = kWholeDatabase;  // of its token
   std::optional<Identity> signer;  // after decode(), unless it is an archive's or from before release 0.4.0
+  std::string revocations;         // that a signer knows, as Revocations::encode() gave them, or empty
 
   [[nodiscard]] std::string encode(const DatabaseId& database, const Token* token = nullptr) const;
   // Throws kCorrupt if it is damaged, and kInvalid unless it is a ticket of that database.
   static Ticket decode(Bytes file, const PublicKey& key);
 };
+
+// What the operator says of a ticket, since anyone can hand in a copy of another's.
+struct TicketTerms {
+  std::optional<std::string> slice;  // of whoever gets the file, or "everything"
+  bool trusted = false;              // that one may have whatever it asks for, signed or not
+};
+
+// Throws kInvalid unless they fit the ticket, and say enough where followers have different rights.
+void require_terms(const Ticket& ticket, const TicketTerms& terms, const SliceCatalog& slices,
+                   const Revocations& revoked);
 
 }  // namespace tidemark

@@ -35,8 +35,12 @@ std::expected<Version, Error> result_of(const Outcome& outcome, Version held) {
 // One call or task at a time works on it.
 class Import : public std::enable_shared_from_this<Import> {
  public:
-  Import(Follower& follower, Executor& workers, Disk& disk, Path path)
-      : follower_(follower), workers_(workers), disk_(disk), path_(std::move(path)) {}
+  Import(Follower& follower, Executor& workers, Disk& disk, Path path, TakeLists take_lists)
+      : follower_(follower),
+        workers_(workers),
+        disk_(disk),
+        path_(std::move(path)),
+        take_lists_(std::move(take_lists)) {}
 
   void write(std::string bytes, Done<void> done) {
     workers_.post([self = shared_from_this(), bytes = std::move(bytes), done = std::move(done)]() mutable {
@@ -49,7 +53,7 @@ class Import : public std::enable_shared_from_this<Import> {
 
   void finish(Done<Version> done) {
     done_ = std::move(done);
-    workers_.post([self = shared_from_this()] { self->feed(); });
+    workers_.post([self = shared_from_this()] { self->begin(); });
   }
 
  private:
@@ -65,22 +69,37 @@ class Import : public std::enable_shared_from_this<Import> {
     return *file_;
   }
 
-  void begin() {
+  void begin() try {
     for (BodyFileReader check(source_from(file()), BodyFileKind::kDelta); check.next();) {
     }
     reader_ = std::make_unique<BodyFileReader>(source_from(file()), BodyFileKind::kDelta);
     ByteReader fields(reader_->header());
     offer_ = std::make_shared<const Offer>(BodyHeader::decode(fields).offer);
-    for (uint64_t left = FileLists::decode(fields.rest()).slices; left > 0 && reader_->next(); --left) {
+    FileLists lists = FileLists::decode(fields.rest());
+    std::vector<std::string> definitions;
+    while (definitions.size() < lists.slices) {
+      auto definition = reader_->next();
+      if (!definition) fail(Code::kCorrupt, "the delta file ends before its slices do");
+      definitions.push_back(std::move(*definition));
     }
     turn_ = follower_.reserve_for_file();
     if (!turn_) fail(Code::kInvalid, "another delta file is being applied; wait for it to end");
+    if (!take_lists_ || lists.revocations.empty() || !offer_->target.authentic(follower_.database_key()) ||
+        slice_id_of(offer_->target.slice) != follower_.options().slice)
+      return feed();
+    // First, or this node could pass the data on to a token that they revoke.
+    take_lists_(std::move(lists.revocations), std::move(definitions),
+                [self = shared_from_this()](const std::expected<void, Error>& taken) {
+                  if (!taken) return self->end(std::unexpected(taken.error()));
+                  self->workers_.post([self] { self->feed(); });
+                });
+  } catch (const Error& error) {
+    end(std::unexpected(error));
   }
 
   void feed() {
     std::string chunk;
     try {
-      if (!reader_) begin();
       const auto packed = reader_->next();
       if (!packed) fail(Code::kCorrupt, "the delta file ends before its root");
       chunk = unpack(*packed);
@@ -103,6 +122,7 @@ class Import : public std::enable_shared_from_this<Import> {
   Executor& workers_;
   Disk& disk_;
   Path path_;
+  const TakeLists take_lists_;
   std::unique_ptr<File> file_;
   uint64_t size_ = 0;
   std::unique_ptr<BodyFileReader> reader_;
@@ -127,9 +147,9 @@ class ImportUpload final : public Upload {
 }  // namespace
 
 std::unique_ptr<Upload> accept_delta_file(Follower& follower, Executor& workers, Disk& disk,
-                                          const Path& directory) {
+                                          const Path& directory, TakeLists take_lists) {
   return std::make_unique<ImportUpload>(
-      std::make_shared<Import>(follower, workers, disk, directory / kIncomingFile));
+      std::make_shared<Import>(follower, workers, disk, directory / kIncomingFile, std::move(take_lists)));
 }
 
 }  // namespace tidemark

@@ -214,6 +214,8 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
     case Relation::kAbandoned:
       break;
   }
+  if (tip_ && supersedes(tip_->slice, target.slice))
+    return refuse(Verdict::kStaleBranch, "with a later definition of its slice");
   if (const auto jump = proofs_.jump_after(target.lineage->latest_jump());
       jump && jump->lineage->abandons(target.point())) {
     return refuse(Verdict::kStaleBranch, "and has heard of a restore or promotion that abandoned it");

@@ -18,8 +18,6 @@ struct JumpPlan {
   Kept kept;
   std::map<uint64_t, Version> logged;  // a member also keeps its entries: the last version of each epoch
   Fetching fetching = Fetching::kNone;
-  bool may_be_old = false;   // its state directory too, so it may have forgotten revocations
-  bool has_fetched = false;  // an earlier try has
   uint64_t own_id = 0;
   std::vector<Point> had;  // by its data and by its witness
   Point heard_of;          // after a jump that its data lacks

@@ -33,7 +33,6 @@ struct Restored {
   Version from = 0;     // the version whose content it now has
   Version version = 0;  // the one jumped to, or else `from`
   uint64_t restore_id = 0;
-  bool holds_tokens = false;
 };
 
 // What the fleet has added to a plan.

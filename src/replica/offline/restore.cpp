@@ -89,7 +89,6 @@ class StoppedNode {
     JumpPlan plan = plan_keeping({backup.lineage, backup.version()});
     // The witness knows all that the log held, unless there was a successor.
     plan.doubt = led_to(plan.kept) ? "" : "no witness of this primary shows that the backup has every commit";
-    plan.may_be_old = may_be_old();
     return plan;
   }
 
@@ -108,20 +107,11 @@ class StoppedNode {
       planned.fetching = Fetching::kOwnHistory;
     if (standing().was_follower()) planned.doubt = "this directory was last a follower's";
     if (was_member()) planned.doubt = "this directory was last a member's";
-    planned.may_be_old = may_be_old();
-    // A crash can leave it ahead too, but not signed.
-    const Point shown = standing().record().shown;
-    planned.has_fetched = signed_ && !shown.none() && held_.version > shown.version;
     return planned;
   }
 
   // After identify().
   [[nodiscard]] Standing standing() const { return witness_->standing(); }
-
-  // A follower that was restored, and has not run since.
-  [[nodiscard]] bool only_seeded() const {
-    return standing().was_follower() && standing().record().just_restored;
-  }
 
   // A primary is not one of its own followers.
   void leave_the_followers() {
@@ -163,7 +153,9 @@ class StoppedNode {
   void save_revocations(Approval approval, const Label& label, const PrimaryKey& key) {
     if (approval.hold_tokens && hold_on(label, standing_holds(approval.revoked)) == 0)
       approval.revoked.revoke(start_of_hold(label.version + (skip_to_ == 0 ? 0 : 1)), key);
-    SavedRevocations(environment_.disk, options_, key_).add(approval.revoked);
+    // Without a jump, an earlier restore of the same copy had the same hold, and may have ended it.
+    SavedRevocations(environment_.disk, options_, key_)
+        .add(approval.revoked, approval.hold_tokens && skip_to_ != 0);
   }
 
   [[nodiscard]] uint64_t new_restore_id() const {
@@ -201,8 +193,7 @@ class StoppedNode {
     environment_.disk.sync_directory(witness_file_.path().parent_path());
     witness_->apply(event::Restored{primary, history.lineage->point_at(label.version), label.restore_id,
                                     history.header, skip_to_, environment_.random.next()});
-    return {primary, from, label.version, label.restore_id,
-            hold_on(label, standing_holds(SavedRevocations(environment_.disk, options_, key_).read())) != 0};
+    return {primary, from, label.version, label.restore_id};
   }
 
   [[nodiscard]] Position sign(const PrimaryKey& key) const {
@@ -219,11 +210,6 @@ class StoppedNode {
   [[nodiscard]] Version version() const { return label().version; }
 
  private:
-  [[nodiscard]] bool may_be_old() const {
-    return standing().state() == Standing::State::kUnknown ||
-           standing().state() == Standing::State::kCopied || only_seeded();
-  }
-
   // Its group may have gone on without it.
   [[nodiscard]] bool was_member() const {
     return std::ranges::any_of(marks_beside(witness_file_.path()),
@@ -247,7 +233,7 @@ class StoppedNode {
                   .own_id = witnessed.node_id,
                   .had = {lineage_->before_jumps(held_), lineage_->before_jumps(witnessed.shown)},
                   .known = read_known_fleet(disk, options_.directory),
-                  .revoked = SavedRevocations(disk, options_, key_).read()};
+                  .revoked = SavedRevocations(disk, options_, key_).read().list};
     for (const Point& point : plan.had) plan.kept.note_reached(point);
     if (heard_of_ && kept.lineage->latest_jump() < heard_of_->lineage->latest_jump())
       plan.heard_of = heard_of_->point();
@@ -391,7 +377,6 @@ JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, 
   }
   JumpPlan plan = stopped.plan();
   plan.fetching = Fetching::kAnyLater;
-  plan.may_be_old = stopped.only_seeded();
   return plan;
 }
 

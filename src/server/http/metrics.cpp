@@ -71,6 +71,7 @@ void add_node(Exposition& out, const NodeStatus& node) {
   out.gauge("lag_seconds", seconds(node.lag_ms), "How long ago this version was known to be the newest.");
   out.gauge("last_contact_seconds", seconds(node.last_contact_ms), "Since a follower heard from a source.");
   out.gauge("relay_depth", node.depth, "Hops from the primary.");
+  out.gauge("tokens_held", node.tokens_held ? 1 : 0, "1 if it feeds nobody, since it may lack revocations.");
   out.gauge("slices", node.slices, "Slices whose definitions this node has.");
   out.family("slice_ranges", "gauge", "The key ranges that this node holds, if it follows a slice.");
   if (node.slice) out.sample(label("slice", node.slice->name()), node.slice->ranges().ranges().size());

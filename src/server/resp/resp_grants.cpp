@@ -1,7 +1,6 @@
 // The RESP commands that say who may follow, and which keys they get: tokens and slices.
 #include <boost/json/serialize.hpp>
 
-#include "replica/token_hold.h"
 #include "server/resp/resp_connection.h"
 #include "server/slice_report.h"
 #include "status/node_status.h"
@@ -30,9 +29,8 @@ SliceRanges parse_ranges(Arguments words) {
 
 void RespConnection::token(Arguments request) {
   Node& node = context().node;
-  const auto revoke = [&](std::string name) {
-    auto reply = or_error<void>([this] { resp::put_status(out(), "OK"); });
-    node.revoke_token(std::move(name), resume_with<void>(std::move(reply)));
+  const auto reply_ok = [&] {
+    return resume_with<void>(or_error<void>([this] { resp::put_status(out(), "OK"); }));
   };
   const auto reply_with_token = [&] {
     return resume_with<std::string>(
@@ -43,9 +41,9 @@ void RespConnection::token(Arguments request) {
   } else if (asks(request, "ISSUE", 3) && is_word(request[3], "SLICE")) {
     node.issue_slice_token(std::string(request[2]), std::string(request[4]), reply_with_token());
   } else if (asks(request, "REVOKE", 1)) {
-    revoke(std::string(request[2]));
+    node.revoke_token(std::string(request[2]), reply_ok());
   } else if (asks(request, "CONFIRM", 0)) {
-    revoke(end_of_hold(node.token_hold()));
+    node.confirm_tokens(reply_ok());
   } else if (asks(request, "LIST", 0)) {
     using Rows = std::vector<TokenRow>;
     node.list_tokens(resume_with<Rows>(

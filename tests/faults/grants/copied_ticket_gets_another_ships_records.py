@@ -3,7 +3,6 @@ shows it. Without that other ship's token, the file must give away none of its r
 refuse.
 CONTROL=1 hands in the ship's own ticket.
 """
-# Known issue: grants
 import os
 from pathlib import Path
 

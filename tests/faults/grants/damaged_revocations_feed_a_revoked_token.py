@@ -2,7 +2,6 @@
 primary knows that it cannot read them, and must not feed that token.
 CONTROL=1 damages only one copy.
 """
-# Known issue: grants
 import glob
 
 from command_rig import at, commit, do, value

@@ -5,7 +5,6 @@ refusal is right too.
 
 CONTROL=1 lets the ship connect for a moment before it writes the ticket.
 """
-# Known issue: grants
 import time
 
 from command_rig import at, run, value
@@ -33,6 +32,7 @@ p.kill()
 code, said = heir.tool("promote", "--key-file", f"{TMP}/primary.key", "--force", "--patience", "1s")
 assert code == 0, said
 link.node = heir.primary()
+assert heir.call("TOKEN", "CONFIRM") == b"OK"  # and the change is not repeated
 if CONTROL:
     link.down = False
     assert ship.reaches(heir.call("COMMIT", "PUT", "own/2", "cargo"), 30)

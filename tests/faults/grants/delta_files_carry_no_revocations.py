@@ -4,7 +4,6 @@ pass it on to the revoked token.
 
 CONTROL=1 carries a backup in place of the delta file.
 """
-# Known issue: grants
 from command_rig import at, run, value
 from ship_rig import follow, issue, new_ship, set_slice
 from faults import CONTROL

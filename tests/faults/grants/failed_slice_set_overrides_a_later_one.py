@@ -8,7 +8,6 @@ sent no key outside it.
 
 With CONTROL=1 the later command also adds a range, so that it differs from what the standby holds.
 """
-# Known issue: grants
 import time
 
 import rig

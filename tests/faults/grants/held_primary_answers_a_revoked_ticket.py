@@ -4,7 +4,6 @@ handed to `delta make`. It must get nothing.
 
 CONTROL=1 takes the backup after the revocation. WHOLE=1 gives the ship a token for the whole database.
 """
-# Known issue: grants
 import os
 import shutil
 

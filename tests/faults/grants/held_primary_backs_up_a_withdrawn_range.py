@@ -2,7 +2,6 @@
 feeds nobody until `token confirm`. `backup --slice` there must be refused, or leave out the withdrawn range.
 CONTROL=1 takes the backup after the withdrawal.
 """
-# Known issue: grants
 from command_rig import at, commit, do, nowhere, run, value
 from ship_rig import follow, issue, set_slice
 from faults import CONTROL, promote

@@ -4,7 +4,6 @@ calls, that confirmed change must hold, and the ship get nothing more of the wit
 HOW=backup go back by `restore`.
 CONTROL=1 makes a few commits before the last `slice set`.
 """
-# Known issue: grants
 import os
 
 from faults import CONTROL, Disk, copy_out, own_mounts, read

@@ -2,7 +2,6 @@
 token must get nothing more, as after a restore, where the primary waits for `token confirm`.
 CONTROL=1 lets the depot hear of the revocation.
 """
-# Known issue: grants
 import time
 
 from command_rig import at, commit, do, value

@@ -8,7 +8,6 @@ slice must be in force, and the ship be sent nothing of payroll/.
 
 With CONTROL=1 m1 is lost 5 s later.
 """
-# Known issue: grants
 import time
 
 import rig

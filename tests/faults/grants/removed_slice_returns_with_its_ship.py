@@ -4,7 +4,6 @@ runs `token confirm`. The sold ship must then get nothing.
 
 CONTROL=1 takes the backup after the slice was defined.
 """
-# Known issue: grants
 import os
 import shutil
 

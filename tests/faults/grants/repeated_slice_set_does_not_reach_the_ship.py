@@ -6,7 +6,6 @@ withdrawn range. Refusing the ship is right too.
 CONTROL=1 takes the backup after the slice was first defined. PROMOTE=1 promotes a follower that was off
 instead.
 """
-# Known issue: grants
 import os
 import shutil
 import time
@@ -52,8 +51,7 @@ else:
 assert code == 0, said
 new.primary()
 set_slice(new, "aurora", "own/", "next/")
-if not PROMOTE:
-    assert run("token", "confirm", "--address", at(new))[0] == 0
+assert run("token", "confirm", "--address", at(new))[0] == 0
 version = new.call("COMMIT", "PUT", "next/1", "cargo", "PUT", "withdrawn/2", "written after the withdrawal")
 
 follow(ship, new.addr, token).reaches(version, 20)

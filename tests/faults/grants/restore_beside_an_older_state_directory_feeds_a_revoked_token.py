@@ -6,7 +6,6 @@ Neither the backup nor that directory can tell of the revocation, so the revoked
 an operator confirms the tokens. TIDEMARK_PREVIOUS names 0.2.0.
 CONTROL=1 begins with 0.3.0, named by TIDEMARK_0_3.
 """
-# Known issue: grants
 import os
 import shutil
 

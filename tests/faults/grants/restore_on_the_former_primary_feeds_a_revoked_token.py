@@ -7,7 +7,6 @@ The primary cannot know the revocations of its successor, so the revoked token m
 operator confirms the tokens.
 CONTROL=1 restores with an empty state directory.
 """
-# Known issue: grants
 import os
 import shutil
 

@@ -6,7 +6,6 @@ That directory is older than the archive, so it cannot know the later revocation
 nothing until an operator confirms the tokens.
 CONTROL=1 restores with an empty state directory.
 """
-# Known issue: grants
 import os
 import shutil
 

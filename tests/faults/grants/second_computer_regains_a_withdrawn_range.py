@@ -3,7 +3,6 @@ that missed it is promoted. The first computer follows the new primary, and the 
 It must be sent nothing by the earlier definition.
 CONTROL=1 has it call the new primary itself.
 """
-# Known issue: grants
 from command_rig import commit, value
 from ship_rig import follow, issue, set_slice
 from faults import CONTROL, promote

@@ -9,7 +9,6 @@ right too.
 
 With CONTROL=1 m5 goes down after the change.
 """
-# Known issue: grants
 import re
 import time
 

@@ -4,7 +4,6 @@ when the other member returns, the slice must stay narrow, and its ship must be 
 
 CONTROL=1 gives the confirmed `slice set` one more range, so that it differs from what the new primary has.
 """
-# Known issue: grants
 import time
 
 from command_rig import value

@@ -4,7 +4,6 @@ must not be sent the rest of the withdrawn range.
 
 CONTROL=1 has the link down from before the mistake. STAY=1 leaves the link up throughout.
 """
-# Known issue: grants
 import os
 import threading
 import time

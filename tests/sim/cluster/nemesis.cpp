@@ -128,7 +128,7 @@ void Nemesis::settle() {
     wipe_data(cluster_, machine);
     cluster_.start(machine);
   }
-  // A promotion takes over a hold that nobody has confirmed.
+  // A fault may have cut a confirmation short.
   confirm_tokens(cluster_);
   const auto commits = [&](Duration limit) {
     const StateId newest = cluster_.history.size();

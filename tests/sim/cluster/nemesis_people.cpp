@@ -246,6 +246,7 @@ void Nemesis::replace_primary(Machine& machine) {
   machine.options.fleet_listen = machine.address();
   cluster_.start(machine);
   retire(old, machine);
+  confirm_tokens(cluster_);
 }
 
 // The old primary may first come back, unaware, and offer its history to followers that know both addresses.

@@ -1,7 +1,6 @@
 #include "sim/cluster/operator.h"
 
 #include "replica/offline/offline.h"
-#include "replica/token_hold.h"
 
 namespace tidemark::sim {
 namespace {
@@ -65,7 +64,8 @@ std::optional<std::string> make_delta_file(Cluster& cluster, Machine& from, cons
 
 std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to) {
   if (to.node() == nullptr) return {};
-  const auto file = make_delta_file(cluster, from, to.node()->ticket());
+  const TicketTerms receiver{to.slice_token ? to.slice_token->identity().slice_name : "everything"};
+  const auto file = make_delta_file(cluster, from, to.node()->ticket(), receiver);
   if (!file || to.node() == nullptr) return {};
   try {
     to.upload = to.node()->apply_delta();
@@ -135,10 +135,9 @@ std::optional<Version> vouch_for_primary(Cluster& cluster) {
 bool confirm_tokens(Cluster& cluster) {
   Machine& primary = cluster.primary();
   if (primary.node() == nullptr) return false;
-  const Version hold = primary.node()->token_hold();
-  return hold == 0 || await<void>(cluster, primary, [&](auto done) {
-                        primary.node()->revoke_token(end_of_hold(hold), std::move(done));
-                      }).has_value();
+  if (!primary.node()->status(false).tokens_held) return true;
+  const auto confirm = [&](auto done) { primary.node()->confirm_tokens(std::move(done)); };
+  return await<void>(cluster, primary, confirm).has_value();
 }
 
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers) {

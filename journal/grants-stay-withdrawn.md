@@ -1,0 +1,37 @@
+# How a revocation and a withdrawn range stay so
+
+## When to hold the tokens
+
+| Option | Why not |
+|---|---|
+| Hold unless the witness has seen every jump and version of the backup | A backup from before a move passes that test on the machine that the primary has left. |
+| Hold unless the operator vouches for a copy, and no follower has later commits | A revocation makes no commit. |
+| Hold only in a database that has issued tokens | The promoted follower may have missed the issue too, and `join` can be revoked. |
+| **Always, after a promotion or a restore** | Chosen. It deletes the guess. |
+
+The cost is one more command before followers go on. Commits do not wait. A held primary used to refuse inquiries too, which
+would now have kept it from fencing the primary that it replaced, so it answers those.
+
+## A definition's place in the log
+
+| Option | Why not |
+|---|---|
+| An empty commit beside each change | It ranks survivors, but a member can have the commit and lack the definition. A single primary that is rolled back over one would be fenced. |
+| A revoked name for each change | Every ship is sent that list, which would grow by 100 bytes for each change, for good. |
+| A new field in an entry | Members of 0.4.0 could not read the log during an upgrade. |
+| **One slot among the config's revoked names** | Chosen. It costs two entries for each change, and no rule of the group knows of slices. |
+
+A single primary keeps its two synced copies, and has no entry. Its definitions are numbered by the version plus the time in
+milliseconds. The time since the last commit would not do, as it starts again at each commit. Letting a primary insist on what it
+defined in its own run would need no clock, but a replaced primary would then overrule its successor.
+
+## One name, two ids
+
+Deriving the id from the name would make a repeated `slice set` reach the old ship. But if a removal was forgotten too, the sold
+ship would get its successor's ranges, and the random ids of 0.4.0 would remain. So the primary brings each id into line with
+the last word on its name. A removal costs a second revoked name, and `slice set` with unchanged ranges costs each of its ships a small delta.
+
+## A copied ticket
+
+Encrypting a delta to its token would need nothing of the operator, but needs a new ticket and a new file format. Naming the receiver
+was enough, and is asked only where slices differ. It does not stop a revoked holder who is handed a file for the same slice.

@@ -1,0 +1,37 @@
+// Makes the operator's last word on a slice's name hold. A primary that has forgotten a slice gives its name
+// a new id, or removes it without knowing the id, and a ship may then bring the forgotten one back.
+#pragma once
+
+#include "history/slice_catalog.h"
+
+namespace tidemark {
+
+class SliceNames {
+ public:
+  // For each slice that a later word has overruled, the definition whose ranges it is to get, or null if it
+  // is to be removed.
+  using Overruled = std::map<SliceId, SlicePtr>;
+
+  SliceNames(const SliceCatalog& catalog, const Revocations& revoked, const PrimaryKey& key);
+
+  // Cheap while both lists stay the same.
+  const Overruled& overruled();
+  // Those with that name, but for any that are to be removed.
+  [[nodiscard]] std::vector<SliceId> ids_of(std::string_view name) const;
+  // Of the last definition or removal that is known for it, or 0.
+  [[nodiscard]] uint64_t last_number(std::string_view name) const;
+  // The name whose revocation removes every slice of that name with a lower number.
+  [[nodiscard]] std::string removal(std::string_view name, uint64_t number) const;
+
+ private:
+  [[nodiscard]] std::string removal_prefix(std::string_view name) const;
+  [[nodiscard]] uint64_t removed_at(std::string_view name) const;
+
+  const SliceCatalog& catalog_;
+  const Revocations& revoked_;
+  const Signature secret_;  // since ships see revocations, and must not be able to guess others' names
+  std::pair<uint64_t, size_t> reviewed_;
+  Overruled overruled_;
+};
+
+}  // namespace tidemark
