@@ -16,7 +16,9 @@ CanaryFate compare(Disk& disk, const Path& file, const Canary& canary) {
   if (canary.none() || !disk.exists(file)) return CanaryFate::kGone;
   // A new file's two times are one, so either will do if the system has begun or ceased to tell the first.
   const FileTimes times = disk.times(file);
-  if (times.born == canary.stamp || times.changed == canary.stamp) return CanaryFate::kUntouched;
+  // But where the time of change is that of modification, a copy keeps it, and is born after it.
+  if (times.born == canary.stamp || (times.changed == canary.stamp && times.born <= times.changed))
+    return CanaryFate::kUntouched;
   const bool same = canary.identity != 0 && disk.identity(file) == canary.identity;
   return same ? CanaryFate::kTouched : CanaryFate::kGone;
 }

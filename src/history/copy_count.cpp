@@ -1,5 +1,6 @@
 #include "history/copy_count.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/hash.h"
@@ -33,6 +34,12 @@ uint64_t read_copy_count(Disk& disk, const Path& witness, const Path& directory)
     }
   }
   return count;
+}
+
+bool has_copy_count_since(Disk& disk, const Path& witness, const Path& directory, uint64_t unix_micros) {
+  return std::ranges::any_of(places(disk, witness, directory), [&](const Path& place) {
+    return disk.exists(place) && disk.times(place).changed / 1000 >= unix_micros;
+  });
 }
 
 void write_copy_count(Disk& disk, const Path& witness, const Path& directory, uint64_t count) {

@@ -9,6 +9,8 @@ namespace tidemark {
 
 // 0 if neither place has it. Throws if one cannot be read.
 uint64_t read_copy_count(Disk& disk, const Path& witness, const Path& directory);
+// Whether either place got it at or after that Unix time.
+bool has_copy_count_since(Disk& disk, const Path& witness, const Path& directory, uint64_t unix_micros);
 // Durably. Throws if neither place takes it.
 void write_copy_count(Disk& disk, const Path& witness, const Path& directory, uint64_t count);
 

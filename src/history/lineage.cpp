@@ -14,19 +14,23 @@ constexpr unsigned kRandomBits = 20;
 constexpr unsigned kJumpBits = 35;
 constexpr Version kJumpUnit = kVersionLimit >> kJumpBits;
 constexpr unsigned kTagPlace = kRandomBits + kJumpBits;
-constexpr uint64_t kTag = 0x1a5;
+constexpr uint64_t kRunTag = 0x1a5;
+// The id of a jump's own epoch names in the same way an earlier jump that it knew of.
+constexpr uint64_t kJumpTag = 0x1a6;
 
 constexpr uint64_t low_bits(uint64_t value, unsigned bits) { return value & ((uint64_t{1} << bits) - 1); }
 
-uint64_t id_naming(Version jump, uint64_t random) {
-  return kTag << kTagPlace | jump / kJumpUnit << kRandomBits | low_bits(random, kRandomBits);
+constexpr uint64_t name_of(Version jump) { return jump / kJumpUnit; }
+
+uint64_t id_with(uint64_t tag, uint64_t name, uint64_t random) {
+  return tag << kTagPlace | name << kRandomBits | low_bits(random, kRandomBits);
 }
 
-bool names_jump_before(uint64_t id, Version jump) {
-  const uint64_t named = low_bits(id >> kRandomBits, kJumpBits);
+std::optional<uint64_t> name_in(const Point& point, uint64_t tag) {
+  const uint64_t name = low_bits(point.epoch >> kRandomBits, kJumpBits);
   // An earlier release's id can have the tag by chance.
-  const bool possible = named == 0 || named >= kEarliestJump / kJumpUnit;
-  return id >> kTagPlace == kTag && possible && named < jump / kJumpUnit;
+  const bool possible = name == 0 || (name >= name_of(kEarliestJump) && name <= name_of(point.version));
+  return point.epoch >> kTagPlace == tag && possible ? std::optional(name) : std::nullopt;
 }
 
 bool can_follow(const std::vector<Epoch>& earlier, const Epoch& epoch) {
@@ -35,6 +39,18 @@ bool can_follow(const std::vector<Epoch>& earlier, const Epoch& epoch) {
 }
 
 }  // namespace
+
+void KnownJumps::add(const Lineage& lineage, Version last_commit) {
+  for (const Epoch& epoch : lineage.epochs()) {
+    if (!epoch.jumps()) continue;
+    if (epoch.first <= last_commit) names_.insert(name_of(epoch.first));
+    if (const auto name = name_in({epoch.id, epoch.first}, kJumpTag)) names_.insert(*name);
+  }
+}
+
+void KnownJumps::add(const Point& point) {
+  if (point.version >= kEarliestJump) names_.insert(name_in(point, kRunTag).value_or(name_of(point.version)));
+}
 
 Lineage::Lineage(std::vector<Epoch> epochs) : epochs_(std::move(epochs)) {
   std::string encoded;
@@ -55,13 +71,29 @@ Lineage Lineage::with_run(uint64_t random, Version last, Version spent) const {
   return before.with({before.next_id(random, false), after, after + 1});
 }
 
+// It takes an epoch, of one version, for each jump that it must name. The highest comes last, for those who
+// see only the point.
+Lineage Lineage::with_jump(uint64_t random, Version last, Version fresh, const KnownJumps& known) const {
+  Lineage jumped = up_to(last);
+  KnownJumps kept;
+  kept.add(jumped);
+  const std::vector names(known.names_.begin(), known.names_.upper_bound(name_of(fresh)));
+  for (const uint64_t name : names) {
+    if (kept.names_.contains(name) && name != names.back()) continue;
+    jumped = jumped.with({id_with(kJumpTag, name, random), last, fresh});
+    last = std::exchange(fresh, fresh + 2);
+  }
+  return jumped;
+}
+
 uint64_t Lineage::next_id(uint64_t random, bool skips) const {
   const Version jump = latest_jump();
-  return skips || latest_skip() > jump ? id_naming(jump, random) : plain_id(random);
+  return skips || latest_skip() > jump ? id_with(kRunTag, name_of(jump), random) : plain_id(random);
 }
 
 uint64_t Lineage::plain_id(uint64_t random) {
-  return random == Epoch::kSkipped || random >> kTagPlace == kTag ? ~random : random;
+  const uint64_t tag = random >> kTagPlace;
+  return random == Epoch::kSkipped || tag == kRunTag || tag == kJumpTag ? ~random : random;
 }
 
 Lineage Lineage::up_to(Version version) const {
@@ -80,7 +112,16 @@ bool Lineage::contains(const Point& point) const { return point_at(point.version
 bool Lineage::abandons(const Point& point) const {
   if (contains(point)) return false;
   const Version jump = latest_jump();
-  return point.version < jump || names_jump_before(point.epoch, jump);
+  if (const auto follows = name_in(point, kRunTag)) {
+    if (point.version >= jump && *follows >= name_of(jump)) return false;
+    // Up to 0.4.0 a jump did not say what it knew of.
+    if (!name_in(point_at(jump), kJumpTag)) return true;
+    KnownJumps known;
+    known.add(*this);
+    return known.names_.contains(*follows);
+  }
+  const auto highest_known = name_in(point, kJumpTag);
+  return point.version < jump || (highest_known && *highest_known < name_of(jump) && !epochs_.back().jumps());
 }
 
 Version Lineage::latest_jump(Version up_to) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/hash.h"
@@ -31,6 +32,23 @@ struct Epoch {
   bool operator==(const Epoch&) const = default;
 };
 
+class Lineage;
+
+// The restores and promotions that a new one knows of. It abandons no commit that followed any other.
+class KnownJumps {
+ public:
+  // Those that it took, and those that they knew of.
+  void add(const Lineage& lineage) { add(lineage, kVersionLimit); }
+  // The same, but it is known that no commit has followed those that it took after that version.
+  void add(const Lineage& lineage, Version last_commit);
+  // The one that this point follows, as far as the point alone tells.
+  void add(const Point& point);
+
+ private:
+  friend class Lineage;
+  std::set<uint64_t> names_{0};  // 0 stands for the history before any jump
+};
+
 // Immutable. The last epoch has no end: whoever holds a lineage also knows how far it goes.
 class Lineage {
  public:
@@ -41,6 +59,10 @@ class Lineage {
   [[nodiscard]] Lineage with(const Epoch& epoch) const;
   // With the epoch of a primary that starts at version `last`, and skips those up to `spent`.
   [[nodiscard]] Lineage with_run(uint64_t random, Version last, Version spent) const;
+  // With a restore or promotion that keeps the versions up to `last`. It goes to `fresh`, or a little
+  // further.
+  [[nodiscard]] Lineage with_jump(uint64_t random, Version last, Version fresh,
+                                  const KnownJumps& known) const;
   // The id for a later epoch of this history, before which there may be another skip.
   [[nodiscard]] uint64_t next_id(uint64_t random, bool skips) const;
   // The id for any other new epoch.
@@ -53,7 +75,8 @@ class Lineage {
   [[nodiscard]] Point point_at(Version version) const;
   [[nodiscard]] bool contains(const Point& point) const;
   // Whether a restore or promotion dropped this version on purpose: it is not on this history, and is
-  // below the latest jump, or was skipped to from before it.
+  // below the latest jump, or was skipped to from before it. Of two jumps that knew nothing of each other,
+  // neither abandons the other's commits, and the first commit after one abandons the other's empty version.
   [[nodiscard]] bool abandons(const Point& point) const;
   // The version that the latest restore or promotion up to that one jumped to, or 0.
   [[nodiscard]] Version latest_jump(Version up_to = kVersionLimit) const;

@@ -95,20 +95,23 @@ void Standing::take(const event::FoundCopied& /*found*/) { record_.copied = true
 void Standing::take(const event::GivingUpData& /*giving_up*/) { record_.doubt = Doubt::kNeedsVoucher; }
 
 void Standing::take(const event::Restored& restored) {
-  record_ = {.database = record_.database,
-             .node_id = known_ ? record_.node_id : restored.new_id,
-             .shown = restored.point,
-             .restore_id = restored.restore_id,
-             .header = restored.header,
-             .primary = restored.primary,
-             .just_restored = true,
-             // What a follower gives up stays known, for a promotion to pass it.
-             .spent = restored.primary ? restored.spent : highest_version(),
-             .spent_answers = restored.spent != 0};
+  record_ = {
+      .database = record_.database,
+      .node_id = known_ && (restored.primary || record_.node_id != 0) ? record_.node_id : restored.new_id,
+      .shown = restored.point,
+      .restore_id = restored.restore_id,
+      .header = restored.header,
+      .primary = restored.primary,
+      .just_restored = true,
+      // What a follower gives up stays known, for a promotion to pass it.
+      .spent = restored.primary ? restored.spent : highest_version(),
+      .spent_answers = restored.spent != 0};
+  run_.first_sure_id = restored.restore_id;
 }
 
 void Standing::take(const event::FollowerStarted& started) {
-  const auto& [data, data_restore_id, draw] = started;
+  const auto& [data, data_restore_id, draw, may_be_rolled_back] = started;
+  const uint64_t first_new_id = std::max(record_.restore_id, data_restore_id) + 1;
   Doubt doubt = doubt_with(data);
   // A new node cannot be told from one that was wiped, and has forgotten which restore ids it had.
   if (!known_ || std::exchange(record_.copied, false))
@@ -121,14 +124,19 @@ void Standing::take(const event::FollowerStarted& started) {
                .shown = record_.shown,
                .restore_id = record_.restore_id,
                .header = record_.header,
-               .fenced_by = record_.fenced_by};
+               .fenced_by = record_.fenced_by,
+               .fenced_by_epoch = record_.fenced_by_epoch};
   }
+  // The id 0 is a primary's, and up to 0.4.0 a restore could leave it to a follower.
+  if (record_.node_id == 0) record_.node_id = draw.random;
   // Kept, since once it has caught up with the witness a later start could not tell.
   record_.doubt = doubt;
 
   run_ = {.promised = record_.shown,
           .restore_id = record_.restore_id,
-          .started_at = std::max(record_.shown.version, data ? data->version() : 0)};
+          .started_at = std::max(record_.shown.version, data ? data->version() : 0),
+          .first_new_id = first_new_id,
+          .first_sure_id = may_be_rolled_back ? first_new_id : 0};
   if (record_.unvouched_start != 0) run_.started_at = std::min(run_.started_at, record_.unvouched_start);
   // A power loss can come between a restore id reaching the store and its reaching the witness.
   if (data && data->includes(run_.promised)) run_.restore_id = std::max(run_.restore_id, data_restore_id);
@@ -188,6 +196,11 @@ void Standing::take(const event::Settled& settled) {
   if (!current) return;
   if (!serves()) {
     if (as_follower({.data = current, .asking = asking}).action != Start::kServe) return;
+    if (!may_have_shown_more(*current)) {
+      run_.first_sure_id = run_.restore_id;
+    } else if (has_readers) {
+      return;
+    }
     run_.opened_at = run_.promised.version;
     if (has_readers && !voucher_covers(*current) && record_.unvouched_served == 0)
       record_.unvouched_served = current->version();
@@ -229,7 +242,9 @@ void Standing::take(const event::VersionsSpent& spent) {
 }
 
 void Standing::take(const event::Contradicted& contradicted) {
-  record_.fenced_by = std::max(record_.fenced_by, contradicted.version);
+  if (contradicted.version <= record_.fenced_by) return;
+  record_.fenced_by = contradicted.version;
+  record_.fenced_by_epoch = contradicted.epoch;
 }
 
 void Standing::take(const event::GroupContradicted& contradicted) { record_.header = contradicted.header; }

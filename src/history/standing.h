@@ -133,6 +133,11 @@ class Standing {
   [[nodiscard]] uint64_t promised_restore_id() const { return run_.restore_id; }
   // Whether that version may lack one that it has shown, and so needs a new restore id.
   [[nodiscard]] bool may_leave_history(const Position& target) const;
+  // Whether it is to begin serving that data, which may be older than what it showed before a rollback, and
+  // so needs a new restore id.
+  [[nodiscard]] bool may_step_back(const Position& data, bool asking) const;
+  // Whether the record includes all that was ever shown under its restore id.
+  [[nodiscard]] bool knows_all_shown() const;
 
   bool operator==(const Standing&) const = default;
 
@@ -144,11 +149,15 @@ class Standing {
     Version started_at = 0;        // as WitnessRecord::unvouched_start, which may not be written yet
     std::optional<Point> vouched;  // what the primary has called current
     std::optional<Version> opened_at;
+    uint64_t first_new_id = 0;  // no earlier run had this restore id, or a higher one
+    // Under lower restore ids it may have shown more than its witness says.
+    std::optional<uint64_t> first_sure_id;
 
     bool operator==(const Run&) const = default;
   };
 
   [[nodiscard]] Doubt doubt_with(const std::optional<Position>& data) const;
+  [[nodiscard]] bool may_have_shown_more(const Position& data) const;
   [[nodiscard]] bool voucher_covers(const Position& data) const;
 
   void take(const event::Created& created);

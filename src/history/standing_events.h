@@ -47,8 +47,9 @@ struct FollowerStarted {
   std::optional<Position> data;
   uint64_t data_restore_id = 0;
   Draw draw;
+  bool may_be_rolled_back = false;  // with its witness, for all that its machine remembers
 };
-// That version is built. It has a new restore id if Standing::may_leave_history() said so.
+// That version is built. It has a new restore id if Standing called for one.
 struct Advanced {
   Position tip;
   uint64_t restore_id = 0;
@@ -95,6 +96,7 @@ struct VersionsSpent {
 // Another node has shown a signed version that this history neither has nor abandoned.
 struct Contradicted {
   Version version = 0;
+  uint64_t epoch = 0;
 };
 struct GroupContradicted {
   SignedHeader header;

@@ -1,5 +1,7 @@
 #include "history/witness.h"
 
+#include "history/shown_in_memory.h"
+
 namespace tidemark {
 
 Standing Witness::standing() const {
@@ -11,7 +13,12 @@ Standing Witness::apply(const event::Any& event) {
   const std::lock_guard lock(changing_);
   const Standing next = standing_.after(event);
   // An event that changes only the run never fails.
-  if (next.record() != standing_.record()) save(next);
+  const bool changes = next.record() != standing_.record();
+  const bool was_exact = standing_.knows_all_shown();
+  if (changes && was_exact) remember_shown(file_.disk(), next.record(), standing_.record());
+  if (changes) save(next);
+  if (next.knows_all_shown() && (changes || !was_exact))
+    remember_shown(file_.disk(), next.record(), next.record());
   adopt(next);
   return next;
 }

@@ -29,6 +29,15 @@ std::optional<size_t> read_blocks(File& file, std::span<char> blocks) {
   return unreadable;
 }
 
+// Where the file system keeps no tally, the machine's memory says which write was the last.
+std::string name_in_memory(const Path& file) {
+  return "/tidemark-witness-" + to_hex(bytes_of(sha256({file.string()})).substr(0, 16));
+}
+
+std::string words_for(const WitnessSlot& slot) {
+  return fmt::format("{}.{}", slot.canary.stamp, slot.sequence);
+}
+
 // `tally` is nothing where the file system keeps none.
 bool is_a_copy(Disk& disk, const Path& file, const WitnessSlot& slot, const std::optional<FileTally>& tally) {
   // An old witness that was written or renamed over this very file, under the last canary before a crash.
@@ -41,7 +50,8 @@ bool is_a_copy(Disk& disk, const Path& file, const WitnessSlot& slot, const std:
   if (slot.canary.none()) return false;
   const CanaryFate fate = fate_of(disk, file, slot.canary);
   // A copy over the same files touches the canary as a chown does, so something else must rule that out.
-  const bool is_the_last_write = slot.closed || (tally && slot.tallied);
+  const bool is_the_last_write =
+      slot.closed || (tally && slot.tallied) || disk.recall(name_in_memory(file)) == words_for(slot);
   return fate == CanaryFate::kGone || (fate == CanaryFate::kTouched && !is_the_last_write);
 }
 
@@ -139,6 +149,13 @@ void WitnessFile::load(const Path& file) {
     fail(Code::kInvalid, "{} is locked: another process is using it; stop that process first",
          directory_.string());
   }
+  if (disk_.times(file).born == 0 && disk_.can_set_change_time(file)) {
+    fail(
+        Code::kInvalid,
+        "the file system of {} cannot tell a file from a copy of it, as exFAT and sshfs cannot, so old files "
+        "would go unnoticed; put the state directory on another",
+        file.parent_path().string());
+  }
   std::string blocks(kBlocks * kBlockBytes, '\0');
   const std::optional<size_t> unreadable = read_blocks(*file_, blocks);
   std::optional<WitnessSlot> newest;
@@ -153,13 +170,22 @@ void WitnessFile::load(const Path& file) {
   const uint64_t most_copies = std::max({last_.copies, copies_run, newest ? newest->copies : 0});
   const std::optional<FileTally> tally = file_->tally();
   const FileTally reached = tally.value_or(FileTally());
-  const bool copied = newest && (newest->copies < copies_run || is_a_copy(disk_, file, *newest, tally));
+  // An older release knows no count, and as with a canary its restore may have come after one.
+  const bool superseded = newest && newest->copies < copies_run &&
+                          (!newest->before_canaries ||
+                           has_copy_count_since(disk_, file, directory_, newest->record.shown.version));
+  const bool copied = superseded || (newest && is_a_copy(disk_, file, *newest, tally));
   if (newest) {
     last_ = *newest;
     record_ = newest->record_at(reached);
     next_slot_ = (newest_index + 1) % kSlots;
   }
   last_.copies = most_copies;
+  // No canary will tell a copy from before the upgrade, so the count must.
+  if (last_.before_canaries) {
+    ++last_.copies;
+    last_.count_owed = true;
+  }
   last_.sequence = std::max(last_.sequence, reached.front());
 
   if (const uint64_t size = file_->size(); size < blocks.size()) {
@@ -171,10 +197,15 @@ void WitnessFile::load(const Path& file) {
   std::string block = newest ? blocks.substr(newest_index * kBlockBytes, WitnessSlot::kBytes) : "";
   block.resize(kBlockBytes);
   for (size_t index = 0; index < kBlocks; ++index) {
-    if ((newest && index % kSlots == newest_index % kSlots) || index == unreadable)
+    if ((newest && index == (newest_index + kSlots) % kBlocks) || index == unreadable)
       file_->write(index * kBlockBytes, block);
   }
   file_->sync();
+  // The sound one only now, since a write can tear it.
+  if (newest) {
+    file_->write(newest_index * kBlockBytes, block);
+    file_->sync();
+  }
   if (newest && record_ != newest->record && !file_->raise_tally(reached) && !copied)
     write(*record_, last_.canary);
   if (!copied) return;
@@ -203,6 +234,7 @@ void WitnessFile::save(const WitnessRecord& record) {
   }
   // A copy from before this run must be told as soon as the run has changed anything.
   write(record, {});
+  if (last_.count_owed) write_count();
   adopt_directory();
   remove_canaries(disk_, path_);
   renewed_ = true;
@@ -289,8 +321,8 @@ void WitnessFile::look_after(Sync sync) {
   }
   std::unique_lock lock(writing_);
   if (!record_) return;
-  if (last_.count_owed) write_count();
   disown_unfit_canary();
+  if (last_.count_owed) write_count();
   // A witness that was deleted is put back as a copy, which later writes do not reach.
   if ((!last_.canary.none() && !changed_under_canary_) || !disk_.failure().empty()) return;
   lock.unlock();
@@ -356,7 +388,8 @@ void WitnessFile::write(const WitnessRecord& record, Canary canary, bool closes)
   const bool only_renews = slot.tallied && !trouble_ && record == record_ && !canary.none() &&
                            !last_.canary.none() && canary.stamp != last_.canary.stamp;
   // Only now, or a power loss could leave the tally ahead.
-  if (!only_renews) file_->raise_tally({slot.sequence});
+  if (!only_renews && !file_->raise_tally({slot.sequence}))
+    disk_.remember(name_in_memory(path_), words_for(slot));
   note_saved(record, slot);
 } catch (const Error& error) {
   note_trouble(error);

@@ -56,6 +56,7 @@ class WitnessFile {
   // too.
   void adopt_directory();
 
+  [[nodiscard]] Disk& disk() const { return disk_; }
   [[nodiscard]] const Path& path() const { return path_; }
   // If there is no witness, the directory that this one is a copy of and that keeps it. Otherwise empty.
   [[nodiscard]] const Path& original() const { return original_; }

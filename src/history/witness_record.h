@@ -40,6 +40,7 @@ struct WitnessRecord {
   bool copied = false;         // this file is not the one that the node wrote, so all of it may be old
   bool just_restored = false;  // until a follower next starts, or a primary commits
   Version fenced_by = 0;       // a version that a follower proved and this primary lacks
+  uint64_t fenced_by_epoch = 0;
 
   // Since a follower's last voucher, over any number of runs: the version at which it began, and the first
   // that it served. The next voucher may show that its machine had been rolled back then.

@@ -87,6 +87,8 @@ class Disk {
   // A number that a file keeps whatever is done to its owner, mode or times, or 0 if the system gives none.
   // On most file systems no later file has it again.
   virtual uint64_t identity(const Path& /*path*/) { return 0; }
+  // Whether its file system gives the time of modification for the time of change. It may alter both.
+  virtual bool can_set_change_time(const Path& /*path*/) { return false; }
   virtual void let_all_read(const Path& /*path*/) {}
   // The names in a directory, sorted.
   virtual std::vector<std::string> list(const Path& directory) = 0;
@@ -108,6 +110,9 @@ class Disk {
   // brings it back. Raising may fail in silence. Of all who lower it, at most one is told that it was up.
   virtual void raise_flag(const std::string& /*name*/) {}
   virtual bool lower_flag(const std::string& /*name*/) { return false; }
+  // A few words in the same memory, in place of any under that name. False if they could not be put there.
+  virtual bool remember(const std::string& /*name*/, const std::string& /*words*/) { return false; }
+  virtual std::string recall(const std::string& /*name*/) { return {}; }
   // Why it refuses all changes to the node's files, and what to do about it. Empty while it does not.
   [[nodiscard]] virtual std::string failure() const { return {}; }
 };

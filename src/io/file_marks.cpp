@@ -6,6 +6,7 @@
 
 #include <array>
 #include <charconv>
+#include <map>
 #include <ranges>
 #include <system_error>
 
@@ -51,7 +52,8 @@ FileTally parse_tally(Bytes numbers) {
   return tally;
 }
 
-std::optional<std::vector<FileTally>> tallies(int descriptor, const Path& path) {
+// Each with its name.
+std::optional<std::multimap<FileTally, std::string>> tallies(int descriptor, const Path& path) {
   std::string names(1024, '\0');
   ssize_t size = ::flistxattr(descriptor, names.data(), names.size());
   if (size < 0 && errno == ERANGE) {
@@ -60,10 +62,10 @@ std::optional<std::vector<FileTally>> tallies(int descriptor, const Path& path) 
   }
   if (size < 0 && is_not_offered()) return std::nullopt;
   if (size < 0) fail_to("list the attributes of", path);
-  std::vector<FileTally> found;
+  std::multimap<FileTally, std::string> found;
   for (const auto each : std::views::split(Bytes(names.data(), size), '\0')) {
     const Bytes name(each);
-    if (name.starts_with(kTallyPrefix)) found.push_back(parse_tally(name.substr(kTallyPrefix.size())));
+    if (name.starts_with(kTallyPrefix)) found.emplace(parse_tally(name.substr(kTallyPrefix.size())), name);
   }
   return found;
 }
@@ -72,7 +74,7 @@ std::optional<std::vector<FileTally>> tallies(int descriptor, const Path& path) 
 
 std::optional<FileTally> tally_of(int descriptor, const Path& path) {
   return tallies(descriptor, path).transform([](const auto& all) {
-    return all.empty() ? FileTally() : std::ranges::max(all);
+    return all.empty() ? FileTally() : all.rbegin()->first;
   });
 }
 
@@ -84,8 +86,8 @@ bool raise_tally(int descriptor, const Path& path, const FileTally& tally) {
     fail_to("set an attribute of", path);
   }
   // One that stays does no harm, and goes the next time.
-  for (const FileTally& each : *earlier) {
-    if (each < tally) ::fremovexattr(descriptor, tally_name(each).c_str());
+  for (const auto& [each, name] : *earlier) {
+    if (each < tally) ::fremovexattr(descriptor, name.c_str());
   }
   return true;
 }

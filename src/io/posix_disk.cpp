@@ -246,6 +246,8 @@ class PosixFile final : public File {
   std::optional<KeptFromChildren> locked_;
 };
 
+constexpr auto kSharedMemory = "/dev/shm";
+
 class PosixDisk final : public Disk {
  public:
   explicit PosixDisk(FileGuard* guard = nullptr) : guard_(guard) {}
@@ -332,6 +334,30 @@ class PosixDisk final : public Disk {
       ::close(flag);
   }
   bool lower_flag(const std::string& name) override { return ::shm_unlink(name.c_str()) == 0; }
+
+  // A symbolic link takes no descriptor, and no page of a memory that may be full.
+  bool remember(const std::string& name, const std::string& words) override {
+    const std::string link = kSharedMemory + name;
+    const std::string next = link + ".new";
+    const auto make = [&] { return ::symlink(words.c_str(), next.c_str()) == 0; };
+    if ((make() || (::unlink(next.c_str()) == 0 && make())) && ::rename(next.c_str(), link.c_str()) == 0)
+      return true;
+    ::unlink(link.c_str());
+    return false;
+  }
+  std::string recall(const std::string& name) override {
+    std::error_code missing;
+    return fs::read_symlink(kSharedMemory + name, missing).string();
+  }
+
+  bool can_set_change_time(const Path& path) override {
+    constexpr time_t kLongAgo = 1'000'000'000;
+    const std::array<timespec, 2> set{{{.tv_sec = kLongAgo}, {.tv_sec = kLongAgo}}};
+    if (::utimensat(AT_FDCWD, path.c_str(), set.data(), 0) != 0) return false;
+    const bool follows = times(path).changed / 1'000'000'000 == kLongAgo;
+    ::utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
+    return follows;
+  }
 
   [[nodiscard]] std::string failure() const override { return guard_ != nullptr ? guard_->failure() : ""; }
 

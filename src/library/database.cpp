@@ -45,18 +45,10 @@ auto with_public_errors(const auto& call) {
   }
 }
 
-// A program whose user has no home that it may write to goes without a witness. Any other failure may pass,
-// and be hiding one.
+// Empty if the user has no home, or it lies in the database's directory.
 Path usual_state_directory(const Path& directory) {
   const Path usual = default_state_directory();
   if (usual.empty()) return {};
-  for (Path nearest = "." / usual; ::access((nearest / ".").c_str(), W_OK) != 0;
-       nearest = nearest.parent_path()) {
-    if (errno == EACCES || errno == EPERM || errno == EROFS || errno == ENOTDIR) return {};
-    if (errno == ENOENT && nearest.has_relative_path()) continue;
-    fail(Code::kIo, "cannot look for the witness in {}: {}", usual.string(),
-         std::generic_category().message(errno));
-  }
   Disk& disk = posix_disk();
   const bool inside =
       (disk.canonical(usual) / "").string().starts_with((disk.canonical(directory) / "").string());
@@ -75,7 +67,7 @@ class OwnedStore {
             .cache_bytes = std::clamp<uint64_t>(options.cache_bytes, kLeastCacheBytes, usable_memory_bytes()),
             .state_directory =
                 options.state_directory.empty() ? usual_state_directory(directory) : options.state_directory,
-            .needs_witness = !options.state_directory.empty(),
+            .witness_may_lie_beside = options.state_directory.empty(),
             .accept_loss = options.accept_loss});
   }
   OwnedStore(const OwnedStore&) = delete;

@@ -1,5 +1,7 @@
 #include "library/local_store.h"
 
+#include <unistd.h>
+
 #include "history/fresh_version.h"
 #include "io/posix_disk.h"
 
@@ -23,6 +25,19 @@ Path witness_folder(Disk& disk, const Path& state_directory, const Path& directo
                     const DatabaseId& database) {
   const Digest name = sha256({bytes_of(database), disk.canonical(directory).string()});
   return disk.canonical(state_directory) / "library" / to_hex(bytes_of(name).substr(0, 16));
+}
+
+// Whether the user has that right to the directory, or to the nearest above it that exists. Any other failure
+// may pass, and be hiding a witness.
+bool is_allowed(const Path& directory, int right) {
+  for (Path nearest = "." / directory; ::access((nearest / ".").c_str(), right) != 0;
+       nearest = nearest.parent_path()) {
+    if (errno == EACCES || errno == EPERM || errno == EROFS || errno == ENOTDIR) return false;
+    if (errno == ENOENT && nearest.has_relative_path()) continue;
+    fail(Code::kIo, "cannot look for the witness in {}: {}", directory.string(),
+         std::generic_category().message(errno));
+  }
+  return true;
 }
 
 }  // namespace
@@ -66,19 +81,41 @@ LocalStore::LocalStore(const Path& directory, const LocalStoreOptions& options)
                    .keep_log_open = true,
                    .on_lost_ids = [](const Error&) {},
                    .before_publish = std::bind_front(&LocalStore::bear_witness, this)});
-  if (!options.state_directory.empty()) open_witness(options);
+  place_witness(options);
   settle_start(options);
 }
 
-void LocalStore::open_witness(const LocalStoreOptions& options) {
-  const Path folder = witness_folder(*disk_, options.state_directory, directory_, database_);
-  const bool needed = options.needs_witness || WitnessFile::was_used(*disk_, folder, directory_);
-  try {
-    witness_file_.emplace(*disk_, folder, directory_, std::make_shared<spdlog::logger>("silent"));
-    witness_.emplace(*witness_file_, database_);
-  } catch (const Error& error) {
-    if (needed || error.code() != Code::kNoSpace) throw;
+// A witness stays where it is, since a new one would know nothing.
+void LocalStore::place_witness(const LocalStoreOptions& options) {
+  const Path& usual = options.state_directory;
+  if (!options.witness_may_lie_beside) return usual.empty() ? void() : open_witness(usual);
+  const Path beside = directory_.parent_path() / ".tidemark-state";
+  const auto has_it = [&](const Path& place) {
+    return is_allowed(place, X_OK) &&
+           WitnessFile::was_used(*disk_, witness_folder(*disk_, place, directory_, database_), directory_);
+  };
+  if (!usual.empty() && !has_it(beside)) {
+    if (has_it(usual)) return open_witness(usual);
+    try {
+      if (is_allowed(usual, W_OK)) return open_witness(usual);
+    } catch (const Error& error) {
+      if (error.code() != Code::kNoSpace) throw;
+    }
   }
+  if (!is_allowed(beside, W_OK)) {
+    fail(Code::kInvalid,
+         "neither the default state directory nor {} can be written, so lost commits would go unnoticed; set "
+         "DatabaseOptions::state_directory",
+         beside.string());
+  }
+  open_witness(beside);
+}
+
+void LocalStore::open_witness(const Path& state_directory) {
+  witness_file_.emplace(*disk_, witness_folder(*disk_, state_directory, directory_, database_), directory_,
+                        std::make_shared<spdlog::logger>("silent"));
+  witness_.emplace(*witness_file_, database_);
+  state_directory_ = state_directory;
 }
 
 LocalStore::~LocalStore() {
@@ -112,8 +149,7 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
     fail(Code::kCorrupt,
          "{} may have lost commits after version {}: {}. Put the right files back, or go on without those "
          "commits with DatabaseOptions::accept_loss or `tidemark restore --accept-damage{}`",
-         directory_.string(), held, cause,
-         witness_ ? " --state-dir " + options.state_directory.string() : "");
+         directory_.string(), held, cause, witness_ ? " --state-dir " + state_directory_.string() : "");
   }
   if (lost) lost_after_ = held;
   store_->replay().end();

@@ -12,8 +12,8 @@ namespace tidemark {
 struct LocalStoreOptions {
   bool create_if_missing = false;
   size_t cache_bytes = 0;
-  Path state_directory;       // empty for no witness
-  bool needs_witness = true;  // or else it goes without, if there is no room for a new one
+  Path state_directory;                 // empty for no witness
+  bool witness_may_lie_beside = false;  // the directory, if the state directory cannot take a new one
   bool accept_loss = false;
   bool presume_loss = false;  // for a caller that may not have the program's witness
 };
@@ -40,7 +40,8 @@ class LocalStore {
   void review_files(bool last = false);
 
  private:
-  void open_witness(const LocalStoreOptions& options);
+  void place_witness(const LocalStoreOptions& options);
+  void open_witness(const Path& state_directory);
   void settle_start(const LocalStoreOptions& options);
   [[nodiscard]] Standing standing() const;
   void skip_at_start(const Skip& least);
@@ -50,6 +51,7 @@ class LocalStore {
   const Path directory_;
   FileGuard guard_;
   const std::unique_ptr<Disk> disk_;
+  Path state_directory_;
   std::optional<WitnessFile> witness_file_;
   std::optional<Witness> witness_;
   DatabaseId database_{};

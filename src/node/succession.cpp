@@ -27,15 +27,7 @@ class Succession {
     const auto inspect = [&] { return plan_promotion(fleet_.environment, replica_, key_.public_key()); };
     const Approval approval = approve(inspect(), inspect);
     keep_list();
-    const Promoted promoted = promote_directory(fleet_.environment, replica_, key_, approval);
-    Succeeded done = result(promoted);
-    Findings told = ask_again(promoted.jump);
-    if (const std::string untold = told.names_of_unheard(); !untold.empty())
-      spdlog::warn("{} may not know of the promotion, so start this node soon", untold);
-    // One that has only called now is no longer unheard.
-    findings_.add(std::move(told));
-    done.unheard = findings_.names_of_unheard();
-    return done;
+    return announce(promote_directory(fleet_.environment, replica_, key_, approval), "promotion");
   }
 
   Succeeded restore() {
@@ -53,10 +45,26 @@ class Succession {
                   [&] { return plan_restore(fleet_.environment, replica_, options_.abandon); });
     }
     const auto restore = member ? group::restore_member : restore_directory;
-    return result(restore(fleet_.environment, replica_, options_.backup, options_.verified, checks));
+    const Restored restored =
+        restore(fleet_.environment, replica_, options_.backup, options_.verified, checks);
+    // Beside a running primary this may be a trial, which must not depose it.
+    const bool alone = std::ranges::all_of(findings_.nodes, &std::string::empty, &SurveyedNode::primary);
+    return restored.jump && alone && !findings_.nodes.empty() ? announce(restored, "restore")
+                                                              : result(restored);
   }
 
  private:
+  Succeeded announce(const Restored& jumped, std::string_view what) {
+    Succeeded done = result(jumped);
+    Findings told = ask_again(jumped.jump);
+    if (const std::string untold = told.names_of_unheard(); !untold.empty())
+      spdlog::warn("{} may not know of the {}, so start this node soon", untold, what);
+    // One that has only called now is no longer unheard.
+    findings_.add(std::move(told));
+    done.unheard = findings_.names_of_unheard();
+    return done;
+  }
+
   // `inspect` reads the directory again after a fetch.
   Approval approve(JumpPlan plan, const std::function<JumpPlan()>& inspect = {}) {
     plan_ = std::move(plan);
@@ -86,7 +94,8 @@ class Succession {
     saved_slices.add(findings_.slices);
     // Nothing proves the list current: another machine may have been the primary since, and a node that
     // answers may have been away, or be the very thief.
-    return {findings_.highest_signed(), findings_.revoked, /*hold_tokens=*/true};
+    return {findings_.highest_signed(), findings_.revoked, /*hold_tokens=*/true,
+            findings_.jumps_besides(plan_.own_try)};
   }
 
   void refuse_if_forbidden(const JumpPlan& plan) const {

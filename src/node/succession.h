@@ -36,8 +36,8 @@ struct Succeeded : Restored {
 
 // Unless told to abandon, both throw Error(kConflict), in words, while a primary answers or a version is
 // shown that cannot be fetched. The directory then keeps its role, and any versions that were fetched.
+// Both leave their jump with the nodes that answered, so that each fences an old primary on meeting it.
 
-// Also leaves the jump with the nodes that answered, so that each fences the old primary on meeting it.
 Succeeded promote(const FleetAccess& fleet, const NodeOptions& node, const PrimaryKey& key,
                   const SuccessionOptions& options);
 

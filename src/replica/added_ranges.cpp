@@ -3,7 +3,8 @@
 namespace tidemark {
 namespace {
 
-// The most that one change can add. Beyond it the oldest are forgotten, since every label has the list.
+// The most that one change can add. Beyond it the oldest count as one of all keys, since every label has the
+// list.
 constexpr size_t kMostNoted = 2 * kMaxSliceRanges;
 
 bool overlap(const KeyRange& one, const KeyRange& other) {
@@ -20,13 +21,16 @@ void AddedRanges::note_change(const Slice& before, const Slice& after, Version v
   });
   for (KeyRange& range : after.ranges().without(before.ranges()))
     added_.emplace_back(version, std::move(range));
-  if (added_.size() > kMostNoted) added_.erase(added_.begin(), added_.end() - kMostNoted);
+  if (added_.size() <= kMostNoted + 1) return;
+  std::ranges::stable_sort(added_, {}, [](const auto& each) { return each.first; });
+  added_.erase(added_.begin(), added_.end() - kMostNoted - 1);
+  added_.front().second = KeyRange();
 }
 
 Version AddedRanges::latest_in(const KeyRange& range) const {
   Version latest = 0;
   for (const auto& [version, added] : added_) {
-    if (overlap(range, added)) latest = version;
+    if (overlap(range, added)) latest = std::max(latest, version);
   }
   return latest;
 }

@@ -1,4 +1,4 @@
-// When the follower of a slice gained each of the ranges that it has not had from the start.
+// When the follower of a slice gained each of its ranges, or a version after that.
 #pragma once
 
 #include "history/slice.h"
@@ -9,6 +9,7 @@ namespace tidemark {
 class AddedRanges {
  public:
   void note_change(const Slice& before, const Slice& after, Version version);
+  void note_all(Version version) { added_ = {{version, KeyRange()}}; }
   // The latest version that brought any part of it, or 0.
   [[nodiscard]] Version latest_in(const KeyRange& range) const;
 

@@ -20,6 +20,16 @@ SlicePtr read_format_and_slice(ByteReader& reader) {
   return last;
 }
 
+StoredHistory decode(const Label& label) {
+  ByteReader reader(*label.history);
+  StoredHistory history{.slice = read_format_and_slice(reader)};
+  if (history.slice) history.added = AddedRanges::decode(reader);
+  history.key.bytes = reader.fixed<decltype(history.key.bytes)>();
+  history.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
+  if (!reader.done()) history.header = SignedHeader::decode(reader);
+  return history;
+}
+
 }  // namespace
 
 std::shared_ptr<const std::string> StoredHistory::encode() const {
@@ -43,15 +53,8 @@ std::optional<StoredHistory> StoredHistory::of(const Label& label) {
   if (label.history->empty()) {
     fail(Code::kInvalid, "this store was made by the library, and has no history to replicate");
   }
-  ByteReader reader(*label.history);
-  StoredHistory history{.slice = read_format_and_slice(reader)};
-  if (history.slice) history.added = AddedRanges::decode(reader);
-  history.key.bytes = reader.fixed<decltype(history.key.bytes)>();
-  history.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
-  if (!reader.done()) {
-    const SignedHeader header = SignedHeader::decode(reader);
-    if (header.point.version == label.version) history.header = header;
-  }
+  StoredHistory history = decode(label);
+  if (history.header && history.header->point.version != label.version) history.header.reset();
   return history;
 }
 
@@ -64,11 +67,15 @@ void require_on_history(const Label& label, Version version) {
 
 Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id, const Label& before) {
   StoredHistory history{key, position.lineage, position.header, position.slice};
-  if (auto last = position.slice ? StoredHistory::of(before) : std::nullopt; last && last->slice) {
-    history.added = std::move(last->added);
+  if (StoredHistory last = position.slice && !before.history->empty() ? decode(before) : StoredHistory();
+      last.slice) {
+    history.added = std::move(last.added);
     // At an idle primary the version stays the same, and a reader may have it from before the change.
-    history.added.note_change(*last->slice, *position.slice,
-                              std::max(position.version(), before.version + 1));
+    const Version held = last.header ? last.header->point.version : before.version;
+    history.added.note_change(*last.slice, *position.slice, std::max(position.version(), held + 1));
+  } else if (position.slice && before.history->empty()) {
+    // The directory may have been emptied, and have had any other ranges.
+    history.added.note_all(position.version());
   }
   return {.version = position.version(),
           .commit_time_ms = position.header.commit_time_ms,

@@ -27,7 +27,8 @@ struct StoredHistory {
 // Throws kAbandoned unless a version, which is not past the label's, is 0 or on its history.
 void require_on_history(const Label& label, Version version);
 
-// The follower of a slice must give the label that this one follows.
+// The follower of a slice must give the label that this one follows. An empty store's may have the
+// history of what was erased.
 Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id,
                 const Label& before = {});
 

@@ -17,7 +17,8 @@ class ChangeWalk {
 
   Changes run() && {
     const auto& [low, high] = query_.range;
-    if (is_new(snapshot_.root().birth) && (high.empty() || low < high)) walk(snapshot_.root(), {});
+    // Every other birth is under the signed hash, but a source can give the root any.
+    if (is_new(snapshot_.version()) && (high.empty() || low < high)) walk(snapshot_.root(), {});
     return std::move(found_);
   }
 

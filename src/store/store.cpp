@@ -85,6 +85,11 @@ void Store::sync_log() { core_->log.sync(); }
 
 void Store::relabel(const Label& label, Leap leap) { core_->mover.relabel(label, leap); }
 
+void Store::assume_restore_id(uint64_t restore_id) {
+  const auto lock = core_->tip.lock();
+  core_->tip.assume_restore_id(restore_id);
+}
+
 SnapshotPtr Store::sync() { return core_->publish(); }
 
 uint64_t Store::log_end() const { return core_->log.synced_end(); }

@@ -62,6 +62,8 @@ class Store {
   void sync_log();
   // Gives the tip's tree another label, whose version is no lower. For a new epoch, a jump or a restore.
   void relabel(const Label& label, Leap leap = Leap::kJump);
+  // Gives the tip's label that id, and logs nothing. A staged tree stays, but no step may be open.
+  void assume_restore_id(uint64_t restore_id);
   // Returns the new current snapshot. Further changes can be made while it waits for the disk.
   SnapshotPtr sync();
   // How much has ever been logged durably, less what a recovery gave up.

@@ -89,6 +89,13 @@ void Tip::rearrange(TreeChange& change, const Ref& root) {
   collect();
 }
 
+void Tip::assume_restore_id(uint64_t restore_id) {
+  Label label = snapshot_->label();
+  label.restore_id = restore_id;
+  move_to(Ref(snapshot_->root()), label);
+  collect();
+}
+
 void Tip::advance_saved(const Ref& root, const Label& label, const std::vector<RetiredSegment>& retired) {
   ++changes_;
   move_to(root, label);

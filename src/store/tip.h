@@ -38,6 +38,8 @@ class Tip {
   void advance_only(TreeChange& change, const Ref& root, const Label& label);
   // For a change that only copies pages. It needs no log, so readers follow at once.
   void rearrange(TreeChange& change, const Ref& root);
+  // Likewise needs no log.
+  void assume_restore_id(uint64_t restore_id);
   // Moves to a tree that the durable header already names, and that does not need these segments.
   void advance_saved(const Ref& root, const Label& label, const std::vector<RetiredSegment>& retired);
 

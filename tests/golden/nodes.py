@@ -49,6 +49,11 @@ def traffic_of(supervisor):
     return supervisor.state_dir / f"{name}.traffic"
 
 
+def expect_only_a_reboot(follower, restore_id):
+    """Its witness was found, and is no copy. But it served alone, on a machine that does not remember it."""
+    assert f"; after restore {restore_id} it reports {follower.call('VERSION')[1]}" in follower.log()
+
+
 def restore_id_of_follower(release):
     """Before 0.3.0 every new follower's was 0."""
     return json.loads((release / "expected.json").read_text()).get("restore_id", 0)

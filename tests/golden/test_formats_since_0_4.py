@@ -7,7 +7,7 @@ import pytest
 import redis
 
 from golden.commits import FIRST_SLICE, SECOND_SLICE, adding, computed, contents_after, within
-from golden.nodes import FILES, lay_out, slices_of, supervised, traffic_of
+from golden.nodes import FILES, expect_only_a_reboot, lay_out, slices_of, supervised, traffic_of
 from harness import free_address, wait_until
 from harness.archiver import version_of
 
@@ -51,7 +51,8 @@ def test_a_slice_serves_alone_and_goes_on_by_delta(lab, primary, ship, files, re
     with pytest.raises(redis.ResponseError, match="OUTSIDE"):
         ship.read(FIRST_SLICE)
     expect_to_be_fed(ship, primary.start())
-    assert (ship.info()["snapshots_applied"], ship.restore_id()) == ("0", reached["restore_id"])
+    assert ship.info()["snapshots_applied"] == "0"
+    expect_only_a_reboot(ship, reached["restore_id"])
 
 
 @pytest.mark.parametrize("lost", ["primary/slices", "primary.state/*.slices"])

@@ -8,7 +8,7 @@ import pytest
 import redis
 
 from golden.commits import as_csv, contents_after, exported, imported, stage
-from golden.nodes import FILES, lay_out, primary_of_notes, restore_id_of_follower
+from golden.nodes import FILES, expect_only_a_reboot, lay_out, primary_of_notes, restore_id_of_follower
 from harness import BINARY, RELEASE_0_3, free_address, wait_until
 
 pytestmark = pytest.mark.parametrize(
@@ -78,7 +78,7 @@ def test_a_follower_serves_on_its_witness_alone_and_goes_on_by_delta(lab, old_pr
     expect_final_state(follower.start(), release)
     follower.wait_version(old_primary.start().put({"new": "1"}))
     assert follower.info()["snapshots_applied"] == "0"
-    assert follower.call("VERSION")[1] == restore_id_of_follower(release)
+    expect_only_a_reboot(follower, restore_id_of_follower(release))
 
 
 def test_a_backup_restores_and_a_delta_file_applies_to_it(lab, old_primary, release):

@@ -6,7 +6,14 @@ import pytest
 import redis
 
 from golden.commits import conflicting, contents_after, stage
-from golden.nodes import FILES, lay_out, restore_id_of_follower, witness_name, witness_of
+from golden.nodes import (
+    FILES,
+    expect_only_a_reboot,
+    lay_out,
+    restore_id_of_follower,
+    witness_name,
+    witness_of,
+)
 from harness import free_address
 
 pytestmark = pytest.mark.parametrize(
@@ -41,7 +48,7 @@ def test_a_moved_follower_finds_its_witness_by_its_former_path(lab, release):
     witness_of(follower).rename(follower.state_dir / witness_name(former))
     follower.start().wait_version(1)
     assert follower.contents() == contents_after(3)
-    assert follower.call("VERSION")[1] == restore_id_of_follower(release)
+    expect_only_a_reboot(follower, restore_id_of_follower(release))
 
 
 def test_a_member_keeps_its_term_and_applies_its_entries(lab, release):

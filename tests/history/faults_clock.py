@@ -86,8 +86,8 @@ def slow_clock(stage: Stage) -> None:
 def earlier_jump(stage: Stage) -> None:
     """A relay that missed a jump is promoted with a slow clock, so its later jump has the lower number.
 
-    Only this scenario talks to it. No follower may take its data, and it must fence itself. If its own
-    versions ran on past the other jump, nothing abandoned them, so it keeps them until it is restored.
+    Only this scenario talks to it. No follower may take its data, and it must fence itself. The other
+    jump knew nothing of its commits, below that jump or past it, so it keeps them until it is restored.
     """
     fleet, heir = stage.fleet, stage.relay()
     overlaps = stage.random.random() < 0.5
@@ -116,24 +116,24 @@ def earlier_jump(stage: Stage) -> None:
         fleet.start(fleet.primary)
     (heir.data / "primary.key").unlink()
     fleet.start(heir)
-    if overlaps:
-        # Its witness may have a signed header of its own history, which fences the primary.
-        def is_fenced() -> bool:
-            return fleet.primary.info()["state"] == "fenced"
 
-        def has_diverged() -> bool:
-            state = heir.info()["state"]
-            # A primary that is fenced in its roll call shows no version to compare with.
-            return state == "diverged" or (state == "loading" and is_fenced())
+    # Its witness may have a signed header of its own history, which fences the primary.
+    def is_fenced() -> bool:
+        return fleet.primary.info()["state"] == "fenced"
 
-        stage.expect("P4", f"{heir.name} has diverged", has_diverged)
-        with stage.outage(is_fenced()):
-            _expect_quiet_link(stage, heir)
-            heir.kill()
-            if is_fenced():
-                _restore_in_place(stage)
-        stage.restore(heir, stage.backup(fleet.primary, "follower.backup"))
-        fleet.start(heir)
+    def has_diverged() -> bool:
+        state = heir.info()["state"]
+        # A primary that is fenced in its roll call shows no version to compare with.
+        return state == "diverged" or (state == "loading" and is_fenced())
+
+    stage.expect("P4", f"{heir.name} has diverged", has_diverged)
+    with stage.outage(is_fenced()):
+        _expect_quiet_link(stage, heir)
+        heir.kill()
+        if is_fenced():
+            _restore_in_place(stage)
+    stage.restore(heir, stage.backup(fleet.primary, "follower.backup"))
+    fleet.start(heir)
 
 
 def _expect_quiet_link(stage: Stage, node: Node) -> None:

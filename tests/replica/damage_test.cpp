@@ -101,6 +101,7 @@ TEST_F(DamageTest, AFollowerThatLostPartOfItsLogLoadsUntilItHasAllThatItHadShown
   start_follower(ship_a);
   world.scheduler.run_for(5s);
   EXPECT_EQ(ship_a.refusal(), Code::kLoading);
+  vouch(head, ship_a);
   ship(head, ship_a);
   EXPECT_EQ(ship_a.data(), head.data());
   EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);

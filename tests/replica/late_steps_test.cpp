@@ -49,6 +49,7 @@ class LateSteps : public Rig {
     ship_a.lose_power();
     start_follower(ship_a);
     vouch(head, ship_a);
+    world.scheduler.run_for(2s);
   }
 
   std::vector<Version> shown_;

@@ -61,11 +61,12 @@ TEST_F(Restore, AnAbandonedFollowerReportsItEvenIfItWasWipedOrLosesPowerAtAnyWri
     ship_b.disk.fault_after(changes, DiskFault::kHalt);
     ship(head, ship_b);
     const bool struck = ship_b.disk.halted();
-    const uint64_t shown = ship_b.refusal() ? ship_b.first_restore_id : ship_b.shown().restore_id;
+    const Label shown = ship_b.refusal() ? Label() : ship_b.shown();
     ship_b.lose_power();
     join(ship_b);
     ASSERT_NE(ship_b.shown().restore_id, ship_b.first_restore_id) << changes;
-    ASSERT_TRUE(shown == ship_b.first_restore_id || shown == ship_b.shown().restore_id) << changes;
+    ASSERT_EQ(shown.version == head.shown().version, shown.restore_id == ship_b.shown().restore_id)
+        << changes;
     ship_b.kill();
     if (!struck) break;
   }

@@ -137,9 +137,10 @@ TEST_F(StartUp, AWholeMachineRolledBackReportsARestoreIfItServedPastTheNoteBefor
   ship(head, ship_a);
   write();
   world.scheduler.run_for(10s);
-  ASSERT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
+  const uint64_t restore_id = ship_a.shown().restore_id;
+  EXPECT_NE(restore_id, ship_a.first_restore_id);
   vouch(head, ship_a);
-  EXPECT_NE(ship_a.shown().restore_id, ship_a.first_restore_id);
+  EXPECT_EQ(ship_a.shown().restore_id, restore_id);
 }
 
 TEST_F(StartUp, AWholeMachineRolledBackReportsOneRestoreThoughItCaughtUpAndRestartedBeforeItsVoucher) {
@@ -156,10 +157,49 @@ TEST_F(StartUp, AWholeMachineRolledBackReportsOneRestoreThoughItCaughtUpAndResta
   write();
   ship(head, ship_a);
   vouch(head, ship_a);
-  ship_a.lose_power();
+  ship_a.kill();
   start_offline();
   vouch(head, ship_a);
   EXPECT_EQ(ship_a.shown().restore_id, restore_id);
+}
+
+TEST_F(StartUp, ARebootedFollowerKeepsItsRestoreIdOnlyIfItCatchesUpFirst) {
+  for (const bool in_time : {true, false}) {
+    ship_a.lose_power();
+    write();
+    start_follower(ship_a);
+    vouch(head, ship_a);
+    EXPECT_EQ(ship_a.refusal(), Code::kLoading);
+    if (in_time) ship(head, ship_a);
+    world.scheduler.run_for(2s);
+    EXPECT_EQ(ship_a.shown().restore_id == ship_a.first_restore_id, in_time);
+  }
+}
+
+TEST_F(StartUp, AKillBeforeItsFirstReadDoesNotHideARollback) {
+  ship_a.copy("/old", "/m");
+  start_follower(ship_a);
+  ship_a.kill();
+  start_offline();
+  EXPECT_NE(ship_a.shown().restore_id, ship_a.first_restore_id);
+}
+
+TEST_F(StartUp, ANewRestoreIdNeedsNoRoomAndKeepsAHalfReceivedBody) {
+  join(ship_a);
+  write(3000, Values::kNoise);
+  const Body body = body_for(want(ship_a), head);
+  ASSERT_EQ(send(ship_a, body, 0, body.chunks.size() / 2), Verdict::kTaken);
+  const uint64_t chunks = want(ship_a).partial.value().chunks;
+  ship_a.lose_power();
+  start_follower(ship_a);
+  ship_a.disk.set_capacity(0);
+  world.scheduler.run_for(2s);
+  const uint64_t restore_id = ship_a.shown().restore_id;
+  EXPECT_NE(restore_id, ship_a.first_restore_id);
+  ship_a.disk.set_capacity(UINT64_MAX);
+  EXPECT_EQ(send(ship_a, body, chunks), Verdict::kApplied);
+  EXPECT_EQ(ship_a.shown().restore_id, restore_id);
+  expect_sound(ship_a);
 }
 
 TEST_F(StartUp, AFollowerThatWasNotRolledBackReportsNothingHoweverLateItsVouchersCome) {
@@ -170,7 +210,7 @@ TEST_F(StartUp, AFollowerThatWasNotRolledBackReportsNothingHoweverLateItsVoucher
     ship(head, ship_a);
     head.primary->hear("a", ship_a.follower->progress());
     EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
-    ship_a.lose_power();
+    ship_a.kill();
   }
 }
 

@@ -175,7 +175,7 @@ TEST_F(RelayAtTheWitness, OldDataIsTrustedAgainOnceALateVoucherHasBeenReached) {
   ASSERT_EQ(ship_b.refusal(), std::nullopt);
   vouch(head, ship_b);
   EXPECT_EQ(doubt_of(ship_b, *key), Doubt::kNone);
-  EXPECT_EQ(ship_b.shown().restore_id, ship_b.first_restore_id);
+  EXPECT_NE(ship_b.shown().restore_id, ship_b.first_restore_id);
 }
 
 TEST_F(RelayAtTheWitness, ARestartDoesNotEndTheCatchUpOfOldData) {

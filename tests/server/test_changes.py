@@ -97,7 +97,8 @@ def test_a_version_that_a_restore_dropped_is_abandoned(lab, primary):
         wire = Wire(node.address)
         for options in [], ["BLOCK", 600_000]:
             assert wire.call("CHANGES", dropped, "", "", *options).startswith("ABANDONED")
-        assert wire.call("CHANGES", kept, "", "")[2] == []
+        # A tree of one leaf cannot tell that nothing was deleted after its last key.
+        assert wire.call("CHANGES", kept, "", "")[2] == [[b"DELRANGE", b"a\0", b""]]
 
 
 def test_it_sees_earlier_commits_and_never_waits_in_a_transaction(primary):

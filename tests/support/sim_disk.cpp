@@ -280,10 +280,23 @@ bool SimDisk::lower_flag(const std::string& name) {
   return flags_.erase(name) != 0;
 }
 
+bool SimDisk::remember(const std::string& name, const std::string& words) {
+  const std::scoped_lock lock(mutex_);
+  if (halted()) return false;
+  remembered_[name] = words;
+  return true;
+}
+
+std::string SimDisk::recall(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  return remembered_[name];
+}
+
 void SimDisk::crash(std::optional<double> chance_to_last) {
   const std::scoped_lock lock(mutex_);
   restart();
   flags_.clear();
+  remembered_.clear();
   const auto draw_chance = [&] {
     return chance_to_last ? *chance_to_last : random_.pick(std::array{0.0, 0.0, 0.5, 0.5, 0.9, 1.0});
   };

@@ -62,6 +62,8 @@ class SimDisk final : public Disk {
   std::optional<uint64_t> free_bytes(const Path& directory) override;
   void raise_flag(const std::string& name) override;
   bool lower_flag(const std::string& name) override;
+  bool remember(const std::string& name, const std::string& words) override;
+  std::string recall(const std::string& name) override;
 
   // Power loss. Each unsynced sector and directory entry lasts with the chance given (by default, one drawn
   // from none, all and some), and sectors tear. Files that were open throw from now on, and hold no lock.
@@ -155,6 +157,7 @@ class SimDisk final : public Disk {
   std::vector<EntryChange> unsynced_entries_;
   std::set<std::string> directories_{"/"};
   std::set<std::string> flags_;
+  std::map<std::string, std::string> remembered_;
   std::vector<Handle*> handles_;
   std::shared_ptr<std::function<DiskFault(const DiskOperation&)>> hook_;
   std::optional<std::pair<uint64_t, DiskFault>> planned_fault_;

@@ -84,6 +84,12 @@ std::vector<SurveyedNode> Findings::sources(const JumpPlan& plan) const {
   std::ranges::stable_sort(ahead, {}, [](const SurveyedNode& node) {
     return std::tuple(node.position->lineage->latest_jump(), node.position->version(), !node.address.empty());
   });
+  // The highest jump is not the best if it gave way to another's commits.
+  const auto abandons_best = [&](const SurveyedNode& node) {
+    const auto& best = ahead.back().position;
+    return node.position && best && node.position->lineage->abandons(best->point());
+  };
+  while (std::ranges::any_of(ahead, abandons_best)) ahead.pop_back();
   return ahead;
 }
 
@@ -91,6 +97,21 @@ Version Findings::highest_signed() const {
   Version highest = 0;
   for (const SurveyedNode& node : nodes) highest = std::max(highest, node.highest_signed);
   return highest;
+}
+
+KnownJumps Findings::jumps_besides(const Point& own_try) const {
+  // These need not be signed, and each can lengthen the lineage.
+  constexpr size_t kMostEpochs = 64;
+  std::set<uint64_t> epochs;
+  KnownJumps jumps;
+  for (const SurveyedNode& node : nodes) {
+    if (node.position && node.position->point() != own_try) jumps.add(*node.position->lineage);
+    for (const auto& [name, point] : node.other_shown) {
+      if (point != own_try && epochs.size() < kMostEpochs && epochs.insert(point.epoch).second)
+        jumps.add(point);
+    }
+  }
+  return jumps;
 }
 
 std::string Findings::names_of_unheard() const {

@@ -37,6 +37,8 @@ struct Findings {
   // Those that the plan fetches from, the best last.
   [[nodiscard]] std::vector<SurveyedNode> sources(const JumpPlan& plan) const;
   [[nodiscard]] Version highest_signed() const;
+  // Of a directory whose own earlier try, if any, made that point.
+  [[nodiscard]] KnownJumps jumps_besides(const Point& own_try) const;
   [[nodiscard]] std::string names_of_unheard() const;
 };
 

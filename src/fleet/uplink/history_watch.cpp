@@ -32,7 +32,8 @@ void HistoryWatch::begin_link() {
 
 std::optional<Position> HistoryWatch::jump_ahead() const {
   const SealedPtr newest = follower_.newest();
-  return follower_.proofs().jump_after(newest ? newest->position.lineage->latest_jump() : 0);
+  const Lineage none;
+  return follower_.proofs().jump_after(newest ? *newest->position.lineage : none);
 }
 
 void HistoryWatch::hear_of(const Position& position) {
@@ -54,7 +55,7 @@ void HistoryWatch::spread_jump() {
 
 // A header is enough to fence a primary, but a relay needs the lineage.
 void HistoryWatch::warn_source(const Position& position) {
-  const auto jump = follower_.proofs().jump_after(position.lineage->latest_jump());
+  const auto jump = follower_.proofs().jump_after(*position.lineage);
   if (!jump || call_->link->peer().is_primary || !jump->lineage->abandons(position.point())) return;
   warning_.emplace(context_, call_->address, jump, [this](const Inquiry::Reply&) { warning_.reset(); });
 }
@@ -151,11 +152,18 @@ void HistoryWatch::set_pace(Duration pace) {
 }
 
 void HistoryWatch::found_elsewhere(const std::string& address, const std::optional<Position>& position) {
-  if (const SealedPtr newest = follower_.newest()) note_history(newest->position);
+  const SealedPtr newest = follower_.newest();
+  if (newest) note_history(newest->position);
   if (position) hear_of(*position);
-  if (!call_ || !position || position->lineage->latest_jump() <= source_jump_) return;
-  spdlog::info("{} is on a later history than {}, so this follower moves", address, call_->address);
+  if (!call_ || !position) return;
+  // The higher jump need not be the later, since a clock chose it.
+  const bool higher = position->lineage->latest_jump() > source_jump_;
+  const bool displaces = newest && newest->position.lineage->latest_jump() == source_jump_ &&
+                         position->lineage->abandons(newest->position.point());
+  if (!higher && !displaces) return;
   call_->send(Question{.evidence = {position->header}});
+  if (newest && !position->explains(newest->position.point())) return;
+  spdlog::info("{} is on a later history than {}, so this follower moves", address, call_->address);
   finder_.follow({{address}});
   rival_probe_.look_again(context_.tuning.report_interval);
 }

@@ -216,7 +216,7 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
   }
   if (tip_ && supersedes(tip_->slice, target.slice))
     return refuse(Verdict::kStaleBranch, "with a later definition of its slice");
-  if (const auto jump = proofs_.jump_after(target.lineage->latest_jump());
+  if (const auto jump = proofs_.jump_after(*target.lineage);
       jump && jump->lineage->abandons(target.point())) {
     return refuse(Verdict::kStaleBranch, "and has heard of a restore or promotion that abandoned it");
   }
@@ -416,10 +416,8 @@ Want Assembler::want() const {
 }
 
 void Assembler::set_restore_id(uint64_t restore_id) {
-  drop_body();
-  Label label = store_.sync()->label();
-  label.restore_id = restore_id;
-  store_.relabel(label);
+  if (body_) leave_memory(*body_);
+  store_.assume_restore_id(restore_id);
   restore_id_ = restore_id;
 }
 

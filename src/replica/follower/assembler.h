@@ -49,7 +49,7 @@ class Assembler {
   [[nodiscard]] bool tip_signed() const { return tip_signed_; }
   [[nodiscard]] bool tip_came_whole() const { return tip_came_whole_; }
   [[nodiscard]] uint64_t restore_id() const { return restore_id_; }
-  // Changes the tip's, which ends any body.
+  // Changes the tip's. It needs no room and keeps any body, so only the witness makes it durable.
   void set_restore_id(uint64_t restore_id);
 
   [[nodiscard]] bool staging() const { return body_ && body_->staged; }

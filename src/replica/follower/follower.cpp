@@ -343,12 +343,14 @@ class FollowerEngine final : public Follower, private Applier::Work {
   void publish() {
     const std::optional<Position>& tip = assembler_->tip();
     if (tip) {
-      const uint64_t restore_id = gate_->restore_id_for(*tip);
-      if (restore_id != assembler_->restore_id()) {
-        assembler_->set_restore_id(restore_id);
-        unsynced_ = true;
-      }
+      const uint64_t restore_id = gate_->restore_id_to_show(*tip);
       gate_->advance(*tip, restore_id);
+      if (restore_id != assembler_->restore_id()) {
+        if (unsynced_) store().sync();
+        witness().apply(event::FollowerPublished{*tip, restore_id});
+        assembler_->set_restore_id(restore_id);
+        note_publish();
+      }
     }
     const bool changed = unsynced_;
     std::vector<Damage> damaged = damage();

@@ -10,6 +10,10 @@ constexpr Envelope kEnvelope{"TIDEPROF"};
 
 bool explains(const Position* own, const Point& point) { return own != nullptr && own->explains(point); }
 
+bool is_news(const Position& jump, const Lineage& lineage) {
+  return jump.lineage->latest_jump() > lineage.latest_jump() && !lineage.abandons(jump.point());
+}
+
 template <class T>
 void put_optional(std::string& out, const std::optional<T>& record) {
   put_fixed(out, record.has_value());
@@ -40,9 +44,9 @@ Proofs::Proofs(Disk& disk, const Path& directory, const PublicKey& key)
   }
 }
 
-std::optional<Position> Proofs::jump_after(Version jump) const {
+std::optional<Position> Proofs::jump_after(const Lineage& lineage) const {
   const std::lock_guard lock(mutex_);
-  return jump_ && jump_->lineage->latest_jump() > jump ? jump_ : std::nullopt;
+  return jump_ && is_news(*jump_, lineage) ? jump_ : std::nullopt;
 }
 
 std::optional<SignedHeader> Proofs::header_beyond(const Position* own) const {
@@ -51,10 +55,12 @@ std::optional<SignedHeader> Proofs::header_beyond(const Position* own) const {
 }
 
 bool Proofs::take(const Position& position, const Position* own) {
-  const Version jump = position.lineage->latest_jump();
-  if (jump <= (own != nullptr ? own->lineage->latest_jump() : 0)) return false;
+  const Lineage none;
+  const Lineage& held = own != nullptr ? *own->lineage : none;
+  if (!is_news(position, held)) return false;
   const std::lock_guard lock(mutex_);
-  if ((jump_ && jump <= jump_->lineage->latest_jump()) || !position.authentic(key_)) return false;
+  if (jump_ && is_news(*jump_, held) && !is_news(position, *jump_->lineage)) return false;
+  if (!position.authentic(key_)) return false;
   jump_ = position;
   return changed_ = true;
 }

@@ -15,8 +15,8 @@ class Proofs {
   // Starts empty if the file is missing or damaged.
   Proofs(Disk& disk, const Path& directory, const PublicKey& key);
 
-  // A position of the history with the latest jump heard of, if that is later than this one.
-  [[nodiscard]] std::optional<Position> jump_after(Version jump) const;
+  // A position of the history with the latest jump heard of, if that is news to this lineage.
+  [[nodiscard]] std::optional<Position> jump_after(const Lineage& lineage) const;
   // The header, unless that position explains it.
   [[nodiscard]] std::optional<SignedHeader> header_beyond(const Position* own) const;
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "history/shown_in_memory.h"
+
 namespace tidemark {
 
 ShowGate::ShowGate(Environment environment, Witness& witness, const std::optional<Position>& data,
@@ -11,8 +13,9 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const std::optiona
       has_readers_(has_readers),
       nonce_(environment.random.next()) {
   const bool copied = witness.standing().state() == Standing::State::kCopied;
+  const bool remembered = remembers_shown(environment.disk, witness.standing().record());
   const Standing started =
-      witness.apply(event::FollowerStarted{data, data_restore_id, Draw::from(environment)});
+      witness.apply(event::FollowerStarted{data, data_restore_id, Draw::from(environment), !remembered});
   asking_ = !started.record().just_restored;
   if (!copied) return;
   spdlog::warn("this machine may have been put back to an earlier state; reporting that as restore {}",
@@ -23,6 +26,17 @@ uint64_t ShowGate::restore_id_for(const Position& target) {
   const Standing standing = witness_.standing();
   const uint64_t id = standing.promised_restore_id();
   return standing.may_leave_history(target) ? next_restore_id(id, Draw::from(environment_)) : id;
+}
+
+uint64_t ShowGate::restore_id_to_show(const Position& tip) {
+  const Standing standing = witness_.standing();
+  if (!has_readers_ || !standing.may_step_back(tip, asking_)) return restore_id_for(tip);
+  const uint64_t id = next_restore_id(standing.promised_restore_id(), Draw::from(environment_));
+  spdlog::warn(
+      "this follower serves version {} before it has caught up, and as after any reboot cannot rule out "
+      "a rollback of its disk; after restore {} it reports {}",
+      tip.version(), standing.promised_restore_id(), id);
+  return id;
 }
 
 void ShowGate::advance(const Position& tip, uint64_t restore_id) {

@@ -14,9 +14,11 @@ class ShowGate {
 
   // The restore id for the label of a version that is to be the tip.
   uint64_t restore_id_for(const Position& target);
+  // The same, for a tip that is about to be reviewed.
+  uint64_t restore_id_to_show(const Position& tip);
   // That version is the tip.
   void advance(const Position& tip, uint64_t restore_id);
-  // With each current version, labelled by restore_id_for. Returns why it may not be shown, or nothing.
+  // With each current version, labelled by restore_id_to_show. Returns why it may not be shown, or nothing.
   std::optional<std::string> review(const std::optional<Position>& current);
 
   // For a voucher with the nonce. The caller has checked its signature.

@@ -78,6 +78,8 @@ std::unique_ptr<Store> open_store_for_token(Environment environment, const Repli
   if (foreign || label.version == 0) {
     store.reset();
     store = make_empty_store(environment, directory, options, {});
+    // So that the first version tells which ranges were gained.
+    if (foreign) store->relabel({.history = label.history});
   }
   if (node.slice != kWholeDatabase) mark(disk, node);
   return store;

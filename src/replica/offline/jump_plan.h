@@ -21,6 +21,7 @@ struct JumpPlan {
   uint64_t own_id = 0;
   std::vector<Point> had;  // by its data and by its witness
   Point heard_of;          // after a jump that its data lacks
+  Point own_try;           // an earlier jump of this directory that no commit has followed
   Version fenced_by = 0;
   std::string doubt;  // in words, what else may hide later commits
   KnownFleet known;

@@ -33,6 +33,7 @@ struct Restored {
   Version from = 0;     // the version whose content it now has
   Version version = 0;  // the one jumped to, or else `from`
   uint64_t restore_id = 0;
+  std::optional<Position> jump{};  // signed
 };
 
 // What the fleet has added to a plan.
@@ -40,6 +41,7 @@ struct Approval {
   Version highest = 0;  // that any node has shown
   Revocations revoked;
   bool hold_tokens = false;  // see replica/token_hold.h
+  KnownJumps jumps{};
 };
 
 struct RestoreChecks {
@@ -69,12 +71,8 @@ void sign_directory(Environment environment, const ReplicaOptions& options, cons
 // still has its key and has taken a commit.
 JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, const PublicKey& key);
 
-struct Promoted : Restored {
-  Position jump;  // signed
-};
-
 // Makes a follower's directory the primary's, with a copy of the key. Its restore id stays.
-Promoted promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key,
+Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key,
                            const Approval& approval = {});
 
 }  // namespace tidemark

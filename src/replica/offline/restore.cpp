@@ -126,7 +126,7 @@ class StoppedNode {
   // Takes in the witness, once it is clear which database this is.
   void identify(const PublicKey& key) {
     key_ = key;
-    heard_of_ = Proofs(environment_.disk, options_.directory, key).jump_after(lineage_->latest_jump());
+    heard_of_ = Proofs(environment_.disk, options_.directory, key).jump_after(*lineage_);
     if (heard_of_) highest_ = std::max(highest_, heard_of_->version());
     witness_ = std::make_unique<Witness>(witness_file_, database_id_of(key));
     last_restore_id_ = std::max(last_restore_id_, standing().record().restore_id);
@@ -141,9 +141,10 @@ class StoppedNode {
       skip_to_ = fresh;
       return label;
     }
+    const LineagePtr kept = lineage_in(label);
     const Lineage lineage =
-        lineage_in(label)->with({Lineage::plain_id(environment_.random.next()), label.version, fresh});
-    return {.version = fresh,
+        kept->with_jump(environment_.random.next(), label.version, fresh, known_jumps(approval.jumps, *kept));
+    return {.version = lineage.latest_jump(),
             .commit_time_ms = environment_.clock.unix_micros() / 1000,
             .restore_id = label.restore_id,
             .history = StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode()};
@@ -183,7 +184,8 @@ class StoppedNode {
     store_->stager().finish({backup.stage_into(*store_), label});
   }
 
-  Restored tell_witness(bool primary, Version from) {
+  Restored tell_witness(const std::optional<PrimaryKey>& key, Version from) {
+    const bool primary = key.has_value();
     const Label label = store_->current()->label();
     const StoredHistory history = StoredHistory::of(label).value_or(StoredHistory());
     // It has part of a body for the data that was here before.
@@ -193,7 +195,8 @@ class StoppedNode {
     environment_.disk.sync_directory(witness_file_.path().parent_path());
     witness_->apply(event::Restored{primary, history.lineage->point_at(label.version), label.restore_id,
                                     history.header, skip_to_, environment_.random.next()});
-    return {primary, from, label.version, label.restore_id};
+    return {primary, from, label.version, label.restore_id,
+            key && label.version != from ? std::optional(sign(*key)) : std::nullopt};
   }
 
   [[nodiscard]] Position sign(const PrimaryKey& key) const {
@@ -206,10 +209,28 @@ class StoppedNode {
     return environment_.disk.exists(options_.directory) &&
            store_exists(environment_.disk, options_.directory);
   }
-  [[nodiscard]] Label label() const { return store_->current()->label(); }
+  [[nodiscard]] Label label() const { return store_ ? store_->current()->label() : Label(); }
   [[nodiscard]] Version version() const { return label().version; }
 
  private:
+  [[nodiscard]] Point own_try() const {
+    const WitnessRecord witnessed = standing().record();
+    return witnessed.primary && witnessed.just_restored && !witnessed.copied ? witnessed.shown : Point();
+  }
+
+  [[nodiscard]] KnownJumps known_jumps(KnownJumps known, const Lineage& kept) const {
+    for (const Lineage* lineage : {&kept, lineage_.get()}) {
+      const bool tried = !own_try().none() && lineage->point_at(lineage->latest_jump()) == own_try();
+      known.add(*lineage, tried ? lineage->before_jumps(own_try()).version : kVersionLimit);
+    }
+    if (heard_of_) known.add(*heard_of_->lineage);
+    const WitnessRecord witnessed = standing().record();
+    if (witnessed.shown != own_try()) known.add(witnessed.shown);
+    if (witnessed.header) known.add(witnessed.header->point);
+    known.add(Point{witnessed.fenced_by_epoch, witnessed.fenced_by});
+    return known;
+  }
+
   // Its group may have gone on without it.
   [[nodiscard]] bool was_member() const {
     return std::ranges::any_of(marks_beside(witness_file_.path()),
@@ -232,6 +253,7 @@ class StoppedNode {
                   .kept = kept,
                   .own_id = witnessed.node_id,
                   .had = {lineage_->before_jumps(held_), lineage_->before_jumps(witnessed.shown)},
+                  .own_try = own_try(),
                   .known = read_known_fleet(disk, options_.directory),
                   .revoked = SavedRevocations(disk, options_, key_).read().list};
     for (const Point& point : plan.had) plan.kept.note_reached(point);
@@ -310,7 +332,7 @@ Restored restore_in_place(Environment environment, const ReplicaOptions& options
   }
   stopped.end_replay();
   stopped.relabel(label);
-  return stopped.tell_witness(key.has_value(), from);
+  return stopped.tell_witness(key, from);
 }
 
 // The old data is removed first, so its room counts.
@@ -333,7 +355,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   stopped.identify(backup.key());
   // Even without its key, a primary's directory may have the only copy of the other keys.
   if (stopped.standing().record().primary && stopped.has_store()) require_whole(position.slice, "the backup");
-  Label label = label_for(backup.key(), position, stopped.new_restore_id());
+  Label label = label_for(backup.key(), position, stopped.new_restore_id(), stopped.label());
   const Approval approval = key ? checks.approve(stopped.plan(position)) : Approval();
   if (key) label = stopped.go_on_from(label, approval, checks.abandon);
   // Pages without their headers may yet be put right.
@@ -342,7 +364,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
                  backup.verify_and_measure(environment, options.state_directory));
   if (key) stopped.save_revocations(approval, label, *key);
   stopped.fill(backup, label);
-  return stopped.tell_witness(key.has_value(), position.version());
+  return stopped.tell_witness(key, position.version());
 }
 
 }  // namespace
@@ -380,7 +402,7 @@ JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, 
   return plan;
 }
 
-Promoted promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key,
+Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key,
                            const Approval& approval) {
   require_database(environment.disk, options.directory);
   StoppedNode stopped(environment, options);
@@ -398,7 +420,7 @@ Promoted promote_directory(Environment environment, const ReplicaOptions& option
   replace_file(environment.disk, options.directory / kKeyFile, key.text());
   stopped.relabel(label);
   stopped.leave_the_followers();
-  return {stopped.tell_witness(true, from), stopped.sign(key)};
+  return stopped.tell_witness(key, from);
 }
 
 }  // namespace tidemark

@@ -72,7 +72,7 @@ class LonePrimary final : public Primary {
       if (!fenced_) skip_past(header);
       return fenced_;
     }
-    const event::Contradicted contradicted{header.point.version};
+    const event::Contradicted contradicted{header.point.version, header.point.epoch};
     // Before any wait for the disk.
     if (!fenced_) fence(witness().standing().after(contradicted).as_primary(start_).reason);
     fence_witness(contradicted);

@@ -5,7 +5,6 @@ the client starts that range from 0, or else bring the range's keys.
 CONTROL=1 widens the slice with `slice set`. BACKUP=1 does too, but the change arrives by a backup of the
 slice.
 """
-# Known issue: history
 import os
 
 from command_rig import at, run, value

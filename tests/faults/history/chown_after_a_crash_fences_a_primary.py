@@ -2,7 +2,6 @@
 ramfs stands in. Its files are given another owner and back. Nothing was copied, so it must serve.
 CONTROL=1 leaves out the chown.
 """
-# Known issue: history
 import os
 import time
 

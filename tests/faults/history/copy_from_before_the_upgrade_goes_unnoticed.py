@@ -5,7 +5,6 @@ The depot, with no link, must not show the older version under the same restore 
 fenced. TIDEMARK_PREVIOUS names 0.2.0.
 CONTROL=1 makes the copies just after the upgrade.
 """
-# Known issue: history
 import os
 
 from faults import CONTROL, copy_out, put, read

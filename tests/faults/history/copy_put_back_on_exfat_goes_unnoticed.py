@@ -7,7 +7,6 @@ the primary must take no commit. A node that refuses such a file system is right
 It needs the packages exfat-fuse and exfatprogs.
 CONTROL=1 uses ext4.
 """
-# Known issue: history
 from faults import CONTROL, Disk, copy_out, own_mounts, put, read, sh
 
 own_mounts()

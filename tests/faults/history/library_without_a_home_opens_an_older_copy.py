@@ -3,7 +3,6 @@ commits an older copy of its directory, with 10, is put back. Either the constru
 refused to run without a witness.
 CONTROL=1 has a home that can be written.
 """
-# Known issue: history
 import os
 
 from faults import CONTROL, copy_out, own_mounts, sh

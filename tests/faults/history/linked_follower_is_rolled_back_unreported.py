@@ -4,7 +4,6 @@ committed and read there, and the machine goes down at once and comes back from 
 It is in touch, so it must catch up before it serves, or take a new restore id. CONTROL=1 lets it run for 5 s
 more before it goes down.
 """
-# Known issue: history
 import json
 import os
 import time

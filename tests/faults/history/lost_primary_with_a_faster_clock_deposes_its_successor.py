@@ -6,7 +6,6 @@ HOW=earlier both clocks are right, but a fast one once put versions ahead of the
 twice.
 CONTROL=1 leaves every clock right.
 """
-# Known issue: history
 import glob
 import os
 

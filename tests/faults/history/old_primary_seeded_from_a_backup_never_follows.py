@@ -4,7 +4,6 @@ and seeded from a backup of the new primary, as in docs/operations.md. Its state
 `restore` says that it "catches up when it has a link", and so it must, after a restart at the latest.
 CONTROL=1 empties the state directory too.
 """
-# Known issue: history
 import shutil
 
 from command_rig import at, run, set_all

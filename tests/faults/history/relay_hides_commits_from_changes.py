@@ -6,7 +6,6 @@ No source can change what a follower serves: the ship may refuse the step, or ta
 copy must be the state of the version that CHANGES names.
 CONTROL=1 has the relay give the root its true birth.
 """
-# Known issue: history
 from faulty_peer import STEP, faulty_relay, join_step, packed_body, split_step
 from faults import CONTROL, put
 from rig import Node, finish

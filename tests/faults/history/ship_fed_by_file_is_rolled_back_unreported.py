@@ -5,7 +5,6 @@ link to the primary, which has run all along.
 It is in touch, so it must catch up before it serves, or take a new restore id.
 CONTROL=1 lets it have the link for a while before the rollback.
 """
-# Known issue: history
 import os
 import time
 

@@ -5,7 +5,6 @@ not serve that under the same restore id; its state directory has no extended at
 stands in.
 CONTROL=1 tears no write.
 """
-# Known issue: history
 import glob
 import os
 import subprocess

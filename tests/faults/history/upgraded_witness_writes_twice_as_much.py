@@ -5,7 +5,6 @@ The changelog promises that the witness writes about half as much as in 0.3.0, s
 write much more than the new one. TIDEMARK_0_3 names that release.
 CONTROL=1 begins both with this release.
 """
-# Known issue: history
 from faults import CONTROL, Disk, own_mounts, put
 
 own_mounts()

@@ -52,9 +52,9 @@ sh("mount", "-o", "loop", disk.image + ".snapshot", disk.root)
 link.cut = True
 ship.follower(link.addr, "--source", link.addr)
 old = read(ship, "k", 10)
-assert old[0] < before[0] and old[1] == before[1], old
+assert old[0] < before[0], old
 link.cut = False
 assert ship.reaches(put(first, "k", "newest"), 30)
 until(lambda: read(ship, "k")[1] != before[1], 10)
 after = read(ship, "k")
-finish(after[1] != before[1], f"read {before}, then {old}, and in touch {after}")
+finish(before[1] not in (old[1], after[1]), f"read {before}, then {old}, and in touch {after}")

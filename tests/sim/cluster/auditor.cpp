@@ -5,6 +5,12 @@
 namespace tidemark::sim {
 
 void Auditor::shown(const std::string& node, const Label& label, std::optional<StateId> state) {
+  if (passed_over_.contains(label.version)) {
+    const std::optional<Label>& last = nodes_[node].last;
+    expect(!last || last->version <= branches_.rbegin()->first,
+           "P1: {} gave up commits for the jump to {}, which no commit followed", node, label.version);
+    return;
+  }
   // A replaced primary can skip beyond its successor's jump. That version still ends its own branch.
   if (const auto stored = state ? StoredHistory::of(label) : std::nullopt) {
     const auto own = branches_.find(stored->lineage->latest_jump());
@@ -39,6 +45,7 @@ void Auditor::check_restore(const std::string& node, Reader& reader, const Label
 }
 
 void Auditor::found(Version version, StateId state) {
+  if (passed_over_.contains(version)) return;
   const auto [known, is_new] = states_.emplace(version, state);
   expect(known->second == state, "P2: version {} names both commit {} and commit {}", version, known->second,
          state);
@@ -81,10 +88,15 @@ void Auditor::primary_serves(Version version, bool first) const {
          needed);
 }
 
-void Auditor::history_jumped(std::optional<Version> from, Version version) {
+void Auditor::history_jumped(std::optional<Version> from, const Position& jump) {
+  const Version version = jump.version();
   expect(states_.empty() || version > states_.rbegin()->first, "the jump to {} is not ahead of all versions",
          version);
-  // No node has shown any higher jump, so a successor with a slow clock cannot know of it.
+  may_have_a_rival_ = false;
+  for (const auto& [first, branch] : branches_) {
+    if (first > version) passed_over_.insert(first);
+    may_have_a_rival_ |= first != 0 && !branch.made_from && jump.lineage->point_at(first).none();
+  }
   branches_.erase(branches_.upper_bound(version), branches_.end());
   branches_[version] = {version, 0, from};
 }

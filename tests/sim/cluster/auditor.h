@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "history/position.h"
 #include "sim/model/history.h"
 
 namespace tidemark::sim {
@@ -24,8 +25,8 @@ class Auditor {
 
   // What operators did.
 
-  // A restore or promotion made `version` out of the content of `from`.
-  void history_jumped(std::optional<Version> from, Version version);
+  // A restore or promotion made `jump` out of the content of `from`.
+  void history_jumped(std::optional<Version> from, const Position& jump);
   // The primary's whole machine went back to this version, so later numbers will be used again.
   void history_rolled_back(Version version);
   // The primary may take commits back from a follower, which has no ids.
@@ -33,6 +34,13 @@ class Auditor {
   void node_restored(const std::string& node) {
     nodes_[node].may_restore = true;
     nodes_[node].at_least = 0;
+  }
+  // A follower that then serves before it has caught up cannot rule out a rollback.
+  void follower_rebooted(const std::string& node) { nodes_[node].may_restore = true; }
+  // With its witness, so it may catch up under a restore id that it had then.
+  void follower_rolled_back(const std::string& node) {
+    node_restored(node);
+    nodes_[node].restore_ids.clear();
   }
   // The node cannot know what it showed before, and must next show at least this version.
   void forget(const std::string& node, Version at_least) { nodes_[node] = {.at_least = at_least}; }
@@ -44,6 +52,8 @@ class Auditor {
     return states_.contains(version) ? std::optional(states_.at(version)) : std::nullopt;
   }
   [[nodiscard]] bool has_jumped() const { return branches_.size() > 1; }
+  // Whether the newest history lacks a jump that a node has shown, and so may not have heard of it.
+  [[nodiscard]] bool may_have_a_rival() const { return may_have_a_rival_; }
   [[nodiscard]] bool may_lack_ids() const { return has_jumped() || log_harmed_; }
   // Of the newest history: whether it is past this commit.
   [[nodiscard]] bool keeps(StateId state) const {
@@ -74,6 +84,8 @@ class Auditor {
   std::set<StateId> refused_;
   std::map<std::string, Reader> nodes_;
   Version acknowledged_ = 0;
+  std::set<Version> passed_over_;  // jumps that no node had shown when a later one went lower
+  bool may_have_a_rival_ = false;
   bool log_harmed_ = false;
 };
 

@@ -206,6 +206,7 @@ void Cluster::stop(Machine& machine, Stop how) {
     tally["followers stopped below a relay"] += status.depth > 1 ? 1 : 0;
   }
   machine.stop(how);
+  if (how == Stop::kPowerLoss && !machine.is_primary) auditor.follower_rebooted(machine.name);
   machine.held = true;
 }
 

@@ -47,7 +47,7 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
     add_some({&Nemesis::damage_what_a_follower_holds, &Nemesis::damage_what_no_follower_holds});
   if (std::ranges::count(plan.faults, &Nemesis::damage_what_no_follower_holds) > 0)
     plan.settings.replica.unshipped_log_share = 1e6;
-  add_some({&Nemesis::copy_the_primary_back});
+  add_some({&Nemesis::copy_the_primary_back, &Nemesis::lose_a_restored_primary});
   return plan;
 }
 
@@ -119,6 +119,12 @@ void Nemesis::rescue_primary() {
   cluster_.start(primary);
 }
 
+bool Nemesis::fenced_by_a_rival() {
+  Machine& primary = cluster_.primary();
+  return cluster_.auditor.may_have_a_rival() && primary.node() != nullptr &&
+         primary.status().state == NodeState::kFenced;
+}
+
 void Nemesis::settle() {
   calm();
   for (Machine& machine : cluster_.machines) {
@@ -140,7 +146,14 @@ void Nemesis::settle() {
     cluster_.note("primaries damaged past repair", cluster_.describe());
     rescue_primary();
   }
-  const bool settled = commits(2min) && cluster_.converge_under_stalls(2min);
+  const auto settles = [&] { return commits(2min) && cluster_.converge_under_stalls(2min); };
+  bool settled = settles();
+  for (int choices = 0; !settled && choices < 3 && fenced_by_a_rival(); ++choices) {
+    cluster_.note("choices between rival histories", cluster_.describe());
+    rescue_primary();
+    confirm_tokens(cluster_);
+    settled = settles();
+  }
   expect(settled, "the fleet did not settle:{}", settled ? "" : cluster_.describe());
   lag_check_.expect_all_in_step();
 }

@@ -68,6 +68,7 @@ class Nemesis {
   void wipe(Machine& machine);
   void restore_a_backup(Machine& machine);
   void replace_primary(Machine& machine);
+  void lose_a_restored_primary(Machine& machine);
   // Slices.
   void change_a_slice(Machine& machine);
   void move_on_board(Machine& machine);
@@ -80,6 +81,7 @@ class Nemesis {
   void bring_back(Machine& machine);
   void retire(Machine& old, const Machine& successor);
   void rescue_primary();
+  bool fenced_by_a_rival();
   void verify_a_copy(Machine& machine);
   void calm();
   void settle();

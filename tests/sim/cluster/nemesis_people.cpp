@@ -121,8 +121,7 @@ void Nemesis::use_an_old_disk(Machine& machine) {
   if (!machine.is_primary && random_.chance(0.3)) {
     cluster_.note("whole machines rolled back", machine.name);
     machine.disk.copy_tree(*record.copy, "/", "/");
-    cluster_.auditor.forget(machine.name, 0);
-    cluster_.auditor.node_restored(machine.name);
+    cluster_.auditor.follower_rolled_back(machine.name);
   }
   if (random_.chance(0.5)) partition(machine);
   if (!machine.is_primary) return bring_back(machine);
@@ -247,6 +246,42 @@ void Nemesis::replace_primary(Machine& machine) {
   cluster_.start(machine);
   retire(old, machine);
   confirm_tokens(cluster_);
+}
+
+// Its jump is above its successor's, which has taken a commit by the time that it comes back.
+void Nemesis::lose_a_restored_primary(Machine& machine) {
+  Machine& old = cluster_.primary();
+  if (machine.is_primary || machine.slice_token || machine.damaged || old.damaged) return;
+  if (cluster_.version(machine) == 0 || cluster_.version(old) == 0 || cluster_.auditor.has_jumped()) return;
+  take_down(old);
+  take_down(machine);
+  old.clock.wall_error += 24h * 1000;
+  const bool restored = restore(cluster_, old, {});
+  old.clock.wall_error -= 24h * 1000;
+  if (!restored || !promote(cluster_, machine, std::nullopt)) {
+    bring_back(machine);
+    return bring_back(old);
+  }
+  machine.options.fleet_listen = machine.address();
+  for (Machine& each : cluster_.machines) each.options.primaries = {old.address(), machine.address()};
+  cluster_.start(machine);
+  const Version before = cluster_.auditor.newest_acknowledged();
+  if (cluster_.run_until([&] { return cluster_.auditor.newest_acknowledged() > before; }, 10s)) {
+    cluster_.note("restored primaries that came back after their successor's commit", old.name);
+    for (Machine& each : cluster_.machines) {
+      if (!each.is_primary) stop(each);
+    }
+    cluster_.start(old);
+    cluster_.run_for(draw_span());
+    expect(machine.node() == nullptr || machine.status().state != NodeState::kFenced,
+           "a primary with no commit fenced its successor:{}", cluster_.describe());
+    take_down(old);
+  }
+  wipe_machine(cluster_, old);
+  for (Machine& each : cluster_.machines) {
+    if (!each.is_primary) stop(each);
+  }
+  bring_back(old);
 }
 
 // The old primary may first come back, unaware, and offer its history to followers that know both addresses.

@@ -101,8 +101,8 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
                                                 backup ? std::optional(file) : std::nullopt);
     // A copy of a running directory can hold commits that were never durable, under numbers since used again.
     const bool known = backup || !machine.may_hold_lost_commits;
-    if (restored.primary)
-      cluster.auditor.history_jumped(known ? std::optional(restored.from) : std::nullopt, restored.version);
+    if (restored.jump)
+      cluster.auditor.history_jumped(known ? std::optional(restored.from) : std::nullopt, *restored.jump);
     machine.may_hold_lost_commits = false;
   });
   machine.disk.remove_tree(file.parent_path());
@@ -161,7 +161,7 @@ bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vect
   if (peers) cluster.stop(successor, Stop::kClean);
   if (!promoted) return false;
   cluster.note("promotions", successor.name);
-  cluster.auditor.history_jumped(promoted->from, promoted->version);
+  cluster.auditor.history_jumped(promoted->from, promoted->jump.value());
   successor.is_primary = true;
   cluster.set_primary(successor);
   return true;

@@ -1,0 +1,15 @@
+// What a follower's witness says that it has shown, noted again in the machine's memory. A volume that was
+// rolled back with its witness looks just as after a crash, but no snapshot of it brings that note back.
+#pragma once
+
+#include "history/witness_record.h"
+#include "io/disk.h"
+
+namespace tidemark {
+
+// The witness has one of the two, as while it is being written.
+void remember_shown(Disk& disk, const WitnessRecord& record, const WitnessRecord& or_else);
+// Whether this machine knows that record to be the node's latest. After a reboot it does not.
+bool remembers_shown(Disk& disk, const WitnessRecord& record);
+
+}  // namespace tidemark
