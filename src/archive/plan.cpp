@@ -96,11 +96,13 @@ PointId kept_whole_from(PointId newest, std::chrono::milliseconds keep) {
   return newest - std::min({newest, kDay, static_cast<PointId>(keep.count())});
 }
 
-std::vector<PointId> choose_drops(const Points& points, PointId head, std::chrono::milliseconds keep) {
+std::vector<PointId> choose_drops(const Points& points, PointId head, std::chrono::milliseconds keep,
+                                  PointId present) {
   const ArchivePoint* newest = last_whole(points);
   if (newest == nullptr) return {};
-  const PointId whole_from = kept_whole_from(newest->id, keep);
-  const PointId from = newest->id - std::min<PointId>(newest->id, keep.count());
+  present = std::max(present, newest->id);
+  const PointId whole_from = std::min(kept_whole_from(present, keep), newest->id);
+  const PointId from = present - std::min<PointId>(present, keep.count());
 
   std::set<PointId> kept{head};
   std::map<uint64_t, std::tuple<bool, size_t, PointId>> best_of_hour;

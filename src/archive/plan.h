@@ -11,7 +11,8 @@ PointId choose_parent(const Points& points, PointId head);
 
 // Every point from this one on is kept, once `newest` is there.
 PointId kept_whole_from(PointId newest, std::chrono::milliseconds keep);
-// Those that no kept point needs, each before its parent.
-std::vector<PointId> choose_drops(const Points& points, PointId head, std::chrono::milliseconds keep);
+// Those that no kept point needs, each before its parent. Points age up to the newest, or up to `present`.
+std::vector<PointId> choose_drops(const Points& points, PointId head, std::chrono::milliseconds keep,
+                                  PointId present = 0);
 
 }  // namespace tidemark::archive

@@ -6,10 +6,11 @@
 namespace tidemark::archive {
 namespace {
 
-constexpr Envelope kNoteEnvelope{"TIDEARCH"};
+// In format 1, previous_seen_ms could be too late.
+constexpr Envelope kNoteEnvelope{"TIDEARCH", 2, 1};
 
 void put_name(std::string& out, const FileName& name) {
-  put_fixed(out, name.id);
+  put_fixed(out, name.id - name.shift);
   put_fixed(out, name.version);
   put_fixed(out, name.is_base);
 }
@@ -21,7 +22,7 @@ FileName take_name(ByteReader& reader) {
 }  // namespace
 
 std::string FileName::text() const {
-  return fmt::format("{:013}-v{}.{}", id, version, is_base ? "backup" : "delta");
+  return fmt::format("{:013}-v{}.{}", id - shift, version, is_base ? "backup" : "delta");
 }
 
 std::optional<FileName> FileName::parse(std::string_view text) {
@@ -44,12 +45,12 @@ std::string Note::encode() const {
 }
 
 Note Note::decode(Bytes bytes) {
-  const auto content = kNoteEnvelope.unwrap(bytes, "its note");
-  if (!content) fail(Code::kCorrupt, "it is cut short, or its end is damaged");
-  ByteReader reader(*content);
+  const auto note = kNoteEnvelope.open(bytes, "its note");
+  if (!note) fail(Code::kCorrupt, "it is cut short, or its end is damaged");
+  ByteReader reader(note->content);
   return {.parent = take_name(reader),
           .previous = take_name(reader),
-          .previous_seen_ms = reader.fixed<uint64_t>(),
+          .previous_seen_ms = reader.fixed<uint64_t>() * (note->format > 1 ? 1 : 0),
           .complete_from = reader.fixed<PointId>(),
           .pages = reader.fixed<uint64_t>(),
           .leaves_history = reader.fixed<uint8_t>() != 0,

@@ -16,6 +16,9 @@ struct FileName {
   PointId id = 0;  // 0 for no file
   Version version = 0;
   bool is_base = false;
+  // Ids start again in an empty directory. Where a copy has the files of several starts, a reader adds this
+  // to those of the later ones. No name or note includes it.
+  PointId shift = 0;
 
   [[nodiscard]] std::string text() const;
   static std::optional<FileName> parse(std::string_view text);
@@ -25,7 +28,7 @@ struct FileName {
 struct Note {
   FileName parent;
   FileName previous;              // the newest point before it
-  uint64_t previous_seen_ms = 0;  // when that was last known to be current, in Unix time
+  uint64_t previous_seen_ms = 0;  // when that was last known to be current, by the primary's clock
   PointId complete_from = 0;      // no point from this one on has been dropped
   uint64_t pages = 0;             // that the file makes
   bool leaves_history = false;    // `previous` is no ancestor of it
@@ -42,6 +45,7 @@ struct ArchivePoint : FileName, Note {
   uint64_t bytes = 0;
   bool has_lists = false;
   std::string problem;  // with its file, which it names
+  Point from;           // the state that a delta goes on from
 
   [[nodiscard]] bool readable() const { return position.lineage != nullptr; }
 };

@@ -3,7 +3,6 @@
 #include <fmt/chrono.h>
 
 #include <cmath>
-#include <ranges>
 #include <regex>
 
 namespace tidemark::archive {
@@ -41,12 +40,26 @@ std::optional<int64_t> unix_milliseconds(const std::string& text) {
   return (time + fraction - offset).time_since_epoch().count();
 }
 
+// Whether the digits are a recent moment as `date +%Y%m%d%H%M` or `date +%s` would write it.
+bool reads_as_date(const std::string& digits, uint64_t now_ms) {
+  constexpr uint64_t kDayMs = 86'400'000;
+  constexpr uint64_t kRecentMs = 1000 * kDayMs;
+  const auto is_recent = [&](uint64_t ms) { return ms <= now_ms + kDayMs && ms + kRecentMs >= now_ms; };
+  static const std::regex date(R"((\d{4})(\d\d)(\d\d)(?:([01]\d|2[0-3])(?:[0-5]\d){0,2})?)");
+  if (std::smatch match; std::regex_match(digits, match, date) &&
+                         is_recent(unix_milliseconds(match.format("$1-$2-$3T00:00:00Z")).value_or(0)))
+    return true;
+  return is_recent(std::stoull(digits) * (digits.size() <= 10 ? 1000 : 1));
+}
+
 }  // namespace
 
 When When::parse(const std::string& text, uint64_t now_ms) {
   static const std::regex version(R"(\d{1,18})");
   if (text.size() <= kLongestWhen) {
-    if (std::regex_match(text, version)) return {true, std::stoull(text)};
+    if (std::regex_match(text, version)) return {true, std::stoull(text), reads_as_date(text, now_ms)};
+    if (text.starts_with('v') && std::regex_match(text.substr(1), version))
+      return {true, std::stoull(text.substr(1))};
     if (const auto ago = milliseconds_ago(text))
       return {false, now_ms - static_cast<uint64_t>(std::min<double>(*ago, now_ms))};
     if (const auto time = unix_milliseconds(text))
@@ -65,39 +78,6 @@ std::string time_text(uint64_t unix_ms) {
 std::string describe(const ArchivePoint& point) {
   if (!point.readable()) return fmt::format("version {}", point.version);
   return fmt::format("version {} of {}", point.version, time_text(point.position.header.commit_time_ms));
-}
-
-const ArchivePoint& point_at(const Points& points, const When& when) {
-  const ArchivePoint* unreadable = nullptr;
-  for (const auto& [id, point] : points | std::views::reverse) {
-    if (when.is_version) {
-      if (point.version <= when.value) return point;
-    } else if (!point.readable()) {
-      unreadable = &point;
-    } else if (point.position.header.commit_time_ms > when.value) {
-      unreadable = nullptr;
-    } else {
-      return unreadable != nullptr ? *unreadable : point;
-    }
-  }
-  if (unreadable != nullptr) return *unreadable;
-  if (points.empty()) fail(Code::kInvalid, "the archive has no point yet");
-  fail(Code::kInvalid, "the archive does not go back that far: its first point is {}",
-       describe(points.begin()->second));
-}
-
-const ArchivePoint* point_covering(const Points& points, const When& when) {
-  const ArchivePoint* before = nullptr;
-  for (const auto& [id, point] : points) {
-    if (when.is_version ? point.version < when.value : point.position.header.commit_time_ms <= when.value) {
-      before = &point;
-      continue;
-    }
-    if (when.is_version || before == nullptr) return &point;
-    const bool was_still_current = point.previous.id == before->id && point.previous_seen_ms >= when.value;
-    return was_still_current || !before->readable() ? before : &point;
-  }
-  return nullptr;
 }
 
 }  // namespace tidemark::archive

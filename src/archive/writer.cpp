@@ -11,9 +11,14 @@ namespace {
 
 constexpr std::string_view kUnfinished = ".partial";
 
+// A primary that was put back, to take back a restore, commits on a history that had been abandoned.
+bool has_gone_on(const Position& target, const Position& other) {
+  return target.version() > other.version() && target.version() > target.lineage->epochs().back().first;
+}
+
 bool is_older(const Position& target, const Position& other) {
   const Relation relation = relate(other, target);
-  return relation == Relation::kAhead || relation == Relation::kSuperseding;
+  return relation == Relation::kAhead || (relation == Relation::kSuperseding && !has_gone_on(target, other));
 }
 
 // A node that is behind could still supply a base, or a delta from an early point.
@@ -69,9 +74,16 @@ void Writer::note_problem(PointId id, const std::string& problem) {
   found->second.problem = problem;
 }
 
+// A disk that is mounted over the directory brings other points, and a lock that nobody holds.
+void Writer::require_lock() const {
+  const Path path = directory_ / kLockFile;
+  if (!disk_.exists(path)) fail(Code::kIo, "{} is gone, so the archive is no longer locked", path.string());
+  if (disk_.open(path, Open::kExisting)->try_lock())
+    fail(Code::kIo, "{} is now another directory, as after a mount; start again", directory_.string());
+}
+
 Order Writer::plan() {
-  if (!disk_.exists(directory_ / kLockFile))
-    fail(Code::kIo, "{} is gone, so the archive is no longer locked", (directory_ / kLockFile).string());
+  require_lock();
   for (const FileName& name : files_in_use()) {
     if (const Path path = directory_ / name.text(); !disk_.exists(path))
       note_problem(name.id, fmt::format("{} is missing", path.string()));
@@ -166,6 +178,7 @@ Delivery Writer::store(const Order& order, BodyFileReader& answer, const FileNam
   }
   writer.append(note.encode());
   file->sync();
+  require_lock();
   disk_.rename(partial, directory_ / name.text());
   disk_.sync_directory(directory_);
   return {Delivery::Kind::kPoint,
@@ -183,9 +196,13 @@ void Writer::add(const Delivery& delivery, bool planned) {
   }
 }
 
-void Writer::drop_expired() {
+void Writer::drop_expired(bool is_full) {
   turns_.clear();
-  for (const PointId id : choose_drops(points_, head_, keep_)) {
+  // The newest file tells readers which points to expect, perhaps by an earlier and longer `keep`.
+  const ArchivePoint* newest = last_readable(points_);
+  const std::chrono::milliseconds promised(
+      newest != nullptr && !is_full ? newest->id - newest->shift - newest->complete_from : 0);
+  for (const PointId id : choose_drops(points_, head_, std::max(keep_, promised), is_full ? last_id_ : 0)) {
     disk_.remove(directory_ / points_.at(id).text());
     points_.erase(id);
   }

@@ -43,11 +43,13 @@ class Writer {
   [[nodiscard]] Delivery receive(const Order& order, const ByteSource& answer) const;
   void add(const Delivery& delivery, bool planned);
 
-  // Not while an order is open, whose parent might go.
-  void drop_expired();
+  // Not while an order is open, whose parent might go. Points age only as later ones arrive, unless the
+  // disk has no room for those.
+  void drop_expired(bool is_full = false);
   void remove_unfinished() const;
 
  private:
+  void require_lock() const;
   Order order_from(PointId parent);
   [[nodiscard]] bool take_turn(PointId id, const Position& target) const;
   void give_up_turn(PointId id) const;

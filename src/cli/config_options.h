@@ -21,6 +21,9 @@ inline void apply_settings(App& app, std::vector<Setting>& settings, const std::
       }
       if (!given.insert(option).second) throw CLI::ValidationError(option->get_name(), "it is given twice");
       if (option->count() > 0 || setting.values.empty()) continue;
+      if (const int words = option->get_type_size_min(); words > 1 && setting.values.size() % words != 0)
+        throw CLI::ValidationError(option->get_name(),
+                                   fmt::format("it needs a list, with {} values for each use", words));
       for (SettingValue& value : setting.values) {
         if (is_flag(*option)) check_flag_value(setting.name, value.text);
         if (takes_number(*option)) value.text = value.number.value_or(value.text);

@@ -50,6 +50,13 @@ inline std::string as_typed(Duration time) {
   return time % 1s == 0s ? fmt::format("{}s", time / 1s) : fmt::format("{}ms", time / 1ms);
 }
 
+// Units are read in any case, which would turn months into minutes.
+inline std::string months_or_minutes(const std::string& time) {
+  return CLI::detail::trim_copy(time).ends_with('M')
+             ? fmt::format("'{}' may be months or minutes: write it as in 180d or 6min", time)
+             : "";
+}
+
 template <class T>
 Option* add_time(App& app, const std::string& name, T& time, const std::string& help) {
   const auto set = [&time](double nanoseconds) {
@@ -59,6 +66,7 @@ Option* add_time(App& app, const std::string& name, T& time, const std::string& 
                       {{"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}, {"d", 86400e9}},
                       set, time == T{} ? help : fmt::format("{} (default {})", help, as_typed(time)),
                       "a time, such as 250ms, 10s, 5m or 1h")
+      ->check(months_or_minutes)
       ->type_name("TIME");
 }
 

@@ -121,6 +121,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"version", status.label.version},
           {"restore_id", status.label.restore_id},
           {"commit_time_ms", status.label.commit_time_ms},
+          {"clock_ms", std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1)},
           {"unvouched", status.unvouched},
           {"jumps", jumps_in(status.label)},
           {"sealed_version", status.sealed_version},

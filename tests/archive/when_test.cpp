@@ -1,6 +1,6 @@
-#include "archive/when.h"
-
 #include <gtest/gtest.h>
+
+#include "archive/choice.h"
 
 namespace tidemark::archive {
 namespace {
@@ -24,7 +24,8 @@ Points three_points() {
   for (const PointId id : {1, 2, 3}) {
     points[id] = {{id, 10 * id},
                   {.previous = {id - 1}},
-                  {{.commit_time_ms = 1000 * id}, std::make_shared<const Lineage>()}};
+                  {{.point = {1, 10 * id}, .commit_time_ms = 1000 * id},
+                   std::make_shared<const Lineage>(Lineage().with({1, 0, 1}))}};
   }
   return points;
 }
@@ -49,6 +50,40 @@ TEST(When, DamageDoesNotChangeWhichPointIsMeant) {
   EXPECT_EQ(point_at(points, {false, 2500}).id, 2);
   EXPECT_EQ(point_at(points, {false, 3000}).id, 3);
   EXPECT_EQ(point_covering(points, {false, 1500})->id, 2);
+}
+
+TEST(When, ANumberThatMayBeADateNeedsItsV) {
+  Points points = three_points();
+  for (const std::string date :
+       {"20270108", "202701081430", "20261231235959", "1799418000", "1799418000123"}) {
+    EXPECT_THROW(point_at(points, When::parse(date, kNow)), Error) << date;
+    EXPECT_THROW(point_covering(points, When::parse(date, kNow)), Error) << date;
+    EXPECT_EQ(point_at(points, When::parse("v" + date, kNow)).id, 3);
+  }
+  for (const char* version : {"20271308", "19990108", "999999999999999999"})
+    EXPECT_EQ(point_at(points, When::parse(version, kNow)).id, 3) << version;
+  points[3].version = 20270108;
+  EXPECT_EQ(point_at(points, When::parse("20270108", kNow)).id, 3);
+}
+
+TEST(When, ATimeNearAClockThatWentBackIsRefused) {
+  Points points = three_points();
+  points[3].position.header.commit_time_ms = 1500;
+  EXPECT_EQ(point_at(points, {false, 1499}).id, 1);
+  for (const uint64_t time : {1500, 2000, 2400}) {
+    EXPECT_THROW(point_at(points, {false, time}), Error);
+    EXPECT_THROW(point_covering(points, {false, time}), Error);
+  }
+  EXPECT_EQ(point_at(points, {false, 9000}).id, 3);
+}
+
+TEST(When, ItKeepsToTheHistoryOfTheVersion) {
+  Points points = three_points();
+  points[3].position.lineage = std::make_shared<const Lineage>(points[1].position.lineage->with({2, 10, 25}));
+  points[3].position.header.point.epoch = 2;
+  EXPECT_EQ(point_at(points, {true, 27}).id, 1);
+  EXPECT_EQ(point_at(points, {true, 22}).id, 2);
+  EXPECT_THROW(point_at(points, {false, 2500}), Error);
 }
 
 }  // namespace

@@ -35,7 +35,6 @@ class Archiver {
   explicit Archiver(const ArchiveCommand& command) : command_(command) {
     if (const auto* newest = archive::last_whole(writer_.points()))
       current_at_ = now() - std::max(0ms, unix_time() - milliseconds(newest->position.header.commit_time_ms));
-    changed_after_ = current_at_;
     count_files();
   }
 
@@ -76,11 +75,11 @@ class Archiver {
     lane.began = now();
     lane.due = lane.began + command_.every;
     if (order.newest) {
-      // The second bound holds however far ahead this machine's clock is.
-      const Instant seen = current_at_;
-      const auto time = std::min(unix_time() - (now() - seen),
-                                 milliseconds(order.newest->header.commit_time_ms) + (seen - changed_after_));
-      order.note.previous_seen_ms = std::max<int64_t>(time / 1ms, 0);
+      // A follower cannot tell the primary's time. At least this much has passed since that commit, even if
+      // this machine's clock gains a little.
+      const Duration stood = std::max(current_at_.load() - newest_arrived_, Duration()) / 1000 * 999;
+      order.note.previous_seen_ms =
+          std::max<uint64_t>(current_at_ms_, order.newest->header.commit_time_ms + stood / 1ms);
     }
     lane.running =
         std::async(std::launch::async, [this, &lane, order] { return lane.fetcher.fetch(writer_, order); });
@@ -91,8 +90,9 @@ class Archiver {
     try {
       take(lane, lane.running.get());
     } catch (const Error& error) {
-      const bool is_mistake =
-          error.code() == Code::kNoAuth || dynamic_cast<const WrongNode*>(&error) != nullptr;
+      const bool is_mistake = error.code() == Code::kNoAuth || error.code() == Code::kNoPerm ||
+                              error.code() == Code::kReadOnly ||
+                              dynamic_cast<const WrongNode*>(&error) != nullptr;
       if (is_mistake && !has_fetched_) throw;
       if (std::exchange(failure_, error.code()) != error.code() || now() > warned_at_ + kRepeatWarning) {
         spdlog::warn("no new point: {}. It keeps trying", without_controls(error.what()));
@@ -102,7 +102,8 @@ class Archiver {
       // day.
       if (&lane == &planned_ && stopgap_.due != Instant::max()) lane.due += 4 * (now() - lane.began);
     }
-    if (!planned_.running.valid() && !stopgap_.running.valid()) writer_.drop_expired();
+    if (!planned_.running.valid() && !stopgap_.running.valid())
+      writer_.drop_expired(failure_ == Code::kNoSpace);
     count_files();
   }
 
@@ -115,8 +116,9 @@ class Archiver {
       if (planned) lane.due = now();
       return;
     }
-    if (kind == Delivery::Kind::kPoint) changed_after_ = current_at_;
-    current_at_ = std::max(current_at_.load(), lane.began - fetched.lag);
+    if (kind == Delivery::Kind::kPoint) newest_arrived_ = now();
+    current_at_ms_ = fetched.current_at_ms;
+    if (fetched.lag) current_at_ = std::max(current_at_.load(), lane.began - *fetched.lag);
     if (point.leaves_history)
       spdlog::warn("a restore or promotion has abandoned version {}; its points stay",
                    point.previous.version);
@@ -147,7 +149,8 @@ class Archiver {
   Lane stopgap_{first_, Instant::max()};
 
   std::atomic<Instant> current_at_ = now();  // when it last had every commit
-  Instant changed_after_;                    // the newest point's last commit came later than this
+  uint64_t current_at_ms_ = 0;               // likewise, by the primary's clock
+  Instant newest_arrived_ = now();           // no earlier than its last commit
   std::atomic<uint64_t> bytes_ = 0;
   std::atomic<uint64_t> damaged_ = 0;
   bool has_fetched_ = false;

@@ -5,6 +5,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/json/parse.hpp>
 #include <ranges>
+#include <set>
 
 #include "cli/remote/connect.h"
 #include "cli/shell/text.h"
@@ -14,6 +15,7 @@ namespace tidemark::cli {
 namespace {
 
 constexpr unsigned kMostPiecesInFlight = 8;
+constexpr std::chrono::seconds kStaleLag{5};
 
 // The download that has begun on that connection.
 class Pieces {
@@ -56,17 +58,13 @@ struct NodeFacts {
   DatabaseId database{};
   bool knows_slices = false;  // it is of release 0.4.0 or later
   bool holds_slice = false;
-  Duration lag{};
 };
 
 NodeFacts facts_in(const std::string& status) try {
-  constexpr double kLongestLagMs = 1e12;
   const boost::json::object fields = boost::json::parse(status).as_object();
   const std::string id = boost::algorithm::unhex(std::string(fields.at("database_id").as_string()));
   return {ByteReader(id).fixed<DatabaseId>(), fields.contains("slice"),
-          fields.contains("slice") && !fields.at("slice").is_null(),
-          std::chrono::milliseconds(
-              std::llround(std::clamp(fields.at("lag_ms").to_number<double>(), 0.0, kLongestLagMs)))};
+          fields.contains("slice") && !fields.at("slice").is_null()};
 } catch (const std::exception&) {
   fail(Code::kCorrupt, "the node's status cannot be read");
 }
@@ -82,7 +80,9 @@ Fetcher::Fetcher(const Remote& remote) : remote_(remote) {
 }
 
 Fetched Fetcher::fetch(const archive::Writer& writer, const archive::Order& order) try {
-  return fetch_here(writer, order);
+  Fetched fetched = fetch_here(writer, order);
+  if (!fetched.lag || *fetched.lag > kStaleLag) move_on();
+  return fetched;
 } catch (const Error& error) {
   std::ranges::rotate(given_, given_.begin() + 1);
   remote_.address = given_.front();
@@ -93,26 +93,38 @@ Fetched Fetcher::fetch(const archive::Writer& writer, const archive::Order& orde
   return fetch_here(writer, order);
 }
 
+// To the next of all that it knows, since a node that is cut off cannot tell which one is current.
+void Fetcher::move_on() {
+  std::set<std::string> known(given_.begin(), given_.end());
+  if (members_) known.insert(members_->addresses().begin(), members_->addresses().end());
+  known.erase("");
+  const auto next = known.upper_bound(remote_.address);
+  remote_.address = next != known.end() ? *next : *known.begin();
+}
+
 // The password's file is read each time, so a new one needs no restart.
 Fetched Fetcher::fetch_here(const archive::Writer& writer, const archive::Order& order) {
   const ClientOptions options = client_options(remote_);
   Client client(remote_.address, options);
+  NodeInfo info = client.info();
+  if (order.newest) require_database(info, remote_.address, to_hex(bytes_of(order.newest->header.database)));
   const NodeFacts node = facts_in(client.call({"STATUS"}).text);
-  if (order.newest && order.newest->header.database != node.database) {
-    throw WrongNode(Code::kInvalid,
-                    fmt::format("the archive is of database {}, and {} of another database, {}",
-                                to_hex(bytes_of(order.newest->header.database)), remote_.address,
-                                to_hex(bytes_of(node.database))));
+  if (!node.knows_slices) {
+    throw WrongNode(
+        Code::kInvalid,
+        fmt::format(
+            "{} would leave the revocations out, since it is older than release 0.4.0; upgrade it first",
+            remote_.address));
   }
   if (node.holds_slice) {
     throw WrongNode(Code::kInvalid,
                     fmt::format("{} holds only a slice; give a node that holds everything", remote_.address));
   }
   members_.emplace(client, options);
-  const std::string ticket = order.ticket(node.database);
-  node.knows_slices ? client.call({"DELTA", "MAKE", ticket, "TRUST"})
-                    : client.call({"DELTA", "MAKE", ticket});
-  return {writer.receive(order, Pieces(client)), node.lag};
+  client.call({"DELTA", "MAKE", order.ticket(node.database), "TRUST"});
+  const auto lag = lag_of(info);
+  return {writer.receive(order, Pieces(client)), lag,
+          lag && info["role"] == "primary" ? std::strtoull(info["clock_ms"].c_str(), nullptr, 10) : 0};
 }
 
 }  // namespace tidemark::cli

@@ -1,4 +1,4 @@
-// Gets an archive's files from a node, and goes on to another when that one is lost.
+// Gets an archive's files from a node, and goes on to another when that one is lost or stale.
 #pragma once
 
 #include "archive/writer.h"
@@ -7,14 +7,10 @@
 
 namespace tidemark::cli {
 
-// The node can never supply this archive.
-struct WrongNode : Error {
-  using Error::Error;
-};
-
 struct Fetched {
   archive::Delivery delivery;
-  Duration lag{};  // of the node, when it was asked
+  std::optional<Duration> lag;  // of the node, when it was asked, if it could know
+  uint64_t current_at_ms = 0;   // when it was asked, by its clock, if it is the primary
 };
 
 // One thread at a time uses it, so each fetch that runs beside another takes a copy.
@@ -27,6 +23,7 @@ class Fetcher {
 
  private:
   Fetched fetch_here(const archive::Writer& writer, const archive::Order& order);
+  void move_on();
 
   Remote remote_;  // with the address to try first
   std::vector<std::string> given_;

@@ -6,6 +6,8 @@
 namespace tidemark::cli {
 namespace {
 
+const uint64_t kStartMs = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+
 archive::Points read_and_check(const Path& directory) {
   Disk& disk = system_environment().disk;
   const archive::Points listed = archive::read_points(disk, directory);
@@ -36,9 +38,7 @@ bool is_archive(const Path& path) {
   return std::filesystem::is_directory(path) && archive::is_archive(system_environment().disk, path);
 }
 
-archive::When parse_when(const std::string& text) {
-  return archive::When::parse(text, system_environment().clock.unix_micros() / 1000);
-}
+archive::When parse_when(const std::string& text) { return archive::When::parse(text, kStartMs); }
 
 BackupSource choose_backup(const Path& path, const std::optional<std::string>& at) {
   if (!is_archive(path)) {

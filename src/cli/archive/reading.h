@@ -1,12 +1,13 @@
 // What `verify`, `restore` and `diff` do with an archive.
 #pragma once
 
+#include "archive/choice.h"
 #include "archive/directory.h"
-#include "archive/when.h"
 
 namespace tidemark::cli {
 
 bool is_archive(const Path& path);
+// Every time ago of one command counts from the same moment.
 archive::When parse_when(const std::string& text);
 
 // A backup file, or the point of an archive that `at` names: without one, the newest. Says which that is.

@@ -26,10 +26,12 @@ void await_earlier_commits(LastingClient& client, const std::string& address) {
   for (auto waited = 0ms; waited < 3s; std::this_thread::sleep_for(100ms)) {
     waited = std::chrono::floor<std::chrono::milliseconds>(std::chrono::steady_clock::now() - began);
     auto info = Client::parse_info(client.call({"INFO"}).text);
-    if (info["role"] != "follower") return;
-    if (info["state"] == "in_step" && std::stoll(info["lag_ms"]) <= waited.count()) return;
+    const auto lag = lag_of(info);
+    if (lag && *lag <= waited && (info["role"] != "follower" || info["state"] == "in_step")) return;
   }
-  fail(Code::kReadOnly, "{} is a follower that lags, so it may lack the commits to undo; give the primary",
+  fail(Code::kReadOnly,
+       "{} is a follower that lags, or may have been replaced, so it may lack the commits to undo; give the "
+       "primary",
        address);
 }
 
@@ -40,9 +42,10 @@ class Diff {
 
   void run() {
     BackupFile first = open(choose_backup(command_.backup, command_.at));
-    if (command_.until) return undo_window(first);
     await_earlier_commits(client_, command_.remote.address);
+    if (command_.until) return undo_window(first);
     if (from_archive_) {
+      require_kept(first.position().version());
       const SnapshotPtr then = rebuild(first);
       undo_all([&](const Visitor& take) { then->scan(range_, Direction::kForward, take); });
     } else {
@@ -69,6 +72,20 @@ class Diff {
            command_.backup.string(), slice->name());
     }
     return backup;
+  }
+
+  // The archive may not have seen the restore yet. Only its exact version asks for what was abandoned.
+  void require_kept(Version version) try {
+    const auto when = command_.at.transform(parse_when);
+    if (!when || !when->is_version || when->value != version)
+      client_.call({"WAITVERSION", fmt::to_string(version), "3000"});
+  } catch (const Error& error) {
+    if (error.code() != Code::kAbandoned) throw;
+    fail(Code::kInvalid,
+         "a restore or promotion has abandoned that point. Give --at a version that was kept, or {} to bring "
+         "back "
+         "what was abandoned",
+         version);
   }
 
   // A later point shares the pages of the one before.
@@ -112,7 +129,6 @@ class Diff {
     if (until < from) fail(Code::kInvalid, "--until must come after --at");
     if (!last.position().includes(first.position().point()))
       fail(Code::kInvalid, "a restore or promotion before --until has abandoned version {}", from);
-    await_earlier_commits(client_, command_.remote.address);
     client_.call({"WAITVERSION", fmt::to_string(until), "3000"});  // fails if it was abandoned
     say(
         fmt::format("This undoes every write in that range and window, whoever made it: after version {}, up "

@@ -21,8 +21,9 @@ constexpr Duration kNoteInterval = std::chrono::seconds(2);
 
 class Exporter {
  public:
-  explicit Exporter(const ExportCommand& command)
+  Exporter(const ExportCommand& command, Attempt at)
       : command_(command),
+        at_(std::move(at)),
         format_(choose_format(command.format, command.output)),
         options_(client_options(command.remote)),
         clients_{new_client(), new_client()},
@@ -35,7 +36,9 @@ class Exporter {
              .holder = system_environment().random.next()};
     slice_ = slice_to_export();
     if (!slice_.is_null()) done_.job += to_hex(bytes_of(sha256({serialize(slice_)})));
-    const bool resumed = command_.resume && load_note();
+    const bool resumed = command_.resume && !at_.again && load_note();
+    // Its lock comes first, since the pin may be that of an export that still runs.
+    OutputFile file(command_.output, resumed ? std::optional(done_.bytes) : std::nullopt);
     PinKeeper keeper(new_client(), done_.holder, command_.pin);
     if (!resumed) {
       end_earlier_pin();
@@ -48,7 +51,7 @@ class Exporter {
     version_ = fmt::to_string(done_.version);
     try {
       plan_ranges();
-      write_file(resumed);
+      write_file(file, resumed);
     } catch (const Error& error) {
       // Without a note, nothing can go on from here. A silent node would only keep us waiting again.
       if (!resumed && !has_note_ && error.code() != Code::kTimeout) keeper.release(done_.version);
@@ -74,8 +77,7 @@ class Exporter {
     }
   }
 
-  void write_file(bool resumed) {
-    OutputFile file(command_.output, resumed ? std::optional(done_.bytes) : std::nullopt);
+  void write_file(OutputFile& file, bool resumed) {
     if (!resumed) {
       if (file.is_regular()) std::filesystem::remove(note_path_);
       file.write(format_.header);
@@ -90,7 +92,11 @@ class Exporter {
                      file.size());
   }
 
-  [[nodiscard]] LastingClient new_client() const { return {command_.remote.address, options_}; }
+  [[nodiscard]] LastingClient new_client() const {
+    LastingClient client(at_.address, options_);
+    require_database(client.info(), at_.address, at_.database);
+    return client;
+  }
 
   // Zero if the node's release lacks it.
   [[nodiscard]] double figure(const std::string& field) const {
@@ -168,6 +174,7 @@ class Exporter {
   }
 
   const ExportCommand& command_;
+  const Attempt at_;
   const RecordFormat& format_;
   ClientOptions options_;
   std::array<LastingClient, 2> clients_;
@@ -188,12 +195,7 @@ void run_export(const ExportCommand& command) {
     fail(Code::kInvalid, "--pin must be from 1s to 168h");
   if (command.resume && command.output == "-") fail(Code::kInvalid, "--resume needs --output");
   start_over_until_done(command.remote.address, client_options(command.remote), command.output,
-                        [&](const std::string& address, bool again) {
-                          ExportCommand attempt = command;
-                          attempt.remote.address = address;
-                          attempt.resume = command.resume && !again;
-                          Exporter(attempt).run();
-                        });
+                        [&](const Attempt& at) { Exporter(command, at).run(); });
 }
 
 }  // namespace tidemark::cli

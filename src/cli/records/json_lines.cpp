@@ -10,6 +10,8 @@ namespace {
 
 constexpr auto kExpectedShape = R"(each line must be one object, such as {"key": "a", "value": "b"})";
 
+constexpr size_t kVersionDigits = 18;
+
 // The length of the JSON number at the start of `text`, or zero.
 size_t number_size(Bytes text) {
   size_t at = 0;
@@ -36,7 +38,10 @@ std::string with_zeros_for_numbers(Bytes line) {
     const size_t number = in_string ? 0 : number_size(line);
     const Bytes token = line.substr(0, number > 0 ? number : line.front() == '\\' ? 2 : 1);
     in_string ^= token == "\"";
-    plain.append(number > 0 ? " 0 " : token);
+    // A version stays, for the condition that has it.
+    const bool may_be_version =
+        number <= kVersionDigits && token.find_first_not_of("-0123456789") == Bytes::npos;
+    number > 0 ? plain.append(" ").append(may_be_version ? token : "0.0").append(" ") : plain.append(token);
     line.remove_prefix(token.size());
   }
   return plain;

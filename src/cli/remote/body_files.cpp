@@ -15,10 +15,10 @@ namespace {
 constexpr unsigned kPiecesInFlight = 8;
 constexpr auto kOutputPatience = std::chrono::milliseconds(200);
 
-void download_from(const std::string& address, const FileCommand& command,
-                   std::initializer_list<Bytes> request, std::string_view what) {
+void download_from(const Attempt& at, const FileCommand& command, std::initializer_list<Bytes> request,
+                   std::string_view what) {
   OutputFile file(command.file);
-  Client client(address, client_options(command.remote));
+  Client client = connect_to(at.address, client_options(command.remote), at.database);
   Progress progress(fmt::format("Writing the {}", what));
   const int64_t version = client.call(request).integer;
   std::deque<Reply> arrived;
@@ -48,9 +48,8 @@ void download_from(const std::string& address, const FileCommand& command,
 }
 
 void download(const FileCommand& command, std::initializer_list<Bytes> request, std::string_view what) {
-  start_over_until_done(
-      command.remote.address, client_options(command.remote), command.file,
-      [&](const std::string& address, bool /*again*/) { download_from(address, command, request, what); });
+  start_over_until_done(command.remote.address, client_options(command.remote), command.file,
+                        [&](const Attempt& at) { download_from(at, command, request, what); });
 }
 
 }  // namespace

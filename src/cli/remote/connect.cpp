@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "cli/remote/node_check.h"
 #include "cli/shell/files.h"
 
 namespace tidemark::cli {
@@ -24,7 +25,8 @@ Client connect_to_primary(const std::string& address, const ClientOptions& optio
     if (info["role"] != "standby") return client;
     const bool late = Instant::clock::now() > end;
     try {
-      if (!info["group_primary"].empty()) return Client(info["group_primary"], options);
+      if (!info["group_primary"].empty())
+        return connect_to(info["group_primary"], options, info["database_id"]);
     } catch (const ConnectionError&) {
       if (late) throw;
     }

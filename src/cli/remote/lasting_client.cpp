@@ -26,8 +26,7 @@ Client& LastingClient::connection() {
   if (client_) return *client_;
   Client client = connect_(address_, options_);
   auto fields = client.info();
-  if (fields["database_id"] != info("database_id"))
-    fail(Code::kInvalid, "{} now serves another database, {}", address_, fields["database_id"]);
+  require_database(fields, address_, info("database_id"));
   info_ = std::move(fields);
   return client_.emplace(std::move(client));
 }

@@ -15,6 +15,7 @@ class LastingClient {
 
   // As the node gave it on the latest connection.
   [[nodiscard]] std::string info(const std::string& field) const;
+  [[nodiscard]] const NodeInfo& info() const { return info_; }
   // For pipelines, whose failures are the caller's.
   Client& connection();
 

@@ -21,8 +21,8 @@ bool is_about_the_member(const Error& error) {
   return error.code() == Code::kLoading || dynamic_cast<const ConnectionError*>(&error) != nullptr;
 }
 
-bool leads(const std::string& address, uint64_t after_term, ClientOptions options,
-           const std::stop_token& stop) try {
+bool leads(const std::string& address, const std::string& database, uint64_t after_term,
+           ClientOptions options, const std::stop_token& stop) try {
   const auto check = [&] {
     if (stop.stop_requested()) fail(Code::kAbandoned, "the search is over");
   };
@@ -36,7 +36,8 @@ bool leads(const std::string& address, uint64_t after_term, ClientOptions option
   };
   if (!password.empty()) call({"AUTH", options.user, password});
   auto info = Client::parse_info(call({"INFO"}).text);
-  return info["role"] == "primary" && info["state"] != "loading" &&
+  require_database(info, address, database);
+  return info["role"] == "primary" && lag_of(info) &&
          std::strtoull(info["term"].c_str(), nullptr, 10) > after_term;
 } catch (const Error&) {
   return false;
@@ -46,6 +47,7 @@ bool leads(const std::string& address, uint64_t after_term, ClientOptions option
 
 Members::Members(Client& client, ClientOptions options) : options_(std::move(options)) {
   const boost::json::value status = boost::json::parse(client.call({"STATUS"}).text);
+  database_ = status.at("database_id").as_string();
   if (const auto* members = status.as_object().if_contains("members")) {
     for (const auto& member : members->as_array()) addresses_.emplace_back(member.at("address").as_string());
   }
@@ -88,7 +90,7 @@ std::string Members::find_primary(uint64_t term, const std::stop_token& given_up
     searches.emplace_back([&](const std::stop_token& stop) {
       while (!stop.stop_requested()) {
         std::this_thread::sleep_for(kPause);
-        if (!leads(address, term, options_, stop)) continue;
+        if (!leads(address, database_, term, options_, stop)) continue;
         const std::scoped_lock lock(mutex);
         primary = address;
         return found.notify_one();
@@ -103,15 +105,15 @@ std::string Members::find_primary(uint64_t term, const std::stop_token& given_up
 }
 
 void start_over_until_done(std::string address, const ClientOptions& options, const Path& output,
-                           const std::function<void(const std::string& address, bool again)>& work) {
-  if (!OutputFile::is_regular(output)) return work(address, false);
+                           const std::function<void(const Attempt&)>& work) {
+  if (!OutputFile::is_regular(output)) return work({address});
   Members members = [&] {
     Client client(address, options);
     return Members(client, options);
   }();
   for (bool again = false;; again = true) {
     try {
-      return work(address, again);
+      return work({address, members.database(), again});
     } catch (const Error& error) {
       address = members.primary_after(error);
       say(fmt::format("{}. Starting again at {}\n", without_controls(error.what()),

@@ -1,5 +1,7 @@
 #include "replica/offline/backup_file.h"
 
+#include <ranges>
+
 #include "replica/logged_step.h"
 #include "replica/offline/scratch_store.h"
 #include "store/tree/hashing_draft.h"
@@ -42,10 +44,17 @@ DirectoryReport BackupFile::verify(Environment environment, const Path& scratch,
 uint64_t BackupFile::verify_and_measure(Environment environment, const Path& scratch) {
   const SignedHeader& header = position().header;
   StoredSize size(Geometry{header.page_size});
-  const uint64_t pages = hash_backup(environment, scratch, {}, &size).pages;
-  // Later deltas reuse the room of the pages that earlier ones replaced.
-  return size.bytes() + std::min(delta_pages_, header.most_pages) *
-                            std::min<uint64_t>(size.bytes() / std::max<uint64_t>(pages, 1), header.page_size);
+  hash_backup(environment, scratch, {}, &size);
+  uint64_t added = 0;
+  uint64_t most_pages = 0;
+  for (const SignedFile& delta : files_ | std::views::drop(1)) {
+    added += delta.unpacked_bytes();
+    most_pages = std::max(most_pages, delta.target().header.most_pages);
+  }
+  // The deltas' pages need not compress as the backup's do, but they hold only what those have and what is
+  // added. Later deltas reuse the room of the pages that earlier ones replaced, so two trees are the most.
+  return size.bytes() +
+         std::min(std::min(delta_pages_, 2 * most_pages) * header.page_size, size.bytes() + added);
 }
 
 DirectoryReport BackupFile::hash_backup(Environment environment, const Path& scratch,

@@ -2,6 +2,7 @@
 
 #include "history/witness.h"
 #include "replica/logged_step.h"
+#include "replica/node_files.h"
 #include "replica/offline/offline.h"
 #include "replica/primary/spare_header.h"
 #include "replica/stored_history.h"
@@ -18,6 +19,7 @@ void require_sound(Store& store, const RestoreProgress& progress) {
 
 void remove_transfers(Disk& disk, const Path& directory) {
   disk.remove(directory / kIncomingFile);
+  disk.remove(directory / kInboxFile);
   remove_spools(disk, directory);
   if (disk.exists(directory / kSpoolDirectory)) disk.sync_directory(directory / kSpoolDirectory);
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/directory.h"
+
 namespace tidemark {
 
 ScratchStore::ScratchStore(Environment environment, const Path& parent, Geometry geometry,
@@ -12,6 +14,8 @@ ScratchStore::ScratchStore(Environment environment, const Path& parent, Geometry
   create_store(environment, directory_, geometry, {});
   options.log_segment_bytes = 4096;
   store_ = std::make_unique<Store>(environment, directory_, std::move(options));
+  // The store keeps it open, and without a name no kill can leave its pages behind.
+  disk_.remove(directory_ / kDataFile);
 }
 
 ScratchStore::~ScratchStore() {

@@ -76,6 +76,15 @@ uint64_t SignedFile::check(const BytesRead& progress) try {
   blame(error);
 }
 
+uint64_t SignedFile::unpacked_bytes() const try {
+  BodyFileReader reader = past_slices();
+  uint64_t bytes = 0;
+  while (const auto packed = reader.next()) bytes += unpack(*packed).size();
+  return bytes;
+} catch (const Error& error) {
+  blame(error);
+}
+
 Ref SignedFile::rebuild(Draft& draft, SpareThreads unpackers, SpareThreads builders,
                         const BytesRead& progress) try {
   BodyFileReader reader = past_slices();

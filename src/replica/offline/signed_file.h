@@ -32,6 +32,8 @@ class SignedFile {
     return lists_.revocations.empty() ? std::nullopt : std::optional(sha256({lists_.encode()}));
   }
   void add_slices_to(SliceCatalog& catalog) const;
+  // Of its chunks: all that it adds to the pages, besides what it copies from its base.
+  [[nodiscard]] uint64_t unpacked_bytes() const;
   // Returns the root, checked against the signed one.
   Ref rebuild(Draft& draft, SpareThreads unpackers, SpareThreads builders, const BytesRead& progress);
 

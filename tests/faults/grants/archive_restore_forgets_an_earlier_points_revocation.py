@@ -3,7 +3,6 @@ backup from before. Later a third machine is restored from the archive, which gi
 archive". The token must be revoked there.
 CONTROL=1 takes the backup after the revocation.
 """
-# Known issue: grants
 from archive_rig import archived, start_archiver
 from command_rig import at, commit, do, nowhere, value
 from ship_rig import follow, issue

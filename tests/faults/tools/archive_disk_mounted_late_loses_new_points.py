@@ -6,7 +6,6 @@ clock. The archiver is restarted once more, and then the archive is restored.
 instead exit when its directory is missing or changes; it is then started again, as systemd would.
 CONTROL=1 mounts the disk first.
 """
-# Known issue: tools
 from faults import own_mounts
 
 own_mounts()

@@ -6,7 +6,6 @@ primary that was moved or put back". The primary serves, and bookings go on.
 restart of the archiver at the latest. It is also right if the second restore is refused.
 CONTROL=1 gives that restore --force.
 """
-# Known issue: tools
 import re
 
 from archive_rig import start_archiver, caught_up

@@ -5,7 +5,6 @@ The archive must get the new primary's commits, or at least `tidemark_archive_ag
 TidemarkArchiveOld fires.
 CONTROL=1 kills the primary instead of cutting it off.
 """
-# Known issue: tools
 from archive_rig import archive_through_a_takeover
 from pair_rig import Site
 from rig import finish

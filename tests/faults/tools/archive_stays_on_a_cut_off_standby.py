@@ -3,7 +3,6 @@ between the members fails, and the primary takes over. The archiver can reach bo
 
 It must go on at the primary, and keep getting points. CONTROL=1 kills the standby instead of cutting it off.
 """
-# Known issue: tools
 from archive_rig import archive_through_a_takeover
 from pair_rig import Site
 from rig import finish

@@ -5,7 +5,6 @@ Within 20 of its intervals the archive must have those commits, or else its age 
 Once the link is back, undoing the batch by its times must leave no bad value, or be refused.
 CONTROL=1 kills the old primary instead.
 """
-# Known issue: tools
 import re
 import subprocess
 import time

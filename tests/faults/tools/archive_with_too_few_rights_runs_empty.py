@@ -2,7 +2,6 @@
 point, so it must exit, as it does for a wrong password.
 CONTROL=1 gives a wrong password.
 """
-# Known issue: tools
 import os
 from pathlib import Path
 

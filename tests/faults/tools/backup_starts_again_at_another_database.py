@@ -6,7 +6,6 @@ Each command must fail, or write the north's data, and last night's backup must 
 database's.
 CONTROL=1 gives the south another address.
 """
-# Known issue: tools
 import os
 import shutil
 import signal

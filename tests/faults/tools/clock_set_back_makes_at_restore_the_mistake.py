@@ -1,7 +1,6 @@
 """The primary reboots with its clock an hour behind, and a bad batch follows. The archiver's clock is right.
 `restore --at` the true time before that batch must give the good data, or refuse. CONTROL=1 keeps the clock.
 """
-# Known issue: tools
 from archive_rig import archived, start_archiver
 from command_rig import clock, commit, now, nowhere
 from faults import CONTROL, read

@@ -4,7 +4,6 @@ ship is brought to that version by a delta file. It is then stopped and compacte
 No file in its two directories may hold the secret: "a half-received transfer is dropped".
 CONTROL=1 takes the link away before the delta begins.
 """
-# Known issue: tools
 import os
 import time
 from pathlib import Path

@@ -7,7 +7,6 @@ is also right if `verify` or `restore` refuses the mixed copy, or the archiver t
 wrong if `verify` calls the copy sound and a restore then gives an older point or fails.
 CONTROL=1 wipes nothing.
 """
-# Known issue: tools
 import os
 import re
 import shutil

@@ -2,7 +2,6 @@
 first is sound, and `verify` lists its point as whole, so `restore --at` that version must give it.
 CONTROL=1 commits before the revocation.
 """
-# Known issue: tools
 import time
 
 from archive_rig import archived, start_archiver, files_of

@@ -4,7 +4,6 @@ with --pace. Its file is imported into the primary.
 No bad value may be left, or else `diff` must refuse, as it does for a follower that lags more.
 CONTROL=1 gives it the primary.
 """
-# Known issue: tools
 from archive_rig import start_archiver, caught_up
 from command_rig import at, now, records, run, set_all
 from faults import CONTROL

@@ -5,7 +5,6 @@ bad batch is undone as in docs/operations.md, with times just before and after i
 `diff` must refuse.
 CONTROL=1 gives the archiver the right time.
 """
-# Known issue: tools
 import threading
 import time
 

@@ -3,7 +3,6 @@ to where five seconds of points take a few MB. Once the burst's points are older
 must take new points again.
 CONTROL=1 has a disk of 200 MB.
 """
-# Known issue: tools
 import os
 import time
 

@@ -7,7 +7,6 @@ The commands must reach the north or fail, and must not change the south. A memb
 such an address is right too.
 CONTROL=1 gives the south another port.
 """
-# Known issue: tools
 import json
 import os
 import subprocess

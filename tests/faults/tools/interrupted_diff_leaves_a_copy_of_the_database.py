@@ -4,7 +4,6 @@ in --temp-dir. The command is then run to its end.
 After that, --temp-dir must not hold a copy of the data.
 CONTROL=1 interrupts nothing.
 """
-# Known issue: tools
 import os
 import signal
 import subprocess

@@ -3,7 +3,6 @@ minutes later, on a clock that runs 100 times as fast, the first point must stil
 been refused.
 CONTROL=1 gives 180d.
 """
-# Known issue: tools
 import os
 import time
 

@@ -3,7 +3,6 @@ tracking number. Nobody has written the key since, so the record must apply, or 
 
 CONTROL=1 gives the number 12 digits.
 """
-# Known issue: tools
 from command_rig import at, run
 from faults import CONTROL, put
 from rig import TMP, Node, finish

@@ -4,7 +4,6 @@ overlapping timer. The second is refused, since "another command is writing" the
 One of the two must then write the file, or the first must be able to go on with --resume.
 CONTROL=1 gives the second another file.
 """
-# Known issue: tools
 import os
 import signal
 import subprocess

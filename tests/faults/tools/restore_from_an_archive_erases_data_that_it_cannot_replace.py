@@ -4,7 +4,6 @@ sound data, on a disk that is too small for the archive's newest point, is resto
 As with a backup of the same version, `restore` must refuse before it erases anything, and the ship must then
 serve what it had. CONTROL=1 restores from such a backup.
 """
-# Known issue: tools
 import os
 
 import faults

@@ -6,7 +6,6 @@ that check stands for the size.
 Both times count from the command's start, so the corrections and the new tariffs must stay.
 CONTROL=1 makes no pause.
 """
-# Known issue: tools
 import signal
 import time
 

@@ -6,7 +6,6 @@ The import must undo the second batch only, or else `diff` must refuse or say th
 it does with `--until`.
 CONTROL=1 lets the archive take a point between the start and the second batch.
 """
-# Known issue: tools
 import signal
 
 from archive_rig import start_archiver, caught_up
