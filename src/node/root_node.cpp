@@ -17,9 +17,13 @@ void RootNode::list_tokens(Done<std::vector<TokenRow>> done) {
 }
 
 void RootNode::confirm_tokens(Done<void> done) {
-  revoke_token(end_of_hold(token_hold()),
-               [this, done = std::move(done)](const std::expected<void, Error>& ended) mutable {
+  const Version hold = token_hold();
+  revoke_token(end_of_hold(hold),
+               [this, hold, done = std::move(done)](const std::expected<void, Error>& ended) mutable {
                  if (!ended) return done(ended);
+                 // A follower may have brought the hold of an earlier try.
+                 if (const Version next = token_hold(); next != 0 && next != hold)
+                   return confirm_tokens(std::move(done));
                  source()->revocations().trust();
                  source()->revocations().when_saved(std::move(done));
                });

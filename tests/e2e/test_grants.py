@@ -99,9 +99,16 @@ def test_the_same_copy_is_held_each_time_that_it_is_restored(lab, hq):
         assert not hq.status()["tokens_held"]
 
 
-def test_a_relay_seeded_from_a_held_primary_is_held_too(lab, hq):
+@pytest.mark.parametrize("damaged", [False, True])
+def test_a_relay_seeded_from_a_held_primary_is_held_too(lab, hq, damaged):
+    hq.call("TOKEN", "REVOKE", "stolen")
     hq.stop()
-    restore_unconfirmed(lab, hq, "--force")
+    if damaged:
+        spoil_both_copies(hq, "revocations")
+        hq.start()
+    else:
+        restore_unconfirmed(lab, hq, "--force")
+    hq.put({"b/2": "2"})
     lab.run("backup", hq.address, "seed")
     relay = lab.follower(hq, relay=True, start=False)
     lab.run_on(relay, "restore", "--from", "seed")

@@ -102,8 +102,8 @@ class Source {
   [[nodiscard]] bool awaits(const Point& point) const { return signings_.awaits(point); }
   // From the authentic base of a follower, which may alone know that its slice has lost a range.
   void learn_slice_from(const Position& base);
-  // Ends with that slice at this node's version or a later one. Without the primary, it ends with the last
-  // that was signed for this node, or with kLoading. Needs the whole database.
+  // Ends with that slice at this node's version or a later one. A relay without the primary ends with the
+  // last that was signed for it. Any other failure is kLoading. Needs the whole database.
   void seal_slice(SliceId id, Done<SealedPtr> done);
   // The node's own version. On a primary, no follower without a pace has been sent a later one.
   [[nodiscard]] SealedPtr head() const { return listening_ ? live_->head() : context_.replica.newest(); }

@@ -112,10 +112,12 @@ void Source::await_slice(SliceId id, Version least, Instant deadline, Done<Seale
   slices_.hurry(id);
   slices_.review(head());
   SealedPtr latest = slices_.latest(id);
-  const bool cut_off =
-      context_.id != 0 && (!pulse_.signs_slices || pulse_.follow_state == FollowState::kCutOff);
+  const bool relays = context_.id != 0;
+  const bool cut_off = relays ? !pulse_.signs_slices || pulse_.follow_state == FollowState::kCutOff
+                              : upstream_.refusal().has_value();
   const bool may_come = !cut_off && context_.now() < deadline;
-  if (latest && (latest->position.version() >= least || !may_come)) return done(std::move(latest));
+  // What a standby has is from its time as the primary.
+  if (latest && (cut_off ? relays : latest->position.version() >= least)) return done(std::move(latest));
   if (!may_come) {
     return done(std::unexpected(
         Error(Code::kLoading, "this node cannot get that slice signed by the primary now; ask the primary")));

@@ -2,7 +2,6 @@
 must write a version no older than the one that this node has served, or fail.
 CONTROL=1 asks the new primary.
 """
-# Known issue: tools
 from command_rig import at, commit, do, nowhere, run
 from ship_rig import follow, issue, set_slice
 from faults import CONTROL, read
