@@ -17,4 +17,10 @@ inline std::string printable(Bytes bytes) {
   return text + '"';
 }
 
+// For a key in an error, whose advice must not be lost behind it.
+inline std::string printable_start(Bytes bytes) {
+  constexpr size_t kMostBytes = 200;
+  return printable(bytes.substr(0, kMostBytes)) + (bytes.size() > kMostBytes ? "..." : "");
+}
+
 }  // namespace tidemark

@@ -33,7 +33,7 @@ void prefetch(const Snapshot& snapshot, std::span<const Commit> commits) {
 Error ask_later() {
   return {Code::kLoading,
           "this may be a resend, and this primary has yet to get the commit IDs that it lost from the other "
-          "members; nothing changed, so send it again"};
+          "members; send it again with the same ID"};
 }
 
 }  // namespace
@@ -109,14 +109,26 @@ void Applier::submit(std::vector<Commit> commits, CommitDone done) {
   const auto call =
       std::make_shared<Call>(std::move(done), std::vector<CommitResult>(commits.size()), commits.size());
   Lock lock(mutex_);
-  if (closed_) {
-    std::ranges::fill(call->results, CommitResult{.error = closed_});
-    lock.unlock();
-    return call->done(std::move(call->results));
-  }
   for (size_t place = 0; place < commits.size(); ++place)
     arrived_.push_back({std::move(commits[place]), call, place});
-  summon();
+  closed_ ? refuse_arrived(lock, *closed_) : summon();
+}
+
+void Applier::refuse_arrived(Lock& lock, Error why) {
+  Batch arrived(std::make_move_iterator(arrived_.begin()), std::make_move_iterator(arrived_.end()));
+  arrived_.clear();
+  lock.unlock();
+  refuse(std::move(arrived), std::move(why));
+}
+
+// Of a member's refusals only this one says that nothing changed. An earlier send may be waiting in the log.
+void Applier::refuse(Batch batch, Error why) {
+  if (why.code() != Code::kNoSpace || batch.empty()) return end(batch, why);
+  writer_->post([this, batch = std::move(batch), why = std::move(why)] {
+    for (const auto& [commit, call, place] : batch)
+      call->results[place] = hooks_.store().refuse(commit, why, InDoubt::kAllButShown);
+    end(batch);
+  });
 }
 
 void Applier::skip_past(Version version) {
@@ -170,13 +182,8 @@ void Applier::close(const Error& why) {
   Batch proposed;
   for (Proposal& proposal : proposed_)
     std::ranges::move(std::exchange(proposal.batch, {}), std::back_inserter(proposed));
-  const Batch arrived(std::make_move_iterator(arrived_.begin()), std::make_move_iterator(arrived_.end()));
-  arrived_.clear();
-  lock.unlock();
-  end(proposed, Error(Code::kTimeout,
-                      fmt::format("this commit may or may not survive, so send it again with the same ID: {}",
-                                  why.what())));
-  end(arrived, why);
+  refuse_arrived(lock, why);
+  end(proposed, may_have_happened(why));
 }
 
 Applier::Activity Applier::activity() {
@@ -434,27 +441,39 @@ bool Applier::rehearse(Lock& lock) {
   if (!failure && term != term_)
     failure = Error(Code::kReadOnly, "the primary changed meanwhile; send it again");
   may_not_fit_ = tried < batch.size();
-  if (!failure && singly_ && !waits) {
-    put_back(batch, commits, 1);
-    failure = Error(Code::kNoSpace,
-                    "the group's disks have too little room for this commit; free some, or delete data, then "
-                    "send it again");
+  if (failure) {
+    lock.unlock();
+    for (size_t i = 0; i < batch.size(); ++i) batch[i].commit = std::move(commits[i]);
+    refuse(std::move(batch), *failure);
+    lock.lock();
+    return true;
   }
-  if (!failure) put_back(batch, commits, tried);
+  // The rehearsal has looked its ID up, and has not found it.
+  const bool lacks_room = singly_ && !waits && !batch.empty();
+  if (lacks_room) {
+    batch.front().call->results[batch.front().place] = {
+        .error =
+            Error(Code::kNoSpace,
+                  "the group's disks have too little room for this commit; free some, or delete data, then "
+                  "send it again")};
+  }
+  put_back(batch, commits, lacks_room ? 1 : tried);
   if (batch.empty()) return !waits;
+  if (lacks_room && !commits.front().id()) {
+    lock.unlock();
+    end(batch);
+    lock.lock();
+    return true;
+  }
   // The entry has their bytes now, and counts in their place against their senders' memory.
   for (size_t i = 0; i < batch.size(); ++i) batch[i].commit.attach(commits[i].take_receipt());
 
   // Even if it changes nothing, since only a majority can tell that its answers are not stale.
   EntryPtr entry = std::make_shared<const Entry>(term, dry_run.version, std::move(dry_run.record), epoch);
-  if (!failure) proposed_.push_back({entry, std::exchange(batch, {}), dry_run.most_bytes});
+  proposed_.push_back({entry, std::move(batch), dry_run.most_bytes});
   lock.unlock();
   commits.clear();
-  if (failure) {
-    end(batch, failure);
-  } else {
-    hooks_.propose(std::move(entry));
-  }
+  hooks_.propose(std::move(entry));
   lock.lock();
   return true;
 }

@@ -110,6 +110,10 @@ class Applier {
   // Returns false if the next commit waits for the store to free some room.
   bool rehearse(Lock& lock);
   void propose_skip(Lock& lock);
+  // Unlocks.
+  void refuse_arrived(Lock& lock, Error why);
+  // For commits that were not proposed.
+  void refuse(Batch batch, Error why);
   // Those of the batch from `first` on go back to the head of the queue.
   void put_back(Batch& batch, std::vector<Commit>& commits, size_t first);
   void show();

@@ -71,6 +71,7 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
 
 StoreOptions MemberEngine::store_options() {
   StoreOptions settings = with_step_replay(options().store);
+  settings.require_on_history = require_on_history;
   settings.before_publish = [this](const Snapshot& snapshot) {
     if (const auto place = place_at(snapshot.label()))
       witness().apply(event::Published{.point = place->point(), .entries_end = files_->synced_end()});

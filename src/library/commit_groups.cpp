@@ -56,7 +56,7 @@ std::vector<CommitResult> CommitGroups::write_some(std::span<const Commit> commi
       if (error.code() != Code::kNoSpace) throw;
       // The version that readers are given keeps the pages that later ones have replaced.
       store_.sync();
-      if (!store_.upkeep().free_disk()) return store_.refuse(commits.first(1), error);
+      if (!store_.upkeep().free_disk()) return {store_.refuse(commits.front(), error)};
     }
   }
 }
@@ -72,13 +72,16 @@ std::vector<CommitResult> CommitGroups::make_durable(std::span<const Commit> com
     store_.sync();
     return results;
   } catch (const Error& error) {
-    const bool written = error.code() == Code::kNoSpace && !results.empty();
-    if (written) unwitnessed_ = true;
-    const Error outcome =
-        written ? Error(Code::kIo, fmt::format("{}; this commit may or may not survive", error.what()))
-                : error;
     // Each caller gets a copy. ThreadSanitizer takes one exception that many threads rethrow for a race.
-    return std::vector(commits.size(), CommitResult{.error = outcome});
+    if (error.code() != Code::kNoSpace) return std::vector(commits.size(), CommitResult{.error = error});
+    const size_t written = std::exchange(results, {}).size();
+    if (written != 0) unwitnessed_ = true;
+    for (const Commit& commit : commits) {
+      results.push_back(results.size() < written && !commit.id()
+                            ? CommitResult{.error = may_have_happened(error)}
+                            : store_.refuse(commit, error, InDoubt::kUnshown));
+    }
+    return results;
   }
 }
 

@@ -299,6 +299,7 @@ void Checkpointer::finish() {
   next.label = tree.snapshot->label();
   next.root = saved_ref(tree.snapshot->root());
   next.log_start = run_->log_end;
+  next.erases = tree.erases.encode();
   next.commit_ids = parts_.ids.save(
       run_->ids, parts_.room.now().id_allowance(parts_.ids.saved_bytes(), manifest_.used.segments().size()));
   const uint64_t written = parts_.file.records().bytes_written();
@@ -381,6 +382,7 @@ void Checkpointer::adopt_staged(const Target& target, const SegmentUse& added, c
   Manifest next = manifest_;
   next.label = target.label;
   next.root = target.root;
+  next.erases.clear();
   SavedIds& ids = next.commit_ids;
   ids = lost_ids ? SavedIds{ids.start, ids.end, std::max(ids.complete_since, *lost_ids + 1)}
                  : SavedIds{ids.end, ids.end, target.label.version};

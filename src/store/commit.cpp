@@ -65,6 +65,12 @@ KeyRange Operation::range() const {
 
 void Commit::set_id(Bytes token) { id_ = load_fixed<CommitId>(bytes_of(sha256({token})).data()); }
 
+Error may_have_happened(const Error& why) {
+  return {
+      Code::kTimeout,
+      fmt::format("this commit may or may not survive, so send it again with the same ID: {}", why.what())};
+}
+
 Operation read_operation(ByteReader& reader) {
   const auto kind = reader.fixed<Operation::Kind>();
   if (kind > Operation::Kind::kRequireUnwritten) fail(Code::kCorrupt, "a commit has an unknown operation");

@@ -43,6 +43,9 @@ using CommitId = std::array<uint64_t, 2>;
 // A value that kAdd can work with: 64 bits in decimal, with no plus sign, space or leading zero.
 std::optional<int64_t> to_integer(Bytes text);
 
+// The words of a conflict whose condition is not known to be false.
+constexpr Bytes kUndecided = "cannot be decided";
+
 class Decision;
 
 // Chooses a commit's edits by what it reads. It runs in the writer, and may be run again from the start.
@@ -124,5 +127,15 @@ struct CommitResult {
   // For each erase operation in order, '1' if the key was there, else '0'. Empty for a repeated id.
   std::string erased;
 };
+
+// The commits of which whoever refuses another cannot say whether they will last.
+enum class InDoubt : uint8_t {
+  kNothing,      // it reports the refusal only after a later sync()
+  kUnshown,      // those that the store has, but not in its current version
+  kAllButShown,  // also those that have not reached the store, as in a group's log
+};
+
+// In place of an error that would say that nothing changed.
+Error may_have_happened(const Error& why);
 
 }  // namespace tidemark

@@ -133,15 +133,20 @@ bool Committer::fits(Use use, const Commit& commit, size_t record_bytes, const T
   return false;
 }
 
-std::vector<CommitResult> Committer::refuse(std::span<const Commit> commits, const Error& why) {
+CommitResult Committer::refuse(const Commit& commit, const Error& why, InDoubt doubt) {
   const auto lock = tip_.lock();
   room_wanted_ = 0;
-  std::vector<CommitResult> results;
-  for (const Commit& commit : commits) {
-    auto answer = commit.id() ? ids_.answer(commit, tip_.snapshot()->version(), {}) : std::nullopt;
-    results.push_back(std::move(answer).value_or(CommitResult{.error = why}));
+  if (!commit.id()) return {.error = why};
+  auto first = ids_.answer(commit, tip_.snapshot()->version(), {});
+  if (!first || (first->error && first->error->code() == Code::kUnknown)) {
+    if (doubt == InDoubt::kAllButShown) return {.error = may_have_happened(why)};
+    return std::move(first).value_or(CommitResult{.error = why});
   }
-  return results;
+  // A conflict has no version of its own, and may rest on any commit before it.
+  const bool shown =
+      first->error ? tip_.changes() == tip_.published().changes : first->version <= tip_.current()->version();
+  if (!shown && doubt != InDoubt::kNothing) return {.error = may_have_happened(why)};
+  return std::move(*first);
 }
 
 DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit,
@@ -183,10 +188,12 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
 }
 
 const Commit* Committer::edits_of(const Commit& commit, const TreeEditor& editor, const Label& label,
-                                  uint64_t time_ms, Commit& computed, CommitResult& result) try {
+                                  const RecentErases& erases, uint64_t time_ms, Commit& computed,
+                                  CommitResult& result) try {
   if (!commit.has_conditions()) return &commit;
   const TreeReader tree = editor.reader();
-  Decision decision(tree, label, time_ms, erases_);
+  const WriteCheck check(tree, label, tip_.erases(), erases, options_.require_on_history);
+  Decision decision(tree, label, time_ms, check);
   result.error = decision.decide(commit);
   if (result.error) return nullptr;
   if (!commit.is_computed()) return &commit;
@@ -210,7 +217,8 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
   CommitIds::Pending new_ids;
-  if (rehearsal != nullptr && !run_records(rehearsal->ahead, editor, label, new_ids, only, erases_))
+  RecentErases erases;
+  if (rehearsal != nullptr && !run_records(rehearsal->ahead, editor, label, new_ids, only, erases))
     return false;
   std::vector<KeyEdit>& shared_edits = shared_edits_;
   std::string& record = record_;
@@ -235,10 +243,13 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       result = std::move(*answer);
       // Once a conflict at the tip is forgotten, clients need a later version to name, so an empty commit
       // follows.
-      if (label.version < ids_.complete_since()) note_commit({}, {}, label.version++, record, new_ids);
+      if (label.version < ids_.complete_since()) {
+        note_commit({}, {}, label.version++, record, new_ids);
+        label.commit_time_ms = time_ms;
+      }
       continue;
     }
-    const Commit* edits = edits_of(commit, editor, label, time_ms, computed, result);
+    const Commit* edits = edits_of(commit, editor, label, erases, time_ms, computed, result);
     if (edits == nullptr) {
       if (!result.error || result.error->code() != Code::kConflict) continue;
       // Its id takes room for long, as a put does.
@@ -253,7 +264,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     const size_t made = change.made().size();
     result.version = label.version + 1;
     try {
-      if (threads.count == 0) apply_within(most_pages_, change, editor, *edits, result, erases_, only);
+      if (threads.count == 0) apply_within(most_pages_, change, editor, *edits, result, erases, only);
     } catch (const Error& error) {
       result = {.error = error};
       refused[i] = true;
@@ -283,13 +294,14 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   }
   if (record.size() == empty_size) return true;
   const bool shared = !shared_edits.empty();
-  if (shared && !edit_shared(file_, tip_, erases_, change, editor, shared_edits, threads)) return false;
+  if (shared && !edit_shared(file_, tip_, erases, change, editor, shared_edits, threads)) return false;
   require_forward(tip_.snapshot()->label(), label);
   // In case the disk has less than it says.
   room_wanted_ = record.size() + change.made().size() * file_.geometry().page_size;
   log_.append(record);
   room_wanted_ = 0;
   ids_.remember(new_ids);
+  tip_.erases().add(erases);
   room_.note_change(change.made().size(), change.dropped_count());
   tip_.advance_only(change, editor.root(), label);
   if (!shared) tip_.collect();

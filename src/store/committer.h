@@ -3,8 +3,8 @@
 
 #include "store/commit_ids.h"
 #include "store/dry_run.h"
+#include "store/options.h"
 #include "store/read_set.h"
-#include "store/recent_erases.h"
 #include "store/room.h"
 #include "store/tip.h"
 #include "store/tree/parallel_edit.h"
@@ -13,13 +13,18 @@ namespace tidemark {
 
 class Committer {
  public:
-  Committer(PageFile& file, Tip& tip, Log& log, CommitIds& ids, Room& room, RecentErases& erases,
-            size_t most_pages)
-      : file_(file), tip_(tip), log_(log), ids_(ids), room_(room), erases_(erases), most_pages_(most_pages) {}
+  Committer(PageFile& file, Tip& tip, Log& log, CommitIds& ids, Room& room, const StoreOptions& options)
+      : file_(file),
+        tip_(tip),
+        log_(log),
+        ids_(ids),
+        room_(room),
+        options_(options),
+        most_pages_(options.most_commit_pages(file.geometry())) {}
 
   std::vector<CommitResult> commit(std::span<const Commit> commits, uint64_t time_ms, SpareThreads threads,
                                    size_t edits_per_thread);
-  std::vector<CommitResult> refuse(std::span<const Commit> commits, const Error& why);
+  CommitResult refuse(const Commit& commit, const Error& why, InDoubt doubt);
   DryRun rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit,
                   uint64_t time_ms);
   // As in Store.
@@ -38,8 +43,9 @@ class Committer {
 
   // What the commit comes to: itself, or `computed`. Null if it fails or takes no version, as `result` then
   // says.
-  const Commit* edits_of(const Commit& commit, const TreeEditor& editor, const Label& label, uint64_t time_ms,
-                         Commit& computed, CommitResult& result);
+  const Commit* edits_of(const Commit& commit, const TreeEditor& editor, const Label& label,
+                         const RecentErases& erases, uint64_t time_ms, Commit& computed,
+                         CommitResult& result);
 
   // The most bytes of the log, and the most pages, that they can make if they compute `computed_bytes`.
   [[nodiscard]] std::pair<uint64_t, uint64_t> worst_case(std::span<const Commit> commits,
@@ -54,7 +60,7 @@ class Committer {
   Log& log_;
   CommitIds& ids_;
   Room& room_;
-  RecentErases& erases_;
+  const StoreOptions& options_;
   size_t most_pages_;  // that one commit may make
   // Of the batch at hand. They are kept, since fresh memory costs more than filling it.
   std::string record_;

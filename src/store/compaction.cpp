@@ -105,6 +105,8 @@ class Compaction {
       next.root = writer.write(manifest_.root, threads_);
       next.used = writer.finish();
       next.leaked = false;
+      // Its bounds are the text of deleted keys.
+      next.erases = EraseOutline(EraseOutline::decode(next.erases, next.label.version).last_erase()).encode();
       next.dictionaries = to.records().codec().dictionaries();
       to.records().salts().add_to(next.used);
       to.records().sync();

@@ -47,26 +47,35 @@ std::optional<Error> Decision::run(Bytes operations, size_t conditions) {
     } else if (kind == Kind::kAdd) {
       if (const auto sum = add(key, to_integer(value).value_or(0)); !sum) {
         return Error(Code::kConflict,
-                     fmt::format("the addition to key {} (operation {}) {}", printable(key), position,
+                     fmt::format("the addition to key {} (operation {}) {}", printable_start(key), position,
                                  sum.error() == NoSum::kOverflow ? "would overflow 64 bits"
                                                                  : "finds a value that is not an integer"));
       }
-    } else if (--conditions; !holds(operation)) {
-      return Error(Code::kConflict,
-                   fmt::format("the condition on key {} (operation {}) does not hold; read it and try again",
-                               printable(key), position));
+    } else {
+      --conditions;
+      if (const std::string objection = objection_to(operation); !objection.empty()) {
+        return Error(Code::kConflict,
+                     fmt::format("the condition on key {} (operation {}) {}; read it and try again",
+                                 printable_start(key), position, objection));
+      }
     }
   }
   return std::nullopt;
 }
 
-bool Decision::holds(const Operation& condition) const {
-  if (condition.kind == Kind::kRequireAbsent) return !value_size(condition.key, Access::kKeep);
-  if (condition.kind == Kind::kRequireUnwritten)
-    return !surely_written_after(condition.key,
-                                 static_cast<Version>(to_integer(condition.value).value_or(0)));
-  std::string value;
-  return append_value(condition.key, Access::kKeep, {}, value) && value == condition.value;
+std::string Decision::objection_to(const Operation& condition) const {
+  const auto unless = [](bool holds) { return holds ? "" : "does not hold"; };
+  const auto& [kind, key, wanted] = condition;
+  if (kind == Kind::kRequireAbsent) return unless(!value_size(key, Access::kKeep));
+  if (kind != Kind::kRequireUnwritten) {
+    std::string value;
+    return unless(append_part(key, {0, wanted.size() + 1}, Access::kKeep, {}, value) && value == wanted);
+  }
+  const Written written = written_after(key, static_cast<Version>(to_integer(wanted).value_or(0)));
+  if (written == Written::kNo || written == Written::kYes) return unless(written == Written::kNo);
+  return fmt::format("{}, since version {} is {}", kUndecided, wanted,
+                     written == Written::kForgotten ? "older than the deletes that the primary remembers"
+                                                    : "not in this database's history");
 }
 
 void Decision::take_version() {
@@ -140,18 +149,8 @@ std::expected<int64_t, Decision::NoSum> Decision::add(Bytes key, int64_t amount)
   return sum;
 }
 
-bool Decision::written_after(Bytes key, Version version) const {
-  const auto [there, written] = tree_.last_write(key);
-  if (there) return written > version;
-  return erases_.in_erased_range(key, version) ||
-         (written > version && erases_.may_have_erased(key, version));
-}
-
-bool Decision::surely_written_after(Bytes key, Version version) const {
-  if (last_edit(key) != nullptr) return true;
-  const auto [there, written] = tree_.last_write(key);
-  if (there) return written > version;
-  return erases_.in_erased_range(key, version) || erases_.has_erased(key, version);
+Written Decision::written_after(Bytes key, Version version) const {
+  return last_edit(key) != nullptr ? Written::kYes : check_.after(key, version);
 }
 
 Commit Decision::edits() const {

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "store/readable.h"
-#include "store/recent_erases.h"
+#include "store/write_check.h"
 
 namespace tidemark {
 
@@ -19,8 +19,8 @@ class TreeReader;
 class Decision final : public Readable {
  public:
   // `label` is the tree's, and `time_ms` the commit's.
-  Decision(const TreeReader& tree, Label label, uint64_t time_ms, const RecentErases& erases)
-      : tree_(tree), label_(std::move(label)), time_ms_(time_ms), erases_(erases) {}
+  Decision(const TreeReader& tree, Label label, uint64_t time_ms, const WriteCheck& check)
+      : tree_(tree), label_(std::move(label)), time_ms_(time_ms), check_(check) {}
 
   // The bytes that these are given must last as long as the decision. An Error is a conflict.
   std::optional<Error> decide(const Commit& commit);
@@ -36,9 +36,8 @@ class Decision final : public Readable {
   enum class NoSum : uint8_t { kNotAnInteger, kOverflow };
   std::expected<int64_t, NoSum> add(Bytes key, int64_t amount);
 
-  // Whether a commit after that version put or erased the key, or a range around it. Of an absent key it may,
-  // rarely, say so without cause.
-  [[nodiscard]] bool written_after(Bytes key, Version version) const;
+  // As WriteCheck::after(), and its own edits count too.
+  [[nodiscard]] Written written_after(Bytes key, Version version) const;
 
   // Once it has run an operation, the commit takes a version, and label() has it.
   [[nodiscard]] bool takes_version() const { return takes_version_; }
@@ -60,9 +59,8 @@ class Decision final : public Readable {
  private:
   // Stops after that many conditions.
   std::optional<Error> run(Bytes operations, size_t conditions);
-  [[nodiscard]] bool holds(const Operation& condition) const;
-  // As written_after(), for a version of any age. Of an absent key it says so only with cause.
-  [[nodiscard]] bool surely_written_after(Bytes key, Version version) const;
+  // Why it fails, in words. Empty if it holds.
+  [[nodiscard]] std::string objection_to(const Operation& condition) const;
   void take_version();
   void erase_range(const Operation& operation);
   void add_edit(const Operation& edit);
@@ -75,7 +73,7 @@ class Decision final : public Readable {
   const TreeReader& tree_;
   Label label_;
   uint64_t time_ms_;
-  const RecentErases& erases_;
+  const WriteCheck& check_;
   Bytes operations_;
   bool takes_version_ = false;
   std::vector<Operation> edits_;

@@ -65,6 +65,9 @@ struct StoreOptions {
   bool keep_log_open = false;
   // If set, damaged commit ids are forgotten, and it is told. A resend with a SINCE then gets kUnknown.
   std::function<void(const Error&)> on_lost_ids;
+  // Throws kAbandoned for a version, not past the label's, that its history lacks. Conditions name such
+  // versions.
+  std::function<void(const Label&, Version)> require_on_history;
   // Called with each durable snapshot just before it becomes current, one call at a time. If it throws, the
   // snapshot does not become current until a later sync().
   std::function<void(const Snapshot&)> before_publish;

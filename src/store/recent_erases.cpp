@@ -3,41 +3,70 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kSlots = 32'768;
-constexpr size_t kRanges = 256;
+// Of one period. Each comes to about a megabyte.
+constexpr size_t kMostKeys = 50'000;
+constexpr size_t kMostRangeBytes = size_t{1} << 20;
+constexpr size_t kBytesPerRange = 160;
 
 }  // namespace
 
-void RecentErases::note(const Operation& erase, Version version) {
-  if (erase.kind == Operation::Kind::kErase) {
-    slots_.resize(kSlots);
-    const size_t hash = std::hash<Bytes>()(erase.key);
-    Slot& slot = slots_[hash % kSlots];
-    if (slot.hash != hash) slot = {.hash = hash, .others = std::max(slot.others, slot.last)};
-    slot.last = std::max(slot.last, version);
-    return;
-  }
-  ranges_.emplace_back(erase.range(), version);
-  if (ranges_.size() <= kRanges) return;
-  forgotten_ = std::max(forgotten_, ranges_.front().second);
-  ranges_.pop_front();
+void RecentErases::Period::add_range(const std::string& low, const std::string& high, Version version) {
+  if (version == 0 || (!high.empty() && low >= high)) return;
+  const auto end = high.empty() ? ranges.end() : ranges.try_emplace(high, last_range(high)).first;
+  ranges.emplace_hint(ranges.erase(ranges.lower_bound(low), end), low, version);
+  range_bytes += kBytesPerRange + low.size() + high.size();
 }
 
-bool RecentErases::in_erased_range(Bytes key, Version after) const {
-  return std::ranges::any_of(
-      ranges_, [&](const auto& each) { return each.second > after && each.first.contains(key); });
+Version RecentErases::Period::last_range(Bytes key) const {
+  const auto next = ranges.upper_bound(key);
+  return next == ranges.begin() ? 0 : std::prev(next)->second;
+}
+
+Version RecentErases::Period::last_erase(Bytes key) const {
+  const auto found = keys.find(std::hash<Bytes>()(key));
+  return std::max(found == keys.end() ? 0 : found->second, last_range(key));
+}
+
+void RecentErases::note(const Operation& erase, Version version) {
+  if (erase.kind == Operation::Kind::kErase) {
+    newer_.keys[std::hash<Bytes>()(erase.key)] = version;
+    newer_.outline.raise(erase.key, std::string(erase.key) + '\0', version);
+  } else {
+    const KeyRange range = erase.range();
+    newer_.add_range(range.low, range.high, version);
+    newer_.outline.raise(range.low, range.high, version);
+  }
+  forget_if_full();
+}
+
+void RecentErases::add(const RecentErases& later) {
+  forgotten_.merge(later.forgotten_);
+  for (const Period* period : {&later.older_, &later.newer_}) {
+    for (const auto& [hash, version] : period->keys) newer_.keys[hash] = version;
+    for (auto next = period->ranges.begin(); next != period->ranges.end();) {
+      const auto& [low, version] = *next++;
+      newer_.add_range(low, next == period->ranges.end() ? "" : next->first, version);
+    }
+    newer_.outline.merge(period->outline);
+    forget_if_full();
+  }
+}
+
+void RecentErases::forget_if_full() {
+  if (newer_.keys.size() < kMostKeys && newer_.range_bytes < kMostRangeBytes) return;
+  forgotten_.merge(older_.outline);
+  older_ = std::exchange(newer_, Period());
 }
 
 bool RecentErases::has_erased(Bytes key, Version after) const {
-  if (slots_.empty()) return false;
-  const size_t hash = std::hash<Bytes>()(key);
-  const Slot& slot = slots_[hash % kSlots];
-  return slot.hash == hash && slot.last > after;
+  return newer_.last_erase(key) > after || older_.last_erase(key) > after;
 }
 
-bool RecentErases::may_have_erased(Bytes key, Version after) const {
-  return forgotten_ > after || has_erased(key, after) ||
-         (!slots_.empty() && slots_[std::hash<Bytes>()(key) % kSlots].others > after);
+EraseOutline RecentErases::outline() const {
+  EraseOutline all = forgotten_;
+  all.merge(older_.outline);
+  all.merge(newer_.outline);
+  return all;
 }
 
 }  // namespace tidemark

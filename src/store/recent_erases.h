@@ -1,32 +1,52 @@
-// When keys were last erased, at the latest. A stamp tells that a gap between two keys has changed, but not
-// which key it held, and a watched key must not count as changed because its neighbour has.
+// When keys were last erased. A stamp tells that a gap between two keys has changed, but not which key it
+// held, and a key must not count as written because its neighbour was. The latest erases are known exactly,
+// and all earlier ones in outline.
 #pragma once
 
-#include <deque>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "store/commit.h"
+#include "store/erase_outline.h"
 
 namespace tidemark {
 
 class RecentErases {
  public:
-  // Takes the erase of a key that was there, of a range or of a page.
+  RecentErases() = default;
+  explicit RecentErases(EraseOutline forgotten) : forgotten_(std::move(forgotten)) {}
+
+  // Takes the erase of a key that was there, of a range or of a page. Versions must not go back.
   void note(const Operation& erase, Version version);
-  [[nodiscard]] bool in_erased_range(Bytes key, Version after) const;
-  // Otherwise: whether it still knows of such an erase, and whether it cannot rule one out.
+  // A change notes its erases apart, and they are added here only once it is made.
+  void add(const RecentErases& later);
+
+  // Whether it knows of an erase after that version, and whether it may have forgotten one.
   [[nodiscard]] bool has_erased(Bytes key, Version after) const;
-  [[nodiscard]] bool may_have_erased(Bytes key, Version after) const;
+  [[nodiscard]] bool may_have_forgotten(Bytes key, Version after) const {
+    return forgotten_.last_erase(key) > after;
+  }
+  // Of all erases.
+  [[nodiscard]] EraseOutline outline() const;
 
  private:
-  struct Slot {
-    size_t hash = 0;  // of the last key
-    Version last = 0;
-    Version others = 0;
+  // Erases that are forgotten together.
+  struct Period {
+    void add_range(const std::string& low, const std::string& high, Version version);
+    [[nodiscard]] Version last_range(Bytes key) const;
+    [[nodiscard]] Version last_erase(Bytes key) const;
+
+    boost::unordered_flat_map<size_t, Version> keys;     // by their hashes
+    std::map<std::string, Version, std::less<>> ranges;  // from each bound up to the next
+    size_t range_bytes = 0;
+    EraseOutline outline;
   };
 
-  std::vector<Slot> slots_;  // empty until the first erase
-  std::deque<std::pair<KeyRange, Version>> ranges_;
-  Version forgotten_ = 0;  // of the last range that is no longer kept
+  void forget_if_full();
+
+  Period newer_;
+  Period older_;
+  EraseOutline forgotten_;
 };
 
 }  // namespace tidemark

@@ -100,9 +100,11 @@ bool Replayer::replay_in_parallel(std::span<const Bytes> records, const SpareThr
   }
   TreeChange change(file_, tip_.next_generation());
   TreeEditor editor(file_, change, tip_.snapshot()->root());
-  if (!shared || edits.empty() || !edit_shared(file_, tip_, erases_, change, editor, edits, threads))
+  RecentErases erases;
+  if (!shared || edits.empty() || !edit_shared(file_, tip_, erases, change, editor, edits, threads))
     return false;
   ids_.remember(new_ids);
+  tip_.erases().add(erases);
   room_.note_change(change.made().size(), change.dropped_count());
   tip_.advance_only(change, editor.root(), label);
   return true;
@@ -123,9 +125,11 @@ void Replayer::replay_commits(std::span<const Bytes> records, Bytes unlogged) {
   TreeEditor editor(file_, change, tip_.snapshot()->root());
   Label label = tip_.snapshot()->label();
   CommitIds::Pending new_ids;
-  run_records(records, editor, label, new_ids, nullptr, erases_);
+  RecentErases erases;
+  run_records(records, editor, label, new_ids, nullptr, erases);
   if (!unlogged.empty()) log_.append(unlogged);
   ids_.remember(new_ids);
+  tip_.erases().add(erases);
   room_.note_change(change.made().size(), change.dropped_count());
   tip_.advance(change, editor.root(), label);
 }

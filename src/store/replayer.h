@@ -2,7 +2,6 @@
 // Thread-safe.
 #pragma once
 
-#include "store/recent_erases.h"
 #include "store/room.h"
 #include "store/tip_mover.h"
 
@@ -10,9 +9,8 @@ namespace tidemark {
 
 class Replayer {
  public:
-  Replayer(PageFile& file, Tip& tip, Log& log, CommitIds& ids, Room& room, RecentErases& erases,
-           TipMover& mover)
-      : file_(file), tip_(tip), log_(log), ids_(ids), room_(room), erases_(erases), mover_(mover) {}
+  Replayer(PageFile& file, Tip& tip, Log& log, CommitIds& ids, Room& room, TipMover& mover)
+      : file_(file), tip_(tip), log_(log), ids_(ids), room_(room), mover_(mover) {}
 
   // As Log::Visit. Of records that the tip has already, it takes only the ids.
   size_t replay(std::span<const Bytes> records, const StoreOptions& options);
@@ -33,7 +31,6 @@ class Replayer {
   Log& log_;
   CommitIds& ids_;
   Room& room_;
-  RecentErases& erases_;
   TipMover& mover_;
   bool replay_singly_ = false;
   bool replay_reads_ = true;  // the last run of records read pages

@@ -59,9 +59,10 @@ std::vector<CommitResult> Store::commit(std::span<const Commit> commits, SpareTh
   return results;
 }
 
-std::vector<CommitResult> Store::refuse(std::span<const Commit> commits, const Error& why) {
-  refusing_ = true;
-  return core_->committer.refuse(commits, why);
+CommitResult Store::refuse(const Commit& commit, const Error& why, InDoubt doubt) {
+  // Otherwise the room may be lacking elsewhere.
+  if (doubt == InDoubt::kNothing) refusing_ = true;
+  return core_->committer.refuse(commit, why, doubt);
 }
 
 DryRun Store::rehearse(std::span<const Commit> commits, std::span<const Bytes> ahead, RoomLimit limit) {

@@ -48,9 +48,10 @@ class Store {
   // that is the first. Upkeep may then free some. It also stops once commits have computed many bytes.
   std::vector<CommitResult> commit(std::span<const Commit> commits, SpareThreads threads = {},
                                    size_t edits_per_thread = 24);
-  // Gives up on commits for lack of room, and writes nothing. A resend gets its first answer all the same,
-  // which may be reported after a later sync().
-  std::vector<CommitResult> refuse(std::span<const Commit> commits, const Error& why);
+  // Gives up on a commit for lack of room, and writes nothing. `why` says that nothing changed, so a commit
+  // with an id gets it only if that is true of its earlier sends too. Otherwise it gets its first answer, or
+  // kTimeout if that is in doubt.
+  CommitResult refuse(const Commit& commit, const Error& why, InDoubt doubt = InDoubt::kNothing);
   // As commit() would after the rehearsed records `ahead`, but changes nothing. The record counts twice
   // against the room, since the caller keeps it too. The results end before a commit that does not fit. With
   // records ahead there are none unless all surely fit.

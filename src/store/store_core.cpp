@@ -21,12 +21,12 @@ StoreCore::StoreCore(Environment outside, const Path& path, StoreOptions chosen)
       data(lock_store(outside.disk, path)),
       opened(recover_manifest(outside.disk, health, path)),
       file(*data, health, opened.geometry, options.cache_bytes, opened.used, outside.random.next<Salt>()),
-      tip(file, opened.root, opened.label),
+      tip(file, opened.root, opened.label, EraseOutline::decode(opened.erases, opened.label.version)),
       log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),
       id_log(outside.disk, health, path / kCommitIdsStem, ~opened.log_salt, options.log_segment_bytes),
       ids(id_log, opened, options.commit_id_window, [this](const Error& error) { lose_ids(options, error); }),
       room(outside, path, file, log),
-      committer(file, tip, log, ids, room, erases, options.most_commit_pages(opened.geometry)),
+      committer(file, tip, log, ids, room, options),
       recovery(std::in_place, log, replayer, tip, ids, options),
       checkpointer({outside, path, options, health, file, tip, log, ids, room}, std::move(opened)) {
   file.cache().grow_on(options.spare_threads.executor, file.geometry().page_size);

@@ -28,10 +28,9 @@ struct StoreCore {
   Log id_log;
   CommitIds ids;
   Room room;
-  RecentErases erases;  // guarded by the tip's lock
   Committer committer;
   TipMover mover{file, tip, log, ids};
-  Replayer replayer{file, tip, log, ids, room, erases, mover};
+  Replayer replayer{file, tip, log, ids, room, mover};
   std::optional<Recovery> recovery;  // until the log takes records
   std::mutex checkpoint_mutex;
   Checkpointer checkpointer;

@@ -16,8 +16,8 @@ void free_unsaved(const Ref& ref) {
 
 }  // namespace
 
-Tip::Tip(PageFile& file, const Ref& root, const Label& label)
-    : file_(file), lifetimes_(file.space(), file.geometry().page_size) {
+Tip::Tip(PageFile& file, const Ref& root, const Label& label, EraseOutline erases)
+    : file_(file), lifetimes_(file.space(), file.geometry().page_size), erases_(std::move(erases)) {
   file.note_large_value(label.version);  // nothing is known of earlier ones
   move_to(root, label);
   publish(state());
@@ -98,9 +98,12 @@ void Tip::assume_restore_id(uint64_t restore_id) {
 
 void Tip::advance_saved(const Ref& root, const Label& label, const std::vector<RetiredSegment>& retired) {
   ++changes_;
+  forget_erases_up_to(label.version);
   move_to(root, label);
   lifetimes_.retire_segments(retired, generation_);
 }
+
+void Tip::forget_erases_up_to(Version version) { erases_ = RecentErases(EraseOutline(version)); }
 
 void Tip::collect() {
   lifetimes_.collect();
@@ -124,7 +127,8 @@ Tip::Capture Tip::begin_checkpoint() {
           std::exchange(dropped_, {}),
           std::exchange(leaked_, false),
           pending_leaves_ != 0,
-          std::exchange(blind_, {})};
+          std::exchange(blind_, {}),
+          erases_.outline()};
 }
 
 void Tip::end_checkpoint(const Capture& capture, const std::vector<RetiredSegment>& retired) {

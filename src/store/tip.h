@@ -5,6 +5,7 @@
 #include "base/brief_mutex.h"
 #include "store/current_snapshot.h"
 #include "store/lifetimes.h"
+#include "store/recent_erases.h"
 #include "store/snapshot.h"
 #include "store/tree/dropped_pages.h"
 
@@ -20,9 +21,10 @@ class Tip {
     bool leaked = false;
     bool has_pending = false;  // leaves
     BlindCount blind;
+    EraseOutline erases;
   };
 
-  Tip(PageFile& file, const Ref& root, const Label& label);
+  Tip(PageFile& file, const Ref& root, const Label& label, EraseOutline erases);
   ~Tip();
 
   [[nodiscard]] std::unique_lock<std::mutex> lock() {
@@ -32,6 +34,10 @@ class Tip {
   }
   [[nodiscard]] std::unique_lock<std::mutex> try_lock() { return {mutex_, std::try_to_lock}; }
   [[nodiscard]] const SnapshotPtr& snapshot() const { return snapshot_; }
+  // Those that led to this tree. Whoever moves the tip adds its own.
+  [[nodiscard]] RecentErases& erases() { return erases_; }
+  // Before a move to a tree that came without its commits.
+  void forget_erases_up_to(Version version);
   [[nodiscard]] Generation next_generation() const { return generation_ + 1; }
   void advance(TreeChange& change, const Ref& root, const Label& label);
   // For a caller that has seen to collect() while it made the change.
@@ -87,6 +93,7 @@ class Tip {
   Lifetimes lifetimes_;
   Generation generation_ = 0;
   SnapshotPtr snapshot_;
+  RecentErases erases_;
   std::atomic<uint64_t> changes_ = 0;
   std::atomic<uint64_t> unsaved_pages_ = 0;
   std::atomic<uint64_t> pending_leaves_ = 0;

@@ -23,6 +23,7 @@ void TipMover::advance_to(const Target& target, MemoryDraft& draft, TreeChange& 
   require_forward(tip_.snapshot()->label(), target.label);
   draft.finish(target.root);
   if (!record.empty()) log_.append(record);
+  if (target.label.version != tip_.snapshot()->version()) tip_.forget_erases_up_to(target.label.version);
   tip_.advance(change, target.root, target.label);
 }
 

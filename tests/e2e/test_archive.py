@@ -308,6 +308,23 @@ def test_a_window_is_undone_and_later_writes_stay(lab, primary):
         assert primary.contents() == wanted
 
 
+def test_a_range_delete_is_undone_after_a_restart_but_for_a_key_in_doubt(lab, primary):
+    archiver = lab.archiver(primary)
+    good = archiver.reach(primary.put({f"u/{number:05}": "good" for number in range(10_000)}))
+    wanted = primary.contents() | {b"u/09000+": b"new", b"u0": b"neighbour"}
+    bad = archiver.reach(primary.call("COMMIT", "DELRANGE", "u/", "u0"))
+    primary.put({"u/05000": "passing", "u/09000+": "new", "u0": "neighbour", "v": "passing"})
+    primary.call("COMMIT", "DEL", "u/05000", "DEL", "v")
+    del wanted[b"u/05000"]
+    primary.stop()
+    primary.start()
+    words = ("--at", good, "--until", bad, "--start", "u/", "--end", "u0", "-o", "undo.jsonl")
+    lab.run("diff", primary.address, archiver.directory, *words)
+    said = lab.run("import", primary.address, "undo.jsonl", "--state-dir", "state", expect=6).stderr
+    assert "Left out u/05000" in said and "of 1 records could not be decided" in said
+    assert primary.contents() == wanted
+
+
 def test_diff_without_a_window_goes_back_to_the_point(lab, primary):
     archiver = lab.archiver(primary)
     states = churn(primary, archiver, 3)

@@ -21,7 +21,7 @@ def _varint(header: io.BytesIO) -> int:
 def needed_bytes(directory: Path) -> dict[int, int]:
     """How much the last checkpoint needs of each segment. See the header in docs/internals/format.md."""
     header = io.BytesIO((directory / "header.0").read_bytes())
-    assert header.read(12) == b"TIDEHEAD\x02\0\0\0"
+    assert header.read(12) == b"TIDEHEAD\x03\0\0\0"
     header.seek(4 + 8 + 4 + 4 + 24, os.SEEK_CUR)
     history = _varint(header)
     header.seek(history + 48 + 8 + 16 + 8 + 1, os.SEEK_CUR)

@@ -24,7 +24,8 @@ Commit with_id(Commit commit, Bytes id) {
 
 bool written_after(TestStore& store, const std::string& key, Version version) {
   bool written = false;
-  store.commit(decided_by({}, [&](Decision& decision) { written = decision.written_after(key, version); }));
+  store.commit(decided_by(
+      {}, [&](Decision& decision) { written = decision.written_after(key, version) != Written::kNo; }));
   return written;
 }
 

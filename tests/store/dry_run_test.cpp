@@ -41,7 +41,7 @@ Commit computed_commit(SeededRandom& random, Version newest) {
       commit.require_absent(key);
       commit.put("watched", {});
       return decided_by(commit, [=](Decision& decision) {
-        if (!decision.written_after(key, since)) decision.put("watched", key);
+        if (decision.written_after(key, since) == Written::kNo) decision.put("watched", key);
       });
     case 3:
       commit.put("keys", {});

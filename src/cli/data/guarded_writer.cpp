@@ -1,6 +1,7 @@
 #include "cli/data/guarded_writer.h"
 
 #include "cli/shell/text.h"
+#include "store/commit.h"
 
 namespace tidemark::cli {
 namespace {
@@ -14,9 +15,11 @@ constexpr size_t kCommitRecords = 4096;
 bool GuardedWriter::put(Bytes key, RecordValue value, const Guard& guard) {
   Record& record = records_.emplace_back(std::string(key), std::optional<std::string>(value));
   std::vector<std::string>& words = record.conditions;
-  if (guard.unwritten_since) words = {"IFUNWRITTEN", record.key, std::to_string(*guard.unwritten_since)};
   if (guard.value) words.insert(words.end(), {*guard.value ? "IF" : "IFABSENT", record.key});
   if (guard.value && *guard.value) words.emplace_back(**guard.value);
+  // Last, since another value shows a change even where this cannot be decided.
+  if (guard.unwritten_since)
+    words.insert(words.end(), {"IFUNWRITTEN", record.key, std::to_string(*guard.unwritten_since)});
   bytes_ += key.size() + value.value_or("").size();
   for (const std::string& word : words) bytes_ += word.size();
   return bytes_ >= kCommitBytes || records_.size() >= kCommitRecords;
@@ -28,11 +31,12 @@ Version GuardedWriter::commit() {
   primary_.call({"PING"});  // the node may have closed an idle connection
   Version version = 0;
   send(records);
-  if (receive(version)) return version;
+  if (receive(version) == Outcome::kMade) return version;
   for (const Record& record : records) send({&record, 1});
-  std::vector<const Record*> refused;
+  Refused refused;
   for (const Record& record : records) {
-    if (!receive(version)) refused.push_back(&record);
+    if (const Outcome outcome = receive(version); outcome != Outcome::kMade)
+      refused.emplace_back(&record, outcome);
   }
   report(refused);
   return version;
@@ -48,26 +52,35 @@ void GuardedWriter::send(std::span<const Record> records) {
   primary_.connection().send(words);
 }
 
-bool GuardedWriter::receive(Version& version) {
+GuardedWriter::Outcome GuardedWriter::receive(Version& version) {
   const Reply reply = primary_.connection().receive();
-  if (reply.is_error() && reply.text.starts_with(code_name(Code::kConflict))) return false;
+  if (reply.is_error() && reply.text.starts_with(code_name(Code::kConflict))) {
+    // The key comes before, in quotes.
+    const bool undecided = reply.text.find(kUndecided, reply.text.rfind('"')) != Bytes::npos;
+    return undecided ? Outcome::kUndecided : Outcome::kChanged;
+  }
   reply.throw_if_error();
   version = reply.integer;
-  return true;
+  return Outcome::kMade;
 }
 
 // One that is already as wanted, as after an earlier import, needs nobody's attention.
-void GuardedWriter::report(const std::vector<const Record*>& refused) {
+void GuardedWriter::report(const Refused& refused) {
   Client& client = primary_.connection();
-  for (const Record* record : refused) client.send({"READ", record->key});
-  for (const Record* record : refused) {
+  for (const auto& [record, outcome] : refused) client.send({"READ", record->key});
+  for (const auto& [record, outcome] : refused) {
     const Reply reply = client.receive();
     reply.throw_if_error();
     const Reply& now = reply.at(2).at(0);
     if (now.is_nil() ? !record->value : record->value == now.text) continue;
-    ++skipped_;
-    say(fmt::format("Skipped {}, which has been written since the diff.\n",
-                    without_controls(repaired_utf8(record->key))));
+    const std::string key = without_controls(repaired_utf8(record->key));
+    if (outcome == Outcome::kUndecided) {
+      ++undecided_;
+      say(fmt::format("Left out {}: the primary cannot tell whether it has been written since.\n", key));
+    } else {
+      ++skipped_;
+      say(fmt::format("Skipped {}, which has been written since the diff.\n", key));
+    }
   }
 }
 

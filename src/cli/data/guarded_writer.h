@@ -17,7 +17,9 @@ class GuardedWriter {
   Version commit();
 
   [[nodiscard]] bool empty() const { return records_.empty(); }
+  // Records that were left out: their keys had changed, or the primary could not tell.
   [[nodiscard]] uint64_t skipped() const { return skipped_; }
+  [[nodiscard]] uint64_t undecided() const { return undecided_; }
 
  private:
   struct Record {
@@ -26,15 +28,18 @@ class GuardedWriter {
     std::vector<std::string> conditions;  // as words of COMMIT
   };
 
+  enum class Outcome : uint8_t { kMade, kChanged, kUndecided };
+  using Refused = std::vector<std::pair<const Record*, Outcome>>;
+
   void send(std::span<const Record> records);
-  // Returns whether the conditions held.
-  bool receive(Version& version);
-  void report(const std::vector<const Record*>& refused);
+  Outcome receive(Version& version);
+  void report(const Refused& refused);
 
   LastingClient& primary_;
   std::vector<Record> records_;
   size_t bytes_ = 0;
   uint64_t skipped_ = 0;
+  uint64_t undecided_ = 0;
 };
 
 }  // namespace tidemark::cli

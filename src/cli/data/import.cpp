@@ -51,12 +51,18 @@ class Importer {
     }
     const Version version = writer_->stop().version;
     const uint64_t skipped = earlier_.committed.records;
-    std::string outcome = fmt::format("Imported {} records", read_.records - skipped - guarded_->skipped());
+    std::string outcome = fmt::format("Imported {} records",
+                                      read_.records - skipped - guarded_->skipped() - guarded_->undecided());
     if (skipped > 0) outcome += fmt::format(" after the {} already in", skipped);
     if (version > 0) outcome += fmt::format(", up to version {}", version);
     if (guarded_->skipped() > 0)
       outcome += fmt::format(", and skipped {} that had changed", guarded_->skipped());
     progress_.finish(outcome, file_.bytes_read());
+    if (guarded_->undecided() == 0) return;
+    fail(Code::kConflict,
+         "the conditions of {} records could not be decided; check the keys that were left out, and import "
+         "the lines that you still want without their {}",
+         guarded_->undecided(), kIfUnwrittenField);
   }
 
  private:

@@ -8,7 +8,8 @@ void UndoFile::add(Bytes key, RecordValue wanted, RecordValue now, Version versi
   append_json_member(line_, kFieldNames[kKey], key);
   if (wanted) add_member(kFieldNames[kValue], *wanted);
   if (!wanted) line_ += fmt::format(R"(,"{}":true)", kDeletedField);
-  // The value too, for a restore may abandon that version before the import.
+  // The value too, which still guards a line whose version the primary cannot decide and the operator
+  // removes.
   if (guarded_ && now) add_member(kFieldNames[kIfValue], *now);
   if (guarded_ && !now) line_ += fmt::format(R"(,"{}":true)", kIfAbsentField);
   if (guarded_) line_ += fmt::format(R"(,"{}":{})", kIfUnwrittenField, version);

@@ -293,7 +293,7 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
       store_.upkeep().needs_checkpoint_first() && store_.stats().write_lacked_room ? 0 : SIZE_MAX;
   const auto answer = [&](const Commit& commit) -> std::optional<CommitResult> {
     const size_t bytes = RoomWait::only_deletes(commit) ? 0 : commit.encoded().size();
-    if (bytes >= worth_trying) return store_.refuse({&commit, 1}, why).front();
+    if (bytes >= worth_trying) return store_.refuse(commit, why);
     try {
       hooks_.before_write();
       return store_.commit({&commit, 1}).front();
@@ -303,7 +303,7 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
       if (bytes == 0 && !write_failed && room_wait_.would_wait(true)) return std::nullopt;
       // A full disk can be slow to refuse a write.
       worth_trying = bytes == 0 && write_failed ? 0 : bytes / 2 + 1;
-      return store_.refuse({&commit, 1}, error).front();
+      return store_.refuse(commit, error);
     }
   };
   for (const auto& entry : batch) {

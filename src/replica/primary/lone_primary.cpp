@@ -111,6 +111,7 @@ class LonePrimary final : public Primary {
     settings.keep_log_open = true;
     settings.on_lost_ids = report_lost_ids;
     settings.spare_threads = spare_threads();
+    settings.require_on_history = require_on_history;
     settings.before_publish = [this](const Snapshot& snapshot) {
       if (moves_witness_) bear_witness(snapshot);
     };

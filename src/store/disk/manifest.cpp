@@ -5,7 +5,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{.magic = "TIDEHEAD", .format = 2, .oldest = 1};
+constexpr Envelope kEnvelope{.magic = "TIDEHEAD", .format = 3, .oldest = 1};
 constexpr std::array kCopies{"header.0", "header.1"};
 
 std::string encode(const Manifest& manifest) {
@@ -21,6 +21,7 @@ std::string encode(const Manifest& manifest) {
   put_fixed(out, static_cast<uint8_t>(manifest.leaked));
   manifest.used.write(out);
   write_dictionaries(out, manifest.dictionaries);
+  put_sized(out, manifest.erases);
   return kEnvelope.wrap(out);
 }
 
@@ -46,6 +47,7 @@ Manifest decode(const Envelope::Opened& header) {
   manifest.used = header.format == 1 ? SegmentUse::of_bare_pages(SegmentSet::read(reader), manifest.geometry)
                                      : SegmentUse::read(reader, manifest.geometry);
   if (header.format != 1) manifest.dictionaries = read_dictionaries(reader);
+  if (header.format >= 3) manifest.erases = reader.sized();
   return manifest;
 }
 
@@ -142,7 +144,8 @@ bool mend_manifest(Disk& disk, const Path& directory, const Path& copy) try {
 } catch (const Error& error) {
   // An error of the device may pass, and the header behind it may be newer.
   const auto content = error.code() == Code::kCorrupt ? read_wrapped(disk, copy, kEnvelope) : std::nullopt;
-  if (content) replace_file(disk, directory / kCopies[0], kEnvelope.wrap(*content));
+  // As it is, since it may have an earlier format.
+  if (content) replace_file(disk, directory / kCopies[0], read_file(disk, copy));
   return content.has_value();
 }
 

@@ -27,6 +27,7 @@ struct Manifest {
   bool leaked = false;
   SegmentUse used{geometry};
   std::vector<std::string> dictionaries;  // of PageCodec
+  std::string erases;                     // an EraseOutline
 };
 
 bool has_manifest(Disk& disk, const Path& directory);
