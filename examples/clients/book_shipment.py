@@ -31,9 +31,10 @@ def call(primary: redis.Redis, *request: str | int) -> Any:
         except redis.AuthenticationError:
             raise
         except (redis.ConnectionError, redis.TimeoutError, redis.ResponseError) as error:
-            # In a takeover a commit may end in TIMEOUT, and yet have been made. redis-py turns LOADING, and
-            # a group's READONLY, into ConnectionError.
-            settled = isinstance(error, redis.ResponseError) and not str(error).startswith("TIMEOUT")
+            # In a takeover a commit may end in TIMEOUT or FENCED, and yet have been made. redis-py turns
+            # LOADING, and a group's READONLY, into ConnectionError.
+            passing = str(error).startswith(("TIMEOUT", "FENCED"))
+            settled = isinstance(error, redis.ResponseError) and not passing
             if settled or time.monotonic() > deadline:
                 raise
             time.sleep(0.2)

@@ -15,6 +15,12 @@ constexpr size_t kKeptInlineBytes = 4096;
 
 bool is_space(char c) { return c == ' ' || c == '\t' || c == '\r'; }
 
+// A web page chooses its request's method and path, which would pass for a command and its key.
+bool is_http_request_line(Bytes line) {
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  return line.ends_with(" HTTP/1.1") || line.ends_with(" HTTP/1.0") || line.ends_with(" HTTP/2.0");
+}
+
 // Takes what follows a backslash in double quotes.
 char take_escape(Bytes& rest) {
   uint8_t byte = 0;
@@ -148,6 +154,7 @@ size_t RequestParser::parse_inline(Bytes input, const RequestLimits& limits) {
     return 0;
   }
   checked_ = 0;
+  if (is_http_request_line(input.substr(0, end))) fail(Code::kInvalid, "Protocol error: {}", kNotHttp);
   unquoted_.clear();
   unquoted_.reserve(end);  // so that it never moves under the arguments
   for (Bytes rest = input.substr(0, end); !rest.empty();) {

@@ -9,6 +9,8 @@
 
 namespace tidemark::resp {
 
+constexpr Bytes kNotHttp = "this address speaks RESP; HTTP is at the address given by --http";
+
 struct RequestLimits {
   size_t max_bytes;  // on the wire
   size_t max_arguments;

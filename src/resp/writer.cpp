@@ -33,8 +33,10 @@ void put_status(std::string& out, Bytes text) {
 }
 
 void put_error(std::string& out, Bytes code, Bytes text) {
+  // phpredis reads 4,096 bytes of a line, and takes the rest for the next reply.
+  constexpr size_t kLongestText = 4000;
   out.append("-").append(code).append(" ");
-  put_line(out, text);
+  put_line(out, text.substr(0, kLongestText));
 }
 
 void put_integer(std::string& out, uint64_t value) { put_number(out, ':', value); }

@@ -52,6 +52,9 @@ void Connection::guarded(const Work& work) {
 
 void Connection::start() {
   opened_ = progressed_ = loop_.now();
+  if (const Instant settled = loop_.demoted_at() + kTimeToLearnOfDemotion;
+      may_follow_sentinels() && opened_ < settled)
+    misled_from_ = settled;
   guarded([&] {
     loop_.poller().add(stream_.fd(), *this, interest_);
     if (!turned_away_) return;
@@ -129,6 +132,7 @@ Bytes Connection::receive() {
 size_t Connection::take_requests(Bytes input) {
   size_t taken = 0;
   turn_lookups_ = 0;
+  leave_at_.reset();
   leave_if_demoted();
   leave_if_login_ended();
   for (unsigned i = 0;
@@ -288,6 +292,7 @@ void Connection::finish_commit(const CommitResult& result, size_t bytes) {
 void Connection::resume(const std::function<void()>& then) {
   --tasks_;
   guarded([&] {
+    if (login_.ended(std::chrono::steady_clock::now()) && !awaits_password_check()) return close();
     then();
     if (tasks_ == 0 || !peer_ending_) note_progress();  // a wait that is only renewed is none
     schedule();
@@ -364,6 +369,10 @@ void Connection::check() {
   guarded([&] {
     if (tasks_ > 0 && login_.ended(loop_.now())) return close();  // a wait can last a week
     if (phase_ == Phase::kOpen) leave_if_login_ended();
+    if (phase_ == Phase::kOpen && (leave_if_demoted() || (leave_at_ && loop_.now() > *leave_at_))) {
+      close_after_replies();
+      schedule();
+    }
     if (backlog() > 0) note_what_peer_took();
     if (backlogged() && phase_ == Phase::kOpen) check_deaf_peer();
     const ServerLimits& limits = context().limits;

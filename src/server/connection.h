@@ -44,6 +44,8 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   [[nodiscard]] virtual bool logged_in() const = 0;
   // Whether it waits to be told of a new primary. It is then never idle.
   [[nodiscard]] virtual bool subscribed() const { return false; }
+  [[nodiscard]] virtual bool watching() const { return false; }
+  [[nodiscard]] virtual bool may_follow_sentinels() const { return false; }
   virtual void announce(const PrimaryChange& /*change*/) {}
   virtual void reply_to_commit(const CommitResult& result) = 0;
   // The last reply of a connection that the server ends.
@@ -59,6 +61,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // As Node::view() or Node::pin(), but never a standby's for a client that may take this node for the
   // primary.
   SnapshotPtr current_view(std::optional<Duration> pin = {});
+  void note_role_told() { misled_from_.reset(); }
 
   // Nothing, if the check must wait its turn. No request is taken until then. `again` then runs, and the next
   // call, which must be for the same password, gives the result.
@@ -77,6 +80,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // Sends the replies owed, and takes no more requests.
   void close_after_replies();
   void refuse(const Error& error, Count reason);
+  void leave_if_silent_for(Duration time) { leave_at_ = loop_.now() + time; }
 
   // `reply_bytes` are what the connection keeps to reply with. Throws if the user may not make it.
   void commit(Commit commit, size_t reply_bytes = 0);
@@ -135,6 +139,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void wait_until(Version version, Instant deadline, Done<Label> then);
   void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
   bool leave_if_demoted();
+  bool finishes_watch();
   void leave_if_login_ended();
   void log_erased_ranges(const Commit& commit);
   std::optional<Error> refusal_if_demoted();
@@ -174,7 +179,11 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   bool write_needs_read_ = false;
 
   const uint64_t demotions_ = loop_.context().node.demotions();
-  const std::string peer_;  // a socket that was reset no longer tells
+  // Set if it came so soon after a demotion that another member may have sent it here for the primary. From
+  // then on, none would.
+  std::optional<Instant> misled_from_;
+  std::optional<Instant> leave_at_;  // unless a request comes first
+  const std::string peer_;           // a socket that was reset no longer tells
   Login login_ = loop_.context().passwords.without_password();
   std::optional<Digest> proven_password_;
   std::shared_ptr<GuessLimit::Waiter> place_in_line_;

@@ -1,18 +1,28 @@
 // What a change of a group's primary does to a client.
 #include "server/connection.h"
+#include "status/node_status.h"
 
 namespace tidemark::server {
 
 // Closing is how Sentinel's clients learn that their primary is one no longer. A download is finished first.
+// So, for a moment, is a watch: some clients send an unanswered EXEC again without it.
 bool Connection::leave_if_demoted() {
-  if (demotions_ == context().node.demotions() || subscribed() || holds_resources()) return false;
+  if (demotions_ == context().node.demotions() || subscribed() || holds_resources() || finishes_watch())
+    return false;
   close_after_replies();
   return true;
 }
 
+bool Connection::finishes_watch() {
+  return watching() && loop_.now() < loop_.demoted_at() + kTimeToLearnOfDemotion;
+}
+
 std::optional<Error> Connection::refusal_if_demoted() {
-  if (demotions_ == context().node.demotions()) return std::nullopt;
-  close_after_replies();
+  const bool misled = misled_from_ && loop_.now() >= *misled_from_ &&
+                      std::exchange(misled_from_, std::nullopt) &&
+                      context().node.status(false).role != Role::kPrimary;
+  if (demotions_ == context().node.demotions() && !misled) return std::nullopt;
+  if (!finishes_watch()) close_after_replies();
   return Error(Code::kLoading, "this member has stopped being the primary; connect again");
 }
 

@@ -9,6 +9,9 @@
 
 namespace tidemark::server {
 
+// Other members may name a primary that has stepped down until they have missed it for a while.
+constexpr Duration kTimeToLearnOfDemotion = std::chrono::seconds(2);
+
 struct PrimaryChange {
   std::string group;
   std::string from;  // client addresses; the first is empty if no primary was known

@@ -7,15 +7,17 @@ namespace {
 
 constexpr Duration kTimePerGuess = std::chrono::milliseconds(100);
 constexpr int kGuessesAtOnce = 50;
-constexpr size_t kWrongOnesKept = 8;
+constexpr size_t kWrongOnesKept = 16'384;
+
+Digest attempt_of(Bytes origin, const Digest& password) { return sha256({bytes_of(password), origin}); }
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
 // A repeat teaches nothing, so clients with an outdated password hold up nobody.
-bool GuessLimit::Suspect::repeats(const Digest& password) const {
-  return std::ranges::find(wrong, password) != wrong.end();
+bool GuessLimit::repeats(const Digest& attempt) const {
+  return wrong_.contains(attempt) || wrong_before_.contains(attempt);
 }
 
 bool GuessLimit::Suspect::may_guess() const { return forgiven < now() + kGuessesAtOnce * kTimePerGuess; }
@@ -39,7 +41,7 @@ std::optional<Login> GuessLimit::check_now(const std::string& origin, const Dige
   const std::lock_guard lock(mutex_);
   if (const auto found = suspects_.find(origin); found != suspects_.end()) {
     const Suspect& known = found->second;
-    if (!known.repeats(password) && (known.waits() || !known.may_guess())) return std::nullopt;
+    if (!repeats(attempt_of(origin, password)) && (known.waits() || !known.may_guess())) return std::nullopt;
   }
   return check(origin, password);
 }
@@ -60,11 +62,13 @@ GuessLimit::Suspect& GuessLimit::suspect(const std::string& origin) {
 Login GuessLimit::check(const std::string& origin, const Digest& password) {
   Login login = passwords_.check(password);
   if (login.valid()) return login;
-  if (Suspect& guesser = suspect(origin); !guesser.repeats(password)) {
+  const Digest attempt = attempt_of(origin, password);
+  if (!repeats(attempt)) {
+    Suspect& guesser = suspect(origin);
     guesser.forgiven = std::max(guesser.forgiven, now()) + kTimePerGuess;
-    guesser.wrong.push_back(password);
-    if (guesser.wrong.size() > kWrongOnesKept) guesser.wrong.pop_front();
   }
+  wrong_.insert(attempt);
+  if (wrong_.size() >= kWrongOnesKept) wrong_before_ = std::exchange(wrong_, {});
   return login;
 }
 

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "io/executor.h"
 #include "server/passwords.h"
@@ -34,8 +35,7 @@ class GuessLimit {
   using Line = std::deque<std::weak_ptr<Waiter>>;
 
   struct Suspect {
-    Instant forgiven;          // each wrong guess moves it on
-    std::deque<Digest> wrong;  // the latest
+    Instant forgiven;  // each wrong guess moves it on
     Line line;
     Line quiet_line;
     bool quiet_turn = false;
@@ -44,10 +44,10 @@ class GuessLimit {
     void sort_lines();
     // Null if it has left.
     std::shared_ptr<Waiter> take_next();
-    [[nodiscard]] bool repeats(const Digest& password) const;
     [[nodiscard]] bool may_guess() const;
   };
 
+  [[nodiscard]] bool repeats(const Digest& attempt) const;
   Suspect& suspect(const std::string& origin);
   Login check(const std::string& origin, const Digest& password);
   void serve_lines();
@@ -55,6 +55,9 @@ class GuessLimit {
   const Passwords& passwords_;
   std::mutex mutex_;
   std::map<std::string, Suspect> suspects_;  // serve_lines() is due while there are any
+  // The latest wrong attempts of all origins, and those before them.
+  std::set<Digest> wrong_;
+  std::set<Digest> wrong_before_;
   std::atomic<size_t> quiet_waiters_ = 0;
   std::unique_ptr<Executor> timer_ = system_scheduler().make_executor("guesses", 1);
 };

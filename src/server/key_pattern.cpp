@@ -27,7 +27,7 @@ std::bitset<256> take_class(Bytes& text) {
     } else if (text.size() >= 2 && text.starts_with('-')) {
       take(text);
       const uint8_t last = take(text);
-      for (size_t byte = std::min(first, last); byte <= std::max(first, last); ++byte) bytes.set(byte);
+      bytes |= ~std::bitset<256>() >> (255 - std::abs(last - first)) << std::min(first, last);
     } else {
       bytes.set(first);
     }
@@ -37,7 +37,7 @@ std::bitset<256> take_class(Bytes& text) {
 
 }  // namespace
 
-KeyPattern::KeyPattern(Bytes text) {
+KeyPattern::KeyPattern(Bytes text) : text_bytes_(text.size()) {
   if (text.size() > kMaxPatternBytes)
     fail(Code::kInvalid, "a pattern has {} bytes; the limit is {}", text.size(), kMaxPatternBytes);
   while (!text.empty()) {
@@ -65,13 +65,14 @@ KeyRange KeyPattern::range() const {
 }
 
 // Only the last star ever needs to take more, so no pattern costs more than its length for each byte.
-bool KeyPattern::matches(Bytes key) const {
+bool KeyPattern::matches(Bytes key, size_t& effort) const {
   if (!key.starts_with(prefix_)) return false;
   size_t at = prefix_.size();
   size_t step = 0;
   std::optional<size_t> star_step;
   size_t star_end = 0;
   while (step < steps_.size() || (at < key.size() && !ends_with_star_)) {
+    ++effort;
     if (at == key.size()) return false;
     if (step < steps_.size() && steps_[step].after_star) {
       star_step = step;

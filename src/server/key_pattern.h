@@ -15,9 +15,10 @@ class KeyPattern {
   // Every key that matches lies in it.
   [[nodiscard]] KeyRange range() const;
   [[nodiscard]] bool matches_whole_range() const { return steps_.empty(); }
-  [[nodiscard]] bool matches(Bytes key) const;
-  // How often matches() may look at each byte of a key.
-  [[nodiscard]] size_t passes() const { return steps_.size(); }
+  // Adds the bytes that it looks at to `effort`.
+  [[nodiscard]] bool matches(Bytes key, size_t& effort) const;
+  // Of reading the pattern, in the same unit.
+  [[nodiscard]] size_t effort() const { return 16 * text_bytes_; }
 
  private:
   struct Step {
@@ -25,6 +26,7 @@ class KeyPattern {
     bool after_star = false;
   };
 
+  size_t text_bytes_;
   std::string prefix_;
   std::vector<Step> steps_;  // one for each byte after the prefix
   bool ends_with_star_ = false;

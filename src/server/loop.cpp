@@ -73,7 +73,14 @@ void Loop::forget(Connection& connection) {
   give_room_back();
 }
 
+Instant Loop::demoted_at() {
+  const uint64_t demotions = context_.node.demotions();
+  if (std::exchange(demotions_, demotions) != demotions) demoted_at_ = now_;
+  return demoted_at_;
+}
+
 void Loop::spread(const PrimaryChange& change) {
+  demoted_at();
   for (const auto& entry : connections_) entry.second->hear_of(change);
 }
 

@@ -42,6 +42,8 @@ class Loop {
   // Brings the next look at every connection's deadlines forward.
   void check_soon();
   void spread(const PrimaryChange& change);
+  // When this loop learned that the member had last stepped down.
+  Instant demoted_at();
   void forget(Connection& connection);
 
  private:
@@ -68,6 +70,8 @@ class Loop {
   std::atomic<bool> waiting_ = false;
   Instant now_;
   Instant next_check_;
+  uint64_t demotions_ = 0;
+  Instant demoted_at_ = Instant::min();
   std::thread thread_;
 };
 

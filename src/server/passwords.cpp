@@ -53,9 +53,12 @@ Passwords::Passwords(const ServerOptions& options)
   replace(options);
 }
 
-bool Passwords::has_user(Bytes name) const {
+Bytes Passwords::user_meant(Bytes name, Bytes password) const {
+  const Digest hash = sha256({password});
   const std::lock_guard lock(mutex_);
-  return users_.contains({std::string(name), false});
+  const auto is_of = [&](Bytes user) { return grants_.contains(credentials_of(user, hash)); };
+  return users_.contains({std::string(name), false}) && (is_of(name) || !is_of(kDefaultUser)) ? name
+                                                                                              : kDefaultUser;
 }
 
 Login Passwords::check(const Digest& credentials) const {

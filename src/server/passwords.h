@@ -50,7 +50,8 @@ class Passwords {
 
   [[nodiscard]] bool required() const { return required_; }
   [[nodiscard]] const Login& without_password() const { return without_password_; }
-  [[nodiscard]] bool has_user(Bytes name) const;
+  // For HTTP, where the node's password goes with any name: whose password that is to be checked as.
+  [[nodiscard]] Bytes user_meant(Bytes name, Bytes password) const;
   [[nodiscard]] Login check(const Digest& credentials) const;
   // A password that it replaces stays valid for a while, unless its user is gone. If it throws, nothing has
   // changed.

@@ -27,6 +27,9 @@ constexpr uint64_t kHotRangeKeys = 256;
 // Of one request, so that it holds a thread for seconds at most, and all other commits for much less.
 constexpr size_t kMostVisits = 10'000'000;
 constexpr size_t kMostVisitsInWriter = 100'000;
+constexpr size_t kMostEffort = 15'000'000'000;
+constexpr size_t kMostEffortInWriter = 150'000'000;
+constexpr size_t kEffortPerRange = 256;
 constexpr uint64_t kMostScanned = 100'000;
 
 }  // namespace
@@ -101,7 +104,7 @@ bool Reader::scan(const Readable& from, const RangeQuery& query,
     more = full();
     if (more) return false;
     ++keys;
-    count_visit(0);
+    count_visit();
     bytes += key.size() + value.size();
     add_record(key.size() + value.size());
     visit(key, value);
@@ -123,6 +126,7 @@ bool Reader::scan(const Readable& from, const RangeQuery& query,
 std::string Reader::scan_keys(const Readable& from, const KeyQuery& query,
                               const std::function<void(Bytes key)>& visit) {
   user_.require(Right::kRead);
+  spend(query.pattern.effort() + kEffortPerRange * user_.readable.ranges().size());
   const KeyRange whole = query.pattern.range();
   std::vector<KeyRange> parts;
   for (const KeyRange& own : user_.readable.ranges()) {
@@ -144,8 +148,11 @@ std::string Reader::scan_keys(const Readable& from, const KeyQuery& query,
       next = key;
       return false;
     }
-    count_visit(kFramingBytes + key.size() * (1 + query.pattern.passes()));
-    if (!query.pattern.matches(key)) return true;
+    count_visit();
+    size_t effort = kFramingBytes + key.size() / 8;
+    const bool matches = query.pattern.matches(key, effort);
+    spend(effort);
+    if (!matches) return true;
     add(key.size(), kFramingBytes);
     visit(key);
     return true;
@@ -158,9 +165,17 @@ std::string Reader::scan_keys(const Readable& from, const KeyQuery& query,
   return next;
 }
 
-void Reader::count_visit(size_t effort) {
+void Reader::spend(size_t effort) {
   effort_ += effort;
   if (effort_ > kShortEffort && tier_ < ReadTier::kLong) throw TooLong();
+  const bool writes = tier_ == ReadTier::kWriter;
+  if (const size_t most = writes ? kMostEffortInWriter : kMostEffort; effort_ > most) {
+    fail(Code::kInvalid, "{} may take {} steps to match patterns; use fewer or simpler ones, or fewer keys",
+         writes ? "a transaction that writes" : "one request", most);
+  }
+}
+
+void Reader::count_visit() {
   const bool writes = tier_ == ReadTier::kWriter;
   if (const size_t most = writes ? kMostVisitsInWriter : kMostVisits; ++visits_ > most) {
     fail(Code::kInvalid, "{} may go through {} keys; ask for a part at a time, with SCAN or RANGE",

@@ -70,7 +70,8 @@ class Reader {
 
   void admit(const Readable& from, Bytes key);
   void admit(const Readable& from, const KeyRange& range) const;
-  void count_visit(size_t effort);
+  void count_visit();
+  void spend(size_t effort);
   // Each is for `bytes` that the reply is sure to have, and up to `framing` more.
   void make_room(size_t bytes, size_t framing, size_t copies);
   void add(size_t bytes, size_t framing);

@@ -6,6 +6,9 @@
 #include <openssl/x509v3.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+#include <set>
+
 #include "history/certificate.h"
 
 namespace tidemark::server {
@@ -27,6 +30,16 @@ bool has_signed(X509* issuer, X509* subject) {
          X509_verify(subject, X509_get0_pubkey(issuer)) == 1;
 }
 
+// OpenSSL takes a part of that line for a comment.
+bool ends_in_a_first_line(const std::filesystem::path& file) {
+  std::ifstream lines(file);
+  std::string last;
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.empty()) last = line;
+  }
+  return !last.empty() && Bytes("-----BEGIN CERTIFICATE-----").starts_with(last);
+}
+
 std::vector<OwnedCertificate> certificates_in(const std::filesystem::path& file) {
   const Owned<BIO, BIO_free> bio(BIO_new_file(file.c_str(), "re"));
   std::vector<OwnedCertificate> all;
@@ -34,22 +47,33 @@ std::vector<OwnedCertificate> certificates_in(const std::filesystem::path& file)
     all.emplace_back(next);
   require_usable(!all.empty() && ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE,
                  "certificate (PEM)", file);
+  if (ends_in_a_first_line(file))
+    fail(Code::kInvalid, "cannot use {} as the TLS certificate (PEM): it is cut short", file.string());
   return all;
 }
 
-// The commonest slip in a renewal. Clients that were sent the intermediate cannot be expected to have it.
-bool drops_its_issuer(SSL_CTX* next, SSL_CTX* before) {
-  X509* own = SSL_CTX_get0_certificate(next);
-  const auto sends_issuer = [own](SSL_CTX* context) {
-    STACK_OF(X509)* chain = nullptr;
-    SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
-    for (int i = 0; i < sk_X509_num(chain); ++i) {
-      X509* other = sk_X509_value(chain, i);
-      if (X509_self_signed(other, 0) != 1 && X509_check_issued(other, own) == X509_V_OK) return true;
-    }
-    return false;
-  };
-  return sends_issuer(before) && !sends_issuer(next);
+// Null if the context sends none, or only an authority's own.
+X509* intermediate_above(X509* certificate, SSL_CTX* context) {
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    X509* other = sk_X509_value(chain, i);
+    if (X509_self_signed(other, 0) != 1 && has_signed(other, certificate)) return other;
+  }
+  ERR_clear_error();
+  return nullptr;
+}
+
+// The commonest slip in a renewal. Clients that were sent an intermediate cannot be expected to have it.
+bool drops_an_intermediate(SSL_CTX* next, SSL_CTX* before) {
+  X509* top = SSL_CTX_get0_certificate(next);
+  // Two authorities may have signed each other.
+  for (std::set<X509*> passed; passed.insert(top).second;) {
+    X509* above = intermediate_above(top, next);
+    if (above == nullptr) return intermediate_above(top, before) != nullptr;
+    top = above;
+  }
+  return false;
 }
 
 // Whether `other` is good for a name or address that `certificate` lists. Nothing if it lists none.
@@ -151,7 +175,7 @@ TlsCertificate::Loaded TlsCertificate::read_again() {
     fail(Code::kInvalid, "the certificate in {} {}", certificate_.string(), fault);
   };
   if (!next.chain.flaw.empty() && next.chain.flaw != before.chain.flaw) refuse(next.chain.flaw);
-  if (drops_its_issuer(next.context.get(), before.context.get()))
+  if (drops_an_intermediate(next.context.get(), before.context.get()))
     refuse("has a broken chain: add the intermediate certificate, as the one in use has it");
   if (drops_every_name(next.context.get(), before.context.get()))
     refuse("has none of the names of the one in use; if that is meant, restart");

@@ -32,7 +32,7 @@ Bytes describe(Right right) {
   constexpr size_t kListed = 4;
   std::vector<std::string> list;
   for (const auto& [low, high] : allowed.ranges() | std::views::take(kListed))
-    list.push_back(fmt::format("from {} up to {}", printable(low), printable(high)));
+    list.push_back(fmt::format("from {} up to {}", printable_start(low), printable_start(high)));
   if (allowed.ranges().size() > kListed) list.emplace_back("and more");
   if (list.empty()) list.emplace_back("no key");
   fail(Code::kNoPerm, "user {} has no permissions to {} {}; it may {} {}", user.name, verb, what, verb,
@@ -53,7 +53,7 @@ void User::require(Right right) const {
 
 void User::require_readable(Bytes key) const {
   require(Right::kRead);
-  if (!readable.contains(key)) refuse(*this, "read", "key " + printable(key), readable);
+  if (!readable.contains(key)) refuse(*this, "read", "key " + printable_start(key), readable);
 }
 
 void User::require_readable(const KeyRange& range) const {
@@ -72,7 +72,7 @@ void User::require_operations(Bytes operations) const {
     if (condition) continue;
     require(Right::kWrite);
     if (kind != Kind::kEraseRange) {
-      if (!writable.contains(key)) refuse(*this, "write", "key " + printable(key), writable);
+      if (!writable.contains(key)) refuse(*this, "write", "key " + printable_start(key), writable);
     } else if (erases_a_range(operation)) {
       require(Right::kEraseRanges);
       if (!writable.covers(operation.range())) refuse(*this, "write", "all of that range", writable);

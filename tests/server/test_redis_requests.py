@@ -44,9 +44,9 @@ def test_only_the_primary_serves_plain_reads_unless_the_operator_chooses(lab):
     for node in strict, standby, plain:
         node.wait_version(version)
         assert Wire(node.address).call("WATCH", "a").startswith("READONLY")
-    for node in strict, standby:
+    for node, code in (strict, "ERR"), (standby, "READONLY"):
         for refusal in pipeline(Wire(node.address), *PLAIN_READS):
-            assert refusal.startswith("ERR") and "--plain-reads" in refusal and "READ" in refusal
+            assert refusal.startswith(code) and "--plain-reads" in refusal and "READ" in refusal
         assert transaction(Wire(node.address), "GET a").startswith("EXECABORT")
     wire = Wire(plain.address)
     assert pipeline(wire, *PLAIN_READS) == pipeline(Wire(primary.address), *PLAIN_READS)
@@ -230,3 +230,28 @@ def test_expiry_and_other_types_are_refused_in_words(wire, words):
     refusal = wire.call(*words.split())
     assert refusal.startswith("ERR") and "expir" in refusal and "GET" in refusal
     assert transaction(wire, "SET a 1", words).startswith("EXECABORT") and wire.call("KEYS", "*") == []
+
+
+def test_reset_ends_a_watch_and_a_transaction(wire):
+    replies = pipeline(
+        wire, "CLIENT SETNAME x", "WATCH a", "SET a 1", "MULTI", "SET b 1", "RESET", "CLIENT GETNAME"
+    )
+    assert replies[-2:] == ["RESET", None]
+    assert transaction(wire, "SET a 2", "GET b") == ["OK", None]
+
+
+def test_the_work_of_a_transaction_in_the_writer_is_limited(wire):
+    keys = [f"k{number}" for number in range(250_001)]
+    assert "may watch 100000 keys" in wire.call("WATCH", *keys)
+    assert transaction(wire, ["EXISTS", *keys]) == [0]
+    replies = pipeline(wire, "MULTI", "SET a 1", ["EXISTS", *keys], "EXEC", "GET a")
+    assert "250000 requests" in replies[2] and replies[3].startswith("EXECABORT") and replies[4] is None
+    assert "steps to match" in transaction(wire, "SET a 1", *[["KEYS", "?" * 4000]] * 3000)
+    assert wire.call("GET", "a") is None
+
+
+def test_reset_logs_out(lab):
+    (lab.directory / "password").write_text("pw")
+    node = lab.primary("--password-file", lab.directory / "password", client_options={"password": "pw"})
+    replies = pipeline(Wire(node.address), "AUTH pw", "RESET", "GET a", "AUTH pw", "GET a")
+    assert replies[2].startswith("NOAUTH") and replies[3:] == ["OK", None]

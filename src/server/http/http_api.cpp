@@ -59,7 +59,7 @@ void HttpConnection::authorize(const HttpHead& head) {
     const Passwords& passwords = context().passwords;
     std::optional<Login> login = passwords.without_password();
     if (const auto given = credentials_in(head)) {
-      login = check_password(passwords.has_user(given->user) ? given->user : kDefaultUser, given->password,
+      login = check_password(passwords.user_meant(given->user, given->password), given->password,
                              [this] { advance([this] { admit(); }); });
     }
     if (!login) return;

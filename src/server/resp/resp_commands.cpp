@@ -63,6 +63,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
       {"AUTH", "[user] password", 1, 2, kAnyone, kOther, &Self::auth},
       {"SELECT", "0", 1, 1, kAnyUser, kConstant, &Self::select},
       {"QUIT", "", 0, kAny, kAnyone, kSession, &Self::quit},
+      {"RESET", "", 0, 0, kAnyone, kSession, &Self::reset},
       {"CLIENT", "subcommand ...", 1, kAny, kAnyUser, kOther, &Self::client},
       {"COMMAND", "", 0, kAny, kAnyUser, kConstant, &Self::command},
       {"CONFIG", "GET name", 0, kAny, kAnyUser, kConstant, &Self::config},
@@ -144,8 +145,7 @@ void RespConnection::command(Arguments request) {
 
 // A web page can make a browser post to this port, and the lines of its body would pass for inline commands.
 void RespConnection::refuse_http(Arguments /*request*/) {
-  refuse({Code::kInvalid, "this address speaks RESP; HTTP is at the address given by --http"},
-         Count::kProtocolErrors);
+  refuse({Code::kInvalid, std::string(resp::kNotHttp)}, Count::kProtocolErrors);
 }
 
 }  // namespace tidemark::server

@@ -28,6 +28,7 @@ size_t RespConnection::take_request(Bytes input) {
     return input.size();
   }
   arrived_bytes_ = input.size();
+  came_alone_ = size == input.size();
   if (size > confirmed_bytes_) confirmation_.reset();
   const bool waits = !parser_.arguments().empty() && !handle(parser_.arguments());
   parser_.release();
@@ -52,16 +53,18 @@ size_t RespConnection::parse(Bytes input) {
 bool RespConnection::handle(Arguments request) {
   using Kind = Command::Kind;
   const size_t reply_start = out().size();
+  exec_came_last_ = false;
   try {
     const Command& command = find_command(request);
+    exec_came_last_ = command.run == &RespConnection::exec && transaction_;
     const bool queued = transaction_ && command.kind != Kind::kSession;
     const bool plain = command.run == &RespConnection::plain_read;
     if (plain) require_plain_reads(command.name);
-    const bool looks_at_node =
-        command.run == &RespConnection::exec
-            ? transaction_ && (!transaction_->is_commit() || transaction_->asks_for_earlier_read())
-            : !queued && (command.kind == Kind::kRead || command.kind == Kind::kOther) &&
-                  !(plain && reads_in_line(request));
+    const bool looks_at_node = command.run == &RespConnection::exec
+                                   ? transaction_ && transaction_->waits_for_commits()
+                                   : !queued &&
+                                         (command.kind == Kind::kRead || command.kind == Kind::kOther) &&
+                                         !(plain && reads_in_line(request));
     if (looks_at_node && (wait_for_commits() || wait_for_confirmation(command))) return false;
     // PIN and INFO may show a later version, and no read after them may go back.
     if (command.kind == Kind::kOther) view_.reset();
@@ -75,6 +78,7 @@ bool RespConnection::handle(Arguments request) {
   } catch (const Error& error) {
     out().resize(reply_start);
     reply_with_error(error);
+    note_refused_exec();
     if (transaction_) transaction_->spoil();
   }
   counters().add(Count::kRequests);
@@ -101,6 +105,12 @@ void RespConnection::reply_with_error(const Error& error) {
   resp::put_error(out(), code_name(error.code()), error.what());
 }
 
+// phpredis sends MULTI by itself. It takes EXEC's error for the head of an array, and then waits for the
+// elements for as long as the connection lasts.
+void RespConnection::note_refused_exec() {
+  if (multi_came_alone_ && exec_came_last_) leave_if_silent_for(std::chrono::seconds(3));
+}
+
 bool RespConnection::holds_resources() const {
   return download_ || upload_ || (transaction_ && transaction_->large()) ||
          (watches_ && watches_->bytes() > kAllowanceBytes);
@@ -118,7 +128,8 @@ bool RespConnection::on_primary() {
 
 void RespConnection::require_plain_reads(Bytes command) {
   if (context().plain_reads || on_primary()) return;
-  fail(Code::kInvalid,
+  // After READONLY, a Sentinel's client looks for the primary again.
+  fail(context().node.status(false).group ? Code::kReadOnly : Code::kInvalid,
        "{} reports no version, and this node may lag; use READ or RANGE, ask the primary, or start this node "
        "with --plain-reads",
        command);
@@ -129,7 +140,7 @@ bool RespConnection::reads_in_line(Arguments request) {
   constexpr unsigned kMostInARow = 16;
   constexpr size_t kMostKeys = 16;
   return !pending_.empty() && reads_in_line_ < kMostInARow && request.size() <= 1 + kMostKeys &&
-         reach_of(request) != Reach::kRanges && on_primary();
+         reach_of(request) != Reach::kRanges && user()->has(Right::kWrite) && on_primary();
 }
 
 void RespConnection::plain_read(Arguments request) {
@@ -165,7 +176,15 @@ void RespConnection::reply_to_commit(const CommitResult& result) {
   const PendingCommit finished = std::move(pending_.front());
   pending_.pop_front();
   if (result.error) {
-    resp::put_error(output(), code_name(result.error->code()), result.error->what());
+    const Error& error = *result.error;
+    // After READONLY, node-redis would send MULTI to EXEC again, with nothing watched.
+    if (error.code() == Code::kReadOnly && finished.transaction && finished.transaction->watches()) {
+      resp::put_error(output(), "EXECABORT",
+                      fmt::format("Transaction discarded because of: READONLY {}", error.what()));
+    } else {
+      resp::put_error(output(), code_name(error.code()), error.what());
+    }
+    if (pending_.empty()) note_refused_exec();
   } else if (finished.transaction) {
     finished.transaction->answer(result, output());
     note_read(finished.transaction->last_read());
@@ -240,12 +259,14 @@ void RespConnection::wait_version(Arguments request) {
 
 void RespConnection::multi(Arguments /*request*/) {
   if (transaction_) fail(Code::kInvalid, "MULTI calls can not be nested");
+  multi_came_alone_ = came_alone_;
   transaction_ = std::make_shared<Transaction>(Transaction::Form::kMulti, session(), std::move(watches_));
   resp::put_status(out(), "OK");
 }
 
 void RespConnection::queue(const Command& command, Arguments request) {
   if (command.kind == Command::Kind::kWrite) {
+    if (!on_primary()) throw not_the_primary();
     transaction_->queue_write(request);
   } else if (command.kind == Command::Kind::kRead) {
     transaction_->queue_read(request);
@@ -264,15 +285,18 @@ void RespConnection::exec(Arguments /*request*/) {
   if (!transaction_) fail(Code::kInvalid, "EXEC without MULTI");
   std::shared_ptr<Transaction> transaction = std::move(transaction_);
   if (transaction->spoiled()) {
+    note_refused_exec();
     return resp::put_error(out(), "EXECABORT", "Transaction discarded because of previous errors.");
   }
   if (transaction->session() != session()) {
+    note_refused_exec();
     return resp::put_error(out(), "EXECABORT",
                            "Transaction discarded because the user's rights have changed.");
   }
-  // Only the primary at which they were watched has seen every erase since.
+  // A watch does not outlast its primary.
   if (transaction->watches()) current_view();
   transaction->follow(last_read_);
+  if (transaction->only_reads_under_watch()) return read_then_check_watches(transaction);
   if (transaction->is_commit()) return submit(std::move(transaction));
   Node& node = context().node;
   const auto tier =
@@ -283,6 +307,25 @@ void RespConnection::exec(Arguments /*request*/) {
     transaction->answer(node, *view, reader, reply);
     return std::pair(std::move(reply), transaction->last_read());
   });
+}
+
+// Keys that the writer finds unwritten were so at the reads before, which thus need not hold up commits.
+void RespConnection::read_then_check_watches(const std::shared_ptr<Transaction>& transaction) {
+  run_on_pool<bool>(
+      ReadTier::kShort,
+      [&node = context().node, view = view(), transaction](Reader& reader) {
+        transaction->answer_ahead(node, *view, reader);
+        return true;
+      },
+      [this, transaction](const std::expected<bool, Error>& read) {
+        try {
+          if (!read) throw Error(read.error());
+          submit(transaction);
+        } catch (const Error& error) {
+          reply_with_error(error);
+          note_refused_exec();
+        }
+      });
 }
 
 void RespConnection::watch(Arguments request) {

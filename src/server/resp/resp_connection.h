@@ -53,6 +53,10 @@ class RespConnection final : public Connection {
   [[nodiscard]] bool holds_resources() const override;
   [[nodiscard]] bool logged_in() const override { return has_user(); }
   [[nodiscard]] bool subscribed() const override { return !subscriptions_.empty(); }
+  [[nodiscard]] bool watching() const override {
+    return watches_ || (transaction_ && transaction_->watches());
+  }
+  [[nodiscard]] bool may_follow_sentinels() const override { return true; }
   void announce(const PrimaryChange& change) override;
   void reply_to_commit(const CommitResult& result) override;
   void reply_with_refusal(const Error& error, Count /*reason*/) override { reply_with_error(error); }
@@ -60,6 +64,7 @@ class RespConnection final : public Connection {
   // Where the next reply goes: behind those of outstanding commits.
   std::string& out() { return pending_.empty() ? output() : deferred_; }
   void reply_with_error(const Error& error);
+  void note_refused_exec();
   size_t parse(Bytes input);
   // Returns false if the request must wait.
   bool handle(Arguments request);
@@ -72,11 +77,13 @@ class RespConnection final : public Connection {
   const SessionPtr& session();
   // Whether the node is the primary. Once it is, it stays so for as long as the connection gets a view.
   bool on_primary();
+  Error not_the_primary();
   void require_plain_reads(Bytes command);
   // Whether the writer should answer this read in its turn, so that the commits after it need not wait.
   bool reads_in_line(Arguments request);
   void queue(const Command& command, Arguments request);
   void submit(std::shared_ptr<Transaction> transaction);
+  void read_then_check_watches(const std::shared_ptr<Transaction>& transaction);
   void submit(Commit commit, WriteReply reply, std::shared_ptr<Transaction> transaction);
   const SnapshotPtr& view();
   void note_read(LastRead read);
@@ -127,6 +134,7 @@ class RespConnection final : public Connection {
   void ping(Arguments request);
   void select(Arguments request);
   void quit(Arguments request);
+  void reset(Arguments request);
   void client(Arguments request);
   void command(Arguments request);
   void config(Arguments request);
@@ -157,6 +165,9 @@ class RespConnection final : public Connection {
   bool awaits_role_check_ = false;  // see info()
   bool told_of_lead_ = false;
   bool on_primary_ = false;
+  bool came_alone_ = false;  // no other request had arrived behind the present one
+  bool multi_came_alone_ = false;
+  bool exec_came_last_ = false;
   unsigned reads_in_line_ = 0;  // since the last write
   size_t arrived_bytes_ = 0;    // of the input, from the present request on
   size_t confirmed_bytes_ = 0;  // of those, that had arrived when confirmation_ was asked for

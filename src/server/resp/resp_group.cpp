@@ -73,6 +73,7 @@ void RespConnection::role(Arguments /*request*/) {
   const NodeStatus node = context().node.status(false);
   const GroupStatus group = node.group.value_or(GroupStatus{});
   std::string& reply = out();
+  note_role_told();
   if (node.role != Role::kPrimary) {
     const GroupRow* primary = group.working_primary();
     const Address address = primary != nullptr ? Address::parse(primary->client_address) : Address{"?"};
@@ -97,6 +98,14 @@ void RespConnection::role(Arguments /*request*/) {
   }
 }
 
+Error RespConnection::not_the_primary() {
+  const auto group = context().node.status(false).group;
+  const GroupRow* primary = group ? group->working_primary() : nullptr;
+  return {Code::kReadOnly,
+          fmt::format("this node is a {}; send commits to the primary{}", group ? "standby" : "follower",
+                      primary != nullptr ? " at " + primary->client_address : "")};
+}
+
 void RespConnection::sentinel(Arguments request) {
   const NodeStatus node = context().node.status(false);
   if (!node.group) fail(Code::kInvalid, "this node is not a member of a group; ask a member");
@@ -118,6 +127,9 @@ void RespConnection::sentinel(Arguments request) {
   } else if (request[2] != group.name) {
     fail(Code::kInvalid, "No such master with that name; this group is {}", group.name);
   } else if (asks("MASTER")) {
+    // node-redis asks the next member only after an error.
+    if (group.working_primary() == nullptr)
+      fail(Code::kLoading, "this member knows of no primary with a majority; ask another, or try again");
     put_fields(out(), describe_primary(group), protocol_);
   } else {
     put_each(out(), describe_others(node, asks("SENTINELS")), protocol_);

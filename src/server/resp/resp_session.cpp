@@ -104,6 +104,17 @@ void RespConnection::quit(Arguments /*request*/) {
   close_after_replies();
 }
 
+void RespConnection::reset(Arguments /*request*/) {
+  transaction_.reset();
+  watches_.reset();
+  subscriptions_.clear();
+  name_.clear();
+  protocol_ = resp::Protocol::kResp2;
+  if (logged_in()) allow_time_to_log_in();
+  end_with(context().passwords.without_password());
+  resp::put_status(out(), "RESET");
+}
+
 void RespConnection::client(Arguments request) {
   const auto asks = [&](Bytes word, size_t size) {
     return request.size() == size && is_word(request[1], word);

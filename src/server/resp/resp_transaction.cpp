@@ -19,6 +19,8 @@ void or_request_error(std::string& out, const auto& answer) {
 
 void Watches::add(Bytes key, Version version) {
   constexpr size_t kBytesPerKey = 96;
+  if (keys_.size() >= kMaxWatchedKeys && !keys_.contains(std::string(key)))
+    fail(Code::kInvalid, "a connection may watch {} keys", kMaxWatchedKeys);
   claim_.require(bytes_ + kBytesPerKey + key.size());
   if (keys_.emplace(key, version).second) bytes_ += kBytesPerKey + key.size();
 }
@@ -83,6 +85,12 @@ void Transaction::check_from(size_t first) const {
     fail(Code::kInvalid,
          "a transaction that writes or watches cannot hold AT or CHANGES; send those before MULTI");
   }
+  if (writes_end_ > 0 && std::max(commit_.size(), queued_.size()) > kMaxProcedureSteps) {
+    fail(Code::kInvalid,
+         "a transaction that writes, and also reads or watches, may have {} requests and name as many keys; "
+         "split it",
+         kMaxProcedureSteps);
+  }
   if (commit_.id()) {
     fail(Code::kInvalid,
          "a transaction with an ID cannot read or watch, since a resend could not be told what it read; use "
@@ -109,13 +117,17 @@ Commit Transaction::take_commit() {
   if (watches_) {
     for (const auto& [key, version] : watches_->keys()) commit_.require_absent(key);
   }
-  claim_.set(queued_bytes_);
+  claim_.set(queued_bytes_ + reply_.size());
   Commit commit = std::exchange(commit_, {});
   if (is_procedure()) commit.set_procedure(shared_from_this());
   return commit;
 }
 
 void Transaction::answer(const CommitResult& result, std::string& out) {
+  if (watch_failed_) {
+    last_read_ = earlier_read_;
+    return resp::put_nil_array(out, session_->protocol);
+  }
   if (is_procedure()) {
     if (out.empty() && reply_.size() > out.capacity()) return out.swap(reply_);
     out += reply_;
@@ -146,14 +158,20 @@ void Transaction::answer(Node& node, const Snapshot& view, Reader& reader, std::
   }
 }
 
+void Transaction::answer_ahead(Node& node, const Snapshot& view, Reader& reader) {
+  reply_.clear();
+  answer(node, view, reader, reply_);
+  std::ignore = std::exchange(commit_, {});  // the writer need not load the keys that were read
+}
+
 std::optional<Error> Transaction::run(Decision& decision) {
+  const auto written = [&](const auto& watch) {
+    return decision.written_after(watch.first, watch.second) != Written::kNo;
+  };
+  watch_failed_ = watches_ && std::ranges::any_of(watches_->keys(), written);
+  if (watch_failed_ || only_reads_under_watch()) return std::nullopt;
   reply_.clear();
   last_read_ = earlier_read_;
-  const auto written = [&](const auto& watch) { return decision.written_after(watch.first, watch.second); };
-  if (watches_ && std::ranges::any_of(watches_->keys(), written)) {
-    resp::put_nil_array(reply_, session_->protocol);
-    return std::nullopt;
-  }
   Answering to{decision, reader_.emplace(*session_->budget, ReadTier::kWriter, *session_->user), *session_,
                last_read_, reply_};
   if (form_ == Form::kMulti) resp::put_array(reply_, queued_.size());

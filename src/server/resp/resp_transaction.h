@@ -1,6 +1,6 @@
 // Requests that take effect at once: those between MULTI and EXEC, or one that reads as it writes. Reads
 // alone are answered from a snapshot, and writes that read nothing are a plain commit. Anything else is a
-// procedure, which the store's writer runs.
+// procedure, which the store's writer runs, as is the check of what was watched.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -49,8 +49,13 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   [[nodiscard]] bool large() const { return memory() + (watches_ ? watches_->bytes() : 0) > kAllowanceBytes; }
   // The part of what it holds, and will hold, that its own claims leave out.
   [[nodiscard]] size_t uncounted_bytes() const;
-  // Whether a LASTREAD comes before any read of its own. If so it gets the one that follow() is given.
-  [[nodiscard]] bool asks_for_earlier_read() const { return asks_for_earlier_read_; }
+  [[nodiscard]] bool only_reads_under_watch() const { return watches_ && reads_ && writes_end_ == 0; }
+  // Whether EXEC waits for the connection's earlier commits. One that scans in the writer does, or a pipeline
+  // of them would keep all other clients waiting.
+  [[nodiscard]] bool waits_for_commits() const {
+    return writes_end_ == 0 || asks_for_earlier_read_ || reads_ranges();
+  }
+  // For a LASTREAD that comes before any read of its own.
   void follow(LastRead earlier) {
     if (asks_for_earlier_read_) earlier_read_ = earlier;
   }
@@ -61,6 +66,8 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   // Both append the reply: the first of a commit, and the second of reads alone.
   void answer(const CommitResult& result, std::string& out);
   void answer(Node& node, const Snapshot& view, Reader& reader, std::string& out);
+  // Makes the reply of reads alone, for the commit to give if nothing watched was written.
+  void answer_ahead(Node& node, const Snapshot& view, Reader& reader);
 
   std::optional<Error> run(Decision& decision) override;
   [[nodiscard]] bool reads_ranges() const override { return reach_ == Reach::kRanges; }
@@ -102,7 +109,8 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   bool asks_for_earlier_read_ = false;
   bool spoiled_ = false;
   std::optional<Reader> reader_;  // which keeps the memory of reply_ claimed
-  std::string reply_;             // of the last run()
+  std::string reply_;             // of the last run(), or of answer_ahead()
+  bool watch_failed_ = false;     // in the last run()
 };
 
 }  // namespace tidemark::server

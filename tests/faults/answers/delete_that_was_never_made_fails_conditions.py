@@ -6,7 +6,6 @@ version of a read just made, must hold, and a transaction that watches it must r
 
 With CONTROL=1 the lost commit is a PUT.
 """
-# Known issue: answers
 import rig
 from faults import CONTROL, put
 from pair_rig import Site

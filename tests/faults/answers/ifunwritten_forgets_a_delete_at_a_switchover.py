@@ -4,7 +4,6 @@ other keys are put. It returns and catches up, and the operator switches over to
 A client that had read the key before the delete then commits with IFUNWRITTEN. That commit must not be made:
 the manual ends the memory of deletes only after some thousands, or at a restart. CONTROL=1 pauses nothing.
 """
-# Known issue: answers
 import os
 import signal
 import time

@@ -4,7 +4,6 @@ with IFUNWRITTEN and a version from before that batch. The same follows 300 comm
 The manual says that the primary remembers "some thousands" of deletes until it restarts. So none of these
 commits may be made. CONTROL=1 tries each key right after its own delete.
 """
-# Known issue: answers
 from faults import CONTROL
 from rig import Client, Node, finish
 

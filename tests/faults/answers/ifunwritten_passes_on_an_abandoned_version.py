@@ -3,7 +3,6 @@ lacks the cancellation, so the booking stands. The client's `IFUNWRITTEN slot VE
 version, and must not overwrite a booking that it never saw. RESTORE=1 restores a backup instead of promoting.
 CONTROL=1 lets the follower have every commit, and books the slot again afterwards.
 """
-# Known issue: answers
 import os
 
 from command_rig import at, commit, do, value

@@ -4,7 +4,6 @@ an id throws kIo, "may or may not survive", so the program repeats it. A repeat 
 be of a commit that is made.
 CONTROL=1 never fills the disk.
 """
-# Known issue: answers
 import os
 import subprocess
 

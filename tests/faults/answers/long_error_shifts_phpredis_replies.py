@@ -5,7 +5,6 @@ reads. The rest is taken for the next reply, and from then on each request gets 
 
 Each later GET must give its own key's value, or throw. Needs php with phpredis. CONTROL=1 uses a short key.
 """
-# Known issue: answers
 import json
 import os
 import subprocess

@@ -3,7 +3,6 @@ Repeats of an outdated password are not to wait, so 360 of them must take far le
 guesses would.
 CONTROL=1 has eight programs.
 """
-# Known issue: answers
 import time
 from pathlib import Path
 

@@ -7,7 +7,6 @@ succeeds.
 Its later calls must be answered, as they are by Redis with Sentinel.
 CONTROL=1 books only free slots.
 """
-# Known issue: answers
 import os
 
 from node_clients import Program

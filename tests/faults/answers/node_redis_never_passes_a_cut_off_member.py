@@ -8,7 +8,6 @@ Each stock client, set up as docs/group.md shows, must commit within 60 s of the
 started before or after it.
 CONTROL=1 kills the old primary instead.
 """
-# Known issue: answers
 import os
 from concurrent.futures import ThreadPoolExecutor
 

@@ -2,7 +2,6 @@
 users.
 CONTROL=1 gives a name that no user has.
 """
-# Known issue: answers
 import base64
 import http.client
 from pathlib import Path

@@ -6,7 +6,6 @@ and does what the answer says.
 must have counted once. TIDEMARK_0_3 names that release.
 CONTROL=1 starts this release in its place.
 """
-# Known issue: answers
 import os
 
 from faults import CONTROL, put, read

@@ -2,7 +2,6 @@
 pattern over long keys, all within the listed limits. Another user's commit must not wait over 5 s for it.
 CONTROL=1 has a plain pattern.
 """
-# Known issue: answers
 import time
 from pathlib import Path
 

@@ -6,7 +6,6 @@ and there have been eleven.
 
 With CONTROL=1 the same requests go to a single primary.
 """
-# Known issue: answers
 import time
 
 import rig

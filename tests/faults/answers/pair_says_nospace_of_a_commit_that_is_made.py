@@ -3,7 +3,6 @@ sends it again with the same ID, as it is told to. NOSPACE means that nothing ch
 it must never show, and the resend of an acknowledged one must not get it.
 CONTROL=1 fills no disk.
 """
-# Known issue: answers
 import os
 import time
 

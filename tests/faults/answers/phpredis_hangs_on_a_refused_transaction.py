@@ -8,7 +8,6 @@ program cannot tell a CONFLICT from a lost reply. TIMEOUT, NOSPACE and a waiting
 Each must be told within 20 s that it failed. Needs php with phpredis.
 CONTROL=1 sends transactions that succeed.
 """
-# Known issue: answers
 import os
 import subprocess
 import time

@@ -8,7 +8,6 @@ A client that may not write must not hold up those that may. No commit may wait 
 is right too.
 CONTROL=1 leaves the WATCH out.
 """
-# Known issue: answers
 import os
 import threading
 import time

@@ -4,7 +4,6 @@ line is then an inline command. The script sends what `fetch("/tariff", {method:
 None may change anything.
 CONTROL=1 uses the method POST.
 """
-# Known issue: answers
 import contextlib
 import socket
 import time

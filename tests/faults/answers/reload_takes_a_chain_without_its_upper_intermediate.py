@@ -4,7 +4,6 @@ that one's first line. No client could verify those, so each reload must be refu
 reachable.
 CONTROL=1 gives it whole chains.
 """
-# Known issue: answers
 import signal
 from pathlib import Path
 

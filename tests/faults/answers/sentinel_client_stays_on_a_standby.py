@@ -9,7 +9,6 @@ Ten seconds later the client must be on the primary: each read sees the commit t
 was sent, and GET works. The first switchover mostly shows it, and up to six are tried.
 CONTROL=1 leaves them out.
 """
-# Known issue: answers
 import os
 import threading
 import time

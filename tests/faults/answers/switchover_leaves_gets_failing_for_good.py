@@ -8,7 +8,6 @@ no member ever closes it.
 Ten seconds later every client's GET must work.
 CONTROL=1 leaves the switchover out.
 """
-# Known issue: answers
 import os
 import threading
 import time

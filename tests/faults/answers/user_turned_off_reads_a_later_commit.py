@@ -5,7 +5,6 @@ docs/security.md says that turning a user off shuts it out immediately. So its w
 record. It is tried with three users.
 CONTROL=1 takes the user's keys away instead.
 """
-# Known issue: answers
 import os
 import signal
 import time

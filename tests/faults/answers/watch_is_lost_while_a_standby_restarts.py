@@ -8,7 +8,6 @@ of primary, waits for one that works, and sends MULTI to EXEC again, now with no
 At most one of them may be told that it has the slot, and that one must have it. An error is right too.
 CONTROL=1 leaves the standby running.
 """
-# Known issue: answers
 import os
 import time
 

@@ -71,7 +71,8 @@ void match(Bytes input) {
   const std::string text(input.substr(0, space));
   const std::string key(input.substr(space + 1));
   const server::KeyPattern pattern(text);
-  const bool matches = pattern.matches(key);
+  size_t steps = 0;
+  const bool matches = pattern.matches(key, steps);
   TIDEMARK_CHECK(pattern.range().contains(key) ? matches || !pattern.matches_whole_range() : !matches);
   if (input.find_first_not_of("ab/*? ") == Bytes::npos)
     TIDEMARK_CHECK(matches == (fnmatch(text.c_str(), key.c_str(), 0) == 0));
