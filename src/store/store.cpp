@@ -47,6 +47,7 @@ StoreStats Store::stats() const {
 std::vector<CommitResult> Store::commit(std::span<const Commit> commits, SpareThreads threads,
                                         size_t edits_per_thread) {
   stager_.discard();
+  core_->update_header_format();
   const LogOffset logged = core_->log.end();
   std::vector<CommitResult> results = core_->committer.commit(
       commits, core_->environment.clock.unix_micros() / 1000, threads, edits_per_thread);
@@ -77,6 +78,7 @@ void Store::apply_record(Bytes record) {
   if (record.empty()) return;
   stager_.discard();
   if (core_->room.needs_ballast()) core_->room.keep_ballast(core_->tip.unsaved_pages());
+  core_->update_header_format();
   core_->replayer.apply_record(record);
 }
 

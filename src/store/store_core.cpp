@@ -43,6 +43,20 @@ SnapshotPtr StoreCore::publish(bool durably) {
   return tip.current();
 }
 
+void StoreCore::update_header_format() {
+  if (!header_outdated) return;
+  const std::lock_guard lock(checkpoint_mutex);
+  try {
+    if (header_outdated && checkpointer.completed() == 0)
+      write_manifest(environment.disk, health, directory, checkpointer.manifest());
+  } catch (const Error& error) {
+    // The commit may be a delete that frees the disk, and its checkpoint writes the header.
+    if (error.code() != Code::kNoSpace) throw;
+    health.forget_full(Health::Writer::kPages);
+  }
+  header_outdated = false;
+}
+
 bool StoreCore::write_found_disk_full() const {
   return health.out_of_space() && !lately_out_of_descriptors();
 }

@@ -14,6 +14,9 @@ struct StoreCore {
 
   // Makes the tip current.
   SnapshotPtr publish(bool durably = true);
+  // Before commits are logged, which an earlier release could misread. Not sooner, so that a command that
+  // opens the store and is refused leaves it to that release.
+  void update_header_format();
   [[nodiscard]] bool write_found_disk_full() const;
 
   Environment environment;
@@ -22,6 +25,7 @@ struct StoreCore {
   Health health;
   std::unique_ptr<File> data;
   Manifest opened;  // moves to the checkpointer
+  std::atomic<bool> header_outdated = opened.outdated;
   PageFile file;
   Tip tip;
   Log log;

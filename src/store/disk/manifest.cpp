@@ -32,6 +32,7 @@ Manifest decode(const Envelope::Opened& header) {
          format, kTreeFormat);
   }
   Manifest manifest;
+  manifest.outdated = header.format != kEnvelope.format;
   manifest.sequence = reader.fixed<uint64_t>();
   manifest.geometry.page_size = reader.fixed<uint32_t>();
   manifest.log_salt = reader.fixed<uint32_t>();
@@ -53,7 +54,7 @@ Manifest decode(const Envelope::Opened& header) {
 
 struct Copies {
   Manifest newest;
-  size_t agreeing = 0;  // that have it, in the current format
+  size_t agreeing = 0;  // that have it, and are past format 1
   std::string damaged;  // the name of one
 };
 
@@ -78,7 +79,7 @@ Copies read_copies(Disk& disk, const Path& directory) {
     }
     Manifest copy = decode(*header);
     // An older release must refuse the header, or it would take the log's newer records for damage.
-    const size_t current = header->format == kEnvelope.format ? 1 : 0;
+    const size_t current = header->format != 1 ? 1 : 0;
     if (newest && copy.sequence == newest->sequence) agreeing += current;
     if (newest && copy.sequence <= newest->sequence) continue;
     newest = std::move(copy);

@@ -28,6 +28,7 @@ struct Manifest {
   SegmentUse used{geometry};
   std::vector<std::string> dictionaries;  // of PageCodec
   std::string erases;                     // an EraseOutline
+  bool outdated = false;                  // it was read in an earlier format
 };
 
 bool has_manifest(Disk& disk, const Path& directory);
@@ -35,7 +36,7 @@ Manifest read_manifest(Disk& disk, const Path& directory);
 // The name of a copy that is missing or unreadable, or nothing. One that is merely older is what a crash
 // leaves.
 std::string damaged_manifest_copy(Disk& disk, const Path& directory);
-// Also makes what it returns durable in both copies and in the current format, if there is room.
+// Also makes what it returns durable in both copies, and past format 1, if there is room.
 Manifest recover_manifest(Disk& disk, Health& health, const Path& directory);
 // If it throws kNoSpace, both copies are as before.
 void write_manifest(Disk& disk, Health& health, const Path& directory, const Manifest& manifest);
