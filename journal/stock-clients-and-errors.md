@@ -22,7 +22,7 @@ Nil would be true, but redis-py's `transaction()` would then spin for as long as
 |---|---|
 | An array with an error for each request | Rejected. ioredis resolves such a reply, so a program that catches `CONFLICT` would take it for success. |
 | That array only for clients that seem to be phpredis | Rejected. It does not name itself, and a reply's form would depend on packet boundaries. |
-| Refuse when queueing | Taken for nodes that are not the primary. A condition cannot be decided that early. |
+| Refuse when queueing | Taken for nodes that are not the primary, if `MULTI` came alone. For all clients, it hid `READONLY` behind `EXECABORT`. A condition cannot be decided that early. |
 | Close a client that sent `MULTI` alone and is silent for 3 s after the error | Taken. phpredis throws in 4 s, but without the reason. Another such client loses an idle connection. |
 
 ## redis-py on a former primary

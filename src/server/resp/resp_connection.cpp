@@ -266,7 +266,8 @@ void RespConnection::multi(Arguments /*request*/) {
 
 void RespConnection::queue(const Command& command, Arguments request) {
   if (command.kind == Command::Kind::kWrite) {
-    if (!on_primary()) throw not_the_primary();
+    // A client that pipelines its transaction is told by EXEC, where it looks for the reason.
+    if (multi_came_alone_ && !on_primary()) throw not_the_primary();
     transaction_->queue_write(request);
   } else if (command.kind == Command::Kind::kRead) {
     transaction_->queue_read(request);
