@@ -48,7 +48,6 @@ struct Grouping {
   std::string name;
   std::vector<std::string> members;
   std::vector<std::string> etcd;
-  bool trust_disk = false;
   Path key_file;
   std::string advertise;
   std::string advertise_client;

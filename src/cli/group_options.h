@@ -38,10 +38,13 @@ inline void add_grouping(App& app, Grouping& grouping) {
         add_path(app, "--etcd-ca", "FILE", grouping.etcd_ca, "The authority of etcd's certificates")}) {
     option->needs(etcd);
   }
+  // Not a refusal, which would stop a rolling upgrade with a member down.
+  const auto say_gone = [] {
+    fmt::print(stderr,
+               "tidemark: --trust-disk is gone, since it could lose commits, and has no effect; remove it\n");
+  };
   for (Option* option :
-       {members, etcd,
-        app.add_flag("--trust-disk", grouping.trust_disk,
-                     "Count at once after a restart; only for machines that are never cloned or rolled back"),
+       {members, etcd, app.add_flag_callback("--trust-disk", say_gone)->group(""),
         add_path(app, "--key-file", "FILE", grouping.key_file, "Your copy of primary.key, if DIR has none"),
         add_text(app, "--advertise", "ADDR", grouping.advertise, "Where others reach --fleet-listen"),
         add_text(app, "--advertise-client", "ADDR", grouping.advertise_client,

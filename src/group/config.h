@@ -36,7 +36,6 @@ enum class Memory : uint8_t {
   kNone,     // it has no log
   kPartial,  // it began with a refill or was passed over, and has not been confirmed since
   kWhole,    // as far as it can tell
-  kTrusted,  // and its operator vouches for that
 };
 
 // One run of a member, as it describes itself.
@@ -79,6 +78,7 @@ struct Config {
   [[nodiscard]] std::string name_for(MemberId id, const std::string& asked) const;
   [[nodiscard]] bool has(MemberId id) const { return find(id) != nullptr; }
   [[nodiscard]] bool only(MemberId id) const { return members.size() == 1 && has(id); }
+  [[nodiscard]] bool is_pair() const { return members.size() == 2; }
   [[nodiscard]] bool has_removed(MemberId id) const;
   // Whether it has that seat, and that is not away.
   [[nodiscard]] bool is_present(MemberId id) const;

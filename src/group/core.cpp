@@ -73,8 +73,7 @@ void Core::review_memory() {
                                                       own->seat == Seat::kConfirmed && own->run == self.run &&
                                                       log_end().term == log.term())
     log.note([](MemberState& state) { state.partial = false; });
-  self.memory = context.trust_disk ? Memory::kTrusted : Memory::kWhole;
-  if (log.state().partial) self.memory = Memory::kPartial;
+  self.memory = log.state().partial ? Memory::kPartial : Memory::kWhole;
   if (log.last() == 0) self.memory = Memory::kNone;
 }
 
@@ -85,7 +84,7 @@ bool Core::is_confirmed(const Process& process) const {
 }
 
 bool Core::could_go_alone_unseen(const Member& member) const {
-  return !registry && log.config().present() == 2 && member.seat != Seat::kAway && !member.passed_over;
+  return !registry && log.config().is_pair() && !member.passed_over;
 }
 
 GroupRow Core::row_of(const Process& process) const {

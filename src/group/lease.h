@@ -32,7 +32,7 @@ class Lease {
     Done<void> done;
   };
 
-  [[nodiscard]] bool is_of_a_pair() const { return core_.log.config().members.size() == 2; }
+  [[nodiscard]] bool is_of_a_pair() const { return core_.log.config().is_pair(); }
   [[nodiscard]] bool shows_every_commit() const;
   void renew(Instant promised);
 

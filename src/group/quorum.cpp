@@ -18,13 +18,13 @@ bool is_credible(const Config& config, const Process& process) {
   return member != nullptr && !member->passed_over && process.memory >= Memory::kWhole;
 }
 
-// Whether no commit can have been made without the candidate.
+// Whether no commit can have been made without the candidate. Two present of three are no pair: the one that
+// is passed over would go on believing so, long after the other two had their majority back.
 bool may_go_alone(const Config& config, const Process& candidate, Mandate mandate) {
   if (!is_credible(config, candidate) || !config.is_present(candidate.id)) return false;
-  if (mandate != Mandate::kForce)
-    return config.present() == 2 && counts(*config.find(candidate.id), candidate);
+  if (mandate != Mandate::kForce) return config.is_pair() && counts(*config.find(candidate.id), candidate);
   const bool last_keeper = std::ranges::count(config.members, false, &Member::passed_over) == 1;
-  return config.present() == 2 || (last_keeper && !config.only(candidate.id));
+  return config.is_pair() || (last_keeper && !config.only(candidate.id));
 }
 
 Config opening_alone(Config config, const Process& candidate) {
@@ -34,8 +34,7 @@ Config opening_alone(Config config, const Process& candidate) {
 }
 
 bool has_credible_majority(const Config& config, const Voters& voters) {
-  // Of two that are present, either may have gone on alone, whatever one that is away says.
-  return config.present() > 2 && config.is_majority(std::ranges::count_if(voters, [&](const auto& each) {
+  return config.members.size() > 2 && config.is_majority(std::ranges::count_if(voters, [&](const auto& each) {
     return is_credible(config, each.second);
   }));
 }
@@ -50,8 +49,7 @@ Config opening_by_force(Config config, const Voters& polled) {
 }  // namespace
 
 bool counts(const Member& member, const Process& process) {
-  return member.seat == Seat::kConfirmed && process.run != 0 &&
-         (member.run == process.run || process.memory == Memory::kTrusted);
+  return member.seat == Seat::kConfirmed && process.run != 0 && member.run == process.run;
 }
 
 std::optional<Victory> judge_votes(const Config& config, const Process& candidate, Bid bid,

@@ -68,8 +68,7 @@ std::optional<Config> SeatKeeper::confirming_step() const {
 std::optional<Config> SeatKeeper::away_step() const {
   if (roster_.goes_alone()) return std::nullopt;
   for (const Member& member : log_.config().members) {
-    // With trusted disks a majority never needs a full house, and may need this one when it returns.
-    if (member.id == core_.self.id || (core_.context.trust_disk && member.seat == Seat::kConfirmed)) continue;
+    if (member.id == core_.self.id) continue;
     // One that answers and cannot sync holds up a full house just as one that is silent.
     const Progress& other = roster_.others().at(member.id);
     if (core_.context.now() - other.able < core_.context.tuning.patience && !roster_.outgrown(other))

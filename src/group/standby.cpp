@@ -264,7 +264,7 @@ std::string Standby::trouble() const {
     return "this member cannot copy the primary's data: " + plain_text(refill_failure_);
   if (refill_) return "this member is copying the primary's data";
   if (primary() == nullptr) return why_no_primary();
-  if (!primary_seeks_heir_ || core_.log.config().present() != 2) return {};
+  if (!primary_seeks_heir_ || !core_.log.config().is_pair()) return {};
   return "the primary cannot take commits; see `tidemark status` there, or run `tidemark takeover` on this "
          "member";
 }

@@ -45,7 +45,7 @@ bool Takeover::has_lapsed(const Order& order) const {
 // A standby that syncs, but has no room for puts, stops commits as one that is down does.
 bool Takeover::should_leave_standby(const Roster& roster) const {
   const Config& config = core_.log.config();
-  return config.present() == 2 && !roster.goes_alone() &&
+  return config.is_pair() && !roster.goes_alone() &&
          std::ranges::any_of(roster.others(), [&](const auto& each) {
            return config.is_present(each.first) && roster.cramped(each.second);
          });

@@ -51,9 +51,9 @@ std::string way_out(const Core& core, const Voters& able, bool ordered) {
                          missing->name, otherwise);
     }
     return fmt::format(
-        "bring a member back, or if none that is missing has gone on alone, and none that runs is a clone or "
-        "was rolled back, run `tidemark takeover --force` on {} and no other",
-        where);
+        "bring a member back, or if {}none that runs is a clone or was rolled back, run `tidemark takeover "
+        "--force` on {} and no other",
+        core.log.config().is_pair() ? "the other has not gone on alone, and " : "", where);
   }
   return "bring a member back, or see 'A majority is gone' in the manual";
 }

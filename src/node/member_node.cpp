@@ -64,8 +64,8 @@ class MemberNode final : public RootNode {
         has_coordinator_(coordinator != nullptr),
         port_(std::move(port)),
         root_(context(), engine_, options.fleet_listen),
-        member_({context(), options.group_tuning, options.group, options.members, options.trust_disk},
-                engine_, coordinator, *port_, root_, contact_of(options, port_->address())) {
+        member_({context(), options.group_tuning, options.group, options.members}, engine_, coordinator,
+                *port_, root_, contact_of(options, port_->address())) {
     const Duration interval = options.group_tuning.fleet_interval;
     context().repeat(interval, [this] { forget_followers_that_joined(); }, interval);
     watch_slices();

@@ -49,7 +49,6 @@ struct MemberNodeOptions : NodeOptions {
   std::string http_address;    // likewise, or empty
   GroupTuning group_tuning;
   std::vector<std::string> members;  // without a coordinator, the fleet addresses of all, this one's too
-  bool trust_disk = false;
 };
 
 std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler, Network& network,

@@ -312,15 +312,6 @@ def test_a_pair_moves_to_new_addresses_and_then_takes_up_etcd(lab):
         group.primary().kill()
 
 
-def test_a_survivor_that_trusts_its_disk_needs_no_force(lab):
-    pair = lab.pair("--trust-disk")
-    with Load(pair.members):
-        (standby,) = pair.standbys()
-        for member in pair.members:
-            member.kill()
-        lab.run("takeover", standby.start().address)
-
-
 def test_a_dissolving_that_is_killed_can_be_repeated(lab):
     pair = lab.pair()
     last, (other,) = pair.primary(), pair.standbys()

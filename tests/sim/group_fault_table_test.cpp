@@ -59,10 +59,7 @@ TEST_F(FaultTable, APairIsFarApart) {
     drill(run, {2}, {false});
 }
 
-TEST_F(FaultTable, TrustedDisksNeedNoForce) {
-  settings.trust_disk = true;
-  drill(&Drills::restart_before_c_is_away, {3, 5});
-}
+TEST_F(FaultTable, OneOfThreeIsToldToTakeOverAfterAnother) { drill(&Drills::tell_a_and_then_b, {3}); }
 
 TEST_F(FaultTable, EtcdLetsOnlyOneOfAPairTakeOver) {
   Region& region = begin_pair(true);

@@ -62,6 +62,7 @@ class GroupIds : public Group {
     for (Machine& machine : region.members) {
       if (&machine != &old) region.start(machine);
     }
+    order_force(region.members[&old == &region.members[0] ? 1 : 0]);
     region.run_for(15s);
     return version;
   }
@@ -84,7 +85,6 @@ TEST_F(GroupIds, MembersThatRestartOnShortDisksInTurnKeepThemAll) {
 }
 
 TEST_F(GroupIds, OneThatWinsAfterAStartOnAShortDiskFirstTakesThoseOfTheOthers) {
-  settings.trust_disk = true;  // since members restart while another is down
   Region& region = begin();
   const Version version = begin_with_ids(region);
   Machine& old = *region.primary();
@@ -103,6 +103,7 @@ TEST_F(GroupIds, OneThatWinsAfterAStartOnAShortDiskFirstTakesThoseOfTheOthers) {
     return std::vector{std::move(piece)};
   });
   region.start(hurt);
+  order_force(hurt);
   ASSERT_TRUE(region.run_until([&] { return region.primary() == &hurt; }));
   EXPECT_EQ(send_until_answered(region, named("once")), version);
   EXPECT_GT(send_until_answered(region, named("another", send_until_answered(region, Commit()))), version);
@@ -110,7 +111,6 @@ TEST_F(GroupIds, OneThatWinsAfterAStartOnAShortDiskFirstTakesThoseOfTheOthers) {
 }
 
 TEST_F(GroupIds, AResendIsUnknownUntilTheMemberThatHasItsIdIsBack) {
-  settings.trust_disk = true;  // since members restart while another is down
   for (const bool needs_copy : {false, true}) {
     if (needs_copy)
       settings.group.kept_bytes = settings.group.window_bytes = settings.group.piece_bytes = 2000;
@@ -141,7 +141,6 @@ TEST_F(GroupIds, AResendIsUnknownUntilTheMemberThatHasItsIdIsBack) {
 }
 
 TEST_F(GroupIds, OnceNoMemberHasThemNothingWaits) {
-  settings.trust_disk = true;  // since members restart while another is down
   for (const bool removed : {false, true}) {
     Region& region = begin();
     Machine& old = *region.primary();

@@ -271,7 +271,6 @@ TEST_F(Member, AfterAMoveByCopyingOnAllTheyGoOnAsTheStatusSays) {
 
 // The old primary has entries that no majority has, and the others come back and commit different ones.
 TEST_F(Member, ARestoreThatIsCutShortLeavesAMemberOrCanBeRepeated) {
-  settings.trust_disk = true;  // since members restart while another is down
   std::set<std::string> outcomes;
   for (uint64_t changes = 0; !outcomes.contains("finished"); ++changes) {
     SCOPED_TRACE(changes);
@@ -306,7 +305,8 @@ TEST_F(Member, ARestoreThatIsCutShortLeavesAMemberOrCanBeRepeated) {
     }
     region.stop(old, Stop::kKill);
     for (Machine* standby : standbys) region.start(*standby);
-    region.run_until([&] { return region.acknowledged() > acknowledged + 5; });
+    ASSERT_TRUE(take_over(*standbys.front(), true));
+    ASSERT_TRUE(region.commits_within(10s));
     region.start(old);
     goes_on();
     outcomes.insert("a member");

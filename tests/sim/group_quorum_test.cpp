@@ -87,20 +87,19 @@ TEST_F(Quorum, CommitsAreRefusedWhileNoMajorityCanSyncAndReadsGoOn) {
 }
 
 TEST_F(Quorum, AFullPrimaryStaysUnlessAnotherCouldTakeOver) {
-  settings.trust_disk = true;  // since members restart while another is down
   for (const bool etcd : {true, false}) {
     Region& region = begin();
     Machine& primary = *region.primary();
     Machine& standby = *region.standbys().front();
     region.coordinator.down = etcd;
-    if (!etcd) region.stop(standby, Stop::kKill);
+    if (!etcd) region.network.isolate(standby.name);
     region.run_for(etcd ? 0s : 1s);
     fill_disk(primary);
     region.run_for(5s);
     EXPECT_EQ(region.primary(), &primary);
     EXPECT_EQ(commit_on(primary).error.value_or(Error(Code::kIo, "")).code(), Code::kNoSpace);
     region.coordinator.down = false;
-    region.start(standby);
+    region.network.heal();
     EXPECT_LT(time_to_resume(primary), 3s);
     region.run_for(1s);
     EXPECT_TRUE(primary.status().ready);
@@ -148,7 +147,6 @@ TEST_F(Quorum, AMemberThatAloneHasItsRemovalHandsItOn) {
 }
 
 TEST_F(Quorum, AMemberThatLacksIdsHandsItsLongerLogToOneThatHasThem) {
-  settings.trust_disk = true;  // since members restart while another is down
   Region& region = begin();
   region.converge();
   Machine& old = *region.primary();
@@ -163,6 +161,7 @@ TEST_F(Quorum, AMemberThatLacksIdsHandsItsLongerLogToOneThatHasThem) {
   region.stop(hurt, Stop::kClean);
   rot_ids(hurt);
   region.start(hurt);
+  order_force(hurt);
 
   EXPECT_LT(time_to_resume(old), 4s) << region.describe();
   ASSERT_EQ(region.primary(), &sound);
@@ -173,7 +172,6 @@ TEST_F(Quorum, AMemberThatLacksIdsHandsItsLongerLogToOneThatHasThem) {
 }
 
 TEST_F(Quorum, AMemberThatAwaitsACopyWithMuchToApplyStillMakesANewPrimarysMajority) {
-  settings.trust_disk = true;  // since members restart while another is down
   settings.group.kept_bytes = 1000;
   Region& region = begin();
   region.converge();
@@ -190,6 +188,7 @@ TEST_F(Quorum, AMemberThatAwaitsACopyWithMuchToApplyStillMakesANewPrimarysMajori
   region.network.heal();
   region.start(old);
   ASSERT_LT(heir.status().label.version, old.status().label.version);
+  order_force(old);
 
   EXPECT_LT(time_to_resume(old), 5s) << region.describe();
 }
@@ -303,7 +302,6 @@ TEST_F(Quorum, APrimaryWritesItsRottedIdsAgainForACopy) {
 }
 
 TEST_F(Quorum, APageCanBeGivenUpOnlyOnceEveryMemberHasSaidThatItLacksIt) {
-  settings.trust_disk = true;  // since members restart while another is down
   settings.store.cache_bytes = 16 << 10;
   for (const bool last_has_it : {true, false}) {
     Region& region = begin();
@@ -316,8 +314,8 @@ TEST_F(Quorum, APageCanBeGivenUpOnlyOnceEveryMemberHasSaidThatItLacksIt) {
     for (Machine& machine : region.members) {
       if (&machine != &last) region.restart(machine, Stop::kKill, 10ms);
     }
-    region.run_for(5s);
-    ASSERT_NE(region.primary(), nullptr);
+    region.run_for(1s);
+    ASSERT_TRUE(take_over(region.members[&last == &region.members[0] ? 1 : 0], true));
     Replica& replica = region.primary()->node()->replica();
     EXPECT_THROW(std::ignore = replica.view()->get("cold/1500"), Error);
     region.run_for(30s);

@@ -47,6 +47,10 @@ class Group : public Scenario {
   std::expected<void, Error> take_over(Machine& machine, bool force = false) {
     return await<void>([&](auto done) { machine.node()->takeover(force, std::move(done)); });
   }
+  // For a majority that has restarted while the rest are down.
+  static void order_force(Machine& machine) {
+    machine.node()->takeover(true, [](const auto& /*taken*/) {});
+  }
   static void fill_disk(Machine& machine) {
     machine.disk.set_fault_hook([](const DiskOperation& operation) {
       return operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("entries")

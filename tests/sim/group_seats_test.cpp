@@ -164,23 +164,20 @@ TEST_F(Seats, ForceTrustsTheDisksOnlyOnce) {
 }
 
 TEST_F(Seats, AMemberThatIsGivenAnothersNameKeepsItsOwn) {
-  for (const bool trust_disk : {false, true}) {
-    settings.trust_disk = trust_disk;
-    Region& region = begin();
-    Machine& primary = *region.primary();
-    Machine& renamed = *region.standbys().front();
-    Machine& other = *region.standbys().back();
-    renamed.options.name = other.name;
-    region.restart(renamed, Stop::kKill, 10ms);
-    region.run_for(5s);
-    EXPECT_EQ(group_of(primary).counting(), 3);
-    EXPECT_EQ(std::ranges::count(group_of(primary).members, other.name, &GroupRow::name), 1);
-    EXPECT_THAT(renamed.status().state_reason, testing::HasSubstr("keeps the name " + renamed.name));
-    EXPECT_TRUE(await<void>([&](auto done) { primary.node()->remove_member(other.name, std::move(done)); }));
-    region.run_for(10s);
-    EXPECT_THAT(other.status().state_reason, testing::HasSubstr("was removed"));
-    EXPECT_EQ(renamed.status().name, other.name);
-  }
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  Machine& renamed = *region.standbys().front();
+  Machine& other = *region.standbys().back();
+  renamed.options.name = other.name;
+  region.restart(renamed, Stop::kKill, 10ms);
+  region.run_for(5s);
+  EXPECT_EQ(group_of(primary).counting(), 3);
+  EXPECT_EQ(std::ranges::count(group_of(primary).members, other.name, &GroupRow::name), 1);
+  EXPECT_THAT(renamed.status().state_reason, testing::HasSubstr("keeps the name " + renamed.name));
+  EXPECT_TRUE(await<void>([&](auto done) { primary.node()->remove_member(other.name, std::move(done)); }));
+  region.run_for(10s);
+  EXPECT_THAT(other.status().state_reason, testing::HasSubstr("was removed"));
+  EXPECT_EQ(renamed.status().name, other.name);
 }
 
 TEST_F(Seats, OneOfThreeNeverGoesOnAlone) {

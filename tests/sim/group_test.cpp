@@ -348,7 +348,6 @@ TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
 
 // The new primary can apply nothing without that standby, whose copy from the old one was cut short.
 TEST_F(Group, AStandbyWithNewerPagesThanThePrimaryStillMakesItsMajority) {
-  settings.trust_disk = true;  // since members restart while another is down
   settings.clients = 24;
   settings.group.kept_bytes = 30'000;
   settings.group.piece_bytes = 500;
@@ -366,7 +365,9 @@ TEST_F(Group, AStandbyWithNewerPagesThanThePrimaryStillMakesItsMajority) {
   region.network.rejoin(behind.name);
   ASSERT_TRUE(region.run_until([&] { return behind.status().label.version > applied; }));
   region.stop(old, Stop::kPowerLoss);
-  region.restart(heir, Stop::kPowerLoss, 10ms);
+  region.stop(heir, Stop::kPowerLoss);
+  region.start(heir);
+  order_force(heir);
 
   EXPECT_LT(time_to_resume(old), 5s) << region.describe();
   region.start(old);

@@ -30,13 +30,10 @@ std::string letters_of(const std::optional<Config>& config) {
   return letters;
 }
 
-// The run that the config names, or one that has restarted, is trusted, has a copy or is empty.
+// The run that the config names, or one that has restarted, has a copy or is empty.
 Process process(MemberId id, char letter) {
-  const std::map<char, Memory> memories{{'n', Memory::kWhole},
-                                        {'r', Memory::kWhole},
-                                        {'t', Memory::kTrusted},
-                                        {'c', Memory::kPartial},
-                                        {'e', Memory::kNone}};
+  const std::map<char, Memory> memories{
+      {'n', Memory::kWhole}, {'r', Memory::kWhole}, {'c', Memory::kPartial}, {'e', Memory::kNone}};
   return {{id, std::to_string(id), std::to_string(id)},
           letter == 'n' ? kConfirmedRun : kLaterRun,
           memories.at(letter)};
@@ -78,16 +75,10 @@ TEST(QuorumRules, WithNoMandateOnlyAFullHouseElects) {
   EXPECT_EQ(elect("cca", "nn-", {}), "cca");
 }
 
-TEST(QuorumRules, ATrustedDiskCountsOnlyForAConfirmedSeat) {
-  EXPECT_EQ(elect("ccc", "tt-"), "ccc");
-  EXPECT_EQ(elect("cpc", "tt-"), "loses");
-  EXPECT_EQ(elect("cac", "tt-"), "loses");
-  EXPECT_EQ(elect("cc", "t-"), "loses");
-}
-
 TEST(QuorumRules, OneOfTwoGoesOnAloneIfItsRunIsConfirmed) {
   EXPECT_EQ(elect("cc", "n-", kTakeover), "cP alone");
-  EXPECT_EQ(elect("cca", "t--", kTakeover), "cPA alone");
+  EXPECT_EQ(elect("cca", "n--", kTakeover), "loses");
+  EXPECT_EQ(elect("cca", "n-n", kTakeover), "loses");
   EXPECT_EQ(elect("cc", "r-", kTakeover), "loses");
   EXPECT_EQ(elect("pc", "n-", kTakeover), "loses");
   EXPECT_EQ(elect("ccp", "n--", kTakeover), "loses");
@@ -101,7 +92,9 @@ TEST(QuorumRules, ForceTrustsNoDiskThatIsKnownToLackCommits) {
   EXPECT_EQ(elect("cc", "c-", kForce), "loses");
   EXPECT_EQ(elect("ccc", "r--", kForce), "loses");
   EXPECT_EQ(elect("ccc", "rc-", kForce), "loses");
-  EXPECT_EQ(elect("acc", "rr-", kForce), "loses");
+  EXPECT_EQ(elect("cca", "r--", kForce), "loses");
+  EXPECT_EQ(elect("cca", "r-r", kForce), "ccc");
+  EXPECT_EQ(elect("ccA", "r-r", kForce), "loses");
 }
 
 TEST(QuorumRules, EveryChangeLeadsThroughPending) {

@@ -118,7 +118,7 @@ TEST_F(Takeover, EndsOnTheChosenMemberThoughTheFirstSwitchoverFails) {
   region.converge();
 }
 
-// The third seat is away by then, so the heir could go on alone.
+// The third seat is away by then.
 TEST_F(Takeover, PassesNobodyOverWhenItIsHandedBack) {
   settings.round_trip = 50ms;  // or the seat would be confirmed again between two reports
   settings.members = 3;

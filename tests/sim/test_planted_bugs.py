@@ -23,7 +23,7 @@ BUGS = {
     "a copy leaves out the commit IDs": ("refill_in.cpp", "ids().adopt(record,", "ids().adopt({},"),
     "a disk has the vote": (
         "quorum.cpp",
-        "process.memory == Memory::kTrusted",
+        "process.run != 0 && member.run == process.run",
         "process.memory >= Memory::kWhole",
     ),
     "a run is confirmed in one step": (
@@ -78,7 +78,7 @@ RARE_BUGS = {
     "one of three goes on alone": (
         "Seats.OneOfThreeNeverGoesOnAlone",
         "quorum.cpp",
-        "config.present() == 2 && ",
+        "config.is_pair() && ",
         "",
     ),
     "clones take turns": (

@@ -46,7 +46,6 @@ MemberNodeOptions member_options(const PrimaryCommand& command) {
   place_node(options, command.serving.local);
   options.group = grouping.name;
   options.members = grouping.members;
-  options.trust_disk = grouping.trust_disk;
   Disk& disk = system_environment().disk;
   const Path key_file = grouping.key_file.empty() ? options.directory / kKeyFile : grouping.key_file;
   if (grouping.key_file.empty() && !disk.exists(key_file)) {

@@ -5,7 +5,7 @@ import glob
 import os
 
 from faults import CONTROL
-from group_rig import Group
+from group_rig import Group, takeover
 from rig import finish, until
 
 
@@ -13,7 +13,7 @@ def request(i):
     return ("COMMIT", "ID", f"id{i}", "SINCE", 1, "PUT", "k", i)
 
 
-group = Group(options=("--cache-mb", 64, "--trust-disk"))
+group = Group()
 old, standbys = group.primary(), group.standbys()
 first = [old.call(*request(i)) for i in range(500)]
 for standby in standbys:
@@ -25,6 +25,7 @@ for standby in standbys[CONTROL:]:
         ids.seek(512), ids.write(os.urandom(512))
 for standby in standbys:
     standby.start()
+print(takeover(standbys[0], "--force"))
 primary = group.primary(30)
 assert primary, group.describe()
 

@@ -9,7 +9,7 @@ import time
 from group_rig import Group
 from rig import Client, encode, finish, until
 
-group = Group(options=("--cache-mb", 16, "--scrub-rate", 0, "--trust-disk"))
+group = Group(options=("--cache-mb", 16, "--scrub-rate", 0))
 primary, (mending, sound) = group.primary(), group.standbys()
 client = Client(primary.port)
 for at in range(0, 1000000, 10000):  # IDs, as after a minute of 15,000 a second.
@@ -38,9 +38,9 @@ def has_majority():
     return status["state"] == "serving" and row["counts"] and row.get("reachable")
 
 
-sound.proc.send_signal(signal.SIGSTOP)
 mending.start()
 assert until(has_majority, 20, 0.005), primary.tail()
+sound.proc.send_signal(signal.SIGSTOP)
 for n in range(3):
     assert isinstance(client("COMMIT", "PUT", f"scan/{n}", os.urandom(4 << 20)), int)
 mending.call("RANGE", "", "", "LIMIT", 10000)

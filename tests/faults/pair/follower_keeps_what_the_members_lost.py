@@ -23,11 +23,6 @@ def force_trusts_an_old_disk(site, go_back):
     assert takeover(site.standby, "--force")[0] == 0
 
 
-def trusted_disk_is_old(site, go_back):
-    go_back()
-    assert takeover(site.standby)[0] == 0
-
-
 def two_of_three_go_back(site, go_back):
     site.last.kill()
     go_back()
@@ -42,13 +37,12 @@ def go_back():
         boot(not CONTROL, name)
 
 
-for story, size, numbers, options in [
-    (old_primary_meets_the_survivors_old_disk, 2, [2], []),
-    (force_trusts_an_old_disk, 2, [2], []),
-    (trusted_disk_is_old, 2, [2], ["--trust-disk"]),
-    (two_of_three_go_back, 3, [1, 2], []),
+for story, size, numbers in [
+    (old_primary_meets_the_survivors_old_disk, 2, [2]),
+    (force_trusts_an_old_disk, 2, [2]),
+    (two_of_three_go_back, 3, [1, 2]),
 ]:
-    site, boots = Site(size, on_disks=numbers, options=options), {}
+    site, boots = Site(size, on_disks=numbers), {}
     depot = site.follower("depot")
     for member in filter(lambda member: member.disk, site.members):
         boots[member.name] = take_clone(member)

@@ -7,7 +7,6 @@ A pair's member that restarted without the other cannot tell whether that one we
 
 With CONTROL=1 there is no --trust-disk.
 """
-# Known issue: seats
 import time
 
 from seat_rig import book, finish_by_what_it_holds

@@ -68,7 +68,7 @@ void Machine::start() {
   if (coordinator != nullptr || !members.empty()) {
     node_ = open_member(environment(), *process_, *attachment_, coordinator,
                         {options, "region", Founding::of(settings_.geometry).key.text(), options.advertise,
-                         name + ":7400", "", group_tuning, members, trust_disk});
+                         name + ":7400", "", group_tuning, members});
     return;
   }
   node_ = is_primary ? open_primary(environment(), *process_, *attachment_, options)

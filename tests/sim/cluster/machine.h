@@ -69,7 +69,6 @@ class Machine {
   Coordinator* coordinator = nullptr;
   std::vector<std::string> members;
   std::optional<Token> slice_token;  // in place of the usual follower's
-  bool trust_disk = false;
   GroupTuning group_tuning;
   FollowerNodeOptions options;  // the directories, sizes and intervals come from the settings
 

@@ -6,14 +6,12 @@ using namespace std::chrono_literals;
 
 void Drills::run_any() {
   const size_t seats = region_.members.size();
-  std::vector drills{&Drills::restart_any};
-  if (!region_.settings.trust_disk) drills.push_back(&Drills::split_with_a_clone);
+  std::vector drills{&Drills::restart_any, &Drills::split_with_a_clone};
   if (region_.settings.etcd) drills.push_back(&Drills::restart_while_etcd_is_down);
   if (seats == 2) drills.insert(drills.end(), {&Drills::lose_one_of_two, &Drills::restart_the_survivor});
   if (seats >= 3) drills.insert(drills.end(), {&Drills::lose_c, &Drills::restart_before_c_is_away});
-  // A seat whose disk is trusted is never marked away.
-  if (seats >= 3 && !region_.settings.trust_disk) drills.push_back(&Drills::restart_while_c_is_away);
-  if (seats == 3 && !region_.settings.trust_disk) drills.push_back(&Drills::lose_b_while_c_is_away);
+  if (seats >= 3) drills.push_back(&Drills::restart_while_c_is_away);
+  if (seats == 3) drills.insert(drills.end(), {&Drills::lose_b_while_c_is_away, &Drills::tell_a_and_then_b});
   (this->*random_.pick(drills))();
 }
 
@@ -84,10 +82,8 @@ void Drills::restart_before_c_is_away() {
   Machines rest = stop_c();
   rest.resize(random_.between(1, rest.size()));
   for (Machine* machine : rest) region_.restart(*machine, Stop::kPowerLoss, random_.between(1ms, 1s));
-  if (!region_.settings.trust_disk) {
-    expect_to_wait();
-    expect_refusal(*rest.front());
-  }
+  expect_to_wait();
+  expect_refusal(*rest.front());
   if (random_.chance(0.7)) expect_to_go_on(help_to_elect(true));
   recover();
 }
@@ -105,7 +101,28 @@ void Drills::lose_b_while_c_is_away() {
   region_.start(c);
   expect_to_wait();
   expect_refusal(c);
-  if (random_.chance(0.7)) expect_to_go_on(Help::kTakeover);
+  expect_refusal(*all[0]);
+  if (random_.chance(0.7)) expect_to_go_on(Help::kForce);
+  recover();
+}
+
+// Each order may be refused, but none may lose a commit.
+void Drills::tell_a_and_then_b() {
+  region_.note("drills: A and then B are told to take over");
+  const Machines all = shuffled();
+  region_.stop(*all[2], Stop::kPowerLoss);
+  expect_to_go_on(help_to_elect(false));
+  await_away({all[0], all[1]});
+  region_.network.isolate(all[1]->name);
+  region_.start(*all[2]);
+  std::ignore = take_over(*all[0], false);
+  region_.run_for(random_.between(2s, 9s));
+  region_.stop(*all[0], Stop::kPowerLoss);
+  region_.coordinator.forget();
+  region_.network.cut(all[1]->name);
+  region_.network.heal();
+  std::ignore = take_over(*all[1], false);
+  region_.run_for(2s);
   recover();
 }
 
@@ -124,7 +141,7 @@ void Drills::restart_the_survivor() {
   if (random_.chance(0.5)) expect_to_go_on(Help::kTakeover);
   region_.restart(*both[0], region_.any_stop(), 10ms);
   expect_to_wait();
-  if (!region_.settings.trust_disk) expect_refusal(*both[0]);
+  expect_refusal(*both[0]);
   if (random_.chance(0.7)) expect_to_go_on(Help::kForce);
   recover();
 }
@@ -158,7 +175,7 @@ void Drills::await_away(const Machines& rest) {
 void Drills::restart_some(const Machines& machines) {
   suspects_.take_snapshot(*machines.front());
   region_.run_for(random_.between(1ms, 1s));
-  if (!region_.settings.trust_disk && random_.chance(0.5)) suspects_.roll_back(*machines.front());
+  if (random_.chance(0.5)) suspects_.roll_back(*machines.front());
   for (Machine* machine : machines) {
     if (machine == machines.front() || random_.chance(0.6))
       region_.restart(*machine, region_.any_stop(), std::chrono::milliseconds(random_.skewed(1, 8000)));
@@ -166,7 +183,7 @@ void Drills::restart_some(const Machines& machines) {
 }
 
 Help Drills::help_to_elect(bool restarted) const {
-  if (restarted && !region_.settings.trust_disk) return Help::kForce;
+  if (restarted) return Help::kForce;
   return region_.settings.etcd && region_.members.size() > 2 ? Help::kNone : Help::kTakeover;
 }
 

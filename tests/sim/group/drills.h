@@ -27,6 +27,7 @@ class Drills {
   void restart_before_c_is_away();
   // Of three.
   void lose_b_while_c_is_away();
+  void tell_a_and_then_b();
   // Of a pair.
   void lose_one_of_two();
   void restart_the_survivor();

@@ -229,7 +229,9 @@ class GroupNemesis {
     }
     region_.note("etcd outages");
     coordinator.down = true;
-    later([&coordinator] { coordinator.down = false; });
+    later([this, calms = calms_] {
+      if (calms == calms_) region_.coordinator.down = false;
+    });
   }
   void switch_over() {
     Machine* primary = region_.primary();
@@ -294,7 +296,7 @@ class GroupNemesis {
                                         &GroupNemesis::roll_back,     &GroupNemesis::clone,
                                         &GroupNemesis::clone,         &GroupNemesis::end_clone,
                                         &GroupNemesis::split,         &GroupNemesis::take_over};
-    region_.settings.trust_disk ? take_over() : (this->*random_.pick(kFaults))();
+    (this->*random_.pick(kFaults))();
   }
   void take_snapshot() {
     for (const Machine& machine : region_.members) suspects_.take_snapshot(machine);
@@ -463,7 +465,6 @@ RegionSettings settings_for(uint64_t seed, SeededRandom& random) {
          {&settings.group.window_bytes, &settings.group.piece_bytes, &settings.group.kept_bytes})
       *bytes += 64 << 10;
   }
-  settings.trust_disk = random.chance(0.15);
   return settings;
 }
 

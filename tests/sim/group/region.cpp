@@ -59,7 +59,6 @@ Machine& Region::add(std::deque<Machine>& machines, char letter) {
 void Region::make_member(Machine& machine) {
   machine.is_primary = true;
   machine.coordinator = settings.etcd ? &coordinator : nullptr;
-  machine.trust_disk = settings.trust_disk;
   machine.group_tuning = settings.group;
   machine.options.fleet_listen = machine.options.advertise = machine.address();
   if (settings.round_trip != Duration())

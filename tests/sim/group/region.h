@@ -16,7 +16,6 @@ struct RegionSettings : Settings {
 
   size_t members = 3;
   bool etcd = true;
-  bool trust_disk = false;
   Duration round_trip{};  // between members, if they are far apart
   size_t clients = 4;
   GroupTuning group;

@@ -89,17 +89,15 @@ void Suspects::note_removal(const Machine& machine) {
 
 bool Suspects::may_take_over(const Machine& machine) {
   review();
-  if (resizing_ || taking_over_ != nullptr || machine.node() == nullptr) return false;
-  return std::ranges::none_of(suspects_, [&](const auto& each) {
-    const auto& [name, suspect] = each;
-    // Beyond a pair, the seat that is passed over may be another than the suspect.
-    return name == machine.name ? suspect.outdone : region_.members.size() > 2;
-  });
+  if (machine.node() == nullptr) return false;
+  if (!is_pair()) return true;
+  const auto suspect = suspects_.find(machine.name);
+  return !resizing_ && taking_over_ == nullptr && (suspect == suspects_.end() || !suspect->second.outdone);
 }
 
 void Suspects::take_over(Machine& machine, bool force, Done<void> done) {
   region_.note(force ? "takeovers forced" : "takeovers asked for", machine.name);
-  taking_over_ = &machine;
+  if (force || is_pair()) taking_over_ = &machine;
   in_life_ = machine.life();
   answered_ = std::make_shared<bool>();
   machine.node()->takeover(force, [answered = answered_, done = std::move(done)](auto result) mutable {

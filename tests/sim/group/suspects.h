@@ -1,6 +1,6 @@
 // Keeps a region's faults within what its group tolerates. A seat is suspect once its machine is rolled back,
-// emptied or cloned, or a takeover may have passed it over. It is sound again when its only run is confirmed,
-// and shows a commit that was made since.
+// emptied or cloned, or a takeover by force or in a pair may have passed it over. It is sound again when its
+// only run is confirmed, and shows a commit that was made since.
 #pragma once
 
 #include "sim/group/region.h"
@@ -44,6 +44,9 @@ class Suspects {
   // Or sometimes an empty disk.
   const SimDisk& any_snapshot(const Machine& machine);
   void review();
+  [[nodiscard]] bool is_pair() const {
+    return region_.members.size() == 2 || (resizing_ && region_.members.size() == 3);
+  }
   [[nodiscard]] bool sound(Machine& machine, const Suspect& suspect);
 
   Region& region_;
