@@ -1,5 +1,5 @@
 // Encodes a group's records, for links and files. A record lists its members in a static fields().
-// One that ends a file may list more in added_fields(), which earlier releases did not save.
+// One that ends a file or a message may list more in added_fields(), which earlier releases lack.
 #pragma once
 
 #include <memory>
@@ -46,6 +46,15 @@ void put(std::string& out, const T& value, LongStrings* left_out = nullptr) {
 
 // Throws Error(kCorrupt).
 template <class T>
+T get(ByteReader& in);
+
+// It stays as it is if the bytes have ended.
+template <class T>
+void get_added(ByteReader& in, T& field) {
+  if (!in.done()) field = get<T>(in);
+}
+
+template <class T>
 T get(ByteReader& in) {
   if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
     return static_cast<T>(in.varint());
@@ -72,9 +81,7 @@ T get(ByteReader& in) {
     T value;
     std::apply([&]<class... Field>(Field&... field) { ((field = get<Field>(in)), ...); }, T::fields(value));
     if constexpr (requires { T::added_fields(value); }) {
-      std::apply(
-          [&]<class... Field>(Field&... field) { ((in.done() || (field = get<Field>(in), true)), ...); },
-          T::added_fields(value));
+      std::apply([&](auto&... field) { (get_added(in, field), ...); }, T::added_fields(value));
     }
     return value;
   }

@@ -158,7 +158,8 @@ void Election::stand(Term term) {
 void Election::synced() {
   if (!core_.log.promised()) return;
   if (const auto vote = std::exchange(vote_to_send_, std::nullopt); vote && vote->second == core_.log.term())
-    core_.send(vote->first.fleet_address, Vote{.candidate = vote->first.run, .granted = true});
+    core_.send(vote->first.fleet_address,
+               Vote{.candidate = vote->first.run, .granted = true, .end = core_.log.end()});
   if (standing_in_ != core_.log.term() || standing_in_ == 0) return;
   if (!votes_.emplace(core_.self.id, core_.self).second) return;
   ask(0, released_);
@@ -182,7 +183,8 @@ void Election::take(const Process& from, const VoteRequest& request) {
   GroupLog& log = core_.log;
   const bool complete = request.end >= core_.log_end() && core_.is_complete(request.end, request.version);
   if (request.poll != 0)
-    return core_.send(from.fleet_address, Vote{from.run, request.poll, complete, core_.stored_version()});
+    return core_.send(from.fleet_address,
+                      Vote{from.run, request.poll, complete, core_.stored_version(), log.end()});
   if (!complete || (log.state().voted_for != 0 && log.state().voted_for != from.run)) return;
   log.promise([&](MemberState& state) { state.voted_for = from.run; });
   vote_to_send_ = {from, log.term()};
@@ -202,8 +204,9 @@ void Election::take_answer_to_poll(const Process& from, const Vote& vote) {
   claim_if_polled();
 }
 
-void Election::take(const Process& from, Term term, const Vote& vote) {
+void Election::take(const Process& from, Term term, Vote vote) {
   if (vote.candidate != core_.self.run) return;
+  if (core_.log.misses_in_its_term(vote.end)) vote.granted = false;
   if (vote.poll != 0) {
     if (vote.poll == poll_) take_answer_to_poll(from, vote);
     return;

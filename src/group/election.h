@@ -40,7 +40,7 @@ class Election {
   [[nodiscard]] bool may_consider(const VoteRequest& request) const { return is_free(request.released); }
   // A request that is no poll must have the member's own term.
   void take(const Process& from, const VoteRequest& request);
-  void take(const Process& from, Term term, const Vote& vote);
+  void take(const Process& from, Term term, Vote vote);
   void take(const HandOver& order);
 
  private:

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/hash.h"
 #include "group/codec.h"
 #include "store/room_policy.h"
 
@@ -45,7 +46,7 @@ const Config& GroupLog::config_at(Index index) const {
 }
 
 Base GroupLog::base_at(Index index) const {
-  return {index, term_at(index), version_at(index), config_at(index)};
+  return {index, term_at(index), version_at(index), config_at(index), chain_at(index)};
 }
 
 uint64_t GroupLog::bytes_to(Index index) const {
@@ -64,6 +65,15 @@ void GroupLog::add(EntryPtr entry) {
   const size_t config_bytes = entry->config ? encoded(entry->config).size() : 0;
   const uint64_t bytes = bytes_to(last()) + entry->record.size() + config_bytes + kEntryOverhead;
   entries_.push_back({std::move(entry), bytes});
+}
+
+void GroupLog::append(EntryPtr entry) {
+  // By content, since a machine that is resumed with its memory may draw the same random numbers again.
+  Chain chain = chain_at(last());
+  const EncodedParts content(entry);
+  for (const Bytes part : content.parts()) chain = crc64(part, chain);
+  entry->chain = std::max<Chain>(chain, 1);
+  put(last() + 1, std::move(entry));
 }
 
 void GroupLog::put(Index index, EntryPtr entry) {
@@ -111,7 +121,14 @@ void GroupLog::drop_up_to(Index index) {
 }
 
 bool GroupLog::holds(const Base& base) const {
-  return base.index <= state_.base.index || (base.index <= last() && term_at(base.index) == base.term);
+  return base.index <= state_.base.index || has({{base.term, base.index}, base.chain});
+}
+
+bool GroupLog::has(const EntryId& entry) const {
+  const auto [term, index] = entry.place;
+  if (index < base().index) return term <= base().term;
+  if (index > last() || term_at(index) != term) return false;
+  return entry.chain == 0 || chain_at(index) == 0 || chain_at(index) == entry.chain;
 }
 
 void GroupLog::move_to(const Base& base) {

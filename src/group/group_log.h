@@ -38,6 +38,10 @@ class GroupLog {
   [[nodiscard]] Version version_at(Index index) const {
     return index == base().index ? base().version : at(index)->version;
   }
+  [[nodiscard]] Chain chain_at(Index index) const {
+    return index == base().index ? base().chain : at(index)->chain;
+  }
+  [[nodiscard]] EntryId end() const { return {{term_at(last()), last()}, chain_at(last())}; }
   [[nodiscard]] const Config& config_at(Index index) const;
   [[nodiscard]] Base base_at(Index index) const;
   [[nodiscard]] const EntryPtr& at(Index index) const { return entries_.at(index - base().index - 1).entry; }
@@ -53,7 +57,15 @@ class GroupLog {
   [[nodiscard]] std::optional<Index> index_of(Version version) const;
   // Whether it has every entry that this stands for, or its own base does.
   [[nodiscard]] bool holds(const Base& base) const;
+  // Whether it has that very entry. One from before its base cannot be checked, and passes.
+  [[nodiscard]] bool has(const EntryId& entry) const;
+  // Whether that entry is of its own last term, and yet not in this log.
+  [[nodiscard]] bool misses_in_its_term(const EntryId& entry) const {
+    return entry.place.term == term_at(last()) && !has(entry);
+  }
 
+  // For a primary, with an entry that it has made.
+  void append(EntryPtr entry);
   // It replaces any entries from `index` on.
   void put(Index index, EntryPtr entry);
   // Lets go of the oldest entries up to `applied`, once there are clearly more than `kept_bytes` of those.

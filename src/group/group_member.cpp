@@ -200,7 +200,7 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
   const GroupLog& log = core_.log;
   std::visit(
       [&]<class T>(T& content) {
-        if constexpr (std::same_as<T, Append> || std::same_as<T, VoteRequest>) {
+        if constexpr (std::same_as<T, Append> || std::same_as<T, Appended> || std::same_as<T, VoteRequest>) {
           take(from, term, content);
         } else if constexpr (std::same_as<T, Fence>) {
           fence_.take(term, content,
@@ -208,10 +208,6 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
         } else if constexpr (std::same_as<T, Vote>) {
           enter_term(term);
           election_.take(from, term, content);
-        } else if constexpr (std::same_as<T, Appended>) {
-          enter_term(term);
-          if (leader_ && term == log.term()) leader_->take(from, content);
-          advance();
         } else if constexpr (std::same_as<T, RefillRequest>) {
           if (leader_) leader_->take(from, std::move(content));
         } else if constexpr (std::same_as<T, RefillPiece>) {
@@ -270,6 +266,18 @@ void GroupMember::take(const Process& from, Term term, const Append& append) {
   standby_->take(from, append);
   if (standby_->primary_serves() == served) return;
   publish_view();
+  advance();
+}
+
+void GroupMember::take(const Process& from, Term term, const Appended& answer) {
+  enter_term(term);
+  if (leader_ && term == core_.log.term() && leader_->has_double(answer)) {
+    spdlog::error(
+        "{} has entries of this term that this primary lacks, as when a machine is resumed from a snapshot",
+        printable(from.name));
+    enter_term(term + 1);
+  }
+  if (leader_ && term == core_.log.term()) leader_->take(from, answer);
   advance();
 }
 

@@ -45,6 +45,7 @@ class GroupMember {
   void take(const Process& from, uint64_t group, const Join& join);
   void take(const Process& from, Term term, const Append& append);
   void take(const Process& from, Term term, const VoteRequest& request);
+  void take(const Process& from, Term term, const Appended& answer);
   void dispatch(const Process& from, Term term, Content& message);
   void take_record(const GroupRecord& record);
   // If it is later than the member's.

@@ -49,7 +49,7 @@ void Leader::append(Entry entry) {
 void Leader::propose(EntryPtr entry) {
   if (entry->term != log_.term()) return;
   log_.note_urgent(roster_.waits_for(core_.self.id));
-  log_.put(log_.last() + 1, std::move(entry));
+  log_.append(std::move(entry));
   roster_.review_alone();
   send_to_all(false);
 }
@@ -101,6 +101,7 @@ void Leader::send(Progress& to, bool even_if_empty) {
         parts_to_send(log_, append.previous, last, resumes && to.parcel.last == last ? to.parcel.offset : 0);
     return;
   }
+  append.chains = chains_of(append.entries);
   core_.send(to.member.fleet_address, std::move(append));
   if (more) send(to, false);
 }
@@ -139,7 +140,8 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .everywhere = room_.everywhere(),
           .withholds = !urgent && room_.withholds_from(to),
           .wish = room_.wish_for(to),
-          .urgent = urgent};
+          .urgent = urgent,
+          .previous_chain = log_.chain_at(previous)};
 }
 
 // Or a commit that takes long to send would pass for silence.
@@ -187,6 +189,10 @@ void Leader::admit(const Process& from) {
   }
 }
 
+bool Leader::has_double(const Appended& answer) const {
+  return answer.synced > log_.last() || log_.misses_in_its_term(answer.end);
+}
+
 void Leader::take(const Process& from, const Appended& answer) {
   Progress* const tracked = track(from, true);
   if (tracked == nullptr) return;
@@ -206,7 +212,7 @@ void Leader::take(const Process& from, const Appended& answer) {
     other.promised = stamp;
     other.round_trip = std::clamp(other.heard - stamp, {}, other.round_trip.value_or(tuning_.silence));
   }
-  other.synced = std::max(other.synced, std::min(answer.synced, log_.last()));
+  other.synced = std::max(other.synced, answer.synced);
   other.fit = answer.fit && !answer.retry_at;
   other.version = answer.version;
   other.ids = answer.ids;

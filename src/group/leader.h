@@ -25,6 +25,8 @@ class Leader {
   void propose(EntryPtr entry);
   // One without commits.
   void append(Entry entry);
+  // Whether the answer shows entries of this term that this run never made. It must then step down.
+  [[nodiscard]] bool has_double(const Appended& answer) const;
   void take(const Process& from, const Appended& answer);
   void take(const Process& from, RefillRequest request);
   // It has asked to join.

@@ -202,6 +202,7 @@ void MemberFiles::take_record(LogOffset offset, Bytes record) {
   found_.resize(place);
   offsets_.resize(place);
   found_.push_back(get<EntryPtr>(reader));
+  get_added(reader, found_.back()->chain);
   offsets_.push_back(offset);
 }
 
@@ -316,7 +317,7 @@ void MemberFiles::write_once(const Change& change) {
   std::vector<Record> records;
   Index index = change.first;
   for (const EntryPtr& entry : change.entries) {
-    const EncodedParts record(index++, entry);
+    const EncodedParts record(index++, entry, entry->chain);
     const LogOffset offset = log_->end();
     log_->append_parts(record.parts());
     offsets_.push_back(offset);

@@ -102,7 +102,7 @@ class MemberFiles {
     static auto fields(auto& v) { return std::tie(v.state, v.sequence, v.salt, v.log_start); }
     // In place of the first, release 0.3.0 saved that it was a clone.
     static auto added_fields(auto& v) {
-      return std::tie(v.state.partial, v.unused, v.state.seat, v.state.stood);
+      return std::tie(v.state.partial, v.unused, v.state.seat, v.state.stood, v.state.base.chain);
     }
   };
   struct Mark {

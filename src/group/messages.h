@@ -57,8 +57,10 @@ struct Vote {
   uint64_t poll = 0;
   bool granted = false;
   Version stored = 0;  // by the voter
+  EntryId end;         // of its log, which it cannot compare with a longer one
 
   static auto fields(auto& v) { return std::tie(v.candidate, v.poll, v.granted, v.stored); }
+  static auto added_fields(auto& v) { return std::tie(v.end); }
 };
 
 // The sender was told to take over, but the receiver holds more. It comes at each tick while the order lasts.
@@ -108,12 +110,15 @@ struct Append {
   RoomWish wish;                   // of that entry, or of a commit that waits
   bool urgent = false;             // as Roster::waits_for()
   std::optional<ParcelPart> part;  // in place of entries
+  Chain previous_chain = 0;
+  std::vector<Chain> chains;  // of the entries
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
                     v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.everywhere, v.withholds,
                     v.wish.bytes, v.wish.last_resort, v.urgent, v.part);
   }
+  static auto added_fields(auto& v) { return std::tie(v.previous_chain, v.chains); }
 };
 
 struct Appended {
@@ -130,11 +135,13 @@ struct Appended {
   RoomOffer room;            // for entries after `synced`
   std::optional<IdReach> ids;
   ParcelPlace parcel;  // the first byte that it lacks, if it has a part of one
+  EntryId end;         // of its log
 
   static auto fields(auto& v) {
     return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied, v.clock, v.could_claim,
                     v.trouble, v.no_space, v.room.free, v.room.spare, v.room.held, v.ids, v.parcel);
   }
+  static auto added_fields(auto& v) { return std::tie(v.end); }
 };
 
 // A primary has stepped down.
@@ -171,6 +178,7 @@ struct RefillStart {
   std::vector<Logged> logged;
 
   static auto fields(auto& v) { return std::tie(v.position, v.restore_id, v.base, v.logged); }
+  static auto added_fields(auto& v) { return std::tie(v.base.chain); }
   [[nodiscard]] bool logs(const Point& point) const {
     return std::ranges::any_of(logged, [&](const Logged& each) {
       return each.epoch == point.epoch && each.version >= point.version;

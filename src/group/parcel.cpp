@@ -18,7 +18,7 @@ std::deque<ParcelPart> parts_to_send(const GroupLog& log, Index previous, Index 
   std::vector<EntryPtr> entries;
   for (Index index = previous; index < last;) entries.push_back(log.at(++index));
   PackedWriter writer;
-  writer.put_sized_text(encoded(entries));
+  writer.put_sized_text(encoded(entries) + encoded(chains_of(entries)));
   std::string packed;
   writer.finish(packed, kZstdLevel);
   std::deque<ParcelPart> parts;
@@ -39,8 +39,14 @@ std::vector<EntryPtr> ArrivingParcel::take(const ParcelPart& part) {
   if (!part.ends) return {};
   const std::string packed = std::exchange(*this, ArrivingParcel()).bytes_;
   try {
-    return decoded<std::vector<EntryPtr>>(
-        PackedReader(ByteReader(packed), 2 * kMostParcelBytes).sized_text());
+    PackedReader unpacked(ByteReader(packed), 2 * kMostParcelBytes);
+    const auto text = unpacked.sized_text();
+    ByteReader reader(text);
+    auto entries = get<std::vector<EntryPtr>>(reader);
+    std::vector<Chain> chains;
+    get_added(reader, chains);
+    set_chains(entries, chains);
+    return entries;
   } catch (const Error& error) {
     spdlog::warn("ignored entries from the primary: {}", error.what());
     return {};

@@ -21,7 +21,7 @@ const Process* Standby::primary() const {
 }
 
 void Standby::take(const Process& from, const Append& append) {
-  if (term_ != core_.log.term()) {
+  if (term_ != core_.log.term() || from.run != primary_.run) {
     matched_ = answered_ = 0;
     parcel_ = {};
     goal_.reset();
@@ -47,6 +47,7 @@ void Standby::take(const Process& from, const Append& append) {
   refused_.clear();
   out_of_reach_ = false;
   core_.log.note_urgent(append.urgent);
+  set_chains(append.entries, append.chains);
   retry_at_ =
       append.part ? put_entries(append, parcel_.take(*append.part)) : put_entries(append, append.entries);
   core_.log.note_everywhere(append.everywhere);
@@ -99,21 +100,22 @@ bool Standby::overfull() const {
                                 4 * core_.context.tuning.kept_bytes;
 }
 
-bool Standby::contradicts(Index index, Term term) const {
+bool Standby::contradicts(const EntryId& entry) const {
   const GroupLog& log = core_.log;
-  if (index > std::min(core_.decided(), log.last())) return false;
-  return index < log.base().index ? term > log.base().term : term != log.term_at(index);
+  const Index index = entry.place.index;
+  if (index > log.last() || log.has(entry)) return false;
+  // No election stands between two primaries of one term, so the other may have acknowledged its entry.
+  return index <= core_.decided() || log.term_at(log.last()) == log.term();
 }
 
 std::optional<Index> Standby::put_entries(const Append& append, std::span<const EntryPtr> entries) {
   GroupLog& log = core_.log;
-  forked_ |= contradicts(append.previous, append.previous_term);
+  const EntryId previous{{append.previous_term, append.previous}, append.previous_chain};
+  forked_ |= contradicts(previous);
   for (Index index = append.previous; const EntryPtr& entry : entries)
-    forked_ |= contradicts(++index, entry->term);
+    forked_ |= contradicts({{entry->term, ++index}, entry->chain});
   if (forked_) return append.previous;
-  // What is committed is the same in every log.
-  if (append.previous > log.last() ||
-      (append.previous > core_.committed() && log.term_at(append.previous) != append.previous_term)) {
+  if (!log.has(previous)) {
     out_of_reach_ = append.oldest;
     return append.previous > log.last() ? log.last() : core_.committed();
   }
@@ -121,8 +123,7 @@ std::optional<Index> Standby::put_entries(const Append& append, std::span<const 
   for (const EntryPtr& entry : entries) {
     // Its store is stuck, so it lets the primary go on without it.
     if (overfull()) return log.last();
-    if (++index > log.last() || (index > core_.committed() && log.term_at(index) != entry->term))
-      log.put(index, entry);
+    if (!log.has({{entry->term, ++index}, entry->chain})) log.put(index, entry);
     matched_ = std::max(matched_, index);
   }
   matched_ = std::max(matched_, index);

@@ -42,8 +42,8 @@ class Standby {
  private:
   // Returns where the primary should go on, if not after these.
   std::optional<Index> put_entries(const Append& append, std::span<const EntryPtr> entries);
-  // Whether the primary's entry is another than one that this member knows to be committed.
-  [[nodiscard]] bool contradicts(Index index, Term term) const;
+  // Whether the primary's entry is another than one that this member must keep.
+  [[nodiscard]] bool contradicts(const EntryId& entry) const;
   // Whether so much waits for its store that it takes no more.
   [[nodiscard]] bool overfull() const;
   // A time by which the primary had not yet made it, or nothing if it does not tell.

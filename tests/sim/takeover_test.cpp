@@ -399,5 +399,33 @@ TEST_F(Takeover, OnBothLeavesTheLoserItsCommitsAndSaysSo) {
   }
 }
 
+TEST_F(Takeover, OnBothInOneTermSplicesNothing) {
+  settings.etcd = true;
+  Region& region = begin();
+  region.converge();
+  region.network.isolate(region.members.front().name);
+  for (int commits = 5; Machine & machine : region.members) {
+    region.coordinator.forget();
+    machine.node()->takeover(false, [](const auto& taken) { EXPECT_TRUE(taken); });
+    Machine& other = region.members[&machine == &region.members[0] ? 1 : 0];
+    other.pause_for(4s);
+    region.scheduler.run_for(3s);
+    for (int count = std::exchange(commits, 20); count > 0; --count, region.scheduler.run_for(20ms)) {
+      Commit commit;
+      commit.put(machine.name, "");
+      machine.node()->commit({commit}, [](const auto& results) { EXPECT_FALSE(results.front().error); });
+    }
+  }
+  ASSERT_EQ(group_of(region.members[0]).synced.term, group_of(region.members[1]).synced.term);
+  region.restart(region.members[0], Stop::kKill, 10ms);
+  region.network.heal();
+  region.scheduler.run_for(20s);
+  for (Machine& machine : region.members) {
+    const SnapshotPtr held = machine.node()->replica().newest()->snapshot;
+    for (const Machine& maker : region.members)
+      EXPECT_EQ(held->get(maker.name).has_value(), &maker == &machine);
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::sim

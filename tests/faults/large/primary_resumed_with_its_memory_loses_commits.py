@@ -4,7 +4,6 @@ commit, and nobody runs `takeover`. A member that then acknowledges commits must
 version out twice.
 CONTROL=1 takes the snapshot after the commits.
 """
-# Known issue: seats
 import time
 
 from command_rig import commit

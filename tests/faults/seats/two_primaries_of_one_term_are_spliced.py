@@ -8,7 +8,6 @@ of either takeover is right too.
 With CONTROL=1 neither member uses etcd. With ETCD=lost both do, and it comes back empty between the two
 takeovers.
 """
-# Known issue: seats
 import os
 import shutil
 import time
