@@ -137,9 +137,13 @@ void Applier::skip_past(Version version) {
   summon();
 }
 
-void Applier::open(Term term, uint64_t epoch, Index opening, size_t window_bytes, bool unsure) {
+void Applier::skip_first() {
   const Lock lock(mutex_);
-  unsure_ = unsure;
+  unsure_ = true;
+}
+
+void Applier::open(Term term, uint64_t epoch, Index opening, size_t window_bytes) {
+  const Lock lock(mutex_);
   if (std::exchange(term_, term) != term) proposed_.clear();
   epoch_ = epoch;
   opening_ = opening;

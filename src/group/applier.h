@@ -46,9 +46,10 @@ class Applier {
   void submit(std::vector<Commit> commits, CommitDone done);
   // Before its next commits, whenever it takes any.
   void skip_past(Version version);
+  // Before its next commits, past all that another primary can have given out since the last.
+  void skip_first();
   // Takes commits, and proposes them once the entry that opened the term has been applied.
-  // If `unsure`, a skip goes before the first.
-  void open(Term term, uint64_t epoch, Index opening, size_t window_bytes, bool unsure);
+  void open(Term term, uint64_t epoch, Index opening, size_t window_bytes);
   // Takes commits and holds them, until open() or close().
   void pause();
   // As pause(), but only until the next call.

@@ -62,8 +62,8 @@ struct Config {
   std::vector<Member> members;
   std::vector<MemberId> removed;     // which may not join again
   std::vector<std::string> revoked;  // names of tokens
-  // The last version before an election that had only the word of disks. If those were rolled back, later
-  // versions have been given out, so the next commit skips them. 0 if there was none.
+  // The last version before the latest election. Commits that the voters do not know of may have had later
+  // ones, so the next commit skips them. 0 until the second term.
   Version unsure_at = 0;
 
   void encode(std::string& out) const;

@@ -171,8 +171,8 @@ void Election::count() {
   if (!victory) return;
   const Config& config = core_.log.config();
   const bool has_just_founded = core_.log_end().term == 0 && config.members.front().run == core_.self.run;
-  if (!has_just_founded && !remember_every_commit(config, votes_))
-    victory->opening.unsure_at = core_.logged_version();
+  // The founding has skipped already.
+  if (!has_just_founded) victory->opening.unsure_at = core_.logged_version();
   withdraw_call();
   order_.reset();
   poll_ = standing_in_ = defeats_ = 0;

@@ -13,13 +13,14 @@ Leader::Leader(Core& core, IdExchange& ids, Victory victory, const Voters& polle
       ids_(ids),
       log_(core.log),
       tuning_(core.context.tuning),
-      epoch_(core.engine.next_epoch(victory.opening.unsure_at != 0)),
+      epoch_(core.engine.next_epoch()),
       roster_(core, polled, victory.alone),
       lease_(core, roster_, current_at),
       seats_(core, roster_, [this](Entry entry) { append(std::move(entry)); }),
       switchover_(core, roster_, seats_, [this] { take_commits(); }) {
   core_.engine.applier().expect_ids(true);
   core_.engine.take_repairs(true);
+  if (victory.opening.unsure_at != 0) core_.engine.applier().skip_first();
   // As a config, so that no change of seats begins before it is committed.
   append({.config = std::move(victory.opening)});
   take_commits();
@@ -36,8 +37,7 @@ void Leader::resign(const Error& why) {
 
 void Leader::take_commits() {
   if (refusal_) return;
-  const bool unsure = log_.config().unsure_at == core_.logged_version();
-  core_.engine.applier().open(log_.term(), epoch_, roster_.opening(), tuning_.window_bytes, unsure);
+  core_.engine.applier().open(log_.term(), epoch_, roster_.opening(), tuning_.window_bytes);
 }
 
 void Leader::append(Entry entry) {
@@ -161,6 +161,8 @@ Progress* Leader::track(const Process& from, bool answers) {
   if (Progress* same = roster_.tracked(from)) return same;
   if (!roster_.prefers(from, answers)) return nullptr;
   Progress& other = roster_.turn_to(from);
+  // The run before it may have gone on alone.
+  if (log_.config().has(from.id)) core_.engine.applier().skip_first();
   append({});
   if (!answers) send(other, true);
   return &other;

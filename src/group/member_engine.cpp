@@ -96,10 +96,10 @@ Version MemberEngine::latest_jump() {
   return current ? current->lineage->latest_jump() : 0;
 }
 
-uint64_t MemberEngine::next_epoch(bool skips) {
+uint64_t MemberEngine::next_epoch() {
   const auto current = current_place();
   const uint64_t random = environment().random.next();
-  return current ? current->lineage->next_id(random, skips) : Lineage::plain_id(random);
+  return current ? current->lineage->next_id(random, true) : Lineage::plain_id(random);
 }
 
 void MemberEngine::serve_as_primary(Instant lease) {

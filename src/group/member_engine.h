@@ -38,7 +38,7 @@ class MemberEngine final : public Primary {
   // The last restore or promotion in its history, or 0.
   [[nodiscard]] Version latest_jump();
   // As Lineage::next_id().
-  [[nodiscard]] uint64_t next_epoch(bool skips);
+  [[nodiscard]] uint64_t next_epoch();
 
   // These three are for the fleet's loop. A primary answers reads and feeds followers until its lease ends.
   void serve_as_primary(Instant lease);

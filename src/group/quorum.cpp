@@ -63,15 +63,6 @@ std::optional<Victory> judge_votes(const Config& config, const Process& candidat
   return std::nullopt;
 }
 
-bool remember_every_commit(const Config& config, const Voters& voters) {
-  return !config.is_majority(std::ranges::count_if(config.members, [&](const Member& member) {
-    const auto voter = voters.find(member.id);
-    const bool remembers =
-        member.seat == Seat::kConfirmed && voter != voters.end() && voter->second.run == member.run;
-    return member.seat != Seat::kAway && !remembers;
-  }));
-}
-
 std::optional<Config> step_to_confirm(const Config& config, const Process& process) {
   if (std::string name = config.name_for(process.id, process.name); name != process.name) {
     Process named = process;

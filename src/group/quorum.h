@@ -86,10 +86,6 @@ struct Victory {
 [[nodiscard]] std::optional<Victory> judge_votes(const Config& config, const Process& candidate, Bid bid,
                                                  const Voters& voters, const Voters& polled);
 
-// Whether every majority of the seats includes one of these processes, or one that is away. They have run
-// since they were confirmed, so a log that they vote for has every commit, whatever befell any disk.
-[[nodiscard]] bool remember_every_commit(const Config& config, const Voters& voters);
-
 // The next step of one seat, which always leads through pending. Nothing if it is there, or may not go there.
 [[nodiscard]] std::optional<Config> step_to_confirm(const Config& config, const Process& process);
 [[nodiscard]] std::optional<Config> step_to_mark_away(const Config& config, MemberId id);

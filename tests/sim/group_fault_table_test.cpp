@@ -96,7 +96,10 @@ TEST_F(FaultTable, WithoutEtcdAPairForksIfBothAreToldToTakeOver) {
   region.converge();
   region.network.isolate("m0");
   for (Machine& member : region.members) EXPECT_TRUE(take_over(member));
-  EXPECT_EQ(commit_on(region.members[0]).version, commit_on(region.members[1]).version);
+  const CommitResult one = commit_on(region.members[0]);
+  const CommitResult other = commit_on(region.members[1]);
+  EXPECT_FALSE(one.error || other.error);
+  EXPECT_NE(one.version, other.version);
 }
 
 TEST_F(FaultTable, APairForksIfTheOldPrimaryMeetsTheSurvivorsOldDisk) {

@@ -8,7 +8,6 @@ commits.
 
 With CONTROL=1 the old primary restarts too.
 """
-# Known issue: seats
 import shutil
 
 import rig

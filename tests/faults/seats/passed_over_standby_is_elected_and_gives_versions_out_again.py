@@ -7,7 +7,6 @@ say that a lost one survived. So the new primary must skip, or take no commits.
 
 With CONTROL=1 the standby has restarted too.
 """
-# Known issue: seats
 import rig
 from seat_rig import mend_links
 from faults import CONTROL
