@@ -19,11 +19,9 @@ inline void add_grouping(App& app, Grouping& grouping) {
   app.option_defaults()->group("Group");
   Option* name = add_text(app, "--group", "NAME", grouping.name, "Run as a member of this pair or group")
                      ->check(group_name_problem);
-  Option* members = add_addresses(app, "--members", grouping.members,
-                                  "Every member's fleet address; an operator then decides a takeover");
-  Option* etcd = add_addresses(app, "--etcd", grouping.etcd, "Or etcd's servers, for an automatic takeover")
-                     ->type_name("URL[,URL]")
-                     ->excludes(members);
+  Option* members = add_addresses(app, "--members", grouping.members, "Every member's fleet address");
+  Option* etcd = add_addresses(app, "--etcd", grouping.etcd, "etcd's servers, for an automatic takeover")
+                     ->type_name("URL[,URL]");
   Option* cert = add_path(app, "--etcd-cert", "FILE", grouping.etcd_cert, "A PEM certificate to show etcd");
   Option* key = add_path(app, "--etcd-key", "FILE", grouping.etcd_key, "Its key");
   Option* user = add_text(app, "--etcd-user", "NAME", grouping.etcd_user, "A user of etcd");

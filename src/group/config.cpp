@@ -56,6 +56,11 @@ std::string Config::name_for(MemberId id, const std::string& asked) const {
   return own != nullptr && find_by(members, asked, &Member::name) != nullptr ? own->name : asked;
 }
 
+bool Config::is_last_keeper(MemberId id) const {
+  return has(id) && std::ranges::all_of(
+                        members, [&](const Member& each) { return each.passed_over != (each.id == id); });
+}
+
 bool Config::has_removed(MemberId id) const { return std::ranges::count(removed, id) != 0; }
 
 bool Config::is_present(MemberId id) const {

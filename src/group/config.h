@@ -11,7 +11,7 @@
 
 namespace tidemark::group {
 
-// Of a seat. Random.
+// Of a directory, and of its seat. Random, and drawn again whenever the directory loses its log.
 using MemberId = uint64_t;
 // Drawn at each start and never saved, so that no clone or snapshot of a disk has it. Never 0.
 using RunId = uint64_t;
@@ -77,7 +77,8 @@ struct Config {
   // The name that it asks for, unless it has a seat and another has that name: then its seat's.
   [[nodiscard]] std::string name_for(MemberId id, const std::string& asked) const;
   [[nodiscard]] bool has(MemberId id) const { return find(id) != nullptr; }
-  [[nodiscard]] bool only(MemberId id) const { return members.size() == 1 && has(id); }
+  // Whether every other seat is passed over.
+  [[nodiscard]] bool is_last_keeper(MemberId id) const;
   [[nodiscard]] bool is_pair() const { return members.size() == 2; }
   [[nodiscard]] bool has_removed(MemberId id) const;
   // Whether it has that seat, and that is not away.

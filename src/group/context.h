@@ -10,7 +10,8 @@ struct GroupContext {
   const FleetContext& fleet;
   GroupTuning tuning;
   std::string name;  // of the group
-  // Without a coordinator, the fleet addresses of those who found the group, and where to look for it later.
+  // The fleet addresses of those who found the group, and where to look for it later. May be empty with a
+  // coordinator.
   std::vector<std::string> members;
 
   [[nodiscard]] Instant now() const { return fleet.now(); }

@@ -16,7 +16,7 @@ Election::Election(Core& core, Events events)
   // After a restart of all, the primary should stay where its clients are.
   const GroupTuning& tuning = context_.tuning;
   if (!core.log.state().stood) defer(tuning.silence + 3 * tuning.retry);
-  if (core.log.last() == 0 || core.log.config().only(core.self.id)) next_poll_ = caretaker_from_ = {};
+  if (core.log.last() == 0) next_poll_ = caretaker_from_ = {};
 }
 
 // Members that lose the primary together should not stand together.
@@ -45,8 +45,7 @@ void Election::release(Duration wait_for) {
 }
 
 bool Election::is_free(Term released) const {
-  return context_.now() >= bound_until_ || (released != 0 && released >= bound_in_) ||
-         core_.log.config().only(core_.self.id);
+  return context_.now() >= bound_until_ || (released != 0 && released >= bound_in_);
 }
 
 void Election::call(Bid bid) {

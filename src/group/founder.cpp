@@ -8,12 +8,14 @@ namespace tidemark::group {
 void Founder::take_record(const GroupRecord& record) {
   if (record.group == 0 || founding_) return;
   core_.take_seat(record.group, core_.self.id);
-  if (record.group == core_.log.state().id && record.committed == Place()) found({});
 }
 
 bool Founder::gathers() const {
   const MemberState& state = core_.log.state();
-  return !core_.registry && state.may_found && core_.log.last() == 0 && !state.refilling;
+  if (const auto& registry = core_.registry;
+      registry && (registry->record().group != state.id || registry->record().committed != Place()))
+    return false;
+  return state.may_found && core_.log.last() == 0 && !state.refilling;
 }
 
 std::string Founder::objection_to(const Process& from, const Join& join) const {
@@ -23,10 +25,14 @@ std::string Founder::objection_to(const Process& from, const Join& join) const {
   if (join.may_found) return "has a primary's directory too; empty the one that is not the newest";
   if (join.stored > core_.stored_version())
     return fmt::format("holds version {}, which this directory lacks", join.stored);
-  const bool named_twice = std::ranges::any_of(callers_, [&](const auto& each) {
-    return each.first != from.fleet_address && each.second.process.name == from.name;
-  });
-  return named_twice || from.name == core_.self.name ? "has the --name of another member" : "";
+  const auto shares = [&](auto field) {
+    return from.*field == core_.self.*field || std::ranges::any_of(callers_, [&](const auto& each) {
+             return each.first != from.fleet_address && caller_at(each.first) != nullptr &&
+                    each.second.process.*field == from.*field;
+           });
+  };
+  if (shares(&Process::name)) return "has the --name of another member";
+  return shares(&Process::id) ? "runs on a copy of another member's directory" : "";
 }
 
 const Founder::Caller* Founder::caller_at(const std::string& address) const {
@@ -37,34 +43,50 @@ const Founder::Caller* Founder::caller_at(const std::string& address) const {
 }
 
 void Founder::take(const Process& from, const Join& join) {
-  if (!gathers() || from.fleet_address == core_.self.fleet_address ||
-      std::ranges::count(core_.context.members, from.fleet_address) == 0)
+  const std::vector<std::string>& listed = core_.context.members;
+  if (!gathers() || from.fleet_address == core_.self.fleet_address) return;
+  if (listed.empty() ? join.group_name != core_.context.name
+                     : std::ranges::count(listed, from.fleet_address) == 0)
     return;
   callers_[from.fleet_address] = {from, objection_to(from, join), core_.context.now()};
-  if (founding_ || !awaited().empty()) return;
-  std::vector<Member> others;
+  if (std::vector<Member> others = partners(); !founding_ && !others.empty()) found(std::move(others));
+}
+
+std::vector<std::string> Founder::expected() const {
+  std::vector<std::string> addresses = core_.context.members;
   for (const auto& [address, caller] : callers_) {
-    Member& member = others.emplace_back(Member{caller.process, Seat::kPending, caller.process.run, true});
-    // What it calls itself may be a seat of an earlier group.
-    member.id = core_.context.fleet.environment.random.next() | 1U;
+    if (core_.context.members.empty() && caller_at(address) != nullptr) addresses.push_back(address);
   }
-  found(std::move(others));
+  std::erase(addresses, core_.self.fleet_address);
+  return addresses;
+}
+
+std::vector<Member> Founder::partners() const {
+  std::vector<Member> others;
+  for (const std::string& address : expected()) {
+    const Caller* caller = caller_at(address);
+    if (caller == nullptr || !caller->objection.empty()) return {};
+    if (others.size() + 1 < kMostMembers)
+      others.push_back({caller->process, Seat::kPending, caller->process.run, true});
+  }
+  return others;
 }
 
 std::vector<std::string> Founder::awaited() const {
   std::vector<std::string> addresses;
   if (!gathers()) return addresses;
-  for (const std::string& address : core_.context.members) {
+  for (const std::string& address : expected()) {
     const Caller* caller = caller_at(address);
-    if (address != core_.self.fleet_address && (caller == nullptr || !caller->objection.empty()))
-      addresses.push_back(address);
+    if (caller == nullptr || !caller->objection.empty()) addresses.push_back(address);
   }
   return addresses;
 }
 
 std::string Founder::trouble() const {
   std::vector<std::string> reasons = awaited();
-  if (!failure_.empty() || reasons.empty()) return failure_;
+  if (!failure_.empty() || !gathers()) return failure_;
+  if (expected().empty()) return "this member founds the group once a second one has started";
+  if (reasons.empty()) return {};
   for (std::string& address : reasons) {
     const Caller* caller = caller_at(address);
     address += " " + (caller != nullptr ? caller->objection

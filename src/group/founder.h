@@ -1,5 +1,5 @@
-// How a single primary's directory begins a group's log. With a coordinator, whose record says that there is
-// no such group yet, it founds one alone. Without, every listed member must say so, and gets a seat.
+// How a single primary's directory begins a group's log. Every listed member must say that it is in no
+// group yet, as must the coordinator, and gets a seat. With no list, the first that calls does.
 #pragma once
 
 #include "group/core.h"
@@ -29,6 +29,10 @@ class Founder {
   [[nodiscard]] std::string objection_to(const Process& from, const Join& join) const;
   // Null unless it has called lately.
   [[nodiscard]] const Caller* caller_at(const std::string& address) const;
+  // Those that get a seat, or nothing if it must wait.
+  [[nodiscard]] std::vector<Member> partners() const;
+  // The list, or else all that have called.
+  [[nodiscard]] std::vector<std::string> expected() const;
   void found(std::vector<Member> others);
 
   Core& core_;

@@ -224,8 +224,6 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
           if (standby_) election_.take(content);
         } else if constexpr (std::same_as<T, StandFor>) {
           if (heard_primary() == nullptr && term == log.term()) takeover_.take(from, content);
-        } else if constexpr (std::same_as<T, Farewell>) {
-          joining_.take(from, content);
         } else if constexpr (std::same_as<T, SliceNews>) {
           if (term == log.term()) slices_.take(from, std::move(content));
         } else if constexpr (std::same_as<T, FleetNotes>) {
@@ -241,8 +239,6 @@ void GroupMember::take(const Process& from, uint64_t group, const Join& join) {
     return founder_.take(from, join);
   }
   if (heard_primary() != nullptr) return;
-  // It would take the seat that is about to go, and be removed with it.
-  if (from.memory == Memory::kNone && leader_ && leader_->seats().removes(from.name)) return;
   const bool seated = from.memory == Memory::kNone ? joining_.seat(from, group, join, leader_.has_value())
                                                    : group == core_.log.state().group;
   if (seated && leader_) leader_->admit(from);
@@ -300,11 +296,6 @@ void GroupMember::switchover(const std::string& to, Done<std::string> done) {
 }
 
 void GroupMember::takeover(bool force, Done<void> done) { takeover_.begin(force, std::move(done)); }
-
-void GroupMember::say_farewell() {
-  takeover_.retire();
-  if (const Process* primary = heard_primary()) core_.send(primary->fleet_address, Farewell());
-}
 
 void GroupMember::remove(const std::string& name, Done<void> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));

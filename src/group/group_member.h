@@ -29,7 +29,7 @@ class GroupMember {
   void settle_slices(Done<Term> done);
   void confirm_lead(Done<void> done);
   // For a standby that is about to stop.
-  void say_farewell();
+  void retire() { takeover_.retire(); }
   // Why this member cannot do what only the primary can, or nothing.
   [[nodiscard]] std::optional<Error> not_primary() const;
 

@@ -11,8 +11,11 @@ void Joining::seek_primary(bool called) {
   // That one needs its answers, which these would crowd out on a thin link.
   next_join_ = context.now() + (called ? context.tuning.silence : context.tuning.retry);
   std::set<std::string> addresses = core_.addresses_of_seats();
-  const auto& listed = core_.registry ? core_.registry->record().addresses : context.members;
-  addresses.insert(listed.begin(), listed.end());
+  addresses.insert(context.members.begin(), context.members.end());
+  if (core_.registry) {
+    const std::vector<std::string>& recorded = core_.registry->record().addresses;
+    addresses.insert(recorded.begin(), recorded.end());
+  }
   if (!lead_.empty()) addresses.insert(lead_);
   addresses.erase(core_.self.fleet_address);
   const Join join{context.name, context.members, log.state().may_found, core_.stored_version()};
@@ -36,34 +39,15 @@ void Joining::take(uint64_t group, const Seating& seating) {
   core_.take_seat(group, seating.seat);
 }
 
-// If it is only cut off, nothing would tell it that another has had its seat.
-bool Joining::may_still_go_alone(const Member& member) const {
-  const auto ended = ended_.find(member.id);
-  return core_.could_go_alone_unseen(member) && (ended == ended_.end() || ended->second != member.run);
-}
-
 bool Joining::seat(const Process& from, uint64_t group, const Join& join, bool leads) {
-  const auto refuse = [&](std::string reason) {
-    core_.send(from.fleet_address, JoinRefusal{from.run, std::move(reason)});
+  if (join.group_name != core_.context.name) {
+    core_.send(from.fleet_address,
+               JoinRefusal{from.run, fmt::format("its --group is not {}", core_.context.name)});
     return false;
-  };
-  if (join.group_name != core_.context.name)
-    return refuse(fmt::format("its --group is not {}", core_.context.name));
-  const Config& config = core_.log.config();
-  MemberId id = from.id;
-  if (const Member* namesake = config.has(id) ? nullptr : config.namesake(from)) {
-    id = namesake->id;
-    const Voters heard = core_.heard_lately();
-    if (heard.contains(id) && heard.at(id).fleet_address != from.fleet_address)
-      return refuse("another member has its name or its address");
-    if (may_still_go_alone(*namesake) && namesake->fleet_address != from.fleet_address &&
-        std::ranges::count(core_.context.members, from.fleet_address) == 0) {
-      return refuse(fmt::format("{} may still run at {}; to replace it, first run `tidemark takeover` on {}",
-                                namesake->name, namesake->fleet_address, core_.self.name));
-    }
-  } else if (config.has_removed(id)) {
-    id = core_.context.fleet.environment.random.next() | 1U;
   }
+  const Config& config = core_.log.config();
+  const MemberId id =
+      config.has_removed(from.id) ? core_.context.fleet.environment.random.next() | 1U : from.id;
   if (id == from.id && group == core_.log.state().group) return true;
   if (leads || config.has(id))
     core_.send(from.fleet_address, Seating{from.run, id, core_.log_end(), core_.logged_version()});

@@ -176,13 +176,18 @@ void Leader::admit(const Process& from) {
   if (!config.has(from.id)) {
     if (config.has_removed(from.id))
       return refuse("it was removed from the group; stop it, or empty its directory to let it join again");
-    if (config.namesake(from) != nullptr)
-      return refuse("another member has its name or its address; to replace that one, empty its directory");
-    if (config.members.size() >= kMostMembers)
+    if (const Member* namesake = config.namesake(from)) {
+      if (roster_.reachable(namesake->id) &&
+          roster_.process(namesake->id).fleet_address == from.fleet_address)
+        return;
+      if (roster_.reachable(namesake->id))
+        return refuse("another member has its name or its address, and is running");
+    } else if (config.members.size() >= kMostMembers) {
       return refuse(fmt::format("a group has {} members at most; remove one", kMostMembers));
-    if (roster_.alone())
+    } else if (roster_.alone()) {
       return refuse(
           "a primary that commits alone adds no seat; give it the --name of the member that is lost");
+    }
   }
   if (track(from, false) == nullptr) {
     refuse(

@@ -61,8 +61,16 @@ std::string tie_to_group(const MemberFiles& files) {
   if (files.state().refilling) return "it is in the middle of a copy";
   const Config& config = files.config();
   if (!config.has(files.state().seat)) return "it has no seat";
+  // Only a takeover leaves the others with no run. A seat that names one may have been confirmed since.
+  const auto is_left_out = [&](const Member& each) { return each.id == files.state().seat || each.run == 0; };
+  if (!files.state().partial && config.is_last_keeper(files.state().seat) &&
+      std::ranges::all_of(config.members, is_left_out))
+    return {};
   if (config.members.size() == 1) return {};
-  return "its group has other members; start it, and take those out with `tidemark group remove`";
+  if (!config.is_pair())
+    return "its group is no pair; start it, and take all but one other out with `tidemark group remove`";
+  return "the other member may have commits that it lacks; start both, run `tidemark group wait`, stop the "
+         "other, and run `tidemark takeover` on this one first";
 }
 
 // What a stopped member has synced.

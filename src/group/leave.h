@@ -5,8 +5,9 @@
 
 namespace tidemark::group {
 
-// Makes the stopped member that has its group's only seat, or has yet to found it, a single primary. Its
-// history goes on without a jump. Throws kReadOnly for any other member. It can be repeated if interrupted.
+// Makes the stopped member that has gone on alone, has an earlier release's only seat, or has yet to found
+// its group, a single primary. Its history goes on without a jump. Throws kReadOnly for any other member. It
+// can be repeated if interrupted.
 void dissolve_group(Environment environment, const ReplicaOptions& options);
 
 // As restore_directory(), for a stopped member. Without a backup its store first takes every entry of its

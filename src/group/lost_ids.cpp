@@ -13,7 +13,7 @@ void LostIds::give_up_if_no_heir() {
     return log.config().has(each.first) && roster_.reachable(each.first) && each.second.fit;
   });
   if (heir || !roster_.in_touch() || !log.config().has(core_.self.id)) hoped_for_ = now;
-  if (now - hoped_for_ < core_.context.tuning.patience && !log.config().only(core_.self.id)) return;
+  if (now - hoped_for_ < core_.context.tuning.patience) return;
   Store& store = core_.engine.store();
   if (store.current()->version() < log.base().version) return;
   giving_up_ = std::make_shared<bool>();

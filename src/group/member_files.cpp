@@ -13,6 +13,8 @@ namespace {
 
 constexpr Envelope kStateEnvelope{"TIDEMEMB", 2, 1};
 constexpr Envelope kMarkEnvelope{"TIDEMARK"};
+constexpr Envelope kIdEnvelope{"TIDEMEID"};
+constexpr std::string_view kIdFile = "member-id";
 constexpr std::string_view kEntriesStem = "entries";
 constexpr std::string_view kReserveFile = "member-room";
 
@@ -80,7 +82,8 @@ void MemberFiles::begin(bool may_found) {
     found_.clear();
     offsets_.clear();
     carried_.clear();
-    saved_ = {.state = {.id = environment_.random.next() | 1U, .may_found = may_found},
+    saved_ = {.state = {.id = may_found ? environment_.random.next() | 1U : id_without_a_log(),
+                        .may_found = may_found},
               .salt = environment_.random.next<uint32_t>()};
     saved_.state.seat = saved_.state.id;
     if (!may_found) return;
@@ -91,6 +94,20 @@ void MemberFiles::begin(bool may_found) {
   } catch (const Error& error) {
     if (error.code() != Code::kNoSpace || may_found) throw;
   }
+}
+
+// A founding gives it a seat before it has a log, and it must keep that through a restart. The file goes
+// before a log begins, so that one which loses its log never has the id again.
+MemberId MemberFiles::id_without_a_log() {
+  const Path path = directory_ / kIdFile;
+  if (const auto saved = read_wrapped(environment_.disk, path, kIdEnvelope)) return decoded<MemberId>(*saved);
+  const MemberId id = environment_.random.next() | 1U;
+  try {
+    replace_file(environment_.disk, path, kIdEnvelope.wrap(encoded(id)));
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
+  }
+  return id;
 }
 
 void MemberFiles::replace_old_files() {
@@ -104,6 +121,10 @@ void MemberFiles::finish_start() {
   for (; !carried_.empty(); carried_.pop_front()) log_->append(carried_.front());
   // So that a copy of the directory from before this start can be told.
   save_state();
+  if (disk.exists(directory_ / kIdFile)) {
+    disk.remove(directory_ / kIdFile);
+    health_.insist([&] { disk.sync_directory(directory_); });
+  }
   for (size_t turn = 0; turn < live_marks_.size(); ++turn) {
     if (!live_marks_[turn]) live_marks_[turn] = open_guarded(disk, mark_paths_[1 + turn]);
     // A sync that overwrites is twice as fast as one that grows the file.
@@ -128,6 +149,7 @@ void MemberFiles::destroy(Disk& disk, const Path& directory, const Path& witness
   disk.sync_directory(witness.parent_path());
   remove_entries(disk, directory);
   disk.remove(directory / kReserveFile);
+  disk.remove(directory / kIdFile);
   disk.remove(directory / kMemberFile);
   disk.sync_directory(directory);
 }

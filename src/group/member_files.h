@@ -125,6 +125,7 @@ class MemberFiles {
 
   // Throws kCorrupt, in words, unless they hold every promise that this member has made.
   void load();
+  [[nodiscard]] MemberId id_without_a_log();
   void replace_old_files();
   // The writes of a start, which can wait for room until the first promise.
   void finish_start();

@@ -28,7 +28,9 @@ std::vector<GroupRow> rows_of(const Core& core, const Standby& standby) {
   if (primary != nullptr) rows.emplace_back(core.row_of(*primary)).primary = standby.primary_serves();
   for (GroupRow& row : rows) row.reachable = true;
   const Voters heard = primary == nullptr ? core.heard_lately() : Voters();
-  for (const Member& member : core.log.config().members) {
+  const Config& config = core.log.config();
+  for (const Member& member : config.members) {
+    if (!config.has(core.self.id) && config.namesake(core.self) == &member) continue;
     if (member.id == core.self.id || (primary != nullptr && member.id == primary->id)) continue;
     rows.push_back(
         core.row_of(heard.contains(member.id) ? heard.at(member.id) : Process{member, member.run}));

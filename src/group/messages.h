@@ -25,7 +25,7 @@ struct Join {
   static auto fields(auto& v) { return std::tie(v.group_name, v.members, v.may_found, v.stored); }
 };
 
-// Tells a member without a log which seat it has, in the sender's group.
+// Tells a member without a log the sender's group, and which id to use there.
 struct Seating {
   RunId to = 0;
   MemberId seat = 0;
@@ -266,7 +266,7 @@ struct IdPiece {
   static auto fields(auto& v) { return std::tie(v.serial, v.piece, v.reach, v.record); }
 };
 
-// From a standby that is about to stop, and will obey no takeover.
+// From a standby of release 0.4.0 that is about to stop. It is ignored.
 struct Farewell {
   static auto fields(auto& /*v*/) { return std::tie(); }
 };

@@ -23,8 +23,7 @@ bool is_credible(const Config& config, const Process& process) {
 bool may_go_alone(const Config& config, const Process& candidate, Mandate mandate) {
   if (!is_credible(config, candidate) || !config.is_present(candidate.id)) return false;
   if (mandate != Mandate::kForce) return config.is_pair() && counts(*config.find(candidate.id), candidate);
-  const bool last_keeper = std::ranges::count(config.members, false, &Member::passed_over) == 1;
-  return config.is_pair() || (last_keeper && !config.only(candidate.id));
+  return config.is_pair() || config.is_last_keeper(candidate.id);
 }
 
 Config opening_alone(Config config, const Process& candidate) {
@@ -54,6 +53,8 @@ bool counts(const Member& member, const Process& process) {
 
 std::optional<Victory> judge_votes(const Config& config, const Process& candidate, Bid bid,
                                    const Voters& voters, const Voters& polled) {
+  // Earlier releases made such groups. Any old image of one would be a quorum by itself.
+  if (config.members.size() < 2) return std::nullopt;
   if (bid.alone && may_go_alone(config, candidate, bid.mandate))
     return Victory{opening_alone(config, candidate), true};
   if (bid.mandate >= Mandate::kQuorum && majority_has(config, word_of(voters))) return Victory{config};
@@ -71,7 +72,7 @@ std::optional<Config> step_to_confirm(const Config& config, const Process& proce
   }
   const Member* member = config.find(process.id);
   const bool counted = member != nullptr && counts(*member, process);
-  // A trusted process needs no confirmation, but may have moved.
+  // It may have come by the name that it asks for.
   if (counted && static_cast<const Contact&>(*member) == process) return std::nullopt;
   if (config.has_removed(process.id)) return std::nullopt;
   Config next = config;
@@ -86,6 +87,16 @@ std::optional<Config> step_to_confirm(const Config& config, const Process& proce
   return next;
 }
 
+std::optional<Config> step_to_replace(const Config& config, const Process& stranger, bool alone) {
+  const Member* old = config.namesake(stranger);
+  if (old == nullptr || config.has(stranger.id) || config.has_removed(stranger.id)) return std::nullopt;
+  // Or the old directory and the new could each be in a full house, with no member in common but one image.
+  if (old->seat != Seat::kAway && !(alone && old->passed_over)) return std::nullopt;
+  Config next = config;
+  seat_of(next, old->id) = {stranger, Seat::kPending, stranger.run, old->passed_over};
+  return next;
+}
+
 std::optional<Config> step_to_mark_away(const Config& config, MemberId id) {
   if (!config.is_present(id) || !config.is_majority(config.present() - 1)) return std::nullopt;
   Config next = config;
@@ -95,7 +106,7 @@ std::optional<Config> step_to_mark_away(const Config& config, MemberId id) {
 }
 
 std::optional<Config> step_to_remove(const Config& config, MemberId id) {
-  if (!config.has(id)) return std::nullopt;
+  if (!config.has(id) || config.is_pair()) return std::nullopt;
   Config next = config;
   std::erase_if(next.members, [&](const Member& each) { return each.id == id; });
   next.removed.push_back(id);

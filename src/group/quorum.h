@@ -1,7 +1,7 @@
 // Whose word counts, and how a seat changes. These rules are pure, and docs/internals/group-protocol.md gives
 // their reasons. A quorum is either of:
 //   a majority   of all seats, each by the run for which it is confirmed
-//   a full house of every seat that is not away, each by any run
+//   a full house of every seat that is not away, each by any run on its own directory
 #pragma once
 
 #include <algorithm>
@@ -43,18 +43,13 @@ template <class WordOf>
 [[nodiscard]] auto house_has(const Config& config, const WordOf& word_of) {
   using Least = std::optional<decltype(word_of(MemberId()).value)>;
   Least least;
-  size_t keepers = 0;
-  size_t emptied = 0;
   for (const Member& member : config.members) {
-    keepers += member.passed_over ? 0 : 1;
     if (member.seat == Seat::kAway) continue;
     const auto word = word_of(member.id);
     if (word.process == nullptr) return Least();
-    emptied += !member.passed_over && word.process->memory == Memory::kNone ? 1 : 0;
     least = std::min(least.value_or(word.value), word.value);
   }
-  // So many could have been all that held a commit.
-  return 2 * emptied > keepers ? Least() : least;
+  return least;
 }
 
 template <class WordOf>
@@ -88,6 +83,9 @@ struct Victory {
 
 // The next step of one seat, which always leads through pending. Nothing if it is there, or may not go there.
 [[nodiscard]] std::optional<Config> step_to_confirm(const Config& config, const Process& process);
+// For a directory with no seat, and the name or address of one. `alone` is whether the primary commits alone.
+[[nodiscard]] std::optional<Config> step_to_replace(const Config& config, const Process& stranger,
+                                                    bool alone);
 [[nodiscard]] std::optional<Config> step_to_mark_away(const Config& config, MemberId id);
 [[nodiscard]] std::optional<Config> step_to_remove(const Config& config, MemberId id);
 

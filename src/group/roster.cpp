@@ -5,6 +5,8 @@
 namespace tidemark::group {
 namespace {
 
+constexpr const char* kStranger = "it runs without its log, and so has no seat";
+
 std::optional<int> only_if(bool holds) { return holds ? std::optional(1) : std::nullopt; }
 
 }  // namespace
@@ -57,10 +59,12 @@ Progress& Roster::turn_to(const Process& process) {
 
 void Roster::forget_those_gone() {
   std::erase_if(others_, [&](const auto& each) {
+    const auto& [id, other] = each;
+    if (log_.config().has(id)) return false;
     // One that is being removed is told so, as is one whose name another has got first.
-    return !log_.config().has(each.first) && (core_.context.now() - each.second.heard > tuning_.patience ||
-                                              log_.config().namesake(each.second.member) != nullptr ||
-                                              core_.decided_config().has_removed(each.first));
+    const Member* namesake = log_.config().namesake(other.member);
+    return core_.context.now() - other.heard > tuning_.patience ||
+           (namesake != nullptr && reachable(namesake->id)) || core_.decided_config().has_removed(id);
   });
 }
 
@@ -192,7 +196,9 @@ bool Roster::reachable(MemberId id) const {
 
 std::optional<Error> Roster::hindrance(MemberId id) const {
   if (id == core_.self.id) return core_.cannot_sync();
-  if (!reachable(id)) return Error(Code::kReadOnly, "it cannot be reached");
+  if (!reachable(id))
+    return Error(Code::kReadOnly,
+                 log_.config().has(id) && is_being_replaced(id) ? kStranger : "it cannot be reached");
   const Progress& other = others_.at(id);
   if (other.trouble || !other.probing) return other.trouble;
   return Error(Code::kReadOnly, "it lacks earlier entries, and is catching up");
@@ -220,18 +226,26 @@ std::vector<Contact> Roster::answering() const {
   return members;
 }
 
+bool Roster::is_being_replaced(MemberId id) const {
+  const Config& config = log_.config();
+  return std::ranges::any_of(answering(), [&](const Contact& each) {
+    return !config.has(each.id) && config.namesake(each) == config.find(id);
+  });
+}
+
 std::vector<GroupRow> Roster::rows() const {
   const auto row_of = [&](MemberId id, bool caught_up) {
     const Member* unheard = process(id).run == 0 ? log_.config().find(id) : nullptr;
     GroupRow row = core_.row_of(unheard != nullptr ? Process{*unheard, unheard->run} : process(id));
     const auto why = hindrance(id);
     if (why || !caught_up) row.trouble = why ? why->what() : "it is catching up";
+    if (!log_.config().has(id) && !can_commit()) row.trouble = kStranger;
     row.reachable = row.trouble.empty();
     return row;
   };
   std::vector rows{row_of(core_.self.id, true)};
   for (const auto& [id, other] : others_) {
-    if (!log_.config().has(id) && !reachable(id)) continue;
+    if (!reachable(id) && (!log_.config().has(id) || is_being_replaced(id))) continue;
     GroupRow& row = rows.emplace_back(row_of(id, other.caught_up));
     row.version = other.version;
     row.last_contact_ms = to_millis(core_.context.now() - other.heard);

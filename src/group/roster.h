@@ -134,6 +134,8 @@ class Roster {
   [[nodiscard]] bool is_alone_in(const Config& config) const {
     return alone() && !config.is_majority(config.count(Seat::kConfirmed));
   }
+  // Whether another directory answers in the name of that seat.
+  [[nodiscard]] bool is_being_replaced(MemberId id) const;
   [[nodiscard]] bool may_have_restarted(const Progress& other) const;
   [[nodiscard]] bool lately(Instant Progress::* field) const;
   [[nodiscard]] bool is_recent(const Progress& other, Instant time) const;

@@ -47,6 +47,8 @@ std::optional<Config> SeatKeeper::confirming_step() const {
   const Config& config = log_.config();
   const auto step_for = [&](const Process& process) {
     auto next = step_to_confirm(config, process);
+    if (const Member* old = config.namesake(process); !next && old != nullptr && !roster_.reachable(old->id))
+      next = step_to_replace(config, process, roster_.alone());
     return next && roster_.could_commit(*next) ? next : std::nullopt;
   };
   if (auto next = step_for(core_.self)) return next;
@@ -55,7 +57,8 @@ std::optional<Config> SeatKeeper::confirming_step() const {
     for (const auto& [id, other] : roster_.others()) {
       if (config.is_present(id) != present || !roster_.close_behind(other) || roster_.outgrown(other))
         continue;
-      if (!config.has(id) && !(may_grow && other.fit)) continue;
+      const bool has_place = may_grow || config.namesake(other.member) != nullptr;
+      if (!config.has(id) && !(has_place && other.fit)) continue;
       // It would stop the commits that a takeover has let go on.
       if (roster_.goes_alone() && roster_.cramped(other)) continue;
       if (!core_.has_slices(other.member)) continue;
@@ -83,7 +86,7 @@ void SeatKeeper::announce(const Config& next) const {
   for (const Member& was : log_.config().members) {
     const Member* member = next.find(was.id);
     if (member == nullptr) {
-      spdlog::info("removing member {}", printable(was.name));
+      spdlog::info("{} member {}", next.has_removed(was.id) ? "removing" : "replacing", printable(was.name));
     } else if (member->seat != was.seat && member->seat != Seat::kPending) {
       spdlog::info("member {} {}", printable(member->name),
                    member->seat == Seat::kAway ? "is away" : "has caught up, and counts from now on");
@@ -126,6 +129,12 @@ void SeatKeeper::remove(const std::string& name, Done<void> done) {
     id = member->id;
     if (id == core_.self.id)
       fail(Code::kInvalid, "{} is the primary; run `tidemark switchover` first", printable(name));
+    if (config.is_pair()) {
+      fail(Code::kInvalid,
+           "a group has two members at least; add another before you remove {}, or to end the pair, see 'End "
+           "the group' in the manual",
+           printable(name));
+    }
     if (roster_.alone()) {
       fail(
           Code::kInvalid,
@@ -142,11 +151,6 @@ void SeatKeeper::remove(const std::string& name, Done<void> done) {
     return next;
   };
   ask(step, std::move(done));
-  requests_.back().removes = name;
-}
-
-bool SeatKeeper::removes(const std::string& name) const {
-  return std::ranges::count(requests_, name, &Request::removes) != 0;
 }
 
 std::optional<Config> SeatKeeper::revoking_step(std::set<std::string, std::less<>> names) const {

@@ -22,7 +22,6 @@ class SeatKeeper {
 
   // These end once the change is committed.
   void remove(const std::string& name, Done<void> done);
-  [[nodiscard]] bool removes(const std::string& name) const;
   void revoke(const std::string& name, Done<void> done);
   // Takes a SignedSlice's encoding.
   void define(std::string definition, Done<void> done);
@@ -35,8 +34,7 @@ class SeatKeeper {
     std::function<std::optional<Config>()> step;  // nothing once it is carried out; may throw
     Done<void> done;
     Instant deadline;
-    std::string removes;  // the name
-    Index index = 0;      // of the config in which it is carried out
+    Index index = 0;  // of the config in which it is carried out
   };
 
   void ask(std::function<std::optional<Config>()> step, Done<void> done);

@@ -254,8 +254,8 @@ void Standby::tick() {
 std::string Standby::trouble() const {
   if (core_.log.last() == 0 && !core_.engine.doubt().empty() && primary() == nullptr) {
     return fmt::format(
-        "this member casts no vote toward a majority, and keeps its files until it hears a primary: {}. If "
-        "none comes, put that right, or see 'A majority is gone' in the manual",
+        "this member casts no vote, and keeps its files until it hears a primary: {}. If "
+        "none comes, put that right, or see `tidemark status` on the others",
         core_.engine.doubt());
   }
   if (forked_) return fmt::format("this member serves nothing, since {}", kForked);
@@ -271,15 +271,17 @@ std::string Standby::trouble() const {
 }
 
 std::string Standby::why_no_primary() const {
+  if (const Config& config = core_.log.config(); config.members.size() == 1 && config.has(core_.self.id)) {
+    return "this member's log is of a group of one, which cannot lead; if the group has had no other member "
+           "since, stop it, run `tidemark group dissolve`, and start it without --group";
+  }
   if (const std::string trouble = core_.coordinator_trouble(); !trouble.empty())
     return "this member hears no primary, and none can be chosen while etcd fails: " + trouble;
   if (core_.peers.hears_another_release())
     return "this member is called by one of another release, with which it cannot work; upgrade every member";
   if (core_.log.last() == 0) {
-    return core_.registry
-               ? "this member has yet to reach the group's primary"
-               : "this member has yet to reach the group's primary, or the one that holds the database "
-                 "has yet to found the group; see `tidemark status` there";
+    return "this member has yet to reach the group's primary, and cannot help to choose one; see `tidemark "
+           "status` on the others, or on the one that is to found the group";
   }
   if (core_.log_end() < core_.recorded()) {
     return "this member hears no primary, and lacks commits that the group has made; bring back a member "

@@ -6,9 +6,7 @@ std::vector<std::string> awaited(const Core& core) {
   const Voters heard = core.heard_lately();
   std::vector<std::string> names;
   for (const Member& member : core.log.config().members) {
-    const auto found = heard.find(member.id);
-    if (member.seat != Seat::kAway && (found == heard.end() || found->second.memory == Memory::kNone))
-      names.push_back(member.name);
+    if (member.seat != Seat::kAway && !heard.contains(member.id)) names.push_back(member.name);
   }
   return names;
 }

@@ -5,7 +5,7 @@
 
 namespace tidemark::group {
 
-// The names of the members that are not away, and are silent or have no log.
+// The names of the members that are not away, and whose directories are silent.
 [[nodiscard]] std::vector<std::string> awaited(const Core& core);
 // In words, given those that could take part. `ordered` is whether the operator has tried a takeover.
 [[nodiscard]] std::string way_out(const Core& core, const Voters& able, bool ordered = false);

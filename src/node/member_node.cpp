@@ -11,8 +11,6 @@ namespace {
 using group::FleetPort;
 using group::MemberEngine;
 
-constexpr Duration kTimeToSend = std::chrono::milliseconds(50);
-
 NodeState member_state(const NodeStatus& status, const group::MemberView& view, const FleetTuning& tuning) {
   if (view.fenced) return NodeState::kFenced;
   if (status.state == NodeState::kFailed || status.state == NodeState::kNoSpace) return status.state;
@@ -134,8 +132,8 @@ class MemberNode final : public RootNode {
     switchover(
         {}, [this, done = std::move(done)](const std::expected<std::string, Error>& /*successor*/) mutable {
           if (!engine_.stands_by()) return root_.hand_over(std::move(done));
-          member_.say_farewell();
-          context().loop.post_after(kTimeToSend, [done = std::move(done)]() mutable { done({}); });
+          member_.retire();
+          done({});
         });
   }
 
@@ -200,7 +198,7 @@ std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler,
   if (options.advertise.size() > kMaxLabelBytes) fail(Code::kInvalid, "the advertised address is too long");
   if (!options.advertise.empty()) options.advertise = Address::parse(options.advertise).text();
   if (options.name.empty()) options.name = options.advertise;
-  if (coordinator == nullptr) options.members = checked_members(options);
+  if (coordinator == nullptr || !options.members.empty()) options.members = checked_members(options);
   const auto engine = std::make_shared<MemberEngine>(environment, scheduler, replica_options(options),
                                                      PrimaryKey::parse(options.key));
   return std::make_unique<MemberNode>(environment, scheduler, std::make_unique<FleetPort>(network),

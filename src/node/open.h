@@ -48,14 +48,14 @@ struct MemberNodeOptions : NodeOptions {
   std::string client_address;  // where clients reach this member
   std::string http_address;    // likewise, or empty
   GroupTuning group_tuning;
-  std::vector<std::string> members;  // without a coordinator, the fleet addresses of all, this one's too
+  std::vector<std::string> members;  // the fleet addresses of all; may be empty with a coordinator
 };
 
 std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler, Network& network,
                                    NodeOptions options);
 std::unique_ptr<Node> open_follower(Environment environment, Scheduler& scheduler, Network& network,
                                     FollowerNodeOptions options);
-// The coordinator must outlive it, and is null for a group with `members`. A primary's directory founds the
+// The coordinator must outlive it, and may be null. A primary's directory founds the
 // group, if there is none. Any other joins it, and is created if it is missing.
 std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler, Network& network,
                                   Coordinator* coordinator, MemberNodeOptions options);

@@ -338,7 +338,7 @@ def test_a_member_s_directory_does_not_run_alone(lab, group):
         ("--members a:1,b:1", "--group"),
         ("--trust-disk", "--group"),
         ("--group= --members a:1,b:1", "a group's name"),
-        ("--group g --members a:1,b:1 --etcd http://127.0.0.1:1", "excludes"),
+        ("--group g --members a:1,b:1 --etcd http://127.0.0.1:1", "lacks this member's fleet address"),
         ("--group g --members a:1,b:1 --etcd-ca primary/join.token", "requires --etcd"),
         ("--group g --members a:1,b:1", "lacks this member's fleet address"),
         ("--group g --members a:1 --advertise a:1", "needs 2 to 7"),

@@ -69,7 +69,8 @@ def test_a_takeover_with_certificates_and_passwords_everywhere(lab):
 def test_clients_are_sent_to_the_advertised_addresses(lab):
     group = lab.group("--advertise-client", "hq1.example:7000", "--advertise-http", "[::1]:8000", size=0)
     member = group.found(lab.primary(name="m1", start=False))
-    group.primary()
+    group.join("m2")
+    assert group.primary() is member
     assert member.call("SENTINEL", "GET-MASTER-ADDR-BY-NAME", group.NAME) == [b"hq1.example", b"7000"]
     assert member.status()["members"][0]["http_address"] == "[::1]:8000"
 

@@ -162,7 +162,7 @@ def test_a_pair_grows_to_three(lab, region, carry_out):
     followers.expect_to_have_followed(region.hq2)
 
 
-def test_only_the_last_member_dissolves_its_group_and_it_can_found_another(lab):
+def test_only_one_that_went_on_alone_dissolves_its_pair_and_it_can_found_another(lab):
     pair = lab.pair()
     last, (other,) = pair.primary(), pair.standbys()
 
@@ -172,11 +172,12 @@ def test_only_the_last_member_dissolves_its_group_and_it_can_found_another(lab):
     with Load([last, other]) as load:
         dissolve(other, 2)
         other.stop()
-        assert "group remove" in dissolve(other, 6).stderr
+        assert "takeover" in dissolve(other, 6).stderr
         lab.run("takeover", last.address)
         lab.run("group", "wait", other.start().address)
-        lab.run("group", "remove", other.name, last.address)
+        assert "two members" in lab.run("group", "remove", other.name, last.address, expect=2).stderr
         other.stop()
+        lab.run("takeover", last.address)
         dissolve(other, 6)
         load.goes_on()
         last.kill()
@@ -251,14 +252,16 @@ def test_a_takeover_needs_the_full_password_and_a_lost_member(lab, primary):
     assert "not a member" in lab.run("takeover", primary.address, expect=2).stderr
 
 
-def test_an_emptied_member_is_refilled_with_no_operator(lab):
+def test_an_emptied_member_is_refilled_after_a_takeover(lab):
     pair = lab.pair()
     with Load(pair.members):
-        lost = pair.primary()
+        lost, (kept,) = pair.primary(), pair.standbys()
         lost.kill()
         shutil.rmtree(lost.directory)
         shutil.rmtree(lost.state_dir)
         lost.start()
+        wait_for_it_to_miss(kept, lost.name)
+        lab.run("takeover", kept.address)
         pair.wait_whole()
 
 
@@ -315,7 +318,8 @@ def test_a_pair_moves_to_new_addresses_and_then_takes_up_etcd(lab):
 def test_a_dissolving_that_is_killed_can_be_repeated(lab):
     pair = lab.pair()
     last, (other,) = pair.primary(), pair.standbys()
-    lab.run("group", "remove", other.name, last.address)
+    other.stop()
+    lab.run("takeover", last.address)
     with Load([last]):
         last.kill()
         dissolve = [BINARY, "group", "dissolve", last.directory, "--state-dir", last.state_dir]

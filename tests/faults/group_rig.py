@@ -75,14 +75,15 @@ def command(*words, timeout=60):
 
 
 class Group:
+    """With etcd, and no list. A `size` of 1 starts the founder, which waits until a second is enlisted."""
+
     def __init__(self, size=3, init=(), options=("--cache-mb", 64), name="north", founder=None):
         self.etcd, self.name, self.options, self.members = Etcd(), name, options, []
         if size:
             self.enlist(founder or Node("m1").init(*init))
-            assert self.primary(), self.members[0].tail()
             for number in range(2, size + 1):
                 self.enlist(Node(f"m{number}"))
-            assert self.whole(), "the group did not form"
+            assert size == 1 or self.whole(), "the group did not form"
 
     def enlist(self, node, *more):
         if node not in self.members:
@@ -97,6 +98,11 @@ class Group:
             *self.options,
             *more,
         )
+
+    def found_again(self, survivor):
+        """Under another name, with a new second member."""
+        self.name, self.members = "south", []
+        self.enlist(survivor), self.enlist(Node("second"))
 
     @property
     def addrs(self):
@@ -166,6 +172,16 @@ class Pair(Group):
         joining = ["--group", self.name, "--members", self.addrs, "--key-file", f"{TMP}/primary.key"]
         proxy = self.wiring.options_for(node, node.addr) if self.wiring else []
         return node.primary(*joining, *proxy, *self.options, *more)
+
+
+def dissolve(last, other):
+    """Ends a pair, and leaves `last` stopped with a single primary's directory."""
+    other.stop()
+    assert takeover(last)[0] == 0
+    last.stop()
+    code, said = command("group", "dissolve", last.dir, "--state-dir", last.state)
+    assert code == 0, said
+    return said
 
 
 def takeover(node, *more):

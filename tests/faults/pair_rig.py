@@ -1,6 +1,7 @@
 """A pair and its followers, with a record of what was acknowledged."""
 import itertools
 import os
+import re
 import shutil
 import signal
 import tempfile
@@ -181,14 +182,30 @@ class Site(Pair, Ledger):
         code, said = command("switchover", f"127.0.0.1:{node.port}", "--to", node.name)
         must(code == 0, f"switchover exits {code}: {said}")
 
+    def help_past_a_stranger(self):
+        """A member without its log has no vote. Only then the operator steps in, as status advises."""
+
+        def advised():
+            reasons = {member: member.status().get("state_reason", "") for member in self.members}
+            if any(re.search("casts no vote|cannot help to choose", reason) for reason in reasons.values()):
+                for member, reason in reasons.items():
+                    if found := re.search("`tidemark takeover(.*?)` on this member", reason):
+                        return member, *found[1].split()
+                    if "Take over after a restart" in reason:
+                        return member, "--force"
+
+        if not self.whole(5) and (order := advised()):
+            print(f"takeover {order[1:]} on {order[0].name}:", takeover(*order))
+
     def mend(self):
-        """Ends every fault, and starts every member. With no operator, all must come to hold every commit."""
+        """Ends every fault, and starts every member. All must come to hold every commit."""
         self.wiring.heal()
         self.wiring.rates, self.wiring.round_trip = {}, 0
         for link in self.links:
             link.cut, link.delay = False, 0
         for member in self.members:
             member.proc.send_signal(signal.SIGCONT) if is_up(member) else member.start()
+        self.help_past_a_stranger()
         if not self.whole():
             self.describe()
             finish(False, "with every member back, not all count")

@@ -1,5 +1,7 @@
 """Steps and verdicts of the scripts about seats and quorums."""
 import rig
+from command_rig import at
+from group_rig import command
 from pair_rig import must
 from ship_rig import issue, set_slice
 
@@ -13,6 +15,16 @@ def seat_becomes(primary, node, seat):
 
 def book(node, who):
     return node.call("COMMIT", "IFABSENT", "slot/12", "PUT", "slot/12", who, timeout=10)
+
+
+def change_standby(site, primary, old):
+    new = site.enlist(site.node("m3"))
+    seat_becomes(primary, new, "confirmed")
+    command("group", "remove", old.name, "--address", at(primary))
+    old.stop()
+    site.members.remove(old)
+    assert site.whole()
+    return new
 
 
 def mend_links(site):

@@ -55,8 +55,15 @@ def test_a_member_keeps_its_term_and_applies_its_entries(lab, release):
     reached = json.loads((release / "member.json").read_text())
     group = lab.group(size=0)
     member = group.enlist(lay_out(lab.primary(name="member", start=False), release, "member"))
+    # It has its group's only seat, or has gone on alone.
+    assert int(member.info()["term"]) == reached["term"] and member.info()["state"] == "loading"
+    member.stop()
+    lab.run("group", "dissolve", member.directory, "--state-dir", member.state_dir)
+    group = lab.group(size=0)
+    group.enlist(member)
+    group.enlist(lab.member("second"), "--key-file", member.key_file)
+    group.wait_whole()
     assert group.primary().contents() == contents_after(3)
-    assert int(member.info()["term"]) > reached["term"]
     assert member.info()["restore_id"] == "0" and "joins again" not in member.log()
     words = [word for operation in list(stage(2))[5] for word in operation]
     assert member.call("COMMIT", "ID", "2/5", "SINCE", 1, *words) == reached["version"]

@@ -92,9 +92,13 @@ def write(lab, out):
 
 
 def write_member(lab, release):
-    """The only member of its group, so that its files name no address for a test to dial."""
+    """It goes on alone, so that a test can dissolve its group."""
     group = lab.group(size=0)
     member = group.found(lab.primary(name="member", start=False))
+    second = group.join("second")
+    group.wait_whole()
+    second.stop()
+    lab.run("takeover", member.address)
     commit_stage(group.primary(), 0)
     logs = {path: path.read_bytes() for path in member.directory.glob("log.*")}
     for number in (1, 2):

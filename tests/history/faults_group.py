@@ -174,7 +174,10 @@ def wipe_member(stage: Stage) -> None:
         if group.has_etcd:
             stage.note(node, "remove")
             group.run("group", "remove", node.name, "--address", group.primary.address)
-    group.start(node)
+        group.start(node)
+    else:
+        group.start(node)
+        _expect_primary_without(stage, node)
 
 
 def forgetful_majority(stage: Stage) -> None:
@@ -210,6 +213,8 @@ def forgetful_majority(stage: Stage) -> None:
         _expect_no_primary(stage, [forgetful, *behind], "without the last commits")
         for node in holders:
             group.start(node)
+        _expect_no_primary(stage, group.members, "with the vote of one that has lost its log")
+        _take_over(stage, holders[0], "--force")
         expect_whole(stage)
 
 

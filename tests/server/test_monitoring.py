@@ -13,7 +13,7 @@ ODD_NAME = 'ship "Ærø"\\ a=1,b'
 def test_metrics_pass_promtool_and_are_documented(lab):
     primary = lab.primary(http=True)
     follower = lab.follower(primary, name=ODD_NAME, http=True)
-    member = lab.group(size=1).primary()
+    member = lab.group(size=2).primary()
     follower.wait_version(primary.put({"a": "1"}))
     wait_until(lambda: fetch(primary, "/v1/status").json["fleet"])
     assert fetch(primary, "/v1/status").json["fleet"][0]["name"] == ODD_NAME

@@ -108,7 +108,7 @@ TEST_F(ListedGroup, MembersMoveWithTheirDisksOrWithout) {
     }
     if (way == "one emptied") {
       region.run_for(10s);
-      EXPECT_THAT(moving.front()->status().state_reason, HasSubstr("takeover"));
+      EXPECT_THAT(region.members.back().status().state_reason, HasSubstr("takeover"));
       EXPECT_TRUE(take_over(region.members.back()));
     }
     goes_on();

@@ -37,6 +37,8 @@ class FaultTable : public Group {
 
 TEST_F(FaultTable, AnyOrAllRestart) { drill(&Drills::restart_any, {2, 3, 5}); }
 
+TEST_F(FaultTable, OneIsEmptied) { drill(&Drills::empty_one, {2, 3, 5}); }
+
 TEST_F(FaultTable, AMinorityDies) { drill(&Drills::lose_c, {3, 5}); }
 
 TEST_F(FaultTable, ACloneIsOnTheOtherSideOfASplit) { drill(&Drills::split_with_a_clone, {2, 3, 5}); }

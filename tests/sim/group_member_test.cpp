@@ -78,6 +78,7 @@ TEST_F(Member, OneWhoseFilesWereAllCopiedBackMakesNoMajority) {
   EXPECT_EQ(region.primary(), nullptr);
   EXPECT_THAT(copied.status().state_reason, HasSubstr("casts no vote"));
   region.start(old);
+  EXPECT_TRUE(take_over(old, true)) << region.describe();
   goes_on();
 }
 

@@ -194,12 +194,12 @@ TEST_F(Quorum, AMemberThatAwaitsACopyWithMuchToApplyStillMakesANewPrimarysMajori
 }
 
 TEST_F(Quorum, ADeleteWaitsForRoomThoughAPutHasJustBeenRefused) {
-  settings.members = 1;
+  settings.members = 2;
   Region& region = begin();
   region.converge();
   Machine& primary = *region.primary();
   region.run_for(1min);
-  primary.disk.set_capacity(primary.disk.bytes_in_use() + (64 << 10));
+  for (Machine& each : region.members) each.disk.set_capacity(each.disk.bytes_in_use() + (64 << 10));
   region.run_for(1s);
   Commit put;
   put.put("bulk", region.random.bytes(1 << 20));
@@ -211,7 +211,7 @@ TEST_F(Quorum, ADeleteWaitsForRoomThoughAPutHasJustBeenRefused) {
   primary.node()->commit({erase}, [&](auto results) { result = results.front(); });
   region.run_for(200ms);
   EXPECT_FALSE(result) << "it must not fit yet";
-  primary.disk.set_capacity(uint64_t{1} << 40);
+  for (Machine& each : region.members) each.disk.set_capacity(uint64_t{1} << 40);
   ASSERT_TRUE(region.run_until([&] { return result.has_value(); }));
   EXPECT_FALSE(result->error);
 }
@@ -263,7 +263,7 @@ TEST_F(Quorum, AStandbyNeedsNoRoomForAnEntryThatItsRefillHasPassed) {
 }
 
 TEST_F(Quorum, IfEveryMemberLacksIdsOneGoesOnAndSaysWhatItCannotTell) {
-  for (const size_t members : {1, 3}) {
+  for (const size_t members : {2, 3}) {
     settings.members = members;
     Region& region = begin();
     region.converge();

@@ -222,12 +222,16 @@ TEST_F(Seats, APrimaryKeepsToTheRunThatStillAnswers) {
 
 TEST_F(Seats, ARunNeitherVotesNorStandsWhileAnEarlierOnesPromiseMayLast) {
   Region& region = begin_pair();
+  SimDisk image;
+  image.copy_tree(region.members[1].disk, "/", "/");
+  region.run_for(5s);
   const uint64_t term = group_of(region.members[0]).term;
   for (Machine& member : region.members) region.stop(member, Stop::kKill);
   region.start(region.members[0]);
   region.run_for(3s);
-  // Not even a disk that shows no sign of an earlier run.
-  empty(region, region.members[1]);
+  // Not even a disk that shows no sign of the last run.
+  region.put_back(region.members[1], image);
+  region.start(region.members[1]);
   region.run_for(740ms);
   EXPECT_EQ(group_of(region.members[0]).synced.term, term);
   goes_on();
@@ -312,11 +316,12 @@ TEST_F(Seats, AFounderThatIsPutBackToBeforeTheFoundingJoinsAsAnyOther) {
     Region& region = begin();
     region.put_back(region.members[0], *Founding::of(settings.geometry).disk);
     region.start(region.members[0]);
+    EXPECT_TRUE(take_over(region.members[1]));
     goes_on();
   }
 }
 
-TEST_F(Seats, AFullHouseHearsAnEmptiedMemberAndGivesItACopy) {
+TEST_F(Seats, AnEmptiedMemberMakesNoFullHouseAndGetsItsCopyAfterATakeover) {
   for (const size_t members : {2, 3}) {
     for (const bool etcd : {false, true}) {
       for (const bool of_primary : {false, true}) {
@@ -327,9 +332,14 @@ TEST_F(Seats, AFullHouseHearsAnEmptiedMemberAndGivesItACopy) {
         if (members == 3) send_away(region, *region.standbys().back());
         const auto runs = [](const Machine* machine) { return machine->node() != nullptr; };
         const std::vector<Machine*> standbys = region.standbys();
-        empty(region, of_primary ? *region.primary() : **std::ranges::find_if(standbys, runs));
-        EXPECT_TRUE(region.commits_within(20s)) << region.describe();
-        region.converge();
+        Machine* emptied = *std::ranges::find_if(standbys, runs);
+        Machine* kept = region.primary();
+        if (of_primary) std::swap(emptied, kept);
+        empty(region, *emptied);
+        EXPECT_FALSE(region.commits_within(20s)) << region.describe();
+        for (Machine& member : region.members) region.start(member);
+        EXPECT_TRUE(take_over(*kept, members == 3)) << region.describe();
+        goes_on();
       }
     }
   }
@@ -342,6 +352,54 @@ TEST_F(Seats, AnEmptiedMemberIsFoundAlthoughEtcdHasForgottenTheGroup) {
   region.run_for(50ms);
   region.coordinator.forget();
   empty(region, region.members[0]);
+  region.run_for(1s);
+  EXPECT_TRUE(take_over(region.members[1], true));
+  goes_on();
+}
+
+TEST_F(Seats, AnImageFromAnyMomentOfTheFoundingLeadsNobody) {
+  settings.etcd = true;
+  for (Duration moment = 20ms; moment < 3s; moment *= 2) {
+    for (const size_t rolled : {0, 1}) {
+      settings.listed = rolled == 1;
+      Region& region = start();
+      Machine& machine = region.members[rolled];
+      region.run_for(moment);
+      SimDisk image;
+      image.copy_tree(machine.disk, "/", "/");
+      goes_on();
+      for (Machine& member : region.members) region.restart(member, Stop::kPowerLoss, 5s);
+      region.coordinator.forget();
+      region.put_back(machine, image);
+      region.start(machine);
+      region.resume_clients();
+      EXPECT_FALSE(region.commits_within(4s));
+      goes_on();
+    }
+  }
+}
+
+TEST_F(Seats, AReplacedMachineMakesNoFullHouseWithAnImage) {
+  Region& region = begin();
+  Machine& rolled = *region.standbys().front();
+  Machine& replaced = *region.standbys().back();
+  std::array<SimDisk, 2> old;
+  old[0].copy_tree(replaced.disk, "/", "/");
+  empty(region, replaced);
+  become_whole();
+  Machine& away = *region.primary();
+  ASSERT_TRUE(await<std::string>([&](auto done) { away.node()->switchover(rolled.name, std::move(done)); }));
+  send_away(region, away);
+  old[1].copy_tree(rolled.disk, "/", "/");
+  ASSERT_TRUE(region.commits_within(5s));
+  region.network.isolate(replaced.name);
+  region.put_back(rolled, old[1]);
+  region.start(rolled);
+  Machine& booted = region.start_clone(replaced, old[0], {rolled.name});
+  EXPECT_FALSE(region.commits_within(20s));
+  region.stop_clone(booted);
+  region.network.heal();
+  region.start(away);
   goes_on();
 }
 
@@ -440,6 +498,7 @@ TEST_F(Seats, AReplacedPrimaryThatAFollowerFencedIsSoundOnceItHasCaughtUp) {
   region.network.heal();
   become_whole();
   empty(region, heir);
+  EXPECT_TRUE(take_over(old));
   become_whole();
 }
 

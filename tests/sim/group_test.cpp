@@ -446,7 +446,7 @@ TEST_F(Group, AMemberWhoseDiskFillsAsItJoinsGoesOnOnceThereIsRoom) {
 }
 
 TEST_F(Group, APrimaryThatCannotWriteItsLogForLackOfRoomSaysSo) {
-  settings.members = 1;  // or another would take over
+  settings.members = 2;  // or another would take over
   Region& region = begin();
   Machine& primary = *region.primary();
   primary.disk.set_fault_hook([](const DiskOperation& operation) {
@@ -483,6 +483,7 @@ TEST_F(Group, AWipedOrOldMemberMakesNoMajority) {
     EXPECT_EQ(region.primary(), nullptr);
 
     region.start(primary);
+    EXPECT_TRUE(take_over(behind, true)) << region.describe();
     become_whole();
     region.converge();
   }

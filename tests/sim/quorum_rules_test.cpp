@@ -61,13 +61,28 @@ TEST(QuorumRules, AMajorityCountsOnlyConfirmedRuns) {
   EXPECT_EQ(elect("cccaa", "nn---"), "loses");
 }
 
-TEST(QuorumRules, AFullHouseTakesAnyRunsUnlessMostAreEmpty) {
-  EXPECT_EQ(elect("cpc", "rre"), "cpc");
-  EXPECT_EQ(elect("cca", "re-"), "cca");
-  EXPECT_EQ(elect("cc", "re"), "cc");
-  EXPECT_EQ(elect("ccc", "nee"), "loses");
+TEST(QuorumRules, AFullHouseTakesAnyRunsOfItsOwnDirectories) {
+  EXPECT_EQ(elect("cpc", "rrc"), "cpc");
+  EXPECT_EQ(elect("cca", "rr-"), "cca");
   EXPECT_EQ(elect("cPP", "nee"), "cPP");
-  EXPECT_EQ(elect("Pc", "re"), "loses");
+  EXPECT_EQ(elect("cc", "n-e"), "loses");
+  EXPECT_EQ(elect("cca", "n--e"), "loses");
+}
+
+TEST(QuorumRules, NoGroupHasOneSeat) {
+  for (const Bid bid : {Bid(), kTakeover, kForce}) EXPECT_EQ(elect("c", "n", bid), "loses");
+  EXPECT_FALSE(step_to_remove(seats("cc"), 1));
+  EXPECT_FALSE(step_to_remove(seats("cP"), 1));
+}
+
+TEST(QuorumRules, ASeatChangesItsDirectoryOnlyWhileAwayOrUnderOneThatIsAlone) {
+  Process stranger = process(1, 'c');
+  stranger.id = 9;
+  EXPECT_FALSE(step_to_confirm(seats("cac"), stranger));
+  for (const auto* config : {"ccc", "cpc", "cc", "cP"})
+    EXPECT_FALSE(step_to_replace(seats(config), stranger, false));
+  EXPECT_EQ(letters_of(step_to_replace(seats("cac"), stranger, false)), "cpc");
+  EXPECT_TRUE(step_to_replace(seats("cP"), stranger, true).value_or(Config()).has(9));
 }
 
 TEST(QuorumRules, WithNoMandateOnlyAFullHouseElects) {

@@ -69,8 +69,8 @@ RARE_BUGS = {
         "if (has_lapsed(*order_))",
         "if (false)",
     ),
-    "an emptied member answers no standby": (
-        "Seats.AnEmptiedMemberIsFoundAlthoughEtcdHasForgottenTheGroup",
+    "a member without a log answers no standby": (
+        "Seats.AnImageFromAnyMomentOfTheFoundingLeadsNobody",
         "group_member.cpp",
         "joining_.note_lead(from, group)",
         "{}",

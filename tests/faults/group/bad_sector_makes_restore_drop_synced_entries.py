@@ -60,8 +60,7 @@ if code != 0:
         last in entries(),
         f"refused with exit {code}; the entries are {'kept' if last in entries() else 'gone'}",
     )
-group.name, group.members = "south", []
-group.enlist(survivor)
+group.found_again(survivor)
 assert group.primary(), survivor.tail()
 held = len(survivor.call("RANGE", "", "", "LIMIT", 1000000)[2]) // 2
 finish(

@@ -20,7 +20,7 @@ old.kill()
 code, said = heir.tool("promote", "--key-file", f"{TMP}/primary.key", "--force", "--abandon")
 assert code == 0, said
 
-group = Group(1, founder=heir)
+group = Group(2, founder=heir)
 if os.environ.get("CONTROL"):
     away.follower(heir.addr)
 else:

@@ -31,7 +31,7 @@ for attempt in range(1, 5):
     if CONTROL:
         read(node.start(), "k", 4), node.stop()
     group.name, group.members = f"g{attempt}", []
-    group.enlist(node)
+    group.enlist(node), group.enlist(Node(f"second{attempt}"))
     if group.primary(6):
         again = put(node, "k", "another")
         print("".join(line for line in open(node.log) if " warning " in line or " error " in line), end="")

@@ -20,7 +20,7 @@ with open(max(f"{primary.dir}/{n}" for n in os.listdir(primary.dir) if n.startsw
     log.write(os.urandom(512))
 if not os.environ.get("CONTROL"):
     group = Group(0)
-    group.enlist(primary)
+    group.enlist(primary), group.enlist(Node("m2"))
     if not group.primary(10):
         group.describe()
         primary.stop()

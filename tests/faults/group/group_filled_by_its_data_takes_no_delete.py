@@ -18,7 +18,6 @@ else:
     group = Group(size=0)
     for node in nodes:
         group.enlist(node)
-        assert group.primary()
     assert group.whole()
 
 

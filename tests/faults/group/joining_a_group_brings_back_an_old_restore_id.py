@@ -8,7 +8,7 @@ import os
 from group_rig import Group, command
 from rig import TMP, Node, finish
 
-group = Group(1)
+group = Group(2)
 primary = group.primary()
 depot = Node("depot").follower(primary.addr)
 seen = []

@@ -37,14 +37,14 @@ def free():
     return os.statvfs(disk.root).f_bavail * os.statvfs(disk.root).f_frsize
 
 
-group = Group(1, options=(), founder=p.init())
+group = Group(2, options=(), founder=p.init())
 client = Client(p.port)
 for first in range(0, KEYS, 500):
     assert not refusals([puts(range(first, first + 500))])
-p.stop()
+group.members[1].stop(), p.stop()
 sh("fallocate", "-l", free() - 70_000_000, f"{disk.root}/other")
-p.start()
-assert group.primary()
+p.start(), group.members[1].start()
+assert group.whole() and group.primary() is p
 time.sleep(2)
 client = Client(p.port)
 

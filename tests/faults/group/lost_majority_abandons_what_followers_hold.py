@@ -20,8 +20,7 @@ time.sleep(0.5)
 for member in group.members:
     member.kill()
 print(survivor.tool("restore", "--force"))
-group.name, group.members = "south", []
-group.enlist(survivor)
+group.found_again(survivor)
 assert group.primary() and follower.reaches(survivor.call("VERSION")[0], 30)
 kept = [len(node.call("RANGE", "booking/", "booking0")[2]) // 2 for node in (survivor, follower)]
 finish(

@@ -34,8 +34,7 @@ else:
     survivor.dir += "-moved"
 code, said = survivor.tool("restore", "--force")
 print(f"exit {code}: {said}")
-group.name, group.members = "south", []
-group.enlist(survivor)
+group.found_again(survivor)
 assert group.primary(), survivor.tail()
 held = len(survivor.call("RANGE", "", "", "LIMIT", 1000000)[2]) // 2
 finish(held >= acknowledged, f"{acknowledged} commits acknowledged and synced by the survivor, {held} kept")

@@ -19,8 +19,7 @@ if os.environ.get("CONTROL"):
 primary.proc.kill()
 survivor.kill()
 assert survivor.tool("restore", "--force")[0] == 0
-group.name, group.members = "south", []
-group.enlist(survivor)
+group.found_again(survivor)
 assert group.primary()
 thief = Node("thief")
 thief.args = ["follower", "--primary", survivor.addr, "--token-file", f"{TMP}/stolen.token"]

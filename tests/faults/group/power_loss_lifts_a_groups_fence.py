@@ -3,7 +3,6 @@ which then goes out of reach. The power fails just after the member has first sa
 is synced at once and holds across restarts, so it must take no commit. CONTROL=1 has the power fail 2 s
 later. SINGLE=1 has a single primary in its place. Needs etcd on PATH, root and a loop device.
 """
-import os
 import time
 
 from faults import CONTROL, Disk, own_mounts, promote, put
@@ -19,14 +18,17 @@ for attempt in range(1, 5):
     disk = Disk(f"disk{attempt}", 400)
     old = Node(f"old{attempt}", disk.root).init()
     group.name, group.members = f"g{attempt}", []
-    old.primary() if os.environ.get("SINGLE") else group.enlist(old)
+    group.enlist(old)
+    second = group.enlist(Node(f"second{attempt}"))
     assert group.primary(among=[old])
     heir = Node(f"heir{attempt}").follower(old.addr)
     assert heir.reaches(put(old, "slot", "free"), 20)
-    time.sleep(2), old.kill(), time.sleep(2)
+    time.sleep(2), old.kill(), second.kill(), time.sleep(2)
     code, said = promote(heir)
     assert code == 0, said
-    assert group.primary(among=[old.start()])
+    second.start()
+    assert group.primary(among=[old.start()]) and group.whole()
+    second.kill()  # Or it would keep the fence too.
     time.sleep(1 + random.random())
     heir.args = ["primary"]
     heir.start(wait=0)
@@ -34,7 +36,7 @@ for attempt in range(1, 5):
     heir.proc.kill()
     time.sleep(2 if CONTROL else 0)
     disk.power_loss(old)
-    heir.kill(), old.start()
+    heir.kill(), old.start(), second.start()
     until(lambda: old.status().get("state") in ("serving", "fenced"), 10)
     reply = old.call("COMMIT", "PUT", "slot", "booked on the old one")
     if isinstance(reply, int):
@@ -42,5 +44,5 @@ for attempt in range(1, 5):
             False,
             f"it was fenced, and after the power loss it acknowledges version {reply} (attempt {attempt})",
         )
-    old.kill()
+    old.kill(), second.kill()
 finish(True, "it stayed fenced in 4 attempts")

@@ -20,8 +20,7 @@ if not os.environ.get("CONTROL"):
     time.sleep(2)
     survivor.stop()
 group.etcd.ctl("del", "/tidemark/north")
-group.name = "south"
-group.enlist(survivor)
+group.found_again(survivor)
 primary = group.primary(20)
 group.describe()
 finish(

@@ -13,7 +13,6 @@ from rig import Node, finish, until
 group = Group(size=0, options=("--cache-mb", 16, "--max-children", 100))
 resource.setrlimit(resource.RLIMIT_NOFILE, (160, 160))
 group.enlist(Node("m1").init())
-assert group.primary()
 for name in ("m2", "m3"):
     group.enlist(Node(name))
 assert group.whole()

@@ -12,15 +12,14 @@ import re
 
 import rig
 from faults import CONTROL
-from group_rig import Group, command, takeover
-from pair_rig import Ledger, Site
+from group_rig import Group, dissolve, takeover
+from pair_rig import Ledger, Site, wipe
 
-first, ledger = Group(size=1), Ledger()
-(m1,) = first.members
+first, ledger = Group(size=2), Ledger()
+m1, partner = first.members
 ledger.commit(m1)
-m1.stop()
-code, said = command("group", "dissolve", m1.dir, "--state-dir", m1.state)
-assert code == 0, said
+said = dissolve(m1, partner)
+wipe(partner)
 if CONTROL or "/tidemark/" in said:
     assert first.etcd.ctl("del", "/tidemark/north")[0] == 0
 ledger.goes_on(m1.primary())

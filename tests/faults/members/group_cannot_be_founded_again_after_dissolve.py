@@ -1,4 +1,4 @@
-"""A group that uses etcd is ended as the manual says: all but one are taken out, and that one is dissolved
+"""A group that uses etcd is ended as the manual says: one member goes on alone, and is dissolved
 and runs as a single primary. Later the operator sets the group up again, with the same options.
 
 "An existing primary can be the first member", so it must take commits again. It may instead exit, or say in
@@ -10,17 +10,12 @@ majority is gone.
 # Known issue: members
 import rig
 from faults import CONTROL, put, read
-from group_rig import Group, command
+from group_rig import Group, dissolve
 
 group = Group(size=2)
 m1, m2 = group.members
 put(m1, "cargo/1", "steel")
-code, said = command("group", "remove", m2.name, "--address", f"127.0.0.1:{m1.port}")
-assert code == 0, said
-m2.stop()
-m1.stop()
-code, said = command("group", "dissolve", m1.dir, "--state-dir", m1.state)
-assert code == 0, said
+dissolve(m1, m2)
 read(m1.primary(), "cargo/1", 20)
 put(m1, "cargo/2", "grain")
 m1.stop()

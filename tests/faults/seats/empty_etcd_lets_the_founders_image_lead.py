@@ -7,7 +7,6 @@ commits must have all the earlier ones.
 
 With CONTROL=1 etcd keeps its data.
 """
-# Known issue: seats
 import faults
 
 faults.own_mounts()

@@ -8,7 +8,6 @@ no two members may acknowledge conflicting ones.
 
 With CONTROL=1 the snapshot is taken when all three have joined.
 """
-# Known issue: seats
 import faults
 
 faults.own_mounts()

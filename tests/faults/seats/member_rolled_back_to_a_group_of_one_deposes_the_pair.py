@@ -1,5 +1,7 @@
-"""A pair without etcd changes its standby with two of the manual's operations: `group remove`, and "Add a
-member". In between, the primary's volume is snapshotted. The new pair then acknowledges 200 commits, each on
+"""A pair without etcd changes its standby with two of the manual's operations: "Add a
+member", and `group remove`, which is also tried first. After that try,
+the primary's volume is snapshotted.
+The new pair then acknowledges 200 commits, each on
 both members. Then that one volume is rolled back, and its member starts with the same options, which list the
 new standby.
 
@@ -8,7 +10,6 @@ all. So the rolled-back member must acknowledge nothing on its old data. It may 
 
 With CONTROL=1 the snapshot is taken a moment later, when the new standby has joined.
 """
-# Known issue: seats
 import faults
 
 faults.own_mounts()
@@ -18,16 +19,15 @@ import time
 import rig
 from group_rig import command
 from pair_rig import Site, must
+from seat_rig import change_standby
 
 site = Site(on_disks=[1])
 m1, m2 = site.members
 code, said = command("group", "remove", m2.name, "--address", f"127.0.0.1:{m1.port}")
-assert code == 0, said
-m2.stop()
+print(f"remove exits {code}: {said}")
 if not faults.CONTROL:
     roll_back = m1.disk.snapshot()
-m3 = site.enlist(site.node("m3"), instead_of=m2)
-assert site.whole()
+m3 = change_standby(site, m1, m2)
 if faults.CONTROL:
     roll_back = m1.disk.snapshot()
 site.commit(m1, 200)

@@ -1,5 +1,5 @@
 """A pair's primary m1 has an ordinary snapshot, taken while the pair was whole. The standby is then changed
-as the manual says: `group remove m2`, stop it, add m3. The new pair acknowledges 200 commits, each on both
+as the manual says: add m3, `group remove m2`, stop it. The new pair acknowledges 200 commits, each on both
 members.
 
 Later m1 fails, and its volume is rolled back. While it is down m2's machine boots, and starts its member
@@ -11,7 +11,6 @@ The rollback of one of a pair may cost no commit, and a member that was removed 
 m1 reaches m3 only after 3 s. With RACE=1 no link is cut, and the outcome is a matter of who polls first. With
 CONTROL=1 m2 stays down.
 """
-# Known issue: seats
 import faults
 
 faults.own_mounts()
@@ -20,19 +19,13 @@ import os
 import time
 
 import rig
-from command_rig import at
-from seat_rig import book, finish_by_what_it_holds
-from group_rig import command
+from seat_rig import book, change_standby, finish_by_what_it_holds
 from pair_rig import Site
 
 site = Site(on_disks=[1])
 m1, m2 = site.members
 roll_back = m1.disk.snapshot()
-code, said = command("group", "remove", m2.name, "--address", at(m1))
-assert code == 0, said
-m2.stop()
-m3 = site.enlist(site.node("m3"), instead_of=m2)
-assert site.whole()
+m3 = change_standby(site, m1, m2)
 site.commit(m1, 200)
 assert isinstance(booked := book(m1, "first"), int) and m3.reaches(booked, 30)
 

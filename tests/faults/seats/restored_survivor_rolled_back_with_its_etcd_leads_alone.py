@@ -6,7 +6,6 @@ cut the survivor's machine is rolled back, and starts 5 s before the others.
 One of three is a minority, and an etcd that returns old costs no commit. So the member must acknowledge
 nothing on its old data. With CONTROL=1 the snapshot is taken when the other two have joined.
 """
-# Known issue: seats
 import faults
 
 faults.own_mounts()
@@ -26,7 +25,7 @@ for lost in (m1, m2):
     lost.kill(), wipe(lost)
 restore(m3, "--force", "--patience", "1s")
 group.name, group.members = "north2", []
-ledger.goes_on(group.enlist(m3))
+ledger.offer(group.enlist(m3), 3)
 
 
 def snapshot():

@@ -9,7 +9,6 @@ answers m2, and has every commit. So whichever member leads must have them all. 
 The new m1 reaches m3 only after 3 s. With RACE=1 no link is cut, and the outcome is a matter of who polls
 first. With CONTROL=1 m2 is back before m1's disk is lost.
 """
-# Known issue: seats
 import os
 import time
 

@@ -27,13 +27,12 @@ urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
 )
 login = time.time() - began
 print(f"one login takes {login:.2f} s")
-group.enlist(Node("m1").init())
+group.enlist(Node("m1").init()), group.enlist(Node("m2"))
 if not group.primary(40):
     group.describe()
     finish(False, f"one login takes {login:.2f} s, and the group is not founded in 40 s")
-for name in ("m2", "m3"):
-    group.enlist(Node(name))
-    assert group.whole()
+group.enlist(Node("m3"))
+assert group.whole()
 old = group.primary()
 group.etcd.kill()
 old.kill()

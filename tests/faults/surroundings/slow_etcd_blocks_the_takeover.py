@@ -33,7 +33,6 @@ front.handle_error = lambda *_: None
 threading.Thread(target=front.serve_forever, daemon=True).start()
 group.etcd.url = f"http://127.0.0.1:{front.server_port}"
 group.enlist(Node("m1").init())
-assert group.primary()
 for name in ("m2", "m3"):
     group.enlist(Node(name))
 assert group.whole()

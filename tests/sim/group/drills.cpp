@@ -6,7 +6,7 @@ using namespace std::chrono_literals;
 
 void Drills::run_any() {
   const size_t seats = region_.members.size();
-  std::vector drills{&Drills::restart_any, &Drills::split_with_a_clone};
+  std::vector drills{&Drills::restart_any, &Drills::split_with_a_clone, &Drills::empty_one};
   if (region_.settings.etcd) drills.push_back(&Drills::restart_while_etcd_is_down);
   if (seats == 2) drills.insert(drills.end(), {&Drills::lose_one_of_two, &Drills::restart_the_survivor});
   if (seats >= 3) drills.insert(drills.end(), {&Drills::lose_c, &Drills::restart_before_c_is_away});
@@ -38,6 +38,20 @@ void Drills::split_with_a_clone() {
   region_.run_for(random_.between(2s, 9s));
   region_.network.heal();
   expect_to_go_on(Help::kNone);
+  recover();
+}
+
+void Drills::empty_one() {
+  region_.note("drills: one is emptied");
+  const Machines all = shuffled();
+  const bool restart = random_.chance(0.5);
+  region_.put_back(*all.front(), SimDisk());
+  for (Machine* machine : all) {
+    if (restart || machine == all.front()) region_.restart(*machine, Stop::kKill, 10ms);
+  }
+  if (restart || all.size() == 2) expect(!region_.commits_within(7s), "an emptied member has made a quorum");
+  if (restart) expect_refusal(*all.back());
+  expect_to_go_on(help_to_elect(restart));
   recover();
 }
 
@@ -232,9 +246,26 @@ void Drills::expect_refusal(Machine& machine) {
          taken ? "OK" : taken.error().what());
 }
 
+void Drills::help_past_strangers() {
+  for (int tries = 0; tries < 3 && !region_.commits_within(20s); ++tries) {
+    Machine& best = *std::ranges::max_element(region_.members, {}, [](const Machine& machine) {
+      const GroupStatus group = group_of(machine);
+      return std::tuple(group.members.size() > 1, group.synced.term, group.synced.entry);
+    });
+    if (!take_over(best, false)) std::ignore = take_over(best, true);
+  }
+  for (Machine& machine : region_.members) {
+    region_.run_for(1s);
+    if (machine.node() == nullptr || !machine.status().state_reason.contains("was removed")) continue;
+    region_.put_back(machine, SimDisk());
+    region_.start(machine);
+  }
+}
+
 void Drills::recover() {
   suspects_.end_clones();
   for (Machine& machine : region_.members) region_.start(machine);
+  if (suspects_.take_stranger()) help_past_strangers();
   region_.await("the group is not whole again", [&] { return region_.whole() && suspects_.none(); });
 }
 

@@ -19,6 +19,7 @@ class Drills {
 
   void restart_any();
   void split_with_a_clone();
+  void empty_one();
   // With etcd.
   void restart_while_etcd_is_down();
   // Of three or more.
@@ -47,6 +48,8 @@ class Drills {
   Machines stop_c();
   void await_away(const Machines& rest);
   void restart_some(const Machines& machines);
+  // As the manual says for a group that has a stranger and no confirmed majority.
+  void help_past_strangers();
   void expect_to_wait();
   void expect_refusal(Machine& machine);
   std::expected<void, Error> take_over(Machine& machine, bool force);

@@ -156,11 +156,16 @@ class GroupNemesis {
     region_.stop(machine, region_.any_stop());
     machine.disk.copy_tree(backup, "/", "/");
     machine.disk.touch_tree("/");
+    suspects_.note_stranger();
     for (Machine& each : region_.members) region_.restart(each, region_.any_stop(), span());
   }
 
   // etcd would remind a member of a term that it had not synced.
   void split_twice_without_etcd() { split_and_restart(true); }
+
+  void take_snapshot() {
+    for (const Machine& machine : region_.members) suspects_.take_snapshot(machine);
+  }
 
   void calm() {
     ++calms_;
@@ -298,9 +303,6 @@ class GroupNemesis {
                                         &GroupNemesis::split,         &GroupNemesis::take_over};
     (this->*random_.pick(kFaults))();
   }
-  void take_snapshot() {
-    for (const Machine& machine : region_.members) suspects_.take_snapshot(machine);
-  }
   void roll_back() {
     Machine& machine = victim();
     if (random_.chance(0.5) && suspects_.take_snapshot(machine)) {
@@ -381,11 +383,11 @@ class GroupNemesis {
     primary->node()->remove_member(machine.name, [answered](const auto&) { *answered = true; });
     region_.run_for(span() / 10);
     std::ignore = suspects_.admit(machine);
-    suspects_.note_removal(machine);
+    suspects_.note_removal();
     region_.stop(machine, region_.any_stop());
     wipe(machine);
-    // Before that it would take the seat that is being removed, and be told to empty its directory again.
     region_.run_until([&] { return *answered; }, 10s);
+    take_snapshot();
     region_.restart(machine, Stop::kKill, span());
   }
 
@@ -465,6 +467,8 @@ RegionSettings settings_for(uint64_t seed, SeededRandom& random) {
          {&settings.group.window_bytes, &settings.group.piece_bytes, &settings.group.kept_bytes})
       *bytes += 64 << 10;
   }
+  // Without a list, an image from before the founding and one emptied member would found a second group.
+  settings.listed = settings.members == 5 || random.chance(0.5);
   return settings;
 }
 
@@ -478,6 +482,9 @@ Tally run_group_seed(uint64_t seed) {
   Drills drills(region, suspects);
   GroupNemesis nemesis(region, suspects, drills);
   region.resume_clients();
+  suspects.allow_strangers(true);
+  region.run_for(std::chrono::milliseconds(random.skewed(1, 1500)));
+  if (random.chance(0.5)) nemesis.take_snapshot();
   if (random.chance(0.8)) region.run_for(3s);
   for (uint64_t faults = random.between(3, 14); faults > 0; --faults) {
     nemesis.strike();
@@ -518,6 +525,7 @@ Tally run_group_seed(uint64_t seed) {
     nemesis.lose_a_minority_in_a_storm();
     drills.recover();
   }
+  suspects.allow_strangers(false);
   drills.run_any();
   region.converge();
   for (Machine& machine : region.followers)

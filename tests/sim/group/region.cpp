@@ -43,7 +43,7 @@ Region::Region(uint64_t seed, RegionSettings chosen)
   while (members.size() < settings.members) addresses.push_back(add(members, 'm').address());
   for (Machine& member : members) {
     make_member(member);
-    if (!settings.etcd) member.members = addresses;
+    if (!settings.etcd || settings.listed) member.members = addresses;
   }
   while (followers.size() < settings.followers) add(followers, 'f').options.primaries = addresses;
   Founding::of(settings.geometry).install(members.front().disk);

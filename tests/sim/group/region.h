@@ -16,6 +16,7 @@ struct RegionSettings : Settings {
 
   size_t members = 3;
   bool etcd = true;
+  bool listed = false;    // with etcd, whether the members have a list too
   Duration round_trip{};  // between members, if they are far apart
   size_t clients = 4;
   GroupTuning group;

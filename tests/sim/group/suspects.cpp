@@ -33,22 +33,31 @@ bool Suspects::none() {
 
 bool Suspects::admit(const Machine& machine) {
   review();
-  const size_t tolerance = region_.members.size() >= 5 ? 2 : 1;
+  const bool smaller =
+      std::ranges::any_of(suspects_, [](const auto& each) { return each.second.from_smaller; });
+  const size_t tolerance = region_.members.size() >= 5 && !smaller ? 2 : 1;
   if (resizing_ || suspects_.size() + (suspects_.contains(machine.name) ? 0 : 1) > tolerance) return false;
   accuse(machine);
+  stranger_ |= strangers_allowed_;
   return true;
 }
 
 bool Suspects::take_snapshot(const Machine& machine) {
   review();
-  if (resizing_ || machine.disk.halted()) return false;
+  if (machine.disk.halted()) return false;
   region_.note("snapshots of machines", machine.name);
-  snapshots_[machine.name].emplace_back().copy_tree(machine.disk, "/", "/");
+  Image& image = snapshots_[machine.name].emplace_back();
+  image.disk.copy_tree(machine.disk, "/", "/");
+  image.of_smaller = resizing_;
   return true;
 }
 
 const SimDisk& Suspects::any_snapshot(const Machine& machine) {
-  if (region_.random.chance(0.8)) return region_.random.pick(snapshots_[machine.name]);
+  const Image& image = region_.random.pick(snapshots_[machine.name]);
+  if (!strangers_allowed_ || (region_.random.chance(0.8) && (!image.of_smaller || suspects_.size() == 1))) {
+    accuse(machine).from_smaller |= image.of_smaller;
+    return image.disk;
+  }
   region_.note("empty disks in place of a snapshot", machine.name);
   return empty_;
 }
@@ -82,9 +91,9 @@ void Suspects::end_clones() {
   for (Machine& machine : region_.members) end_clone(machine, region_.random.chance(0.3));
 }
 
-void Suspects::note_removal(const Machine& machine) {
-  resizing_ = true;
-  snapshots_.erase(machine.name);
+void Suspects::allow_strangers(bool allowed) {
+  strangers_allowed_ = allowed;
+  snapshots_.clear();
 }
 
 bool Suspects::may_take_over(const Machine& machine) {

@@ -24,9 +24,14 @@ class Suspects {
   // If `keep_clone`, the original is what goes, and the clone's disk moves into its machine.
   void end_clone(Machine& original, bool keep_clone);
   void end_clones();
-  // A snapshot from a smaller group has only that group's tolerance, so none is taken until it is whole
-  // again.
-  void note_removal(const Machine& machine);
+  // A smaller group bears fewer faults, so no other begins until it is whole again.
+  void note_removal() { resizing_ = true; }
+  // Whether a fault may leave a machine with another directory than its seat's: an empty one, or one from
+  // before it was emptied. Earlier snapshots are forgotten.
+  void allow_strangers(bool allowed);
+  void note_stranger() { stranger_ = true; }
+  // Whether there may have been one since the last call, so that the group may need its operator.
+  [[nodiscard]] bool take_stranger() { return std::exchange(stranger_, false); }
 
   // Whether the operator can vouch that no other has taken over, and that this one has had no clone.
   [[nodiscard]] bool may_take_over(const Machine& machine);
@@ -36,12 +41,18 @@ class Suspects {
 
  private:
   struct Suspect {
-    Version horizon = 0;   // no commit from before its last fault can have a later version
-    bool outdone = false;  // by a clone or a takeover, so that its own log may wrongly call it confirmed
+    Version horizon = 0;        // no commit from before its last fault can have a later version
+    bool from_smaller = false;  // its image is of a smaller group, which bears only one
+    bool outdone = false;       // by a clone or a takeover, so that its own log may wrongly call it confirmed
+  };
+
+  struct Image {
+    SimDisk disk;
+    bool of_smaller = false;
   };
 
   Suspect& accuse(const Machine& machine);
-  // Or sometimes an empty disk.
+  // Or sometimes an empty disk. For a suspect.
   const SimDisk& any_snapshot(const Machine& machine);
   void review();
   [[nodiscard]] bool is_pair() const {
@@ -51,7 +62,9 @@ class Suspects {
 
   Region& region_;
   std::map<std::string, Suspect> suspects_;
-  std::map<std::string, std::deque<SimDisk>> snapshots_;
+  std::map<std::string, std::deque<Image>> snapshots_;
+  bool strangers_allowed_ = false;
+  bool stranger_ = false;
   SimDisk empty_;
   std::map<std::string, Machine*> clones_;
   bool resizing_ = true;  // or being founded
