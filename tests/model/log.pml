@@ -1,5 +1,5 @@
 /* What a member syncs, and when: the terms, log and marks of docs/internals/group-protocol.md. test_log.py runs it.
- * A vote belongs to a disk here, as with --trust-disk, and a change of members is one step. quorum.pml has runs.
+ * A vote belongs to a disk here, and a change of members is one step. quorum.pml has runs.
  *
  * Each step is one member taking one message, or acting alone. Any step may never happen, and nothing has a
  * clock, so this covers every loss, pause and partition. A candidate takes any later term that it likes, which

@@ -13,9 +13,11 @@
  *   RESTARTS                     any machine restarts, any number of times
  *   ROLLBACKS, CLONES            any seat gets one, FAULTS times in all, with one suspect at a time
  *   HEALS                        a clone may end, and a suspect become sound, so that another seat is next
+ *   REPLACES                     a seat's machine gets an empty directory, and the old one may boot as the clone
  *   CHANGES, REMOVES             a primary confirms seats and marks them away; it removes them
- *   TAKEOVER, FORCE, TRUST_DISK  what the operator does
+ *   TAKEOVER, FORCE              what the operator does
  *   LEASES, FOUNDING, RECORD     add the part of that name
+ * An image may be of any earlier moment, also of the founding or of a smaller group. Being passed over is no fault.
  * Each BUG_ plants one, and each LIMIT_ breaks something that the rules assume. */
 
 #define MACHINES (SEATS + 1)
@@ -27,7 +29,7 @@
 #define CANDIDATE 2
 #define PRIMARY 3
 
-/* A config has four bits for each seat: its state, and the run that it names. */
+/* A config has four bits for each seat: its state, and the run that it names. Then one for each seat's directory. */
 #define REMOVED 0
 #define AWAY 1
 #define PENDING 2
@@ -37,6 +39,7 @@
 #define seat_of(a) ((a == CLONE) * cloned + (a != CLONE) * a)
 #define state_in(config, s) ((config) >> 4 * (s) & 3)
 #define run_in(config, s) ((config) >> 4 * (s) + 2 & 3)
+#define directory_in(config, s) ((config) >> 12 + (s) & 1)
 #define with_seat(config, s, state, its_run) ((config) & ~(15 << 4 * (s)) | ((state) | (its_run) << 2) << 4 * (s))
 #define at_least(config, state) \
   ((state_in(config, 0) >= state) + (state_in(config, 1) >= state) + (state_in(config, 2) >= state))
@@ -52,6 +55,7 @@
 /* What a candidate or a primary has from the one run of a seat that it heeds. */
 typedef Answer {
   unsigned from : 2;
+  unsigned directory : 1;
   unsigned holds : 4;    /* entries, or 1 for a vote */
   unsigned counts : 1;   /* toward a majority, even if that run has ended since */
   unsigned promised : 2  /* the machine, as a run names it, whose promise still lasts */
@@ -61,6 +65,7 @@ typedef Machine {
   short config[LENGTH + 1]; /* in force at each entry */
   byte log[LENGTH + 1];     /* each entry's term. Entry 1 stands for all before the search. */
   unsigned last : 4;        /* 0 on an emptied disk */
+  unsigned directory : 1;
   unsigned term : 3;
   unsigned voted : 2;
   unsigned role : 2;
@@ -88,14 +93,12 @@ byte horizon;              /* no entry was later than this place at its last fau
 byte faults;
 byte taken_over;           /* the last term that an operator began without a quorum */
 
-hidden byte k, s, at, votes, house, answers, enough, winners, chosen;
+hidden byte k, s, at, votes, house, answers, enough, winners, chosen, passed, seated;
 hidden short next;
 
 /* The quorum */
 
-#if TRUST_DISK && defined(BUG_TRUST_COUNTS_PENDING)
-#define counts_in(config, s, its_run) (state_in(config, s) >= PENDING)
-#elif TRUST_DISK || defined(BUG_DISK_VOTES)
+#if defined(BUG_DISK_VOTES)
 #define counts_in(config, s, its_run) (state_in(config, s) == CONFIRMED)
 #elif defined(BUG_AWAY_VOTES)
 #define counts_in(config, s, its_run) (state_in(config, s) % 2 && its_run != ENDED && run_in(config, s) == its_run)
@@ -123,9 +126,15 @@ hidden short next;
 
 inline begin_count() { votes = 0; house = 0; answers = 0 }
 
-inline count(a, seat, answered, as_confirmed) {
+#ifdef BUG_STRANGER_VOTES
+#define in_house(a, seat, its) (state_in(config_of(a), seat) >= PENDING)
+#else
+#define in_house(a, seat, its) (state_in(config_of(a), seat) >= PENDING && directory_in(config_of(a), seat) == its)
+#endif
+
+inline count(a, seat, answered, as_confirmed, as_seated) {
   if
-  :: answered -> answers++; votes = votes + as_confirmed; house = house + (state_in(config_of(a), seat) >= PENDING)
+  :: answered -> answers++; votes = votes + as_confirmed; house = house + as_seated
   :: else
   fi
 }
@@ -137,8 +146,8 @@ inline weigh(a, entry, for_lease) {
   begin_count();
   for (s : 0 .. SEATS - 1) {
     enough = m[a].heard[s].holds >= entry && (!for_lease || s == seat_of(a) || m[a].heard[s].promised);
-    count(a, s, enough, m[a].heard[s].counts);
-    house = house - (enough && state_in(config_of(a), s) >= PENDING && m[a].heard[s].holds < m[a].house_from)
+    count(a, s, enough, m[a].heard[s].counts,
+          (in_house(a, s, m[a].heard[s].directory) && m[a].heard[s].holds >= m[a].house_from))
   }
   enough = is_quorum(a) || m[a].alone && (!RECORD || may_commit_alone(a))
 }
@@ -158,9 +167,13 @@ inline accuse(seat) {
 #define since_fault (history[acknowledged] * 16 + acknowledged > horizon)
 #endif
 
+/* A replaced machine is no fault, but a pair needs it erased. */
+#define is_replaced (m[CLONE].directory != m[cloned].directory)
+
 inline acquit() {
   if
-  :: HEALS && suspect != NO_SEAT && cloned != suspect && since_fault && has_all(suspect) &&
+  :: HEALS && suspect != NO_SEAT && (cloned != suspect || is_replaced && SEATS == 3) &&
+     since_fault && has_all(suspect) &&
      confirms(m[suspect].config[acknowledged], suspect, 1) -> suspect = NO_SEAT; doubled = false; horizon = 0
   :: else
   fi;
@@ -170,7 +183,8 @@ inline acquit() {
 /* The log */
 
 inline forget(a, seat) {
-  m[a].heard[seat].from = ENDED; m[a].heard[seat].holds = 0; m[a].heard[seat].counts = 0; m[a].heard[seat].promised = 0
+  m[a].heard[seat].from = ENDED; m[a].heard[seat].holds = 0; m[a].heard[seat].counts = 0; m[a].heard[seat].promised = 0;
+  m[a].heard[seat].directory = 0
 }
 
 inline stand_by(a) {
@@ -189,7 +203,7 @@ inline copy_log(to, source) {
 }
 
 inline note(a, b, entries) {
-  m[a].heard[seat_of(b)].holds = entries;
+  m[a].heard[seat_of(b)].holds = entries; m[a].heard[seat_of(b)].directory = m[b].directory;
   m[a].heard[seat_of(b)].counts = counts_in(config_of(a), seat_of(b), m[a].heard[seat_of(b)].from)
 }
 
@@ -248,7 +262,7 @@ inline replicate(a, b) {
 
 inline turn_to(a, b) {
   printf("%d turns to %d\n", a, b);
-  forget(a, seat_of(b)); m[a].heard[seat_of(b)].from = run_of(b);
+  forget(a, seat_of(b)); m[a].heard[seat_of(b)].from = run_of(b); m[a].heard[seat_of(b)].directory = m[b].directory;
 #ifndef BUG_HOUSE_OF_OLD_ANSWERS
   m[a].house_from = (LEASES || m[a].committed < m[a].last -> m[a].last + 1 : 0)
 #endif
@@ -268,6 +282,11 @@ inline turn_to(a, b) {
 
 inline change(a, seat, state, its_run) {
   next = with_seat(config_of(a), seat, state, its_run);
+  if
+  :: its_run != ENDED && its_run == m[a].heard[seat].from ->
+     next = next & ~(1 << 12 + seat) | m[a].heard[seat].directory << 12 + seat
+  :: else
+  fi;
   m[a].heard[seat].counts = m[a].heard[seat].holds && counts_in(next, seat, m[a].heard[seat].from);
 #ifndef BUG_ALONE_FOR_GOOD
   m[a].alone = m[a].alone && !majority(at_least(next, CONFIRMED), next);
@@ -288,8 +307,15 @@ inline change(a, seat, state, its_run) {
 #define ripe(a, seat) (state_of(a, seat) == PENDING && names_heeded(a, seat))
 #endif
 
+#if defined(BUG_PRESENT_SEAT_IS_REPLACED) || defined(BUG_STRANGER_VOTES)
+#define may_have(a, seat) true
+#else
+#define may_have(a, seat) \
+  (directory_in(config_of(a), seat) == m[a].heard[seat].directory || state_of(a, seat) <= AWAY || m[a].alone)
+#endif
+
 #define may_admit(a, seat) \
-  (CHANGES && may_change(a) && m[a].heard[seat].from != ENDED && \
+  (CHANGES && may_change(a) && may_have(a, seat) && m[a].heard[seat].from != ENDED && \
    !counts_in(config_of(a), seat, m[a].heard[seat].from) && (state_of(a, seat) != REMOVED || !m[a].alone))
 
 #ifdef BUG_MOST_AWAY
@@ -298,8 +324,15 @@ inline change(a, seat, state, its_run) {
 #define can_spare(a, seat) (at_least(config_of(a), PENDING) - (state_of(a, seat) >= PENDING) >= 2)
 #endif
 
+#ifdef BUG_GROUP_OF_ONE
+#define may_leave_one(goal) (goal == REMOVED)
+#else
+#define may_leave_one(goal) false
+#endif
+
 #define may_drop(a, seat, goal) \
-  (may_change(a) && !m[a].alone && seat != seat_of(a) && state_of(a, seat) > goal && can_spare(a, seat))
+  (may_change(a) && !m[a].alone && seat != seat_of(a) && state_of(a, seat) > goal && \
+   (can_spare(a, seat) || may_leave_one(goal)))
 
 #if defined(BUG_AWAY_AT_ONCE) || defined(BUG_REMOVE_AT_ONCE)
 #define step_to(a, seat, goal) goal
@@ -374,7 +407,10 @@ inline switch_over(a) {
 inline stand(a, t, twin) {
   printf("%d stands in term %d\n", a, t);
   stand_by(a); m[a].role = CANDIDATE; m[a].term = t; m[a].voted = ballot(a); claimed = (RECORD -> t : 1);
-  for (s : 0 .. SEATS - 1) { m[a].heard[s].from = (s == cloned && twin -> 2 : 1) }
+  for (s : 0 .. SEATS - 1) {
+    m[a].heard[s].from = (s == cloned && twin -> 2 : 1);
+    m[a].heard[s].directory = m[(s == cloned && twin -> CLONE : s)].directory
+  }
   m[a].heard[seat_of(a)].from = run_of(a); note(a, a, 1)
 }
 
@@ -389,7 +425,7 @@ inline lead(a) {
 
 inline confirm_voters(a) {
   for (s : 0 .. SEATS - 1) {
-    next = (m[a].heard[s].holds && state_of(a, s) >= PENDING ->
+    next = (m[a].heard[s].holds && state_of(a, s) >= AWAY ->
             with_seat(next, s, CONFIRMED, m[a].heard[s].from) : next)
   }
   skip
@@ -414,7 +450,7 @@ inline tally(a) {
 #else
   :: FOUNDING && enough && m[a].last == 1 -> next = with_seat(next, seat_of(a), CONFIRMED, run_of(a))
 #endif
-  :: !enough && m[a].forced && majority(house, next) && only_one_told(a) ->
+  :: !enough && m[a].forced && majority(answers, next) && only_one_told(a) ->
      confirm_voters(a); taken_over = m[a].term; enough = true
   :: else
   fi;
@@ -443,7 +479,7 @@ inline vote(b, a) {
   m[a].heard[seat_of(b)].from = run_of(b); note(a, b, 1); tally(a)
 }
 
-/* TAKEOVER: one of two present seats goes on alone, and the other becomes the suspect. */
+/* TAKEOVER: one of a pair goes on alone. That suspends the promise, as if the other were the suspect. */
 
 #define other(a) \
   (seat_of(a) != 0 && state_of(a, 0) >= PENDING -> 0 : (seat_of(a) != 1 && state_of(a, 1) >= PENDING -> 1 : 2))
@@ -458,10 +494,14 @@ inline vote(b, a) {
 #define sure_of_itself(a) counts_in(config_of(a), seat_of(a), run_of(a))
 #endif
 
-#ifdef BUG_ALONE_AMONG_THREE
+#define is_pair(a) (at_least(config_of(a), AWAY) == 2)
+
+#if defined(BUG_ALONE_AMONG_THREE)
 #define one_of_two(a) true
-#else
+#elif defined(BUG_TWO_PRESENT_ARE_A_PAIR)
 #define one_of_two(a) (at_least(config_of(a), PENDING) == 2)
+#else
+#define one_of_two(a) is_pair(a)
 #endif
 
 #ifdef LIMIT_SURVIVOR_HAD_A_CLONE
@@ -475,7 +515,11 @@ inline vote(b, a) {
 
 inline go_alone(a, t) {
   printf("%d is told to take over\n", a);
-  at = other(a); accuse(at); taken_over = t;
+  passed = other(a);
+  if
+  :: is_pair(a) -> accuse(passed); taken_over = t
+  :: else
+  fi;
 #ifndef BUG_ALONE_AT_ONCE
   wait_out(a);
 #endif
@@ -484,7 +528,7 @@ inline go_alone(a, t) {
 #ifdef BUG_OTHER_STAYS_CONFIRMED
   next = config_of(a);
 #else
-  next = with_seat(config_of(a), suspect, PENDING, ENDED);
+  next = with_seat(config_of(a), passed, PENDING, ENDED);
 #endif
   next = with_seat(next, seat_of(a), CONFIRMED, run_of(a));
   m[a].alone = 1; lead(a)
@@ -525,7 +569,12 @@ inline roll_back(a, length) {
 
 inline clone(a, length) {
   faults++; accuse(a); doubled = true; cloned = a;
-  m[CLONE].role = STANDBY; copy_log(CLONE, a); go_back(CLONE, length)
+  m[CLONE].role = STANDBY; m[CLONE].directory = m[a].directory; copy_log(CLONE, a); go_back(CLONE, length)
+}
+
+inline replace(a) {
+  chosen = m[a].last; clone(a, chosen); m[CLONE].term = m[a].term; m[CLONE].voted = m[a].voted;
+  restart(a); go_back(a, 0); m[a].directory = 1
 }
 
 inline end_clone() {
@@ -544,9 +593,11 @@ inline check() {
     :: m[at].role != OFF && eligible(at) && place(at) >= recorded ->
        begin_count();
        for (s : 0 .. SEATS - 1) {
-         count(at, s, (willing(s, at) || willing_clone(s, at)),
-               (willing(s, at) && counts_in(config_of(at), s, 1) ||
-                willing_clone(s, at) && counts_in(config_of(at), s, 2)))
+         enough = (willing(s, at) && counts_in(config_of(at), s, 1) ||
+                   willing_clone(s, at) && counts_in(config_of(at), s, 2));
+         seated = (willing(s, at) && in_house(at, s, m[s].directory) ||
+                   willing_clone(s, at) && in_house(at, s, m[CLONE].directory));
+         count(at, s, (willing(s, at) || willing_clone(s, at)), enough, seated)
        }
        /* Whoever could win one more election has every commit. This sees a term further than the search goes. */
        assert(!is_quorum(at) || has_all(at));
@@ -638,6 +689,7 @@ end:
   :: d_step { LEASES && m[me].role == PRIMARY -> switch_over(me) }
   :: d_step { RESTARTS && m[me].role != OFF -> restart(me) }
   back_to(0) back_to(1) back_to(2) back_to(3) back_to(4) back_to(5)
-  :: d_step { HEALS && me == CLONE && cloned != NO_SEAT -> end_clone() }
+  :: d_step { HEALS && me == CLONE && cloned != NO_SEAT && !is_replaced -> end_clone() }
+  :: d_step { REPLACES && cloned == NO_SEAT && may_fault(1) -> replace(me) }
   od
 }

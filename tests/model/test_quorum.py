@@ -10,7 +10,7 @@ OFF = [
     "REMOVES",
     "TAKEOVER",
     "FORCE",
-    "TRUST_DISK",
+    "REPLACES",
     "LEASES",
     "FOUNDING",
     "RECORD",
@@ -33,12 +33,17 @@ BOUNDS = {
     "one away": dict(ONE_AWAY, LENGTH=4),
     "one away, leases": dict(ONE_AWAY, LEASES=1, RESTARTS=1, LENGTH=2),
     "one away, forced": dict(ONE_AWAY, FORCE=1, RESTARTS=1, CLONES=0),
-    "one away, trusted disks": dict(ONE_AWAY, TRUST_DISK=1, CLONES=0, TERMS=3, LENGTH=5),
+    "one away, replaced and rolled back": dict(
+        ONE_AWAY, REPLACES=1, ROLLBACKS=1, CLONES=0, HEALS=1, FAULTS=2
+    ),
+    "one away, two elections and no fault": dict(ONE_AWAY, CLONES=0, TERMS=3, LENGTH=5),
     "one pending": dict(ONE_AWAY, THIRD="PENDING", LENGTH=4),
     "a pair that grows and shrinks": dict(ONE_AWAY, THIRD="REMOVED", REMOVES=1, LENGTH=4),
     "a pair": dict(PAIR, LENGTH=5),
     "a pair, restarts and a rollback": dict(PAIR, RESTARTS=1, ROLLBACKS=1, CLONES=0, LENGTH=4),
     "a pair, one suspect after another": dict(PAIR, HEALS=1, ROLLBACKS=1, LENGTH=4),
+    "a pair, replaced": dict(PAIR, REPLACES=1, CLONES=0, LENGTH=5),
+    "a pair, removals": dict(PAIR, REMOVES=1, LENGTH=4),
     "a pair, leases": dict(PAIR, LEASES=1, RESTARTS=1, TERMS=2),
     "a pair, founding": dict(PAIR, FOUNDING=1, ROLLBACKS=1, LENGTH=6),
     "a pair, forced": dict(PAIR, FORCE=1, RESTARTS=1, CLONES=0, LENGTH=5),
@@ -54,7 +59,6 @@ BUGS = {
     "AWAY_VOTES": "one away",
     "PENDING_VOTES": "one away",
     "SURVIVOR_READMITS": "one away",
-    "TRUST_COUNTS_PENDING": "one away, trusted disks",
     "NO_FULL_HOUSE": "three, restarts and a rollback",
     "ONLY_CONFIRMED_STAND": "three, restarts and a rollback",
     # Every change passes through pending, one at a time.
@@ -66,6 +70,10 @@ BUGS = {
     "TWO_CHANGES_AT_ONCE": "three",
     "CHANGE_BEFORE_OPENING": "three",
     "MOST_AWAY": "one away",
+    # A seat belongs to one directory, and no group has one seat.
+    "STRANGER_VOTES": "one away, replaced and rolled back",
+    "PRESENT_SEAT_IS_REPLACED": "one away, replaced and rolled back",
+    "GROUP_OF_ONE": "a pair, removals",
     # Old answers.
     "UNPOLLED_VOTES": "three, one suspect after another",
     "HOUSE_OF_OLD_ANSWERS": "three, one suspect after another",
@@ -75,6 +83,7 @@ BUGS = {
     "RECORD_OF_OLD_TERM": "a pair with etcd",
     # Going on alone.
     "ALONE_AMONG_THREE": "three",
+    "TWO_PRESENT_ARE_A_PAIR": "one away, two elections and no fault",
     "RESTARTED_GOES_ALONE": "a pair, restarts and a rollback",
     "PENDING_GOES_ALONE": "a pair",
     "OTHER_STAYS_CONFIRMED": "a pair",
