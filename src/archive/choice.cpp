@@ -8,7 +8,8 @@ namespace {
 uint64_t time_of(const ArchivePoint& point) { return point.position.header.commit_time_ms; }
 
 // A change of the revocations alone gives a version another file.
-const ArchivePoint& or_sound_twin(const Points& points, const ArchivePoint& chosen) {
+const ArchivePoint& or_sound_twin(const Points& points, PointId wanted) {
+  const ArchivePoint& chosen = points.at(wanted);
   if (obstacle_to(points, chosen.id).empty()) return chosen;
   for (const auto& [id, point] : points) {
     const bool is_twin = chosen.readable() ? point.position.point() == chosen.position.point()
@@ -90,7 +91,7 @@ const ArchivePoint& point_at(const Points& points, const When& when) {
   if (points.empty()) fail(Code::kInvalid, "the archive has no point yet");
   require_one_meaning(points, when);
   const ArchivePoint* point = when.is_version ? at_version(points, when.value) : at_time(points, when.value);
-  if (point != nullptr) return or_sound_twin(points, *point);
+  if (point != nullptr) return or_sound_twin(points, point->id);
   fail(Code::kInvalid, "the archive does not go back that far: its first point is {}",
        describe(points.begin()->second));
 }
@@ -103,10 +104,10 @@ const ArchivePoint* point_covering(const Points& points, const When& when) {
       before = &point;
       continue;
     }
-    if (when.is_version || before == nullptr) return &or_sound_twin(points, point);
+    if (when.is_version || before == nullptr) return &or_sound_twin(points, id);
     const bool was_still_current = point.previous.id == before->id && point.previous_seen_ms >= when.value;
-    const ArchivePoint& earlier = or_sound_twin(points, *before);
-    return was_still_current || !earlier.readable() ? &earlier : &or_sound_twin(points, point);
+    const ArchivePoint& earlier = or_sound_twin(points, before->id);
+    return was_still_current || !earlier.readable() ? &earlier : &or_sound_twin(points, id);
   }
   return nullptr;
 }

@@ -389,7 +389,7 @@ def test_the_commits_of_a_killed_import_cannot_follow_the_next(lab, primary, opt
         assert primary.contents() == expected
         primary.call("COMMIT", "DELRANGE", "", "")
         node.sendall(held)
-        assert node.makefile("rb").readline().startswith(b"-IDREUSED")
+        assert node.makefile("rb").readline().startswith(b":" if options else b"-IDREUSED")
     assert primary.contents() == {}
 
 
@@ -521,7 +521,7 @@ def test_a_resume_never_takes_the_note_of_a_finished_import_for_its_own(lab, pri
     assert is_certain or load(primary.address, good) == 0
     assert primary.read("tariff") == b"good"
     primary.put({"tariff": "later"})
-    assert load(primary.address, good, "--resume") == 0 and primary.read("tariff") == b"later"
+    assert load(primary.address, good, "--resume") == 2 and primary.read("tariff") == b"later"
 
 
 def test_pipes_resume_whether_or_not_they_reached_the_primary(lab, primary):

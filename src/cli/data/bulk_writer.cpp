@@ -30,9 +30,14 @@ void shut_out(LastingClient& primary, const OpenCommits& commits) {
 BulkWriter::BulkWriter(LastingClient& primary, Path note_path, ImportNote done)
     : primary_(primary),
       note_path_(std::move(note_path)),
-      run_(system_environment().random.next()),
+      run_(done.open.run != 0 ? done.open.run : system_environment().random.next()),
+      next_id_(done.open.first),
+      resent_end_(done.open.end),
+      just_resumed_(done.open.run != 0),
       done_(std::move(done)) {
-  done_.open = {.run = run_};
+  done_.open.run = run_;
+  require_kept();
+  if (done_.began == 0) done_.began = seen_;
   save_note();
   tender_ = run_periodically(kNoteInterval, [this] { tend(); });
 }
@@ -49,35 +54,81 @@ void BulkWriter::send(const ImportNote& reached) {
   if (word_count_ == 0) return;
   const std::lock_guard lock(pipeline_mutex_);
   take_replies(kBytesInFlight);
-  reserve_id();
-  // The node may have closed an idle connection. On a new one, it must still have what it acknowledged.
-  if (sent_.empty())
-    seen_ = primary_.call({"WAITVERSION", fmt::to_string(done_.version), "0"}).elements.at(0).integer;
+  if (sent_.empty()) require_kept();
+  if (next_id_ >= resent_end_ || !resend(reached)) {
+    end_resending();
+    reserve_id();
+    sent_.push_back({reached, operations_.size()});
+    bytes_in_flight_ += operations_.size();
+    send_operations(seen_);
+  }
+  operations_.clear();
+  word_count_ = 0;
+}
 
+// The node may have closed an idle connection. On a new one, it must still have what it acknowledged.
+void BulkWriter::require_kept() {
+  seen_ = primary_.call({"WAITVERSION", fmt::to_string(done_.version), "0"}).elements.at(0).integer;
+}
+
+void BulkWriter::send_operations(Version since) {
   const std::vector<std::string> words{"COMMIT", "ID", commit_id(run_, next_id_++), "SINCE",
-                                       fmt::to_string(seen_)};
+                                       fmt::to_string(since)};
   std::string head;
-  resp::put_array(head, words.size() + std::exchange(word_count_, 0));
+  resp::put_array(head, words.size() + word_count_);
   for (const std::string& word : words) resp::put_bulk(head, word);
   Client& client = primary_.connection();
   client.send_encoded(head);
   client.send_encoded(operations_);
-  sent_.push_back({reached, operations_.size()});
-  bytes_in_flight_ += operations_.size();
-  operations_.clear();
   client.flush();
 }
 
-void BulkWriter::finish(const ImportNote& reached, Version made) {
+// False if that ID had other records or is forgotten, or if its commit overtook one that had failed.
+bool BulkWriter::resend(const ImportNote& reached) {
+  send_operations(std::max(done_.version, done_.began));
+  const Reply reply = primary_.connection().receive();
+  if (reply.text.starts_with(code_name(Code::kIdReused)) || reply.text.starts_with(code_name(Code::kUnknown)))
+    return false;
+  reply.throw_if_error();
+  const auto version = static_cast<Version>(reply.integer);
+  if (version < done_.version) return false;
+  advance_note(reached, version);
+  return true;
+}
+
+void BulkWriter::end_resending() {
+  if (next_id_ >= resent_end_) return;
+  shut_out(primary_, {run_, next_id_, resent_end_});
+  next_id_ = resent_end_;
+}
+
+void BulkWriter::finish(const ImportNote& reached) {
   send(reached);
   const std::lock_guard lock(pipeline_mutex_);
+  end_resending();
   take_replies(0);
+  advance_note(reached, done_.version);
+}
+
+// The note is saved on both sides, so that a resume never repeats a record that a condition has since seen.
+void BulkWriter::commit_apart(const ImportNote& reached,
+                              const std::function<Version(Bytes id, Version since)>& commit) {
+  const std::lock_guard lock(pipeline_mutex_);
+  const auto save = [this] {
+    const std::lock_guard note_lock(note_mutex_);
+    save_note();
+  };
+  save();
+  require_kept();
+  const Version made = commit(commit_id(run_, done_.committed.records) + "-if",
+                              just_resumed_ ? std::max(done_.version, done_.began) : seen_);
   advance_note(reached, std::max(done_.version, made));
+  save();
 }
 
 ImportNote BulkWriter::stop() {
   tender_ = {};
-  done_.open.end = next_id_;
+  done_.open.end = std::max(next_id_, resent_end_);
   is_saved_ = false;
   tend();
   save_note();
@@ -116,7 +167,10 @@ void BulkWriter::take_replies(size_t bytes_left_in_flight) {
 void BulkWriter::advance_note(const ImportNote& reached, Version version) {
   const std::lock_guard lock(note_mutex_);
   const OpenCommits open{.run = run_, .first = next_id_ - sent_.size(), .end = done_.open.end};
+  const Version began = done_.began;
+  just_resumed_ &= reached.committed.records == done_.committed.records;
   done_ = reached;
+  done_.began = began;
   done_.version = version;
   done_.open = open;
   is_saved_ = false;

@@ -1,9 +1,10 @@
 // Turns a stream of records into pipelined commits, so that they take effect in order, and keeps the note of
 // how far they got. A commit can arrive long after its import has ended. So each has an ID that is in the
-// note before it is sent, and the next import first uses those IDs up.
+// note before it is sent, and which a resume uses again. Any other import first uses those IDs up.
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -26,8 +27,11 @@ class BulkWriter {
   bool put(Bytes key, std::optional<Bytes> value);
   // Commits the records so far. The note becomes `reached` once the primary has them.
   void send(const ImportNote& reached);
-  // As send(), and waits for that. `made` is the version of any commit that the caller has made itself.
-  void finish(const ImportNote& reached, Version made = 0);
+  // As send(), and waits for that.
+  void finish(const ImportNote& reached);
+  // After finish(), for commits of the caller's own. It gets the start of their IDs and their SINCE, which
+  // hold for a resume too, and returns the last version that it made, or 0.
+  void commit_apart(const ImportNote& reached, const std::function<Version(Bytes id, Version since)>& commit);
   // The last call, after a failure too. Returns the note, saved.
   ImportNote stop();
 
@@ -37,6 +41,10 @@ class BulkWriter {
     size_t bytes;
   };
 
+  void require_kept();
+  void send_operations(Version since);
+  bool resend(const ImportNote& reached);
+  void end_resending();
   void reserve_id();
   void take_replies(size_t bytes_left_in_flight);
   void advance_note(const ImportNote& reached, Version version);
@@ -52,7 +60,9 @@ class BulkWriter {
   std::mutex pipeline_mutex_;  // for the connection too; taken first
   std::deque<Sent> sent_;
   size_t bytes_in_flight_ = 0;
-  uint64_t next_id_ = 0;
+  uint64_t next_id_;
+  uint64_t resent_end_;  // IDs below it may have been sent before the resume
+  bool just_resumed_;    // the note is still the one that it began with
   Version seen_ = 0;
   std::exception_ptr failure_;  // no reply is taken after it
 

@@ -1,5 +1,7 @@
 #include "cli/data/guarded_writer.h"
 
+#include <set>
+
 #include "cli/shell/text.h"
 #include "store/commit.h"
 
@@ -25,14 +27,17 @@ bool GuardedWriter::put(Bytes key, RecordValue value, const Guard& guard) {
   return bytes_ >= kCommitBytes || records_.size() >= kCommitRecords;
 }
 
-Version GuardedWriter::commit() {
+Version GuardedWriter::commit(Bytes id, Version since) {
   const std::vector<Record> records = std::exchange(records_, {});
   bytes_ = 0;
-  primary_.call({"PING"});  // the node may have closed an idle connection
+  std::set<Bytes> keys;
+  const bool repeats =
+      !std::ranges::all_of(records, [&](const Record& record) { return keys.insert(record.key).second; });
+  auto next_id = [&, number = 0]() mutable { return repeats ? fmt::format("{}{}", id, number++) : ""; };
   Version version = 0;
-  send(records);
+  send(records, next_id(), since);
   if (receive(version) == Outcome::kMade) return version;
-  for (const Record& record : records) send({&record, 1});
+  for (const Record& record : records) send({&record, 1}, next_id(), since);
   Refused refused;
   for (const Record& record : records) {
     if (const Outcome outcome = receive(version); outcome != Outcome::kMade)
@@ -42,8 +47,10 @@ Version GuardedWriter::commit() {
   return version;
 }
 
-void GuardedWriter::send(std::span<const Record> records) {
+void GuardedWriter::send(std::span<const Record> records, Bytes id, Version since) {
+  const std::string since_text = std::to_string(since);
   std::vector<Bytes> words{"COMMIT"};
+  if (!id.empty()) words.insert(words.end(), {"ID", id, "SINCE", since_text});
   for (const auto& [key, value, conditions] : records) {
     words.insert(words.end(), conditions.begin(), conditions.end());
     words.insert(words.end(), {value ? "PUT" : "DEL", Bytes(key)});

@@ -1,5 +1,6 @@
-// Commits records that apply only while their keys are as expected, and reports the others. The commits need
-// no IDs, since their conditions keep one that arrives late or twice from doing harm.
+// Commits records that apply only while their keys are as expected, and reports the others. Conditions keep
+// a commit that arrives late or twice from doing harm, unless a later record of its key has followed it.
+// Only then do the commits have IDs.
 #pragma once
 
 #include "cli/records/record.h"
@@ -14,7 +15,7 @@ class GuardedWriter {
   // Returns whether it is time to commit().
   bool put(Bytes key, RecordValue value, const Guard& guard);
   // Returns the last version that it made, or 0. No other request may be under way.
-  Version commit();
+  Version commit(Bytes id, Version since);
 
   [[nodiscard]] bool empty() const { return records_.empty(); }
   // Records that were left out: their keys had changed, or the primary could not tell.
@@ -31,7 +32,7 @@ class GuardedWriter {
   enum class Outcome : uint8_t { kMade, kChanged, kUndecided };
   using Refused = std::vector<std::pair<const Record*, Outcome>>;
 
-  void send(std::span<const Record> records);
+  void send(std::span<const Record> records, Bytes id, Version since);
   Outcome receive(Version& version);
   void report(const Refused& refused);
 

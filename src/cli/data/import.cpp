@@ -1,6 +1,7 @@
 // Records are committed as they are read for as long as their keys ascend. From the first that does not, the
 // rest are sorted first, because a tree takes ascending keys several times faster and leaves its pages full.
-// Repeating a stretch of the work gives the same result, so the resume note may trail what was committed.
+// The resume note trails what was committed. A resume cuts the same commits, and sends them under the same
+// IDs.
 #include "cli/data/bulk_writer.h"
 #include "cli/data/guarded_writer.h"
 #include "cli/data/import_attempt.h"
@@ -88,7 +89,15 @@ class Importer {
            "the primary no longer shows version {} of the earlier import: run again without --resume",
            earlier_.version);
     }
-    for (const OpenCommits& commits : slot_->open_commits()) shut_out(*primary_, commits);
+    // A later import may have failed before it could leave word of itself.
+    if (earlier_.finished) {
+      fail(Code::kInvalid,
+           "the last import of {} that sent anything was finished. To import it again, leave out --resume",
+           file_.name());
+    }
+    for (const OpenCommits& commits : slot_->open_commits()) {
+      if (commits.run != earlier_.open.run) shut_out(*primary_, commits);
+    }
     writer_.emplace(*primary_, slot_->path(), earlier_);
     guarded_.emplace(*primary_);
     if (attempt_) attempt_->withdraw();
@@ -140,13 +149,15 @@ class Importer {
     check_sizes(key, value.value_or(""));
     is_taking_ = true;
     const RecordPrefix before = read_;
-    read_.extend(key, value);
+    read_.extend(key, value, guard);
     if (!writer_) begin();
     for (const RecordPrefix& known : {earlier_.committed, earlier_.sorted}) {
-      if (read_.records == known.records && read_ != known) fail_changed_input();
+      if (read_.records == known.records && !read_.matches(known)) fail_changed_input();
     }
     if (read_.records > earlier_.committed.records) {
       guard ? take_guarded(key, value, guard, before) : take_plain(key, value, before);
+    } else if (!guard) {
+      last_key_ = key;
     }
     if (file_.bytes_read() != reported_bytes_)
       progress_.update(reported_bytes_ = file_.bytes_read(), file_.fraction());
@@ -173,7 +184,9 @@ class Importer {
   }
 
   void commit_guarded(const RecordPrefix& reached) {
-    if (!guarded_->empty()) writer_->finish({.committed = reached}, guarded_->commit());
+    if (guarded_->empty()) return;
+    writer_->commit_apart({.committed = reached},
+                          [this](Bytes id, Version since) { return guarded_->commit(id, since); });
   }
 
   void start_sorting(const RecordPrefix& unsorted) {

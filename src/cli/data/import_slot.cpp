@@ -68,19 +68,10 @@ ImportSlot::ImportSlot(const Path& state_directory, Bytes address, Bytes databas
 bool ImportSlot::starts_over(const std::vector<AttemptNote>& attempts, Bytes address,
                              const std::optional<RecordPrefix>& first_record) const {
   const ImportNote earlier = earlier_.value_or(ImportNote{});
-  const AttemptNote* doubtful = nullptr;
-  for (const AttemptNote& attempt : attempts) {
-    const bool is_this_input = !first_record || attempt.first_record == *first_record;
-    if (is_this_input && (attempt.address == address || earlier.version == 0)) return true;
-    if (is_this_input || attempt.first_record.records == 0) doubtful = &attempt;
-  }
-  if (doubtful != nullptr && earlier.finished) {
-    fail(Code::kInvalid,
-         "the last import of this input here was finished, and a later one, to {}, sent nothing: run again "
-         "without --resume",
-         doubtful->address);
-  }
-  return false;
+  return std::ranges::any_of(attempts, [&](const AttemptNote& attempt) {
+    const bool is_this_input = !first_record || first_record->matches(attempt.first_record);
+    return is_this_input && (attempt.address == address || earlier.version == 0);
+  });
 }
 
 // Imports of one input that run side by side number their notes.

@@ -9,7 +9,7 @@
 namespace tidemark::cli {
 namespace {
 
-constexpr Envelope kImportEnvelope{"TIDEIMPT"};
+constexpr Envelope kImportEnvelope{"TIDEIMPT", 2, 1};
 constexpr Envelope kAttemptEnvelope{"TIDEATPT"};
 constexpr Envelope kExportEnvelope{"TIDEEXPT"};
 
@@ -28,34 +28,58 @@ void save_note(const Path& path, const Envelope& envelope, Bytes content) {
   replace_file(disk, path, envelope.wrap(content));
 }
 
+void put_prefix(std::string& out, const RecordPrefix& prefix) {
+  put_fixed(out, prefix.records);
+  put_fixed(out, prefix.checksum);
+}
+
+RecordPrefix take_prefix(ByteReader& reader) { return {reader.fixed<uint64_t>(), reader.fixed<uint64_t>()}; }
+
 }  // namespace
 
-void RecordPrefix::extend(Bytes key, std::optional<Bytes> value) {
+void RecordPrefix::extend(Bytes key, RecordValue value, const Guard& guard) {
   ++records;
   const uint32_t of_key = crc32c(key, static_cast<uint32_t>(checksum + key.size()));
   checksum = value ? crc32c(*value, of_key) : ~of_key;
+  const auto size_of = [](RecordValue bytes) -> uint64_t { return bytes ? bytes->size() + 2 : 1; };
+  const RecordValue expected = guard.value.value_or(std::nullopt);
+  const std::array<uint64_t, 4> shape{digest, key.size() << 32U | size_of(value),
+                                      guard.value ? size_of(expected) : 0,
+                                      guard.unwritten_since.value_or(UINT64_MAX)};
+  const Digest hash = sha256({bytes_of(shape), key, value.value_or(""), expected.value_or("")});
+  digest = ByteReader(bytes_of(hash)).fixed<uint64_t>();
+}
+
+bool RecordPrefix::matches(const RecordPrefix& noted) const {
+  return records == noted.records && checksum == noted.checksum &&
+         (noted.digest == 0 || digest == noted.digest);
 }
 
 std::optional<ImportNote> ImportNote::load(const Path& path) {
   const auto content = load_note(path, kImportEnvelope);
   if (!content) return {};
   ByteReader reader(*content);
-  return ImportNote{.version = reader.varint(),
-                    .committed = reader.fixed<RecordPrefix>(),
-                    .sorted = reader.fixed<RecordPrefix>(),
-                    .last_sorted_key = std::string(reader.sized()),
-                    .open = reader.done() ? OpenCommits{} : reader.fixed<OpenCommits>(),
-                    .finished = reader.done() || reader.varint() != 0};
+  ImportNote note{.version = reader.varint(),
+                  .committed = take_prefix(reader),
+                  .sorted = take_prefix(reader),
+                  .last_sorted_key = std::string(reader.sized()),
+                  .open = reader.done() ? OpenCommits{} : reader.fixed<OpenCommits>(),
+                  .finished = !reader.done() && reader.varint() != 0};
+  if (reader.done()) return note;
+  for (uint64_t* number : {&note.committed.digest, &note.sorted.digest, &note.began})
+    *number = reader.varint();
+  return note;
 }
 
 void ImportNote::save(const Path& path) const {
   std::string content;
   put_varint(content, version);
-  put_fixed(content, committed);
-  put_fixed(content, sorted);
+  put_prefix(content, committed);
+  put_prefix(content, sorted);
   put_sized(content, last_sorted_key);
   put_fixed(content, open);
   put_varint(content, static_cast<uint64_t>(finished));
+  for (const uint64_t number : {committed.digest, sorted.digest, began}) put_varint(content, number);
   save_note(path, kImportEnvelope, content);
 }
 
@@ -64,7 +88,7 @@ std::optional<AttemptNote> AttemptNote::load(const Path& path) {
     const auto content = load_note(path, kAttemptEnvelope);
     if (!content) return {};
     ByteReader reader(*content);
-    return AttemptNote{.address = std::string(reader.sized()), .first_record = reader.fixed<RecordPrefix>()};
+    return AttemptNote{.address = std::string(reader.sized()), .first_record = take_prefix(reader)};
   } catch (const Error&) {
     return {};
   }
@@ -73,7 +97,7 @@ std::optional<AttemptNote> AttemptNote::load(const Path& path) {
 void AttemptNote::save(const Path& path) const {
   std::string content;
   put_sized(content, address);
-  put_fixed(content, first_record);
+  put_prefix(content, first_record);
   save_note(path, kAttemptEnvelope, content);
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "cli/records/record.h"
 #include "io/disk.h"
 #include "page/ref.h"
 
@@ -13,10 +14,12 @@ namespace tidemark::cli {
 // The first so many records of an input.
 struct RecordPrefix {
   uint64_t records = 0;
-  uint64_t checksum = 0;
+  uint64_t checksum = 0;  // names a pipe's note
+  // A CRC cannot tell values apart that end in their own. Notes of format 1 have 0 here.
+  uint64_t digest = 0;
 
-  void extend(Bytes key, std::optional<Bytes> value);
-  bool operator==(const RecordPrefix&) const = default;
+  void extend(Bytes key, RecordValue value, const Guard& guard);
+  [[nodiscard]] bool matches(const RecordPrefix& noted) const;
 };
 
 // The commits of one run of an import that may have been sent, and are not known to have arrived.
@@ -34,6 +37,7 @@ struct ImportNote {
   std::string last_sorted_key;
   OpenCommits open{};
   bool finished = false;  // it reached the end of its input
+  Version began = 0;      // the primary's, before the first commit
 
   static std::optional<ImportNote> load(const Path& path);
   void save(const Path& path) const;

@@ -52,6 +52,19 @@ void download(const FileCommand& command, std::initializer_list<Bytes> request, 
                         [&](const Attempt& at) { download_from(at, command, request, what); });
 }
 
+// The node is silent until it has applied all of a file, so another connection asks whether it is at work.
+void await_apply(Client& client, const Remote& remote) {
+  constexpr std::chrono::milliseconds kAskEvery{250};
+  constexpr Duration kLongestSync = std::chrono::minutes(1);
+  client.flush();
+  std::string written;
+  for (Instant moved = Instant::clock::now();
+       !client.wait_for_reply(kAskEvery) && Instant::clock::now() < moved + kLongestSync;) {
+    const std::string pages = connect(remote).info()["store_pages_written"];
+    if (std::exchange(written, pages) != pages) moved = Instant::clock::now();
+  }
+}
+
 }  // namespace
 
 void run_backup(const BackupCommand& command) {
@@ -86,7 +99,9 @@ void run_apply_delta(const FileCommand& command) {
     progress.update(file.bytes_read(), file.fraction());
   }
   for (; in_flight > 0; --in_flight) client.receive().throw_if_error();
-  const int64_t version = call_to_change(client, {"DELTA", "FINISH"}).integer;
+  const int64_t version = call_to_change(client, std::array<Bytes, 2>{"DELTA", "FINISH"}, [&] {
+                            await_apply(client, command.remote);
+                          }).integer;
   client.send({"VERSION"});
   const Reply shown = client.receive();
   progress.finish(shown.is_error() ? fmt::format("The follower has version {}, but answers reads with: {}",

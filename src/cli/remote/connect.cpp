@@ -35,10 +35,11 @@ Client connect_to_primary(const std::string& address, const ClientOptions& optio
   }
 }
 
-Reply call_to_change(Client& client, std::span<const Bytes> words) {
+Reply call_to_change(Client& client, std::span<const Bytes> words, const std::function<void()>& await_reply) {
   client.send(words);
   Reply reply;
   try {
+    if (await_reply) await_reply();
     reply = client.receive();
   } catch (const Error& error) {
     fail(error.code(), "{}. The request may still take effect: see 'tidemark status'", error.what());

@@ -15,7 +15,8 @@ inline Client connect_to_primary(const Remote& remote) {
 }
 
 // As Client::call, for a request that changes something: if no answer comes, the error says that it may have.
-Reply call_to_change(Client& client, std::span<const Bytes> words);
+Reply call_to_change(Client& client, std::span<const Bytes> words,
+                     const std::function<void()>& await_reply = {});
 inline Reply call_to_change(Client& client, std::initializer_list<Bytes> words) {
   return call_to_change(client, std::span(words));
 }

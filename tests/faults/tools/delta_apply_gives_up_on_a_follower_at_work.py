@@ -3,7 +3,6 @@ the default of a minute. Here the file has 600 MB and the limit is 1 s. The node
 command must wait and exit 0.
 CONTROL=1 keeps the default.
 """
-# Known issue: tools
 import os
 import time
 

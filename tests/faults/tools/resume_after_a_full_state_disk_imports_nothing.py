@@ -5,7 +5,6 @@ at once since the state directory's disk is full. The operator frees room and, a
 It must load the file, or refuse.
 CONTROL=1 has the second import fail for a stopped primary instead.
 """
-# Known issue: tools
 import json
 import os
 import subprocess

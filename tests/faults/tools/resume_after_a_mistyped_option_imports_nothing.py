@@ -3,7 +3,6 @@ has sent anything. Its `--resume` must import the records, or refuse. With CLOCK
 is down, after the clock was set back an hour, for which the notes' file times are moved ahead.
 CONTROL=1 leaves out that setting back.
 """
-# Known issue: tools
 import json
 import os
 import time

@@ -3,7 +3,6 @@ then confirmed". All bookings are new, so all must end as confirmed. The import 
 which must give the same, or refuse.
 CONTROL=1 does not kill it.
 """
-# Known issue: tools
 import json
 from pathlib import Path
 

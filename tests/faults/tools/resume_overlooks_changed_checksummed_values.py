@@ -4,7 +4,6 @@ made again, with that line mended and with corrected weights, and the import is 
 It must refuse, since "the earlier records have changed", or else store the file's values. CONTROL=1 ends each
 value in another kind of checksum.
 """
-# Known issue: tools
 import base64
 import hashlib
 import json
