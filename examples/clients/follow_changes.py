@@ -52,8 +52,9 @@ def follow(address: str, since: int, start: str, end: str) -> Iterator[tuple[int
         except (redis.ConnectionError, redis.TimeoutError):
             time.sleep(1)
         except redis.ResponseError as error:
-            if str(error).startswith("ABANDONED"):
-                # A restore dropped our version. From 0, the operations replace the whole range.
+            if str(error).startswith("ABANDONED") or (since and str(error).startswith("OUTSIDE")):
+                # A restore dropped our version, or the node's slice has gained the range since.
+                # From 0, the operations replace the whole range.
                 since = 0
             elif str(error).startswith(PASSING_ERRORS):
                 print(f"Trying again after: {error}", file=sys.stderr)

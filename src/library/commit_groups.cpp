@@ -17,13 +17,17 @@ struct CommitGroups::Group {
   std::shared_future<std::vector<CommitResult>> results = promise.get_future().share();
 };
 
-CommitResult CommitGroups::commit(const Commit& commit) {
+CommitResult CommitGroups::commit(const Commit& commit) try {
   // One so large would gain little from company, and without a turn it is written while others are synced.
   if (commit.encoded().size() >= kGroupBytes) return make_durable({&commit, 1}).front();
   const auto [group, index] = join(commit);
   if (index == 0) lead(*group);
   const auto results = group->results;  // the standard wants a copy for each thread
   return results.get()[index];
+} catch (const Error&) {
+  throw;
+} catch (const std::exception& failure) {
+  return {.error = may_have_happened({Code::kIo, failure.what()})};
 }
 
 std::pair<std::shared_ptr<CommitGroups::Group>, size_t> CommitGroups::join(Commit commit) {

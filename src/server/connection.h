@@ -54,6 +54,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   Context& context() { return loop_.context(); }
   Counters& counters() { return loop_.counters(); }
   std::string& output() { return output_; }
+  [[nodiscard]] Bytes unread_input() const { return input_.bytes(); }
   void append_output(std::string bytes);
   // An empty buffer, with the memory of the last reply if that has been sent. The caller must claim it.
   std::string take_spare_output();

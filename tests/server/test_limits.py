@@ -232,6 +232,13 @@ def test_greedy_clients_are_refused_within_the_memory_cap(lab):
     assert node.put({"a": b"x" * (15 * MIB)})
 
 
+def test_a_commit_that_is_refused_unread_may_have_been_made_before(lab):
+    node = lab.primary("--max-buffer-mb", 8)
+    put = "PUT", "a", b"x" * (15 * MIB)
+    assert Wire(node.address).call("COMMIT", *put).startswith("NOSPACE")
+    assert Wire(node.address).call("commit", "id", "x", "since", 1, *put).startswith("TIMEOUT")
+
+
 def test_large_commits_wait_their_turn_for_memory(lab):
     node = lab.primary("--max-buffer-mb", 16)
     with ThreadPoolExecutor(12) as pool:

@@ -1,5 +1,7 @@
 #include "server/resp/resp_connection.h"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "page/geometry.h"
 #include "server/numbers.h"
 #include "status/node_status.h"
@@ -10,6 +12,11 @@ namespace {
 constexpr resp::RequestLimits kLimits{kMaxRequestBytes, kMaxArguments, kMaxValueBytes};
 constexpr resp::RequestLimits kLimitsBeforeLogin{kAllowanceBytes / 2, 16};
 
+bool begins_commit_with_id(Bytes input) {
+  constexpr Bytes kWords = "\n$6\r\nCOMMIT\r\n$2\r\nID\r\n";
+  return boost::istarts_with(input.substr(std::min(input.find('\n'), input.size())), kWords);
+}
+
 }  // namespace
 
 RespConnection::RespConnection(Loop& loop, Stream stream)
@@ -19,6 +26,7 @@ RespConnection::RespConnection(Loop& loop, Stream stream)
 
 size_t RespConnection::take_request(Bytes input) {
   if (deferred_.size() > kAllowanceBytes && wait_for_commits()) return 0;
+  may_be_phpredis_scan_ = false;
   size_t size = 0;
   try {
     size = parse(input);
@@ -54,6 +62,9 @@ bool RespConnection::handle(Arguments request) {
   using Kind = Command::Kind;
   const size_t reply_start = out().size();
   exec_came_last_ = false;
+  may_be_phpredis_scan_ = came_alone_ && !transaction_ && library_.empty() &&
+                          protocol_ == resp::Protocol::kResp2 && request.size() > 1 &&
+                          is_word(request[0], "SCAN");
   try {
     const Command& command = find_command(request);
     exec_came_last_ = command.run == &RespConnection::exec && transaction_;
@@ -103,6 +114,16 @@ bool RespConnection::wait_for_confirmation(const Command& command) {
 
 void RespConnection::reply_with_error(const Error& error) {
   resp::put_error(out(), code_name(error.code()), error.what());
+  // phpredis leaves the text of SCAN's error unread, and takes it for the next reply. Its syntax is never
+  // wrong.
+  if (std::exchange(may_be_phpredis_scan_, false) && dynamic_cast<const RequestError*>(&error) == nullptr)
+    close_after_replies();
+}
+
+// The ID of a commit that is refused unread cannot be looked up.
+void RespConnection::reply_with_refusal(const Error& error, Count /*reason*/) {
+  const bool in_doubt = error.code() == Code::kNoSpace && begins_commit_with_id(unread_input());
+  reply_with_error(in_doubt ? may_have_happened(error) : error);
 }
 
 // phpredis sends MULTI by itself. It takes EXEC's error for the head of an array, and then waits for the
@@ -140,7 +161,22 @@ bool RespConnection::reads_in_line(Arguments request) {
   constexpr unsigned kMostInARow = 16;
   constexpr size_t kMostKeys = 16;
   return !pending_.empty() && reads_in_line_ < kMostInARow && request.size() <= 1 + kMostKeys &&
-         reach_of(request) != Reach::kRanges && user()->has(Right::kWrite) && on_primary();
+         reach_of(request) != Reach::kRanges && user()->has(Right::kWrite) && on_primary() &&
+         reads_little(request);
+}
+
+// The writer makes the replies of a whole pipeline before any is sent.
+bool RespConnection::reads_little(Arguments request) try {
+  constexpr size_t kLittle = 64 * kKiB;
+  const SnapshotPtr current = context().node.replica().view();
+  size_t bytes = 0;
+  for (const Bytes key : request.subspan(1, is_word(request[0], "MGET") ? request.size() - 1 : 1))
+    bytes += std::max(current->value_size(key, Access::kOfferIfPrompt).value_or(0), largest_pending_);
+  return bytes <= kLittle;
+} catch (const NotCached&) {
+  return false;
+} catch (const Error&) {
+  return false;
 }
 
 void RespConnection::plain_read(Arguments request) {
@@ -167,6 +203,7 @@ void RespConnection::submit(std::shared_ptr<Transaction> transaction) {
 }
 
 void RespConnection::submit(Commit commit, WriteReply reply, std::shared_ptr<Transaction> transaction) {
+  largest_pending_ = std::max(pending_.empty() ? 0 : largest_pending_, commit.encoded().size());
   Connection::commit(std::move(commit), transaction ? transaction->uncounted_bytes() : 0);
   pending_.push_back({reply, std::move(transaction), deferred_.size()});
   reads_in_line_ = 0;

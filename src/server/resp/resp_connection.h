@@ -59,7 +59,7 @@ class RespConnection final : public Connection {
   [[nodiscard]] bool may_follow_sentinels() const override { return true; }
   void announce(const PrimaryChange& change) override;
   void reply_to_commit(const CommitResult& result) override;
-  void reply_with_refusal(const Error& error, Count /*reason*/) override { reply_with_error(error); }
+  void reply_with_refusal(const Error& error, Count reason) override;
 
   // Where the next reply goes: behind those of outstanding commits.
   std::string& out() { return pending_.empty() ? output() : deferred_; }
@@ -81,6 +81,7 @@ class RespConnection final : public Connection {
   void require_plain_reads(Bytes command);
   // Whether the writer should answer this read in its turn, so that the commits after it need not wait.
   bool reads_in_line(Arguments request);
+  bool reads_little(Arguments request);
   void queue(const Command& command, Arguments request);
   void submit(std::shared_ptr<Transaction> transaction);
   void read_then_check_watches(const std::shared_ptr<Transaction>& transaction);
@@ -168,14 +169,16 @@ class RespConnection final : public Connection {
   bool came_alone_ = false;  // no other request had arrived behind the present one
   bool multi_came_alone_ = false;
   bool exec_came_last_ = false;
-  unsigned reads_in_line_ = 0;  // since the last write
-  size_t arrived_bytes_ = 0;    // of the input, from the present request on
-  size_t confirmed_bytes_ = 0;  // of those, that had arrived when confirmation_ was asked for
+  bool may_be_phpredis_scan_ = false;  // the present request
+  unsigned reads_in_line_ = 0;         // since the last write
+  size_t arrived_bytes_ = 0;           // of the input, from the present request on
+  size_t confirmed_bytes_ = 0;         // of those, that had arrived when confirmation_ was asked for
   std::optional<std::expected<void, Error>> confirmation_;
   std::set<std::pair<bool, std::string>> subscriptions_;  // whether it is a pattern, and the channel
   SnapshotPtr view_;                                      // for one round of requests
   std::deque<PendingCommit> pending_;
-  std::string deferred_;  // replies that are ready but come after a pending commit's
+  size_t largest_pending_ = 0;  // in bytes, since there was none
+  std::string deferred_;        // replies that are ready but come after a pending commit's
   Claim deferred_claim_;
   std::unique_ptr<Watches> watches_;  // until MULTI takes them
   std::shared_ptr<Transaction> transaction_;

@@ -123,9 +123,12 @@ void RespConnection::client(Arguments request) {
   if (asks("GETNAME", 2))
     return name_.empty() ? resp::put_nil(out(), protocol_) : resp::put_bulk(out(), name_);
   if (asks("INFO", 2)) {
+    // redis-py needs these, which are not kept.
+    constexpr Bytes kUnkept =
+        "age=0 idle=0 sub=0 psub=0 multi=-1 qbuf=0 qbuf-free=0 argv-mem=0 obl=0 oll=0 omem=0 tot-mem=0";
     return resp::put_bulk(
-        out(), fmt::format("id={} name={} db=0 user={} resp={} lib-name={} lib-ver={}\n", id_, name_,
-                           user()->name, static_cast<int>(protocol_), library_, library_version_));
+        out(), fmt::format("id={} name={} db=0 user={} resp={} lib-name={} lib-ver={} {}\n", id_, name_,
+                           user()->name, static_cast<int>(protocol_), library_, library_version_, kUnkept));
   }
   if (asks("SETNAME", 3)) {
     name_ = checked_label(request[2]);
