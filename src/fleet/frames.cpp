@@ -12,6 +12,8 @@ namespace tidemark {
 namespace {
 
 constexpr uint64_t kGreetingLayout = 1;
+constexpr size_t kMostAddresses = 256;
+constexpr size_t kMostWordsBytes = size_t{16} << 10;
 constexpr size_t kStalledBytes = size_t{1} << 20;
 // A frame's first byte is its kind and its layout.
 constexpr uint8_t kKindMask = 0x3f;
@@ -217,12 +219,21 @@ void complete(FollowerReport& follower) {
   row.restore_id = follower.progress.restore_id;
 }
 
-// Its addresses come back in hellos, which must fit a message.
-void check(const Redirect& redirect) {
-  if (std::ranges::any_of(redirect.addresses,
-                          [](const auto& each) { return each.size() > kMaxLabelBytes; })) {
-    fail(Code::kCorrupt, "a relay's address is longer than {} bytes", kMaxLabelBytes);
-  }
+// They come back in hellos, which must fit a message, and each is compared with every relay's.
+void bound(std::vector<std::string>& addresses) {
+  if (std::ranges::any_of(addresses, [](const auto& each) { return each.size() > kMaxLabelBytes; }))
+    fail(Code::kCorrupt, "an address is longer than {} bytes", kMaxLabelBytes);
+  if (addresses.size() > kMostAddresses) addresses.resize(kMostAddresses);
+}
+
+// They are kept, and passed on to every follower. Two keys fit, in their printable form.
+void bound(std::string& words) {
+  if (words.size() > kMostWordsBytes) words = words.substr(0, kMostWordsBytes);
+}
+
+void check(const KeyRange& range) {
+  if (std::max(range.low.size(), range.high.size()) > kMaxKeyBytes + 1)
+    fail(Code::kCorrupt, "a page's bound is too long");
 }
 
 // A relay passes it on.
@@ -247,6 +258,7 @@ void get(Input& reader, T& value) {
   } else if constexpr (SelfCoding<T>) {
     value = T::decode(reader);
     if constexpr (Is<T, Challenge>) check_name(value.name);
+    if constexpr (Is<T, KnownFleet>) bound(value.primaries);
   } else {
     const auto get_each = [&](auto&&... field) { (get(reader, field), ...); };
     std::apply(get_each, fields(value));
@@ -256,7 +268,12 @@ void get(Input& reader, T& value) {
     if constexpr (Is<T, FollowerReport>) complete(value);
     if constexpr (Is<T, LinkFigures>)
       value.congestion_control = plain_text(value.congestion_control.substr(0, 16));
-    if constexpr (Is<T, Redirect>) check(value);
+    if constexpr (Is<T, Redirect>) bound(value.addresses);
+    if constexpr (Is<T, Hello>) bound(value.avoid);
+    if constexpr (Is<T, Pulse>) bound(value.trouble);
+    if constexpr (Is<T, Refusal>) bound(value.reason);
+    if constexpr (Is<T, Welcome>) bound(value.name);
+    if constexpr (Is<T, Damage>) check(value.range);
   }
 }
 

@@ -1,6 +1,9 @@
 #include "transfer/floors.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "page/geometry.h"
 
 namespace tidemark {
 
@@ -10,15 +13,25 @@ size_t Floors::span_at(Bytes key) const {
   return static_cast<size_t>(after - spans_.begin()) - 1;
 }
 
-void Floors::set(const KeyRange& range, Version floor) {
-  const bool bounded = !range.high.empty();
-  if (bounded && range.high <= range.low) return;
-  const Version beyond = at(range.high);
-  const auto first = std::ranges::lower_bound(spans_, range.low, {}, &Span::from);
-  const auto end = bounded ? std::ranges::upper_bound(spans_, range.high, {}, &Span::from) : spans_.end();
-  const auto added = spans_.insert(spans_.erase(first, end), {range.low, floor});
-  if (bounded) spans_.insert(added + 1, {range.high, beyond});
-  spans_.erase(std::ranges::unique(spans_, {}, &Span::floor).begin(), spans_.end());
+void Floors::set(const KeyRange& range, Version floor) { set_all({&range, 1}, floor); }
+
+void Floors::set_all(std::span<const KeyRange> ranges, Version floor) {
+  std::vector<Span> old = std::exchange(spans_, {});
+  spans_.reserve(old.size() + 2 * ranges.size());
+  const auto add = [&](Span span) {
+    if (!spans_.empty() && spans_.back().from == span.from) spans_.pop_back();
+    if (spans_.empty() || spans_.back().floor != span.floor) spans_.push_back(std::move(span));
+  };
+  auto next = old.begin();
+  for (const KeyRange& range : ranges) {
+    const bool bounded = !range.high.empty();
+    if (bounded && range.high <= range.low) continue;
+    for (; next != old.end() && next->from < range.low; ++next) add({std::move(next->from), next->floor});
+    while (next != old.end() && (!bounded || next->from <= range.high)) ++next;
+    add({range.low, floor});
+    if (bounded) add({range.high, std::prev(next)->floor});
+  }
+  for (; next != old.end(); ++next) add(std::move(*next));
 }
 
 Version Floors::at(Bytes key) const { return spans_[span_at(key)].floor; }
@@ -58,8 +71,12 @@ Floors Floors::decode(ByteReader& reader) {
   Floors floors;
   auto& steps = floors.spans_;
   steps.clear();
-  for (uint64_t left = reader.varint(); left > 0; --left) {
+  uint64_t left = reader.varint();
+  if (left > kMostSpans) fail(Code::kCorrupt, "a list has more than {} floors", kMostSpans);
+  for (; left > 0; --left) {
     Span span{std::string(reader.sized()), reader.varint()};
+    // A page's bound can be a byte longer than a key, and a slice's floor begins just past one.
+    if (span.from.size() > kMaxKeyBytes + 2) fail(Code::kCorrupt, "a floor's key is too long");
     const bool in_order =
         steps.empty() ? span.from.empty() : span.from > steps.back().from && span.floor != steps.back().floor;
     if (!in_order) fail(Code::kCorrupt, "a list of floors is out of order");

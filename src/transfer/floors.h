@@ -2,6 +2,7 @@
 // A snapshot has floor 0, a delta has its base, and a repair has the base with 0 on the damaged ranges.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,10 +15,15 @@ inline bool is_held(Version version, Version floor) { return floor != 0 && versi
 
 class Floors {
  public:
+  // Two for each damaged page and for each range of a slice, and one for each body that was broken off.
+  static constexpr size_t kMostSpans = 16'384;
+
   explicit Floors(Version everywhere = 0) : spans_{{"", everywhere}} {}
 
   // The bounds must be those of pages that the receiver holds, such as a Damage's.
   void set(const KeyRange& range, Version floor);
+  // The same in one pass, for ranges that ascend and do not overlap.
+  void set_all(std::span<const KeyRange> ranges, Version floor);
 
   [[nodiscard]] Version at(Bytes key) const;
   [[nodiscard]] Version lowest(Bytes low = {}, Bytes high = {}) const;

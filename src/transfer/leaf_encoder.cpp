@@ -45,16 +45,14 @@ void LeafEncoder::add_copies(size_t count, bool ends_leaf) {
 
 uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
   assign(key_, cell.key);
-  Record record{cell.stamp, key_};
   std::optional<Cell> old;
+  bool comes_next = false;
   if (base_ != nullptr) {
     const auto [held, index] = base_position();
-    const bool comes_next = index < held.count() && held.key(index).compare(key_) == 0;
+    comes_next = index < held.count() && held.key(index).compare(key_) == 0;
     old = comes_next ? held.cell(index) : base_->cell(key_);
-    if (comes_next) record.key = {};
   }
-
-  if (!record.key.empty()) record.key = without_known_prefix();
+  Record record{cell.stamp, comes_next ? Bytes() : without_known_prefix()};
 
   const Version written = cell.value_version();
   if (is_held(written, floor)) {
@@ -66,7 +64,7 @@ uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
   Op op = old ? patch_against(*old, record.value) : Op::kLiteral;
   if ((op == Op::kReplace || op == Op::kLiteral) && cell.large() && borrow(record.value)) {
     op = Op::kBorrow;
-    if (record.key.empty()) record.key = key_;
+    if (comes_next) record.key = key_;  // a borrow takes the place of no held cell
   }
   out_.add({.op = op, .record = record});
   return cell.large() ? pages_of_value(cell.large_size, pages_->geometry()) : 0;

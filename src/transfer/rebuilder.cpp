@@ -22,7 +22,7 @@ Floors raised(Floors base, const RebuildState& state) {
   const auto damaged = base.uniform() ? std::vector<KeyRange>{} : base.ranges_at(0);
   for (const PartialTree& partial_tree : state.partial_trees | std::views::reverse)
     base.set({"", partial_tree.end()}, partial_tree.target);
-  for (const KeyRange& range : damaged) base.set(range, 0);
+  base.set_all(damaged, 0);
   return base;
 }
 

@@ -23,12 +23,16 @@ Floors slice_change_floors(const SliceRanges& before, const SliceRanges& after, 
 
   const std::vector<KeyRange> unbuilt = built.ranges_at(0);
   if (!unbuilt.empty() && unbuilt.back().high.empty()) {
+    std::vector<KeyRange> pieces;
     for (const KeyRange& range : kept.ranges_at(base)) {
-      if (const auto piece = fit_range(range, geometry.max_key()))
-        built.set({std::max(piece->low + '\0', unbuilt.back().low), last_key_before(piece->high)}, base);
+      // An empty last key would stand for no end at all.
+      if (const auto piece = fit_range(range, geometry.max_key());
+          piece && !last_key_before(piece->high).empty())
+        pieces.push_back({std::max(piece->low + '\0', unbuilt.back().low), last_key_before(piece->high)});
     }
+    built.set_all(pieces, base);
   }
-  for (const KeyRange& damaged : held.ranges_at(0)) built.set(damaged, 0);
+  built.set_all(held.ranges_at(0), 0);
   return built;
 }
 

@@ -4,7 +4,6 @@
 
 #include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "base/bytes.h"
@@ -43,8 +42,9 @@ class ValuePrints {
 
   const unsigned least_grain_;
   Prints prints_;
-  // The few lowest parts of each value, by which it is found under another key.
-  std::unordered_map<uint64_t, Prints::const_iterator> anchors_;
+  // The few lowest parts of each value, by which it is found under another key. A peer chooses them, and
+  // could make them collide in a hash table.
+  std::map<uint64_t, Prints::const_iterator> anchors_;
   uint64_t memory_bytes_ = 0;
 };
 

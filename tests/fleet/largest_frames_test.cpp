@@ -1,5 +1,6 @@
 // Well-formed frames of the largest sizes, sent to running nodes in place of ordinary ones.
 #include "fleet/fleet_rig.h"
+#include "fleet/uplink/signed_lineages.h"
 
 namespace tidemark::fleet_test {
 namespace {
@@ -119,6 +120,38 @@ INSTANTIATE_TEST_SUITE_P(Kinds, LargestFramesDown,
                          testing::Values("Pulse", "ListChanges", "NewLineage", "Step", "Piece",
                                          "RepairRequest", "Refusal"),
                          kByName);
+
+template <class T>
+T received_as(const T& frame) {
+  return std::get<T>(decode_frame(*encode_frame(frame)));
+}
+
+TEST(FrameBounds, WordsAndListsOfAddressesAreCutAndLongKeysRefused) {
+  const std::string filler(1 << 20, 'x');
+  const std::vector<std::string> many(kMaxListItems, "relay:7");
+  EXPECT_EQ(received_as(Pulse{.trouble = filler}).trouble.size(), 16 << 10);
+  EXPECT_EQ(received_as(Refusal{.reason = filler}).reason.size(), 16 << 10);
+  EXPECT_EQ(received_as(Hello{.avoid = many}).avoid.size(), 256);
+  EXPECT_EQ(received_as(Redirect{many}).addresses.size(), 256);
+  EXPECT_THROW(received_as(Hello{.avoid = {filler}}), Error);
+  EXPECT_THROW(received_as(ListChanges{.fleet = {.primaries = {filler}}}), Error);
+  EXPECT_THROW(received_as(RepairRequest{.damage = {.range = {filler, ""}}}), Error);
+}
+
+TEST_F(Fleet, OnlyASignedLineageIsKeptAndOnlyOnce) {
+  load(100);
+  const Position position = first.node->replica().newest()->position;
+  const auto copy = [&] { return std::make_shared<const Lineage>(*position.lineage); };
+  SignedLineages lineages(key->public_key());
+  const LineagePtr kept = lineages.share(position.header, copy());
+  EXPECT_EQ(lineages.share(position.header, copy()), kept);
+
+  const auto invented = std::make_shared<const Lineage>(kept->with_run(7, position.version(), 0));
+  SignedHeader header = position.header;
+  EXPECT_THROW(lineages.share(header, invented), Error);
+  header.lineage_hash = invented->hash();
+  EXPECT_THROW(lineages.share(header, invented), Error);
+}
 
 }  // namespace
 }  // namespace tidemark::fleet_test

@@ -144,5 +144,56 @@ TEST(DeltaSize, CountsTheBytesOfRecordsAndOfLargeValues) {
   }
 }
 
+TEST(Borrowing, EveryBodyRebuildsWhateverTheKeysShare) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    std::mt19937_64 random(seed);
+    const std::string shared(20 + 4 * seed, 'k');
+    std::map<std::string, std::string> values;
+    TestStore source;
+    TestStore receiver;
+    const auto change = [&](int count) {
+      Commit commit;
+      for (int i = 0; i < count; ++i) {
+        // Some keys follow another at once, and some begin with another.
+        const std::string key =
+            fmt::format("{:02}{}{}", random() % 30, shared, random() % 5) + std::string(random() % 3, '\0');
+        std::string& value = values[key];
+        while (value.size() < 3000) value += bytes_of(random());
+        value[random() % value.size()] ^= 1;
+        if (random() % 8 == 0) {
+          commit.erase(key);
+        } else {
+          commit.put(key, value);
+        }
+      }
+      return source.commit(commit);
+    };
+    SnapshotPtr base = change(600);
+    receiver.stage_to(drain(Encoder(base, Floors())), *base);
+    for (int round = 0; round < 4; ++round) {
+      const SnapshotPtr target = change(30);
+      const ChunkLimits limits{1 + random() % 3000, 1 + random() % 40};
+      ASSERT_TRUE(receiver.rebuilds(drain(by_base(target, base, limits)), *target));
+      receiver.stage_to(drain(by_prints(target, receiver->current(), Floors(base->version()), limits)),
+                        *target);
+      receiver.expect_equal(*target);
+      base = target;
+    }
+  }
+}
+
+TEST(Borrowing, EveryBodyOfARandomHistoryRebuilds) {
+  for (uint64_t seed = 0; seed < histories() / 2; ++seed) {
+    History history(seed);
+    TestStore receiver;
+    const SnapshotPtr base = history.advance(30);
+    receiver.stage_to(drain(Encoder(base, Floors())), *base);
+    const SnapshotPtr target = history.advance(5);
+    ASSERT_TRUE(receiver.rebuilds(drain(by_base(target, base, history.small_chunks())), *target));
+    ASSERT_TRUE(receiver.rebuilds(
+        drain(by_prints(target, base, Floors(base->version()), history.small_chunks())), *target));
+  }
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -5,11 +5,23 @@
 #include "base/printable.h"
 
 namespace tidemark {
+namespace {
+
+// Each report is compared with all of them. Further clones are seen once these have taken new ids.
+constexpr ptrdiff_t kMostRunsOfOne = 256;
+
+}  // namespace
+
+bool Clones::has_room(uint64_t id, uint64_t run) const {
+  if (runs_.contains({id, run})) return true;
+  return runs_.size() < 2 * kMostKnownFollowers &&
+         std::distance(runs_.lower_bound({id, 0}), runs_.upper_bound({id, UINT64_MAX})) < kMostRunsOfOne;
+}
 
 void Clones::see(const FollowerReport& follower) {
   const FollowerRow& row = follower.row;
   // Below a relay of 0.3.0 there may be followers so old that they name no run.
-  if (follower.run == 0 || row.state == NodeState::kAbsent || runs_.size() >= 2 * kMostKnownFollowers) return;
+  if (follower.run == 0 || row.state == NodeState::kAbsent || !has_room(row.id, follower.run)) return;
   const Instant heard = context_.now() - from_millis(row.last_contact_ms);
   auto& entry = *runs_.try_emplace({row.id, follower.run}, heard, heard).first;
   Run& run = entry.second;
@@ -44,7 +56,7 @@ void Clones::take_as_alive(Runs::value_type& run) {
 }
 
 void Clones::name(uint64_t run) {
-  if (runs_.size() >= 2 * kMostKnownFollowers) return;
+  if (!has_room(context_.id, run)) return;
   runs_[{context_.id, run}] = {.first = context_.now(), .last = context_.now(), .clone = true};
 }
 

@@ -36,6 +36,7 @@ class Clones {
   };
   using Runs = std::map<std::pair<uint64_t, uint64_t>, Run>;  // by follower id and run id
 
+  [[nodiscard]] bool has_room(uint64_t id, uint64_t run) const;
   // The other runs of its follower that began after it, and before `before`.
   std::vector<Run*> later_than(const Runs::value_type& run, Instant before);
   void take_as_alive(Runs::value_type& run);

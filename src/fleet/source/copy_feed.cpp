@@ -1,10 +1,21 @@
 #include "fleet/source/copy_feed.h"
 
 namespace tidemark {
+namespace {
+
+// A request that waits is kept, and looked at again and again. Only a signature bounds a lineage.
+bool is_authentic(const CopyRequest& request, const PublicKey& key) {
+  return (!request.base || request.base->authentic(key)) &&
+         (!request.resumed || request.resumed->target.authentic(key)) &&
+         (!request.rest || request.rest->offer.target.authentic(key));
+}
+
+}  // namespace
 
 void CopyFeed::take(CopyRequest request) {
   if (link_.unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the relay asks but does not read");
-  if (copies_.size() >= kMostCopies) return link_.send(encode_frame(CopyEnd{request.serial}));
+  if (copies_.size() >= kMostCopies || !is_authentic(request, context_.replica.database_key()))
+    return link_.send(encode_frame(CopyEnd{request.serial}));
   copies_.push_back({std::move(request)});
   pump();
 }

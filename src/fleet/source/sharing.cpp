@@ -108,7 +108,7 @@ bool may_end_at(const Need& need, const Position& target) {
 
 Partial widened(Partial part, Version floor, bool may_start_over) {
   const Version base = part.offer.base.version;
-  for (const KeyRange& range : part.floors.ranges_at(base)) part.floors.set(range, std::min(base, floor));
+  part.floors.set_all(part.floors.ranges_at(base), std::min(base, floor));
   if (may_start_over && part.chunks <= kMostChunksStartedOver) {
     part.chunks = 0;
     part.floors = Floors(std::min(floor, part.floors.lowest()));

@@ -137,6 +137,7 @@ void FeedReceiver::take(Step& step, const Message& message) {
   if (!taking_) return;
   if (!lineage_ || in_body_ || step.chunks.empty() || step.base.none())
     fail(Code::kCorrupt, "a step is out of place");
+  lineage_ = lineages_.share(step.target, lineage_);
   const Position target{step.target, lineage_, slice_};
   events_.step_arrived(LiveStep::of(step, lineage_, message, slice_));
   count(message->size());
@@ -168,13 +169,15 @@ void FeedReceiver::take(StepPatches& patches, const Message& message) {
 void FeedReceiver::take(StepToPass& passed) {
   const Step& step = passed.step;
   if (step.chunks.empty() || step.base.none()) fail(Code::kCorrupt, "a step is out of place");
-  events_.step_arrived(
-      LiveStep::of(step, std::make_shared<const Lineage>(std::move(passed.lineage)), encode_frame(step)));
+  auto lineage = lineages_.share(step.target, std::make_shared<const Lineage>(std::move(passed.lineage)));
+  events_.step_arrived(LiveStep::of(step, std::move(lineage), encode_frame(step)));
 }
 
 void FeedReceiver::take(BodyStart& start) {
   if (!taking_) return;
   if (in_body_) fail(Code::kCorrupt, "a body begins inside another");
+  Position& target = start.offer.target;
+  target.lineage = lineages_.share(target.header, target.lineage);
   if (!inbox_.begin(start))
     return finished({Verdict::kSkipped, "the body does not go on where it stopped"}, 0);
   in_body_ = true;

@@ -5,6 +5,7 @@
 #include "fleet/frames.h"
 #include "fleet/source/step_chain.h"
 #include "fleet/uplink/chunk_unpacker.h"
+#include "fleet/uplink/signed_lineages.h"
 
 namespace tidemark {
 
@@ -128,6 +129,7 @@ class FeedReceiver {
   Ack acknowledged_;
   Instant last_progress_;
 
+  SignedLineages lineages_{follower_.database_key()};
   LineagePtr lineage_;
   std::optional<SignedPatches> patches_;  // of the next step
   Message patches_frame_;

@@ -3,7 +3,6 @@ is stopped, a few bytes of one page of each shipment are edited, and the followe
 happens. It must get there by a delta, and the primary must send it nothing that does not rebuild.
 CONTROL=1 uses short keys, such as TW-0042/page-7.
 """
-# Known issue: transfers
 import random
 
 from faults import CONTROL, put

@@ -5,7 +5,6 @@ A bad frame closes only its link, and the relay, with a cache of 64 MiB, needs a
 stay below 512 MiB.
 CONTROL=1 puts the same bytes into the steps, and gives them a short lineage.
 """
-# Known issue: transfers
 import time
 
 from faulty_peer import HEADER_BYTES, STEP, faulty_relay, join_step, split_step

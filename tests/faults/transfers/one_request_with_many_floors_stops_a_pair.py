@@ -5,7 +5,6 @@ No follower may stop commits, and a bad frame closes only its link: the pair mus
 honest follower must get those commits.
 CONTROL=1 sends a list of 10 floors.
 """
-# Known issue: transfers
 import struct
 import time
 
