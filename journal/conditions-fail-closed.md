@@ -18,3 +18,6 @@ logged with the commit's ID.
 
 Costs: header format 3, work for each delete in the writer, and conflicts without cause within a span whose deletes were joined. A
 promoted follower or refilled standby has no outline of the time before, so an undo there leans on stamps.
+
+At first each change drew its own outline, and 300,000 scattered deletes took 1.2 to 1.6 s against 0.6 to 0.8 s in 0.4.0. With a change's keys
+going straight into the store's outline, they took 1.1 to 1.7 s against 1.2 to 1.6 s. Both comparisons ran on a busy machine.

@@ -34,14 +34,16 @@ size_t EraseOutline::split_at(Bytes bound) {
   return index + 1;
 }
 
+void EraseOutline::raise(Bytes key, Version version) {
+  if (pieces_.empty()) pieces_.emplace_back();
+  Piece& around = pieces_[piece_of(key)];
+  if (around.blurred) around.last = std::max(around.last, version);
+  if (around.last < version) raise(key, std::string(key) + '\0', version);
+}
+
 void EraseOutline::raise(Bytes low, Bytes high, Version version) {
   if (version == 0 || (!high.empty() && low >= high)) return;
   if (pieces_.empty()) pieces_.emplace_back();
-  if (high.ends_with('\0') && high.substr(0, high.size() - 1) == low) {
-    Piece& around = pieces_[piece_of(low)];
-    if (around.blurred) around.last = std::max(around.last, version);
-    if (around.last >= version) return;
-  }
   const std::string end = shortened_end(high);
   const size_t first = split_at(low.substr(0, kLongestBound));
   const size_t after = end.empty() ? pieces_.size() : split_at(end);

@@ -16,6 +16,7 @@ class EraseOutline {
   // Any key may have been erased, up to that version.
   explicit EraseOutline(Version last) : pieces_{{.last = last}} {}
 
+  void raise(Bytes key, Version version);
   // An empty `high` is no end.
   void raise(Bytes low, Bytes high, Version version);
   void merge(const EraseOutline& other);

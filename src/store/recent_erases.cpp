@@ -6,6 +6,7 @@ namespace {
 // Of one period. Each comes to about a megabyte.
 constexpr size_t kMostKeys = 50'000;
 constexpr size_t kMostRangeBytes = size_t{1} << 20;
+constexpr size_t kMostNotOutlined = 4096;
 constexpr size_t kBytesPerRange = 160;
 
 }  // namespace
@@ -15,6 +16,11 @@ void RecentErases::Period::add_range(const std::string& low, const std::string& 
   const auto end = high.empty() ? ranges.end() : ranges.try_emplace(high, last_range(high)).first;
   ranges.emplace_hint(ranges.erase(ranges.lower_bound(low), end), low, version);
   range_bytes += kBytesPerRange + low.size() + high.size();
+}
+
+void RecentErases::Period::add_to(EraseOutline& other) const {
+  other.merge(outline);
+  for (const auto& [key, version] : not_outlined) other.raise(key, version);
 }
 
 Version RecentErases::Period::last_range(Bytes key) const {
@@ -30,7 +36,10 @@ Version RecentErases::Period::last_erase(Bytes key) const {
 void RecentErases::note(const Operation& erase, Version version) {
   if (erase.kind == Operation::Kind::kErase) {
     newer_.keys[std::hash<Bytes>()(erase.key)] = version;
-    newer_.outline.raise(erase.key, std::string(erase.key) + '\0', version);
+    newer_.not_outlined.emplace_back(erase.key, version);
+    if (newer_.not_outlined.size() == kMostNotOutlined) {
+      for (const auto& [key, last] : std::exchange(newer_.not_outlined, {})) newer_.outline.raise(key, last);
+    }
   } else {
     const KeyRange range = erase.range();
     newer_.add_range(range.low, range.high, version);
@@ -47,14 +56,14 @@ void RecentErases::add(const RecentErases& later) {
       const auto& [low, version] = *next++;
       newer_.add_range(low, next == period->ranges.end() ? "" : next->first, version);
     }
-    newer_.outline.merge(period->outline);
+    period->add_to(newer_.outline);
     forget_if_full();
   }
 }
 
 void RecentErases::forget_if_full() {
   if (newer_.keys.size() < kMostKeys && newer_.range_bytes < kMostRangeBytes) return;
-  forgotten_.merge(older_.outline);
+  older_.add_to(forgotten_);
   older_ = std::exchange(newer_, Period());
 }
 
@@ -64,8 +73,8 @@ bool RecentErases::has_erased(Bytes key, Version after) const {
 
 EraseOutline RecentErases::outline() const {
   EraseOutline all = forgotten_;
-  all.merge(older_.outline);
-  all.merge(newer_.outline);
+  older_.add_to(all);
+  newer_.add_to(all);
   return all;
 }
 

@@ -33,6 +33,7 @@ class RecentErases {
   // Erases that are forgotten together.
   struct Period {
     void add_range(const std::string& low, const std::string& high, Version version);
+    void add_to(EraseOutline& other) const;
     [[nodiscard]] Version last_range(Bytes key) const;
     [[nodiscard]] Version last_erase(Bytes key) const;
 
@@ -40,6 +41,8 @@ class RecentErases {
     std::map<std::string, Version, std::less<>> ranges;  // from each bound up to the next
     size_t range_bytes = 0;
     EraseOutline outline;
+    // A change's few keys go straight into the store's outline, which mostly has a piece for them already.
+    std::vector<std::pair<std::string, Version>> not_outlined;
   };
 
   void forget_if_full();
