@@ -10,6 +10,7 @@
 #include "replica/saved_revocations.h"
 #include "replica/saved_slices.h"
 #include "replica/stored_history.h"
+#include "replica/unreplayed_log.h"
 #include "store/directory.h"
 #include "store/disk/manifest.h"
 #include "store/logged_commits.h"
@@ -104,6 +105,7 @@ class SyncedLog {
     if (!history || has_jumped(*history)) return;
     const Version held = store.current()->version();
     const std::vector<EntryPtr> entries = entries_after(held, accept_damage);
+    if (store.replay().gap() && held < base_.version) save_unreplayed_commits(disk, directory, store);
     store.replay().end();
     if (!disk.exists(directory / kLeavingFile)) {
       store.checkpoint();

@@ -8,6 +8,7 @@
 #include "replica/node_files.h"
 #include "replica/slice_bounds.h"
 #include "replica/stored_history.h"
+#include "replica/unreplayed_log.h"
 
 namespace tidemark::group {
 namespace {
@@ -24,7 +25,8 @@ void remove_stand_in(Disk& disk, const Path& directory) {
 
 }  // namespace
 
-// What a `replaceable` store has lost, the group has. Any other keeps its log as it is.
+// A `replaceable` store opens before any damage in its log, and its entries or a refill take it on from
+// there.
 void MemberEngine::open_store(bool replaceable) {
   const Path& directory = options().directory;
   Disk& disk = environment().disk;
@@ -50,6 +52,13 @@ void MemberEngine::open_store(bool replaceable) {
       fail(Code::kInvalid, "{} holds another database than the key's", directory.string());
     replace_store([&] { return std::make_unique<Store>(environment(), directory, settings); });
     require_whole(slice_in(store().current()->label()), directory.string());
+    guard_unreplayed_log(disk, directory, store(), witness().standing().record().shown, LoggedBy::kItsGroup);
+    if (const auto gap = store().replay().passed_gap(); gap && !gap->torn) {
+      spdlog::error(
+          "its log can be replayed only up to version {}: {}. The rest stays until the group supplies "
+          "those versions, and a restart tries it again",
+          store().current()->version(), gap->cause);
+    }
   } catch (const Error& error) {
     if (error.code() != Code::kCorrupt) throw;
     if (!replaceable)
@@ -160,6 +169,7 @@ void MemberEngine::finish_refill(const Ref& root, const Position& target, uint64
                                  bool first) {
   become_member();
   remove_stand_in(environment().disk, options().directory);
+  store().replay().cut_for(label_for(database_key(), target, 0));
   const auto data = held();
   if (data && relate(*data, target) == Relation::kAbandoned)
     save_abandoned_records(environment().disk, options().directory, store().stager().stage(), *data, root,

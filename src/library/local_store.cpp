@@ -145,6 +145,13 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
       .version = held, .log_gap = gap.cause, .torn = gap.torn, .versions_in_gap = gap.most_versions};
   const auto [action, cause] = standing.as_library(facts);
   const bool lost = action != Start::kServe || options.presume_loss;
+  if (gap.read_failed && !options.accept_loss) {
+    fail(Code::kIo,
+         "{} may have commits after version {} that the disk fails to read: {}. Nothing has changed, so open "
+         "it again "
+         "once the disk reads. If it never does, DatabaseOptions::accept_loss gives them up",
+         directory_.string(), held, gap.cause);
+  }
   if (lost && !options.accept_loss) {
     fail(Code::kCorrupt,
          "{} may have lost commits after version {}: {}. Put the right files back, or go on without those "

@@ -1,5 +1,6 @@
 #include "replica/logged_step.h"
 
+#include "base/attempt.h"
 #include "history/format.h"
 #include "replica/stored_history.h"
 #include "transfer/instruction.h"
@@ -109,7 +110,10 @@ StoreOptions with_step_replay(StoreOptions options, bool blind) {
   options.replay_step = [blind](Draft& draft, Bytes step) {
     return build(draft, step, [&](Rebuilder& rebuilder, const Part& part) {
       if (!blind || !part.patches) return rebuilder.apply(part.raw);
-      rebuilder.apply_patched(part.raw, part.raw_patches());
+      // Those that the follower made itself can be more than a source may send. They only save reads.
+      const auto patches = attempt([&] { return part.raw_patches(); });
+      if (!patches) return rebuilder.apply(part.raw);
+      rebuilder.apply_patched(part.raw, *patches);
     });
   };
   return options;

@@ -53,7 +53,9 @@ std::optional<std::string> encode_outline(const Snapshot& snapshot, const Damage
   return chunk;
 }
 
-bool stands_alone(Bytes chunk) { return chunk.starts_with(kValueMark) || chunk.starts_with(kOutlineMark); }
+bool is_outline(Bytes chunk) { return chunk.starts_with(kOutlineMark); }
+
+bool stands_alone(Bytes chunk) { return chunk.starts_with(kValueMark) || is_outline(chunk); }
 
 SnapshotPtr graft_repair(Store& store, const Damage& damage, const std::vector<std::string>& chunks) {
   const Bytes first = chunks.empty() ? Bytes() : chunks.front();
@@ -67,8 +69,8 @@ SnapshotPtr graft_repair(Store& store, const Damage& damage, const std::vector<s
   SnapshotPtr mended = store.repairs().graft_unlogged(damage, [&](Draft& draft) {
     return damage.is_value ? draft.add_value(content, damage.birth) : build_outline(draft, damage, content);
   });
-  // No replay reads a value, but a later commit may need the page.
-  if (!damage.is_value) store.checkpoint();
+  // The replay of a later commit may need it, as an append does its value.
+  store.checkpoint();
   return mended;
 }
 

@@ -15,6 +15,7 @@ std::optional<std::string> encode_value(const Snapshot& snapshot, const Damage& 
 std::optional<std::string> encode_outline(const Snapshot& snapshot, const Damage& page);
 // Whether the chunk is one of those two.
 bool stands_alone(Bytes chunk);
+bool is_outline(Bytes chunk);
 
 // Takes unpacked chunks. Throws kCorrupt unless they make the part that is damaged. Returns the tip
 // that has it mended.

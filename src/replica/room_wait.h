@@ -24,8 +24,9 @@ class RoomWait {
     if (std::exchange(progress_, progress) != progress) progressed_ = now;
     return ask_({bytes, now - progressed_ >= kBeforeLastResort || now - began_ >= kLongest - kForLastResort});
   }
-  // The same for the commit at which the store has just stopped. Returns whether it should wait on.
-  bool goes_on(const Store& store, bool for_delete = false) {
+  // The same for the commit at which the store has just stopped. Returns whether it should wait on. It may
+  // have been `held_up` since an earlier time, by the waits of others.
+  bool goes_on(const Store& store, bool for_delete = false, Instant held_up = Instant::max()) {
     // After a large delete an earlier refusal says nothing, and room is on its way.
     const Instant freed = store.space().freed_much_at();
     if (std::exchange(freed_, freed) != freed) refused_ = delete_refused_ = std::nullopt;
@@ -34,7 +35,7 @@ class RoomWait {
     if (ask(store.stats(), store.space().room_wanted()) || now < freed + kToFreeMuch) hoped_ = now;
     // The room that a hold kept is nobody's for a moment after its end, so hope is not given up at once.
     if (now - std::max(progressed_, hoped_) < kWithoutHope &&
-        now - progressed_ < kBeforeLastResort + kForLastResort && now - began_ < kLongest)
+        now - progressed_ < kBeforeLastResort + kForLastResort && now - std::min(began_, held_up) < kLongest)
       return true;
     refused_ = now;
     if (for_delete) delete_refused_ = now;

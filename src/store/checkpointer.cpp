@@ -2,6 +2,7 @@
 
 #include "io/read_pace.h"
 #include "page/page_image.h"
+#include "store/stop_if_interrupted.h"
 
 namespace tidemark {
 namespace {
@@ -21,6 +22,7 @@ constexpr uint64_t kPagesPerStacked = 32;
 // A small tree is counted again before its header is written.
 constexpr size_t kPagesRecountedAtOnce = 1024;
 constexpr std::chrono::milliseconds kLongWait(3);
+constexpr std::chrono::milliseconds kCleanersTurn(500);
 constexpr std::chrono::seconds kBehindFor(1);
 constexpr std::chrono::seconds kWantedFor(1);
 
@@ -147,14 +149,13 @@ void Checkpointer::step() {
     // Each step first waits for a batch of changes, which a heavy load makes long.
     const size_t pages = parts_.options.pages_per_checkpoint_step / 2 + 1;
     const bool waited = parts_.environment.clock.now() - asked >= kLongWait;
-    settling_ = !parts_.tip.settle(waited ? kStepsAfterLongWait * pages : pages);
+    settling_ = !stop_if_interrupted(
+        parts_.health, [&] { return parts_.tip.settle(waited ? kStepsAfterLongWait * pages : pages); });
     if (!settling_ && stacked_) cleaner_first_until_ = asked + (asked - last_begun_) / 2;
-  } else if (!run_) {
-    begin();
-  } else if (!run_->pages.done()) {
-    write_pages();
   } else {
-    finish();
+    stop_if_interrupted(parts_.health, [&] {
+      !run_ ? begin() : run_->pages.done() ? finish() : write_pages();
+    });
   }
 }
 
@@ -165,15 +166,23 @@ bool Checkpointer::clean() {
     cleaner_.rest();
     return false;
   }
+  if (changes_have_the_turn() && (running() || !review_due_)) return false;
   if (recount_ && !recount_->done()) go_on_counting(kPagesPerCleaning);
-  return move_pages() || (recount_ && !recount_->done());
+  return stop_if_interrupted(parts_.health, [&] { return move_pages(); }) || (recount_ && !recount_->done());
+}
+
+// A pass over a large tree takes minutes. Each checkpoint meanwhile takes only a small share of the room that
+// is left, so changes slow down and do not stop.
+bool Checkpointer::changes_have_the_turn() const {
+  return cleaner_.urgent() && !cleaner_.holds_changes() && overdue() && due() &&
+         parts_.environment.clock.now() - last_begun_ >= kCleanersTurn;
 }
 
 bool Checkpointer::cleaning_goes_first() {
   const bool owed =
       parts_.environment.clock.now() < cleaner_first_until_ && !(cleaner_.can_wait() && overdue());
   // Settling takes no room.
-  return !settling_ && (cleaner_.urgent() || owed) && cleaning_is_due();
+  return !settling_ && !changes_have_the_turn() && (cleaner_.urgent() || owed) && cleaning_is_due();
 }
 
 // The pages that it changes take room from those of commits.
@@ -183,7 +192,9 @@ bool Checkpointer::cleaning_is_due() {
   if (replay_is_long() && cleaner_.can_wait()) return false;
   const uint64_t pages = memory_for_unsaved() / parts_.file.geometry().page_size;
   using enum Cleaner::Changes;
-  const auto changes = behind() ? kBehind : parts_.tip.changes() == saved_changes_ ? kNone : kSteady;
+  // There may be no changes only because they wait for a checkpoint of the cleaner's own pages.
+  const bool idle = parts_.tip.changes() == saved_changes_ && !(cleaner_.urgent() && fill() >= kFillWhenDue);
+  const auto changes = behind() ? kBehind : idle ? kNone : kSteady;
   return cleaner_.step_is_due(changes, due() ? pages / 6 : UINT64_MAX);
 }
 

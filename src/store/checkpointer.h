@@ -112,6 +112,7 @@ class Checkpointer {
   [[nodiscard]] bool has_large_file() const;
   [[nodiscard]] bool would_swell_the_file() const;
   [[nodiscard]] unsigned patched_levels() const;
+  [[nodiscard]] bool changes_have_the_turn() const;
   void begin();
   void write_pages();
   void pace();

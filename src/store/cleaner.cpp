@@ -195,6 +195,8 @@ void Cleaner::step(size_t pages, const SpareThreads& threads) {
   try {
     sweep.look(state.snapshot->root(), threads);
     sink_->flush();
+    // Readers are led to the copies at once, and a sync that failed later would leave them no way back.
+    if (file_.records().bytes_written() != written) file_.records().sync();
   } catch (const Error&) {
     // No page needs what is still pending, and no later write may wait for room for it.
     close_sink();

@@ -1,5 +1,7 @@
 #include "store/commit_ids.h"
 
+#include "store/disk/failed_reads.h"
+
 namespace tidemark {
 namespace {
 
@@ -63,6 +65,8 @@ CommitIds::CommitIds(Log& log, const Manifest& manifest, size_t window,
                      const std::function<void(const Error&)>& accept_damage)
     : log_(log), window_slots_(window), window_(window), complete_since_(manifest.commit_ids.complete_since) {
   const SavedIds& saved = manifest.commit_ids;
+  const FailedReads failed_reads;
+  bool any_hole = false;
   bool after_hole = false;
   for (LogOffset from = saved.start;;) {
     try {
@@ -76,14 +80,14 @@ CommitIds::CommitIds(Log& log, const Manifest& manifest, size_t window,
       break;
     } catch (const Error& error) {
       accept_damage(error);
-      after_hole = true;
-      // The next header then begins after the hole.
-      records_.clear();
-      saved_slots_ = 0;
+      any_hole = after_hole = true;
+      // So the next header names the hole too, and the next start tries to read it.
+      note_saved(log_.end(), 0, window_.newest());
       from = next_record(log_.end(), saved.end);
     }
   }
   if (after_hole) skip_to(manifest.label.version + 1);
+  if (any_hole && !failed_reads.any()) save_again();
   log_.resume();
 }
 

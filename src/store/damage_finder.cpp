@@ -8,6 +8,7 @@ namespace tidemark {
 DamageFinder::DamageFinder(StoreCore& core)
     : core_(core), note_(read_scrub_note(core.environment.disk, core.directory)) {
   for (const std::string& key : note_.damaged) suspect(key);
+  if (!note_.damaged.empty()) note_known();
 }
 
 bool DamageFinder::scrub(size_t pages) {
@@ -59,8 +60,13 @@ std::vector<Damage> DamageFinder::list() {
   }
   update_note(std::move(note));
   known_ = found;
+  if (!found.empty()) note_known();
   return found;
 }
+
+void DamageFinder::note_known() { known_until_ = core_.environment.clock.now() + std::chrono::minutes(1); }
+
+bool DamageFinder::lately_found() const { return core_.environment.clock.now() < known_until_.load(); }
 
 void DamageFinder::update_note(ScrubNote note) {
   if (note == note_) return;

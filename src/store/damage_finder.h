@@ -1,8 +1,10 @@
 // Finds the pages of a store that cannot be read, and remembers them across a restart.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
+#include "io/environment.h"
 #include "store/damage.h"
 #include "store/scrub_note.h"
 
@@ -24,14 +26,18 @@ class DamageFinder {
   // What has been noted and is still damaged, in key order. If it has kMostDamage ranges, there may be more.
   static constexpr size_t kMostDamage = 4096;
   std::vector<Damage> list();
+  // Whether list() has had any within a minute. A repair in parts leaves moments in which it has none.
+  [[nodiscard]] bool lately_found() const;
 
  private:
+  void note_known();
   // The caller of these two holds the mutex.
   void update_note(ScrubNote note);
   // Null unless the page was found damaged before, and is still in the tree.
   [[nodiscard]] const Damage* known_at(const Snapshot& snapshot, Bytes key) const;
 
   StoreCore& core_;
+  std::atomic<Instant> known_until_ = Instant::min();
   std::mutex mutex_;
   std::vector<Damage> known_;
   size_t reviews_ = 0;

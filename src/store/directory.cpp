@@ -14,8 +14,9 @@ constexpr Bytes kDiscardedMagic = "TIDEDATAGONE";
 // The names that are replaced or removed in a directory of ours: the store's, and those of the layers above.
 constexpr std::array kHeaderFiles{"header.0", "header.1"};
 constexpr std::array kSideFiles{kStagingFile, kReceivedFile, kScrubFile, kBallastFile};
-constexpr std::array kNodeFiles{"fleet",  "fleet.ids", "followers", "incoming.delta", "leaving",
-                                "member", "path",      "proofs",    "shared-ids",     "shortcut"};
+constexpr std::array kNodeFiles{"fleet",    "fleet.ids", "followers", "inbox",  "incoming.delta",
+                                "leaving",  "member",    "path",      "proofs", "shared-ids",
+                                "shortcut", "slice",     "traffic"};
 
 // Or is the temporary file of one of them.
 bool is_among(std::string_view name, std::span<const char* const> names) {
@@ -87,6 +88,37 @@ void require_no_foreign_files(Disk& disk, const Path& directory) {
   if (!was_ours && !foreign.empty()) refuse(foreign);
 }
 
+void write_new_store(Environment environment, const Path& directory, Geometry geometry, const Label& label) {
+  if (!geometry.valid()) fail(Code::kInvalid, "the page size must be a power of two from 512 to 16384");
+  Disk& disk = environment.disk;
+  disk.make_directory(directory);
+  const auto data = lock_data(disk, directory, Open::kCreate);
+  if (store_exists(disk, directory)) fail(Code::kInvalid, "{} already holds a database", directory.string());
+  remove_all_but_data(disk, directory);
+  data->truncate(kDataMagic.size());
+  data->write(0, kDataMagic);
+  data->sync();
+
+  Health health;
+  PageFile file(*data, health, geometry, 0, SegmentUse(geometry));
+  PageSink sink(file);
+  const PageHandle leaf = make_empty_leaf(geometry.page_size);
+  const Ref root{label.version, leaf->hash(), sink.add_whole(*leaf, label.version)};
+  sink.flush();
+  file.records().sync();
+  disk.open(Log::segment_path(directory / kLogStem, 0), Open::kCreate);
+  disk.sync_directory(directory);
+  SegmentUse used = sink.added();
+  file.records().salts().add_to(used);
+  write_manifest(disk, health, directory,
+                 {.geometry = geometry,
+                  .log_salt = environment.random.next<uint32_t>(),
+                  .label = label,
+                  .root = root,
+                  .commit_ids = {.complete_since = label.version},
+                  .used = std::move(used)});
+}
+
 }  // namespace
 
 bool is_numbered(std::string_view name, std::string_view stem) {
@@ -148,35 +180,13 @@ SavedStore peek_store(Disk& disk, const Path& directory) {
 }
 
 void create_store(Environment environment, const Path& directory, Geometry geometry, const Label& label) {
-  if (!geometry.valid()) fail(Code::kInvalid, "the page size must be a power of two from 512 to 16384");
-  Disk& disk = environment.disk;
-  disk.make_directory(directory);
-  if (!store_exists(disk, directory)) require_no_remains(disk, directory);
-  const auto data = lock_data(disk, directory, Open::kCreate);
-  if (store_exists(disk, directory)) fail(Code::kInvalid, "{} already holds a database", directory.string());
-  remove_all_but_data(disk, directory);
-  data->truncate(kDataMagic.size());
-  data->write(0, kDataMagic);
-  data->sync();
+  if (!store_exists(environment.disk, directory)) require_no_remains(environment.disk, directory);
+  write_new_store(environment, directory, geometry, label);
+}
 
-  Health health;
-  PageFile file(*data, health, geometry, 0, SegmentUse(geometry));
-  PageSink sink(file);
-  const PageHandle leaf = make_empty_leaf(geometry.page_size);
-  const Ref root{label.version, leaf->hash(), sink.add_whole(*leaf, label.version)};
-  sink.flush();
-  file.records().sync();
-  disk.open(Log::segment_path(directory / kLogStem, 0), Open::kCreate);
-  disk.sync_directory(directory);
-  SegmentUse used = sink.added();
-  file.records().salts().add_to(used);
-  write_manifest(disk, health, directory,
-                 {.geometry = geometry,
-                  .log_salt = environment.random.next<uint32_t>(),
-                  .label = label,
-                  .root = root,
-                  .commit_ids = {.complete_since = label.version},
-                  .used = std::move(used)});
+void recreate_store(Environment environment, const Path& directory, Geometry geometry) {
+  destroy_store(environment.disk, directory);
+  write_new_store(environment, directory, geometry, {});
 }
 
 void destroy_store(Disk& disk, const Path& directory) {

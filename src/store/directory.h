@@ -27,6 +27,8 @@ struct SavedStore {
 SavedStore peek_store(Disk& disk, const Path& directory);
 // Removes a closed store's files, and no others.
 void destroy_store(Disk& disk, const Path& directory);
+// Likewise, and makes one at version 0. What else lay beside a store is ours, however damaged.
+void recreate_store(Environment environment, const Path& directory, Geometry geometry);
 
 // Whether it names a file of the log with this stem.
 bool is_numbered(std::string_view name, std::string_view stem);

@@ -17,6 +17,8 @@ struct LogGap {
   Version unbroken_until = 0;       // the version that they reach with no further hole or label
   uint64_t most_versions = 0;       // that a torn tail can hold
   bool unreadable = false;          // the disk refuses to read some of what follows
+  bool read_failed = false;         // that stopped the replay, so another may get further
+  bool records_follow = false;      // sound ones, of any kind
   std::vector<Label> later_labels;  // in the sound records that follow
 };
 

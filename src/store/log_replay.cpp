@@ -1,6 +1,7 @@
 #include "store/log_replay.h"
 
 #include "store/cache_warmer.h"
+#include "store/logged_commits.h"
 #include "store/stager.h"
 #include "store/store_core.h"
 
@@ -8,12 +9,42 @@ namespace tidemark {
 
 LogReplay::LogReplay(StoreCore& core, Stager& stager, CacheWarmer& warmer) : core_(core), stager_(stager) {
   core_.recovery->replay(core_.checkpointer.manifest().log_start, [&] { warmer.help_replay(); });
-  if (const auto& gap = core_.recovery->gap(); gap && !gap->torn && !core_.options.keep_log_open) {
-    if (!core_.options.abandon_damaged_log) throw Error(Code::kCorrupt, gap->cause);
-    log_abandoned_ = true;
+  if (const auto found = gap(); found && !core_.options.keep_log_open) {
+    log_abandoned_ = !found->torn;
+    if (log_abandoned_ && !core_.options.abandon_damaged_log) throw Error(Code::kCorrupt, found->cause);
+    // Even if it looks torn, as damage among the last records does.
+    if (found->records_follow || found->read_failed || found->unreadable) passed_gap_ = found;
   }
-  if (!core_.options.keep_log_open) end();
+  if (passed_gap_) {
+    core_.log.sync();
+    core_.log.put_off_resuming();
+    core_.recovery.reset();
+    core_.room.measure();
+  } else if (!core_.options.keep_log_open) {
+    end();
+  }
   stager_.resume();
+}
+
+std::optional<LogGap> LogReplay::passed_gap() const {
+  return core_.log.is_cut_put_off() ? passed_gap_ : std::nullopt;
+}
+
+void LogReplay::before_cut(std::function<void(const Label&)> guard) {
+  core_.mover.before_cut(std::move(guard));
+}
+
+void LogReplay::cut_for(const Label& next) { core_.mover.cut_log_for(next); }
+
+void LogReplay::read_unreplayed(const std::function<void(Version, const Operation&)>& visit) const {
+  core_.log.search(core_.log.end(), [&](LogOffset /*offset*/, Bytes record) {
+    if (!holds_commits(record)) return true;
+    LoggedCommits commits(record);
+    Version version = commits.first - 1;
+    commits.for_each([&](Bytes id, Bytes) { version += id.size() == sizeof(LoggedConflict) ? 0 : 1; },
+                     [&](const Operation& operation) { visit(version, operation); });
+    return true;
+  });
 }
 
 std::optional<LogGap> LogReplay::gap() const { return core_.recovery ? core_.recovery->gap() : std::nullopt; }

@@ -20,7 +20,10 @@ class MendedCopies::Shelf {
   }
 
   [[nodiscard]] bool full() const { return sink_.segments().size() >= kSegmentsPerShelf; }
-  void flush() { sink_.flush(); }
+  void flush() {
+    sink_.flush();
+    file_.records().sync();
+  }
 
   // A page that is left out reads as damaged, since nothing keeps its place.
   Ref copy(const Ref& ref, size_t& pages_left) {

@@ -1,5 +1,6 @@
 #include "store/recovery.h"
 
+#include "store/disk/failed_reads.h"
 #include "store/logged_commits.h"
 
 namespace tidemark {
@@ -7,15 +8,31 @@ namespace {
 
 // An empty commit without an id takes two lengths.
 constexpr uint64_t kLeastCommitBytes = 2;
+constexpr int kTriesOfAFailedRead = 3;
 
 }  // namespace
 
 void Recovery::replay(LogOffset start, const std::function<void()>& progress) {
+  replay_once(start, progress);
+  for (int tries = 1; gap_ && gap_->read_failed && tries < kTriesOfAFailedRead; ++tries)
+    replay_once(log_.end(), progress);
+  if (gap_) survey(*gap_);
+}
+
+void Recovery::replay_once(LogOffset start, const std::function<void()>& progress) {
   gap_.reset();
+  FailedReads failed_reads;
+  const Version began_at = tip_.current()->version();
   try {
     const uint64_t torn = log_.replay(start, std::nullopt, [&](std::span<const Bytes> records) {
       progress();
-      return replayer_.replay(records, options_);
+      // Only a tip that was mended can be ahead of the log. Any other has met one version twice.
+      if (const Label label = tip_.current()->label();
+          label.version != began_at && holds_commits(records.front()))
+        LoggedCommits(records.front()).require_after(label);
+      const size_t taken = replayer_.replay(records, options_);
+      failed_reads = {};
+      return taken;
     });
     if (torn == 0) return;
     gap_ = {.cause = fmt::format("the last {} bytes of the log cannot be read", torn),
@@ -23,9 +40,8 @@ void Recovery::replay(LogOffset start, const std::function<void()>& progress) {
             .most_versions = torn / kLeastCommitBytes};
   } catch (const Error& error) {
     if (error.code() != Code::kCorrupt) throw;
-    gap_ = {.cause = error.what()};
+    gap_ = {.cause = error.what(), .read_failed = failed_reads.any()};
   }
-  if (options_.keep_log_open) survey(*gap_);
 }
 
 void Recovery::survey(LogGap& gap) {
@@ -42,6 +58,7 @@ void Recovery::survey(LogGap& gap) {
     if (span && span->label) gap.later_labels.push_back(*span->label);
     return true;
   });
+  gap.records_follow = first.has_value();
   resumes_at_ = first.value_or(log_.end());
   gap.hole = resumes_at_ != log_.end();
   // The record itself is sound, so any version that includes it will do.

@@ -22,6 +22,7 @@ class Recovery {
   [[nodiscard]] Version newest_unlogged(Version target) const;
 
  private:
+  void replay_once(LogOffset start, const std::function<void()>& progress);
   void survey(LogGap& gap);
 
   Log& log_;

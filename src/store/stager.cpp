@@ -61,6 +61,7 @@ SnapshotPtr Stager::finish(const Target& target, bool keeps_reserve) {
     const auto [kept, dropped] = tree_->complete(target.root);
     unfinished_ = {target.root.hash, core_.room.now().left_by_tree(kept.pages(), dropped.use.pages())};
     require_room();
+    core_.mover.cut_log_for(target.label);
     std::optional<Version> lost_ids;
     if (core_.recovery) lost_ids = core_.recovery->newest_unlogged(target.label.version);
     core_.checkpointer.adopt_staged(target, kept, dropped, lost_ids);

@@ -1,6 +1,7 @@
 #include "store/store.h"
 
 #include "store/space_audit.h"
+#include "store/stop_if_interrupted.h"
 #include "store/store_core.h"
 
 namespace tidemark {
@@ -49,8 +50,10 @@ std::vector<CommitResult> Store::commit(std::span<const Commit> commits, SpareTh
   stager_.discard();
   core_->update_header_format();
   const LogOffset logged = core_->log.end();
-  std::vector<CommitResult> results = core_->committer.commit(
-      commits, core_->environment.clock.unix_micros() / 1000, threads, edits_per_thread);
+  std::vector<CommitResult> results = stop_if_interrupted(core_->health, [&] {
+    return core_->committer.commit(commits, core_->environment.clock.unix_micros() / 1000, threads,
+                                   edits_per_thread);
+  });
   if (core_->log.end() != logged) refusing_ = false;
   if (results.size() == commits.size() || core_->committer.room_wanted() == 0) return results;
   core_->checkpointer.hurry_for_room(space_.room_wanted());
@@ -86,7 +89,9 @@ void Store::make_current() { core_->publish(false); }
 
 void Store::sync_log() { core_->log.sync(); }
 
-void Store::relabel(const Label& label, Leap leap) { core_->mover.relabel(label, leap); }
+void Store::relabel(const Label& label, Leap leap) {
+  stop_if_interrupted(core_->health, [&] { core_->mover.relabel(label, leap); });
+}
 
 void Store::assume_restore_id(uint64_t restore_id) {
   const auto lock = core_->tip.lock();

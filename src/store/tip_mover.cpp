@@ -12,6 +12,11 @@ void require_forward(const Label& from, const Label& to) {
   }
 }
 
+void TipMover::cut_log_for(const Label& next) {
+  if (log_.is_cut_put_off() && before_cut_) before_cut_(next);
+  log_.cut_if_put_off();
+}
+
 void TipMover::advance_by_draft(const Build& build, const std::string& record) {
   TreeChange change(file_, tip_.next_generation());
   MemoryDraft draft(*tip_.snapshot(), change);
@@ -22,7 +27,10 @@ void TipMover::advance_to(const Target& target, MemoryDraft& draft, TreeChange& 
                           const std::string& record) {
   require_forward(tip_.snapshot()->label(), target.label);
   draft.finish(target.root);
-  if (!record.empty()) log_.append(record);
+  if (!record.empty()) {
+    cut_log_for(target.label);
+    log_.append(record);
+  }
   if (target.label.version != tip_.snapshot()->version()) tip_.forget_erases_up_to(target.label.version);
   tip_.advance(change, target.root, target.label);
 }
@@ -86,6 +94,7 @@ void TipMover::relabel(const Label& label, Leap leap) {
   require_forward(tip_.snapshot()->label(), label);
   std::string record(bytes_of(leap == Leap::kJump ? LogKind::kLabel : LogKind::kSkip));
   write_label(record, label);
+  cut_log_for(label);
   log_.append(record);
   advance_label(label, leap);
 }

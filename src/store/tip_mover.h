@@ -25,6 +25,11 @@ class TipMover {
   // As a label in the log would, that kept the version.
   void assume_history(std::shared_ptr<const std::string> history, Version version);
 
+  // As in LogReplay, before other threads use the store.
+  void before_cut(std::function<void(const Label&)> guard) { before_cut_ = std::move(guard); }
+  // Before any move that the records beyond the log's end could not follow.
+  void cut_log_for(const Label& next);
+
   // The caller of these two holds the tip's lock.
   // A move that changes nothing, so that the next checkpoint has work.
   void touch() { advance_label(Label(tip_.snapshot()->label()), Leap::kSkip); }
@@ -42,6 +47,7 @@ class TipMover {
   Tip& tip_;
   Log& log_;
   CommitIds& ids_;
+  std::function<void(const Label&)> before_cut_;
 };
 
 // Throws kInvalid unless a store at `from` may move to `to`.

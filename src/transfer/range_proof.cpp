@@ -1,6 +1,7 @@
 // A proof is the pages that a walk of the range loads, in that order.
 #include "transfer/range_proof.h"
 
+#include "base/attempt.h"
 #include "page/page_pool.h"
 #include "page/page_writer.h"
 #include "store/tree/tree_builder.h"
@@ -11,20 +12,33 @@ namespace {
 // Any place will do, since no hash covers it.
 constexpr uint64_t kNowhere = 1;
 
-void walk(const PageSource& pages, const Ref& ref, const KeyRange& range,
-          const std::function<void(std::string key, Bytes value)>& visit) {
-  const PageHandle page = pages.load(ref, Access::kOnce);
-  const size_t first = page->is_leaf() ? page->lower_bound(range.low) : page->child_for(range.low);
-  std::string buffer;
-  for (size_t i = first; i < page->count() && (range.high.empty() || page->key(i).compare(range.high) < 0);
-       ++i) {
-    if (page->is_leaf()) {
-      visit(page->key(i).str(), pages.value(page->cell(i), buffer, Access::kOnce));
-    } else {
-      walk(pages, page->ref(i), range, visit);
-    }
+// In the place of a page's level.
+constexpr unsigned kLeftOut = 254;
+struct LeftOut {};
+
+struct Walk {
+  const PageSource& pages;
+  const KeyRange& range;
+  std::function<void(std::string key, Bytes value)> visit;
+  std::vector<KeyRange> gaps{};
+
+  void below(const Ref& ref, const KeyRange& bounds) try {
+    const PageHandle page = pages.load(ref, Access::kOnce);
+    const size_t first = page->is_leaf() ? page->lower_bound(range.low) : page->child_for(range.low);
+    for (size_t i = first; i < page->count() && (range.high.empty() || page->key(i).compare(range.high) < 0);
+         ++i)
+      page->is_leaf() ? take(page->cell(i)) : below(page->ref(i), page->child_range(i, bounds));
+  } catch (const LeftOut&) {
+    gaps.push_back(bounds);
   }
-}
+
+  void take(const Cell& cell) try {
+    std::string buffer;
+    visit(cell.key.str(), pages.value(cell, buffer, Access::kOnce));
+  } catch (const LeftOut&) {
+    gaps.push_back(range_of_key(cell.key.str(), pages.geometry()));
+  }
+};
 
 void put_ref(std::string& out, const Ref& ref) {
   put_varint(out, ref.birth);
@@ -39,13 +53,21 @@ class ProofWriter final : public PageSource {
       : pages_(pages), most_bytes_(most_bytes), out_(out) {}
 
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override {
-    PageHandle page = pages_.load(ref, access);
-    put_varint(out_, page->level());
-    put_varint(out_, page->count());
-    for (size_t i = 0; i < page->count(); ++i) put_entry(*page, i);
-    if (page->level() == Page::kValueLevel) put_sized(out_, page->value_bytes());
-    if (out_.size() > most_bytes_) fail(Code::kCorrupt, "a key range has more than {} bytes", most_bytes_);
+    PageHandle page;
+    if (out_.size() < most_bytes_)
+      page = attempt([&] { return pages_.load(ref, access); }).value_or(PageHandle());
+    if (!page) {
+      put_varint(out_, kLeftOut);
+      throw LeftOut();
+    }
+    put_page(*page);
     return page;
+  }
+  void put_page(const Page& page) const {
+    put_varint(out_, page.level());
+    put_varint(out_, page.count());
+    for (size_t i = 0; i < page.count(); ++i) put_entry(page, i);
+    if (page.level() == Page::kValueLevel) put_sized(out_, page.value_bytes());
   }
   void prefetch(const Ref& ref) const override { pages_.prefetch(ref); }
   [[nodiscard]] Geometry geometry() const override { return pages_.geometry(); }
@@ -73,6 +95,7 @@ class ProofReader final : public PageSource {
 
   [[nodiscard]] PageHandle load(const Ref& ref, Access /*access*/) const override {
     const auto level = static_cast<unsigned>(reader_.varint());
+    if (level == kLeftOut) throw LeftOut();
     const uint64_t count = reader_.varint();
     if (count > geometry_.page_size) fail(Code::kCorrupt, "a page of a proof has too many entries");
     Cells cells(count);
@@ -127,25 +150,35 @@ class ProofReader final : public PageSource {
 }  // namespace
 
 void prove_range(const Snapshot& snapshot, const KeyRange& range, size_t most_bytes, std::string& out) {
-  walk(ProofWriter(snapshot.pages(), most_bytes, out), snapshot.root(), range,
-       [](const std::string&, Bytes) {});
+  const ProofWriter writer(snapshot.pages(), most_bytes, out);
+  Walk{writer, range, [](const std::string&, Bytes) {}}.below(snapshot.root(), {});
 }
 
 void prove_page(const PageSource& pages, const Ref& ref, std::string& out) {
-  static_cast<void>(ProofWriter(pages, SIZE_MAX, out).load(ref, Access::kOnce));
+  ProofWriter(pages, SIZE_MAX, out).put_page(*pages.load(ref, Access::kOnce));
 }
 
-PageHandle read_proven_page(Bytes proof, const Digest& hash, Geometry geometry) {
+PageHandle read_proven_page(Bytes proof, const Digest& hash, Geometry geometry) try {
   ByteReader reader(proof);
   return ProofReader(reader, geometry).load({0, hash, kNowhere}, Access::kOnce);
+} catch (const LeftOut&) {
+  fail(Code::kCorrupt, "the proof of a page leaves it out");
 }
 
-Records read_proven_range(Bytes proof, const KeyRange& range, const Digest& root, Geometry geometry) {
-  ByteReader reader(proof);
+ProvenRange read_proven_range(Bytes proof, const KeyRange& range, const Digest& root, Geometry geometry) {
+  ByteReader bytes(proof);
+  const ProofReader reader(bytes, geometry);
   Records records;
-  walk(ProofReader(reader, geometry), {0, root, kNowhere}, range,
-       [&](std::string key, Bytes value) { records.emplace(std::move(key), value); });
-  return records;
+  Walk walk{reader, range, [&](std::string key, Bytes value) { records.emplace(std::move(key), value); }};
+  walk.below({0, root, kNowhere}, {});
+  return {std::move(records), std::move(walk.gaps)};
+}
+
+KeyRange range_of_key(const std::string& key, Geometry geometry) {
+  if (key.size() < geometry.max_key()) return {key, key + '\0'};
+  std::string next = key.substr(0, key.find_last_not_of('\xff') + 1);
+  if (!next.empty()) next.back() = static_cast<char>(static_cast<uint8_t>(next.back()) + 1);
+  return {key, next};
 }
 
 }  // namespace tidemark

@@ -1,5 +1,6 @@
 // A primary's page that is damaged before any follower has it.
 #include "replica/primary/lost_page.h"
+#include <set>
 #include "fleet/fleet_rig.h"
 #include "replica/logged_step.h"
 #include "replica/offline/offline.h"
@@ -96,6 +97,38 @@ TEST_F(LostPage, SoIsAPageAboveThem) {
   spoil({1001}, 1);
   expect_whole();
 }
+
+class LostPageInParts : public LostPage, public testing::WithParamInterface<unsigned> {};
+
+TEST_P(LostPageInParts, OnlyWhatNeitherTheFollowerNorTheLogHasStaysLost) {
+  change_much();
+  ASSERT_FALSE(send(put(TestStore::key(1003), "logged")).error);
+  std::set<std::string> lacked;
+  {
+    Store store(relay.environment, "/db", with_step_replay({}));
+    spoil_page(relay.disk, "/db", *store.current(), TestStore::key(1003), 0);
+  }
+  {
+    Store store(relay.environment, "/db", with_step_replay({}));
+    for (const auto& [key, value] : contents(*first.node->replica().view())) {
+      if (code_thrown_by([&] { (void)store.current()->get(key); })) lacked.insert(key);
+    }
+  }
+  ASSERT_EQ(lacked.erase(TestStore::key(1003)), 1);
+  spoil({1003}, GetParam());
+  run_for(60s);
+  for (const Damage& page : unreadable_parts(first.node->replica().damage())) {
+    Commit give_up;
+    give_up.clear_page(page.range, page.birth);
+    ASSERT_FALSE(send(give_up).error);
+    std::erase_if(expected, [&](const auto& record) {
+      return page.range.contains(record.first) && lacked.contains(record.first);
+    });
+  }
+  expect_whole();
+}
+
+INSTANTIATE_TEST_SUITE_P(Levels, LostPageInParts, testing::Values(0, 1));
 
 TEST_F(LostPage, AndAcrossTheSkipsOfAPrimaryThatRestartedAlone) {
   for (int restarts = 0; restarts < 2; ++restarts) {

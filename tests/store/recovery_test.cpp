@@ -118,6 +118,51 @@ TEST(Recovery, ABadSectorInTheLogIsDamageUnlessACheckpointHasPassedIt) {
   EXPECT_EQ(store->current()->version(), 8);
 }
 
+void fail_reads_of_file(TestStore& store, const std::string& part) {
+  store.world.disk.set_fault_hook([part](const DiskOperation& operation) {
+    const bool bad = operation.kind == DiskOperation::Kind::kRead && operation.path.contains(part);
+    return bad ? DiskFault::kError : DiskFault::kNone;
+  });
+}
+
+TEST(Recovery, WhatOneStartCouldNotReadIsThereForTheNext) {
+  for (const char* file : {"/log.", "/ids.", "/data"}) {
+    TestStore store;
+    const auto commit_with_id = [&](int number) {
+      Commit commit = put(TestStore::key(number), "value");
+      commit.set_id(std::to_string(number));
+      commit.set_since(1);
+      return store.commit(commit).version;
+    };
+    for (int i = 0; i < 10; ++i) {
+      commit_with_id(i);
+      if (i == 4) store->checkpoint();
+    }
+    store.options.abandon_damaged_log = true;
+    fail_reads_of_file(store, file);
+    store.crash();
+    store->checkpoint();
+    store.world.disk.set_fault_hook({});
+    store.crash();
+    EXPECT_EQ(contents(*store->current()).size(), 10) << file;
+    for (int i = 0; i < 10; ++i) EXPECT_EQ(commit_with_id(i), 2 + i) << file;
+  }
+}
+
+TEST(Recovery, TheUnprovenTailIsWrittenAgainAsItWasReplayed) {
+  TestStore store;
+  const std::string value = store.world.random.bytes(5000);
+  store.commit(put("a", value));
+  store.options.keep_log_open = true;
+  store.open();
+  store.world.disk.ruin(kFirstLog, 2000);
+  store->replay().end();
+  store.commit(put("b", "later"));
+  store.crash();
+  EXPECT_EQ(store->current()->get("a"), value);
+  EXPECT_EQ(store->current()->get("b"), "later");
+}
+
 TEST(Recovery, AsksForEveryPageBelowTheRootBeforeWaitingForTheFirstLeaf) {
   TestStore store;
   store.fill(3000, "before");

@@ -32,7 +32,9 @@ class RangeProof : public testing::Test {
     return proof;
   }
   [[nodiscard]] Records read(Bytes proof, const KeyRange& range) const {
-    return read_proven_range(proof, range, snapshot->root_hash(), kGeometry);
+    ProvenRange proven = read_proven_range(proof, range, snapshot->root_hash(), kGeometry);
+    if (!proven.gaps.empty()) fail(Code::kCorrupt, "it is not whole");
+    return std::move(proven.records);
   }
   [[nodiscard]] Records within(const KeyRange& range) const {
     Records records = all;
@@ -52,6 +54,20 @@ TEST_F(RangeProof, GivesExactlyTheRecordsOfAnyRange) {
     const uint64_t low = world.random.below(620);
     const KeyRange range{i % 10 == 0 ? "" : key(low), i % 7 == 0 ? "" : key(low + world.random.below(60))};
     ASSERT_EQ(read(prove(range), range), within(range));
+  }
+}
+
+TEST_F(RangeProof, OneThatIsCutShortNamesAllThatItLeavesOut) {
+  for (size_t most = 0; most < 100'000; most += 997) {
+    std::string proof;
+    prove_range(*snapshot, {}, most, proof);
+    ASSERT_LT(proof.size(), most + 2000);
+    const ProvenRange proven = read_proven_range(proof, {}, snapshot->root_hash(), kGeometry);
+    Records rest = all;
+    for (const KeyRange& gap : proven.gaps)
+      std::erase_if(rest, [&](const auto& record) { return gap.contains(record.first); });
+    ASSERT_EQ(proven.records, rest);
+    ASSERT_TRUE(most < 20'000 || !rest.empty());
   }
 }
 

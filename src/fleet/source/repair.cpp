@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/attempt.h"
 #include "fleet/source/encoding.h"
 #include "replica/primary/lost_page.h"
 #include "replica/repair_body.h"
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kMaxRepairBytes = size_t{256} << 20;
 // A larger subtree is sent a level at a time, and each answer then comes before the asker's patience ends.
 constexpr size_t kLargestWholeBytes = size_t{32} << 20;
+// Mending a page in parts gives up its stored bytes, and with them any part that no other node has.
+constexpr Duration kPatienceWithDisk = std::chrono::seconds(30);
 constexpr size_t kProofPieceBytes = size_t{1} << 20;
 
 struct Found {
@@ -20,17 +23,25 @@ struct Found {
   bool older = false;
 };
 
+std::vector<std::string> find_same_page(Replica& replica, const SnapshotPtr& snapshot, const Damage& damage) {
+  if (auto value = encode_value(*snapshot, damage)) return {std::move(*value)};
+  auto encoder = Encoder::for_damage(snapshot, damage);
+  if (!encoder) return {};
+  return pack_whole(*encoder, replica, kLargestWholeBytes).value_or(std::vector<std::string>());
+}
+
+// Damage of its own does not keep it from offering the rest.
 Found find_repair(Replica& replica, const RepairRequest& request) {
   const SealedPtr newest = replica.newest();
   if (!newest) return {};
-  if (auto value = encode_value(*newest->snapshot, request.damage)) return {{std::move(*value)}};
-  if (auto encoder = Encoder::for_damage(newest->snapshot, request.damage)) {
-    if (auto chunks = pack_whole(*encoder, replica, kLargestWholeBytes)) return {std::move(*chunks)};
-    if (auto outline = encode_outline(*newest->snapshot, request.damage)) return {{std::move(*outline)}};
-  }
-  if (!request.older_will_do || newest->position.version() >= request.damage.birth) return {};
+  auto same = attempt([&] { return find_same_page(replica, newest->snapshot, request.damage); });
+  if (same && !same->empty()) return {std::move(*same)};
+  auto outline = attempt([&] { return encode_outline(*newest->snapshot, request.damage); });
+  if (outline && *outline) return {{std::move(**outline)}};
+  if (!request.older_will_do) return {};
+  if (newest->position.version() >= request.damage.birth) return same ? Found() : throw Error(same.error());
   const std::string proof =
-      prove_older_records(*newest->snapshot, newest->position, request.damage, kMaxCommitBytes);
+      prove_older_records(*newest->snapshot, newest->position, request.damage, kLargestWholeBytes);
   Found found{.older = true};
   for (size_t at = 0; at < proof.size(); at += kProofPieceBytes)
     found.chunks.push_back(proof.substr(at, kProofPieceBytes));
@@ -42,6 +53,11 @@ Bytes value_in(const Commit& commit) {
   Bytes value;
   for (ByteReader reader(commit.encoded()); !reader.done();) value = read_operation(reader).value;
   return value;
+}
+
+KeyRange part_in(const Commit& commit) {
+  ByteReader reader(commit.encoded());
+  return read_operation(reader).range();
 }
 
 }  // namespace
@@ -64,6 +80,8 @@ void answer_repair(const FleetContext& context, RepairRequest request,
   context.offload(
       context.workers, [&context, request] { return find_repair(context.replica, request); },
       [serial = request.serial, reply = std::move(reply)](std::expected<Found, Error> result) {
+        if (!result)
+          spdlog::warn("cannot supply a page that the primary has lost: {}", result.error().what());
         Found found = std::move(result).value_or(Found());
         for (std::string& chunk : found.chunks) reply({serial, std::move(chunk)});
         reply({serial, {}, found.older});
@@ -85,6 +103,7 @@ void Mender::ask() {
   const std::vector<Damage> damage = unreadable_parts(context_.replica.damage());
   if (damage.empty()) {
     last_round_ = {};
+    unread_since_.clear();
     return;
   }
   const size_t holders = 1 + others();
@@ -94,7 +113,7 @@ void Mender::ask() {
   const Damage& chosen = damage[failures_ / holders % damage.size()];
   const RepairRequest request{++serial_, chosen, true};
   if (const size_t turn = failures_ % holders; turn == 0) {
-    answer_repair(context_, request, [this](RepairReply reply) { take(std::move(reply)); });
+    answer_repair(context_, {serial_, chosen, false}, [this](RepairReply reply) { take(std::move(reply)); });
   } else if (turn <= members_.count()) {
     members_.ask(request, turn - 1);
   } else if (!source_.send_to_one(request, turn)) {
@@ -112,7 +131,14 @@ void Mender::take(RepairReply reply) {
   due_ = context_.now() + context_.tuning.drop_limit;
 }
 
+bool Mender::may_take_parts(const Damage& page) {
+  if (!page.read_failed) return true;
+  const Instant since = unread_since_.try_emplace(page.where, context_.now()).first->second;
+  return context_.now() - since >= kPatienceWithDisk;
+}
+
 void Mender::graft() {
+  if (is_outline(chunks_.front()) && !may_take_parts(*asked_)) return give_up();
   grafting_ = true;
   const auto finish = [this](const std::expected<void, Error>& result) {
     grafting_ = false;
@@ -145,8 +171,11 @@ void Mender::rebuild() {
           return graft();
         }
         grafting_ = false;
+        const bool usable = commit && (part_in(*commit) == page.range || may_take_parts(page));
+        if (usable) round_began_ = failures_;
         give_up();
-        if (commit) return write_again(page, std::move(*commit));
+        if (usable) write_again(page, std::move(*commit));
+        if (commit) return;
         if (std::exchange(last_failure_, commit.error().what()) != commit.error().what())
           spdlog::warn("cannot rebuild a damaged page from a follower's older copy: {}",
                        commit.error().what());
@@ -154,13 +183,15 @@ void Mender::rebuild() {
 }
 
 void Mender::write_again(const Damage& page, Commit commit) {
-  primary_.commit({std::move(commit)}, [this, page](const std::vector<CommitResult>& results) {
+  const KeyRange part = part_in(commit);
+  primary_.commit({std::move(commit)}, [this, page, part](const std::vector<CommitResult>& results) {
     if (const auto& error = results.front().error) {
       return spdlog::warn("cannot write a damaged page's records again: {}", error->what());
     }
     spdlog::info(
-        "version {} wrote the records of damaged page {} again, from a follower's older copy and the log",
-        results.front().version, page_name(page));
+        "version {} wrote {} records of damaged page {} again, from a follower's older copy and the log",
+        results.front().version, part == page.range ? "the" : "some", page_name(page));
+    if (part.high != page.range.high) primary_.suspect(part.high);
     primary_.suspect(page.range.low);
   });
 }

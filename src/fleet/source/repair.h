@@ -3,6 +3,8 @@
 // asking its source for a body with floor 0 on those ranges.
 #pragma once
 
+#include <map>
+
 #include "fleet/source/source.h"
 #include "replica/primary/primary.h"
 
@@ -36,6 +38,7 @@ class Mender {
  private:
   [[nodiscard]] size_t others() const { return members_.count() + source_.load(); }
   void ask();
+  bool may_take_parts(const Damage& page);
   void graft();
   void rebuild();
   void write_again(const Damage& page, Commit commit);
@@ -55,6 +58,7 @@ class Mender {
   std::pair<size_t, size_t> last_round_;  // how many pages and other nodes there were
   size_t round_began_ = 0;                // at that many failures
   std::string last_failure_;
+  std::map<uint64_t, Instant> unread_since_;  // by Damage::where
 };
 
 }  // namespace tidemark

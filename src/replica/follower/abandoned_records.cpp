@@ -2,80 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/follower/abandoned_file.h"
 #include "store/changes.h"
+#include "store/disk/failed_reads.h"
 #include "store/tree/cell_diff.h"
-#include "text/encodings.h"
 
 namespace tidemark {
 namespace {
-
-constexpr std::string_view kFolder = "abandoned";
-constexpr std::string_view kEnding = ".jsonl";
-constexpr size_t kWriteBytes = size_t{1} << 20;
 
 // A stamp also moves when a neighbour is deleted.
 Version put_at(const Cell& cell) {
   if (cell.large()) return cell.ref.birth;
   return cell.written != 0 ? cell.written : cell.stamp;
 }
-
-// Takes its name only once it is whole and synced, and is never made if it would be empty.
-class RecordFile {
- public:
-  RecordFile(Disk& disk, Path path)
-      : disk_(disk), path_(std::move(path)), partial_(path_.parent_path() / "partial") {}
-
-  void add(Bytes key, std::optional<Bytes> value) {
-    value ? append_json_record(pending_, key, *value) : append_json_deletion(pending_, key);
-    end_line();
-  }
-
-  void add_gap(const KeyRange& gap) {
-    append_json_gap(pending_, gap.low, gap.high);
-    end_line();
-  }
-
-  // Returns the number of records.
-  uint64_t finish() {
-    if (records_ == 0) return 0;
-    flush();
-    file_->sync();
-    file_.reset();
-    disk_.rename(partial_, path_);
-    disk_.sync_directory(path_.parent_path());
-    return records_;
-  }
-
-  void discard() {
-    if (std::exchange(file_, nullptr)) disk_.remove(partial_);
-  }
-
- private:
-  void end_line() {
-    pending_ += '\n';
-    ++records_;
-    if (pending_.size() >= kWriteBytes) flush();
-  }
-
-  void flush() {
-    if (!file_) {
-      disk_.make_directory(path_.parent_path());
-      disk_.remove(partial_);
-      file_ = disk_.open(partial_, Open::kCreate);
-    }
-    file_->write(size_, pending_);
-    size_ += pending_.size();
-    pending_.clear();
-  }
-
-  Disk& disk_;
-  const Path path_;
-  const Path partial_;
-  std::unique_ptr<File> file_;
-  std::string pending_;
-  uint64_t size_ = 0;
-  uint64_t records_ = 0;
-};
 
 // The gaps between a tree's keys from which a key may have been deleted after `since`, asked for in key
 // order.
@@ -106,20 +45,28 @@ class ChangedGaps {
 
 void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draft, const Position& held,
                             const Ref& root, const Position& target) {
-  const Path folder = directory / kFolder;
+  const Path folder = directory / AbandonedFile::kFolder;
   // What is abandoned depends on the jump too.
   const Path path = folder / fmt::format("{:016}-{:016x}-{:016}{}", held.version(), held.point().epoch,
-                                         target.lineage->latest_jump(), kEnding);
+                                         target.lineage->latest_jump(), AbandonedFile::kEnding);
   // An earlier try got this far, though perhaps not to the sync.
   if (disk.exists(path)) return disk.sync_directory(folder);
 
   const Version parted = last_common_version(held, target);
   const PageSource& pages = draft.pages();
-  RecordFile file(disk, path);
+  AbandonedFile file(disk, path);
   ChangedGaps gaps(draft.base(), parted);
   std::string own_buffer;
   std::string new_buffer;
   uint64_t unreadable = 0;
+  const auto wait_for_disk = [&](const Ref& unread) {
+    if (unread.birth <= parted) return;
+    fail(
+        Code::kIo,
+        "versions {} to {} are abandoned, and the disk fails to read some of what they changed, which may be "
+        "the only copy; check the disk, or move {} away and start with an empty one",
+        parted + 1, held.version(), directory.string());
+  };
   const auto visit = [&](const Cell* own, const Cell* other) {
     if (own == nullptr) {
       // The new history can define a slice with keys that this node never had.
@@ -131,10 +78,12 @@ void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draf
     }
     if (put_at(*own) <= parted) return;
     Bytes value;
+    const FailedReads failed_reads;
     try {
       value = pages.value(*own, own_buffer, Access::kOnce);
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt) throw;
+      if (failed_reads.any()) wait_for_disk(own->ref);
       ++unreadable;
       return;
     }
@@ -144,7 +93,7 @@ void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draf
 
   uint64_t records = 0;
   try {
-    const uint64_t damaged_pages = diff_cells(pages, draft.base().root(), root, visit);
+    const uint64_t damaged_pages = diff_cells(pages, draft.base().root(), root, visit, wait_for_disk);
     unreadable += damaged_pages;
     records = file.finish();
   } catch (const Error&) {
@@ -161,11 +110,11 @@ void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draf
 }
 
 Path newest_abandoned_file(Disk& disk, const Path& directory) try {
-  const Path folder = directory / kFolder;
+  const Path folder = directory / AbandonedFile::kFolder;
   if (!disk.exists(folder)) return {};
   Path newest;
   for (const std::string& name : disk.list(folder)) {
-    if (name.ends_with(kEnding)) newest = disk.canonical(folder) / name;
+    if (name.ends_with(AbandonedFile::kEnding)) newest = disk.canonical(folder) / name;
   }
   return newest;
 } catch (const Error&) {

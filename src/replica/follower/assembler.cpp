@@ -275,6 +275,9 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
     return {Verdict::kLocalDamage, damage.what()};
   } catch (const Error& error) {
     if (error.code() == Code::kNoSpace) return {Verdict::kNoSpace, error.what()};
+    // A read may work at the next try, which should not cost the whole body again.
+    if (error.code() == Code::kIo && body_ && body_->complete && store_.stats().failure.empty())
+      return {Verdict::kFailed, error.what()};
     if (error.code() != Code::kIo && staging() &&
         body_->all_pages <= body_->offer->target.header.most_pages && body_->staged->survive_bad_chunk()) {
       hold(std::move(body_->staged));
@@ -363,6 +366,7 @@ void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
 
 void Assembler::save_if_abandoned(const Draft& draft, const Ref& root, const Position& target) const {
   if (!tip_ || relate(*tip_, target) != Relation::kAbandoned) return;
+  store_.replay().cut_for(label_for(key_, target, 0));
   save_abandoned_records(disk_, options_.directory, draft, *tip_, root, target);
   saved_abandoned_();
 }

@@ -279,6 +279,9 @@ class FollowerEngine final : public Follower, private Applier::Work {
         obstacle_ = assembler_->obstacle();
         stall_.set_full_at(assembler_->staged_pages());
         return stall(Error(Code::kNoSpace, outcome.reason));
+      case Verdict::kFailed:
+        body_stalled_ = true;
+        return stall(Error(Code::kIo, outcome.reason));
       case Verdict::kLocalDamage:
         review_damage();
         break;

@@ -4,6 +4,7 @@
 
 #include "replica/logged_step.h"
 #include "replica/stored_history.h"
+#include "replica/unreplayed_log.h"
 
 namespace tidemark {
 namespace {
@@ -48,7 +49,10 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
   StoreOptions attempt = options;
   for (const StoreDamage damage : {StoreDamage::kLog, StoreDamage::kWhole}) {
     try {
-      return open_checked(environment, directory, attempt, key);
+      auto store = open_checked(environment, directory, attempt, key);
+      guard_unreplayed_log(environment.disk, directory, *store, witness.standing().record().shown,
+                           LoggedBy::kItself);
+      return store;
     } catch (const Error& error) {
       if (error.code() != Code::kCorrupt) throw;
       const StartDecision decision = witness.standing().as_follower({.damage = damage});
@@ -66,8 +70,7 @@ std::unique_ptr<Store> open_follower_store(Environment environment, const Path& 
 
 std::unique_ptr<Store> make_empty_store(Environment environment, const Path& directory,
                                         const StoreOptions& options, Geometry geometry) {
-  destroy_store(environment.disk, directory);
-  create_store(environment, directory, geometry, {});
+  recreate_store(environment, directory, geometry);
   return std::make_unique<Store>(environment, directory, options);
 }
 

@@ -18,6 +18,7 @@
 #include "replica/slice_bounds.h"
 #include "replica/stored_history.h"
 #include "replica/token_hold.h"
+#include "replica/unreplayed_log.h"
 #include "store/directory.h"
 
 namespace tidemark {
@@ -69,7 +70,10 @@ class StoppedNode {
 
   // Gives up what could not be replayed. It must come before any other change of the store.
   void end_replay() {
-    if (const auto gap = store_->replay().gap(); gap && !gap->torn) accept_damage(gap->cause);
+    if (const auto gap = store_->replay().gap(); gap && !gap->torn) {
+      save_unreplayed_commits(environment_.disk, options_.directory, *store_);
+      accept_damage(gap->cause);
+    }
     store_->replay().end();
   }
 

@@ -32,6 +32,12 @@ Error outcome_unknown(const Error& cause) {
       fmt::format("{}; this commit may or may not survive, so send it again with the same ID", cause.what())};
 }
 
+Error disk_is_full() {
+  return {Code::kNoSpace, lately_out_of_descriptors()
+                              ? kOutOfDescriptors
+                              : "the disk is full; free some room, then send the commit again"};
+}
+
 size_t edits_in(const Commit& commit) {
   return commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase) +
          commit.count(Operation::Kind::kEraseRange);
@@ -173,12 +179,13 @@ void CommitPipeline::write_batch(Lock& lock) {
     return resume_after(kPoll, writing_);
   }
   std::optional<Error> failure;
-  if (store_.upkeep().needs_checkpoint_first()) {
+  if (sync_lacks_room_) {
+    // Once written, it could be neither acknowledged nor refused.
+    failure = disk_is_full();
+  } else if (store_.upkeep().needs_checkpoint_first()) {
     const StoreStats stats = store_.stats();
     if (stats.write_lacked_room && !room_wait_.goes_on(store_)) {
-      failure.emplace(Code::kNoSpace, lately_out_of_descriptors()
-                                          ? kOutOfDescriptors
-                                          : "the disk is full; free some room, then send the commit again");
+      failure = disk_is_full();
     } else if (stats.write_lacked_room || stats.failure.empty()) {
       const bool helped = store_.upkeep().maintain();
       helped_ |= helped;
@@ -204,7 +211,7 @@ void CommitPipeline::write_batch(Lock& lock) {
     end(std::exchange(batch, {}), failure);
   } else if (!failure) {
     room_wait_.end();
-  } else if (room_wait_.goes_on(store_, !store_.stats().write_lacked_room && begins_with_delete(batch))) {
+  } else if (may_wait_for_room(batch)) {
     return wait_for_room(lock, std::move(batch));
   } else {
     hooks_.out_of_space();
@@ -212,7 +219,7 @@ void CommitPipeline::write_batch(Lock& lock) {
   }
   if (!batch.empty() && !batch.back()->answered()) {
     // Until what was written is synced, the current version keeps the pages that it replaced.
-    batch.insert(batch.begin(), std::make_shared<Entry>(std::vector<Commit>(), [](const auto&) {}));
+    batch.insert(batch.begin(), empty_entry());
     return wait_for_room(lock, std::move(batch));
   }
   lock.lock();
@@ -281,16 +288,28 @@ void CommitPipeline::write(Entries& batch) {
   hand_back();
 }
 
-bool CommitPipeline::begins_with_delete(const Entries& batch) {
+bool CommitPipeline::may_wait_for_room(const Entries& batch) {
   const auto first = std::ranges::find_if_not(batch, &Entry::answered);
-  return first != batch.end() && RoomWait::only_deletes((*first)->unanswered().front());
+  if (first == batch.end()) return room_wait_.goes_on(store_);
+  const bool frees = !store_.stats().write_lacked_room && !sync_lacks_room_ &&
+                     RoomWait::only_deletes((*first)->unanswered().front());
+  return room_wait_.goes_on(store_, frees, frees ? Instant::max() : (*first)->held_up);
+}
+
+bool CommitPipeline::needs_no_sync(const Entry& entry) const {
+  return std::ranges::all_of(
+      entry.results, [shown = store_.current()->version()](const CommitResult& result) {
+        return result.error ? result.error->code() == Code::kNoSpace : result.version <= shown;
+      });
 }
 
 // A much smaller commit behind the one that failed may fit, and a delete may be what frees the disk. So it
 // stops at a delete that has not had a wait of its own.
 void CommitPipeline::refuse(Entries& batch, const Error& why) {
   size_t worth_trying =
-      store_.upkeep().needs_checkpoint_first() && store_.stats().write_lacked_room ? 0 : SIZE_MAX;
+      sync_lacks_room_ || (store_.upkeep().needs_checkpoint_first() && store_.stats().write_lacked_room)
+          ? 0
+          : SIZE_MAX;
   const auto answer = [&](const Commit& commit) -> std::optional<CommitResult> {
     const size_t bytes = RoomWait::only_deletes(commit) ? 0 : commit.encoded().size();
     if (bytes >= worth_trying) return store_.refuse(commit, why);
@@ -323,6 +342,11 @@ void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
     batch.back()->most_cold = 0;
     arrived_.push_front(std::move(batch.back()));
   }
+  const Instant now = clock_.now();
+  for (const auto& entry : std::views::reverse(arrived_)) {
+    if (entry->held_up <= now) break;
+    entry->held_up = now;
+  }
   std::ranges::move(batch, std::back_inserter(written_));
   if (closed_) {
     const Error why = *closed_;
@@ -347,14 +371,22 @@ void CommitPipeline::sync_written(Lock& lock, int more) {
     failure = error;
   }
 
-  lock.lock();
-  if (failure && failure->code() == Code::kNoSpace) {
-    // They are in the tip and will be durable once there is room, so they cannot be refused.
-    written_.insert(written_.begin(), group.begin(), group.end());
+  sync_lacks_room_ = failure && failure->code() == Code::kNoSpace;
+  if (sync_lacks_room_) {
+    // Those in the tip will be durable once there is room, so they cannot be refused.
+    Entries settled;
+    Entries in_tip;
+    for (auto& entry : group)
+      (entry->count != 0 && needs_no_sync(*entry) ? settled : in_tip).push_back(std::move(entry));
+    if (in_tip.empty()) in_tip.push_back(empty_entry());
+    lock.lock();
+    written_.insert(written_.begin(), in_tip.begin(), in_tip.end());
     resume_after(tuning_.retry_interval, syncing_);
     lock.unlock();
+    end(settled);
     return hooks_.out_of_space();
   }
+  lock.lock();
   if (more > 0 && !failure && !written_.empty()) {
     // The disk would stand idle while another thread is woken for the next sync.
     lock.unlock();

@@ -50,6 +50,7 @@ class CommitPipeline {
     bool probed = false;          // until then, all of its operations count as cold
     size_t most_cold = 0;         // under the lock, unlike `cold`
     size_t loads_left = 0;
+    Instant held_up = Instant::max();   // by a wait for room: its own, or one before it
     std::vector<CommitResult> results;  // of its first commits, if the rest wait for room
 
     [[nodiscard]] bool answered() const { return results.size() == count; }
@@ -59,6 +60,10 @@ class CommitPipeline {
   using Queue = std::deque<std::shared_ptr<Entry>>;
   using Lock = std::unique_lock<std::mutex>;
 
+  // It only causes a sync.
+  static std::shared_ptr<Entry> empty_entry() {
+    return std::make_shared<Entry>(std::vector<Commit>(), [](const auto&) {});
+  }
   void enqueue(std::vector<Commit> commits, CommitDone done, Caller caller);
   [[nodiscard]] std::vector<Operation> operations_of(const Entry& entry) const;
   void drop_warm(std::vector<Operation>& operations);
@@ -85,7 +90,9 @@ class CommitPipeline {
   // Each adds to the results of the commits that have none yet. Some may still lack them, and wait for room.
   void write(Entries& batch);
   void refuse(Entries& batch, const Error& why);
-  static bool begins_with_delete(const Entries& batch);
+  bool may_wait_for_room(const Entries& batch);
+  // Whether its results hold whatever becomes of the commits that are not yet shown.
+  [[nodiscard]] bool needs_no_sync(const Entry& entry) const;
   // Puts the entries that lack results back in the queue, and the others on their way.
   void wait_for_room(Lock& lock, Entries batch);
   // Unlocks. While others have written meanwhile, it goes on with up to so many more syncs.
@@ -108,6 +115,7 @@ class CommitPipeline {
 
   std::vector<Commit> batch_commits_;  // for the writer alone
   size_t edits_since_preparing_ = 0;   // likewise
+  std::atomic<bool> sync_lacks_room_ = false;
   std::atomic<int> sibling_looks_left_ = 0;
 
   BriefMutex mutex_;

@@ -12,16 +12,72 @@ std::string bound_in_words(Bytes key, std::string_view if_open) {
   return printable(key.substr(0, kShownBytes)) + (key.size() > kShownBytes ? "..." : "");
 }
 
-void apply(const Operation& operation, const KeyRange& within, Records& records) {
-  const auto& [kind, key, value] = operation;
-  if (kind == Operation::Kind::kPut && within.contains(key)) records[std::string(key)] = value;
-  if (kind == Operation::Kind::kAppend && within.contains(key)) records[std::string(key)] += value;
-  if (kind == Operation::Kind::kErase && within.contains(key)) records.erase(std::string(key));
-  if (kind != Operation::Kind::kEraseRange && kind != Operation::Kind::kClearPage) return;
-  const KeyRange erased = operation.range();
-  auto record = records.lower_bound(erased.low);
-  while (record != records.end() && erased.contains(record->first)) record = records.erase(record);
+// The first stretch of the range that lies in no gap.
+std::optional<KeyRange> first_proven_part(KeyRange range, const std::vector<KeyRange>& gaps) {
+  for (const KeyRange& gap : gaps) {
+    if (gap.low > range.low) return KeyRange{range.low, gap.low};
+    if (gap.high.empty() || !range.contains(gap.high)) return std::nullopt;
+    range.low = gap.high;
+  }
+  return range;
 }
+
+// The records of a range, which shrinks from its end to what one commit can write.
+class Part {
+ public:
+  // Without the older records, only those that the log puts become known.
+  Part(KeyRange range, std::optional<Records> older) : range_(std::move(range)), whole_(older) {
+    for (auto& [key, value] : std::move(older).value_or(Records())) add(key, std::exchange(value, {}));
+  }
+
+  void apply(const Operation& operation) {
+    using enum Operation::Kind;
+    const auto& [kind, key, value] = operation;
+    if (kind == kEraseRange || kind == kClearPage) {
+      const KeyRange erased = operation.range();
+      auto record = records_.lower_bound(erased.low);
+      while (record != records_.end() && erased.contains(record->first)) record = erase(record);
+      return;
+    }
+    const auto record = records_.find(key);
+    const bool held = record != records_.end();
+    if (held && (kind == kPut || kind == kErase)) erase(record);
+    if (kind == kPut || (kind == kAppend && held)) add(key, value);
+  }
+
+  [[nodiscard]] Commit commit(const Damage& page, Geometry geometry) const {
+    if (!whole_ && records_.empty()) fail(Code::kCorrupt, "its copy of those keys is damaged too");
+    const KeyRange range = whole_ ? range_ : range_of_key(records_.begin()->first, geometry);
+    Commit commit;
+    commit.clear_page(range, name_for_parts(page.hash));
+    for (const auto& [key, value] : records_) {
+      if (range.contains(key)) commit.put(key, value);
+    }
+    return commit;
+  }
+
+ private:
+  void add(Bytes key, Bytes suffix) {
+    if (!range_.contains(key)) return;
+    const auto [record, is_new] = records_.try_emplace(std::string(key));
+    record->second += suffix;
+    bytes_ += suffix.size() + (is_new ? key.size() : 0);
+    while (bytes_ > kMaxCommitBytes / 4 * 3) {
+      range_.high = records_.rbegin()->first;
+      erase(std::prev(records_.end()));
+    }
+  }
+
+  Records::iterator erase(Records::iterator record) {
+    bytes_ -= record->first.size() + record->second.size();
+    return records_.erase(record);
+  }
+
+  KeyRange range_;
+  bool whole_;
+  Records records_;
+  size_t bytes_ = 0;
+};
 
 }  // namespace
 
@@ -57,8 +113,9 @@ void keep_unshipped_log(Store& store, Version shipped, const ReplicaTuning& tuni
   const auto share =
       static_cast<uint64_t>(tuning.unshipped_log_share * static_cast<double>(stats.used_bytes));
   const uint64_t room = needless || stats.out_of_space ? 0 : store.space().room_bytes();
-  store.repairs().keep_old_log(shipped,
-                               std::min({tuning.unshipped_log_bytes, share, old_log_allowance(room)}));
+  // The commits that rebuild a large page must not push out the log that its other parts need.
+  const uint64_t usual = std::min({tuning.unshipped_log_bytes, share, old_log_allowance(room)});
+  store.repairs().keep_old_log(shipped, store.damage().lately_found() ? room / 2 : usual);
 }
 
 std::string prove_older_records(const Snapshot& snapshot, const Position& position, const Damage& page,
@@ -78,17 +135,15 @@ Commit rebuild_lost_page(Store& store, const PublicKey& key, const Lineage& line
   if (older.slice_hash || !older.signed_by(key) || !lineage.contains(older.point) ||
       older.point.version >= page.birth)
     fail(Code::kCorrupt, "version {} is not an earlier one of this history", older.point.version);
-  Records records = read_proven_range(reader.rest(), page.range, older.root_hash, store.geometry());
+  ProvenRange proven = read_proven_range(reader.rest(), page.range, older.root_hash, store.geometry());
+  const auto range = first_proven_part(page.range, proven.gaps);
+  Part part = range ? Part(*range, std::move(proven.records)) : Part(page.range, std::nullopt);
   if (!store.repairs().read_old_commits(
-          older.point.version, page.birth,
-          [&](const Operation& operation) { apply(operation, page.range, records); },
+          older.point.version, page.birth, [&](const Operation& operation) { part.apply(operation); },
           std::bind_front(&Lineage::past_skips, &lineage))) {
     fail(Code::kExpired, "the log no longer has every commit since version {}", older.point.version);
   }
-  Commit commit;
-  commit.clear_page(page.range, page.birth);
-  for (const auto& [record_key, value] : records) commit.put(record_key, value);
-  return commit;
+  return part.commit(page, store.geometry());
 }
 
 }  // namespace tidemark

@@ -19,7 +19,8 @@ void keep_unshipped_log(Store& store, Version shipped, const ReplicaTuning& tuni
 std::string prove_older_records(const Snapshot& snapshot, const Position& position, const Damage& page,
                                 size_t most_bytes);
 
-// The commit that writes the page's records again, from such a proof and the commits logged since.
+// The commit that writes the page's records again, from such a proof and the commits logged since: the first
+// stretch of them that is known, and fits one commit. The rest stays lost, for another proof to mend.
 // Throws kCorrupt for a bad proof, and kExpired if the log no longer goes back that far.
 Commit rebuild_lost_page(Store& store, const PublicKey& key, const Lineage& lineage, const Damage& page,
                          Bytes proof);

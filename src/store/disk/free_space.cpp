@@ -22,6 +22,7 @@ FreeSpace::FreeSpace(File& file, Health& health, FileLayout layout, const Segmen
 }
 
 Segment FreeSpace::take(Generation made) {
+  const std::lock_guard no_shrinking(shrink_mutex_);
   std::unique_lock lock(mutex_);
   if (spare_.size() == 0) {
     lock.unlock();
@@ -96,6 +97,7 @@ void FreeSpace::sweep() {
 }
 
 bool FreeSpace::shrink(uint64_t spare) {
+  const std::lock_guard no_taking(shrink_mutex_);
   std::unique_lock lock(mutex_);
   const uint64_t returnable = spare_.size() + released_.size() - unreturnable_.size();
   if (returnable <= spare + (spare == 0 ? 0 : busy_.size() / 64)) return false;

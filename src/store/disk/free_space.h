@@ -63,6 +63,7 @@ class FreeSpace {
   std::function<void(const SegmentSet&)> forget_;
   std::atomic<uint64_t> file_bytes_;
 
+  std::mutex shrink_mutex_;  // first; no segment may be taken while it is being given back
   std::mutex sweep_mutex_;
   mutable std::mutex mutex_;
   SegmentSet busy_;  // all that are not free

@@ -54,9 +54,9 @@ class Health {
  private:
   [[noreturn]] void stop(const Error& cause) {
     const std::lock_guard lock(mutex_);
-    if (!failed_)
+    // First, since the words need memory.
+    if (!failed_.exchange(true))
       failure_ = fmt::format("writes have stopped: {}; check the disk, then restart", cause.what());
-    failed_ = true;
     throw Error(Code::kIo, failure_);
   }
 

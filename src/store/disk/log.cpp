@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/attempt.h"
 #include "page/geometry.h"
+#include "store/disk/failed_reads.h"
 
 namespace tidemark {
 namespace {
@@ -72,27 +74,38 @@ Path Log::segment_path(const Path& stem, LogOffset start) {
 }
 
 uint64_t Log::replay(LogOffset start, std::optional<LogOffset> stop, const Visit& visit) {
-  if (start != end_) end_ = synced_ = start;
+  if (start != end_) {
+    end_ = synced_ = start;
+    unproven_.clear();
+  }
   if (start == stop) return 0;
   auto segment = std::ranges::upper_bound(segments_, start);
   if (segment == segments_.begin()) fail(Code::kCorrupt, "a file of {}.* is missing", stem_.string());
   for (--segment; end_ != stop; ++segment) {
     const Path path = segment_path(stem_, *segment);
     Salvaged file = salvage(*disk_.open(path, Open::kRead));
-    replay_segment(file.from(end_ - *segment), stop.value_or(UINT64_MAX), visit);
+    const LogOffset from = end_;
     const bool last = segment + 1 == segments_.end();
-    if (last && !stop) {
-      if (*segment + file.unreadable_until > end_) {
+    const auto torn = attempt([&] {
+      replay_segment(file.from(end_ - *segment), stop.value_or(UINT64_MAX), visit);
+      const bool whole = end_ == stop || (!last && segment[1] == end_);
+      if (!whole && *segment + file.unreadable_until > end_) {
+        FailedReads::note();
         fail(Code::kCorrupt, "{} cannot be read up to byte {}; check the disk", path.string(),
              file.unreadable_until);
       }
       const std::span rest = file.from(end_ - *segment);
-      return measure_torn_tail({rest.data(), rest.size()});
-    }
+      return last && !stop ? measure_torn_tail({rest.data(), rest.size()}) : 0;
+    });
+    keep_unproven(std::move(file.content), *segment, from);
+    if (!torn) throw Error(torn.error());
+    if (last && !stop) return *torn;
     if (end_ != stop && (last || segment[1] != end_)) {
       fail(Code::kCorrupt, "{} is damaged at byte {}, or the file after it is missing", path.string(),
            end_ - *segment);
     }
+    // A file was synced before the next was begun.
+    if (end_ != stop) std::string().swap(unproven_);
   }
   return 0;
 }
@@ -193,6 +206,17 @@ bool Log::search(LogOffset start, const std::function<bool(LogOffset, Bytes)>& v
   return readable;
 }
 
+void Log::keep_unproven(std::string file, LogOffset file_start, LogOffset replayed_from) {
+  if (end_ == replayed_from) return;
+  const LogOffset proven = std::clamp<LogOffset>(synced_, file_start, end_);
+  file.resize(end_ - file_start);
+  file.erase(0, std::max(proven, replayed_from) - file_start);
+  if (proven < replayed_from)
+    file.insert(0, unproven_, unproven_.size() - std::min<size_t>(unproven_.size(), replayed_from - proven));
+  if (file.size() < file.capacity() / 4) file.shrink_to_fit();
+  unproven_ = std::move(file);
+}
+
 void Log::sync_replayed() {
   const LogOffset start = *std::prev(std::ranges::lower_bound(segments_, end_.load()));
   const auto file = disk_.open(segment_path(stem_, start), Open::kExisting);
@@ -213,6 +237,16 @@ void Log::resume() {
   synced_ = end_.load();
 }
 
+void Log::cut_if_put_off() {
+  if (!cut_put_off_) return;
+  if (!file_) {
+    const std::scoped_lock lock(sync_mutex_, segments_mutex_);
+    resume();
+  }
+  ensure_file();
+  cut_put_off_ = false;
+}
+
 void Log::ensure_file() {
   if (!file_) begin_segment();
 }
@@ -225,13 +259,14 @@ void Log::leave_large_file() try {
 }
 
 // After a failed sync the kernel can show bytes that it will never write, unless they are written again.
-// On a copy-on-write file system that needs room.
+// It can also drop them at any time, so they are not read again. On a copy-on-write file system this needs
+// room.
 void Log::write_unproven_again(File& file, LogOffset file_start) {
-  const LogOffset proven = std::max<LogOffset>(synced_, file_start);
-  std::string unproven(end_ - proven, '\0');
-  file.read(proven - file_start, unproven);
-  if (unproven.empty()) return;
-  health_.attempt(Health::Writer::kLog, [&] { file.write(proven - file_start, unproven); });
+  if (!unproven_.empty() && end_ > file_start) {
+    health_.attempt(Health::Writer::kLog,
+                    [&] { file.write(end_ - unproven_.size() - file_start, unproven_); });
+  }
+  std::string().swap(unproven_);
 }
 
 void Log::resume_last_segment() {
@@ -272,6 +307,7 @@ void Log::append_parts(std::span<const Bytes> payload) {
   size_t bytes = 0;
   for (const Bytes part : payload) bytes += part.size();
   if (bytes > kMaxPayloadBytes) fail(Code::kInvalid, "more than 1 GiB was given to the log at once");
+  cut_if_put_off();
   if (!file_ || end_ - file_start_ >= segment_bytes_) begin_segment();
 
   const RecordCoder::Frame frame = coder_.frame(payload, end_, synced_);

@@ -31,6 +31,10 @@ class Log {
   std::string read_one(LogOffset start, LogOffset stop);
   // Drops all that follows end(), and makes all before it durable. Call once, after the last replay().
   void resume();
+  // The same, but what follows end() stays until cut_if_put_off() or the next record needs its place.
+  void put_off_resuming() { cut_put_off_ = true; }
+  void cut_if_put_off();
+  [[nodiscard]] bool is_cut_put_off() const { return cut_put_off_; }
   // Begins a file at end() if there is none, as after a loss of them all.
   void ensure_file();
 
@@ -73,6 +77,7 @@ class Log {
   [[nodiscard]] std::vector<LogRecord> next_run(std::span<char> rest, LogOffset stop) const;
   void replay_segment(std::span<char> rest, LogOffset stop, const Visit& visit);
   [[nodiscard]] uint64_t measure_torn_tail(Bytes rest) const;
+  void keep_unproven(std::string file, LogOffset file_start, LogOffset replayed_from);
   void sync_replayed();
   void write_unproven_again(File& file, LogOffset file_start);
   void resume_last_segment();
@@ -101,6 +106,8 @@ class Log {
   std::atomic<LogOffset> end_ = 0;
   std::atomic<LogOffset> synced_ = 0;
   std::atomic<uint64_t> corrected_ = 0;
+  std::atomic<bool> cut_put_off_ = false;
+  std::string unproven_;  // the bytes before end_ that were replayed, and may never have been synced
   std::string record_;
 };
 

@@ -44,6 +44,13 @@ struct Free {
   void operator()(auto* object) const { kFree(object); }
 };
 
+ZSTD_DCtx& unpacking_context() {
+  auto& context = per_thread<std::unique_ptr<ZSTD_DCtx, Free<ZSTD_freeDCtx>>>();
+  if (!context) context.reset(ZSTD_createDCtx());
+  if (!context) throw std::bad_alloc();
+  return *context;
+}
+
 // Contexts that have digested one dictionary, or none. There are as many as have been needed at once.
 class Packers {
  public:
@@ -71,6 +78,7 @@ class Packers {
 
   [[nodiscard]] Context make() const {
     Context context(ZSTD_createCCtx());
+    if (!context) throw std::bad_alloc();
     const auto set = [&](ZSTD_cParameter parameter, int value) {
       TIDEMARK_CHECK(ZSTD_isError(ZSTD_CCtx_setParameter(context.get(), parameter, value)) == 0);
     };
@@ -154,7 +162,12 @@ class PageCodec::Trainer {
 struct PageCodec::Dictionary {
   explicit Dictionary(std::string content)
       : bytes(std::move(content)), packers(bytes), unpacker(ZSTD_createDDict(bytes.data(), bytes.size())) {
-    if (!unpacker) fail(Code::kCorrupt, "a dictionary of the data file is damaged");
+    if (unpacker) return;
+    // Nothing says why it failed, but this parses the dictionary too, and needs no more memory for that.
+    if (ZSTD_isError(ZSTD_decompress_usingDict(&unpacking_context(), nullptr, 0, kEmptyFrame.data(),
+                                               kEmptyFrame.size(), bytes.data(), bytes.size())) == 0)
+      throw std::bad_alloc();
+    fail(Code::kCorrupt, "a dictionary of the data file is damaged");
   }
 
   std::string bytes;
@@ -206,11 +219,10 @@ bool PageCodec::expand(Method method, Bytes content, std::string& flat) const {
   const Dictionary* dictionary = dictionary_of(method);
   const auto size = ZSTD_getFrameContentSize(content.data(), content.size());
   if (size > geometry_.page_size || (method != kPlain && dictionary == nullptr)) return false;
-  auto& context = per_thread<std::unique_ptr<ZSTD_DCtx, Free<ZSTD_freeDCtx>>>();
-  if (!context) context.reset(ZSTD_createDCtx());
+  ZSTD_DCtx& context = unpacking_context();
   const ZSTD_DDict* unpacker = dictionary != nullptr ? dictionary->unpacker.get() : nullptr;
   const auto unpack = [&](Bytes frame) {
-    return ZSTD_decompress_usingDDict(context.get(), flat.data(), size, frame.data(), frame.size(), unpacker);
+    return ZSTD_decompress_usingDDict(&context, flat.data(), size, frame.data(), frame.size(), unpacker);
   };
   flat.resize(size);
   // zstd takes a dictionary that its last frame did not use for a cold one, and then decodes more slowly.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/per_thread.h"
+#include "store/disk/failed_reads.h"
 #include "store/disk/record.h"
 
 namespace tidemark {
@@ -45,7 +46,8 @@ bool RecordFile::fill(Extent extent, const Reading& reading, std::span<char> int
     if (reading.device == nullptr) return file_.read_from_device(extent.offset, into) == into.size();
     return reading.device->read(extent).copy(into.data(), into.size()) == into.size();
   } catch (const Error&) {
-    return false;  // An unreadable page is repaired like a wrong one.
+    FailedReads::note();
+    return false;
   }
 }
 

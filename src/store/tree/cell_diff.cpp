@@ -3,6 +3,8 @@
 #include <climits>
 #include <vector>
 
+#include "store/disk/failed_reads.h"
+
 namespace tidemark {
 namespace {
 
@@ -14,6 +16,7 @@ class Cursor {
   [[nodiscard]] bool at_cell() const { return leaf_ && index_ < leaf_->count(); }
   [[nodiscard]] bool at_subtree() const { return !at_cell() && !subtrees_.empty(); }
   [[nodiscard]] Cell cell() const { return leaf_->cell(index_); }
+  [[nodiscard]] Ref ref() const { return subtrees_.back().ref; }
   [[nodiscard]] Digest hash() const { return hash_of(subtrees_.back().ref); }
   [[nodiscard]] unsigned level() const { return subtrees_.back().level; }
 
@@ -47,7 +50,7 @@ class Cursor {
 }  // namespace
 
 uint64_t diff_cells(const PageSource& pages, const Ref& old_root, const Ref& new_root,
-                    const CellPairVisitor& visit) {
+                    const CellPairVisitor& visit, const std::function<void(const Ref&)>& unread) {
   Cursor before(pages, old_root);
   Cursor after(pages, new_root);
   uint64_t damaged = 0;
@@ -60,10 +63,13 @@ uint64_t diff_cells(const PageSource& pages, const Ref& old_root, const Ref& new
     } else if (after.at_subtree() && (!before.at_subtree() || after.level() > before.level())) {
       after.enter();
     } else if (before.at_subtree()) {
+      const Ref ref = before.ref();
+      const FailedReads failed_reads;
       try {
         before.enter();
       } catch (const Error& error) {
         if (error.code() != Code::kCorrupt) throw;
+        if (failed_reads.any()) unread(ref);
         ++damaged;
         blind = true;
       }

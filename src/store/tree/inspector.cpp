@@ -1,5 +1,7 @@
 #include "store/tree/inspector.h"
 
+#include "store/disk/failed_reads.h"
+
 namespace tidemark {
 namespace {
 
@@ -19,13 +21,15 @@ class Inspector {
   // Returns whether to go on.
   bool walk(const Ref& ref, const KeyRange& range) {
     PageHandle page;
+    const FailedReads failed_reads;
     try {
       page = read(ref);
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): it is noted below
     }
     std::vector<Damage> values = page && page->is_leaf() ? bad_values(*page) : std::vector<Damage>();
     if (!page || !values.empty())
-      result.damage.push_back({range, ref.birth, hash_of(ref), std::move(values), false, ref.where});
+      result.damage.push_back(
+          {range, ref.birth, hash_of(ref), std::move(values), false, ref.where, failed_reads.any()});
     if (!page || page->is_leaf()) {
       if (std::max<size_t>(read_, device_.reads() * kPagesPerRead) >= pages_ && !range.high.empty())
         result.resume_at = range.high;

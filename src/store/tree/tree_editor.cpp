@@ -3,9 +3,17 @@
 #include <ranges>
 
 #include "page/page_writer.h"
+#include "store/damage.h"
 #include "store/tree/page_split.h"
 
 namespace tidemark {
+namespace {
+
+[[noreturn]] void page_has_changed() {
+  fail(Code::kConflict, "that page has changed meanwhile; nothing was erased");
+}
+
+}  // namespace
 
 const Page& TreeEditor::load(const Ref& ref, const Key& key) {
   try {
@@ -95,8 +103,8 @@ Cells TreeEditor::cells_at(size_t depth) const {
   return cells;
 }
 
-const Page* TreeEditor::sibling(size_t depth, bool right) {
-  if (depth == 0) return nullptr;
+const Page* TreeEditor::sibling(size_t depth, bool right) try {
+  if (depth == 0 || apart_) return nullptr;
   const auto [parent, own_index] = path_[depth - 1];
   if (right ? own_index + 1 == parent->count() : own_index == 0) return nullptr;
   const size_t index = right ? own_index + 1 : own_index - 1;
@@ -104,6 +112,9 @@ const Page* TreeEditor::sibling(size_t depth, bool right) {
   for (size_t above = depth - 1; low.size() == 0 && above-- > 0;)
     low = path_[above].page->key(path_[above].index);
   return &load(parent->ref(index), low);
+} catch (const Error&) {
+  met_bad_sibling_ = true;
+  throw;
 }
 
 void TreeEditor::put(Bytes key, Bytes value) {
@@ -238,9 +249,62 @@ Ref TreeEditor::replace_by_empty(const Ref& ref, unsigned level) {
   return entry.ref;
 }
 
+// Returns the entries that take the page's place in its parent. The first one's key is left to the caller.
+Cells TreeEditor::divide(const Ref& ref, unsigned level, const KeyRange& whole, const KeyRange& part) {
+  const Digest divided = hash_of(ref);
+  // No page has this hash, so only its records can mend it.
+  const auto lost_from = [&](Bytes low) {
+    const Digest hash = sha256({bytes_of(divided), bytes_of(version_), low});
+    return Ref{version_, hash, FileLayout::lost(load_fixed<uint32_t>(bytes_of(hash).data()))};
+  };
+  Cells entries;
+  if (part.low != whole.low) entries.push_back({.ref = lost_from(whole.low)});
+  entries.push_back({.key = {part.low, {}}, .ref = replace_by_empty(ref, level)});
+  if (part.high != whole.high) entries.push_back({.key = {part.high, {}}, .ref = lost_from(part.high)});
+  entries.front().key = {};
+  return entries;
+}
+
+void TreeEditor::clear_part(const KeyRange& part, Version name) {
+  keep_apart();
+  path_.clear();
+  KeyRange reached;
+  // A page that this change may still alter must not be hashed.
+  const auto is_named = [&](const Ref& ref) {
+    return change_.own_page(ref) == nullptr && name_for_parts(hash_of(ref)) == name;
+  };
+  if (is_named(root_)) {
+    const Cells entries = divide(root_, 0, reached, part);
+    root_ = entries.size() == 1 ? entries.front().ref : make(1, entries);
+    return;
+  }
+  Page* page = own(root_, {part.low, {}});
+  root_ = born_now(page);
+  while (!page->is_leaf()) {
+    const size_t index = page->child_for(part.low);
+    const Ref ref = page->ref(index);
+    path_.push_back({page, index});
+    reached = page->child_range(index, reached);
+    if (!reached.high.empty() && (part.high.empty() || part.high > reached.high)) break;
+    if (is_named(ref)) {
+      Cells entries = divide(ref, page->level() - 1, reached, part);
+      entries.front().key = page->key(index);
+      Cells cells = cells_at(path_.size() - 1);
+      cells.insert(cells.erase(cells.begin() + static_cast<ptrdiff_t>(index)), entries.begin(),
+                   entries.end());
+      return rewrite(path_.size() - 1, {std::move(cells)});
+    }
+    Page* child = own(ref, {part.low, {}});
+    PageWriter(*page).set_ref(index, born_now(child));
+    page = child;
+  }
+  page_has_changed();
+}
+
 // No gap widens, since the neighbours keep their ranges.
 void TreeEditor::clear_page(const KeyRange& range, Version birth) {
   put_in_place_.reset();
+  if (birth >= kVersionLimit) return clear_part(range, birth);
   KeyRange reached;
   if (reached == range && root_.birth == birth) {
     root_ = replace_by_empty(root_, 0);
@@ -263,7 +327,7 @@ void TreeEditor::clear_page(const KeyRange& range, Version birth) {
     const Cell cell = page->cell(index);
     if (cell.large() && cell.ref.birth == birth && erase(range.low)) return;
   }
-  fail(Code::kConflict, "that page has changed meanwhile; nothing was erased");
+  page_has_changed();
 }
 
 bool TreeEditor::ends_before(size_t depth, size_t child, Bytes end) const {

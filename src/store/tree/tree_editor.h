@@ -18,7 +18,14 @@ class TreeEditor {
   TreeEditor(PageFile& file, TreeChange& change, const Ref& root)
       : file_(file), change_(change), geometry_(file.geometry()), root_(root) {}
 
-  void set_version(Version version) { version_ = version; }
+  void set_version(Version version) {
+    version_ = version;
+    apart_ = false;
+  }
+  // Until the next version, pages split alone and do not merge, so no sibling is read.
+  void keep_apart() { apart_ = true; }
+  // Whether that would have spared the last exception.
+  [[nodiscard]] bool met_bad_sibling() const { return met_bad_sibling_; }
   void put(Bytes key, Bytes value);
   // Gives the hashes that put() would. The key must have a large value.
   void append(Bytes key, Bytes suffix);
@@ -26,7 +33,7 @@ class TreeEditor {
   bool erase(Bytes key);
   void erase_range(const KeyRange& range);
   // Puts an empty page in the place of the one with this range and birth, which it does not need to read.
-  // Throws kConflict if there is none.
+  // Throws kConflict if there is none. See also name_for_parts().
   void clear_page(const KeyRange& range, Version birth);
 
   // From now on edits this subtree of a larger tree, and throws Escaped if its top page would split or merge.
@@ -67,6 +74,8 @@ class TreeEditor {
   const Page* sibling(size_t depth, bool right);
 
   Ref replace_by_empty(const Ref& ref, unsigned level);
+  void clear_part(const KeyRange& part, Version name);
+  Cells divide(const Ref& ref, unsigned level, const KeyRange& whole, const KeyRange& part);
   bool try_restamp(Page& leaf, size_t index);
   void erase_cells(size_t first, size_t end);
   bool erase_subtrees_before(Bytes end);
@@ -84,6 +93,8 @@ class TreeEditor {
   Ref root_;
   Version version_ = 0;
   bool confined_ = false;
+  bool apart_ = false;
+  bool met_bad_sibling_ = false;
   std::vector<PathEntry> path_;
   std::optional<Version> put_in_place_;  // set while the path still leads to the cell that this version put
   std::string scratch_;

@@ -52,7 +52,9 @@ PackedReader::PackedReader(ByteReader packed, size_t most_text) : numbers(packed
   const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size > most_text) RangeDecoder::malformed();
   text_.resize(size + kCopySlack);
-  if (ZSTD_decompress(text_.data(), size, frame.data(), frame.size()) != size) RangeDecoder::malformed();
+  const size_t unpacked = ZSTD_decompress(text_.data(), size, frame.data(), frame.size());
+  if (ZSTD_getErrorCode(unpacked) == ZSTD_error_memory_allocation) throw std::bad_alloc();
+  if (unpacked != size) RangeDecoder::malformed();
   rest_ = ByteReader(Bytes(text_).substr(0, size));
 }
 

@@ -1,7 +1,6 @@
 """A new ship has had no link yet, and so has no data. The first byte of each of its few files rots. It must
 start and fetch the database by itself. CONTROL=1 leaves them sound.
 """
-# Known issue: recovery
 import time
 from pathlib import Path
 

@@ -3,7 +3,6 @@ others. The node says `failed`. Reads must go on, also once the kernel has dropp
 nothing that was ever synced has been harmed.
 CONTROL=1 deletes nothing, so that the failure meets a commit and not the cleaner.
 """
-# Known issue: recovery
 from faults import CONTROL, own_mounts, read
 
 own_mounts()

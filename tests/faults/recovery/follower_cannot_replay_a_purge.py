@@ -3,7 +3,6 @@ of a range. The follower shows that version, is killed, and restarts while the p
 failed, so it must serve that version with no link.
 CONTROL=1 purges the same keys in four commits.
 """
-# Known issue: recovery
 import os
 
 from faults import CONTROL, put, read

@@ -2,7 +2,6 @@
 refuse the folder or leave them alone.
 CONTROL=1 names them `fleet` and `followers`.
 """
-# Known issue: recovery
 import os
 from pathlib import Path
 

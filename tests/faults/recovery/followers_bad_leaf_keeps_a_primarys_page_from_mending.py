@@ -3,7 +3,6 @@ leaf's keys may be lost. The follower has a sound copy of the page and of every 
 must mend those by itself, and `give-up` must not cost a key that the follower still reads.
 CONTROL=1 leaves the follower's disk alone.
 """
-# Known issue: recovery
 import random
 import time
 

@@ -3,7 +3,6 @@ commits that the follower has. The follower is promoted, and the old primary com
 is the only copy of those 50, and is sound there. It must save their records, or refuse and keep the log.
 CONTROL=1 has no bad sector.
 """
-# Known issue: recovery
 import os
 from pathlib import Path
 

@@ -3,7 +3,6 @@ that leaf rots on the primary. The follower returns with the older copy, and the
 so the primary must rebuild the page by itself and lose nothing.
 CONTROL=1 uses scans of 1 MB.
 """
-# Known issue: recovery
 import os
 import time
 

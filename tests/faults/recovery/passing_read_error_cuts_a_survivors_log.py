@@ -4,7 +4,6 @@ afterwards. The drive has kept every byte, so after another restart and `takeove
 commit must be there.
 CONTROL=1 fails no read.
 """
-# Known issue: recovery
 from faults import CONTROL, own_mounts, put, read
 
 own_mounts()

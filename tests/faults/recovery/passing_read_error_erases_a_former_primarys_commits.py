@@ -4,7 +4,6 @@ its log, and reads it well afterwards. The drive has kept every byte, so at the 
 commits must be in its file of abandoned records.
 CONTROL=1 fails no read.
 """
-# Known issue: recovery
 from faults import CONTROL, own_mounts, promote, put, read
 
 own_mounts()

@@ -4,7 +4,6 @@ copy of that file. The primary then acknowledges more commits on a disk that wor
 acknowledged commit must be there after the next start.
 CONTROL=1 lets the kernel keep its copy until the primary serves.
 """
-# Known issue: recovery
 from faults import CONTROL, own_mounts, put, read
 
 own_mounts()

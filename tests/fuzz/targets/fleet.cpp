@@ -111,7 +111,11 @@ class Receiver {
   }
 
   void check_proof(Bytes input) const {
-    TIDEMARK_CHECK(read_proven_range(input, {}, base_root_, kGeometry) == proven_);
+    const ProvenRange proven = read_proven_range(input, {}, base_root_, kGeometry);
+    Records rest = proven_;
+    for (const KeyRange& gap : proven.gaps)
+      std::erase_if(rest, [&](const auto& record) { return gap.contains(record.first); });
+    TIDEMARK_CHECK(proven.records == rest);
   }
 
   std::string proof;  // of all the base's keys
@@ -170,7 +174,7 @@ class Receiver {
     const SnapshotPtr base = source->sync();
     base_root_ = base->root_hash();
     prove_range(*base, {}, SIZE_MAX, proof);
-    proven_ = read_proven_range(proof, {}, base_root_, kGeometry);
+    proven_ = read_proven_range(proof, {}, base_root_, kGeometry).records;
     for (const double share : {0.02, 0.1, 0.5}) {
       state = history.draw_commit(history.draw_load(state, false, share), false);
       source->commit(
