@@ -57,6 +57,16 @@ void Commit::clear_page(const KeyRange& range, Version birth) {
   add({Operation::Kind::kClearPage, range.low, std::string(bytes_of(birth)).append(range.high)});
 }
 
+Commit Commit::kept_apart() const {
+  std::string first;
+  put_fixed(first, Operation::Kind::kKeepApart);
+  put_sized(first, {});
+  put_sized(first, {});
+  Commit apart = *this;
+  apart.encoded_.insert(0, first);
+  return apart;
+}
+
 KeyRange Operation::range() const {
   ByteReader end(value);
   if (kind == Kind::kClearPage) end.take(sizeof(Version));
@@ -73,7 +83,7 @@ Error may_have_happened(const Error& why) {
 
 Operation read_operation(ByteReader& reader) {
   const auto kind = reader.fixed<Operation::Kind>();
-  if (kind > Operation::Kind::kRequireUnwritten) fail(Code::kCorrupt, "a commit has an unknown operation");
+  if (kind > Operation::Kind::kKeepApart) fail(Code::kCorrupt, "a commit has an unknown operation");
   const Bytes key = reader.sized();
   return {kind, key, reader.sized()};
 }

@@ -27,7 +27,8 @@ struct Operation {
     kClearPage,
     kAppend,
     kAdd,
-    kRequireUnwritten
+    kRequireUnwritten,
+    kKeepApart  // only in the log: see Commit::kept_apart
   };
   Kind kind;
   Bytes key;    // or a range's start
@@ -87,6 +88,8 @@ class Commit {
   // For whoever keeps its bytes in another form.
   std::shared_ptr<void> take_receipt() { return std::move(receipt_); }
 
+  // The same edits, after an operation that tells every replay to call TreeEditor::keep_apart.
+  [[nodiscard]] Commit kept_apart() const;
   [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }
   [[nodiscard]] std::optional<Version> since() const { return since_; }
   [[nodiscard]] Bytes encoded() const { return encoded_; }

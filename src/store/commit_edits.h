@@ -13,6 +13,7 @@ namespace tidemark {
 inline bool apply_operation(TreeEditor& editor, const Operation& operation) {
   using Kind = Operation::Kind;
   const auto& [kind, key, value] = operation;
+  if (kind == Kind::kKeepApart) editor.keep_apart();
   if (kind == Kind::kPut) editor.put(key, value);
   if (kind == Kind::kAppend) editor.append(key, value);
   if (kind == Kind::kErase) return editor.erase(key);

@@ -84,6 +84,7 @@ std::vector<CommitResult> Committer::commit(std::span<const Commit> commits, uin
     room_.keep_ballast(tip_.unsaved_pages() + std::min<uint64_t>(worst_case(commits).second, most_pages_));
   const auto lock = tip_.lock();
   room_wanted_ = 0;
+  beside_damage_.clear();
   const size_t edits = edits_to_share(commits, most_pages_).value_or(0);
   const bool shared = threads.count > 0 && edits >= 2 * edits_per_thread && surely_fit(commits) &&
                       has_parts(file_, tip_.snapshot()->root());
@@ -260,12 +261,19 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       note_conflict(commit, label.version, record, new_ids);
       continue;
     }
+    const bool apart = rehearsal == nullptr && std::ranges::count(beside_damage_, &commit) != 0;
+    if (apart) edits = &(computed = edits->kept_apart());
     const uint64_t dropped = change.dropped_count();
     const size_t made = change.made().size();
     result.version = label.version + 1;
     try {
       if (threads.count == 0) apply_within(most_pages_, change, editor, *edits, result, erases, only);
     } catch (const Error& error) {
+      // A group mends the sibling from another member.
+      if (rehearsal == nullptr && !apart && editor.met_bad_sibling()) {
+        beside_damage_.push_back(&commit);
+        return false;
+      }
       result = {.error = error};
       refused[i] = true;
       return false;

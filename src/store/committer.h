@@ -63,6 +63,7 @@ class Committer {
   const StoreOptions& options_;
   size_t most_pages_;  // that one commit may make
   // Of the batch at hand. They are kept, since fresh memory costs more than filling it.
+  std::vector<const Commit*> beside_damage_;  // of the batch that is being tried
   std::string record_;
   std::vector<KeyEdit> shared_edits_;
   uint64_t computed_bytes_ = 0;  // of the edits of its computed commits, and of the values that they extend

@@ -38,7 +38,7 @@ inline void note_commit(const Commit& commit, const Commit& edits, Version versi
                         CommitIds::Pending& ids) {
   if (const auto& id = commit.id()) {
     const uint32_t checksum = checksum_of(commit.encoded());
-    put_sized(record, commit.is_computed() ? bytes_of(LoggedComputation{*id, checksum}) : bytes_of(*id));
+    put_sized(record, &edits != &commit ? bytes_of(LoggedComputation{*id, checksum}) : bytes_of(*id));
     ids.add(*id, {IdOutcome::Kind::kCommitted, version + 1, checksum});
   } else {
     put_sized(record, {});

@@ -2,7 +2,6 @@
 but commits of other keys must go on. Here keys outside the damaged range, which read well, get longer values.
 CONTROL=1 leaves the disk alone.
 """
-# Known issue: recovery
 import random
 
 from faults import CONTROL, read
