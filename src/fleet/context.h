@@ -34,7 +34,7 @@ struct FleetContext {
   Executor& loop;     // one thread
   Executor& steps;    // one thread, for live steps, which must not queue behind bodies
   Executor& workers;  // tuning.workers threads
-  Executor& saves;    // a thread for each of the fleet's three lists, since their disks may hang
+  Executor& saves;    // a thread for each of the fleet's four lists, since their disks may hang
   Path directory;
   mutable uint64_t id = 0;  // 0 on a primary. A follower that turns out to be a clone changes it.
   std::string name;

@@ -98,6 +98,7 @@ void Standing::take(const event::Restored& restored) {
   record_ = {
       .database = record_.database,
       .node_id = known_ && (restored.primary || record_.node_id != 0) ? record_.node_id : restored.new_id,
+      .secret = record_.secret,
       .shown = restored.point,
       .restore_id = restored.restore_id,
       .header = restored.header,
@@ -110,7 +111,7 @@ void Standing::take(const event::Restored& restored) {
 }
 
 void Standing::take(const event::FollowerStarted& started) {
-  const auto& [data, data_restore_id, draw, may_be_rolled_back] = started;
+  const auto& [data, data_restore_id, draw, may_be_rolled_back, new_secret] = started;
   const uint64_t first_new_id = std::max(record_.restore_id, data_restore_id) + 1;
   Doubt doubt = doubt_with(data);
   // A new node cannot be told from one that was wiped, and has forgotten which restore ids it had.
@@ -129,6 +130,7 @@ void Standing::take(const event::FollowerStarted& started) {
   }
   // The id 0 is a primary's, and up to 0.4.0 a restore could leave it to a follower.
   if (record_.node_id == 0) record_.node_id = draw.random;
+  if (record_.secret == 0) record_.secret = new_secret;
   // Kept, since once it has caught up with the witness a later start could not tell.
   record_.doubt = doubt;
 

@@ -53,9 +53,10 @@ struct PrimaryFacts {
 struct LibraryFacts {
   Version version = 0;
   uint64_t log_end = 0;
-  std::string log_gap;          // why the replay ended early, if it did
-  bool torn = false;            // a power loss explains that
-  Version versions_in_gap = 0;  // at most
+  std::string log_gap;                // why the replay ended early, if it did
+  bool torn = false;                  // a power loss explains that
+  Version versions_in_gap = 0;        // at most
+  Version made_here = kVersionLimit;  // later versions were committed at another path
 };
 
 enum class Start : uint8_t {

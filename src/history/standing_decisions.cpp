@@ -126,7 +126,7 @@ StartDecision Standing::as_member(const std::optional<Position>& data) const {
 
 // A missing witness raises no alarm, since copying a library's directory elsewhere is plain use.
 StartDecision Standing::as_library(const LibraryFacts& facts) const {
-  const bool behind = record_.shown.version > facts.version;
+  const bool behind = record_.shown.version > std::min(facts.version, facts.made_here);
   if (!behind && !record_.copied && (facts.log_gap.empty() || facts.torn)) return {};
   if (!facts.log_gap.empty()) return {Start::kFence, facts.log_gap};
   if (record_.copied)

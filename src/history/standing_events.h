@@ -48,6 +48,7 @@ struct FollowerStarted {
   uint64_t data_restore_id = 0;
   Draw draw;
   bool may_be_rolled_back = false;  // with its witness, for all that its machine remembers
+  uint64_t new_secret = 0;          // for a node that has none
 };
 // That version is built. It has a new restore id if Standing called for one.
 struct Advanced {

@@ -31,7 +31,8 @@ struct EntriesEnd {
 struct WitnessRecord {
   DatabaseId database{};
   uint64_t node_id = 0;
-  Point shown;  // the newest
+  uint64_t secret = 0;  // by which a follower proves that id
+  Point shown;          // the newest
   uint64_t restore_id = 0;
   // The newest that a follower has shown, a recent one of a lone primary, or the one that fenced a member.
   std::optional<SignedHeader> header;

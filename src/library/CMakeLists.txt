@@ -1,5 +1,5 @@
 # Also for `tidemark restore`.
-add_library(tidemark_local_store STATIC local_store.cpp)
+add_library(tidemark_local_store STATIC departures.cpp local_store.cpp)
 target_link_libraries(tidemark_local_store PUBLIC tidemark_store tidemark_history)
 
 # Shared, so that its users need none of the libraries that the store is built with.

@@ -4,6 +4,7 @@
 
 #include "history/fresh_version.h"
 #include "io/posix_disk.h"
+#include "library/departures.h"
 
 namespace tidemark {
 namespace {
@@ -141,8 +142,11 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
   const Standing standing = this->standing();
   const Version held = store_->current()->version();
   const LogGap gap = store_->replay().gap().value_or(LogGap());
-  LibraryFacts facts{
-      .version = held, .log_gap = gap.cause, .torn = gap.torn, .versions_in_gap = gap.most_versions};
+  LibraryFacts facts{.version = held,
+                     .log_gap = gap.cause,
+                     .torn = gap.torn,
+                     .versions_in_gap = gap.most_versions,
+                     .made_here = made_here(*disk_, directory_, held)};
   const auto [action, cause] = standing.as_library(facts);
   const bool lost = action != Start::kServe || options.presume_loss;
   if (gap.read_failed && !options.accept_loss) {
@@ -170,7 +174,10 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
     skip_at_start(*skip);
   }
   if (lost || skip) store_->sync();
-  if (witness_) witness_->apply(event::LibraryOpened{store_->current()->version(), store_->log_end()});
+  if (!witness_) return;
+  note_departure(*disk_, directory_, held);
+  witness_->apply(event::LibraryOpened{store_->current()->version(), store_->log_end()});
+  witness_->file().adopt_directory();
 }
 
 void LocalStore::begin_commits() {

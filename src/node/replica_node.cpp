@@ -40,7 +40,7 @@ ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network&
       loop_(scheduler.make_executor("fleet", 1)),
       steps_(scheduler.make_executor("fleet-steps", 1)),
       workers_(scheduler.make_executor("fleet-work", tuning_.workers)),
-      saves_(scheduler.make_executor("fleet-save", 3)),
+      saves_(scheduler.make_executor("fleet-save", 4)),
       context_{environment, tuning_, network,           *replica_, *loop_,      *steps_,
                *workers_,   *saves_, options.directory, id,        options.name} {}
 

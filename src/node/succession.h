@@ -30,8 +30,9 @@ struct SuccessionOptions {
 
 struct Succeeded : Restored {
   bool fetched = false;
-  std::string overruled;  // in words, what it abandoned
-  std::string unheard;    // the names of the followers that did not answer
+  std::string overruled;   // in words, what it abandoned
+  std::string unheard;     // the names of the followers that did not answer
+  Version back_after = 0;  // as brings_back_after()
 };
 
 // Unless told to abandon, both throw Error(kConflict), in words, while a primary answers or a version is

@@ -114,7 +114,8 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   }
   // If the read is cold or long, leaves the output as it was and returns the tier to run it in.
   std::optional<ReadTier> try_read_on_loop(const std::function<void(Reader&)>& read);
-  void wait_for_version(Version version, std::chrono::milliseconds timeout, Done<Label> then);
+  // An epoch of 0 stands for any.
+  void wait_for_version(Point wanted, std::chrono::milliseconds timeout, Done<Label> then);
   // Until the node has reached the request's version and, if it blocks, the range has changed or time is up.
   // `then` may run before it returns. Throws as Node::view().
   void wait_for_changes(const ChangesRequest& request, Done<void> then);
@@ -137,7 +138,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void run_job(ReadTier tier, Job job, Done<void> then);
   void schedule();
   void close();
-  void wait_until(Version version, Instant deadline, Done<Label> then);
+  void wait_until(Point wanted, Instant deadline, Done<Label> then);
   void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
   bool leave_if_demoted();
   bool finishes_watch();

@@ -1,5 +1,7 @@
 // How a request waits for a version, or for a change.
+#include "replica/stored_history.h"
 #include "server/connection.h"
+#include "server/epochs.h"
 
 namespace tidemark::server {
 namespace {
@@ -13,24 +15,40 @@ Duration time_until(Instant deadline) {
   return std::max(deadline - std::chrono::steady_clock::now(), Duration::zero());
 }
 
-}  // namespace
-
-void Connection::wait_for_version(Version version, milliseconds timeout, Done<Label> then) {
-  wait_until(version, std::chrono::steady_clock::now() + timeout, std::move(then));
+// A successor can be below a lost commit's version, or have given that number to another commit.
+std::expected<Label, Error> held_to_epoch(std::expected<Label, Error> answer, Point wanted,
+                                          Replica& replica) {
+  if (!answer && answer.error().code() != Code::kTimeout) return answer;
+  if (answer && epoch_at(*answer, wanted.version) == wanted.epoch) return answer;
+  if (const SnapshotPtr view = view_if_any(replica);
+      !answer && (!view || !lineage_in(view->label())->abandons(wanted)))
+    return answer;
+  return std::unexpected(Error(
+      Code::kAbandoned,
+      fmt::format(
+          "this history lacks version {} of epoch {}; read again, and repeat any commit that is missing",
+          wanted.version, epoch_text(wanted.epoch))));
 }
 
-void Connection::wait_until(Version version, Instant deadline, Done<Label> then) {
+}  // namespace
+
+void Connection::wait_for_version(Point wanted, milliseconds timeout, Done<Label> then) {
+  wait_until(wanted, std::chrono::steady_clock::now() + timeout, std::move(then));
+}
+
+void Connection::wait_until(Point wanted, Instant deadline, Done<Label> then) {
   const Duration left = time_until(deadline);
-  auto renew = [this, version, deadline, last = left <= kWaitSlice,
+  auto renew = [this, wanted, deadline, last = left <= kWaitSlice,
                 then = std::move(then)](std::expected<Label, Error> label) mutable {
     if (auto refusal = refusal_if_demoted()) label = std::unexpected(std::move(*refusal));
+    if (wanted.epoch != 0) label = held_to_epoch(std::move(label), wanted, context().node.replica());
     if (label || label.error().code() != Code::kTimeout || last || may_drop_peer()) {
       then(std::move(label));
     } else {
-      wait_until(version, deadline, std::move(then));
+      wait_until(wanted, deadline, std::move(then));
     }
   };
-  context().node.replica().wait_version(version, std::min<Duration>(left, kWaitSlice),
+  context().node.replica().wait_version(wanted.version, std::min<Duration>(left, kWaitSlice),
                                         resume_with<Label>(std::move(renew)));
 }
 
@@ -41,7 +59,7 @@ void Connection::wait_for_changes(const ChangesRequest& request, Done<void> then
   const Instant deadline = std::chrono::steady_clock::now() + request.block.value_or(kDefaultChangesWait);
   if (reached) return watch_until(request.query, deadline, std::move(then));
   wait_until(
-      request.query.since, deadline,
+      {.version = request.query.since}, deadline,
       [this, request, deadline, then = std::move(then)](const std::expected<Label, Error>& label) mutable {
         if (!label) return then(std::unexpected(label.error()));
         if (!request.block) return then({});

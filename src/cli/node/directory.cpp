@@ -53,6 +53,12 @@ Succeeded succeed(decltype(promote)& procedure, const SuccessionCommand& command
   if (!done.overruled.empty()) fmt::print("Going on, although {}.\n", without_controls(done.overruled));
   if (!done.unheard.empty())
     fmt::print("There is no word of {}, which may have later commits.\n", without_controls(done.unheard));
+  if (done.back_after != 0) {
+    fmt::print(
+        "This brings back the commits after version {}, which had been abandoned. A client that repeats one "
+        "now applies it twice.\n",
+        done.back_after);
+  }
   return done;
 }
 

@@ -117,7 +117,8 @@ void Source::admit(Child& child, Hello& hello) {
   child.definitions = slice_file_.exchange_on(*child.link, /*pushes=*/true);
   slice_file_.tell(child.definitions, *child.link);
   send_list(child);
-  if (announced_ && !child.promoting) child.link->send(announced_);
+  // A promotion must pass that jump, but may fetch what it abandons.
+  if (announced_ && !(child.promoting && hello.ask.want)) child.link->send(announced_);
   if (child.promoting) {
     if (auto own = upstream_.account()) child.link->send(encode_frame(Report{{*own}}));
     if (auto furthest = roster_.furthest(hello.follower.row.id))

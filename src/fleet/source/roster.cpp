@@ -185,6 +185,7 @@ std::optional<FollowerReport> Roster::furthest(uint64_t except) const {
     FollowerReport follower = aged(entry, context_.now());
     if (follower.row.state != NodeState::kAbsent) found = std::move(follower);
   }
+  if (found) found->run = 0;  // it has that follower's secret
   return found;
 }
 

@@ -193,7 +193,7 @@ void Source::handle(Child& child, Report& report) {
       note(child, std::move(follower), age);
       continue;
     }
-    if (follower.row.id == 0) continue;
+    if (follower.row.id == 0 || !believes(follower)) continue;
     if (child.slice() != kWholeDatabase) {
       // Those are the only whole followers whose ids it is told.
       if (std::ranges::count(pulse_.path, follower.row.id) != 0) continue;
@@ -207,6 +207,12 @@ void Source::handle(Child& child, Report& report) {
   }
 }
 
+bool Source::believes(const FollowerReport& follower) {
+  if (reporters_.believes(follower)) return true;
+  clones_.name(follower.run);
+  return false;
+}
+
 // What a source knows of its own follower better than that follower does.
 void Source::note(Child& child, FollowerReport follower, Duration age) {
   follower.parent = context_.id;
@@ -218,10 +224,11 @@ void Source::note(Child& child, FollowerReport follower, Duration age) {
   follower.row.depth = pulse_.path.size() + 1;
   follower.row.relay = dialable(follower.row.relay, child.link->peer_address()).substr(0, kMaxLabelBytes);
   follower.row.last_contact_ms = to_millis(age);
-  clones_.see(follower);
   if (follower.takes_patches) live_->patches()->expect_a_need();
   child.follower = std::move(follower);
   if (child.feed) child.feed->take(child.follower);
+  if (!believes(child.follower)) return;
+  clones_.see(child.follower);
   if (roster_.update(child.follower)) upstream_.take(child.follower);
   fleet_list_.note_reporter(child.follower.row.id, child.link->peer().name, child.follower.row.id);
 }
@@ -238,7 +245,8 @@ Duration Source::time_unread() {
 
 // With the primary gone, it may alone hold acknowledged commits, which a promotion must hear of.
 void Source::note_if_ahead(const Child& caller, FollowerReport follower) {
-  if (pulse_.follow_state != FollowState::kCutOff || follower.row.version <= version()) return;
+  if (pulse_.follow_state != FollowState::kCutOff || follower.row.version <= version() || !believes(follower))
+    return;
   follower.parent = 0;
   follower.row.token = caller.link->peer().name;
   follower.row.last_contact_ms = to_millis(caller.link->age());
@@ -255,7 +263,9 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
     const bool back = std::ranges::any_of(children_, [&](const auto& other) {
       return other.first > child.serial && other.second.feed && other.second.follower.row.id == id;
     });
-    if (const auto absent = back ? std::nullopt : roster_.mark_absent(id)) upstream_.take(*absent);
+    if (const auto absent =
+            back || !reporters_.believes(child.follower) ? std::nullopt : roster_.mark_absent(id))
+      upstream_.take(*absent);
     child.feed.reset();
     child.copies.reset();
     count_followers();
@@ -420,6 +430,7 @@ void Source::review_absentees() {
 void Source::tick() {
   time_unread();
   fleet_list_.tick();
+  reporters_.tick(fleet_list_.known().list);
   review_slices();
   if (!listening_) return;
   outdated_.tick();

@@ -13,6 +13,7 @@
 #include "fleet/source/fleet_list.h"
 #include "fleet/source/outdated_callers.h"
 #include "fleet/source/report_clock.h"
+#include "fleet/source/reporters.h"
 #include "fleet/source/roster.h"
 #include "fleet/source/signings.h"
 #include "fleet/source/slice_file.h"
@@ -186,6 +187,8 @@ class Source {
   void note(Child& child, FollowerReport follower, Duration age);
   // How long a message that is read now may have been waiting, because this node was not running.
   Duration time_unread();
+  // If not, its sender is told to take an id of its own.
+  bool believes(const FollowerReport& follower);
   void note_if_ahead(const Child& caller, FollowerReport follower);
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
   [[nodiscard]] Pulse full_pulse() const;
@@ -239,6 +242,7 @@ class Source {
   Absentees absentees_{context_};
   FleetList fleet_list_;
   Clones clones_{context_};
+  Reporters reporters_{context_};
   OutdatedCallers outdated_{context_};
   Spools spools_;
   ChainHome chain_home_{context_, spools_.step_room()};

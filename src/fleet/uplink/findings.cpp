@@ -128,6 +128,23 @@ std::string Findings::names_of_unheard() const {
   return some_of(names, 100);
 }
 
+Version brings_back_after(const JumpPlan& plan, const Findings& findings) {
+  const Position kept{{.point = plan.last_kept()}, plan.kept.lineage};
+  Version common = kept.version();
+  // A history that is merely behind has left nothing out.
+  const auto compare = [&](const LineagePtr& lineage) {
+    if (!lineage ||
+        std::ranges::mismatch(lineage->epochs(), kept.lineage->epochs()).in1 == lineage->epochs().end())
+      return;
+    common = std::min(common, last_common_version(kept, {{.point = {.version = kVersionLimit}}, lineage}));
+  };
+  compare(plan.last_history);
+  for (const SurveyedNode& node : findings.nodes) {
+    if (node.position && !kept.lineage->abandons(node.position->point())) compare(node.position->lineage);
+  }
+  return common < kept.version() ? common : 0;
+}
+
 std::string objection(JumpPlan plan, const Findings& findings) {
   for (const SurveyedNode& node : findings.nodes) {
     if (node.position) plan.kept.note_reached(node.position->point());

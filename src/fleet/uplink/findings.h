@@ -42,6 +42,9 @@ struct Findings {
   [[nodiscard]] std::string names_of_unheard() const;
 };
 
+// The version after which the plan brings back commits that another history left out, or 0.
+Version brings_back_after(const JumpPlan& plan, const Findings& findings);
+
 // In words, what shows that the plan loses commits. Empty if nothing does.
 std::string objection(JumpPlan plan, const Findings& findings);
 

@@ -18,7 +18,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, const UplinkOpti
       follower_(follower),
       addresses_(options.addresses.size()),
       tied_(options.tied),
-      run_(context.environment.random.next()),
+      run_(run_of(follower.secret(), context.environment.random.next())),
       allowance_(context, options.limits),
       revocations_(context),
       source_(context, revocations_, *this),

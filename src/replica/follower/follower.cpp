@@ -135,6 +135,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
     return std::ranges::max(progress().held, witness().standing().record().shown, {}, &Point::version);
   }
 
+  uint64_t secret() override { return witness().standing().record().secret; }
+
   FollowerProgress progress() override {
     const std::lock_guard lock(mutex_);
     return progress_;
@@ -179,10 +181,27 @@ class FollowerEngine final : public Follower, private Applier::Work {
   void open_store(const std::function<std::unique_ptr<Store>()>& open) {
     assembler_.reset();
     replace_store(open);
+    adopt_witnessed_header();
     assembler_ = std::make_unique<Assembler>(
         environment().disk, store(), database_key(), options(), spare_threads(), proofs_,
         [this](const Position& target) { return gate_->restore_id_for(target); },
         [this] { look_for_abandoned_file(); });
+  }
+
+  // The data of a primary that was killed has no signature, and so could be the base of no delta.
+  void adopt_witnessed_header() try {
+    const SnapshotPtr current = store().current();
+    const auto history = StoredHistory::of(current->label());
+    const auto header = witness().standing().record().header;
+    if (!history || history->header || !header || header->point.version != current->version()) return;
+    Position position = position_of(*current, database_key(), *history->lineage);
+    if (std::exchange(position.header, *header).root_hash != header->root_hash ||
+        !position.authentic(database_key()))
+      return;
+    store().relabel(label_for(database_key(), position, current->label().restore_id));
+    store().sync();
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
   }
 
   void recover_store() {

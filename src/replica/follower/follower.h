@@ -87,6 +87,8 @@ class Follower : public Replica {
   virtual bool hear_of(const Position& position) = 0;
   // That it holds or has shown, signed or not.
   virtual Point furthest() = 0;
+  // Random, and lasts as long as its witness.
+  virtual uint64_t secret() = 0;
   // For Primary::hear. It is up to date when on_sealed's listener or an outcome's callback runs.
   virtual FollowerProgress progress() = 0;
 

@@ -23,7 +23,8 @@ struct JumpPlan {
   Point heard_of;          // after a jump that its data lacks
   Point own_try;           // an earlier jump of this directory that no commit has followed
   Version fenced_by = 0;
-  std::string doubt;  // in words, what else may hide later commits
+  std::string doubt;          // in words, what else may hide later commits
+  LineagePtr last_history{};  // of the data that was there
   KnownFleet known;
   Revocations revoked;
 

@@ -258,6 +258,7 @@ class StoppedNode {
                   .own_id = witnessed.node_id,
                   .had = {lineage_->before_jumps(held_), lineage_->before_jumps(witnessed.shown)},
                   .own_try = own_try(),
+                  .last_history = lineage_,
                   .known = read_known_fleet(disk, options_.directory),
                   .revoked = SavedRevocations(disk, options_, key_).read().list};
     for (const Point& point : plan.had) plan.kept.note_reached(point);

@@ -221,6 +221,14 @@ class LonePrimary final : public Primary {
       witness().apply(event::Published{place->point(), store().log_end(), left_header_});
   }
 
+  // An idle primary's last seal has no later commit to take it to the witness.
+  void leave_last_seal() {
+    const SealedPtr sealed = newest();
+    if (!moves_witness_ || !sealed || sealed->position.version() <= began_at_) return;
+    if (const Point& point = sealed->position.point(); point == witness().standing().record().shown)
+      witness().apply(event::Published{.point = point, .header = sealed->position.header});
+  }
+
   void synced() {
     note_publish();
     // A run of conflicts would wake the sealer for each.
@@ -282,6 +290,7 @@ class LonePrimary final : public Primary {
   void save_notes() override {
     if (showing()) spare_header_.keep_up(store().stats().checkpoints);
     follower_notes().save();
+    leave_last_seal();
   }
 
   void review_role(const StoreStats& /*stats*/) override {

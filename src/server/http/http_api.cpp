@@ -7,6 +7,7 @@
 #include "server/http/json_commit.h"
 #include "status/node_status.h"
 
+#include "server/epochs.h"
 #include "server/http/metrics.h"
 #include "server/numbers.h"
 #include "server/status_report.h"
@@ -150,13 +151,14 @@ void HttpConnection::get_readiness() {
 void HttpConnection::get_key(const HttpHead& head) {
   const std::string key = percent_decode(head.path().substr(kKeysPath.size()), false);
   read_when_ready(
-      HttpQuery(head.target, {"at", "min_version", "timeout_ms"}),
+      HttpQuery(head.target, {"at", "min_version", "epoch", "timeout_ms"}),
       [&](const SliceRanges& held) { return held.contains(key); },
       [key](const Snapshot& snapshot, Reader& reader) { return read_key(snapshot, reader, key); });
 }
 
 void HttpConnection::get_range(const HttpHead& head) {
-  const HttpQuery query(head.target, {"start", "end", "limit", "rev", "at", "min_version", "timeout_ms"});
+  const HttpQuery query(head.target,
+                        {"start", "end", "limit", "rev", "at", "min_version", "epoch", "timeout_ms"});
   RangeQuery range{
       .range = {std::string(query.get("start").value_or("")), std::string(query.get("end").value_or(""))},
       .direction = query.flag("rev", false) ? Direction::kBackward : Direction::kForward};
@@ -171,6 +173,8 @@ void HttpConnection::read_when_ready(const HttpQuery& query, const IsEnough& is_
   const auto at = query.get("at");
   const auto least = query.get("min_version");
   if (at && least) fail(Code::kInvalid, "give either at or min_version");
+  const auto epoch = query.get("epoch");
+  if (epoch && !least) fail(Code::kInvalid, "epoch needs min_version");
   const auto timeout = query.get("timeout_ms");
   const auto patience = timeout ? require_milliseconds(*timeout, "timeout_ms") : kDefaultWait;
   if (!least) {
@@ -178,7 +182,7 @@ void HttpConnection::read_when_ready(const HttpQuery& query, const IsEnough& is_
              std::move(read));
     return;
   }
-  wait_for_version(require_number(*least, "min_version"), patience,
+  wait_for_version({epoch ? require_epoch(*epoch) : 0, require_number(*least, "min_version")}, patience,
                    [this, read = std::move(read)](const std::expected<Label, Error>& reached) {
                      or_error([&] {
                        if (!reached) throw Error(reached.error());
@@ -226,6 +230,10 @@ void HttpConnection::reply_to_commit(const CommitResult& result) {
   }
   HttpResponse response{.body = fmt::format("{{\"version\":{}}}\n", result.version)};
   response.add_version(result.version);
+  // The commit stands even if the node has been fenced since.
+  const SnapshotPtr view = view_if_any(context().node.replica());
+  if (const uint64_t epoch = view ? epoch_at(view->label(), result.version) : 0; epoch != 0)
+    response.headers += fmt::format("Tidemark-Epoch: {}\r\n", epoch_text(epoch));
   respond(response);
 }
 

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "page/geometry.h"
+#include "server/epochs.h"
 #include "server/numbers.h"
 #include "status/node_status.h"
 
@@ -212,6 +213,7 @@ void RespConnection::submit(Commit commit, WriteReply reply, std::shared_ptr<Tra
 void RespConnection::reply_to_commit(const CommitResult& result) {
   const PendingCommit finished = std::move(pending_.front());
   pending_.pop_front();
+  last_commit_ = result.error ? 0 : result.version;
   if (result.error) {
     const Error& error = *result.error;
     // After READONLY, node-redis would send MULTI to EXEC again, with nothing watched.
@@ -290,8 +292,17 @@ void RespConnection::pin(Arguments request) { put_label(out(), current_view(pin_
 
 void RespConnection::wait_version(Arguments request) {
   const Version version = require_number(request[1], "the version");
-  wait_for_version(version, require_milliseconds(request[2], "timeout_ms"),
+  const uint64_t epoch = request.size() > 3 ? require_epoch(request[3]) : 0;
+  wait_for_version({epoch, version}, require_milliseconds(request[2], "timeout_ms"),
                    or_error<Label>([this](const Label& label) { put_label(out(), label); }));
+}
+
+void RespConnection::last_commit(Arguments /*request*/) {
+  const uint64_t epoch = epoch_at(context().node.replica().view()->label(), last_commit_);
+  if (epoch == 0) return resp::put_nil(out(), protocol_);
+  resp::put_array(out(), 2);
+  resp::put_integer(out(), last_commit_);
+  resp::put_bulk(out(), epoch_text(epoch));
 }
 
 void RespConnection::multi(Arguments /*request*/) {

@@ -116,6 +116,7 @@ class RespConnection final : public Connection {
   void changes(Arguments request);
   void pin(Arguments request);
   void wait_version(Arguments request);
+  void last_commit(Arguments request);
   void multi(Arguments request);
   void exec(Arguments request);
   void discard(Arguments request);
@@ -158,6 +159,7 @@ class RespConnection final : public Connection {
   resp::Protocol protocol_ = resp::Protocol::kResp2;
   SessionPtr session_;
   LastRead last_read_;
+  Version last_commit_ = 0;  // 0 if it failed
   const uint64_t id_ = ++context().last_client_id;
   std::string name_;
   std::string library_;

@@ -3,7 +3,6 @@ primary comes back as a follower. Nothing of it was abandoned, and a primary's c
 must fetch only what differs.
 CONTROL=1 stops it cleanly.
 """
-# Known issue: history
 import os
 import time
 

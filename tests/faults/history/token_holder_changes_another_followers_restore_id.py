@@ -3,7 +3,6 @@ higher restore id. The primary's status must not show the ship as in step, and t
 id when it starts, since nothing was restored, promoted or rolled back.
 CONTROL=1 sends no report.
 """
-# Known issue: history
 import glob
 import json
 import struct

@@ -1,0 +1,57 @@
+# Which limits of history no design removes
+
+Each proof has one form. Two runs leave a node with the same disk, memory, clock and messages, so it acts the same in both. A promise forces its hand in the first, and that act is the limit in the second.
+All assume what a single primary is sold with: no third party, and no storage that a snapshot leaves out. The developer of these fixes wrote them, and nobody else has checked them yet.
+
+## Proved
+
+### A single primary that is cut off during a promotion acknowledges doomed commits
+
+In the first run every follower is at sea, and P7 makes it commit. In the second, one is promoted, and no message arrives either. A lease would remove this by giving up P7.
+
+### A rolled-back single primary serves without its later commits
+
+In the first run it loses power at time t, and boots at u with every follower away. P1 and P7 make it serve. In the second, its volume is snapshotted at t, it commits, and it boots from that snapshot at u.
+
+### A number can be given out twice
+
+Take that second run, with the clock put back too, so that both boots begin alike. Each draws its next version from the same distribution over fewer than 2^53 numbers, so they can agree.
+
+For a successor, take any number n that it can give out, far past all that it knows. The lost primary may itself have been restored or promoted from the same knowledge, under the same reading of its clock, and been
+heard by no survivor. It could then give out n too. Randomness lowers the odds, but not to zero. Only a third party could set numbers aside.
+
+So `WAITVERSION n` has one input for two questions. It must confirm the successor's own commit, and thereby confirms the lost one. With an epoch the input differs, except one time in 2^20 within one history.
+
+### `ABANDONED` is not for ever
+
+A backup has commit c. In the first run every machine is lost just after the backup, and the manual promises that a restore on a new one brings c back. In the second, an older backup was restored first, and a client was told `ABANDONED` of c,
+as the manual also promises. Then every machine is lost. The new one has the same backup and key in both, and brings c back.
+
+Where the command can see the history that dropped c, it could refuse. That is a choice: it would bar the repair of a restore that went back too far. It says what it brings back instead.
+The exact promise is that no history that *goes on from the answering node's* contains the version.
+
+### A restored primary cannot merge a late ship's commits, once it has its own
+
+Both can have booked the last slot under `IFABSENT`. No serial history has both commits.
+
+### A follower whose memory is rolled back goes back unreported
+
+In the first run it is paused at t, and resumed with no link. P5 makes it serve, and P3 keeps its id. In the second, it is snapshotted at t, shows more, and is resumed from that snapshot.
+
+### A follower that is frozen with its clocks understates its lag
+
+Its state after the freeze is that of a run without one, in which it must be able to say `in_step`.
+
+### A relay that has not heard of a jump leads its followers into abandoned versions
+
+In the first run the primary is only out of reach, and relays must feed what they have. In the second it was replaced, and no word has come.
+
+## Choices, and so known issues
+
+| Case | What would remove it |
+|---|---|
+| A follower that is resumed with its memory keeps its id even once it has a link. | A new voucher on each link, and a new id if the primary's note is ahead. That would still miss the last second. |
+| A follower's volume runs elsewhere, and returns as it left to a machine that has not rebooted. | A new id at [every restart](rollbacks-and-reboots.md) without a link |
+| A restored primary that has no commit yet is fenced by a late ship. | Fetching the ship's commits by itself |
+| A primary's old files pass for a power loss where no count or attribute could be left. | Refusing such a state directory |
+| A former primary's unsealed commit fences nobody. | A signature for each version, which needs its hash before the acknowledgement |
