@@ -168,7 +168,7 @@ void run_restore(const RestoreCommand& command) {
   const Restored restored = [&] {
     Progress progress("Restoring");
     return restore_directory(environment, replica_options(command.local), backup, reporting_to(progress),
-                             {.accept_damaged_pages = command.accept_damage});
+                             {.abandon = command.force, .accept_damaged_pages = command.accept_damage});
   }();
   say_restored(command.local.directory, restored);
   fmt::print("Start it with 'tidemark follower'. It serves at once, and catches up when it has a link.\n");

@@ -86,6 +86,13 @@ Ref BackupFile::stage_into(Store& store) {
   return root;
 }
 
+std::optional<Ref> BackupFile::stage_beside(Staging& staging) {
+  if (files_.size() > 1) return std::nullopt;
+  const Ref root = files_.front().rebuild(staging, threads_, threads_, reporting_after(0));
+  require_signed_root(root, position().header);
+  return root;
+}
+
 SignedFile::BytesRead BackupFile::reporting_after(uint64_t passed) const {
   return [this, passed](uint64_t read) { report(passed + read + (size_ - passed - read) / kCheckShare); };
 }

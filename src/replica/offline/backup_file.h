@@ -26,6 +26,8 @@ class BackupFile {
   // Stages the tree in a store that is empty or holds an ancestor, and returns its root, checked against the
   // signed one.
   Ref stage_into(Store& store);
+  // The same beside any other tree, which stays. Nothing if there are deltas.
+  std::optional<Ref> stage_beside(Staging& staging);
 
  private:
   DirectoryReport hash_backup(Environment environment, const Path& scratch, const Visitor& on_record,

@@ -48,6 +48,7 @@ struct RestoreChecks {
   // Called on a primary before anything changes, and throws to refuse.
   std::function<Approval(const JumpPlan&)> approve = [](const JumpPlan&) { return Approval(); };
   // If so, a primary jumps. Otherwise it skips ahead, and a node that has later commits will fence it.
+  // A follower may then lose abandoned commits that it cannot save.
   bool abandon = true;
   bool accept_damaged_pages = false;
   bool accept_member = false;  // the caller takes it out of its group afterwards

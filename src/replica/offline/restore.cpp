@@ -6,6 +6,7 @@
 
 #include "history/fresh_version.h"
 #include "history/witness.h"
+#include "replica/follower/abandoned_records.h"
 #include "replica/follower/follower_store.h"
 #include "replica/follower/proofs.h"
 #include "replica/known_fleet.h"
@@ -173,6 +174,30 @@ class StoppedNode {
     store_->relabel(label);
     store_->sync();
     store_->checkpoint();
+  }
+
+  // A follower may have the only copy of commits that the backup's history left out.
+  void save_what_is_left_out(BackupFile& backup, bool may_lose_it) {
+    const Position& target = backup.position();
+    const auto held = place_of(label());
+    if (!held || target.includes(lineage_->before_jumps(held_)) || held->explains(target.point())) return;
+    std::string obstacle = "that takes a backup in one file";
+    try {
+      end_replay();
+      store_->stager().discard();
+      Staging& staging = store_->stager().stage();
+      const auto root = backup.stage_beside(staging);
+      if (root) save_abandoned_records(environment_.disk, options_.directory, staging, *held, *root, target);
+      store_->stager().discard();
+      if (root) return;
+    } catch (const Error& error) {
+      obstacle = error.what();
+    }
+    if (may_lose_it) return;
+    fail(Code::kConflict,
+         "the backup lacks this node's commits after version {}, and they cannot be saved: {}. Nothing was "
+         "restored; give --force to lose them",
+         last_common_version(*held, target), obstacle);
   }
 
   void fill(BackupFile& backup, const Label& label) {
@@ -368,6 +393,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
     require_room(environment.disk, options.directory,
                  backup.verify_and_measure(environment, options.state_directory));
   if (key) stopped.save_revocations(approval, label, *key);
+  if (!key) stopped.save_what_is_left_out(backup, checks.abandon);
   stopped.fill(backup, label);
   return stopped.tell_witness(key, position.version());
 }
