@@ -14,8 +14,9 @@ ShowGate::ShowGate(Environment environment, Witness& witness, const std::optiona
       nonce_(environment.random.next()) {
   const bool copied = witness.standing().state() == Standing::State::kCopied;
   const bool remembered = remembers_shown(environment.disk, witness.standing().record());
+  // Only the nodes that see the secret see a nonce.
   const Standing started = witness.apply(event::FollowerStarted{
-      data, data_restore_id, Draw::from(environment), !remembered, environment.random.next()});
+      data, data_restore_id, Draw::from(environment), !remembered, nonce_.value_or(0)});
   asking_ = !started.record().just_restored;
   if (!copied) return;
   spdlog::warn("this machine may have been put back to an earlier state; reporting that as restore {}",

@@ -267,7 +267,7 @@ void Nemesis::lose_a_restored_primary(Machine& machine) {
   cluster_.start(machine);
   const Version before = cluster_.auditor.newest_acknowledged();
   if (cluster_.run_until([&] { return cluster_.auditor.newest_acknowledged() > before; }, 10s)) {
-    cluster_.note("restored primaries that came back after their successor's commit", old.name);
+    cluster_.note("restored primaries that came back too late", old.name);
     for (Machine& each : cluster_.machines) {
       if (!each.is_primary) stop(each);
     }
