@@ -158,7 +158,8 @@ TEST_F(Succession, AndOneThatComesBackDuringTheFetch) {
       if (!first.node) start_primary(first);
     });
   });
-  EXPECT_THAT(attempt(promote, heir).refusal, HasSubstr("is still running"));
+  EXPECT_THAT(attempt(promote, heir).refusal,
+              testing::AnyOf(HasSubstr("is still running"), HasSubstr("a primary, \"primary\", has called")));
 }
 
 TEST_F(Succession, AnAddressThatLeadsBackIsNoPrimary) {

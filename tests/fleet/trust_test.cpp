@@ -138,6 +138,7 @@ class Forked : public Chain {
     stop(ship);
     roll_back_primary_after([&] {
       write();
+      write();  // only the first of a run is signed at once
       for (const char* path : {"/db", "/state"}) twin.disk.copy_tree(first.disk, path, path);
     });
     twin.disk.remove(twin.options.directory / kKeyFile);

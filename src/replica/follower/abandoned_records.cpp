@@ -41,14 +41,37 @@ class ChangedGaps {
   std::optional<std::string> next_ = "";  // no new gap begins before this
 };
 
+// There the target has no keys by which to find those that were deleted.
+std::vector<KeyRange> dropped_ranges(const Position& held, const Position& target) {
+  if (!target.slice) return {};
+  return (held.slice ? held.slice->ranges() : SliceRanges({KeyRange()})).without(target.slice->ranges());
+}
+
+void visit_changed_gaps(const Snapshot& snapshot, Version since, const KeyRange& range,
+                        const std::function<void(const KeyRange&)>& visit) try {
+  constexpr size_t kPageBytes = size_t{1} << 20;
+  for (std::optional<std::string> from = range.low; from;) {
+    Changes page = list_changes(
+        snapshot, {.since = since, .range = {*from, range.high}, .most_bytes = kPageBytes}, Access::kOnce);
+    for (const Change& change : page.list) {
+      if (change.kind == Change::Kind::kEraseRange) visit({change.key, change.value});
+    }
+    from = std::move(page.next);
+  }
+} catch (const Error& error) {
+  if (error.code() != Code::kCorrupt) throw;  // the caller has met that page too, and reports it
+}
+
 }  // namespace
 
 void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draft, const Position& held,
                             const Ref& root, const Position& target) {
   const Path folder = directory / AbandonedFile::kFolder;
   // What is abandoned depends on the jump too.
-  const Path path = folder / fmt::format("{:016}-{:016x}-{:016}{}", held.version(), held.point().epoch,
-                                         target.lineage->latest_jump(), AbandonedFile::kEnding);
+  const Path path =
+      folder / fmt::format("{:016}-{:016x}-{:016}{}{}", held.version(), held.point().epoch,
+                           target.lineage->latest_jump(), held.slice ? "-slice-" + held.slice->name() : "",
+                           AbandonedFile::kEnding);
   // An earlier try got this far, though perhaps not to the sync.
   if (disk.exists(path)) return disk.sync_directory(folder);
 
@@ -95,6 +118,8 @@ void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draf
   try {
     const uint64_t damaged_pages = diff_cells(pages, draft.base().root(), root, visit, wait_for_disk);
     unreadable += damaged_pages;
+    for (const KeyRange& range : dropped_ranges(held, target))
+      visit_changed_gaps(draft.base(), parted, range, [&](const KeyRange& gap) { file.add_gap(gap); });
     records = file.finish();
   } catch (const Error&) {
     file.discard();

@@ -3,7 +3,6 @@ says to take the file of the follower that was furthest ahead. That file must br
 else it, its name or the ship's status must say that it has only a slice's keys.
 CONTROL=1 gives the ship the whole database.
 """
-# Known issue: history
 import glob
 import os
 from pathlib import Path

@@ -4,7 +4,6 @@ changes.
 
 CONTROL=1 leaves the old voyage in the slice.
 """
-# Known issue: history
 from pathlib import Path
 
 from ship_rig import follow, issue, new_ship, set_slice
