@@ -3,7 +3,6 @@ primary must not believe it, and must still list the ship when that returns with
 CONTROL=1 sends no report.
 """
 import json
-import time
 from pathlib import Path
 
 from faults import CONTROL, put, read
