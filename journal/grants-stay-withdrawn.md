@@ -12,6 +12,9 @@
 The cost is one more command before followers go on. Commits do not wait. A held primary used to refuse inquiries too, which
 would now have kept it from fencing the primary that it replaced, so it answers those.
 
+Binding relays by the primary's hold was a wrong guess: the hold of a fenced copy reached a relay that had none of its data. A backup now
+says for itself that its node fed nobody.
+
 ## A definition's place in the log
 
 | Option | Why not |

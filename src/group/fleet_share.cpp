@@ -27,6 +27,12 @@ void FleetShare::take(FleetNotes notes) try {
 }
 
 void FleetShare::revoke_tokens() {
+  // Unlike the doubt, a hold gets into the log, and so binds whoever takes over.
+  if (Source& source = root_.source();
+      source.revocations().in_doubt() && !core_.engine.stands_by() && source.token_gate().hold() == 0) {
+    const std::string hold = start_of_hold(hold_for_doubt(core_.logged_version()));
+    if (!root_.revoked({.name = hold})) root_.revoke(hold);
+  }
   const std::vector<std::string>& names = core_.decided_config().revoked;
   for (; revoked_ < names.size(); ++revoked_) {
     if (is_slice_slot(names[revoked_])) continue;

@@ -1,6 +1,7 @@
 // A slice's definition rides in a config entry, and so has the order and durability of a commit. It lies in
-// one slot of Config::revoked, which members of release 0.4.0 keep and pass over, since no token has such a
-// name. Those go by position, so the slot stays where it is, and the next entry only empties it.
+// one slot of Config::revoked, which members of release 0.4.0 keep and pass over. Those go by position, so
+// the slot stays where it is, and the next entry only empties it, to a name that they can revoke without
+// harm.
 #pragma once
 
 #include <algorithm>
@@ -9,21 +10,22 @@
 
 namespace tidemark::group {
 
-constexpr Bytes kSliceSlot = "slice:";
+constexpr Bytes kFullSlot = "slice:";
+constexpr Bytes kEmptySlot = ".no-slice";
 
-inline bool is_slice_slot(Bytes name) { return name.starts_with(kSliceSlot); }
+inline bool is_slice_slot(Bytes name) { return name.starts_with(kFullSlot) || name == kEmptySlot; }
 
 // A SignedSlice's encoding, or empty.
 inline Bytes logged_slice(const Config& config) {
   const auto slot = std::ranges::find_if(config.revoked, is_slice_slot);
-  return slot == config.revoked.end() ? Bytes() : Bytes(*slot).substr(kSliceSlot.size());
+  return slot == config.revoked.end() || *slot == kEmptySlot ? Bytes()
+                                                             : Bytes(*slot).substr(kFullSlot.size());
 }
 
 inline Config with_logged_slice(Config config, Bytes definition) {
-  const auto slot = std::ranges::find_if(config.revoked, is_slice_slot);
-  (slot == config.revoked.end() ? config.revoked.emplace_back() : *slot)
-      .assign(kSliceSlot)
-      .append(definition);
+  const auto found = std::ranges::find_if(config.revoked, is_slice_slot);
+  std::string& slot = found == config.revoked.end() ? config.revoked.emplace_back() : *found;
+  slot.assign(definition.empty() ? kEmptySlot : kFullSlot).append(definition);
   return config;
 }
 

@@ -10,18 +10,26 @@ SliceNames::SliceNames(const SliceCatalog& catalog, const Revocations& revoked, 
 const SliceNames::Overruled& SliceNames::overruled() {
   const std::pair state(catalog_.changes(), revoked_.names().size());
   if (std::exchange(reviewed_, state) == state) return overruled_;
-  std::map<std::string_view, SlicePtr> latest;
+  struct Name {
+    SlicePtr last;
+    size_t ids = 0;
+  };
+  std::map<std::string_view, Name> names;
   for (const auto& [id, each] : catalog_.all()) {
-    if (SlicePtr& known = latest[each.slice->name()]; !known || known->rank() < each.rank())
-      known = each.slice;
+    Name& name = names[each.slice->name()];
+    ++name.ids;
+    // One that only a ship has shown may have come without the removal of the name's earlier slice.
+    if (std::holds_alternative<Signature>(each.proof) && (!name.last || name.last->rank() < each.rank()))
+      name.last = each.slice;
   }
   overruled_.clear();
   for (const auto& [id, each] : catalog_.all()) {
     const Slice& slice = *each.slice;
+    const auto& [last, ids] = names[slice.name()];
     if (slice.number() < removed_at(slice.name())) {
       overruled_[id] = nullptr;
-    } else if (const SlicePtr& last = latest[slice.name()];
-               last->id() != id && last->ranges() != slice.ranges()) {
+    } else if (last && last->rank() > slice.rank() &&
+               (last->ranges() != slice.ranges() || last->number() - slice.number() >= ids)) {
       overruled_[id] = last;
     }
   }

@@ -9,7 +9,7 @@ namespace tidemark {
 class SliceNames {
  public:
   // For each slice that a later word has overruled, the definition whose ranges it is to get, or null if it
-  // is to be removed.
+  // is to be removed. The ids of one name are in line once they have the same ranges, and numbers in a row.
   using Overruled = std::map<SliceId, SlicePtr>;
 
   SliceNames(const SliceCatalog& catalog, const Revocations& revoked, const PrimaryKey& key);

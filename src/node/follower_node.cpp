@@ -70,16 +70,17 @@ class FollowerNode final : public ReplicaNode {
  private:
   Source* source() override { return uplink_ ? &uplink_->source() : nullptr; }
 
-  void take_lists(std::string revocations, std::vector<std::string> definitions, Done<void> done) {
-    context().loop.post([this, revocations = std::move(revocations), definitions = std::move(definitions),
-                         done = std::move(done)]() mutable {
+  void take_lists(Version version, std::string revocations, std::vector<std::string> definitions,
+                  Done<void> done) {
+    context().loop.post([this, version, revocations = std::move(revocations),
+                         definitions = std::move(definitions), done = std::move(done)]() mutable {
       RevocationFile& file = source()->revocations();
       const auto merged = attempt([&] {
         file.merge(revocations);
         source()->slice_file().merge(definitions);
       });
       if (!merged) return done(merged);
-      file.trust();
+      file.trust_as_of(version);
       file.when_saved(std::move(done));
     });
   }

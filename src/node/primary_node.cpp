@@ -12,11 +12,6 @@ class PrimaryNode final : public RootNode {
         primary_(*primary),
         root_(context(), primary_, options.fleet_listen) {
     watch_slices();
-    // Unlike the doubt, a hold reaches whatever is seeded from this node.
-    if (root_.source().revocations().in_doubt() && token_hold() == 0) {
-      context().loop.post(
-          [this, hold = primary_.status().label.version + 1] { root_.revoke(start_of_hold(hold)); });
-    }
   }
   ~PrimaryNode() override { stop(); }
 

@@ -45,7 +45,8 @@ ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network&
                *workers_,   *saves_, options.directory, id,        options.name} {}
 
 FileSource ReplicaNode::file_source() {
-  return {context_.revoked, context_.slices, [this](SliceId id, Done<SealedPtr> done) {
+  return {context_.revoked, context_.slices,
+          [this](SliceId id, Done<SealedPtr> done) {
             // So that it has every commit that was acknowledged before.
             replica_->seal_current(
                 [this, id, done = std::move(done)](const std::expected<SealedPtr, Error>& sealed) mutable {
@@ -54,7 +55,8 @@ FileSource ReplicaNode::file_source() {
                     source()->seal_slice(id, std::move(done));
                   });
                 });
-          }};
+          },
+          source()->token_gate().shut()};
 }
 
 void ReplicaNode::require_admitted(const Identity& receiver) {

@@ -69,7 +69,8 @@ SignedSlice RootNode::next_definition(const std::string& name, const SliceRanges
   }
   spdlog::info("{} the slice {}; ranges: {}", ids.empty() ? "defining" : "changing", name,
                ranges.ranges().size());
-  const SliceId id = ids.empty() ? context().environment.random.next() | 1U : ids.front();
+  const SliceId id = ids.empty() ? context().environment.random.next() | 1U
+                                 : std::ranges::min(ids, {}, std::bind_front(&RootNode::rank_of, this));
   return SignedSlice::sign(std::make_shared<const Slice>(id, next_number(name, term), name, ranges),
                            root().key());
 }
@@ -117,11 +118,13 @@ void RootNode::finish_first(const std::expected<void, Error>& so_far) {
     if (!term) return end_first(std::unexpected(term.error()));
     const SliceNames::Overruled& overruled = root().slice_names().overruled();
     if (overruled.empty()) return end_first({});
-    const auto [id, last] = *overruled.begin();
+    const auto [id, last] =
+        *std::ranges::min_element(overruled, {}, [this](const auto& each) { return rank_of(each.first); });
     const auto again = std::bind_front(&RootNode::finish_first, this);
     if (!last) return revoke_token(removal_of(id), again);
-    // No higher than it must be, so that a still later word wins if it turns up.
-    const uint64_t number = std::max(last->number(), context().slices.find(id)->number() + 1);
+    // The highest id is the one for new tokens and backups. So one that has come back, and has ships, goes
+    // on top, and after a `slice set` the ids keep their order.
+    const uint64_t number = last->number() + 1;
     enact(SignedSlice::sign(std::make_shared<const Slice>(id, number, last->name(), last->ranges()),
                             root().key()),
           again);

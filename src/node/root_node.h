@@ -39,6 +39,7 @@ class RootNode : public ReplicaNode {
   void begin_first();
   void finish_first(const std::expected<void, Error>& so_far);
   void end_first(std::expected<void, Error> result);
+  [[nodiscard]] Slice::Rank rank_of(SliceId id) const { return context().slices.find(id)->rank(); }
   uint64_t next_number(const std::string& name, uint64_t term);
   // Throws kInvalid.
   SignedSlice next_definition(const std::string& name, const SliceRanges& ranges, uint64_t term);

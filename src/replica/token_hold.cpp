@@ -14,6 +14,8 @@ constexpr std::string_view kStart = ".unconfirmed.";
 
 }  // namespace
 
+Version hold_for_doubt(Version version) { return kVersionLimit + version; }
+
 std::string start_of_hold(Version hold) { return fmt::format("{}{}", kStart, hold); }
 std::string end_of_hold(Version hold) { return fmt::format(".confirmed.{}", hold); }
 
@@ -33,6 +35,7 @@ Version hold_on(const Label& label, const std::set<Version>& holds) {
   const Lineage& lineage = *history->lineage;
   const Version jump = lineage.latest_jump();
   const auto binding = std::ranges::find_if(holds, [&](Version hold) {
+    if (hold >= kVersionLimit) return hold >= hold_for_doubt(jump);
     const bool skipped = hold == label.version + 1 || lineage.point_at(hold).none();
     return hold == jump || (hold > jump && skipped);
   });

@@ -14,7 +14,10 @@ constexpr std::string_view kTokenHoldReason =
     "any "
     "recent 'tidemark token revoke' or change of a slice, then run 'tidemark token confirm'";
 constexpr std::string_view kRelayHoldReason =
-    "it may lack revocations, so it feeds nobody until it hears from a source or applies a delta file";
+    "it may lack revocations, so it feeds nobody until it hears from a source or applies a new delta file";
+
+// The hold of a primary that finds its list in doubt at that version. It binds until the next jump.
+Version hold_for_doubt(Version version);
 
 // The names to revoke.
 std::string start_of_hold(Version hold);

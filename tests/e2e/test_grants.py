@@ -105,10 +105,9 @@ def test_a_relay_seeded_from_a_held_primary_is_held_too(lab, hq, damaged):
     hq.stop()
     if damaged:
         spoil_both_copies(hq, "revocations")
-        hq.start()
+        hq.start().wait_state("serving")
     else:
         restore_unconfirmed(lab, hq, "--force")
-    hq.put({"b/2": "2"})
     lab.run("backup", hq.address, "seed")
     relay = lab.follower(hq, relay=True, start=False)
     lab.run_on(relay, "restore", "--from", "seed")

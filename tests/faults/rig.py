@@ -58,10 +58,11 @@ class Grants:
     Node.start() takes that step if there is nothing to repeat. Otherwise it is the script's to take.
     """
 
-    slices, to_repeat = set(), False
+    slices, restored, to_repeat = set(), set(), False
 
     @classmethod
     def note(cls, words):
+        cls.restored |= {str(path) for verb, path in zip(words, words[1:]) if verb in ("restore", "promote")}
         words = [word.lower() for word in words if isinstance(word, str)]
         for kind, verb, name in zip(words, words[1:], words[2:]):
             cls.to_repeat |= (kind, verb) in (("token", "revoke"), ("slice", "remove"))
@@ -167,7 +168,7 @@ class Node:
         if wait:
             status = until(lambda: self.proc.poll() is not None or self.status(), wait, 0.02)
             held = isinstance(status, dict) and status.get("tokens_held") and status["role"] != "follower"
-            if held and not Grants.to_repeat:
+            if held and str(self.dir) in Grants.restored and not Grants.to_repeat:
                 threading.Thread(target=self._confirm_once_serving, args=[self.proc], daemon=True).start()
         return self
 

@@ -47,7 +47,8 @@ Fleet::~Fleet() {
 
 void Fleet::start_primary(Host& host) {
   start_unconfirmed(host);
-  if (host.status().tokens_held) host.node->confirm_tokens([](const auto& /*unless_fenced*/) {});
+  if (host.was_restored && host.status().tokens_held)
+    host.node->confirm_tokens([](const auto& /*unless_fenced*/) {});
 }
 
 void Fleet::start_unconfirmed(Host& host) {
@@ -115,6 +116,7 @@ FleetAccess Fleet::access_from(Host& host, Duration patience) {
 Fleet::Tried Fleet::attempt(decltype(promote)& command, Host& host, const SuccessionOptions& options,
                             Duration patience) {
   Tried tried;
+  host.was_restored = true;
   try {
     tried = {command(access_from(host, patience), host.options, *key, options)};
   } catch (const Error& error) {

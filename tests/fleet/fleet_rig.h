@@ -30,6 +30,7 @@ struct Host {
   Environment environment;
   FollowerNodeOptions options;
   uint64_t first_restore_id = 0;  // that it had when it first started as a follower
+  bool was_restored = false;      // or promoted
   std::unique_ptr<SimProcess> process;
   std::unique_ptr<Network> network;
   std::unique_ptr<Node> node;

@@ -440,17 +440,18 @@ TEST_F(PutBack, APrimaryWaitsForARestoreAndThenReusesNoVersionOrRestoreId) {
   EXPECT_THAT(attempt(restore_primary, first).refusal, testing::HasSubstr(std::to_string(versions[9])));
   start(ship);
   ASSERT_EQ(attempt(restore_primary, first).refusal, "");
-  start_primary(first);
+  start_unconfirmed(first);
   ASSERT_TRUE(serves());
   const uint64_t restore_id = first.status().label.restore_id;
   EXPECT_NE(restore_id, 0);
   lose_power(first);
-  start_primary(first);
+  start_unconfirmed(first);
   ASSERT_TRUE(serves());
   EXPECT_EQ(first.status().label.restore_id, restore_id);
   EXPECT_TRUE(contents(*first.node->replica().view()) == expected);
   EXPECT_EQ(send(numbered(30, versions[9])).error.value().code(), Code::kUnknown);
   EXPECT_GT(write(), unshipped + 1'000'000);
+  confirm_tokens();
   expect_all_exact();
 }
 

@@ -34,6 +34,10 @@ void RevocationFile::trust() {
   save();
 }
 
+void RevocationFile::trust_as_of(Version version) {
+  if (in_doubt_ && version >= context_.replica.status().label.version) trust();
+}
+
 bool RevocationFile::write_now() try {
   saved_.write({list_, in_doubt_});
   return true;

@@ -28,8 +28,10 @@ class RevocationFile {
   void merge(Bytes list);
   // As the node starts, if it finds that it has lost a change of a slice.
   void doubt();
-  // An operator has confirmed the list, or the node has taken that of one that feeds.
+  // An operator has confirmed the list, or the group's log has it.
   void trust();
+  // It has taken the list of a node with that version. An earlier one than its own proves nothing.
+  void trust_as_of(Version version);
   // Both from any thread. The first is empty while the list is, and the second is as in SavedRevocations.
   [[nodiscard]] std::string encoded() const;
   [[nodiscard]] bool in_doubt() const { return in_doubt_; }

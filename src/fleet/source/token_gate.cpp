@@ -4,6 +4,7 @@ namespace tidemark {
 
 TokenGate::TokenGate(const FleetContext& context, RevocationFile& revocations)
     : context_(context), revocations_(revocations) {
+  if (!on_primary_) return;  // a relay hears of the holds of primaries that it has nothing from
   const auto review = [this] {
     const std::lock_guard lock(mutex_);
     holds_ = standing_holds(revocations_.list());
@@ -42,11 +43,7 @@ SlicePtr TokenGate::successor_of(const SlicePtr& keys) const {
 
 Version TokenGate::hold() const {
   const std::lock_guard lock(mutex_);
-  if (holds_.empty()) return 0;
-  const Label label = context_.replica.status().label;
-  const Version hold = hold_on(label, holds_);
-  // A relay is bound only if it has what that primary made, as from a backup.
-  return on_primary_ || hold <= label.version ? hold : 0;
+  return holds_.empty() ? 0 : hold_on(context_.replica.status().label, holds_);
 }
 
 std::string_view TokenGate::why_shut() const {

@@ -171,7 +171,8 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
 void Uplink::handle(const Answer& answer) {
   if (answer.position) hear_of(*answer.position);
   if (answer.serial == kUnasked) return;
-  revocations_.trust();  // the source has sent its list by now
+  // The source has sent its list by now.
+  if (answer.position) revocations_.trust_as_of(answer.position->version());
   receiver_.take(answer);
   if (answer.position) asker_.source_has(answer.position->version());
   if (!history_.take_answer(answer.position, receiver_.forked()))

@@ -40,6 +40,7 @@ struct FileSource {
   SliceCatalog slices;
   // As Source::seal_slice(). It is called at once, and only for one of `slices`.
   std::function<void(SliceId, Done<SealedPtr>)> seal_slice;
+  bool in_doubt = false;  // as in FileLists
 };
 
 // Of all that the node holds, or of one slice.
@@ -49,8 +50,9 @@ std::string make_ticket(Follower& follower, const Token* signer = nullptr, std::
 // A snapshot, if the ticket's base was abandoned or it has none. The caller has checked the ticket's right.
 void start_delta_file(Replica& replica, Executor& workers, const Ticket& ticket, FileSource source,
                       Done<std::unique_ptr<Download>> done);
-// Takes a file's encoded revocations and definitions, and ends once the node may have the file's data.
-using TakeLists = std::function<void(std::string, std::vector<std::string>, Done<void>)>;
+// Takes a file's version, encoded revocations and definitions, and ends once the node may have the file's
+// data.
+using TakeLists = std::function<void(Version, std::string, std::vector<std::string>, Done<void>)>;
 // The file is kept in `directory`, the follower's own, until it is applied.
 std::unique_ptr<Upload> accept_delta_file(Follower& follower, Executor& workers, Disk& disk,
                                           const Path& directory, TakeLists take_lists = {});

@@ -202,7 +202,7 @@ std::unique_ptr<Download> open_export(Replica& replica, Executor& workers, BodyF
   const SliceCatalog none;
   const SliceCatalog& slices = target.position.slice ? none : source.slices;
   const std::string lists =
-      FileLists{source.revocations.encode(), slices.all().size(), slices.digest()}.encode();
+      FileLists{source.revocations.encode(), slices.all().size(), slices.digest(), source.in_doubt}.encode();
   const Want want = want_for(asked, target.position);
   // A follower that signs no ticket cannot read them.
   const bool with_lists = kind == BodyFileKind::kBackup || asked.signer ||

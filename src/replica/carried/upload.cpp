@@ -88,7 +88,7 @@ class Import : public std::enable_shared_from_this<Import> {
         slice_id_of(offer_->target.slice) != follower_.options().slice)
       return feed();
     // First, or this node could pass the data on to a token that they revoke.
-    take_lists_(std::move(lists.revocations), std::move(definitions),
+    take_lists_(offer_->target.version(), std::move(lists.revocations), std::move(definitions),
                 [self = shared_from_this()](const std::expected<void, Error>& taken) {
                   if (!taken) return self->end(std::unexpected(taken.error()));
                   self->workers_.post([self] { self->feed(); });

@@ -29,6 +29,7 @@ BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads thre
     if (!file.revocations().empty()) revocations_.merge(file.revocations(), key());
     const uint64_t pages = file.check([&](uint64_t read) { report((checked + read) / kCheckShare); });
     file.add_slices_to(slices_);
+    if (!file.revocations().empty()) lists_in_doubt_ = file.lists_in_doubt();
     if (checked > 0) delta_pages_ += pages;
     checked += file.size();
   }

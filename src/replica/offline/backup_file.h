@@ -18,6 +18,7 @@ class BackupFile {
   [[nodiscard]] const Position& position() const { return files_.back().target(); }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
   [[nodiscard]] const SliceCatalog& slices() const { return slices_; }
+  [[nodiscard]] bool lists_in_doubt() const { return lists_in_doubt_; }
   // Only without deltas. Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root
   // hash, by when `on_record` has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
   DirectoryReport verify(Environment environment, const Path& scratch, const Visitor& on_record = {});
@@ -42,6 +43,7 @@ class BackupFile {
   RestoreProgress progress_;
   Revocations revocations_;
   SliceCatalog slices_;
+  bool lists_in_doubt_ = false;
 };
 
 }  // namespace tidemark

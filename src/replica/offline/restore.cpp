@@ -208,7 +208,7 @@ class StoppedNode {
     store_ = make_empty_store(environment_, options_.directory, with_step_replay(options_.store),
                               {backup.position().header.page_size});
     // Before the data, so that no interruption leaves a node that serves revoked tokens.
-    SavedRevocations(environment_.disk, options_, key_).add(backup.revocations());
+    SavedRevocations(environment_.disk, options_, key_).add(backup.revocations(), backup.lists_in_doubt());
     SavedSlices(environment_.disk, options_, key_).add(backup.slices());
     store_->stager().finish({backup.stage_into(*store_), label});
   }

@@ -24,6 +24,7 @@ class SignedFile {
   [[nodiscard]] const Position& target() const { return header_.offer.target; }
   // As Revocations::encode() gave them, or empty.
   [[nodiscard]] const std::string& revocations() const { return lists_.revocations; }
+  [[nodiscard]] bool lists_in_doubt() const { return lists_.in_doubt; }
 
   // Reads all of it from the device, and checks its checksums. Returns the pages that its body makes.
   uint64_t check(const BytesRead& progress);

@@ -86,6 +86,8 @@ void answer_ticket(Bytes input) {
   follower->give_up_asking();
   const auto workers = copy.scheduler.make_executor("workers", 1);
   const Ticket ticket = Ticket::decode(input, follower->database_key());
+  require_terms(ticket, {}, {}, {});
+  if (!ticket.revocations.empty()) Revocations().merge(ticket.revocations, follower->database_key());
   const auto download = outcome_of<std::unique_ptr<Download>>(
       copy, [&](auto done) { start_delta_file(*follower, *workers, ticket, {}, std::move(done)); });
   outcome_of<Download::Piece>(copy, [&](auto done) { download->next(std::move(done)); });
