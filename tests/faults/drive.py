@@ -9,7 +9,7 @@ import struct
 import subprocess
 from pathlib import Path
 
-from _thin_disk import evict
+from thin_disk import evict
 from faults import sh
 from rig import NODES, TMP, until
 
