@@ -41,3 +41,15 @@ acknowledged a commit, and was heard by nobody who survived. The successor sees 
 | `WAITVERSION` names the epoch too | It would end the wrong answer, though not the shared number. But a commit's reply is one integer, so every client would have to change. |
 
 A takeover in a pair or a group is safe, since it does not jump, and a survivor has every acknowledged version.
+
+## What 0.5.0 did about it
+
+| Attempt | Result |
+|---|---|
+| An optional epoch for `WAITVERSION`, from `LASTCOMMIT` | Built. No reply changes. With it the successor says `ABANDONED`, both while it is below the lost version and after it has used that number: `history/epoch_names_a_commit_whose_number_came_again`. |
+| `restore --force` leaves its jump with the fleet, and a relay shows a jump that it has heard of to the next promotion | Built. The successor then passes it, if any survivor was in reach. |
+| No jump abandons the commits of [one that it never heard of](rival-jumps.md) | Built. A ship with such a lost commit keeps it, whichever jump is higher. |
+| Refuse a clock that is behind what the command can see | Not built. The script's clock is behind nothing that the heir can see, and `one_fast_clock_bars_every_later_promotion` demands the opposite. |
+
+The shared number, and so `WAITVERSION` with no epoch, [cannot be mended](proofs-of-limits.md#a-number-can-be-given-out-twice). The seeds 510008811, 510012218, 10152, 9601154 and 777003459 passed
+on one build of these fixes, but that drew other random numbers, so it shows nothing.

@@ -52,6 +52,7 @@ In the first run the primary is only out of reach, and relays must feed what the
 |---|---|
 | A follower that is resumed with its memory keeps its id even once it has a link. | A new voucher on each link, and a new id if the primary's note is ahead. That would still miss the last second. |
 | A follower's volume runs elsewhere, and returns as it left to a machine that has not rebooted. | A new id at [every restart](rollbacks-and-reboots.md) without a link |
+| A follower is rolled back and rebooted, and a primary that was rolled back or replaced too vouches for it. | A new id after every reboot |
 | A restored primary that has no commit yet is fenced by a late ship. | Fetching the ship's commits by itself |
 | A primary's old files pass for a power loss where no count or attribute could be left. | Refusing such a state directory |
 | A former primary's unsealed commit fences nobody. | A signature for each version, which needs its hash before the acknowledgement |

@@ -31,8 +31,15 @@ uint64_t ShowGate::restore_id_for(const Position& target) {
 
 uint64_t ShowGate::restore_id_to_show(const Position& tip) {
   const Standing standing = witness_.standing();
-  if (!has_readers_ || !standing.may_step_back(tip, asking_)) return restore_id_for(tip);
-  const uint64_t id = next_restore_id(standing.promised_restore_id(), Draw::from(environment_));
+  if (!has_readers_ || standing.serves()) return restore_id_for(tip);
+  // A voucher is no bound if its primary was rolled back or replaced too.
+  const auto [last_id, shown] = recall_shown(environment_.disk, standing.record());
+  const bool steps_back = !shown.none() && standing.promised_restore_id() <= last_id &&
+                          !tip.includes(shown) &&
+                          standing.as_follower({.data = tip, .asking = asking_}).action == Start::kServe;
+  if (!steps_back && !standing.may_step_back(tip, asking_)) return restore_id_for(tip);
+  const uint64_t id =
+      next_restore_id(std::max(standing.promised_restore_id(), last_id), Draw::from(environment_));
   spdlog::warn(
       "this follower serves version {} before it has caught up, and as after any reboot cannot rule out "
       "a rollback of its disk; after restore {} it reports {}",
