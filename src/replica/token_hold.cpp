@@ -36,7 +36,9 @@ Version hold_on(const Label& label, const std::set<Version>& holds) {
   const Version jump = lineage.latest_jump();
   const auto binding = std::ranges::find_if(holds, [&](Version hold) {
     if (hold >= kVersionLimit) return hold >= hold_for_doubt(jump);
-    const bool skipped = hold == label.version + 1 || lineage.point_at(hold).none();
+    // Only a skip's first version counts, since it may pass over the jump of another history.
+    const bool skipped =
+        hold == label.version + 1 || (lineage.point_at(hold).none() && !lineage.point_at(hold - 1).none());
     return hold == jump || (hold > jump && skipped);
   });
   return binding == holds.end() ? 0 : *binding;
