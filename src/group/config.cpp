@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "group/codec.h"
 
 namespace tidemark::group {
@@ -62,6 +63,16 @@ bool Config::is_last_keeper(MemberId id) const {
 }
 
 bool Config::has_removed(MemberId id) const { return std::ranges::count(removed, id) != 0; }
+
+bool Config::has_known(const std::string& address) const {
+  return find_by(members, address, &Member::fleet_address) != nullptr || has_removed(crc64(address));
+}
+
+void Config::remember_addresses_of(const Config& earlier) {
+  for (const Member& member : earlier.members) {
+    if (!has_known(member.fleet_address)) removed.push_back(crc64(member.fleet_address));
+  }
+}
 
 bool Config::is_present(MemberId id) const {
   const Member* member = find(id);

@@ -60,7 +60,9 @@ struct Member : Contact {
 // It counts from the moment that it is in a log, committed or not.
 struct Config {
   std::vector<Member> members;
-  std::vector<MemberId> removed;     // which may not join again
+  // Those that may not join again. Also a checksum of each address that a seat has left, which is kept here
+  // since release 0.4.0 passes this list on.
+  std::vector<MemberId> removed;
   std::vector<std::string> revoked;  // names of tokens
   // The last version before the latest election. Commits that the voters do not know of may have had later
   // ones, so the next commit skips them. 0 until the second term.
@@ -81,6 +83,10 @@ struct Config {
   [[nodiscard]] bool is_last_keeper(MemberId id) const;
   [[nodiscard]] bool is_pair() const { return members.size() == 2; }
   [[nodiscard]] bool has_removed(MemberId id) const;
+  // Whether a seat has that address, or has had it.
+  [[nodiscard]] bool has_known(const std::string& address) const;
+  // After a change that may have taken addresses away.
+  void remember_addresses_of(const Config& earlier);
   // Whether it has that seat, and that is not away.
   [[nodiscard]] bool is_present(MemberId id) const;
   [[nodiscard]] size_t count(Seat seat) const;

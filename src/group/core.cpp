@@ -52,6 +52,12 @@ Voters Core::heard_lately() const {
   return lately;
 }
 
+std::vector<std::string> Core::unaccounted(Place end) const {
+  const Member* own = log.config().find(self.id);
+  if (log.last() == 0 || (own != nullptr && counts(*own, self))) return {};
+  return callers.unaccounted(self, end);
+}
+
 void Core::take_seat(uint64_t group, MemberId seat) {
   if (group == log.state().group && seat == self.id) return;
   if (group != log.state().group) heard_committed_ = {};

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "group/group_log.h"
+#include "group/callers.h"
 #include "group/member_engine.h"
 #include "group/peers.h"
 #include "group/quorum.h"
@@ -25,6 +25,7 @@ class Core {
   const GroupContext& context;
   MemberEngine& engine;
   GroupLog log;
+  Callers callers{context, log};
   Peers peers;
   std::optional<Registry> registry;  // if there is a coordinator
   Process self;
@@ -40,6 +41,9 @@ class Core {
   void note(const Process& member);
   // With this member.
   [[nodiscard]] Voters heard_lately() const;
+
+  // As Callers::unaccounted(), or none if this run is confirmed, and so has not gone back.
+  [[nodiscard]] std::vector<std::string> unaccounted(Place end) const;
 
   // For a member that has no log.
   void take_seat(uint64_t group, MemberId seat);

@@ -61,10 +61,13 @@ void Election::withdraw_call() {
 }
 
 std::optional<Victory> Election::judge(const Voters& voters, const Voters& polled) const {
-  const bool by_quorum = core_.registry || (order_ && order_->released >= core_.log_end().term);
+  const bool by_quorum =
+      core_.registry || core_.callers.has_stranger() || (order_ && order_->released >= core_.log_end().term);
   Bid bid = call_.value_or(Bid{by_quorum ? Mandate::kQuorum : Mandate::kFullHouse});
   // It may have what a rollback took from this member.
-  if (ahead_) bid.mandate = std::min(bid.mandate, Mandate::kQuorum);
+  const bool outdone = core_.callers.holder_of_more() != nullptr;
+  if (outdone) bid.alone = false;
+  if (ahead_ || outdone) bid.mandate = std::min(bid.mandate, Mandate::kQuorum);
   return judge_votes(core_.log.config(), core_.self, bid, voters, polled);
 }
 
@@ -96,14 +99,14 @@ void Election::tick(bool leads) {
 }
 
 void Election::ask(uint64_t poll, Term released) {
-  core_.send_to_seats(VoteRequest{poll, core_.log_end(), core_.logged_version(), released});
+  core_.send_to_seats(VoteRequest{poll, core_.log_end(), core_.logged_version(), released, is_forced()});
 }
 
 void Election::claim_if_polled() {
   if (claiming_ || core_.lacks_commits() || !judge(willing_, willing_)) return;
+  if (!is_forced() && !core_.unaccounted(core_.log_end()).empty()) return;
   // Force first hears all who are there.
-  if (call_ && call_->mandate == Mandate::kForce && context_.now() - polled_since_ < context_.tuning.silence)
-    return;
+  if (is_forced() && context_.now() - polled_since_ < context_.tuning.silence) return;
   if (was_handed_over() && order_->term != 0) return stand(std::exchange(order_->term, 0));
   if (!core_.registry) return stand(own_term_from(core_.log.term() + 1));
   claiming_ = true;
@@ -181,6 +184,7 @@ void Election::count() {
 void Election::take(const Process& from, const VoteRequest& request) {
   GroupLog& log = core_.log;
   const bool complete = request.end >= core_.log_end() && core_.is_complete(request.end, request.version);
+  if (request.poll != 0 && complete && !request.forced && !core_.unaccounted(request.end).empty()) return;
   if (request.poll != 0)
     return core_.send(from.fleet_address,
                       Vote{from.run, request.poll, complete, core_.stored_version(), log.end()});

@@ -47,6 +47,7 @@ class Election {
   [[nodiscard]] bool is_free(Term released) const;
   [[nodiscard]] bool was_handed_over() const { return order_ && order_->released == core_.log.term(); }
   [[nodiscard]] std::optional<Victory> judge(const Voters& voters, const Voters& polled) const;
+  [[nodiscard]] bool is_forced() const { return call_ && call_->mandate == Mandate::kForce; }
   [[nodiscard]] bool may_stand() const;
   void wait(Duration least, Duration spread = {});
   // As wait(), when another member is the primary or is about to be.

@@ -23,6 +23,17 @@ void FenceRelay::tick() {
   if (!header || core_.context.now() < next_) return;
   next_ = core_.context.now() + core_.context.tuning.retry;
   core_.send_to_seats(Fence{*header});
+  // If both sides have made commits, neither may go on.
+  for (const std::string& address : core_.addresses_of_seats()) show_newest(address);
+}
+
+void FenceRelay::show_newest(const std::string& address) {
+  const Instant now = core_.context.now();
+  std::erase_if(shown_,
+                [&](const auto& each) { return now - each.second > 2 * core_.context.tuning.silence; });
+  const SealedPtr newest = core_.engine.newest();
+  if (newest && core_.log.promised() && shown_.emplace(address, now).second)
+    core_.send(address, Fence{newest->position.header, true});
 }
 
 // The sender may be a deposed primary whose clock stood still, and the version its successor's. Where that

@@ -1,4 +1,5 @@
 // How proof that the group was replaced reaches every member, whichever of them a follower calls.
+// A member that holds commits which the primary lacks is such proof too.
 #pragma once
 
 #include "group/core.h"
@@ -12,12 +13,15 @@ class FenceRelay {
   void tick();
   // The first message of a follower that is turned away.
   void overhear(const Message& first);
+  // To one that leads, or may, and whose log this member does not follow.
+  void show_newest(const std::string& address);
   // `has_other_primary` is whether this member leads, or hears one that serves and is not the sender.
   void take(Term term, const Fence& fence, bool has_other_primary);
 
  private:
   Core& core_;
   Instant next_;
+  std::map<std::string, Instant> shown_;  // lately, by address
 };
 
 }  // namespace tidemark::group

@@ -183,14 +183,20 @@ void GroupMember::receive(GroupMessage& message) {
   const auto* append = std::get_if<Append>(&message.content);
   if (same_group) core_.note(from);
   if (const auto* join = std::get_if<Join>(&message.content)) {
+    core_.callers.note(from, message.group, *join);
     take(from, message.group, *join);
   } else if (const auto* seating = std::get_if<Seating>(&message.content)) {
     if (heard_primary() == nullptr) joining_.take(message.group, *seating);
+    fence_.show_newest(from.fleet_address);
   } else if (const auto* refusal = std::get_if<JoinRefusal>(&message.content)) {
     if (same_group) core_.hear_committed(refusal->committed);
+    if (same_group) fence_.show_newest(from.fleet_address);
     if (standby_) standby_->take(*refusal);
+  } else if (const auto* fence = std::get_if<Fence>(&message.content); fence != nullptr && fence->own) {
+    if (core_.log.last() != 0) core_.engine.confront(fence->header);
   } else if (append != nullptr && (!same_group || append->to != core_.self.id)) {
     joining_.note_lead(from, message.group);
+    fence_.show_newest(from.fleet_address);
   } else if (same_group && from.id != core_.self.id) {
     dispatch(from, message.term, message.content);
   }
@@ -248,7 +254,10 @@ void GroupMember::take(const Process& from, Term term, const Append& append) {
   // It may have been rolled back to before a later term, which only the coordinator can tell it.
   if (!consulted()) return;
   // The answer's term tells it that it was deposed.
-  if (term < core_.log.term()) return core_.send(from.fleet_address, Appended());
+  if (term < core_.log.term()) {
+    core_.send(from.fleet_address, Appended());
+    return fence_.show_newest(from.fleet_address);
+  }
   enter_term(term);
   // Only more clones or rollbacks than the group can bear give one term two primaries.
   if (!standby_) return enter_term(term + 1);
@@ -260,6 +269,7 @@ void GroupMember::take(const Process& from, Term term, const Append& append) {
   if (append.stamp != 0) election_.hear_primary();
   const bool served = standby_->primary_serves();
   standby_->take(from, append);
+  if (standby_->forked() || standby_->needs_refill()) fence_.show_newest(from.fleet_address);
   if (standby_->primary_serves() == served) return;
   publish_view();
   advance();

@@ -41,6 +41,7 @@ void Leader::take_commits() {
 }
 
 void Leader::append(Entry entry) {
+  if (entry.config) entry.config->remember_addresses_of(log_.config());
   entry.term = log_.term();
   entry.version = core_.logged_version();
   propose(std::make_shared<const Entry>(std::move(entry)));
@@ -175,7 +176,8 @@ void Leader::admit(const Process& from) {
   };
   if (!config.has(from.id)) {
     if (config.has_removed(from.id))
-      return refuse("it was removed from the group; stop it, or empty its directory to let it join again");
+      return refuse(
+          "it was removed from the group; stop it, or start it on a new directory to let it join again");
     if (const Member* namesake = config.namesake(from)) {
       if (roster_.reachable(namesake->id) &&
           roster_.process(namesake->id).fleet_address == from.fleet_address)
@@ -191,7 +193,7 @@ void Leader::admit(const Process& from) {
   }
   if (track(from, false) == nullptr) {
     refuse(
-        "it is a clone of a member that is running; stop it, or to add it, empty its directory and give it a "
+        "it is a clone of a member that is running; stop it, or to add it, give it a new directory and a "
         "name of its own");
   }
 }

@@ -20,9 +20,12 @@ struct Join {
   std::string group_name;
   std::vector<std::string> members;  // as in GroupContext
   bool may_found = false;
+
   Version stored = 0;
+  Place end;  // of its log, if that gives it a seat
 
   static auto fields(auto& v) { return std::tie(v.group_name, v.members, v.may_found, v.stored); }
+  static auto added_fields(auto& v) { return std::tie(v.end); }
 };
 
 // Tells a member without a log the sender's group, and which id to use there.
@@ -48,8 +51,10 @@ struct VoteRequest {
   Place end;            // of the candidate's log
   Version version = 0;  // there
   Term released = 0;    // the primary of this term has stopped answering reads
+  bool forced = false;
 
   static auto fields(auto& v) { return std::tie(v.poll, v.end, v.version, v.released); }
+  static auto added_fields(auto& v) { return std::tie(v.forced); }
 };
 
 struct Vote {
@@ -242,11 +247,13 @@ struct PageReply {
   static auto fields(auto& v) { return std::tie(v.serial, v.chunks, v.final); }
 };
 
-// From a member that is fenced, again and again.
+// From a member that is fenced, again and again. Or from one that may hold what the receiver lacks.
 struct Fence {
   SignedHeader header;
+  bool own = false;  // it is only the sender's newest, which nobody has judged
 
   static auto fields(auto& v) { return std::tie(v.header); }
+  static auto added_fields(auto& v) { return std::tie(v.own); }
 };
 
 // For the commit ids that a member has in memory. Asking for a piece again gives the same.

@@ -42,7 +42,8 @@ struct RefillIn::Work {
         return {.ahead = true};
       } else if (relation != Relation::kAbandoned) {
         fail(Code::kConflict,
-             "it holds version {}, which the primary lacks; if that stays so, empty its directory",
+             "it holds version {}, which the primary lacks; if that stays so, see 'Two histories' in the "
+             "manual",
              held->version());
       }
     }
@@ -172,7 +173,8 @@ void RefillIn::take(RefillPiece piece) {
 // A new primary applies nothing until a quorum takes its entries, which may need this member. So the log
 // moves up to what both stores hold, and a later refill brings the commit ids.
 void RefillIn::wait_for_primary() {
-  state_->failure = "it holds a later version than the primary; if that stays so, empty its directory";
+  state_->failure =
+      "it holds a later version than the primary; if that stays so, see 'Two histories' in the manual";
   if (core_.log.holds(state_->base)) return;
   core_.log.promise([](MemberState& member) { member.refilling = true; });
   core_.move_to(state_->base);

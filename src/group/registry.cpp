@@ -119,7 +119,7 @@ void Registry::try_claim(GroupRecord wanted, Place end, std::optional<Term> foun
   const auto take_next_term = [this, wanted, end, found, met](GroupRecord& record) {
     if (record.bars(wanted)) {
       fail(Code::kInvalid,
-           "the name {} now belongs to another group; to join that, empty this member's directory",
+           "the name {} now belongs to another group; to join that, start this member on a new directory",
            context_.name);
     }
     const Place committed = record.committed_by(wanted.group);

@@ -10,8 +10,8 @@ namespace tidemark::group {
 namespace {
 
 constexpr std::string_view kForked =
-    "it has commits that the primary lacks, as after two takeovers; keep a copy of its directory, and then "
-    "empty it";
+    "it may have commits that the primary lacks, as after two takeovers; keep its directory, and see 'Two "
+    "histories' in the manual";
 
 }  // namespace
 
@@ -43,7 +43,6 @@ void Standby::take(const Process& from, const Append& append) {
   review_room();
   if (std::exchange(asked_for_room_, append.wish.bytes != 0) || asked_for_room_)
     core_.engine.ask_for_room({append.wish.bytes, append.wish.last_resort || core_.starved()});
-  if (append.alone) core_.note_passed_over();
   refused_.clear();
   out_of_reach_ = false;
   core_.log.note_urgent(append.urgent);
@@ -55,6 +54,7 @@ void Standby::take(const Process& from, const Append& append) {
     core_.engine.serve_nothing(trouble());
     return answer();
   }
+  if (append.alone) core_.note_passed_over();
   core_.review_memory();
   core_.hear_committed(append.committed);
   if (const auto date = date_of(append); date && append.serving && append.stamp != 0 && !goal_)
@@ -104,6 +104,9 @@ bool Standby::contradicts(const EntryId& entry) const {
   const GroupLog& log = core_.log;
   const Index index = entry.place.index;
   if (index > log.last() || log.has(entry)) return false;
+  // What it made alone was committed once synced, though its store may have lost that in a crash.
+  const Index newest = log.index_of(core_.logged_version()).value_or(0);
+  if (index <= newest && log.config_at(newest).is_last_keeper(core_.self.id)) return true;
   // No election stands between two primaries of one term, so the other may have acknowledged its entry.
   return index <= core_.decided() || log.term_at(log.last()) == log.term();
 }
@@ -179,7 +182,7 @@ void Standby::review_reads() {
 }
 
 // A first refill replaces whatever the member was before, which a group without a quorum may yet need.
-bool Standby::may_refill() const { return core_.log.last() != 0 || primary() != nullptr; }
+bool Standby::may_refill() const { return !forked_ && (core_.log.last() != 0 || primary() != nullptr); }
 
 void Standby::take(RefillPiece piece) {
   if (refill_ && may_refill()) refill_->take(std::move(piece));
@@ -288,6 +291,12 @@ std::string Standby::why_no_primary() const {
            "that has them, or see 'A majority is gone' in the manual";
   }
   const std::vector<std::string> names = awaited(core_);
+  if (!names.empty() && names == core_.unaccounted(core_.log_end())) {
+    return fmt::format(
+        "this member hears no primary, and waits for {}, which --members lists and its log has never known; "
+        "start that, or if it never was a member, correct the list",
+        fmt::join(names, ", "));
+  }
   if (names.empty()) return "this member hears no primary that has a majority, and one is being chosen";
   return fmt::format("this member hears no primary that has a majority, and waits for {}; if that lasts, {}",
                      fmt::join(names, ", "), way_out(core_, core_.heard_lately()));

@@ -36,6 +36,8 @@ class Standby {
   [[nodiscard]] Instant current_at() const { return current_at_; }
   // Whether entries alone cannot bring it further.
   [[nodiscard]] bool needs_refill() const;
+  // Whether the primary's log contradicts entries that it must keep.
+  [[nodiscard]] bool forked() const { return forked_; }
   // Why it is not in step, or nothing.
   [[nodiscard]] std::string trouble() const;
 

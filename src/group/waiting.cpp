@@ -8,7 +8,7 @@ std::vector<std::string> awaited(const Core& core) {
   for (const Member& member : core.log.config().members) {
     if (member.seat != Seat::kAway && !heard.contains(member.id)) names.push_back(member.name);
   }
-  return names;
+  return names.empty() ? core.unaccounted(core.log_end()) : names;
 }
 
 namespace {
@@ -26,6 +26,10 @@ const Member* possible_successor(const Core& core) {
 }  // namespace
 
 std::string way_out(const Core& core, const Voters& able, bool ordered) {
+  const Process* holder = core.callers.holder_of_more();
+  if (holder != nullptr)
+    return fmt::format("see `tidemark status` on {}, which holds a later version than this member",
+                       holder->name);
   for (const Mandate mandate : {Mandate::kQuorum, Mandate::kForce}) {
     const auto wins = [&](const Process& candidate) {
       if (candidate.id == core.self.id && core.lacks_commits()) return false;

@@ -5,7 +5,8 @@
 
 namespace tidemark::group {
 
-// The names of the members that are not away, and whose directories are silent.
+// The names of the members that are not away, and whose directories are silent. With none,
+// Core::unaccounted().
 [[nodiscard]] std::vector<std::string> awaited(const Core& core);
 // In words, given those that could take part. `ordered` is whether the operator has tried a takeover.
 [[nodiscard]] std::string way_out(const Core& core, const Voters& able, bool ordered = false);

@@ -617,14 +617,12 @@ def test_definitions_outlast_the_wiping_of_every_member_in_turn(lab):
     define(lab, group.primary(), "a/")
     key = shutil.copy(group.members[0].key_file, lab.directory / "key")
     for member in group.members:
-        heir = next(each for each in (group.primary(), *group.members) if each is not member)
         member.kill()
         shutil.rmtree(member.directory)
         shutil.rmtree(member.state_dir)
         if "--key-file" not in member.options:
             member.options += ["--key-file", str(key)]
         member.start()
-        lab.run("takeover", heir.address)
         group.wait_whole()
         assert (member.directory / "slices").exists()
     assert defined_on(group.primary()) == {"aurora": ["a/"]}

@@ -177,7 +177,8 @@ def wipe_member(stage: Stage) -> None:
         group.start(node)
     else:
         group.start(node)
-        _expect_primary_without(stage, node)
+        if len(group.members) == 2:
+            _expect_primary_without(stage, node)
 
 
 def forgetful_majority(stage: Stage) -> None:

@@ -373,7 +373,7 @@ TEST_F(Takeover, IsNotNeededAfterRestartsBesideAMemberWhoseDiskIsFull) {
 }
 
 // Past the region's checks, which expect one history.
-TEST_F(Takeover, OnBothLeavesTheLoserItsCommitsAndSaysSo) {
+TEST_F(Takeover, OnBothStopsBothOnceTheyMeetAndLeavesEachItsCommits) {
   Region& region = begin();
   region.converge();
   region.network.isolate(region.members.front().name);
@@ -387,14 +387,13 @@ TEST_F(Takeover, OnBothLeavesTheLoserItsCommitsAndSaysSo) {
   }
   region.network.heal();
   region.scheduler.run_for(5s);
-  ASSERT_NE(region.primary(), nullptr);
-  Machine& loser = *region.standbys().front();
+  EXPECT_THAT(region.describe(), HasSubstr("commits that the primary lacks"));
   for (int runs = 0; runs < 2; ++runs) {
-    EXPECT_THAT(loser.status().state_reason, HasSubstr("commits that the primary lacks"));
-    EXPECT_FALSE(loser.status().ready);
-    EXPECT_EQ(loser.node()->replica().newest()->snapshot->get("berth"), loser.name);
-    EXPECT_TRUE(group_of(*region.primary()).alone);
-    region.restart(loser, Stop::kPowerLoss, 10ms);
+    for (Machine& machine : region.members) {
+      EXPECT_FALSE(machine.status().ready);
+      EXPECT_EQ(machine.node()->replica().newest()->snapshot->get("berth"), machine.name);
+      region.restart(machine, Stop::kPowerLoss, 10ms);
+    }
     region.scheduler.run_for(5s);
   }
 }

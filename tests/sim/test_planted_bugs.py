@@ -81,6 +81,19 @@ RARE_BUGS = {
         "config.is_pair() && ",
         "",
     ),
+    "two present seats are a pair": (
+        "FaultTable.OneOfThreeIsToldToTakeOverAfterAnother",
+        "quorum.cpp",
+        "config.is_pair() && ",
+        "config.present() == 2 && ",
+    ),
+    "an emptied member has its namesake's seat": (
+        "Seats.AReplacedMachineMakesNoFullHouseWithAnImage",
+        "joining.cpp",
+        "| 1U : from.id;",
+        "| 1U : config.namesake(from) ? config.namesake(from)->id : from.id;",
+    ),
+    "a member shows nobody its version": ("Limits.*", "fence_relay.cpp", "if (newest &&", "if (false &&"),
     "clones take turns": (
         "Seats.APrimaryKeepsToTheRunThatStillAnswers",
         "roster.cpp",

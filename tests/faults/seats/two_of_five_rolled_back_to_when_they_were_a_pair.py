@@ -6,7 +6,6 @@ Two of five are a minority, and the other three run and have every commit. So no
 
 With CONTROL=1 the snapshots are taken when all five have joined.
 """
-# Known issue: seats
 import faults
 
 faults.own_mounts()

@@ -51,7 +51,7 @@ void Drills::empty_one() {
   }
   if (restart || all.size() == 2) expect(!region_.commits_within(7s), "an emptied member has made a quorum");
   if (restart) expect_refusal(*all.back());
-  expect_to_go_on(help_to_elect(restart));
+  expect_to_go_on(restart || all.size() == 2 ? help_to_elect(restart) : Help::kNone);
   recover();
 }
 
