@@ -276,6 +276,15 @@ Restored restore_member(Environment environment, const ReplicaOptions& options,
   return restored;
 }
 
+std::vector<std::string> addresses_of_seats(Environment environment, const ReplicaOptions& options) {
+  std::vector<std::string> addresses;
+  if (!environment.disk.exists(options.directory / kMemberFile)) return addresses;
+  const WitnessFile witness(environment.disk, options.state_directory, options.directory);
+  const MemberFiles files(environment, options.directory, witness.path(), options.store.log_segment_bytes);
+  for (const Member& member : files.config().members) addresses.push_back(member.fleet_address);
+  return addresses;
+}
+
 std::optional<JumpPlan> inspect_survivor(Environment environment, const ReplicaOptions& options) {
   require_database(environment.disk, options.directory);
   return SyncedLog(environment, options).inspect();

@@ -9,6 +9,7 @@
 #include "group/leave.h"
 #include "group/member_files.h"
 #include "node/replica_node.h"
+#include "node/running_members.h"
 #include "replica/saved_slices.h"
 
 namespace tidemark {
@@ -210,6 +211,7 @@ Succeeded promote(const FleetAccess& fleet, const NodeOptions& node, const Prima
 
 Succeeded restore_primary(const FleetAccess& fleet, const NodeOptions& node, const PrimaryKey& key,
                           const SuccessionOptions& options) {
+  if (options.abandon) refuse_while_members_run(fleet, replica_options(node));
   return Succession(fleet, node, key, options).restore();
 }
 

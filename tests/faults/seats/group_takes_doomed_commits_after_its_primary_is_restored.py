@@ -10,7 +10,6 @@ if `restore` refuses.
 With CONTROL=1 the other members are first stopped and emptied, and the key is deleted, as in "A majority is
 gone".
 """
-# Known issue: seats
 import time
 
 import rig
