@@ -147,10 +147,8 @@ void GroupMember::step_down(Duration wait) {
   leader_.reset();
   election_.release(wait);
   root_.source().fleet_list().stand_by();
-  const bool served = std::exchange(serving_, false);
+  serving_ = false;
   publish_view();
-  // Last, or a client could be told of a primary after the count that closes its connection.
-  if (served) ++demotions_;
 }
 
 // Unlike a switchover, this needs nothing of its own disk or of the coordinator.
@@ -382,6 +380,9 @@ void GroupMember::publish_view() {
   }
   view.group.takeovers = takeovers_;
   const std::lock_guard lock(view_mutex_);
+  // Under the lock, or a client could be told of a primary after the count that closes its connection.
+  if (view_.primary && !view.primary) ++demotions_;
+  passes_for_primary_ = view.primary;
   view_ = std::move(view);
   viewed_at_ = context_.now();
 }

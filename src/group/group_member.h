@@ -33,9 +33,10 @@ class GroupMember {
   // Why this member cannot do what only the primary can, or nothing.
   [[nodiscard]] std::optional<Error> not_primary() const;
 
-  // Both from any thread.
+  // These three from any thread.
   [[nodiscard]] MemberView view() const;
   [[nodiscard]] uint64_t demotions() const { return demotions_; }
+  [[nodiscard]] bool doubts_lead() const { return passes_for_primary_ && core_.engine.may_be_replaced(); }
 
  private:
   void start();
@@ -83,6 +84,7 @@ class GroupMember {
   Instant successor_due_;
   bool serving_ = false;
   uint64_t takeovers_ = 0;
+  std::atomic<bool> passes_for_primary_ = false;
   std::atomic<uint64_t> demotions_ = 0;
   std::atomic<Index> published_ = 0;  // until the loop has heard of it
 

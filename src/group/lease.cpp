@@ -35,8 +35,12 @@ void Lease::renew(Instant promised) {
 bool Lease::review() {
   const Instant promised = roster_.promised();
   renew(promised);
+  if (promised != Instant() && roster_.in_touch())
+    stands_back_at_ = core_.context.now() + 4 * core_.context.tuning.silence;
   while (!confirmations_.empty()) {
     const bool confirmed = promised > confirmations_.front().after;
+    // A brief stall of its only standby delays a read, and fails none.
+    if (!confirmed && is_of_a_pair() && !stands_back()) break;
     // A full house that is in touch may have a member that needs a long refill before its stamps count.
     if (!confirmed && (promised != Instant() ? roster_.in_touch() : roster_.can_commit())) break;
     Done<void> done = std::move(confirmations_.front().done);
@@ -48,6 +52,10 @@ bool Lease::review() {
   if (confirmations_.empty() || confirmations_.front().after <= asked_after_) return false;
   asked_after_ = last_stamp_;
   return true;
+}
+
+bool Lease::stands_back() const {
+  return is_of_a_pair() && !roster_.alone() && core_.context.now() >= stands_back_at_;
 }
 
 void Lease::show_without() {

@@ -23,6 +23,9 @@ class Lease {
   // Stops reads, and ends all that waits.
   void end();
 
+  // Whether it is a pair's primary that has for seconds been unable to show that it leads. It then serves as
+  // a standby does, and still feeds followers.
+  [[nodiscard]] bool stands_back() const;
   // It has all that had been committed by then.
   [[nodiscard]] Instant current_at() const;
 
@@ -40,6 +43,7 @@ class Lease {
   const Roster& roster_;
   Instant current_before_;
   Instant until_;
+  Instant stands_back_at_;
   Instant last_stamp_;
   std::deque<Confirmation> confirmations_;
   Instant asked_after_;  // every member has been sent a later stamp

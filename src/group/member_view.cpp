@@ -55,15 +55,16 @@ std::string end_of_going_alone(const Roster& roster) {
 
 MemberView view_of(const Core& core, const Leader& leader, bool serving) {
   const Roster& roster = leader.roster();
-  MemberView view{.group = status_of(core, roster.rows(), roster.can_commit()), .primary = serving};
+  MemberView view{.group = status_of(core, roster.rows(), roster.can_commit()),
+                  .primary = serving && !leader.lease().stands_back()};
   view.group.alone = roster.alone();
   if (!leader.refusal()) view.group.commit_wait_ms = to_millis(leader.longest_wait());
   for (GroupRow& row : view.group.members) {
-    row.primary = row.self && (serving || roster.established());
+    row.primary = row.self && (serving ? view.primary : roster.established());
     if (!view.group.has_majority && !row.reachable && row.seat != Seat::kAway)
       view.group.waits_for.push_back(row.name);
   }
-  if (!serving) view.lag = core.context.now() - leader.lease().current_at();
+  if (!view.primary || !view.group.has_majority) view.lag = core.context.now() - leader.lease().current_at();
   if (const auto& refusal = leader.refusal()) {
     view.trouble = refusal->what();
   } else if (const std::string names = leader.room().short_of_room(); !names.empty()) {

@@ -126,6 +126,7 @@ class MemberNode final : public RootNode {
     context().loop.post([this, done = std::move(done)]() mutable { member_.confirm_lead(std::move(done)); });
   }
   uint64_t demotions() override { return member_.demotions(); }
+  bool doubts_lead() override { return member_.doubts_lead(); }
 
   // A primary gives its place to a standby if it can, and otherwise waits for its followers.
   void hand_over(std::move_only_function<void(std::vector<std::string>)> done) override {
@@ -157,7 +158,7 @@ class MemberNode final : public RootNode {
     }
     view.group.has_coordinator = has_coordinator_;
     status.group = std::move(view.group);
-    if (with_fleet && view.primary) status.fleet = by_name(root_.rows());
+    if (with_fleet && (view.primary || !engine_.stands_by())) status.fleet = by_name(root_.rows());
     return status;
   }
 

@@ -108,6 +108,9 @@ class Node {
   // Ends once a majority of its group has taken this node for the primary at some time after the call, or
   // with kLoading. A read that arrived before the call is then not stale, whatever the clocks.
   virtual void confirm_lead(Done<void> done) { done({}); }
+  // Whether it passes for the primary although its lease has run out, so that every read needs the above.
+  // Cheap.
+  virtual bool doubts_lead() { return false; }
 
   // Always answers. The fleet's rows are left out unless asked for.
   virtual NodeStatus status(bool with_fleet) = 0;

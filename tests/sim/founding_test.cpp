@@ -69,7 +69,7 @@ TEST_F(ListedGroup, ItsFounderServesReadsWhileTheFirstCopyLasts) {
   region.hang_disk(region.members.back(), 20s,
                    [](const DiskOperation& operation) { return operation.path.contains("header"); });
   region.run_for(10s);
-  EXPECT_EQ(region.primary(), &founder) << region.describe();
+  EXPECT_TRUE(founder.status().ready) << region.describe();
   EXPECT_TRUE(commit_on(founder).error);
   goes_on();
 }

@@ -502,6 +502,16 @@ TEST_F(Seats, AReplacedPrimaryThatAFollowerFencedIsSoundOnceItHasCaughtUp) {
   become_whole();
 }
 
+TEST_F(Seats, ABriefStallOfAPairsStandbyOnlyDelaysARead) {
+  Region& region = begin_pair();
+  Node& primary = *region.primary()->node();
+  region.standbys().front()->pause_for(3s);
+  region.run_for(700ms);
+  EXPECT_TRUE(primary.doubts_lead());
+  EXPECT_TRUE(await<void>([&](auto done) { primary.confirm_lead(std::move(done)); }));
+  EXPECT_EQ(primary.demotions(), 0);
+}
+
 TEST_F(Seats, APairsPrimaryServesAndFeedsWithoutItsStandbyButPromisesNothing) {
   settings.followers = 1;
   Region& region = begin_pair();
@@ -510,7 +520,10 @@ TEST_F(Seats, APairsPrimaryServesAndFeedsWithoutItsStandbyButPromisesNothing) {
   region.stop(follower, Stop::kClean);
   region.run_for(1s);
   region.stop(*region.standbys().front(), Stop::kPowerLoss);
-  for (int turn = 0; turn < 200; ++turn, region.run_for(50ms)) ASSERT_EQ(region.primary(), &primary);
+  for (int turn = 0; turn < 200; ++turn, region.run_for(50ms)) ASSERT_TRUE(primary.status().ready);
+  EXPECT_EQ(primary.status().role, Role::kStandby);
+  EXPECT_GE(primary.status().lag_ms, 10'000);
+  EXPECT_EQ(primary.node()->demotions(), 1);
   region.start(follower);
   region.run_for(10s);
   EXPECT_GE(follower.status().label.version, region.acknowledged());

@@ -101,7 +101,7 @@ bool RespConnection::wait_for_confirmation(const Command& command) {
   const bool exec = command.run == &RespConnection::exec;
   const bool reads = command.kind == Command::Kind::kRead || exec || command.run == &RespConnection::pin ||
                      command.run == &RespConnection::wait_version;
-  if (!told_of_lead_ || !reads) return false;
+  if (!reads || !(told_of_lead_ || context().node.doubts_lead())) return false;
   if (!confirmation_) {
     confirmed_bytes_ = arrived_bytes_;
     context().node.confirm_lead(

@@ -3,7 +3,6 @@ presents itself as the primary must see it, or be refused. So GET, which has no 
 refuses, must not give the old value there.
 CONTROL=1 has three members.
 """
-# Known issue: seats
 import time
 
 from command_rig import commit

@@ -143,8 +143,7 @@ void Region::check_primary_reads() {
     const uint64_t demotions = machine.node()->demotions();
     if (machine.status().role != Role::kPrimary) continue;
     check_read_after_role(machine, least);
-    // A pair's primary serves other reads with no lease.
-    if (group_of(machine).members.size() == 2) continue;
+    if (machine.node()->doubts_lead()) continue;
     const SnapshotPtr again = view(machine);
     expect(!again || again->version() >= least || machine.node()->demotions() != demotions,
            "a stale read: the primary {} shows version {}, after {} was seen", machine.name,
