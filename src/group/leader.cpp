@@ -142,7 +142,10 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .withholds = !urgent && room_.withholds_from(to),
           .wish = room_.wish_for(to),
           .urgent = urgent,
-          .previous_chain = log_.chain_at(previous)};
+          .previous_chain = log_.chain_at(previous),
+          .reached = to.most_synced != 0
+                         ? to.most_synced
+                         : log_.index_of(log_.version_at(core_.committed_place().index)).value_or(0)};
 }
 
 // Or a commit that takes long to send would pass for silence.
@@ -222,6 +225,8 @@ void Leader::take(const Process& from, const Appended& answer) {
     other.round_trip = std::clamp(other.heard - stamp, {}, other.round_trip.value_or(tuning_.silence));
   }
   other.synced = std::max(other.synced, answer.synced);
+  if (other.most_synced != 0 || core_.is_confirmed(from))
+    other.most_synced = std::max(other.most_synced, other.synced);
   other.fit = answer.fit && !answer.retry_at;
   other.version = answer.version;
   other.ids = answer.ids;

@@ -117,13 +117,14 @@ struct Append {
   std::optional<ParcelPart> part;  // in place of entries
   Chain previous_chain = 0;
   std::vector<Chain> chains;  // of the entries
+  Index reached = 0;          // no run of the receiver's seat is known to have got further
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
                     v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.everywhere, v.withholds,
                     v.wish.bytes, v.wish.last_resort, v.urgent, v.part);
   }
-  static auto added_fields(auto& v) { return std::tie(v.previous_chain, v.chains); }
+  static auto added_fields(auto& v) { return std::tie(v.previous_chain, v.chains, v.reached); }
 };
 
 struct Appended {

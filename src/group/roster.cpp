@@ -51,6 +51,7 @@ Progress& Roster::turn_to(const Process& process) {
   Progress& other = others_.try_emplace(process.id, Progress{.next = house_from_}).first->second;
   return other = {.member = process,
                   .next = other.next,
+                  .most_synced = other.most_synced,
                   .tracked_since = core_.context.now(),
                   .heard = core_.context.now(),
                   .able = other.able,

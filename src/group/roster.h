@@ -13,7 +13,8 @@ struct Progress {
   Index next = 0;
   Index synced = 0;
   Index applied = 0;
-  bool probing = true;  // for where its log agrees
+  Index most_synced = 0;  // by any run of its seat; 0 until one that counts has answered
+  bool probing = true;    // for where its log agrees
   bool answered = false;
   bool fit = false;
   bool caught_up = false;  // at some time since it was last unable to sync

@@ -34,6 +34,7 @@ void Standby::take(const Process& from, const Append& append) {
   primary_serves_ = append.serving;
   primary_seeks_heir_ = append.seeks_heir;
   primarys_ids_ = append.ids;
+  reached_ = append.reached;
   // What it is applying counts against its room only until then. Trying again after a failed refill is not
   // that.
   const bool applying = core_.applied() < core_.committed() && !core_.engine.applier().trouble() &&
@@ -177,7 +178,8 @@ void Standby::review_reads() {
     return;
   if (const auto why = core_.unfit(); !why || why->code() != Code::kNoSpace || !core_.engine.fence().empty())
     return;
-  if (!core_.engine.serve_as_standby()) return;
+  // Its volume may have been rolled back, and have shown later versions.
+  if (core_.log.synced() < reached_ || !core_.engine.serve_as_standby()) return;
   current_at_ = std::min(current_at_, core_.stored_at());
 }
 

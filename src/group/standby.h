@@ -68,6 +68,7 @@ class Standby {
   bool primary_serves_ = false;
   bool primary_seeks_heir_ = false;
   ArrivingParcel parcel_;
+  Index reached_ = 0;  // as in Append
   Index matched_ = 0;
   Index answered_ = 0;
   Instant answered_at_;
