@@ -17,7 +17,12 @@ void FenceRelay::overhear(const Message& first) {
   if (const auto& want = hello->ask.want; want && want->base) core_.engine.confront(want->base->header);
 }
 
+void FenceRelay::note_newest() {
+  if (const SealedPtr sealed = core_.engine.newest()) newest_ = sealed->position.header;
+}
+
 void FenceRelay::tick() {
+  note_newest();
   core_.engine.review_fence();
   const auto header = core_.engine.fencing_header();
   if (!header || core_.context.now() < next_) return;
@@ -31,9 +36,8 @@ void FenceRelay::show_newest(const std::string& address) {
   const Instant now = core_.context.now();
   std::erase_if(shown_,
                 [&](const auto& each) { return now - each.second > 2 * core_.context.tuning.silence; });
-  const SealedPtr newest = core_.engine.newest();
-  if (newest && core_.log.promised() && shown_.emplace(address, now).second)
-    core_.send(address, Fence{newest->position.header, true});
+  if (newest_ && core_.log.promised() && shown_.emplace(address, now).second)
+    core_.send(address, Fence{*newest_, true});
 }
 
 // The sender may be a deposed primary whose clock stood still, and the version its successor's. Where that

@@ -8,7 +8,7 @@ namespace tidemark::group {
 
 class FenceRelay {
  public:
-  explicit FenceRelay(Core& core) : core_(core) {}
+  explicit FenceRelay(Core& core) : core_(core) { note_newest(); }
 
   void tick();
   // The first message of a follower that is turned away.
@@ -19,8 +19,11 @@ class FenceRelay {
   void take(Term term, const Fence& fence, bool has_other_primary);
 
  private:
+  void note_newest();
+
   Core& core_;
   Instant next_;
+  std::optional<SignedHeader> newest_;    // which the engine withholds once it is fenced
   std::map<std::string, Instant> shown_;  // lately, by address
 };
 

@@ -179,7 +179,9 @@ void Standby::review_reads() {
   if (const auto why = core_.unfit(); !why || why->code() != Code::kNoSpace || !core_.engine.fence().empty())
     return;
   // Its volume may have been rolled back, and have shown later versions.
-  if (core_.log.synced() < reached_ || !core_.engine.serve_as_standby()) return;
+  const Member* own = core_.log.config().find(core_.self.id);
+  if (core_.log.synced() < reached_ && (own == nullptr || own->run != core_.self.run)) return;
+  if (!core_.engine.serve_as_standby()) return;
   current_at_ = std::min(current_at_, core_.stored_at());
 }
 

@@ -25,7 +25,7 @@ def test_a_group_goes_back_to_a_backup(lab, shape):
         for node in others if step[1] == "others" else [primary]:
             follow(lab, [step], {step[1]: node})
         if group.etcd and "tidemark restore" in step[2]:
-            group.etcd.ctl("del", f"/tidemark/{group.NAME}")
+            group.delete_record()
     version = group.primary().put({"later": "1"})
     for node in *group.members, depot:
         node.wait_version(version)

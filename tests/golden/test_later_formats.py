@@ -59,7 +59,8 @@ def test_a_member_keeps_its_term_and_applies_its_entries(lab, release):
     assert int(member.info()["term"]) == reached["term"] and member.info()["state"] == "loading"
     member.stop()
     lab.run("group", "dissolve", member.directory, "--state-dir", member.state_dir)
-    group = lab.group(size=0)
+    group.delete_record()
+    group.members.clear()
     group.enlist(member)
     group.enlist(lab.member("second"), "--key-file", member.key_file)
     group.wait_whole()

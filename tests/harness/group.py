@@ -1,5 +1,6 @@
 """The members of a group. Each has HTTP."""
 
+import base64
 import shutil
 
 import redis
@@ -59,6 +60,10 @@ class Group:
 
     def _way_to_others(self, node):
         return ["--etcd", self.etcd.urls]
+
+    def delete_record(self):
+        key = base64.b64encode(f"/tidemark/{self.NAME}".encode()).decode()
+        self.etcd.servers[0].post("kv/deleterange", key=key)
 
     def _awake(self):
         return [member for member in self.members if member.running and not member.is_frozen()]

@@ -45,15 +45,15 @@ class Limits : public Group {
   void expect_both_to_stop(Machine& real, Machine& stale) {
     site_->network.heal();
     wait(8s);
+    EXPECT_THAT(site_->describe(), HasSubstr("fenced"));
     for (Machine& machine : site_->members) {
       EXPECT_EQ(put(machine, "late"), 0) << site_->describe();
       EXPECT_THAT(machine.status().state_reason, Not(HasSubstr("empty")));
     }
     for (Machine* machine : {&real, &stale}) {
-      const SnapshotPtr held = machine->node()->replica().newest()->snapshot;
-      EXPECT_EQ(held->get("real").has_value(), machine == &real);
-      EXPECT_EQ(held->get("stale").has_value(), machine == &stale);
       EXPECT_THAT(machine->status().state_reason, Not(HasSubstr("tidemark takeover")));
+      EXPECT_EQ(has_stored(*machine, "real"), machine == &real);
+      EXPECT_EQ(has_stored(*machine, "stale"), machine == &stale);
     }
   }
   void boot(Machine& machine, const SimDisk& image) {
@@ -149,6 +149,8 @@ TEST_F(Limits, AnImageFromBeforeTheFoundingMeetsAnEmptyPartner) {
   order_takeover(real);
   wait(5s);
   make(founder, "stale");
+  region.network.route(founder.name, real.name, real.name);
+  region.network.cut(founder.name);
   expect_both_to_stop(real, founder);
 }
 

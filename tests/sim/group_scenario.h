@@ -51,6 +51,11 @@ class Group : public Scenario {
   static void order_force(Machine& machine) {
     machine.node()->takeover(true, [](const auto& /*taken*/) {});
   }
+  // Even of one that is fenced. It is left stopped.
+  bool has_stored(Machine& machine, Bytes key) {
+    region_->stop(machine, Stop::kClean);
+    return Store(machine.environment(), kDataDirectory, settings.store).current()->get(key).has_value();
+  }
   static void fill_disk(Machine& machine) {
     machine.disk.set_fault_hook([](const DiskOperation& operation) {
       return operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("entries")

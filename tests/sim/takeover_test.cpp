@@ -167,11 +167,12 @@ TEST_F(Takeover, ThatIsStillToBeHandedBackYieldsToASwitchover) {
 // Whichever is heard first, the other's dial went into the partition.
 TEST_F(Takeover, IsNotNeededSoonAfterAPartitionEnds) {
   Region& region = begin();
+  Machine& primary = *region.primary();
   for (Duration outage = 3s; outage < 4500ms; outage += 100ms) {
     region.network.isolate(region.standbys().front()->name);
     region.run_for(outage);
     region.network.heal();
-    EXPECT_TRUE(region.run_until([&] { return group_of(*region.primary()).has_majority; }, 2s));
+    EXPECT_TRUE(region.run_until([&] { return group_of(primary).has_majority; }, 2s));
     goes_on();
   }
 }
@@ -381,7 +382,7 @@ TEST_F(Takeover, OnBothStopsBothOnceTheyMeetAndLeavesEachItsCommits) {
     machine.node()->takeover(false, [](const auto& taken) { EXPECT_TRUE(taken); });
     region.scheduler.run_for(3s);
     Commit commit;
-    commit.put("berth", machine.name);
+    commit.put(machine.name, "");
     machine.node()->commit({commit}, [](const auto& results) { EXPECT_FALSE(results.front().error); });
     region.scheduler.run_for(1s);
   }
@@ -391,7 +392,7 @@ TEST_F(Takeover, OnBothStopsBothOnceTheyMeetAndLeavesEachItsCommits) {
   for (int runs = 0; runs < 2; ++runs) {
     for (Machine& machine : region.members) {
       EXPECT_FALSE(machine.status().ready);
-      EXPECT_EQ(machine.node()->replica().newest()->snapshot->get("berth"), machine.name);
+      EXPECT_TRUE(has_stored(machine, machine.name));
       region.restart(machine, Stop::kPowerLoss, 10ms);
     }
     region.scheduler.run_for(5s);
@@ -420,9 +421,8 @@ TEST_F(Takeover, OnBothInOneTermSplicesNothing) {
   region.network.heal();
   region.scheduler.run_for(20s);
   for (Machine& machine : region.members) {
-    const SnapshotPtr held = machine.node()->replica().newest()->snapshot;
     for (const Machine& maker : region.members)
-      EXPECT_EQ(held->get(maker.name).has_value(), &maker == &machine);
+      EXPECT_EQ(has_stored(machine, maker.name), &maker == &machine);
   }
 }
 

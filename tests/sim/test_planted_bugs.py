@@ -93,7 +93,7 @@ RARE_BUGS = {
         "| 1U : from.id;",
         "| 1U : config.namesake(from) ? config.namesake(from)->id : from.id;",
     ),
-    "a member shows nobody its version": ("Limits.*", "fence_relay.cpp", "if (newest &&", "if (false &&"),
+    "a member shows nobody its version": ("Limits.*", "fence_relay.cpp", "if (newest_ &&", "if (false &&"),
     "clones take turns": (
         "Seats.APrimaryKeepsToTheRunThatStillAnswers",
         "roster.cpp",
