@@ -33,10 +33,11 @@ class GroupMember {
   // Why this member cannot do what only the primary can, or nothing.
   [[nodiscard]] std::optional<Error> not_primary() const;
 
-  // These three from any thread.
+  // These four from any thread.
   [[nodiscard]] MemberView view() const;
   [[nodiscard]] uint64_t demotions() const { return demotions_; }
   [[nodiscard]] bool doubts_lead() const { return passes_for_primary_ && core_.engine.may_be_replaced(); }
+  [[nodiscard]] bool stands_back() const { return !passes_for_primary_ && !core_.engine.stands_by(); }
 
  private:
   void start();

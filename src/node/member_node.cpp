@@ -127,6 +127,7 @@ class MemberNode final : public RootNode {
   }
   uint64_t demotions() override { return member_.demotions(); }
   bool doubts_lead() override { return member_.doubts_lead(); }
+  bool stands_back() override { return member_.stands_back(); }
 
   // A primary gives its place to a standby if it can, and otherwise waits for its followers.
   void hand_over(std::move_only_function<void(std::vector<std::string>)> done) override {

@@ -111,6 +111,8 @@ class Node {
   // Whether it passes for the primary although its lease has run out, so that every read needs the above.
   // Cheap.
   virtual bool doubts_lead() { return false; }
+  // Whether it is a pair's primary that serves as a standby until it hears the other member again. Cheap.
+  virtual bool stands_back() { return false; }
 
   // Always answers. The fleet's rows are left out unless asked for.
   virtual NodeStatus status(bool with_fleet) = 0;

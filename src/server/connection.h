@@ -44,6 +44,8 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   [[nodiscard]] virtual bool logged_in() const = 0;
   // Whether it waits to be told of a new primary. It is then never idle.
   [[nodiscard]] virtual bool subscribed() const { return false; }
+  // Whether it was told that this node is the primary.
+  [[nodiscard]] virtual bool told_of_lead() const { return false; }
   [[nodiscard]] virtual bool watching() const { return false; }
   [[nodiscard]] virtual bool may_follow_sentinels() const { return false; }
   virtual void announce(const PrimaryChange& /*change*/) {}

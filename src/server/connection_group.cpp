@@ -9,6 +9,9 @@ namespace tidemark::server {
 bool Connection::leave_if_demoted() {
   if (demotions_ == context().node.demotions() || subscribed() || holds_resources() || finishes_watch())
     return false;
+  // Its commits are refused with the reason, and its next read closes it. The status waits for the new role.
+  Node& node = context().node;
+  if (!told_of_lead() && node.status(false).role != Role::kPrimary && node.stands_back()) return false;
   close_after_replies();
   return true;
 }

@@ -199,6 +199,10 @@ def test_a_pair_says_for_whom_it_waits_and_what_to_do(lab):
     wait_for_it_to_miss(primary, standby.name)
     with pytest.raises(redis.ReadOnlyError, match="takeover"):
         primary.put({"a": "2"})
+    with pytest.raises(redis.ConnectionError):
+        primary.read("a")
+    with pytest.raises(redis.ReadOnlyError, match="may lag"):
+        primary.call("GET", "a")
     assert primary.read("a") == b"1" and fetch(primary, "/primaryz").status == 503
     lab.follower(pair).wait_version(version)
     assert re.search(f"takeover.*WAITS FOR {standby.name}", lab.run("status", primary.address).stdout, re.S)
