@@ -3,6 +3,7 @@ its directory, and does. It should rejoin and serve reads. CONTROL=1 leaves the 
 """
 import os
 import shutil
+import signal
 
 from group_rig import Group
 from rig import finish
@@ -12,7 +13,12 @@ primary, member = group.primary(), group.standbys()[0]
 version = primary.call("COMMIT", "PUT", "cargo", "aboard")
 member.stop()
 if not os.environ.get("CONTROL"):
-    assert member.tool("restore", "--force")[0] == 0
+    others = [each.proc for each in group.members if each is not member]
+    for other in others:
+        other.send_signal(signal.SIGSTOP)
+    assert member.tool("restore", "--force", "--patience", "1s")[0] == 0
+    for other in others:
+        other.send_signal(signal.SIGCONT)
 shutil.rmtree(member.dir)
 member.start()
 group.whole(20)

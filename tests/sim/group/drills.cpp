@@ -247,7 +247,10 @@ void Drills::expect_refusal(Machine& machine) {
 }
 
 void Drills::help_past_strangers() {
-  for (int tries = 0; tries < 3 && !region_.commits_within(20s); ++tries) {
+  for (int tries = 0; tries < 10; ++tries) {
+    region_.run_for(2s);
+    if (region_.whole()) return;
+    if (region_.commits_within(20s)) continue;
     Machine& best = *std::ranges::max_element(region_.members, {}, [](const Machine& machine) {
       const GroupStatus group = group_of(machine);
       return std::tuple(group.members.size() > 1, group.synced.term, group.synced.entry);
