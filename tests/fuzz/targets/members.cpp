@@ -23,8 +23,7 @@ class Pair {
   // Returns whether the joiner has ended up as the primary, with all that the founder has.
   bool run() {
     start(founder_);
-    // Without etcd, a founder takes no commit before it has a standby.
-    return (!etcd_ || commit_on(founder_)) && join() && commit_on(founder_) &&
+    return join() && commit_on(founder_) &&
            succeeds<void>([&](auto done) { founder_.node()->revoke_token("stolen", std::move(done)); }) &&
            succeeds<std::string>([&](auto done) { founder_.node()->switchover({}, std::move(done)); }) &&
            commit_on(joiner_) && soon([&] { return founder_.newest_held() == joiner_.newest_held(); });
