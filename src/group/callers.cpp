@@ -9,13 +9,13 @@ bool Callers::is_recent(const Caller& caller) const {
 void Callers::note(const Process& from, uint64_t group, const Join& join) {
   if (join.group_name != context_.name) return;
   std::erase_if(callers_, [&](const auto& each) { return !is_recent(each.second); });
-  callers_[from.fleet_address] = {from, join.stored, group == log_.state().group ? join.end : Place(),
-                                  context_.now()};
+  callers_[from.fleet_address] = {from, join.stored, join.shown,
+                                  group == log_.state().group ? join.end : Place(), context_.now()};
 }
 
-const Process* Callers::holder_of_more() const {
+const Process* Callers::past_the_log(Version Caller::* version) const {
   for (const auto& [address, caller] : callers_) {
-    if (is_recent(caller) && caller.stored > log_.version_at(log_.last())) return &caller.process;
+    if (is_recent(caller) && caller.*version > log_.version_at(log_.last())) return &caller.process;
   }
   return nullptr;
 }

@@ -15,7 +15,9 @@ class Callers {
 
   void note(const Process& from, uint64_t group, const Join& join);
   // One whose store is past this member's log, or null.
-  [[nodiscard]] const Process* holder_of_more() const;
+  [[nodiscard]] const Process* holder_of_more() const { return past_the_log(&Caller::stored); }
+  // One that once was, and whose disk may only be mislaid, or null.
+  [[nodiscard]] const Process* witness_of_more() const { return past_the_log(&Caller::shown); }
   // Whether a directory with no seat calls in the name of one that is present, which will then never answer.
   [[nodiscard]] bool has_stranger() const;
   // The listed addresses that the config has never known, unless they have said that they hold nothing after
@@ -26,10 +28,12 @@ class Callers {
   struct Caller {
     Process process;
     Version stored = 0;
+    Version shown = 0;
     Place end;
     Instant heard;
   };
 
+  [[nodiscard]] const Process* past_the_log(Version Caller::* version) const;
   [[nodiscard]] bool is_recent(const Caller& caller) const;
 
   const GroupContext& context_;

@@ -254,7 +254,9 @@ void GroupMember::take(const Process& from, Term term, const Append& append) {
   // The answer's term tells it that it was deposed.
   if (term < core_.log.term()) {
     core_.send(from.fleet_address, Appended());
-    return fence_.show_newest(from.fleet_address);
+    // One of release 0.4.0 would take it for a verdict once it has stepped down.
+    if (append.previous_chain != 0) fence_.show_newest(from.fleet_address);
+    return;
   }
   enter_term(term);
   // Only more clones or rollbacks than the group can bear give one term two primaries.

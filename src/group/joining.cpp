@@ -18,8 +18,12 @@ void Joining::seek_primary(bool called) {
   }
   if (!lead_.empty()) addresses.insert(lead_);
   addresses.erase(core_.self.fleet_address);
-  const Join join{context.name, context.members, log.state().may_found, core_.stored_version(),
-                  log.config().has(core_.self.id) ? core_.log_end() : Place()};
+  const Join join{context.name,
+                  context.members,
+                  log.state().may_found,
+                  core_.stored_version(),
+                  log.config().has(core_.self.id) ? core_.log_end() : Place(),
+                  core_.engine.last_shown().version};
   for (const std::string& address : addresses) core_.send(address, join);
 }
 

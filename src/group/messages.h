@@ -22,10 +22,11 @@ struct Join {
   bool may_found = false;
 
   Version stored = 0;
-  Place end;  // of its log, if that gives it a seat
+  Place end;          // of its log, if that gives it a seat
+  Version shown = 0;  // by its witness, which may have outlived the store
 
   static auto fields(auto& v) { return std::tie(v.group_name, v.members, v.may_found, v.stored); }
-  static auto added_fields(auto& v) { return std::tie(v.end); }
+  static auto added_fields(auto& v) { return std::tie(v.end, v.shown); }
 };
 
 // Tells a member without a log the sender's group, and which id to use there.

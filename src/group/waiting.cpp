@@ -28,8 +28,17 @@ const Member* possible_successor(const Core& core) {
 std::string way_out(const Core& core, const Voters& able, bool ordered) {
   const Process* holder = core.callers.holder_of_more();
   if (holder != nullptr)
-    return fmt::format("see `tidemark status` on {}, which holds a later version than this member",
-                       holder->name);
+    return fmt::format(
+        "see `tidemark status` on {}, which holds a later version than this member, and if that cannot be "
+        "put right, 'A majority is gone' in the manual",
+        holder->name);
+  if (const Process* witness = core.callers.witness_of_more();
+      witness != nullptr && core.log.config().is_pair()) {
+    return fmt::format(
+        "bring back the directory of {}, which had commits that this member lacks; if that is lost for good, "
+        "`takeover --force` here abandons them",
+        witness->name);
+  }
   for (const Mandate mandate : {Mandate::kQuorum, Mandate::kForce}) {
     const auto wins = [&](const Process& candidate) {
       if (candidate.id == core.self.id && core.lacks_commits()) return false;
