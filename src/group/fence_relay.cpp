@@ -29,7 +29,17 @@ void FenceRelay::tick() {
   next_ = core_.context.now() + core_.context.tuning.retry;
   core_.send_to_seats(Fence{*header});
   // If both sides have made commits, neither may go on.
+  show_newest_to_seats();
+}
+
+void FenceRelay::show_newest_to_seats() {
   for (const std::string& address : core_.addresses_of_seats()) show_newest(address);
+}
+
+void FenceRelay::take_shown(const Fence& shown, const Contact* primary) {
+  if (core_.log.last() != 0) core_.engine.confront(shown.header);
+  // The sender may not know of that one.
+  if (primary != nullptr) core_.send(primary->fleet_address, shown);
 }
 
 void FenceRelay::show_newest(const std::string& address) {

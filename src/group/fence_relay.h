@@ -15,6 +15,9 @@ class FenceRelay {
   void overhear(const Message& first);
   // To one that leads, or may, and whose log this member does not follow.
   void show_newest(const std::string& address);
+  void show_newest_to_seats();
+  // What another has shown. `primary` is the one that this member hears, or null.
+  void take_shown(const Fence& shown, const Contact* primary);
   // `has_other_primary` is whether this member leads, or hears one that serves and is not the sender.
   void take(Term term, const Fence& fence, bool has_other_primary);
 

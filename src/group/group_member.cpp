@@ -78,6 +78,7 @@ void GroupMember::tick() {
   if (standby_) {
     standby_->tick();
     if (heard_primary() == nullptr) joining_.seek_primary(standby_->is_called());
+    if (standby_->silence() > 3 * context_.tuning.silence) fence_.show_newest_to_seats();
     takeover_.tick_as_standby(heard_primary());
     // A pair's primary answers no poll.
     const bool in_vain = standby_->is_called() && core_.log.config().present() == 2 && !takeover_.ordered();
@@ -191,7 +192,8 @@ void GroupMember::receive(GroupMessage& message) {
     if (same_group) fence_.show_newest(from.fleet_address);
     if (standby_) standby_->take(*refusal);
   } else if (const auto* fence = std::get_if<Fence>(&message.content); fence != nullptr && fence->own) {
-    if (core_.log.last() != 0) core_.engine.confront(fence->header);
+    const Process* primary = heard_primary();
+    fence_.take_shown(*fence, primary != nullptr && primary->run != from.run ? primary : nullptr);
   } else if (append != nullptr && (!same_group || append->to != core_.self.id)) {
     joining_.note_lead(from, message.group);
     fence_.show_newest(from.fleet_address);
