@@ -62,7 +62,11 @@ std::optional<double> estimate(const PageSource& pages, const Ref& ref, Version 
 // Goes down a level at a time, so that the disk is asked for all of a level's samples together.
 class Sampler {
  public:
-  Sampler(const PageSource& pages, Version floor) : pages_(pages), floor_(floor) {}
+  // Gets each changed cell that is read, and how many it stands for.
+  using Observer = std::function<void(const Cell&, double)>;
+
+  Sampler(const PageSource& pages, Version floor, Observer observer = {})
+      : pages_(pages), floor_(floor), observer_(std::move(observer)) {}
 
   DeltaSize run(const Ref& root) {
     for (std::vector<Sample> level{{whole_tree(pages_, root), 1, kSamples}}; !level.empty();) {
@@ -99,7 +103,7 @@ class Sampler {
     const size_t before = stratum.out.bytes();
     stratum.out.add({.op = Op::kOpen, .bound = Bound::of(range.high, range.low)});
     if (level == 0) {
-      add_cells(*page, stratum.out);
+      add_cells(*page, sample.weight, stratum.out);
     } else {
       choose_children(sample, *page, below);
     }
@@ -124,7 +128,7 @@ class Sampler {
     }
   }
 
-  void add_cells(const Page& leaf, InstructionWriter& out) const {
+  void add_cells(const Page& leaf, double weight, InstructionWriter& out) const {
     size_t held = 0;
     for (size_t index = 0; index < leaf.count(); ++index) {
       const bool changed = leaf.stamp(index) > floor_;
@@ -133,6 +137,7 @@ class Sampler {
         out.add({.op = Op::kCopyCells, .number = std::exchange(held, 0)});
       if (!changed) continue;
       const Cell cell = leaf.cell(index);
+      if (observer_) observer_(cell, weight);
       const bool written = cell.value_version() > floor_;
       out.add({.op = written ? Op::kLiteral : Op::kRestamp,
                .record = {cell.stamp, cell.key.str(), written && !cell.large() ? cell.value : Bytes()}});
@@ -141,9 +146,32 @@ class Sampler {
 
   const PageSource& pages_;
   const Version floor_;
+  const Observer observer_;
   std::map<int, Stratum> strata_;
   double tree_pages_ = 0;
 };
+
+// A short value packs only among others.
+size_t packed_size_of(Bytes value) { return value.size() < 128 ? value.size() : estimate_compressed(value); }
+
+// How well some of the values pack, by their versions.
+std::map<Version, double> packing_of(const ChangedValues& values, const TargetTree& target) {
+  std::map<Version, double> ratios;
+  HeldTree tree(*target.pages, {whole_tree(*target.pages, target.root)});
+  size_t first = 0;
+  values.read_samples(target, first, [&](Bytes key, Bytes value) {
+    ratios[tree.cell(key).value().value_version()] =
+        static_cast<double>(estimate_compressed(value)) / static_cast<double>(value.size());
+  });
+  return ratios;
+}
+
+double nearest(const std::map<Version, double>& ratios, Version version) {
+  const auto after = ratios.lower_bound(version);
+  if (after == ratios.begin()) return ratios.empty() ? 1 : after->second;
+  const auto before = std::prev(after);
+  return (after == ratios.end() || version - before->first < after->first - version ? before : after)->second;
+}
 
 }  // namespace
 
@@ -154,17 +182,63 @@ std::optional<uint64_t> estimate_delta_pages(const Snapshot& target, Version flo
   });
 }
 
-DeltaSize estimate_delta(const TargetTree& target, Version floor) {
-  if (target.root.birth <= floor) return {};
-  DeltaSize size = Sampler(*target.pages, floor).run(target.root);
-  // A few leaves can hold most of the bytes in large values, so a sample of leaves would miss them.
-  const ChangedValues values = ChangedValues::find(target, Floors(floor));
-  size.value_pages = values.bytes / target.pages->geometry().page_size + values.count;
-  values.read_samples(target, [&](Bytes /*key*/, Bytes value) {
-    size.value_bytes += values.bytes / values.samples.size() * estimate_compressed(value) / value.size();
+bool DeltaSurvey::advance(const TargetTree& target) {
+  if (target.root.birth <= floor_) return true;
+  if (!values_.done()) {
+    values_.advance(target);
+    return false;
+  }
+  const ChangedValues& values = values_.found();
+  if (next_sample_ == 0) size_ = Sampler(*target.pages, floor_).run(target.root);
+  size_.value_pages = values.bytes / target.pages->geometry().page_size + values.count;
+  return values.read_samples(target, next_sample_, [&](Bytes /*key*/, Bytes value) {
+    const uint64_t bytes = values.bytes / values.samples.size() * estimate_compressed(value) / value.size();
+    size_.value_bytes += bytes;
+    size_.bytes += bytes;
   });
-  size.bytes += size.value_bytes;
-  return size;
+}
+
+DeltaSize estimate_delta(const TargetTree& target, Version floor) {
+  DeltaSurvey survey{Floors(floor)};
+  while (!survey.advance(target)) {
+  }
+  return survey.size();
+}
+
+DeltaProfile::DeltaProfile(const TargetTree& target, Version floor) {
+  constexpr double kBytesPerCell = 8;
+  if (target.root.birth <= floor) return;
+  using BytesByVersion = std::map<Version, double, std::greater<>>;
+  BytesByVersion packed;
+  BytesByVersion large;
+  // A few leaves can hold most of the bytes in large values, so a sample of leaves is only the second best.
+  ValueFinder finder(Floors(floor), ValueFinder::Aim::kEstimate, [&](const Cell& cell, uint64_t bytes) {
+    large[cell.value_version()] += static_cast<double>(bytes);
+  });
+  finder.advance(target);
+  Sampler(*target.pages, floor, [&](const Cell& cell, double weight) {
+    packed[cell.stamp] += weight * kBytesPerCell;
+    const Version written = cell.value_version();
+    if (written <= floor) return;
+    if (!cell.large()) {
+      packed[written] += weight * static_cast<double>(packed_size_of(cell.value));
+    } else if (!finder.has_passed(cell.key.str())) {
+      large[written] += weight * cell.large_size;
+    }
+  }).run(target.root);
+  const std::map<Version, double> ratios = packing_of(finder.found(), target);
+  for (const auto& [version, bytes] : large) packed[version] += bytes * nearest(ratios, version);
+
+  // A sum is kept only if it is a hundredth above the last, so there are few.
+  for (double sum = 0; const auto& [version, bytes] : packed) {
+    sum += bytes;
+    if (bytes_from_.empty() || sum > 1.01 * bytes_from_.begin()->second) bytes_from_[version] = sum;
+  }
+}
+
+double DeltaProfile::bytes_after(Version base) const {
+  const auto first = bytes_from_.upper_bound(base);
+  return first == bytes_from_.end() ? 0 : first->second;
 }
 
 }  // namespace tidemark

@@ -226,6 +226,39 @@ TEST_F(Fleet, FollowersWithNearbyBasesShareABodyAndOthersDoNot) {
   expect_all_exact();
 }
 
+TEST_F(Fleet, NoFollowerSharesALoadThatItHasWhoeverReturnsFirst) {
+  for (const char* name : {"a", "b", "c", "d", "e", "far"}) join(add(name));
+  for (const bool together : {false, true}) {
+    stop(hosts.back());
+    write(8000, 100'000);
+    ASSERT_TRUE(all_in_step());
+    for (Host& host : hosts) stop(host);
+    for (int i = 0; i < 100; ++i) write();
+    run_for(1min);
+    stop(first);
+    start_primary(first);
+    write();
+    std::map<std::string, uint64_t> before;
+    start(hosts.back());
+    ASSERT_TRUE(together || in_step(hosts.back()));
+    for (Host& host : hosts) {
+      if (host.node) continue;
+      before[host.name] = received(host);
+      start(host);
+    }
+    expect_all_exact();
+    for (const auto& [name, bytes] : before)
+      EXPECT_LT(network.wire_bytes(name).received - bytes, 60'000) << name;
+  }
+}
+
+TEST(CommitsBetween, LeavesOutASkip) {
+  const Lineage lineage = Lineage().with({1, 0, 1}).with_run(2, 100, 1'000'000);
+  EXPECT_EQ(commits_between(lineage, 90, 100), 10);
+  EXPECT_EQ(commits_between(lineage, 90, 1'000'004), 14);
+  EXPECT_EQ(commits_between(lineage, 101, 1'000'004), 4);
+}
+
 TEST(CommitsBetween, LeavesOutAJump) {
   const Lineage lineage = Lineage().with({1, 0, 1}).with({2, 100, 101}).with({3, 150, 1'000'000});
   EXPECT_EQ(commits_between(lineage, 90, 120), 30);

@@ -29,5 +29,53 @@ TEST(DeltaSize, IsEstimatedWhereChangesAreScatteredAndWhereTheyAreDense) {
   EXPECT_EQ(estimate_delta_pages(*target, target->version()), 0U);
 }
 
+class Surveys : public testing::Test {
+ protected:
+  SnapshotPtr write(const std::string& prefix, unsigned count, size_t size, bool packs = false) {
+    Commit commit;
+    for (unsigned i = 0; i < count; ++i) {
+      std::string value(packs ? size : 0, ' ');
+      while (value.size() < size) value += bytes_of(random_());
+      commit.put(fmt::format("{}{:06}", prefix, i), value);
+    }
+    return store_.commit(commit);
+  }
+
+ private:
+  TestStore store_;
+  std::mt19937_64 random_{1};
+};
+
+TEST_F(Surveys, FindTheSameValuesInPartsOfNewerVersionsAsAtOnce) {
+  const Floors floors(write("a", 1, 8)->version());
+  write("a", 1, 8);
+  const ChangedValues whole = ChangedValues::find(TargetTree::of(write("m", 3000, 600)), floors);
+  ValueFinder finder(floors, ValueFinder::Aim::kRanges);
+  unsigned parts = 1;
+  while (!finder.advance(TargetTree::of(write("a", 1, 8)), 20)) ++parts;
+  EXPECT_GT(parts, 5);
+  EXPECT_EQ(finder.found().count, 3000);
+  EXPECT_TRUE(finder.found().own_keys == whole.own_keys && finder.found().gaps == whole.gaps);
+}
+
+TEST_F(Surveys, EstimateManyValuesFromFew) {
+  const Floors floors(write("a", 1, 8)->version());
+  unsigned read = 0;
+  ValueFinder finder(floors, ValueFinder::Aim::kEstimate, [&](const Cell&, uint64_t) { ++read; });
+  ASSERT_TRUE(finder.advance(TargetTree::of(write("m", 40'000, 400)), UINT64_MAX));
+  EXPECT_NEAR(static_cast<double>(finder.found().bytes), 16e6, 1e6);
+  EXPECT_LT(read, 20'000);
+}
+
+TEST_F(Surveys, TellWhichVersionsHaveTheBytes) {
+  const Version floor = write("a", 1, 8)->version();
+  const Version documents = write("b", 4, 100'000)->version();
+  const Version records = write("c", 2000, 96)->version();
+  const DeltaProfile profile(TargetTree::of(write("d", 4, 100'000, true)), floor);
+  EXPECT_NEAR(profile.bytes_after(floor), 610e3, 60e3);
+  EXPECT_NEAR(profile.bytes_after(documents), 210e3, 30e3);
+  EXPECT_LT(profile.bytes_after(records), 10e3);
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -17,6 +17,7 @@ enum class Origin : uint8_t { kEncoded, kCopied, kReceived /* for this node itse
 struct CopyWait {
   std::optional<Instant> since;
   std::shared_ptr<const bool> answered;  // of the last request that went out for it
+  std::optional<Version> floor;          // the earliest that a body made here might have
 };
 
 class Copier {

@@ -67,6 +67,7 @@ void CopyFeed::begin(Copy& copy) {
     need.rest = request.rest;
     need.shareable = need.recent = false;
   }
+  if (!request.resumed && spools_.weighs(need, copy.wait)) return;
   auto body =
       request.resumed ? spools_.resumable({*request.resumed, request.chunk, Floors()}) : spools_.find(need);
   if (!body && spools_.copier().awaits(request, copy.wait, !need.recent)) return;

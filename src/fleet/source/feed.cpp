@@ -336,21 +336,25 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
   need.narrow = flow_.narrow();
   need.round_trip_ms = to_millis(flow_.round_trip());
   need.joins_crowds = !need.narrow;
-  if (!compare_values(need)) return nullptr;
+  // An answer takes long, and other bodies may begin meanwhile.
+  const bool weighing = spools_.weighs(need, next_copy_);
+  if ((weighing && !query_) || !compare_values(need) || (weighing && need.shareable)) return nullptr;
   if (full_at_ || need.narrow || need.lender || need.slice != kWholeDatabase) need.rest.reset();
   auto body = spools_.obtain(need, next_copy_);
+  if (body && query_ && query_->disproved()) spools_.note_unpatchable(body);
   queued_at_ = body ? std::nullopt : std::optional(queued_at_.value_or(context_.now()));
   return body;
 }
 
 bool Feed::compare_values(Need& need) {
+  if ((!query_ || !query_->done()) && spools_.has_unpatchable(need)) return true;
   if (!query_) {
     const bool has_a_base = position_ && !(need.built && want_->partial->offer.base.none());
     if (!has_a_base || (fresh_ && want_) || full_at_ || context_.now() < next_query_ ||
-        !ValueQuery::may_help(need))
+        !ValueQuery::may_help(need) || !spools_.queries().admits(follower_))
       return true;
-    query_ = std::make_shared<ValueQuery>(context_, link_, spools_.print_memory(),
-                                          [this] { wake_(context_.now()); });
+    query_ = std::make_shared<ValueQuery>(
+        context_, link_, spools_.queries(), [this] { return head(); }, [this] { wake_(context_.now()); });
     query_->start(need, position_->point());
   }
   if (query_->target()) chain_->kept().keep_from(query_->target()->position.version());
@@ -365,6 +369,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (!token_allows(body->target())) return;
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   query_.reset();
+  spools_.queries().tries.erase(follower_);
   start.own = body->own();
   advance_to(body->target());
   asked_again_ = false;

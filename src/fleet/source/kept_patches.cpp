@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "fleet/source/step_room.h"
+
 namespace tidemark {
 
 void KeptPatches::add(Version base, Version target, Message frame) {
@@ -22,9 +24,12 @@ void KeptPatches::erase(Version base) {
 void KeptPatches::trim() {
   const FleetTuning& tuning = context_.tuning;
   const Version needed = needed_from().value_or(kVersionLimit);
+  uint64_t most = std::max(tuning.ring_bytes, tuning.backlog_bytes / 2);
+  // A relay has less memory beside its cache than the primary has.
+  if (context_.id != 0) most = std::min(most, 3 * StepRoom::memory_budget(tuning) / 2);
   for (; !entries_.empty(); erase(entries_.begin()->first)) {
     const auto& [base, entry] = *entries_.begin();
-    if (bytes_ > std::max(tuning.ring_bytes, tuning.backlog_bytes / 2)) {
+    if (bytes_ > most) {
       lost_before_ = base + 1;
     } else if (base >= needed || context_.now() - entry.added <= tuning.ring_keep) {
       return;

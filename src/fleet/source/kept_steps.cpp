@@ -1,6 +1,5 @@
 #include "fleet/source/kept_steps.h"
 
-#include "fleet/source/encoding.h"
 #include "transfer/delta_size.h"
 
 namespace tidemark {
@@ -26,8 +25,9 @@ LiveStep LiveStep::of(const Step& step, LineagePtr lineage, Message frame, Slice
   return live;
 }
 
-KeptSteps::KeptSteps(const FleetContext& context, StepRoom& room, Duration pace)
-    : context_(context), room_(room), pace_(pace) {
+KeptSteps::KeptSteps(const FleetContext& context, StepRoom& room, Surveyor& surveyor, const SealedPtr& head,
+                     Duration pace)
+    : context_(context), room_(room), surveyor_(surveyor), head_(head), pace_(pace) {
   room_.count(1, 0);
 }
 
@@ -151,35 +151,34 @@ void KeptSteps::drop_oldest() {
   approved_bytes_ = std::min(approved_bytes_, filed_bytes_ + memory_bytes_);
 }
 
-void KeptSteps::trim(const SealedPtr& head) {
+void KeptSteps::trim() {
   std::erase_if(awaited_, [&](const auto& each) { return each.second <= context_.now(); });
   for (; !filed_.empty() || !steps_.empty(); drop_oldest()) {
     const bool lost = !filed_.empty() && filed_.front().extent.dropped();
     if (lost || (room_.memory_spent() && memory_bytes_ > room_.memory_share())) continue;
-    if (stays_anyway(oldest())) return;
+    // Only steps in memory go with their patches, so those that are awaited stay there while they fit.
+    if (stays_anyway(oldest())) return file_oldest(StepRoom::memory_budget(context_.tuning));
     if (may_stay(oldest())) break;
   }
   const uint64_t bytes = filed_bytes_ + memory_bytes_;
-  if (!head || bytes <= room_.memory_share()) return;
-  if (bytes > approved_bytes_ + approved_bytes_ / 2) weigh(head);
-  if (approved_bytes_ > 0) file_oldest();
+  if (!head_ || bytes <= room_.memory_share()) return;
+  if (bytes > approved_bytes_ + approved_bytes_ / 2) weigh();
+  file_oldest(approved_bytes_ > 0 ? room_.memory_share() : StepRoom::memory_budget(context_.tuning));
 }
 
-void KeptSteps::weigh(const SealedPtr& head) {
+void KeptSteps::weigh() {
   const Span first = oldest();
-  if (weighing_ || head->position.version() <= first.base) return;
-  const std::optional<Backlog> steps = backlog(first.base, head->position.version());
+  if (weighing_ || head_->position.version() <= first.base) return;
+  const std::optional<Backlog> steps = backlog(first.base, head_->position.version());
   if (!steps) return judge(first, INFINITY);
-  weighing_ = true;
-  context_.offload(
-      context_.workers, [head, floor = first.base] { return estimate_delta(tree_of(*head), floor); },
-      [weak = weak_from_this(), first, bytes = steps->bytes](const std::expected<DeltaSize, Error>& delta) {
-        const auto self = weak.lock();
-        if (!self) return;
-        self->weighing_ = false;
-        // A tree that cannot be read gives no delta at all.
-        self->judge(first, delta ? static_cast<double>(bytes) / static_cast<double>(delta->bytes + 1) : 0);
-      });
+  const auto delta = std::make_shared<DeltaSurvey>(Floors(first.base));
+  const auto done = [this, first, delta, before = *steps](const SealedPtr& last) {
+    weighing_.reset();
+    // A tree that cannot be read gives no delta at all.
+    const uint64_t bytes = last ? backlog(first.base, last->position.version()).value_or(before).bytes : 0;
+    judge(first, static_cast<double>(bytes) / static_cast<double>(delta->size().bytes + 1));
+  };
+  weighing_ = surveyor_.add({[this] { return head_; }, std::bind_front(&DeltaSurvey::advance, delta), done});
 }
 
 // Steps gain the less the longer they go on, so of a long history the newer half may still pay. If even a
@@ -198,8 +197,8 @@ void KeptSteps::judge(const Span& first, double part_of_delta) {
   if (part_of_delta > kUseful) useless_until_ = std::max(useless_until_, first.added);
 }
 
-void KeptSteps::file_oldest() {
-  if (filing_ || memory_bytes_ <= room_.memory_share()) return;
+void KeptSteps::file_oldest(uint64_t left) {
+  if (filing_ || memory_bytes_ <= left) return;
   const FleetTuning& tuning = context_.tuning;
   const Entry& first = steps_.begin()->second;
   const Position& like = first.step.target;
@@ -220,7 +219,7 @@ void KeptSteps::file_oldest() {
   }
   if (frames.empty() || !room_.admits(bundle.bytes)) return;
   filing_ = true;
-  room_.write(std::move(frames), [weak = weak_from_this(), bundle = std::move(bundle),
+  room_.write(std::move(frames), [weak = weak_from_this(), left, bundle = std::move(bundle),
                                   clearings = clearings_](std::optional<StepRoom::Extent> extent) mutable {
     const auto self = weak.lock();
     if (!self) return;
@@ -232,7 +231,7 @@ void KeptSteps::file_oldest() {
     bundle.extent = std::move(*extent);
     self->filed_bytes_ += bundle.bytes;
     self->filed_.push_back(std::move(bundle));
-    self->file_oldest();
+    self->file_oldest(left);
   });
 }
 

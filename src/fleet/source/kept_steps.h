@@ -7,6 +7,7 @@
 
 #include "fleet/frames.h"
 #include "fleet/source/step_room.h"
+#include "fleet/source/surveyor.h"
 
 namespace tidemark {
 
@@ -31,7 +32,9 @@ struct Backlog {
 
 class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
  public:
-  KeptSteps(const FleetContext& context, StepRoom& room, Duration pace);
+  // `head` is the chain's.
+  KeptSteps(const FleetContext& context, StepRoom& room, Surveyor& surveyor, const SealedPtr& head,
+            Duration pace);
   KeptSteps(const KeptSteps&) = delete;
   ~KeptSteps();
 
@@ -58,7 +61,7 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   void note_gap();
   void clear();
   // Drops what is not worth keeping, and files what is.
-  void trim(const SealedPtr& head);
+  void trim();
 
  private:
   // Consecutive steps.
@@ -94,12 +97,15 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   [[nodiscard]] bool may_stay(const Span& span) const;
   void drop_oldest();
   void erase(Entries::iterator entry);
-  void weigh(const SealedPtr& head);
+  void weigh();
   void judge(const Span& first, double part_of_delta);
-  void file_oldest();
+  // Until that many bytes are left in memory.
+  void file_oldest(uint64_t left);
 
   const FleetContext& context_;
   StepRoom& room_;
+  Surveyor& surveyor_;
+  const SealedPtr& head_;
   const Duration pace_;
   std::deque<Bundle> filed_;  // ascending, and before any in memory
   Entries steps_;             // by base
@@ -110,7 +116,7 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   Instant unpromising_until_ = Instant::min();
   Instant useless_until_ = Instant::min();  // ...nor for those that await them
   uint64_t approved_bytes_ = 0;             // how much was kept when it was last found worth keeping
-  bool weighing_ = false;
+  Surveyor::Ticket weighing_;
   bool filing_ = false;
   uint64_t clearings_ = 0;
 };

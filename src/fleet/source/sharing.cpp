@@ -2,19 +2,12 @@
 
 #include <algorithm>
 
-#include "transfer/delta_size.h"
-
 namespace tidemark {
 namespace {
 
 // Commits that a body misses come in a short delta, where fewer of them overwrite one another.
 constexpr double kStalenessWeight = 3;
-// The rest of the extra cost is left for the body to grow stale.
-constexpr double kMostFloorCost = 0.75 * kMostExtraCost;
-// The same bound in pages, which is far looser because their estimates are rough.
-constexpr uint64_t kMostWidening = 2;
-constexpr uint64_t kFewPages = 256;
-// With what shared_floor adds, this stays below kMostExtraCostInACrowd.
+// With what a nearby floor adds, this stays below kMostExtraCostInACrowd.
 constexpr double kMostSpreadOfACrowd = 0.25;
 constexpr size_t kLeastCrowd = 4;
 // About two seconds of a ship's link, which is less than a second body would cost the whole crowd.
@@ -50,10 +43,17 @@ bool leads_to_head(const Need& need, const Position& target) {
 uint64_t commits_between(const Lineage& lineage, Version from, Version to) {
   if (to <= from) return 0;
   uint64_t commits = to - from;
-  for (const Epoch& epoch : lineage.epochs()) {
-    const Version low = std::max(from, epoch.after);
-    const Version high = std::min(to, epoch.first - 1);
+  const auto leave_out = [&](Version after, Version last) {
+    const Version low = std::max(from, after);
+    const Version high = std::min(to, last);
     if (high > low) commits -= std::min(commits, high - low);
+  };
+  const std::vector<Epoch>& epochs = lineage.epochs();
+  for (auto epoch = std::ranges::upper_bound(epochs, from, {}, &Epoch::first); epoch != epochs.end();
+       ++epoch) {
+    const bool skipped = epoch != epochs.begin() && std::prev(epoch)->id == Epoch::kSkipped;
+    leave_out(skipped ? std::prev(epoch)->first - 1 : epoch->after, epoch->first - 1);
+    if (epoch->first > to) break;
   }
   return commits;
 }
@@ -143,18 +143,13 @@ std::optional<Version> crowds_base(Version base, const Position& target, std::sp
   return alike >= kLeastCrowd ? std::optional(earliest) : std::nullopt;
 }
 
-Version shared_floor(Version base, const Sealed& target, std::span<const Version> others) {
-  const Position& end = target.position;
-  Version floor = base;
-  for (const Version other : others) {
-    if (other != 0 && other < floor && cost_of(end, other, base, end.version()) <= kMostFloorCost)
-      floor = other;
-  }
-  if (floor == base) return base;
-  // A few commits can change more than all the rest.
-  const std::optional<uint64_t> wide = estimate_delta_pages(*target.snapshot, floor);
-  const std::optional<uint64_t> own = estimate_delta_pages(*target.snapshot, base);
-  return wide && own && *wide > kMostWidening * *own + kFewPages ? base : floor;
+std::vector<Version> nearby_floors(Version base, const Position& target, std::vector<Version> others) {
+  std::erase_if(others, [&](Version other) {
+    return other == 0 || other >= base || cost_of(target, other, base, target.version()) > kMostFloorCost;
+  });
+  std::ranges::sort(others);
+  others.erase(std::ranges::unique(others).begin(), others.end());
+  return others;
 }
 
 }  // namespace tidemark

@@ -14,7 +14,9 @@ namespace tidemark {
 
 // The most that sharing may add to a follower's bytes, as a part of a body of its own.
 constexpr double kMostExtraCost = 0.2;
-// The same in a crowd, where each further body would cross every link of the tree.
+// What a new body's floor may add. The rest is left for the body to grow stale.
+constexpr double kMostFloorCost = 0.75 * kMostExtraCost;
+// The most in a crowd, where each further body would cross every link of the tree.
 constexpr double kMostExtraCostInACrowd = 0.5;
 
 // A follower's need for a body.
@@ -40,12 +42,12 @@ Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> 
 // Whether a delta between the two is short.
 bool is_recent(const FleetTuning& tuning, const Position& base, const Position& target);
 
-// How many commits lie after `from` and up to `to` in that history. A jump in versions counts for none.
+// How many commits lie after `from` and up to `to` in that history. A jump or a skip counts for none.
 uint64_t commits_between(const Lineage& lineage, Version from, Version to);
 
 // What a body with that floor and target adds to the follower's bytes. Nothing if it does not serve it at
-// all. A delta's cost is judged by numbers of commits, and a snapshot's by the `churn` since, as a part of
-// its size.
+// all. A delta's cost is guessed from numbers of commits, for FloorCosts to confirm. A snapshot's is the
+// `churn` since, as a part of its size.
 std::optional<double> extra_cost(const Need& need, Version floor, const Position& target, double churn);
 
 // Whether a new body for that need may end at this earlier target instead of the head.
@@ -60,7 +62,7 @@ bool serves_the_rest(const Need& need, const Partial& builds_on, const Position&
 // If enough of those who have just asked were away about as long as `base`, the earliest of their versions.
 std::optional<Version> crowds_base(Version base, const Position& target, std::span<const Version> callers);
 
-// The floor for a new delta from `base`: the earliest of the other followers' versions that costs it little.
-Version shared_floor(Version base, const Sealed& target, std::span<const Version> others);
+// The other followers' versions that are few commits before `base`, earliest first.
+std::vector<Version> nearby_floors(Version base, const Position& target, std::vector<Version> others);
 
 }  // namespace tidemark

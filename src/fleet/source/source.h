@@ -245,7 +245,7 @@ class Source {
   Reporters reporters_{context_};
   OutdatedCallers outdated_{context_};
   Spools spools_;
-  ChainHome chain_home_{context_, spools_.step_room()};
+  ChainHome chain_home_{context_, spools_.step_room(), spools_.surveyor()};
   std::shared_ptr<StepChain> live_;
   std::map<Duration, std::shared_ptr<StepChain>> paced_;
   SliceChains slices_{chain_home_,

@@ -16,6 +16,7 @@ constexpr size_t kManyBodies = 256;
 constexpr uint64_t kLeastBudget = uint64_t{64} << 20;
 // What a slow reader keeps: one chunk that it applies, one that it is sent, and two ahead.
 constexpr uint64_t kChunksPerBody = 4;
+constexpr double kMostCrowdFloorCost = kMostExtraCostInACrowd - (kMostExtraCost - kMostFloorCost);
 constexpr uint64_t kMostHeldMemory = uint64_t{64} << 20;
 
 // This many ready chunks keep a link busy while the disk stalls. Any more only let the target go sooner,
@@ -33,11 +34,20 @@ ChunkLimits chunk_limits(const FleetTuning& tuning, const Need& need) {
           .first_bytes = std::max(tuning.chunk_bytes / slowness, size_t{64} << 10)};
 }
 
+bool is_a_shared_delta(const Need& need) {
+  return need.shareable && need.floors && need.floors->lowest() != 0;
+}
+
+bool may_join_a_crowd(const Need& need) {
+  return is_a_shared_delta(need) && !need.recent && need.joins_crowds && need.slice == kWholeDatabase;
+}
+
 }  // namespace
 
 Spools::Spools(const FleetContext& context, const Roster& roster, std::function<void()> changed)
     : context_(context),
       roster_(roster),
+      floor_costs_(context, surveyor_, changed),
       space_{.directory = context.directory / kSpoolDirectory,
              .changed =
                  [this, changed] {
@@ -55,6 +65,48 @@ Spools::Spools(const FleetContext& context, const Roster& roster, std::function<
   } catch (const Error& error) {
     spdlog::warn("old spool files could not be removed: {}", error.what());
   }
+}
+
+bool Spools::weighs(const Need& need, CopyWait& wait) {
+  if (!is_a_shared_delta(need) || find(need)) return false;
+  bool waits = false;
+  for (const Entry& entry : entries_) {
+    if (cost_of_sharing(need, entry)) waits |= floor_costs_.awaits(need, entry.body->floors().lowest());
+  }
+  if (need.recent) return waits;
+  // It is chosen once, since other followers keep moving.
+  if (!wait.floor) wait.floor = floors_to_share(need, join_crowd(need)).front();
+  waits |= floor_costs_.awaits(need, *wait.floor);
+  if (waits && may_join_a_crowd(need)) crowd_.note(need.floors->lowest());
+  return waits;
+}
+
+std::vector<Version> Spools::floors_to_share(const Need& need, std::optional<Version> crowd) const {
+  const Version base = need.floors->lowest();
+  std::vector<Version> others;
+  for (const FollowerRow& row : roster_.rows()) others.push_back(row.version);
+  std::vector<Version> floors = nearby_floors(crowd.value_or(base), need.head->position, std::move(others));
+  for (const Version other : crowd_.bases()) {
+    if (other >= crowd.value_or(base) && other < base) floors.push_back(other);
+  }
+  floors.push_back(base);
+  return floors;
+}
+
+// A relay that has nothing newer than the base cannot tell, and has nothing else to offer.
+bool Spools::is_light(const Need& need, const Body& body, bool in_a_crowd) const {
+  return !is_a_shared_delta(need) ||
+         floor_costs_.adds_at_most(need, body.floors().lowest(),
+                                   in_a_crowd ? kMostExtraCostInACrowd : kMostExtraCost);
+}
+
+void Spools::note_unpatchable(const std::shared_ptr<Body>& body) {
+  for (Entry& entry : entries_) entry.unpatchable |= entry.body == body;
+}
+
+bool Spools::has_unpatchable(const Need& need) const {
+  const auto found = std::ranges::find(entries_, find(need), &Entry::body);
+  return found != entries_.end() && found->unpatchable;
 }
 
 std::shared_ptr<Body> Spools::obtain(const Need& need, CopyWait& wait) {
@@ -83,6 +135,9 @@ void Spools::expect(const Need& need) {
     const auto cost = cost_of_sharing(need, entry);
     if (cost && entry.body->floors().lowest() <= *earliest) return entry.body->open_to_a_crowd();
   }
+  // Then the next of the crowd to call begins it.
+  if (floor_costs_.awaits(need, floors_to_share(need, earliest).front())) return;
+  if (!floor_costs_.adds_at_most(need, *earliest, kMostCrowdFloorCost)) return;
   if (encoding() >= context_.tuning.max_encoders || !begin(need)) return;
   entries_.back().readers_due =
       context_.now() + context_.tuning.in_step_lag + 4 * from_millis(need.round_trip_ms);
@@ -90,9 +145,8 @@ void Spools::expect(const Need& need) {
 }
 
 std::optional<Version> Spools::join_crowd(const Need& need) {
-  const Version base = need.floors ? need.floors->lowest() : 0;
-  if (base == 0 || !need.shareable || need.recent || !need.joins_crowds || need.slice != kWholeDatabase)
-    return std::nullopt;
+  if (!may_join_a_crowd(need)) return std::nullopt;
+  const Version base = need.floors->lowest();
   crowd_.note(base);
   return crowds_base(base, need.head->position, crowd_.bases());
 }
@@ -136,7 +190,8 @@ std::shared_ptr<Body> Spools::find(const Need& need) const {
     const auto cost = cost_of_sharing(need, entry);
     if (!cost) continue;
     const std::pair rank(!(body.for_a_crowd() && need.joins_crowds), *cost);
-    if (rank <= least_cost) std::tie(cheapest, least_cost) = std::pair(entry.body, rank);
+    if (rank <= least_cost && is_light(need, body, !rank.first))
+      std::tie(cheapest, least_cost) = std::pair(entry.body, rank);
   }
   return cheapest;
 }
@@ -159,9 +214,10 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   const bool long_delta = need.shareable && base != 0 && !need.recent;
   auto [end, target] = target_for(need, long_delta);
   if (long_delta) {
-    std::vector<Version> others;
-    for (const FollowerRow& row : roster_.rows()) others.push_back(row.version);
-    floors = Floors(shared_floor(crowd.value_or(base), *need.head, others));
+    const std::vector<Version> choices = floors_to_share(need, crowd);
+    floors = Floors(*std::ranges::find_if(choices, [&](Version floor) {
+      return floor_costs_.adds_at_most(need, floor, crowd ? kMostCrowdFloorCost : kMostFloorCost);
+    }));
   }
   Entry& entry = add({.id = context_.environment.random.next() | 1U,
                       .target = std::move(end),
@@ -515,7 +571,9 @@ void Spools::drop_unused() {
     // Followers may yet come for what this node receives anyway, for what is all there, and for as much of a
     // copy as there is.
     const bool ended = !entry.body->open() && (entry.body->whole() || entry.origin == Origin::kCopied);
-    const bool may_serve = entry.origin == Origin::kReceived || ended || now < entry.readers_due;
+    const bool may_serve =
+        entry.origin == Origin::kReceived || ended || now < entry.readers_due ||
+        (entry.origin == Origin::kCopied && floor_costs_.surveys(entry.body->floors().lowest()));
     return since && (pressed || entry.retired || !may_serve || now - *since > entry.extended(linger));
   });
 }

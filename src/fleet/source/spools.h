@@ -7,6 +7,7 @@
 #include "fleet/source/chunk_memory.h"
 #include "fleet/source/copier.h"
 #include "fleet/source/crowd.h"
+#include "fleet/source/floor_costs.h"
 #include "fleet/source/kept_steps.h"
 #include "fleet/source/roster.h"
 #include "fleet/source/value_query.h"
@@ -19,12 +20,18 @@ class Spools {
   // Removes what an earlier run left. `changed` is called when a waiting follower may be able to go on.
   Spools(const FleetContext& context, const Roster& roster, std::function<void()> changed);
 
+  // Whether it is still finding out what sharing would cost. Until then it shares only what is known to be
+  // cheap.
+  bool weighs(const Need& need, CopyWait& wait);
   // A body that serves the need, though perhaps with another target: one that is here, else a copy from
   // above, else a new one. Null if the follower must wait.
   std::shared_ptr<Body> obtain(const Need& need, CopyWait& wait);
   // A follower with that need has called, and may ask through a relay. A crowd's body is begun at once.
   void expect(const Need& need);
   [[nodiscard]] std::shared_ptr<Body> find(const Need& need) const;
+  // A ValueQuery has shown that patches would not improve on that body.
+  void note_unpatchable(const std::shared_ptr<Body>& body);
+  [[nodiscard]] bool has_unpatchable(const Need& need) const;
   // Needs floors. Null if every turn is taken.
   std::shared_ptr<Body> begin(const Need& need);
   // The step as a body, which goes in pieces and can be resumed.
@@ -47,7 +54,8 @@ class Spools {
     return space_.bytes + *space_.unreturned + spilled_bytes() + step_room_.disk_bytes();
   }
   [[nodiscard]] StepRoom& step_room() { return step_room_; }
-  [[nodiscard]] const PrintMemory& print_memory() const { return print_memory_; }
+  [[nodiscard]] Surveyor& surveyor() { return surveyor_; }
+  [[nodiscard]] QueryHome& queries() { return queries_; }
   [[nodiscard]] uint64_t bodies_begun() const { return bodies_begun_; }
   [[nodiscard]] uint64_t bodies_copied() const { return bodies_copied_; }
   [[nodiscard]] Copier& copier() { return copier_; }
@@ -63,6 +71,7 @@ class Spools {
     uint64_t churn_bytes = 0;  // when it began
     Origin origin = Origin::kEncoded;
     bool retired = false;
+    bool unpatchable = false;
     uint64_t turn = 0;                // when it was last walked
     Duration work{};                  // how long it took to make, without waits for a link
     bool overtaking = false;          // it is in the fast lane
@@ -91,6 +100,10 @@ class Spools {
   [[nodiscard]] bool is_cheap(const Need& need) const;
   // As extra_cost, and nothing if that is too much even in a crowd.
   [[nodiscard]] std::optional<double> cost_of_sharing(const Need& need, const Entry& entry) const;
+  // Whether that body's floor adds so little by bytes too.
+  [[nodiscard]] bool is_light(const Need& need, const Body& body, bool in_a_crowd) const;
+  // Those that a new delta might have, earliest first. The last is its base.
+  [[nodiscard]] std::vector<Version> floors_to_share(const Need& need, std::optional<Version> crowd) const;
   // Notes the need, and returns the earliest base of the crowd that it is in.
   std::optional<Version> join_crowd(const Need& need);
   // As in sharing.h, if the body that it is a part of is here.
@@ -124,7 +137,9 @@ class Spools {
   const FleetContext& context_;
   const Roster& roster_;
   StepRoom step_room_{context_};
-  const PrintMemory print_memory_ = std::make_shared<std::atomic<uint64_t>>(0);
+  Surveyor surveyor_{context_};
+  QueryHome queries_{surveyor_};
+  FloorCosts floor_costs_;
   SpoolSpace space_;
   std::vector<Entry> entries_;  // oldest first
   Copier copier_;

@@ -37,7 +37,7 @@ void StepChain::advance(const SealedPtr& newest, bool following) {
   }
   newest_ = newest;
   if (following) last_followed_ = now;
-  kept_->trim(head_);
+  kept_->trim();
   patches_->trim();
   if (encoding_ || head_ == newest_) return;
 
@@ -159,7 +159,7 @@ void StepChain::add(LiveStep step) {
   counted_ = step.target.version();
   kept_->add(std::move(step));
   changed_();
-  kept_->trim(head_);
+  kept_->trim();
 }
 
 }  // namespace tidemark

@@ -13,6 +13,7 @@ namespace tidemark {
 struct ChainHome {
   const FleetContext& context;
   StepRoom& room;
+  Surveyor& surveyor;
   bool feeds_0_3 = false;           // somewhere below, so steps must not borrow
   const PrimaryKey* key = nullptr;  // on the primary
 };
@@ -28,6 +29,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   [[nodiscard]] Instant head_since() const { return head_since_; }
   // Between steps: the pace, or less while that would make them too large.
   [[nodiscard]] Duration interval() const { return interval_; }
+  [[nodiscard]] Surveyor& surveyor() const { return home_.surveyor; }
   [[nodiscard]] KeptSteps& kept() { return *kept_; }
   [[nodiscard]] const KeptSteps& kept() const { return *kept_; }
   [[nodiscard]] const std::shared_ptr<KeptPatches>& patches() const { return patches_; }
@@ -76,7 +78,8 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   Instant due_;
   Version hurried_to_ = 0;
   std::optional<Instant> last_followed_;
-  const std::shared_ptr<KeptSteps> kept_ = std::make_shared<KeptSteps>(context_, home_.room, pace_);
+  const std::shared_ptr<KeptSteps> kept_ =
+      std::make_shared<KeptSteps>(context_, home_.room, home_.surveyor, head_, pace_);
   const std::shared_ptr<KeptPatches> patches_ = std::make_shared<KeptPatches>(context_);
   uint64_t churn_bytes_ = 0;
   Version counted_ = 0;  // in churn_bytes_

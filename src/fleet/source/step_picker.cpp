@@ -1,7 +1,5 @@
 #include "fleet/source/step_picker.h"
 
-#include "fleet/source/encoding.h"
-
 namespace tidemark {
 namespace {
 
@@ -107,21 +105,19 @@ bool StepPicker::reads_its_disk() const { return cache_bytes_ != 0 && context_.d
 
 void StepPicker::weigh(Weights weights) {
   busy_ = true;
-  context_.offload(
-      context_.workers,
-      [head = chain_.head(), floor = weights.from] {
-        DeltaSize delta = estimate_delta(tree_of(*head), floor);
-        delta.bytes += encode_frame(BodyStart{.offer = {head->position}})->size();
-        return delta;
-      },
-      [weak = weak_from_this(), weights](const std::expected<DeltaSize, Error>& delta) mutable {
-        const auto self = weak.lock();
-        if (!self) return;
-        if (delta) weights.delta = *delta;
-        self->weights_ = weights;
-        self->busy_ = false;
-        self->ready_();
-      });
+  const auto delta = std::make_shared<DeltaSurvey>(Floors(weights.from));
+  const auto done = [this, delta, weights](const SealedPtr& last) {
+    Weights& known = weights_.emplace(weights);
+    if (last) {
+      known.to = last->position.version();
+      known.steps = chain_.kept().backlog(known.from, known.to).value_or(known.steps);
+      known.delta.emplace(delta->size()).bytes += encode_frame(BodyStart{.offer = {last->position}})->size();
+    }
+    busy_ = false;
+    ready_();
+  };
+  weighing_ = chain_.surveyor().add(
+      {[this] { return chain_.head(); }, std::bind_front(&DeltaSurvey::advance, delta), done});
 }
 
 StepPicker::Pick StepPicker::from_file(const Point& at) {
@@ -132,10 +128,16 @@ StepPicker::Pick StepPicker::from_file(const Point& at) {
     return {&*found};
   if (busy_) return {.pending = true};
   if (std::exchange(loaded_for_, at.version) == at.version) return {};
-  busy_ = chain_.kept().load(at.version, [weak = weak_from_this()](std::vector<LiveStep> steps) {
+  busy_ = chain_.kept().load(at.version, [weak = weak_from_this(), at](std::vector<LiveStep> steps) {
     const auto self = weak.lock();
     if (!self) return;
-    self->loaded_ = std::move(steps);
+    // Each follower has its own copy, so it keeps no more than its link buffers.
+    self->loaded_.clear();
+    for (size_t bytes = 0; LiveStep & step : steps) {
+      if (step.base.version < at.version || bytes >= 4 * self->context_.tuning.piece_bytes) continue;
+      bytes += step.frame->size();
+      self->loaded_.push_back(std::move(step));
+    }
     self->busy_ = false;
     self->ready_();
   });

@@ -48,6 +48,7 @@ class StepPicker : public std::enable_shared_from_this<StepPicker> {
   const uint64_t cache_bytes_;
   const std::function<void()> ready_;
   bool busy_ = false;
+  Surveyor::Ticket weighing_;
   std::optional<Weights> weights_;
   // Steps are preferred until both of these have passed.
   Instant preferred_until_;

@@ -99,12 +99,14 @@ void StepRoom::count(int chains, int64_t memory_bytes) {
   memory_bytes_ += memory_bytes;
 }
 
-uint64_t StepRoom::memory_budget() const {
-  return std::max(context_.tuning.ring_bytes, context_.tuning.backlog_bytes);
+// With the default cache, twice this must fit well into the 128 MiB that a relay has beside it.
+uint64_t StepRoom::memory_budget(const FleetTuning& tuning) {
+  return std::max(std::clamp(tuning.backlog_bytes, tuning.ring_bytes, 4 * tuning.ring_bytes),
+                  tuning.backlog_bytes / 8);
 }
 
 uint64_t StepRoom::memory_share() const {
-  return std::min<uint64_t>(context_.tuning.ring_bytes, memory_budget() / chains_);
+  return std::min<uint64_t>(context_.tuning.ring_bytes, memory_budget(context_.tuning) / chains_);
 }
 
 }  // namespace tidemark

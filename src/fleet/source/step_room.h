@@ -39,15 +39,16 @@ class StepRoom {
   void fit_into(uint64_t budget);
   [[nodiscard]] uint64_t disk_bytes() const;
 
+  // For the steps of all chains.
+  static uint64_t memory_budget(const FleetTuning& tuning);
   // For each chain, as it comes and goes and as its steps do.
   void count(int chains, int64_t memory_bytes);
   // A chain that has more than this in memory should file its older steps, or drop them.
   [[nodiscard]] uint64_t memory_share() const;
   // If so, it must drop them now.
-  [[nodiscard]] bool memory_spent() const { return memory_bytes_ > 2 * memory_budget(); }
+  [[nodiscard]] bool memory_spent() const { return memory_bytes_ > 2 * memory_budget(context_.tuning); }
 
  private:
-  [[nodiscard]] uint64_t memory_budget() const;
   void drop(Segment& segment) const;
 
   const FleetContext& context_;

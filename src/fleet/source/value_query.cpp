@@ -1,6 +1,5 @@
 #include "fleet/source/value_query.h"
 
-#include "replica/sliced.h"
 #include "transfer/delta_size.h"
 
 namespace tidemark {
@@ -10,20 +9,101 @@ namespace {
 constexpr double kLeastSaving = 0.5;
 // What a changed leaf costs in a delta at the least.
 constexpr uint64_t kLeastBytesPerLeaf = 32;
+constexpr unsigned kMostTries = 3;
+
+using Memory = std::shared_ptr<std::atomic<uint64_t>>;
 
 }  // namespace
 
-struct ValueQuery::HeldValues {
-  HeldValues(PrintMemory all, uint64_t most_bytes, unsigned grain)
-      : all(std::move(all)), most_bytes(most_bytes), prints(grain) {
-    *this->all += most_bytes;
-  }
-  HeldValues(const HeldValues&) = delete;
-  ~HeldValues() { *all -= most_bytes; }
+bool QueryHome::admits(uint64_t follower) {
+  if (tries.size() >= kMostKnownFollowers && !tries.contains(follower)) tries.erase(tries.begin());
+  unsigned& begun = tries[follower];
+  if (begun == kMostTries) return false;
+  ++begun;
+  return true;
+}
 
-  const PrintMemory all;
-  const uint64_t most_bytes;
+// What the follower is asked and what it answers, with their part of the source's memory.
+struct ValueQuery::Values {
+  Values(Memory all, uint64_t most_print_bytes, unsigned grain, double share)
+      : all(std::move(all)), most_print_bytes(most_print_bytes), grain(grain), share(share), prints(grain) {
+    set_aside(0);
+  }
+  Values(const Values&) = delete;
+  ~Values() { *all -= taken; }
+
+  void set_aside(uint64_t range_bytes) {
+    const uint64_t before = std::exchange(taken, most_print_bytes + range_bytes);
+    *all += taken - before;
+  }
+
+  const Memory all;
+  const uint64_t most_print_bytes;
+  const unsigned grain;
+  const double share;  // that they have of the delta's packed bytes
+  uint64_t taken = 0;
+  ChangedValues changed;
   ValuePrints prints;
+  size_t samples_tried = 0;
+  double samples_saved = 0;
+};
+
+// Estimates what large values take of the delta. Only if that is much, and their prints would fit, does it
+// read all their leaves.
+class ValueQuery::Search {
+ public:
+  Search(const FleetTuning& tuning, Memory memory, const Floors& floors)
+      : tuning_(tuning),
+        memory_(std::move(memory)),
+        estimate_(floors),
+        finder_(floors, ValueFinder::Aim::kRanges) {}
+
+  bool advance(const TargetTree& tree) { return values ? find_ranges(tree) : estimate(tree); }
+
+  bool too_few = false;
+  std::shared_ptr<Values> values;  // if the follower is to be asked
+
+ private:
+  bool estimate(const TargetTree& tree) {
+    const bool done = estimate_.advance(tree);
+    const ChangedValues& found = estimate_.values().found();
+    too_few = estimate_.values().done() &&
+              found.bytes < tuning_.piece_bytes / 4 + kLeastBytesPerLeaf * found.leaves;
+    if (too_few || !done) return too_few;
+    const DeltaSize& size = estimate_.size();
+    const double share = static_cast<double>(size.value_bytes) / static_cast<double>(size.bytes + 1);
+    too_few = share < kLeastSaving;
+    if (too_few) return true;
+
+    // Each takes at most half of what is left, so a crowd gets coarser prints before it gets none.
+    const uint64_t room = memory_left() / 2;
+    unsigned grain = kFinestGrain;
+    const auto needed = [&] { return ValuePrints::memory_for(found.count, found.bytes, grain); };
+    while (needed() > room && grain < kCoarsestGrain) ++grain;
+    if (needed() > 4 * room) return true;
+    values =
+        std::make_shared<Values>(memory_, std::min(room, 4 * needed() + tuning_.piece_bytes), grain, share);
+    return false;
+  }
+
+  // Values beyond the ranges that fit travel whole.
+  bool find_ranges(const TargetTree& tree) {
+    const bool done = finder_.advance(tree);
+    ChangedValues& found = finder_.found();
+    values->set_aside(found.own_keys.size() + found.gaps.size());
+    if (!done && memory_left() > 0) return false;
+    values->changed = std::move(found);
+    return true;
+  }
+
+  [[nodiscard]] uint64_t memory_left() const {
+    return tuning_.spool_memory_bytes - std::min(tuning_.spool_memory_bytes, memory_->load());
+  }
+
+  const FleetTuning& tuning_;
+  const Memory memory_;
+  DeltaSurvey estimate_;
+  ValueFinder finder_;
 };
 
 bool ValueQuery::may_help(const Need& need) {
@@ -32,83 +112,62 @@ bool ValueQuery::may_help(const Need& need) {
 }
 
 void ValueQuery::start(const Need& need, const Point& base) {
-  // A newer target would have values that the follower was not asked about.
-  target_ = need.head;
-  auto let_go = [&loop = context_.loop, weak = weak_from_this()] {
-    loop.post([weak] {
-      if (const auto self = weak.lock()) self->target_.reset();
-    });
-  };
-  hold_ = context_.replica.hold(target_->position.version(), std::move(let_go), true);
-  context_.offload(
-      context_.workers,
-      [target = target_, floors = *need.floors, least = context_.tuning.piece_bytes / 4] {
-        const TargetTree tree = tree_of(*target);
-        Survey survey{ChangedValues::find(tree, floors)};
-        if (survey.changed.bytes < least + kLeastBytesPerLeaf * survey.changed.leaves) return survey;
-        const DeltaSize delta = estimate_delta(tree, floors.lowest());
-        survey.share = static_cast<double>(delta.value_bytes) / static_cast<double>(delta.bytes);
-        return survey;
-      },
-      [weak = weak_from_this(), base](std::expected<Survey, Error> survey) {
-        const auto self = weak.lock();
-        if (!self) return;
-        if (survey) self->survey_ = std::move(*survey);
-        self->ask(base);
-      });
+  least_target_ = need.head->position.version();
+  const auto search = std::make_shared<Search>(context_.tuning, home_.memory, *need.floors);
+  survey_ = home_.surveyor.add({.head = head_,
+                                .part = std::bind_front(&Search::advance, search),
+                                .done = [this, search, base](const SealedPtr& last) {
+                                  disproved_ = search->too_few;
+                                  values_ = std::move(search->values);
+                                  if (!last || !values_) return finish();
+                                  ask(base, last);
+                                }});
 }
 
-void ValueQuery::ask(const Point& base) {
-  const FleetTuning& tuning = context_.tuning;
-  if (survey_.share < kLeastSaving) return finish();
-  ChangedValues& changed = survey_.changed;
-  // Each takes at most half of what is left, so a crowd gets coarser prints before it gets none.
-  const uint64_t room =
-      (tuning.spool_memory_bytes - std::min(tuning.spool_memory_bytes, memory_->load())) / 2;
-  unsigned grain = kFinestGrain;
-  const auto needed = [&] { return ValuePrints::memory_for(changed.count, changed.bytes, grain); };
-  while (needed() > room && grain < kCoarsestGrain) ++grain;
-  if (needed() > 4 * room) return finish();
-  held_ = std::make_shared<HeldValues>(memory_, std::min(room, 4 * needed() + tuning.piece_bytes), grain);
+void ValueQuery::ask(const Point& base, const SealedPtr& target) {
+  // A newer target would have more values that the follower was not asked about.
+  if (target->position.version() >= least_target_) {
+    target_ = target;
+    auto let_go = [&loop = context_.loop, weak = weak_from_this()] {
+      loop.post([weak] {
+        if (const auto self = weak.lock()) self->target_.reset();
+      });
+    };
+    hold_ = context_.replica.hold(target_->position.version(), std::move(let_go), true);
+  }
+  asked_ = true;
   serial_ = context_.environment.random.next();
-  answer_due_ = context_.now() + 6 * tuning.drop_limit;
+  answer_due_ = context_.now() + 6 * context_.tuning.drop_limit;
+  ChangedValues& changed = values_->changed;
   link_.send(encode_frame(PrintRequest{serial_, base,
                                        std::exchange(changed.own_keys, {}) + std::exchange(changed.gaps, {}),
-                                       changed.worth_reading(), grain}));
+                                       changed.worth_reading(), values_->grain}));
 }
 
 void ValueQuery::take(const Prints& prints) {
   if (prints.serial != serial_ || answer_due_ == Instant::max() || done()) return;
   if (prints.prints.size() > kMostPrintsBytes) fail(Code::kCorrupt, "it sent too many prints at once");
-  held_->prints.add(prints.prints);
+  values_->prints.add(prints.prints);
   answer_due_ = context_.now() + 6 * context_.tuning.drop_limit;
-  if (prints.last || held_->prints.memory_bytes() >= held_->most_bytes) try_samples();
+  if (prints.last || values_->prints.memory_bytes() >= values_->most_print_bytes) try_samples();
 }
 
 void ValueQuery::try_samples() {
   answer_due_ = Instant::max();
-  if (!target_) {
-    fruitful_ = held_->prints.memory_bytes() > 0;
-    return finish();
-  }
-  context_.offload(
-      context_.workers,
-      [target = target_, held = held_, survey = std::move(survey_)] {
-        const ChangedValues& changed = survey.changed;
-        double saved = 0;
-        std::string patch;
-        changed.read_samples(tree_of(*target), [&](Bytes key, Bytes value) {
-          if (held->prints.make_patch(key, value, patch))
-            saved += 1 - static_cast<double>(patch.size()) / static_cast<double>(value.size());
-        });
-        return survey.share * saved >= kLeastSaving * static_cast<double>(changed.samples.size());
-      },
-      [weak = weak_from_this()](const std::expected<bool, Error>& fruitful) {
-        const auto self = weak.lock();
-        if (!self) return;
-        self->fruitful_ = fruitful.value_or(false);
-        self->finish();
-      });
+  const auto part = [values = values_](const TargetTree& tree) {
+    std::string patch;
+    return values->changed.read_samples(tree, values->samples_tried, [&](Bytes key, Bytes value) {
+      if (values->prints.make_patch(key, value, patch))
+        values->samples_saved += 1 - static_cast<double>(patch.size()) / static_cast<double>(value.size());
+    });
+  };
+  const auto done = [this](const SealedPtr& last) {
+    const auto samples = static_cast<double>(values_->changed.samples.size());
+    fruitful_ = last && values_->share * values_->samples_saved >= kLeastSaving * samples;
+    disproved_ = last && !fruitful_;
+    finish();
+  };
+  survey_ = home_.surveyor.add({[this] { return target_ ? target_ : head_(); }, part, done});
 }
 
 void ValueQuery::finish() {
@@ -116,6 +175,7 @@ void ValueQuery::finish() {
   if (!fruitful_) {
     target_.reset();
     hold_.reset();
+    values_.reset();
   }
   ready_();
 }
@@ -124,7 +184,7 @@ void ValueQuery::improve(Need& need) const {
   if (!fruitful_ || need.floors->lowest() == 0) return;
   if (target_ && relate(target_->position, need.head->position) == Relation::kAncestor) need.head = target_;
   need.shareable = false;
-  need.lender = lender_by_prints({held_, &held_->prints});
+  need.lender = lender_by_prints({values_, &values_->prints});
 }
 
 }  // namespace tidemark

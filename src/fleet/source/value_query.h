@@ -3,25 +3,36 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 
-#include "fleet/context.h"
 #include "fleet/frames.h"
 #include "fleet/source/sharing.h"
-#include "transfer/changed_values.h"
+#include "fleet/source/surveyor.h"
 
 namespace tidemark {
 
-// What is set aside for the prints of all of a source's followers, which any thread may give back.
-using PrintMemory = std::shared_ptr<std::atomic<uint64_t>>;
+// What all of a source's queries share.
+struct QueryHome {
+  Surveyor& surveyor;
+  // What is set aside for ranges and prints, which any thread may give back.
+  const std::shared_ptr<std::atomic<uint64_t>> memory = std::make_shared<std::atomic<uint64_t>>(0);
+  // How many queries each follower has begun since its last body.
+  std::map<uint64_t, unsigned> tries;
+
+  // A query ends with its link, and a body can be resumed. So a follower whose link keeps dropping soon gets
+  // the values whole.
+  bool admits(uint64_t follower);
+};
 
 class ValueQuery : public std::enable_shared_from_this<ValueQuery> {
  public:
   // Whether one may be of use for that need, as far as can be said at once.
   static bool may_help(const Need& need);
 
-  // `ready` is called once it is done.
-  ValueQuery(const FleetContext& context, Link& link, PrintMemory memory, std::function<void()> ready)
-      : context_(context), link_(link), memory_(std::move(memory)), ready_(std::move(ready)) {}
+  // `head` says where a body would end now. `ready` is called once it is done.
+  ValueQuery(const FleetContext& context, Link& link, const QueryHome& home, std::function<SealedPtr()> head,
+             std::function<void()> ready)
+      : context_(context), link_(link), home_(home), head_(std::move(head)), ready_(std::move(ready)) {}
 
   void start(const Need& need, const Point& base);
   // Throws Error(kCorrupt).
@@ -30,32 +41,36 @@ class ValueQuery : public std::enable_shared_from_this<ValueQuery> {
   [[nodiscard]] bool done() const { return done_ || context_.now() > answer_due_; }
   // Once it is done. Leaves the need as it is if patches would save little.
   void improve(Need& need) const;
+  // The follower will need the steps from that version on.
   [[nodiscard]] const SealedPtr& target() const { return target_; }
   // Whether it troubled the follower for nothing.
-  [[nodiscard]] bool fruitless() const { return held_ && !fruitful_; }
+  [[nodiscard]] bool fruitless() const { return asked_ && !fruitful_; }
+  // Whether it has shown that patches would save little, which then holds for others with a like base.
+  [[nodiscard]] bool disproved() const { return disproved_; }
 
  private:
-  struct HeldValues;
-  struct Survey {
-    ChangedValues changed;
-    double share = 0;  // that they have of the delta's packed bytes
-  };
+  struct Values;
+  class Search;
 
-  void ask(const Point& base);
+  void ask(const Point& base, const SealedPtr& target);
   void try_samples();
   void finish();
 
   const FleetContext& context_;
   Link& link_;
-  const PrintMemory memory_;
+  const QueryHome& home_;
+  const std::function<SealedPtr()> head_;
   const std::function<void()> ready_;
-  SealedPtr target_;  // null if its old pages were needed back
+  Version least_target_ = 0;
+  SealedPtr target_;  // from when it asks, until its old pages are needed back
   std::shared_ptr<void> hold_;
-  Survey survey_;
+  Surveyor::Ticket survey_;
   uint64_t serial_ = 0;
   Instant answer_due_ = Instant::max();
-  std::shared_ptr<HeldValues> held_;
+  std::shared_ptr<Values> values_;
+  bool asked_ = false;
   bool fruitful_ = false;
+  bool disproved_ = false;
   bool done_ = false;
 };
 

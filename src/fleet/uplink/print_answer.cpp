@@ -1,6 +1,7 @@
 #include "fleet/uplink/print_answer.h"
 
 #include "fleet/source/encoding.h"
+#include "io/read_pace.h"
 
 namespace tidemark {
 
@@ -31,6 +32,7 @@ void PrintAnswer::send_more() {
   context_.offload(
       context_.workers,
       [&replica = context_.replica, printer = printer_, bytes] {
+        const PatientReads patient;
         return noting_damage(replica, [&] { return printer->next(bytes); });
       },
       [weak = weak_from_this()](std::expected<std::string, Error> prints) {

@@ -3,7 +3,6 @@ the small ones, and calls just after the ship. A follower joins another's delta 
 its bytes, so the depot must get about what it missed.
 CONTROL=1 leaves the ship away.
 """
-# Known issue: transfers
 import os
 import time
 

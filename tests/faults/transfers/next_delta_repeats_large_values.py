@@ -3,7 +3,6 @@ then stores 48 MB of documents, of 16 kB each. The follower must get them once, 
 that brings the commits made meanwhile.
 CONTROL=1 stores the same bytes as values of 400.
 """
-# Known issue: transfers
 import os
 import random
 import time

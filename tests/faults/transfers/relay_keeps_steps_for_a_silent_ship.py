@@ -2,7 +2,6 @@
 of commits. The relay's memory must stay within 128 MiB beyond its cache.
 CONTROL=1 leaves the link up. CACHE=N changes the cache.
 """
-# Known issue: transfers
 import os
 import random
 import time

@@ -5,7 +5,6 @@ A skip costs followers nothing, and sharing a body adds at most a fifth, or a ha
 fetch about 200 kB.
 CONTROL=1 does not restart the primary.
 """
-# Known issue: transfers
 import os
 import time
 

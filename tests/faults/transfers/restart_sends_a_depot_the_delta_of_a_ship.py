@@ -3,7 +3,6 @@ restarts, and the ship calls just before the depot. A skip costs followers nothi
 another's delta only if that adds a fifth to its bytes, so the depot must get about one commit.
 CONTROL=1 leaves the restart out.
 """
-# Known issue: transfers
 import os
 import time
 

@@ -3,7 +3,6 @@ document of 2.1 kB. It takes a steady load of overwrites. 48 ships that missed t
 second, over slow links. The primary's memory must stay within 512 MiB beyond its cache, however many return.
 CONTROL=1 makes the documents as short as the records. SHIPS=N changes the number of ships.
 """
-# Known issue: transfers
 import os
 import random
 import time

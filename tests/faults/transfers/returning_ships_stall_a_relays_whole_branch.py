@@ -3,7 +3,6 @@ every 3 s one commit is too large for a step. 24 ships that missed the data retu
 depot's lag must stay under 10 s.
 CONTROL=1 makes the documents 1.9 kB.
 """
-# Known issue: transfers
 import os
 import time
 

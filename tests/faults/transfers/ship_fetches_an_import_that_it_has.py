@@ -5,7 +5,6 @@ A follower fetches only what differs, and sharing a body adds at most a fifth, o
 must fetch about 20 kB.
 CONTROL=1 has the ship return first.
 """
-# Known issue: transfers
 import os
 import time
 

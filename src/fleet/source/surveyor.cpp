@@ -1,0 +1,45 @@
+#include "fleet/source/surveyor.h"
+
+#include <algorithm>
+
+#include "io/read_pace.h"
+#include "replica/sliced.h"
+
+namespace tidemark {
+
+Surveyor::Ticket Surveyor::add(Survey survey) {
+  auto added = std::make_shared<Survey>(std::move(survey));
+  waiting_.remove_if([](const auto& each) { return each.expired(); });
+  waiting_.push_back(added);
+  if (!std::exchange(running_, true)) context_.loop.post([this] { run_next(); });
+  return added;
+}
+
+// The oldest has every other turn, so that it ends. The rest let short ones pass it.
+std::shared_ptr<Surveyor::Survey> Surveyor::next_in_turn() {
+  waiting_.remove_if([](const auto& each) { return each.expired() || !each.lock()->done; });
+  if (waiting_.empty()) return nullptr;
+  if (++turns_ % 2 == 0) return waiting_.front().lock();
+  return std::ranges::min_element(waiting_, {}, [](const auto& each) { return each.lock()->parts; })->lock();
+}
+
+void Surveyor::run_next() {
+  const std::shared_ptr<Survey> next = next_in_turn();
+  running_ = next != nullptr;
+  if (!next) return;
+  ++next->parts;
+  const SealedPtr head = next->head();
+  context_.offload(
+      context_.workers,
+      [head, part = next->part] {
+        const PatientReads patient;
+        return !head || part(tree_of(*head));
+      },
+      [this, head, weak = std::weak_ptr(next)](const std::expected<bool, Error>& last) {
+        if (const auto survey = weak.lock(); survey && last.value_or(true))
+          std::exchange(*survey, {}).done(last ? head : nullptr);
+        run_next();
+      });
+}
+
+}  // namespace tidemark
