@@ -19,12 +19,6 @@
 namespace tidemark::cli {
 namespace {
 
-auto reporting_to(Progress& progress) {
-  return [&progress](uint64_t done, uint64_t total) {
-    progress.update(done, total > 0 ? std::optional(static_cast<double>(done) / total) : std::nullopt);
-  };
-}
-
 // Runs promote() or restore_primary(), and says what it found. `advice` follows a refusal.
 Succeeded succeed(decltype(promote)& procedure, const SuccessionCommand& command, const PrimaryKey& key,
                   SuccessionOptions options, std::string_view advice) {
@@ -60,15 +54,6 @@ Succeeded succeed(decltype(promote)& procedure, const SuccessionCommand& command
         done.back_after);
   }
   return done;
-}
-
-DirectoryReport verify(const Local& local) {
-  const Environment environment = system_environment();
-  const bool is_backup = std::filesystem::is_regular_file(local.directory);
-  Progress progress("Verifying");
-  if (!is_backup) return verify_directory(environment, replica_options(local), reporting_to(progress));
-  return BackupFile(environment.disk, local.directory, system_spare_threads(), reporting_to(progress))
-      .verify(environment, temp_directory_or_default({}));
 }
 
 void say_restored(const Path& directory, const Restored& restored) {
@@ -127,28 +112,6 @@ void run_init(const InitCommand& command) {
       "Followers join with {}. Keep both files secret.\n",
       to_hex(bytes_of(id)), directory.string(), (directory / kKeyFile).string(),
       (directory / kFirstTokenFile).string());
-}
-
-void run_verify(const Local& local) {
-  if (is_archive(local.directory)) return verify_archive(local.directory);
-  const DirectoryReport report = verify(local);
-  for (const std::string& problem : report.problems) fmt::print("{}\n", without_controls(problem));
-  if (!report.key_problem.empty()) fmt::print("{}\n", without_controls(report.key_problem));
-  if (!report.damaged_header.empty()) {
-    fmt::print("{} is damaged or missing. The next start rewrites it from the other header\n",
-               report.damaged_header);
-  }
-  if (!report.problems.empty()) {
-    fail(Code::kCorrupt,
-         "{} is damaged. Start the node to have it repaired from the fleet, or restore a backup",
-         local.directory.string());
-  }
-  if (!report.key_problem.empty())
-    fail(Code::kCorrupt, "the data in {} is sound, but {} is not", local.directory.string(), kKeyFile);
-  fmt::print("{} is {}sound: version {}, {} keys, {} of keys and values, {} pages, root hash {}\n",
-             local.directory.string(), report.damaged_header.empty() ? "" : "otherwise ", report.version,
-             report.keys, size_text(report.key_value_bytes), report.pages,
-             to_hex(bytes_of(report.root_hash)));
 }
 
 void run_restore(const RestoreCommand& command) {

@@ -34,4 +34,10 @@ class Progress {
   Instant next_report_;
 };
 
+inline auto reporting_to(Progress& progress) {
+  return [&progress](uint64_t done, uint64_t total) {
+    progress.update(done, total > 0 ? std::optional(static_cast<double>(done) / total) : std::nullopt);
+  };
+}
+
 }  // namespace tidemark::cli

@@ -106,6 +106,7 @@ DirectoryReport verify_store(Store& store, const RestoreProgress& progress) {
   DirectoryReport report{store.verify(on_pages), current->version(), current->root_hash()};
   // A store that the library made has no history to check.
   const auto history = current->label().history->empty() ? std::nullopt : StoredHistory::of(current->label());
+  if (history) report.database = database_id_of(history->key);
   if (history && history->header) {
     if (!history->position().authentic(history->key)) {
       report.problems.emplace_back("the header is not signed by the database's key");

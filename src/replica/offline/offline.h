@@ -19,8 +19,9 @@ using RestoreProgress = std::function<void(uint64_t bytes_done, uint64_t bytes_t
 struct DirectoryReport : VerifyReport {
   Version version = 0;
   Digest root_hash{};
-  std::string damaged_header;  // the name of that copy; the next start rewrites it from the other
-  std::string key_problem;     // what is wrong with its copy of the primary's key, if it has one
+  std::string damaged_header;          // the name of that copy; the next start rewrites it from the other
+  std::string key_problem;             // what is wrong with its copy of the primary's key, if it has one
+  std::optional<DatabaseId> database;  // of a node that has a version
 };
 
 // Checks the store, and that its root is the one that was signed.
