@@ -75,7 +75,9 @@ void add_missing(Disk& disk, const Path& directory, Files& files) {
   for (const ArchivePoint* point : order | std::views::reverse) {
     if (point->id >= std::exchange(later, point->id)) complete_from.reset();  // an earlier start's newest
     if (!point->readable()) continue;
-    if (!complete_from) complete_from = point->complete_from;
+    if (!complete_from)
+      complete_from =
+          disk.exists(directory / point->text().append(kFullMark)) ? point->id : point->complete_from;
     expect(point->parent);
     if (point->previous.id >= complete_from) expect(point->previous);
   }

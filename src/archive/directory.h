@@ -10,6 +10,8 @@ namespace tidemark::archive {
 
 // Empty. Its writer holds its lock.
 constexpr std::string_view kLockFile = "archive.lock";
+// After a file's name, for an empty one: the disk was full, so points expired that this file still expects.
+constexpr std::string_view kFullMark = ".full";
 
 bool is_archive(Disk& disk, const Path& directory);
 // From the two ends of each file.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/plan.h"
+#include "base/attempt.h"
 #include "replica/carried/ticket.h"
 #include "store/store.h"
 
@@ -11,21 +12,19 @@ namespace {
 
 constexpr std::string_view kUnfinished = ".partial";
 
-// A primary that was put back, to take back a restore, commits on a history that had been abandoned.
-bool has_gone_on(const Position& target, const Position& other) {
-  return target.version() > other.version() && target.version() > target.lineage->epochs().back().first;
-}
-
 bool is_older(const Position& target, const Position& other) {
   const Relation relation = relate(other, target);
-  return relation == Relation::kAhead || (relation == Relation::kSuperseding && !has_gone_on(target, other));
+  return relation == Relation::kAhead || relation == Relation::kSuperseding;
 }
 
 // A node that is behind could still supply a base, or a delta from an early point.
-void require_no_older(const Position& target, const Position& newest) {
+void require_no_older(const Position& target, const Position& newest, uint64_t restore_id) {
   if (relate(newest, target) == Relation::kOtherDatabase)
     fail(Code::kInvalid, "the node's file is of another database");
-  if (is_older(target, newest))
+  // A restore can be taken back by vouching for an earlier copy. Restore ids and jumps both count time, so
+  // that primary has an id past the jump, and a replaced one that merely restarts does not.
+  const bool was_put_back = target.version() > newest.version() && restore_id > newest.lineage->latest_jump();
+  if (is_older(target, newest) && !was_put_back)
     fail(Code::kLoading, "the node has version {}, which is behind the archive's {}", target.version(),
          newest.version());
 }
@@ -105,7 +104,9 @@ Order Writer::order_from(PointId parent) {
   if (const ArchivePoint* newest = last_readable(points_)) {
     order.newest = newest->position;
     order.note.previous = *static_cast<const FileName*>(newest);
-    order.note.complete_from = std::max(order.note.complete_from, newest->complete_from);
+    const bool was_full = disk_.exists(directory_ / newest->text().append(kFullMark));
+    order.note.complete_from =
+        std::max(order.note.complete_from, was_full ? newest->id : newest->complete_from);
   }
   if (parent != 0) {
     const ArchivePoint& point = points_.at(parent);
@@ -116,12 +117,12 @@ Order Writer::order_from(PointId parent) {
   return order;
 }
 
-Delivery Writer::receive(const Order& order, const ByteSource& answer) const {
+Delivery Writer::receive(const Order& order, const ByteSource& answer, uint64_t restore_id) const {
   BodyFileReader reader(answer, BodyFileKind::kDelta);
   ByteReader fields(reader.header());
   const Offer offer = BodyHeader::decode(fields).offer;
   if (offer.target.slice) fail(Code::kInvalid, "the node holds only a slice");
-  if (order.newest) require_no_older(offer.target, *order.newest);
+  if (order.newest) require_no_older(offer.target, *order.newest, restore_id);
   if (order.parent && offer.base != order.parent->point())
     return {Delivery::Kind::kOtherHistory, {{}, {}, offer.target}};
   if (!take_turn(order.id, offer.target)) return {Delivery::Kind::kOutOfTurn, {{}, {}, offer.target}};
@@ -202,10 +203,15 @@ void Writer::drop_expired(bool is_full) {
   const ArchivePoint* newest = last_readable(points_);
   const std::chrono::milliseconds promised(
       newest != nullptr && !is_full ? newest->id - newest->shift - newest->complete_from : 0);
-  for (const PointId id : choose_drops(points_, head_, std::max(keep_, promised), is_full ? last_id_ : 0)) {
+  const auto drops = choose_drops(points_, head_, std::max(keep_, promised), is_full ? last_id_ : 0);
+  for (const PointId id : drops) {
     disk_.remove(directory_ / points_.at(id).text());
+    disk_.remove(directory_ / points_.at(id).text().append(kFullMark));
     points_.erase(id);
   }
+  if (is_full && !drops.empty() && newest != nullptr)
+    std::ignore =
+        attempt([&] { return disk_.open(directory_ / newest->text().append(kFullMark), Open::kCreate); });
 }
 
 }  // namespace tidemark::archive

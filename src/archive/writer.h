@@ -39,8 +39,8 @@ class Writer {
   Order plan();
   // A small delta, for while a large file is on its way. The plan does not build on it.
   Order stopgap();
-  // Stores the node's answer to the order's ticket.
-  [[nodiscard]] Delivery receive(const Order& order, const ByteSource& answer) const;
+  // Stores the node's answer to the order's ticket. `restore_id` is the node's, if it is the primary.
+  [[nodiscard]] Delivery receive(const Order& order, const ByteSource& answer, uint64_t restore_id = 0) const;
   void add(const Delivery& delivery, bool planned);
 
   // Not while an order is open, whose parent might go. Points age only as later ones arrive, unless the

@@ -41,7 +41,7 @@ class ReadOnlyDisk final : public Disk {
     return std::make_unique<ReadOnlyFile>(is_new ? nullptr : disk_.open(path, Open::kRead));
   }
   bool exists(const Path& path) override { return disk_.exists(path); }
-  FileTimes times(const Path& path) override { return disk_.times(path); }
+  FileTimes times(const Path& path) override { return disk_.exists(path) ? disk_.times(path) : FileTimes(); }
   std::vector<std::string> list(const Path& directory) override { return disk_.list(directory); }
   Path canonical(const Path& path) override { return disk_.canonical(path); }
   std::optional<uint64_t> free_bytes(const Path& directory) override { return disk_.free_bytes(directory); }

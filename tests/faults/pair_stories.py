@@ -96,7 +96,10 @@ def commits_cross_a_link_that_drops(rate, count=1000):
     while left and time.time() < end:
         client = Client(site.first.port, max(0.1, end - time.time()))
         client.sock.sendall(b"".join(encode(["COMMIT", "ID", n, "SINCE", 1, "PUT", n % 10, n]) for n in left))
-        left = [n for n in left if isinstance(client.reply(), Err)]
+        try:
+            left = [n for n in left if isinstance(client.reply(), Err)]
+        except TimeoutError:
+            break
         time.sleep(0.5)
     must(not left, f"{len(left)} of {count} commits are left: {site.first.status()['state_reason']}")
     finish(True, f"all {count} commits were acknowledged")

@@ -111,8 +111,9 @@ void BulkWriter::finish(const ImportNote& reached) {
 }
 
 // The note is saved on both sides, so that a resume never repeats a record that a condition has since seen.
-void BulkWriter::commit_apart(const ImportNote& reached,
-                              const std::function<Version(Bytes id, Version since)>& commit) {
+void BulkWriter::commit_apart(
+    const ImportNote& reached,
+    const std::function<Version(Bytes id, Version since, Version present)>& commit) {
   const std::lock_guard lock(pipeline_mutex_);
   const auto save = [this] {
     const std::lock_guard note_lock(note_mutex_);
@@ -121,7 +122,7 @@ void BulkWriter::commit_apart(const ImportNote& reached,
   save();
   require_kept();
   const Version made = commit(commit_id(run_, done_.committed.records) + "-if",
-                              just_resumed_ ? std::max(done_.version, done_.began) : seen_);
+                              just_resumed_ ? std::max(done_.version, done_.began) : seen_, seen_);
   advance_note(reached, std::max(done_.version, made));
   save();
 }

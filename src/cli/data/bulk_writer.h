@@ -31,7 +31,8 @@ class BulkWriter {
   void finish(const ImportNote& reached);
   // After finish(), for commits of the caller's own. It gets the start of their IDs and their SINCE, which
   // hold for a resume too, and returns the last version that it made, or 0.
-  void commit_apart(const ImportNote& reached, const std::function<Version(Bytes id, Version since)>& commit);
+  void commit_apart(const ImportNote& reached,
+                    const std::function<Version(Bytes id, Version since, Version present)>& commit);
   // The last call, after a failure too. Returns the note, saved.
   ImportNote stop();
 

@@ -27,13 +27,15 @@ bool GuardedWriter::put(Bytes key, RecordValue value, const Guard& guard) {
   return bytes_ >= kCommitBytes || records_.size() >= kCommitRecords;
 }
 
-Version GuardedWriter::commit(Bytes id, Version since) {
+Version GuardedWriter::commit(Bytes id, Version since, Version present) {
   const std::vector<Record> records = std::exchange(records_, {});
   bytes_ = 0;
   std::set<Bytes> keys;
   const bool repeats =
       !std::ranges::all_of(records, [&](const Record& record) { return keys.insert(record.key).second; });
-  auto next_id = [&, number = 0]() mutable { return repeats ? fmt::format("{}{}", id, number++) : ""; };
+  // Once the IDs are forgotten, the conditions alone make a repeat safe, unless a key comes twice.
+  if (!repeats) since = present;
+  auto next_id = [&, number = 0]() mutable { return fmt::format("{}{}", id, number++); };
   Version version = 0;
   send(records, next_id(), since);
   if (receive(version) == Outcome::kMade) return version;

@@ -1,6 +1,4 @@
-// Commits records that apply only while their keys are as expected, and reports the others. Conditions keep
-// a commit that arrives late or twice from doing harm, unless a later record of its key has followed it.
-// Only then do the commits have IDs.
+// Commits records that apply only while their keys are as expected, and reports the others.
 #pragma once
 
 #include "cli/records/record.h"
@@ -15,7 +13,7 @@ class GuardedWriter {
   // Returns whether it is time to commit().
   bool put(Bytes key, RecordValue value, const Guard& guard);
   // Returns the last version that it made, or 0. No other request may be under way.
-  Version commit(Bytes id, Version since);
+  Version commit(Bytes id, Version since, Version present);
 
   [[nodiscard]] bool empty() const { return records_.empty(); }
   // Records that were left out: their keys had changed, or the primary could not tell.

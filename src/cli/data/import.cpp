@@ -89,12 +89,6 @@ class Importer {
            "the primary no longer shows version {} of the earlier import: run again without --resume",
            earlier_.version);
     }
-    // A later import may have failed before it could leave word of itself.
-    if (earlier_.finished) {
-      fail(Code::kInvalid,
-           "the last import of {} that sent anything was finished. To import it again, leave out --resume",
-           file_.name());
-    }
     for (const OpenCommits& commits : slot_->open_commits()) {
       if (commits.run != earlier_.open.run) shut_out(*primary_, commits);
     }
@@ -136,6 +130,12 @@ class Importer {
     if (read_.records < std::max(earlier_.committed.records, earlier_.sorted.records)) {
       if (bad_input) std::rethrow_exception(bad_input);
       fail_changed_input();
+    }
+    // A later import may have failed before it could leave word of itself.
+    if (earlier_.finished && !bad_input && read_.records == earlier_.committed.records) {
+      fail(Code::kInvalid,
+           "the last import of {} that sent anything was finished. To import it again, leave out --resume",
+           file_.name());
     }
     // Everything before a bad line goes in, so that the outcome does not depend on where commits were cut.
     commit_guarded(read_);
@@ -185,8 +185,9 @@ class Importer {
 
   void commit_guarded(const RecordPrefix& reached) {
     if (guarded_->empty()) return;
-    writer_->commit_apart({.committed = reached},
-                          [this](Bytes id, Version since) { return guarded_->commit(id, since); });
+    writer_->commit_apart({.committed = reached}, [this](Bytes id, Version since, Version present) {
+      return guarded_->commit(id, since, present);
+    });
   }
 
   void start_sorting(const RecordPrefix& unsorted) {
