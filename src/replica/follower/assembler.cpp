@@ -190,6 +190,13 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
                                         target.version(), held.version, why)};
   };
   const Relation relation = tip_ ? relate(*tip_, target) : Relation::kAncestor;
+  if ((relation == Relation::kSuperseding || relation == Relation::kForked) && tip_ && !tip_signed_ &&
+      tip_->lineage->latest_jump() == held.version) {
+    return refuse(
+        Verdict::kDiverged,
+        "to which it was promoted or restored. Put primary.key back and start it as the primary, or "
+        "call that off with `tidemark restore --from` and a backup of the primary that runs");
+  }
   switch (relation) {
     case Relation::kSame:
       // The same version again can mend damage, or bring its signature.
@@ -199,12 +206,6 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
     case Relation::kAhead:
       return refuse(Verdict::kDuplicate, "which includes it");
     case Relation::kSuperseding:
-      if (!tip_signed_ && tip_->lineage->latest_jump() == held.version) {
-        return refuse(
-            Verdict::kDiverged,
-            "to which it was promoted or restored. Put primary.key back and start it as the primary, or "
-            "call that off with `tidemark restore --from` and a backup of the primary that runs");
-      }
       return refuse(Verdict::kStaleBranch, "after a restore or promotion that abandoned it");
     case Relation::kForked:
     case Relation::kOtherDatabase:
