@@ -236,9 +236,15 @@ bool Feed::send_first() {
       return true;
     }
   }
-  if (want_->damaged() || fresh_) return send_body(want_->floors);
+  if ((want_->damaged() && !only_forwards()) || fresh_) return send_body(want_->floors);
   want_.reset();
   return true;
+}
+
+bool Feed::only_forwards() const {
+  return context_.now() - asked_ > context_.tuning.report_interval &&
+         chain_->kept().step_from(position_->point()) != nullptr &&
+         chain_->stuck_before(position_->version());
 }
 
 bool Feed::has_its_turn() const {

@@ -62,6 +62,9 @@ class Feed {
   };
 
   void restart_picker();
+  // Whether this relay is stuck before the follower's version, and so can give it steps but no repair. The
+  // follower keeps asking for that.
+  [[nodiscard]] bool only_forwards() const;
   [[nodiscard]] bool has_its_turn() const;
   // The follower will stand there once what is being sent has been applied.
   void advance_to(const Position& target);

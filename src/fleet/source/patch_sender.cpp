@@ -16,17 +16,30 @@ constexpr int kLeastGain = 4;
 PatchSender::PatchSender(const FleetContext& context, Link& link, const Flow& flow, const StepChain& live)
     : context_(context), link_(link), flow_(flow), live_(live), kept_(live.patches()) {}
 
+void PatchSender::take(const FollowerReport& follower) {
+  hear();
+  takes_patches_ = follower.takes_patches;
+}
+
+// A follower that was paused or cut off has shown nothing of its link's speed.
+void PatchSender::hear() {
+  const Instant now = context_.now();
+  if (now - std::exchange(heard_, now) > context_.tuning.in_step_lag) trial_.reset();
+}
+
 void PatchSender::take(const Ask& ask) {
   cold_ = ask.cold;
   trial_.reset();
 }
 
 void PatchSender::take(const Ack& ack) {
+  hear();
   cold_ = ack.cold;
   if (!passed_from_ || ack.patches_from < passed_from_) next_arrival_ = 0;
   passed_from_ = ack.patches_from;
   passed_.erase(passed_.begin(), passed_.lower_bound(passed_from_.value_or(kVersionLimit)));
-  if (flow_.waits_to_be_applied()) trial_.reset();
+  // Then the follower is the limit, and would be slower still without patches.
+  if (flow_.waits_to_be_applied() || flow_.has_kept_waiting(context_.tuning.in_step_lag, {})) trial_.reset();
 }
 
 bool PatchSender::suits_the_link() const {

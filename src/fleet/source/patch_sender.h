@@ -15,7 +15,7 @@ class PatchSender {
   PatchSender(const PatchSender&) = delete;
   ~PatchSender() { kept_->need(this, std::nullopt); }
 
-  void take(const FollowerReport& follower) { takes_patches_ = follower.takes_patches; }
+  void take(const FollowerReport& follower);
   void take(const Ask& ask);
   void take(const Ack& ack);
   // With each pump: where the follower's next step begins, if it is to get the live chain's.
@@ -38,6 +38,7 @@ class PatchSender {
   };
 
   [[nodiscard]] bool suits_the_link() const;
+  void hear();
   void judge_link(Duration lateness);
 
   const FleetContext& context_;
@@ -53,6 +54,7 @@ class PatchSender {
   uint64_t next_arrival_ = 0;  // to look at
   Instant awaited_until_;      // soon after the need began, or the last patches came
   std::optional<Trial> trial_;
+  Instant heard_;
   Instant too_slow_until_;
 };
 

@@ -28,6 +28,12 @@ Duration StepChain::lateness() const {
   return head_ ? kept_->age_after(head_->position.version()) : Duration();
 }
 
+bool StepChain::stuck_before(Version version) const {
+  if (!forwarding_ || !head_ || head_->position.version() >= version) return false;
+  return context_.now() - head_since_ > context_.tuning.ring_keep / 2 ||
+         context_.replica.status().state == NodeState::kNoSpace;
+}
+
 void StepChain::advance(const SealedPtr& newest, bool following) {
   const Instant now = context_.now();
   // Steps down an abandoned branch would cost a follower on the common part a snapshot.

@@ -41,6 +41,8 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   void forget_followers() { last_followed_.reset(); }
   // How long a relay has had a step beyond its head without applying it, while the ring keeps it.
   [[nodiscard]] Duration lateness() const;
+  // Whether this relay has stopped short of that version, so that it has only steps to give from there.
+  [[nodiscard]] bool stuck_before(Version version) const;
 
   // About what a follower has been sent, in all, to keep up with the chain. It wraps around.
   [[nodiscard]] uint64_t churn_bytes() const { return churn_bytes_; }

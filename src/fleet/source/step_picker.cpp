@@ -23,7 +23,8 @@ constexpr int kReportsPerWeighing = 5;
 StepPicker::Pick StepPicker::next(const Point& at, Duration pace, bool blind) {
   const KeptSteps& kept = chain_.kept();
   const LiveStep* step = kept.step_from(at);
-  if (step != nullptr && (kept.in_reach(*step) || (blind && blind_steps_do(at.version)))) {
+  if (step != nullptr &&
+      (kept.in_reach(*step) || chain_.stuck_before(at.version) || (blind && blind_steps_do(at.version)))) {
     loaded_.clear();
     return {step};
   }

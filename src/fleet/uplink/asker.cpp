@@ -36,7 +36,6 @@ bool Asker::keeps_a_follower_loading(Version held) {
 
 void Asker::review(const NodeStatus& status, Version held) {
   const Instant now = context_.now();
-  const FleetTuning& tuning = context_.tuning;
   const bool full = status.state == NodeState::kNoSpace;
   if (full_disk_.time_to_try(full, newest_above_, now, follower_.obstacle())) {
     follower_.make_way();
@@ -47,11 +46,21 @@ void Asker::review(const NodeStatus& status, Version held) {
   if (receiver_.holding() && receiver_.can_ask() && follower_.status().takes_data) return ask_again();
   if (full || status.state == NodeState::kFailed) return;
   const bool in_transfer = receiver_.transfer().kind != TransferKind::kNone;
-  const bool urgent = keeps_a_follower_loading(held) || status.damaged_ranges > 0;
-  if (receiver_.taking() && !in_transfer && now >= next_repair_ && urgent) {
-    next_repair_ = now + tuning.report_interval + 2 * tuning.silence_limit + 4 * call_->round_trip;
-    ask_again();
-  }
+  damaged_ = status.damaged_ranges > 0;
+  const bool urgent = keeps_a_follower_loading(held) || damaged_;
+  if (!in_transfer && urgent) ask_urgently();
+}
+
+// A follower that is behind is always in a transfer, and an Ask in the middle of one would only resume it.
+void Asker::body_begins() {
+  if (damaged_ && receiver_.transfer().kind == TransferKind::kDelta) ask_urgently();
+}
+
+void Asker::ask_urgently() {
+  const FleetTuning& tuning = context_.tuning;
+  if (!receiver_.taking() || context_.now() < next_repair_) return;
+  next_repair_ = context_.now() + tuning.report_interval + 2 * tuning.silence_limit + 4 * call_->round_trip;
+  ask_again();
 }
 
 }  // namespace tidemark

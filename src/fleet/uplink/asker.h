@@ -32,8 +32,11 @@ class Asker {
   void primary_has(Version version) { newest_above_ = version; }
   void offered(Version version) { full_disk_.offered(version); }
   void vouched(Version version) { vouched_ = version; }
+  // Before the receiver takes it. It may ask for a repair in its place.
+  void body_begins();
 
  private:
+  void ask_urgently();
   // Whether a follower below has all that this paced relay has, and may show nothing without more.
   bool keeps_a_follower_loading(Version held);
 
@@ -48,6 +51,7 @@ class Asker {
   FullDisk full_disk_;
   Version newest_above_ = 0;  // that any source has told of
   Version vouched_ = 0;       // as the last voucher named it
+  bool damaged_ = false;
   Instant next_repair_;
   std::optional<Instant> loading_below_since_;
 };

@@ -183,6 +183,7 @@ void Uplink::handle(BodyStart& start) {
   requests_.stop_printing();
   history_.take_offer(start.offer);
   asker_.offered(start.offer.target.version());
+  asker_.body_begins();
   receiver_.take(start);
 }
 

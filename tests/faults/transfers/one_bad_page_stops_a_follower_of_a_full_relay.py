@@ -5,7 +5,6 @@ Only that page's keys may suffer: the ship must go on getting the primary's comm
 before.
 CONTROL=1 has no bad page.
 """
-# Known issue: transfers
 from faults import CONTROL, Disk, own_mounts, put
 
 own_mounts()
