@@ -18,12 +18,9 @@ bool is_older(const Position& target, const Position& other) {
 }
 
 // A node that is behind could still supply a base, or a delta from an early point.
-void require_no_older(const Position& target, const Position& newest, uint64_t restore_id) {
+void require_no_older(const Position& target, const Position& newest, bool was_put_back) {
   if (relate(newest, target) == Relation::kOtherDatabase)
     fail(Code::kInvalid, "the node's file is of another database");
-  // A restore can be taken back by vouching for an earlier copy. Restore ids and jumps both count time, so
-  // that primary has an id past the jump, and a replaced one that merely restarts does not.
-  const bool was_put_back = target.version() > newest.version() && restore_id > newest.lineage->latest_jump();
   if (is_older(target, newest) && !was_put_back)
     fail(Code::kLoading, "the node has version {}, which is behind the archive's {}", target.version(),
          newest.version());
@@ -117,12 +114,18 @@ Order Writer::order_from(PointId parent) {
   return order;
 }
 
-Delivery Writer::receive(const Order& order, const ByteSource& answer, uint64_t restore_id) const {
+Delivery Writer::receive(const Order& order, const ByteSource& answer,
+                         std::optional<uint64_t> restore_id) const {
   BodyFileReader reader(answer, BodyFileKind::kDelta);
   ByteReader fields(reader.header());
   const Offer offer = BodyHeader::decode(fields).offer;
   if (offer.target.slice) fail(Code::kInvalid, "the node holds only a slice");
-  if (order.newest) require_no_older(offer.target, *order.newest, restore_id);
+  if (order.newest)
+    require_no_older(offer.target, *order.newest, was_put_back(offer.target, *order.newest, restore_id));
+  if (restore_id) {
+    const std::lock_guard lock(turns_mutex_);
+    restore_ids_.try_emplace(offer.target.lineage->latest_jump(), *restore_id);
+  }
   if (order.parent && offer.base != order.parent->point())
     return {Delivery::Kind::kOtherHistory, {{}, {}, offer.target}};
   if (!take_turn(order.id, offer.target)) return {Delivery::Kind::kOutOfTurn, {{}, {}, offer.target}};
@@ -138,6 +141,20 @@ Delivery Writer::receive(const Order& order, const ByteSource& answer, uint64_t 
     give_up_turn(order.id);
     throw;
   }
+}
+
+// A restore can be taken back by vouching for an earlier copy. That primary then has a restore id from after
+// the jump, and a replaced one that merely restarts does not. Both count time, but an id has a random part,
+// so one that is close must also differ from the id that this history had.
+bool Writer::was_put_back(const Position& target, const Position& newest,
+                          std::optional<uint64_t> restore_id) const {
+  constexpr uint64_t kSurelyLaterMicros = 60'000'000;
+  const Version jump = newest.lineage->latest_jump();
+  if (!restore_id || target.version() <= newest.version() || *restore_id <= jump) return false;
+  const std::lock_guard lock(turns_mutex_);
+  const auto earlier = restore_ids_.find(target.lineage->latest_jump());
+  return earlier != restore_ids_.end() ? earlier->second != *restore_id
+                                       : *restore_id > jump + kSurelyLaterMicros;
 }
 
 // Readers take the order of ids for that of history, but a node need not answer two open orders in turn.

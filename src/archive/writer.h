@@ -40,7 +40,8 @@ class Writer {
   // A small delta, for while a large file is on its way. The plan does not build on it.
   Order stopgap();
   // Stores the node's answer to the order's ticket. `restore_id` is the node's, if it is the primary.
-  [[nodiscard]] Delivery receive(const Order& order, const ByteSource& answer, uint64_t restore_id = 0) const;
+  [[nodiscard]] Delivery receive(const Order& order, const ByteSource& answer,
+                                 std::optional<uint64_t> restore_id = {}) const;
   void add(const Delivery& delivery, bool planned);
 
   // Not while an order is open, whose parent might go. Points age only as later ones arrive, unless the
@@ -51,6 +52,8 @@ class Writer {
  private:
   void require_lock() const;
   Order order_from(PointId parent);
+  [[nodiscard]] bool was_put_back(const Position& target, const Position& newest,
+                                  std::optional<uint64_t> restore_id) const;
   [[nodiscard]] bool take_turn(PointId id, const Position& target) const;
   void give_up_turn(PointId id) const;
   [[nodiscard]] Delivery store(const Order& order, BodyFileReader& answer, const FileName& name,
@@ -67,6 +70,8 @@ class Writer {
   Instant origin_;  // of ids
   mutable std::mutex turns_mutex_;
   mutable std::map<PointId, Position> turns_;  // of the files begun since no order was open
+  mutable std::map<Version, uint64_t>
+      restore_ids_;  // that primaries first had, by their history's latest jump
 };
 
 }  // namespace tidemark::archive

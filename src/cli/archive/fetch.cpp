@@ -123,11 +123,12 @@ Fetched Fetcher::fetch_here(const archive::Writer& writer, const archive::Order&
   members_.emplace(client, options);
   client.call({"DELTA", "MAKE", order.ticket(node.database), "TRUST"});
   const auto lag = lag_of(info);
-  const auto of_the_primary = [&](const char* field) -> uint64_t {
-    return lag && info["role"] == "primary" ? std::strtoull(info[field].c_str(), nullptr, 10) : 0;
+  const auto of_the_primary = [&](const char* field) -> std::optional<uint64_t> {
+    if (!lag || info["role"] != "primary") return std::nullopt;
+    return std::strtoull(info[field].c_str(), nullptr, 10);
   };
   return {writer.receive(order, Pieces(client), of_the_primary("restore_id")), lag,
-          of_the_primary("clock_ms")};
+          of_the_primary("clock_ms").value_or(0)};
 }
 
 }  // namespace tidemark::cli
