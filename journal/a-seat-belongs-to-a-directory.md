@@ -15,7 +15,8 @@ So whatever ends a config is on more of its directories than may fail. Its full 
 The model and the simulator counted being passed over as the one fault that three can bear, so nothing else ever happened to such a group.
 Neither had images from a founding or a resizing, and the model had no directories. Each old rule is now a planted bug of `quorum.pml`:
 `TWO_PRESENT_ARE_A_PAIR`, `GROUP_OF_ONE`, `STRANGER_VOTES` and `PRESENT_SEAT_IS_REPLACED`. Each breaks a promise, within bounds in which the
-new rules break none. The model has no versions or hashes, so rules 4 and 5 rest on the simulator and the scripts.
+new rules break none. The simulator finds two of them planted in the real code: two present seats as a pair, and a lent seat.
+The model has no versions or hashes, so rules 4 and 5 rest on the simulator and the scripts.
 
 ## Other rules that were tried in a prototype model
 

@@ -29,6 +29,7 @@ GroupMessage join(std::vector<Message> pieces, size_t size) {
 bool is_repeated(const Content& content) {
   if (const auto* append = std::get_if<Append>(&content)) return append->entries.empty() && !append->part;
   if (const auto* request = std::get_if<VoteRequest>(&content)) return request->poll != 0;
+  if (const auto* fence = std::get_if<Fence>(&content)) return fence->own;
   return std::holds_alternative<Join>(content) || std::holds_alternative<FleetNotes>(content);
 }
 

@@ -290,6 +290,9 @@ std::string Standby::why_no_primary() const {
     return "this member has yet to reach the group's primary, and cannot help to choose one; see `tidemark "
            "status` on the others, or on the one that is to found the group";
   }
+  if (!core_.log.config().has(core_.self.id))
+    return "this member hears no primary, and has no seat, so it cannot help to choose one; see `tidemark "
+           "status` on the others";
   if (core_.log_end() < core_.recorded()) {
     return "this member hears no primary, and lacks commits that the group has made; bring back a member "
            "that has them, or see 'A majority is gone' in the manual";

@@ -110,8 +110,9 @@ class MemberNode final : public RootNode {
   void takeover(bool force, Done<void> done) override {
     spdlog::warn("an operator asks this member to take over{}", force ? ", by force" : "");
     context().loop.post([this, force, done = std::move(done)]() mutable {
-      member_.takeover(force, [done = std::move(done)](std::expected<void, Error> taken) mutable {
+      member_.takeover(force, [this, done = std::move(done)](std::expected<void, Error> taken) mutable {
         if (!taken) spdlog::warn("this member did not take over: {}", taken.error().what());
+        if (taken) forget_followers_that_joined();  // the pair may be about to be dissolved
         done(std::move(taken));
       });
     });

@@ -81,5 +81,7 @@ def test_a_running_standby_is_taken_out(lab, group):
     lab.run("group", "remove", leaver.name, primary.address)
     group.members.remove(leaver)
     wait_until(lambda: "removed" in leaver.info()["state_reason"], "it to say so")
+    leaver.stop()
+    lab.run("group", "dissolve", leaver.directory, "--state-dir", leaver.state_dir, expect=6)
     group.wait_whole()
     primary.put({"a": "1"})

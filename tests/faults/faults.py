@@ -203,7 +203,7 @@ def start_group(nodes, *args, links=()):
     )
     atexit.register(etcd.kill)
     group = ["--etcd", url, "--group", "g", *args]
-    read(nodes[0].init().primary(*group), "k", 30)
+    nodes[0].init().primary(*group)
     for node in nodes[1:]:
         advertise = [word for link in links if link.node is node for word in ("--advertise", link.addr)]
         node.primary(*group, *advertise, "--key-file", f"{rig.TMP}/primary.key")

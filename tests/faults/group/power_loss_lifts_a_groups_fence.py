@@ -1,7 +1,7 @@
-"""A group, of one member so far, is replaced by a promotion. It comes back, and is fenced by the new primary,
+"""A pair with etcd is replaced by a promotion. It comes back, and is fenced by the new primary,
 which then goes out of reach. The power fails just after the member has first said that it is fenced. A fence
 is synced at once and holds across restarts, so it must take no commit. CONTROL=1 has the power fail 2 s
-later. SINGLE=1 has a single primary in its place. Needs etcd on PATH, root and a loop device.
+later. Needs etcd on PATH, root and a loop device.
 """
 import time
 
@@ -37,7 +37,7 @@ for attempt in range(1, 5):
     time.sleep(2 if CONTROL else 0)
     disk.power_loss(old)
     heir.kill(), old.start(), second.start()
-    until(lambda: old.status().get("state") in ("serving", "fenced"), 10)
+    assert until(lambda: old.status().get("state") in ("serving", "fenced"), 30), old.status()
     reply = old.call("COMMIT", "PUT", "slot", "booked on the old one")
     if isinstance(reply, int):
         finish(

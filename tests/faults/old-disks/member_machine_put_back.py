@@ -5,6 +5,7 @@ commit may be lost. CONTROL=1 puts back the data directory alone. Needs etcd on 
 import time
 
 from faults import CONTROL, copy_out, put, read, start_group
+from group_rig import takeover
 from rig import Node, finish
 
 members = [Node(name) for name in "abc"]
@@ -32,6 +33,8 @@ if first := leader(12):
         first.call("COMMIT", "PUT", "other", 1),
     )
 a.start(), time.sleep(4)
+# The other two have restarted, and the one that was put back has no vote.
+print(takeover(c, "--force"))
 after = read(leader(30), "k")
 print(
     a.name,

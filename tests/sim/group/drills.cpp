@@ -251,6 +251,9 @@ void Drills::help_past_strangers() {
     region_.run_for(2s);
     if (region_.whole()) return;
     if (region_.commits_within(20s)) continue;
+    // All run and reach each other, so one that is awaited has another directory than its seat's.
+    const auto awaits_one = [](const Machine& machine) { return !group_of(machine).waits_for.empty(); };
+    if (std::ranges::none_of(region_.members, awaits_one)) continue;
     Machine& best = *std::ranges::max_element(region_.members, {}, [](const Machine& machine) {
       const GroupStatus group = group_of(machine);
       return std::tuple(group.members.size() > 1, group.synced.term, group.synced.entry);
