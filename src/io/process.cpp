@@ -31,10 +31,11 @@ Process::Process(const std::vector<std::string>& command, const std::filesystem:
   std::vector<char*> arguments;
   for (const std::string& word : command) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
+  const pid_t parent = getpid();
   pid_ = fork();
   if (pid_ < 0) fail(Code::kIo, "cannot start {}: {}", command.front(), std::strerror(errno));
   if (pid_ > 0) return;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  signal_at_end_of(parent, SIGKILL);
   dup2(input, STDIN_FILENO);
   if (!log.empty()) {
     const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
@@ -80,6 +81,11 @@ Usage Process::usage() const {
           .written_bytes = proc_field(pid_, "io", "wchar:"),
           .peak_resident_bytes = proc_field(pid_, "status", "VmHWM:") * 1024,
           .threads = proc_field(pid_, "status", "Threads:")};
+}
+
+void signal_at_end_of(pid_t parent, int signal) {
+  prctl(PR_SET_PDEATHSIG, signal);
+  if (getppid() != parent) kill(getpid(), signal);
 }
 
 std::string tail_of(const std::filesystem::path& file) {

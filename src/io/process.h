@@ -38,6 +38,9 @@ class Process {
   std::optional<int> exit_code_;
 };
 
+// This process gets the signal when `parent` ends, or now if it has. A change of user or group undoes it.
+void signal_at_end_of(pid_t parent, int signal);
+
 // The last few lines of a process's log.
 std::string tail_of(const std::filesystem::path& file);
 

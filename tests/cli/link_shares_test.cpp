@@ -42,11 +42,33 @@ TEST(LinkShares, WithoutARateABodyIsHeldBackOnlyWhileAnotherIsLate) {
   const Instant start;
   EXPECT_EQ(guess.review(uses, start), 0);
   uses[1].last.late = true;
-  uses[0].recent_rate = guess.review(uses, start);
+  uses[0].recent_rate = guess.review(uses, start + 5s);
+  EXPECT_GT(uses[0].recent_rate, 800);
   EXPECT_LT(uses[0].recent_rate, 1000);
   EXPECT_EQ(guess.review(uses, start + 10s), uses[0].recent_rate) << "the guess must not feed on itself";
   uses[1].last.late = false;
   EXPECT_EQ(guess.review(uses, start + 2min), 0);
+}
+
+TEST(LinkShares, TheGuessFollowsTheLinkThoughAnotherIsAlwaysLate) {
+  std::vector<LinkUse> uses{{}, {.last = {.late = true}}};
+  RateGuess guess;
+  Instant now;
+  for (const double speed : {1e6, 1e7, 1e5}) {
+    double last_limit = 0;
+    int limited = 0;
+    for (int second = 0; second < 300; ++second) {
+      const double limit = guess.review(uses, now += 1s);
+      if (limit != 0) {
+        last_limit = limit;
+        ++limited;
+      }
+      const auto bytes = static_cast<uint64_t>(limit == 0 ? speed : std::min(speed, limit));
+      uses[0].note({.received = uses[0].last.received + bytes, .body_bytes_left = 9}, 1);
+    }
+    EXPECT_NEAR(last_limit / speed, 0.85, 0.1);
+    EXPECT_GT(limited, 240);
+  }
 }
 
 }  // namespace

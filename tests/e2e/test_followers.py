@@ -160,6 +160,20 @@ def test_a_reload_with_a_wrong_token_leaves_the_region_running(lab, wrong):
     wait_until(lambda: [row["token"] for row in south.status()["fleet"]] == ["new"])
 
 
+def test_two_regions_swap_addresses_though_one_is_slow_to_stop(lab):
+    machine = Machine(lab, "north", "south").start()
+    machine.follows("north"), machine.follows("south")
+    time.sleep(2)  # for their first reports
+    slow = machine.pids()["south"]
+    os.kill(slow, signal.SIGSTOP)
+    north, south = machine.tables.values()
+    north["listen"], south["listen"] = south["listen"], north["listen"]
+    machine.reload()
+    wait_until(lambda: "and starts again" in machine.supervisor.log())
+    os.kill(slow, signal.SIGCONT)
+    wait_until(lambda: [machine.status(region)["name"] for region in machine.tables] == ["south", "north"])
+
+
 def test_a_snapshot_leaves_room_for_steps_and_for_a_smaller_one(lab):
     rate = 200_000
     machine = Machine(lab, "live", "large", "small", max_rate=rate)

@@ -178,6 +178,22 @@ TEST_F(ThinLink, NoSingleClockBeginsAMonth) {
   EXPECT_LT(ship.status().month_bytes, 10'000);
 }
 
+TEST_F(ThinLink, AMonthBeginsThoughTheShipsClockIsFarOff) {
+  Host& ship = add("ship");
+  join(ship);
+  run_for(3s);
+  for (const Duration error : {400 * kDay, -400 * kDay}) {
+    const uint64_t month = ship.status().month;
+    stop_gracefully(ship);
+    first.clock.wall_error += 32 * kDay;
+    ship.clock.wall_error = error;
+    start(ship);
+    run_for(3s);
+    EXPECT_GT(ship.status().month, month);
+    EXPECT_LE(ship.status().month, month + 2);
+  }
+}
+
 TEST_F(ThinLink, ABudgetStopsATransferAndMoreLetsItGoOn) {
   load(6000);
   Host& ship = add("ship");

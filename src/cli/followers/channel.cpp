@@ -28,6 +28,7 @@ void answer_supervisor(Node& node) {
                                             .month = status.month,
                                             .month_bytes = status.month_bytes,
                                             .body_bytes_left = fed ? bytes_left(status.transfer) : 0,
+                                            .fed = fed,
                                             .late = fed && status.state == NodeState::kCatchingUp});
 }
 

@@ -28,6 +28,7 @@ struct ChildReport {
   uint64_t month = 0;
   uint64_t month_bytes = 0;
   uint64_t body_bytes_left = 0;  // 0 unless a body is arriving
+  bool fed = false;              // it has a source
   bool late = false;             // it has a source, and is not in step
 };
 

@@ -10,6 +10,7 @@ namespace tidemark::cli {
 namespace {
 
 constexpr Duration kRestartDelay = std::chrono::seconds(2);
+constexpr std::chrono::seconds kStopLimit(30);
 
 }  // namespace
 
@@ -18,8 +19,8 @@ void FollowerChild::take(std::optional<PlannedFollower> plan) {
       plan && plan_ && plan->options == plan_->options && plan->own.cache_bytes == plan_->own.cache_bytes;
   plan_ = std::move(plan);
   if (plan_) exit_code_ = 0;
-  if (!process_ || stopping_) return;
-  stopping_ = !same;
+  if (!process_ || stopping()) return;
+  if (!same) kill_at_ = Instant::clock::now() + kStopLimit;
   process_->signal(same ? SIGHUP : SIGTERM);
 }
 
@@ -31,6 +32,12 @@ bool FollowerChild::listen(Instant now) {
     tried_ = true;
     proven_options_ = started_options_;
   }
+  if (kill_at_ && now >= *kill_at_) {
+    spdlog::warn("the follower in {} has not stopped in {} s, and is killed", directory_.string(),
+                 kStopLimit.count());
+    process_->signal(SIGKILL);
+    kill_at_ = Instant::max();
+  }
   if (const auto code = process_->poll()) ended(*code, now);
   return report && process_;
 }
@@ -40,9 +47,11 @@ void FollowerChild::ended(int code, Instant now) {
   use_ = {};
   tried_ = true;
   const bool refused = code == cli::exit_code(Code::kInvalid) || code == cli::exit_code(Code::kCorrupt);
-  if (std::exchange(stopping_, false)) {
+  // Such as for an address that is in use. A signal says nothing about the settings.
+  const bool gave_up = code == cli::exit_code(Code::kIo) && !started_early_;
+  if (std::exchange(kill_at_, std::nullopt)) {
     if (!plan_) exit_code_ = code;
-  } else if (refused && plan_ && proven_options_ && plan_->options != proven_options_) {
+  } else if ((refused || gave_up) && plan_ && proven_options_ && plan_->options != proven_options_) {
     plan_->options = *proven_options_;
     spdlog::error(
         "the follower in {} refuses its new settings, and goes back to the earlier ones. Mend what it said "
@@ -58,10 +67,11 @@ void FollowerChild::ended(int code, Instant now) {
   }
 }
 
-void FollowerChild::give(const Share& share, Instant now) {
+void FollowerChild::give(const Share& share, Instant now, bool some_are_stopping) {
   if (process_) {
     if (share != given_ && send_on_channel(channel_.get(), share)) given_ = share;
-  } else if (plan_ && exit_code_ == 0 && now >= next_start_) {
+  } else if (plan_ && exit_code_ == 0 && now >= next_start_ && (tried_ || !some_are_stopping)) {
+    started_early_ = some_are_stopping;
     heard_ = now;
     try {
       start(*plan_, share);

@@ -16,14 +16,16 @@ class FollowerChild {
   void take(std::optional<PlannedFollower> plan);
   // Notices reports and the process's end. Returns whether there was a report.
   bool listen(Instant now);
-  // Starts the process with this share, if that is due, or tells it of a change.
-  void give(const Share& share, Instant now);
+  // Starts the process with this share, if that is due, or tells it of a change. One that is stopping may
+  // still have the address or the memory that this one is to get.
+  void give(const Share& share, Instant now, bool some_are_stopping);
 
   [[nodiscard]] const Path& directory() const { return directory_; }
   [[nodiscard]] bool wanted() const { return plan_.has_value(); }
   [[nodiscard]] Share own() const { return plan_ ? plan_->own : Share(); }
   [[nodiscard]] const LinkUse& use() const { return use_; }
   [[nodiscard]] bool running() const { return process_.has_value(); }
+  [[nodiscard]] bool stopping() const { return kill_at_.has_value(); }
   // It has taken clients, or has failed to.
   [[nodiscard]] bool tried() const { return tried_; }
   // Of an end that needs an operator, or of a stop that was not clean. Otherwise 0.
@@ -44,7 +46,8 @@ class FollowerChild {
   LinkUse use_;
   Instant heard_;
   Instant next_start_;
-  bool stopping_ = false;
+  std::optional<Instant> kill_at_;  // once it has been told to stop
+  bool started_early_ = false;      // while another was stopping
   bool tried_ = false;
   int exit_code_ = 0;
 };

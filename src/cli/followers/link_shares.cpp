@@ -11,6 +11,10 @@ constexpr double kRecentSeconds = 3;
 constexpr double kStepSeconds = 60;
 // Divided equally whatever anyone uses, so that each can show that it wants more.
 constexpr double kAssuredPart = 1.0 / 8;
+// A rate is the link's once it has not risen by this factor for this long.
+constexpr double kRise = 1.1;
+constexpr Duration kSteadyAfter = std::chrono::seconds(5);
+constexpr Duration kGuessLasts = std::chrono::minutes(1);
 
 void blend(double& average, double value, double weight) {
   average -= (value - average) * std::expm1(-weight);
@@ -32,6 +36,7 @@ void LinkUse::note(const ChildReport& report, double seconds_since_last) {
   blend(recent_rate, rate, seconds_since_last / kRecentSeconds);
   if (report.body_bytes_left == 0 && !has_body(*this))
     blend(step_rate, rate, seconds_since_last / kStepSeconds);
+  was_fed = was_fed || report.fed;
   last = report;
 }
 
@@ -97,10 +102,15 @@ double RateGuess::review(std::span<const LinkUse> uses, Instant now) {
     *this = {};
     return 0;
   }
+  if (now > risen_at_ + kSteadyAfter + kGuessLasts) peak_ = risen_to_ = 0;
   peak_ = std::max(peak_, total_rate(uses));
+  if (peak_ > kRise * risen_to_) {
+    risen_to_ = peak_;
+    risen_at_ = now;
+  }
   if (std::ranges::any_of(uses, [](const LinkUse& use) { return use.last.late && !has_body(use); }))
     until_ = now + std::chrono::minutes(1);
-  return now < until_ ? 0.85 * peak_ : 0;
+  return now < until_ && now >= risen_at_ + kSteadyAfter ? 0.85 * peak_ : 0;
 }
 
 }  // namespace tidemark::cli

@@ -15,6 +15,7 @@ struct LinkUse {
   ChildReport last;
   double recent_rate = 0;
   double step_rate = 0;  // over a longer time, outside bodies
+  bool was_fed = false;  // since it started
 };
 
 // Steps come first, then bodies, the smallest first. The shares add up to `rate`.
@@ -34,7 +35,8 @@ class RateShares {
 std::vector<double> divide_bytes(double bytes, std::span<const LinkUse> uses);
 
 // Stands in for a rate that was not given: while a body makes another's steps late, a little under what the
-// link has carried.
+// link has carried. A limit hides what the link could carry, so it is lifted now and then, until the rate
+// has stopped rising.
 class RateGuess {
  public:
   // 0 for no limit.
@@ -42,6 +44,8 @@ class RateGuess {
 
  private:
   double peak_ = 0;
+  double risen_to_ = 0;
+  Instant risen_at_;
   Instant until_;
 };
 

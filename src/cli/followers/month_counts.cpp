@@ -24,6 +24,12 @@ MonthCounts::MonthCounts(Path file) : file_(std::move(file)) {
   }
 }
 
+void MonthCounts::note(const Path& directory, uint64_t month, uint64_t bytes) {
+  const Count count = counts_[directory] = {month, bytes};
+  Count& first = first_noted_.try_emplace(directory, count).first->second;
+  if (first.month != month || first.bytes > bytes) first = count;
+}
+
 void MonthCounts::keep_for(const std::set<Path>& directories) {
   std::optional<uint64_t> earliest;
   for (const auto& [directory, count] : counts_) {
@@ -37,9 +43,17 @@ uint64_t MonthCounts::of(const Path& directory) const {
   return found == counts_.end() ? 0 : found->second.bytes;
 }
 
+uint64_t MonthCounts::charged(const Path& directory) const {
+  const auto found = counts_.find(directory);
+  if (found == counts_.end()) return 0;
+  if (found->second.month >= month_) return found->second.bytes;
+  const auto first = first_noted_.find(directory);
+  return first == first_noted_.end() ? 0 : found->second.bytes - first->second.bytes;
+}
+
 uint64_t MonthCounts::total() const {
   uint64_t total = 0;
-  for (const auto& [directory, count] : counts_) total += count.bytes;
+  for (const auto& [directory, count] : counts_) total += charged(directory);
   return total;
 }
 

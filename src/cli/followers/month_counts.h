@@ -15,10 +15,14 @@ class MonthCounts {
   MonthCounts(const MonthCounts&) = delete;
   ~MonthCounts() { save(); }
 
-  void note(const Path& directory, uint64_t month, uint64_t bytes) { counts_[directory] = {month, bytes}; }
+  void note(const Path& directory, uint64_t month, uint64_t bytes);
+  void set_month(uint64_t month) { month_ = month; }
   // Forgets each follower but these once all of these are in a later month.
   void keep_for(const std::set<Path>& directories);
+  // By the follower's own count.
   [[nodiscard]] uint64_t of(const Path& directory) const;
+  // Against the budget. One that is still in an earlier month is charged what it has used in this run.
+  [[nodiscard]] uint64_t charged(const Path& directory) const;
   [[nodiscard]] uint64_t total() const;
   void save() const;
 
@@ -30,6 +34,8 @@ class MonthCounts {
 
   const Path file_;
   std::map<Path, Count> counts_;
+  std::map<Path, Count> first_noted_;
+  uint64_t month_ = 0;
 };
 
 }  // namespace tidemark::cli

@@ -95,6 +95,7 @@ class Supervisor {
     const size_t gone = std::erase_if(
         children_, [](const auto& each) { return !each.second.wanted() && !each.second.running(); });
     counts_.keep_for(directories);
+    counts_.set_month(this_month());
     if (gone > 0 || now - saved_ > kSaveEvery) {
       counts_.save();
       saved_ = now;
@@ -102,11 +103,20 @@ class Supervisor {
     divide_cache(shares);
     divide_link(shares, now);
     divide_budget(shares);
-    // One that is leaving may still have the address or the memory that a new one is to get.
-    const bool some_leave = children_.size() > shares.size();
-    for (const auto& [child, share] : shares) {
-      if (child->running() || !some_leave) child->give(share, now);
+    const bool some_are_stopping = std::ranges::any_of(children(), &FollowerChild::stopping);
+    for (const auto& [child, share] : shares) child->give(share, now, some_are_stopping);
+  }
+
+  // A follower's date stands still while it is down, so those that have since had a source know best.
+  uint64_t this_month() {
+    std::optional<uint64_t> earliest_fed;
+    uint64_t latest = 0;
+    for (const FollowerChild& child : children()) {
+      const uint64_t month = child.use().last.month;
+      latest = std::max(latest, month);
+      if (child.use().was_fed) earliest_fed = std::min(earliest_fed.value_or(month), month);
     }
+    return earliest_fed.value_or(latest);
   }
 
   void divide_cache(Shares& shares) const {
@@ -123,10 +133,12 @@ class Supervisor {
   }
 
   // Calls `divide` with the uses of those that have no such limit of their own, and gives each its result.
-  static void share_out(Shares& shares, uint64_t LinkLimits::* limit, const auto& divide) {
+  void share_out(Shares& shares, uint64_t LinkLimits::* limit, const auto& divide) const {
     std::vector<LinkUse> uses;
     for (const auto& [child, share] : shares) {
-      if (share.link.*limit == 0) uses.push_back(child->use());
+      if (share.link.*limit != 0) continue;
+      uses.push_back(child->use());
+      uses.back().last.month_bytes = counts_.charged(child->directory());
     }
     const std::vector<double> parts = divide(uses);
     for (auto part = parts.begin(); auto& [child, share] : shares) {
@@ -157,7 +169,8 @@ class Supervisor {
     if (budget == 0) return;
     uint64_t taken = counts_.total();
     for (const auto& [child, share] : shares)
-      taken += share.link.monthly_bytes - std::min(share.link.monthly_bytes, counts_.of(child->directory()));
+      taken +=
+          share.link.monthly_bytes - std::min(share.link.monthly_bytes, counts_.charged(child->directory()));
     const auto left = static_cast<double>(budget - std::min(budget, taken));
     share_out(shares, &LinkLimits::monthly_bytes, std::bind_front(divide_bytes, left));
     for (auto& [child, share] : shares) {

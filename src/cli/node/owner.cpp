@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "cli/shell/files.h"
+#include "io/process.h"
 
 namespace tidemark::cli {
 namespace {
@@ -46,12 +47,16 @@ void create_files_as_owner(const Local& local) {
   if (geteuid() != 0) return;
   const Owner owner = node_owner(local);
   if (owner.user == 0) return;
+  const pid_t parent = getppid();
+  int death_signal = 0;
+  prctl(PR_GET_PDEATHSIG, &death_signal);
   if (prctl(PR_SET_SECUREBITS, prctl(PR_GET_SECUREBITS) | SECBIT_NO_SETUID_FIXUP) != 0 ||
       setegid(owner.group) != 0 || seteuid(owner.user) != 0) {
     fail(Code::kInvalid,
          "{} belongs to user {}, and root cannot make files for it here ({}); run this as that user",
          local.directory.string(), owner.user, std::generic_category().message(errno));
   }
+  if (death_signal != 0) signal_at_end_of(parent, death_signal);
 }
 
 }  // namespace tidemark::cli

@@ -68,13 +68,17 @@ void MonthMeter::set_date(uint64_t unix_ms) {
 
 void MonthMeter::hear_date(uint64_t unix_ms) {
   advance();
+  const uint64_t wall_ms = context_.environment.clock.unix_micros() / 1000;
   if (std::exchange(count_.dated, 1) == 0) {
     count_.unix_ms = unix_ms;
   } else if (agree(unix_ms, count_.unix_ms)) {
     // Going back over midnight would begin the month twice.
     set_date(std::max(unix_ms, count_.unix_ms));
-  } else if (agree(unix_ms, context_.environment.clock.unix_micros() / 1000)) {
+  } else if (agree(unix_ms, wall_ms)) {
     set_date(unix_ms);
+  } else {
+    const bool wall_was_reset = wall_ms < count_.unix_ms && !agree(wall_ms, count_.unix_ms);
+    set_date(std::max(count_.unix_ms, wall_was_reset ? unix_ms : std::min(unix_ms, wall_ms)));
   }
 }
 

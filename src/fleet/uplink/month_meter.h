@@ -1,7 +1,8 @@
 // The bytes that a follower's own calls have put on the network in this calendar month, by UTC.
 //
 // No single wrong clock may begin a month. So the date runs by the steady clock, stands still while the node
-// is down, and is set to the primary's only if that agrees with it or with this machine's wall clock.
+// is down, and is set to the primary's if that agrees with it or with this machine's wall clock. Otherwise it
+// goes forward to the earlier of those two, leaving out a wall clock that shows a day known to be past.
 #pragma once
 
 #include "fleet/context.h"

@@ -2,7 +2,6 @@
 from the file. Another region's follower then crashes, and must start again after 2 s.
 CONTROL=1 lets the first stop.
 """
-# Known issue: links
 import os
 import signal
 import time

@@ -2,7 +2,6 @@
 regions.
 CONTROL=1 leaves the directories root's.
 """
-# Known issue: links
 import contextlib
 import os
 import signal

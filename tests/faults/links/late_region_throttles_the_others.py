@@ -4,7 +4,6 @@ little under the link's speed", so it must arrive within 50 s.
 
 CONTROL=1 gives south's relay no pace.
 """
-# Known issue: links
 import atexit
 import os
 import shutil

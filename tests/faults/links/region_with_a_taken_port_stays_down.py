@@ -3,7 +3,6 @@ follower that refuses its new settings goes back to the earlier ones, so the reg
 
 CONTROL=1 gives it a password file that does not exist instead.
 """
-# Known issue: links
 import atexit
 import socket
 import subprocess

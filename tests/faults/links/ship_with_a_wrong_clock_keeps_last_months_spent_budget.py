@@ -2,7 +2,6 @@
 for a calendar month, so back in touch with the primary it must take data again.
 CONTROL=1 gives the ship the right time.
 """
-# Known issue: links
 import os
 
 from command_rig import clock, commit

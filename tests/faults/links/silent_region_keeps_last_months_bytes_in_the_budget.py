@@ -2,7 +2,6 @@
 are right. Back on, it cannot reach that region's primary. In the new month the other region must take data.
 CONTROL=1 lets it reach both.
 """
-# Known issue: links
 import os
 import time
 from pathlib import Path
