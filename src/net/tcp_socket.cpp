@@ -48,8 +48,10 @@ void PacketCounter::count_last(int socket, PacketBytes counted) {
   const uint64_t header = header_bytes(socket);
   const tcp_info info = info_of(socket);
   const bool opened = info.tcpi_bytes_acked != 0;
+  // An orderly end leaves the same state as a reset, but with the FIN acknowledged as well as the SYN.
+  const bool orderly = info.tcpi_bytes_acked == info.tcpi_bytes_sent - info.tcpi_bytes_retrans + 2;
   // A reset in mid-flow loses what was on its way or behind a gap, which is about what a round trip brings.
-  if (info.tcpi_state == kTcpClosed && info.tcpi_last_data_recv <= 2 * (info.tcpi_rtt / 1000))
+  if (info.tcpi_state == kTcpClosed && !orderly && info.tcpi_last_data_recv <= 2 * (info.tcpi_rtt / 1000))
     received_ += std::min<uint64_t>(info.tcpi_rcv_space, info.tcpi_bytes_received);
   sent_ += opened ? 2 * header : 0;
   received_ += opened ? 2 * header : counted.received == 0 ? header : 0;
