@@ -6,7 +6,7 @@ WAITVERSION says ABANDONED "only of a version that no later history contains". S
 or the second restore must be refused, or the version must stay out.
 CONTROL=1 restores the first backup twice.
 """
-# Known issue: history
+# Known issue: second-restore
 from faults import CONTROL, put, read
 from pair_rig import back_up
 from rig import Node, finish

@@ -6,7 +6,7 @@ The ship must leave the abandoned history and get in step, as one of this releas
 that release.
 CONTROL=1 runs this release on the ship.
 """
-# Known issue: history
+# Known issue: stays-diverged
 import os
 import time
 

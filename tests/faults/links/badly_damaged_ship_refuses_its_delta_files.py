@@ -3,7 +3,7 @@ the disk has run, a ticket and its delta file are carried to the primary and bac
 as one contact by link would.
 CONTROL=1 damages 1,000 pages.
 """
-# Known issue: links
+# Known issue: ships-limits
 import os
 import re
 import time

@@ -3,7 +3,7 @@ the 8 MB that it has carried.
 CONTROL=1 stops it in order.
 """
 
-# Known issue: links
+# Known issue: past-the-budget
 import os
 import time
 

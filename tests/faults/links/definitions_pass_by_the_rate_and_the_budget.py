@@ -3,7 +3,7 @@
 
 CONTROL=1 has no slices, but as many bytes of records.
 """
-# Known issue: links
+# Known issue: past-the-budget
 import os
 import time
 

@@ -6,7 +6,7 @@ the group must form, and `status` must answer. A member that refuses the file at
 is right too, and so is a command that does.
 CONTROL=1 gives both the root.
 """
-# Known issue: members
+# Known issue: group-set-up
 import os
 import subprocess
 

@@ -7,7 +7,7 @@ within 15 s of the primary's start.
 
 With CONTROL=1 the commits had no IDs.
 """
-# Known issue: members
+# Known issue: members-copy
 import threading
 import time
 

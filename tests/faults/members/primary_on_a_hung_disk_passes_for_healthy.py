@@ -3,7 +3,7 @@
 Something that an operator watches must say so: its state, `state_reason`, `/primaryz`, or a metric of waiting
 commits, such as a group's primary has. CONTROL=1 leaves the disk alone, and the commit must then be answered.
 """
-# Known issue: members
+# Known issue: says-serving
 from faults import CONTROL, Disk, own_mounts, put
 
 own_mounts()

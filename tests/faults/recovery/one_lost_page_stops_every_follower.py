@@ -3,7 +3,7 @@ operator, followers must still get later commits of other keys, and may answer C
 the two followers here has a slice that does not even hold the key.
 CONTROL=1 leaves the value sound.
 """
-# Known issue: recovery
+# Known issue: lost-page
 import os
 
 from command_rig import commit, value
