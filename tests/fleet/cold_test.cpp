@@ -195,6 +195,7 @@ TEST_F(Cold, PatchesThatThePrimaryDidNotSignAreNotUsed) {
 }
 
 TEST_F(Cold, SignedPatchesDoNotCoverForAStepThatWasChanged) {
+  expects_refusals = true;
   Host& ship = join(add_small("ship", first));
   warm_up();
   std::optional<Step> earlier;

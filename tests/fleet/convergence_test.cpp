@@ -152,6 +152,7 @@ TEST_P(PacedRelay, KeepsNoNewcomerLoadingAndThenKeepsItsPace) {
 }
 
 TEST_P(PacedRelay, LeavesNobodyOnAbandonedVersionsAfterARestore) {
+  expects_refusals = true;
   start(cabin);
   churn(0);
   SimDisk copy;

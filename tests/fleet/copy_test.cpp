@@ -414,6 +414,7 @@ TEST_F(Copies, ARequestThatIsNeverAnsweredCostsOnlyTime) {
 }
 
 TEST_F(Copies, ASpoiltCopyCostsNoSnapshot) {
+  expects_refusals = true;
   grow();
   Host& ship = add_ship(*left);
   send_ships_away();

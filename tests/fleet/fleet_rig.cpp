@@ -89,6 +89,8 @@ Host& Fleet::join(Host& host) {
 }
 
 void Fleet::stop(Host& host) {
+  EXPECT_TRUE(expects_refusals || !host.node || host.node->status(false).transfers_refused == 0)
+      << host.name << " refused a transfer";
   host.node.reset();
   host.network.reset();
 }

@@ -100,6 +100,7 @@ class Fleet : public testing::Test {
   Host* primary = &first;
   std::deque<Host> hosts;
   std::optional<PrimaryKey> key;
+  bool expects_refusals = false;  // if not, a follower that refuses a transfer fails the test
 
  private:
   void keep_churning();

@@ -236,6 +236,7 @@ TEST_F(MachinePutBack, ARestoreTakesADeltaFromAShipThatCalls) {
 }
 
 TEST_F(MachinePutBack, AShipThatTurnsUpWithMoreKeepsItAndFencesThePrimary) {
+  expects_refusals = true;
   stop(ship);
   ASSERT_EQ(attempt(restore_primary, first).from, copied);
   start_primary(first);

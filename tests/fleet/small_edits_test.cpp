@@ -256,6 +256,7 @@ class BadPrints : public Documents {
 };
 
 TEST_F(BadPrints, ThatGiveWrongValuesCostOneRefusedBody) {
+  expects_refusals = true;
   const auto swap_the_last_parts = [](Prints& prints) {
     if (const auto end = prints.prints.end(); prints.prints.size() > 16) std::rotate(end - 16, end - 8, end);
   };

@@ -181,6 +181,7 @@ TEST_F(SplitBrain, AShipThatOnlyCalledThePromotionFencesTheOldPrimaryAfterAPower
 }
 
 TEST_F(SplitBrain, AFollowerThatHasHeardOfAJumpIsNeverLedIntoAbandonedVersions) {
+  expects_refusals = true;
   Host& heir = join(add_relay("heir"));
   Host& depot = join(add_relay("depot"));
   Host& unaware = join(add_relay("unaware"));

@@ -132,6 +132,7 @@ TEST_F(Tree, FollowersLeaveARelayThatIsCutOffFromThePrimaryAlone) {
 }
 
 TEST_F(Tree, FollowersLeaveARelayThatSendsBadBytesAndNeedNoSnapshot) {
+  expects_refusals = true;
   grow(12);
   Host& liar = at_depth(1, 2);
   tamper<Step>([&](const std::string& from, const std::string&, Step& step) {

@@ -69,6 +69,7 @@ TEST_F(Chain, ANewFollowerIsNotVouchedForByARelayAlone) {
 }
 
 TEST_F(Chain, EvidenceFromBehindARelayFencesAPrimaryThatLostCommits) {
+  expects_refusals = true;
   stop(relay);
   stop(ship);
   Version lost = 0;
@@ -91,6 +92,7 @@ TEST_F(Chain, EvidenceFromBehindARelayFencesAPrimaryThatLostCommits) {
 }
 
 TEST_F(Chain, AFollowerIsNoLongerDivergedOnceThePrimaryHasItsDataBackThoughNoAnswerSaysSo) {
+  expects_refusals = true;
   SimDisk right;
   roll_back_primary_after([&] {
     write(50);
@@ -114,6 +116,7 @@ TEST_F(Chain, AFollowerIsNoLongerDivergedOnceThePrimaryHasItsDataBackThoughNoAns
 }
 
 TEST_F(Chain, AfterARestoreAbandonedFollowersTakeASnapshotAndSaySo) {
+  expects_refusals = true;
   roll_back_primary_after([&] {
     write(50);
     ASSERT_TRUE(all_in_step());
@@ -159,6 +162,7 @@ class Forked : public Chain {
 };
 
 TEST_F(Forked, AFormerPrimaryTakesNoMoreSnapshotsUntilARestoreAbandonsItsVersion) {
+  expects_refusals = true;
   start(twin);
   ASSERT_TRUE(within(5s, [&] { return twin.state() == NodeState::kDiverged; }));
   run_for(5s);
@@ -205,12 +209,14 @@ class Restored : public Chain {
 };
 
 TEST_F(Restored, ARelayOnTheNewBranchFeedsNoStepOfTheOld) {
+  expects_refusals = true;
   start_primary(first);
   ASSERT_TRUE(in_step(relay));
   expect_ship_goes_on_by_delta();
 }
 
 TEST_F(Restored, ARelayThatIsLeavingTheOldBranchFeedsNoneOfIt) {
+  expects_refusals = true;
   network.set_conditions("relay", kSlowLink);
   start_primary(first);
   ASSERT_TRUE(within(3s, [&] { return relay.status().transfer.kind == TransferKind::kSnapshot; }));
@@ -385,6 +391,7 @@ TEST_F(Chain, APrimaryIsMendedFromAFollower) {
 }
 
 TEST_F(Chain, OneBadBodyCostsADeltaAndTwoCostASnapshot) {
+  expects_refusals = true;
   int to_spoil = 1;
   const std::string other_root = [&] {
     std::string chunk;
@@ -415,6 +422,7 @@ TEST_F(Chain, OneBadBodyCostsADeltaAndTwoCostASnapshot) {
 }
 
 TEST_F(Chain, GarbledAndRepeatedFramesCostTimeOnly) {
+  expects_refusals = true;
   for (const char* name : {"primary", "relay", "ship"}) {
     network.set_conditions(name, {.duplicate_chance = 0.02, .corrupt_chance = 0.02});
   }
