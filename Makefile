@@ -49,7 +49,7 @@ PYTEST = env PATH="$(shell printf '$(CURDIR)/%s/usr/bin:' $(UNPACKED))$$PATH" $(
 
 .NOTPARALLEL:
 .PHONY: all demo install package clean test check lint format check-format tidy lint-scripts test-build test-unit \
-  test-e2e test-faults test-large test-asan test-tsan build-tools test-tools
+  test-e2e test-faults test-timed test-large test-asan test-tsan build-tools test-tools
 
 all: build-tools
 	$(call configure,build)
@@ -71,6 +71,7 @@ clean:
 test: check-format lint-scripts test-unit $(UNPACKED) $(RELEASES)
 	printf '%s\n' test-faults 'test-e2e test-tsan' 'test-asan tidy' | tools/repeat-failures xargs -P $(LANES) -L 1 \
 	  $(MAKE) --no-print-directory --keep-going --old-file test-tools --old-file test-build JOBS=$(JOBS)
+	$(MAKE) --no-print-directory --old-file test-tools --old-file test-build JOBS=$(JOBS) test-timed
 
 check: check-format lint-scripts test-unit $(UNPACKED)
 	$(PYTEST) -m sanitized
@@ -110,7 +111,10 @@ test-e2e: test-build $(UNPACKED) $(RELEASES)
 	$(PYTEST) --ignore tests/faults
 
 test-faults: test-build $(UNPACKED) $(RELEASES)
-	$(PYTEST) --numprocesses $(FAULT_JOBS) -m 'not large' tests/faults
+	$(PYTEST) --numprocesses $(FAULT_JOBS) -m 'not large and not timed' tests/faults
+
+test-timed: test-build $(UNPACKED)
+	$(PYTEST) -m timed tests/faults
 
 test-large: test-build $(UNPACKED) build/guest
 	$(PYTEST) --numprocesses 0 -m large tests/faults

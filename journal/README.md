@@ -187,3 +187,19 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [What 0.3.0's fixes cost](0.2.0-against-0.3.0.md)
 - [The figures of 0.2.0 and 0.3.0](figures-of-0.3.0.md)
 - [The figures of 0.4.0, beside 0.3.0](figures-of-0.4.0.md)
+
+## The fixes of 0.5.0
+
+- [A seat belongs to a directory](a-seat-belongs-to-a-directory.md)
+- [Conditions fail closed](conditions-fail-closed.md)
+- [How a revocation and a withdrawn range stay so](grants-stay-withdrawn.md)
+- [Order in an archive](order-in-an-archive.md)
+- [Which limits of history no design removes](proofs-of-limits.md)
+- [Repairs in parts](repairs-in-parts.md)
+- [Tests that the fixes of 0.5.0 replaced](replaced-tests-of-0.5.0.md)
+- [Rival jumps](rival-jumps.md)
+- [Rollbacks and reboots](rollbacks-and-reboots.md)
+- [Stock clients and errors](stock-clients-and-errors.md)
+- [Surveys](surveys.md)
+- [Never destroying the only copy](the-only-copy.md)
+- [Who speaks for a follower](who-speaks-for-a-follower.md)

@@ -258,3 +258,8 @@ The tester of chance failures traced each. The lead made these changes.
 | `PendingLeaves.AreStackedAndFolded…` | It had lost its threads, and its bound on the file's length. | Both are back, beside the bound on allocated bytes. The length was 1.78 to 3.03 times the need in 40 runs, so the old limit of 3 was wrong; it is 4. |
 | `Space.ALongReaderCostsOneCopy…` | It allowed a fresh copy, though a hold keeps whole segments. Two seeds of 120 failed. | It allows what the data file held when the reader began, with no margin: 0.66 to 0.94 of that in 81 seeds. "It comes back" is again compared with the peak of the first ten rounds. |
 | `LateSender.*` | A delta could move the stalled relay on as the ship called: 8 cases in 100 seeds. | It asserts the relay's lag half a second into the call, and sets up once more if that is gone. 100 of 100 seeds pass. Checking the lag before the call, or at its first bytes, did not help. |
+
+The tester of the fixes to tools read these. It found two weaker: short stalls can add up to the lossy link's skip, and nothing shows any more that the field case leaves the primary's device unlimited.
+
+`fleet/returning_follower_holds_up_commits` failed 3 of 3 beside the compilers and sanitizers, at a load of 80 to 100 on 32 cores, with a p99 of 2.1 and 2.7 s against 2. So did 0.4.0, with 2.3.
+Three more scripts that judge waits failed once there. Their limits and loads are unchanged, but they and eleven like them now run after the other lanes.

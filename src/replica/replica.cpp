@@ -10,6 +10,8 @@ namespace tidemark {
 namespace {
 
 constexpr std::chrono::seconds kLongestScrubDelay(10);
+constexpr Duration kLongReview = std::chrono::milliseconds(250);
+constexpr Duration kRestAfterLongReview = std::chrono::seconds(2);
 constexpr std::chrono::milliseconds kApplierPoll(3);
 // Warming up waits for the disk, which would hold up a checkpoint.
 constexpr unsigned kBusyTurnsPerWarming = 8;
@@ -299,7 +301,7 @@ size_t Replica::strike_off(const Damage& mended) {
 void Replica::review_damage() {
   std::vector<Damage> found = store_->damage().list();
   // A bad sector holds several pages, which would otherwise be found and fetched one by one.
-  if (!found.empty() && damage().empty()) {
+  if (!found.empty() && damage().empty() && !found.front().range.high.empty()) {
     store_->damage().look_from(found.front().range.low, kNeighbourPages);
     found = store_->damage().list();
   }
@@ -342,7 +344,11 @@ void Replica::keep_up() {
   refresh_newest();
   review_role(stats);
   scrub(now);
+  const Instant began = environment_.clock.now();
   review_damage();
+  // That reads all the values of a damaged leaf again, on the thread for which its repair waits.
+  const Instant ended = environment_.clock.now();
+  if (ended - began > kLongReview) next_review_ = std::max(next_review_, ended + kRestAfterLongReview);
 }
 
 RoomShares Replica::measure_room() {

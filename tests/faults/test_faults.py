@@ -46,6 +46,8 @@ class WrongVerdict(Exception):
 
 def case(script):
     marks = [pytest.mark.large] if script.startswith("large/") else []
+    if "\n# Needs idle cores\n" in (HERE / f"{script}.py").read_text():
+        marks.append(pytest.mark.timed)
     if script in OPEN and not os.environ.get("CONTROL"):
         # Not strict, since some bugs show only in some runs.
         marks.append(pytest.mark.xfail(reason=OPEN[script], raises=WrongVerdict, strict=False))

@@ -2,6 +2,7 @@
 pattern over long keys, all within the listed limits. Another user's commit must not wait over 5 s for it.
 CONTROL=1 has a plain pattern.
 """
+# Needs idle cores
 import time
 from pathlib import Path
 

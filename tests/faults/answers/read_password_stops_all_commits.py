@@ -8,6 +8,7 @@ A client that may not write must not hold up those that may. No commit may wait 
 is right too.
 CONTROL=1 leaves the WATCH out.
 """
+# Needs idle cores
 import os
 import threading
 import time

@@ -5,6 +5,7 @@ s. This script reads each ship's own lag meanwhile.
 The benchmark may say that it stalled, but must not say that ships did not get in step.
 CONTROL=1 leaves the pause out.
 """
+# Needs idle cores
 import os
 import signal
 import subprocess

@@ -5,6 +5,7 @@ sector in the middle of one document is spoiled, and it is started again. That d
 again within 60 s.
 CONTROL=1 stores 20 documents. NODE=follower damages the follower instead.
 """
+# Needs idle cores
 import os
 import time
 

@@ -3,6 +3,7 @@ database with --cache-mb 64 and the default 512 MB of buffers, while four other 
 within 256 MB of those, and no read may wait for the commit. CONTROL=1 sends the same 40 MB as 40,000 keys of
 1,000 bytes.
 """
+# Needs idle cores
 import os
 import threading
 import time

@@ -3,6 +3,7 @@ documented wire format: every 2 s it calls whichever member is the primary, and 
 short names (5 MB). A token may misstate status, but commits must go on, under one primary. CONTROL=1 reports
 1,000 followers.
 """
+# Needs idle cores
 import os
 import re
 import socket

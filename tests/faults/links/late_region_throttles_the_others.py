@@ -4,6 +4,7 @@ little under the link's speed", so it must arrive within 50 s.
 
 CONTROL=1 gives south's relay no pace.
 """
+# Needs idle cores
 import atexit
 import os
 import shutil

@@ -2,6 +2,7 @@
 second, or after up to 5 s while it frees room. So no commit may wait twice that for its NOSPACE.
 CONTROL=1 has one client.
 """
+# Needs idle cores
 from faults import CONTROL, Disk, own_mounts
 
 own_mounts()

@@ -5,6 +5,7 @@ No follower may stop commits, and a bad frame closes only its link: the pair mus
 honest follower must get those commits.
 CONTROL=1 sends a list of 10 floors.
 """
+# Needs idle cores
 import struct
 import time
 
