@@ -137,3 +137,5 @@ Later commits:
 - 206f6bba, 3 scripts: only `# Known issue` removed; as strict.
 - c2dcfae0, tests/fleet/fleet_rig.{h,cpp}: a new check on refusals; stricter.
 - c2dcfae0, tests that set `expects_refusals`: exempt from the new check only; as strict.
+
+`promotion/one_fast_clock_bars_every_later_promotion` runs `promote` and `restore` past the rig, so it now sends `token confirm` itself. Nobody else has checked that.

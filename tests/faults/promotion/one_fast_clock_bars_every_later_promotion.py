@@ -7,7 +7,7 @@ import os
 import subprocess
 
 from faults import CONTROL, put, read
-from rig import BIN, TMP, Node, finish
+from rig import BIN, TMP, Err, Node, finish
 
 (FAKETIME,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 
@@ -23,6 +23,7 @@ def take_over(node, clock, *command):
     }
     subprocess.run([*words, "--force", "--patience", "3s"], env=settings, check=True)
     versions.append(put(node.primary(), "cargo", clock))
+    assert not isinstance(reply := node.call("TOKEN", "CONFIRM"), Err), reply
     assert depot.reaches(versions[-1], 30) and read(depot, "cargo")[2] == [clock.encode()], depot.tail()
 
 
