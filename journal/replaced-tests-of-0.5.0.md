@@ -139,3 +139,5 @@ Later commits:
 - c2dcfae0, tests that set `expects_refusals`: exempt from the new check only; as strict.
 
 `promotion/one_fast_clock_bars_every_later_promotion` runs `promote` and `restore` past the rig, so it now sends `token confirm` itself. Nobody else has checked that.
+Nor these two races in set-ups: `full-disks/hopeless_commit_ends_a_standbys_pin` stopped its second standby before the first counted again, and now runs `group wait`.
+`members/power_loss_beside_a_full_standby_stops_reads` sends all but the last byte of its commit before it fills the disk.

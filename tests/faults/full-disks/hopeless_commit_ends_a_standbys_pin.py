@@ -9,6 +9,7 @@ own_mounts()
 import os
 import time
 
+from group_rig import command
 from rig import TMP, Client, Node, finish, until
 
 disks = [Disk(name, 300) for name in "bc"]
@@ -40,7 +41,10 @@ for standby, disk in zip(standbys, disks):
     standby.stop()
     space = os.statvfs(disk.root)
     sh("fallocate", "-l", space.f_bavail * space.f_frsize - 40_000_000, f"{disk.root}/other")
-    assert standby.start().reaches(client("VERSION")[0], 20)
+    standby.start()
+    # Or stopping the next would leave the primary without a majority.
+    assert command("group", "wait", f"127.0.0.1:{primary.port}")[0] == 0
+    assert standby.reaches(client("VERSION")[0], 20)
 time.sleep(2)
 assert str(commit_photos()).startswith("NOSPACE"), "it must not fit even without a pin"
 time.sleep(3)

@@ -31,8 +31,10 @@ fill = f"cat /dev/zero >> {small}/filler 2> /dev/null"
 time.sleep(1)
 
 version = site.commit(m1, 5)
+# It must be whole before the primary hears that the disk is full, or it is refused.
+client.sock.sendall(large[:-1])
 subprocess.run(fill, shell=True)
-client.sock.sendall(large)
+client.sock.sendall(large[-1:])
 assert rig.until(lambda: m1.status()["group"]["synced_version"] > version, 10, 0.005)
 time.sleep(3 * faults.CONTROL)
 roomy.power_loss(m1)
