@@ -269,9 +269,7 @@ def test_a_group_that_has_lost_its_majority_is_founded_again(lab, group):
     for member in lost:
         member.kill()
         shutil.rmtree(member.directory)
-    assert "majority is gone" in wait_until(
-        lambda: "majority" in (why := last.info()["state_reason"]) and why
-    )
+    wait_until(lambda: "majority is gone" in last.info()["state_reason"])
     depot.stop()
     refused = lab.run_on(
         depot, "promote", "--force", "--key-file", group.key_file, "--patience", "2s", expect=6

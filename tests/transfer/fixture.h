@@ -43,6 +43,7 @@ class TestStore {
   // Spoils every stored copy of a page, and empties the cache.
   void rot(const Ref& ref);
   SimDisk& disk() { return world_.disk; }
+  void pass_time(Duration time) { world_.clock.advance(time); }
 
  private:
   void open();

@@ -218,7 +218,7 @@ TEST(PendingLeaves, AreReadOnOtherThreadsWhileCheckpointsFreeTheirRecords) {
   follower.expect_equal(*newest);
 }
 
-TEST(PendingLeaves, AreStackedAndFoldedUnderALoadWithoutLosingSpace) {
+void expect_stacks_to_lose_no_space(bool staged_on_threads) {
   constexpr uint64_t kKeys = 3000;
   SeededRandom random(1);
   TestStore primary;
@@ -230,7 +230,14 @@ TEST(PendingLeaves, AreStackedAndFoldedUnderALoadWithoutLosingSpace) {
     return primary.commit(commit);
   };
   SnapshotPtr newest = write(kKeys);
-  follower.stage_to(drain(Encoder(newest, Floors(0))), *newest);
+  const Body body = drain(Encoder(newest, Floors(0)));
+  if (staged_on_threads) {
+    follower.stage_to(body, *newest);
+  } else {
+    Rebuilder rebuilder(follower->stager().stage());
+    for (const std::string& raw : body) rebuilder.apply(raw);
+    follower.finish_staging(rebuilder.root(), *newest);
+  }
   uint64_t stacks = 0;
   for (int round = 0; round < 200; ++round) {
     const SnapshotPtr base = std::exchange(newest, write(60));
@@ -245,11 +252,18 @@ TEST(PendingLeaves, AreStackedAndFoldedUnderALoadWithoutLosingSpace) {
     follower->checkpoint();
   } while (follower->upkeep().maintain());
   follower.expect_equal(*newest);
-  // The length includes holes, whose places depend on the order of the staging threads.
-  EXPECT_LT(follower->stats().file_bytes, 4 * follower->stats().used_bytes);
-  // Each call makes only a few holes.
+  // The length includes holes, whose places depend on the order of any staging threads.
+  if (!staged_on_threads) {
+    EXPECT_LT(follower->stats().file_bytes, 3 * follower->stats().used_bytes);
+  }
+  // Until it is idle, a store keeps as many free segments as it last wrote. Each call makes only a few holes.
+  follower.pass_time(2 * StoreOptions().checkpoint_interval);
   for (int call = 0; call < 100; ++call) follower->upkeep().maintain();
   EXPECT_LT(follower.disk().bytes_in_use("/store/data"), 2 * follower->stats().used_bytes);
+}
+
+TEST(PendingLeaves, AreStackedAndFoldedUnderALoadWithoutLosingSpace) {
+  for (const bool staged_on_threads : {false, true}) expect_stacks_to_lose_no_space(staged_on_threads);
 }
 
 TEST(PendingLeaves, NoOrdinaryPatchIsTakenForAStack) {
