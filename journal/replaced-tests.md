@@ -259,7 +259,14 @@ The tester of chance failures traced each. The lead made these changes.
 | `Space.ALongReaderCostsOneCopy…` | It allowed a fresh copy, though a hold keeps whole segments. Two seeds of 120 failed. | It allows what the data file held when the reader began, with no margin: 0.66 to 0.94 of that in 81 seeds. "It comes back" is again compared with the peak of the first ten rounds. |
 | `LateSender.*` | A delta could move the stalled relay on as the ship called: 8 cases in 100 seeds. | It asserts the relay's lag half a second into the call, and sets up once more if that is gone. 100 of 100 seeds pass. Checking the lag before the call, or at its first bytes, did not help. |
 
-The tester of the fixes to tools read these. It found two weaker: short stalls can add up to the lossy link's skip, and nothing shows any more that the field case leaves the primary's device unlimited.
+Two of the changes of 0.5.0 then failed in CI, by chance:
+
+- `PendingLeaves.AreStackedAndFolded…` failed 8 of 300 repeats, at up to 2.8 times the need. A store keeps as many free segments as it last wrote until it has been idle for two
+  checkpoints' time, and the test's clock stood still. With the clock moved on, 600 repeats gave 1.21 to 1.73, under the unchanged limit of 2. The file's length reached 3.70 of its 4, so the test
+  now runs twice: on threads, and on one thread, where the layout is fixed and the length has its first limit of 3.
+- `test_a_group_that_has_lost_its_majority…` judged the first reason that had the word "majority". Two members are killed in turn, and until the survivor misses the second it rightly gives other advice. It now waits for the same text.
+
+The tester of the fixes to tools read the table's changes. It found two weaker: short stalls can add up to the lossy link's skip, and nothing shows any more that the field case leaves the primary's device unlimited.
 
 `fleet/returning_follower_holds_up_commits` failed 3 of 3 beside the compilers and sanitizers, at a load of 80 to 100 on 32 cores, with a p99 of 2.1 and 2.7 s against 2. So did 0.4.0, with 2.3.
 Three more scripts that judge waits failed once there. Their limits and loads are unchanged, but they and eleven like them now run after the other lanes.

@@ -23,7 +23,7 @@ class DatabaseError : public std::runtime_error {
     kConflict,  // a condition did not hold
     kNoSpace,   // the disk is full; try again once there is room
     kCorrupt,   // a page that the call needs is damaged, or opening finds commits lost
-    kIo,        // after a failed write or sync, reads go on and commits fail until the database is reopened
+    kIo,        // a write or sync failed; reads go on, but commits may fail until the database is reopened
     kIdReused,  // the id belongs to a batch with other operations
     kUnknown,   // the database cannot tell whether the batch was committed before
   };
