@@ -17,6 +17,7 @@ TMP = tempfile.mkdtemp(prefix="tm-")
 PORTS = list(range(*map(int, os.environ.get("TIDEMARK_PORTS", "22000-23000").split("-"))))
 random.SystemRandom().shuffle(PORTS)
 NODES, OWNER = [], os.getpid()
+exit_code = None
 
 
 @atexit.register
@@ -26,6 +27,10 @@ def cleanup():
             node.kill()
         if not os.environ.get("KEEP"):
             shutil.rmtree(TMP, ignore_errors=True)
+    # This handler runs last. Python can crash if it takes itself apart while the rigs' threads still run.
+    if exit_code is not None:
+        sys.stdout.flush()
+        os._exit(exit_code)
 
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -226,7 +231,9 @@ sys.excepthook = lambda *error: (show_logs(), sys.__excepthook__(*error))
 
 
 def finish(right, figure):
+    global exit_code
     if not right:
         show_logs()
     print(("RIGHT: " if right else "WRONG: ") + figure)
-    sys.exit(0 if right else 1)
+    exit_code = 0 if right else 1
+    sys.exit(exit_code)

@@ -7,7 +7,6 @@ With CONTROL=1 in the environment every script leaves its trigger out, and must 
 
 import os
 import re
-import signal
 import subprocess
 import sys
 import tempfile
@@ -73,9 +72,7 @@ def test_script(script, scratch, capfd):
     print(output, errors)
     if done.returncode and (verdict := re.search(r"^WRONG: .*", output, re.MULTILINE)):
         raise WrongVerdict(verdict[0])
-    # Python itself can crash as it ends, while the rigs' threads still run. That takes no verdict back.
-    crashed_at_its_end = done.returncode == 128 + signal.SIGSEGV and re.search(r"(^|\n)RIGHT: .*\n\Z", output)
-    assert done.returncode == 0 or crashed_at_its_end
+    assert done.returncode == 0
 
 
 @pytest.fixture
