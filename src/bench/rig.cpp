@@ -28,6 +28,18 @@ bool resends(const Options& options) {
          !options.phases.empty();
 }
 
+// False if the node is loading, as a member is for a moment when its group changes primary.
+bool try_reads(const NodeUnderTest& node, std::span<const Ledger::Key> keys, Ledger& ledger) {
+  try {
+    Client client = node.endpoint.connect();
+    AnswerLog(node.name(), ledger).read_all(client, keys, kKeysPerFinalRead);
+    return true;
+  } catch (const Error& error) {
+    if (error.code() != Code::kLoading) throw;
+    return false;
+  }
+}
+
 }  // namespace
 
 Rig::Rig(const Options& options, Report& report)
@@ -154,8 +166,8 @@ void Rig::compare_roots() {
       report.problem(fmt::format("{} never reached the last version, {}", node.name(), newest));
       continue;
     }
-    Client client = node.endpoint.connect();
     if (!node.endpoint.slice.empty()) {
+      Client client = node.endpoint.connect();
       workload::SplitMix random{slices};
       AnswerLog(node.name(), ledger).read_some(client, kKeysPerFinalRead, random, node.endpoint.slice);
       if (const auto fault = find_slice_fault(node.endpoint, primary().endpoint))
@@ -166,7 +178,8 @@ void Rig::compare_roots() {
     if (own != root)
       ledger.submit_violation(fmt::format("{} has the root {}, not {}", node.name(), own, root));
     same += own == root ? 1 : 0;
-    AnswerLog(node.name(), ledger).read_all(client, keys, kKeysPerFinalRead);
+    if (!await(kSettleSeconds, [&] { return try_reads(node, keys, ledger); }))
+      report.problem(fmt::format("{} kept answering LOADING", node.name()));
   }
   report.figure("root hash", "{:.16} at version {}, on {} of {} nodes", root, newest, same,
                 deployment.nodes().size() - slices);
