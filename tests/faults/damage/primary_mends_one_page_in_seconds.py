@@ -4,6 +4,7 @@ It loads 200,000 short records, 4 MB on disk, which a follower gets. The primary
 data file are zeroed, and it is started again. All keys should be readable within 90 s.
 CONTROL=1 does the same to the follower.
 """
+# Needs idle cores
 import os
 import random
 import time

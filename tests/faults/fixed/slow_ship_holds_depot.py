@@ -5,6 +5,7 @@ the depot.
 SHIPS=4 DEAD=1: the ships are then killed. TEXT=1 SHIPS=7 GAP=32 RATE=200kbit (5 min): data that packs
 tenfold, as freight does.
 """
+# Needs idle cores
 import os
 import shutil
 import time

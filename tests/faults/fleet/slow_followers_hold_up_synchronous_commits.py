@@ -2,6 +2,7 @@
 fast link then gets no large commit, and a pair's commits must not wait for the slow links either.
 CONTROL=1 leaves the restart out.
 """
+# Needs idle cores
 import os
 import time
 
