@@ -115,8 +115,10 @@ void BulkWriter::commit_apart(
     const ImportNote& reached,
     const std::function<Version(Bytes id, Version since, Version present)>& commit) {
   const std::lock_guard lock(pipeline_mutex_);
-  const auto save = [this] {
+  const auto save = [&] {
     const std::lock_guard note_lock(note_mutex_);
+    done_.guarded = reached.committed;
+    is_saved_ = false;
     save_note();
   };
   save();
@@ -169,9 +171,11 @@ void BulkWriter::advance_note(const ImportNote& reached, Version version) {
   const std::lock_guard lock(note_mutex_);
   const OpenCommits open{.run = run_, .first = next_id_ - sent_.size(), .end = done_.open.end};
   const Version began = done_.began;
+  const RecordPrefix guarded = done_.guarded;
   just_resumed_ &= reached.committed.records == done_.committed.records;
   done_ = reached;
   done_.began = began;
+  done_.guarded = guarded;
   done_.version = version;
   done_.open = open;
   is_saved_ = false;

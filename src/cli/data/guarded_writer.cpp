@@ -68,6 +68,11 @@ GuardedWriter::Outcome GuardedWriter::receive(Version& version) {
     const bool undecided = reply.text.find(kUndecided, reply.text.rfind('"')) != Bytes::npos;
     return undecided ? Outcome::kUndecided : Outcome::kChanged;
   }
+  if (reply.is_error() && reply.text.starts_with(code_name(Code::kIdReused))) {
+    fail(Code::kInvalid,
+         "the earlier import committed records that the input no longer has: put them back, or run again "
+         "without --resume");
+  }
   reply.throw_if_error();
   version = reply.integer;
   return Outcome::kMade;

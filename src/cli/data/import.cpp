@@ -180,7 +180,8 @@ class Importer {
   void take_guarded(Bytes key, RecordValue value, const Guard& guard, const RecordPrefix& before) {
     if (sorter_) commit_sorted(before);
     if (guarded_->empty()) writer_->finish({.committed = before});
-    if (guarded_->put(key, value, guard)) commit_guarded(read_);
+    // The input may have grown since the earlier import cut a commit at its end.
+    if (guarded_->put(key, value, guard) || read_.matches(earlier_.guarded)) commit_guarded(read_);
   }
 
   void commit_guarded(const RecordPrefix& reached) {

@@ -68,6 +68,7 @@ std::optional<ImportNote> ImportNote::load(const Path& path) {
   if (reader.done()) return note;
   for (uint64_t* number : {&note.committed.digest, &note.sorted.digest, &note.began})
     *number = reader.varint();
+  note.guarded = reader.fixed<RecordPrefix>();
   return note;
 }
 
@@ -80,6 +81,7 @@ void ImportNote::save(const Path& path) const {
   put_fixed(content, open);
   put_varint(content, static_cast<uint64_t>(finished));
   for (const uint64_t number : {committed.digest, sorted.digest, began}) put_varint(content, number);
+  put_fixed(content, guarded);
   save_note(path, kImportEnvelope, content);
 }
 

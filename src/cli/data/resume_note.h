@@ -38,6 +38,8 @@ struct ImportNote {
   OpenCommits open{};
   bool finished = false;  // it reached the end of its input
   Version began = 0;      // the primary's, before the first commit
+  // Ends the records with conditions that may have been sent after `committed`.
+  RecordPrefix guarded{};
 
   static std::optional<ImportNote> load(const Path& path);
   void save(const Path& path) const;

@@ -28,6 +28,7 @@ void require_nothing_lost(const ReplicaOptions& options, const DirectoryReport& 
   const Environment system = system_environment();
   const auto disk = make_read_only_disk(system.disk);
   const Path& directory = options.directory;
+  Version held = report.version;
   Version shown = 0;
   if (report.database) {
     WitnessFile witness(*disk, options.state_directory, directory);
@@ -36,19 +37,20 @@ void require_nothing_lost(const ReplicaOptions& options, const DirectoryReport& 
     if (disk->exists(directory / kMemberFile)) {
       const group::MemberFiles files({*disk, system.clock, system.random}, directory, witness.path(),
                                      options.store.log_segment_bytes);
-      if (files.damage().empty()) return;
-      fail(Code::kCorrupt, "{} is damaged: {}. Start the member to have it filled from its group",
-           directory.string(), files.damage());
+      if (!files.damage().empty()) {
+        fail(Code::kCorrupt, "{} is damaged: {}. Start the member to have it filled from its group",
+             directory.string(), files.damage());
+      }
+      held = std::max(held, files.last_found().version);
     }
   } else if (is_library_directory(*disk, directory)) {
     shown = shown_by_library(*disk, options.state_directory, directory);
   }
-  if (report.version >= shown) return;
+  if (held >= shown) return;
   fail(Code::kCorrupt,
        "{} has version {}, but once had {}: it is an old copy, or its log has lost commits. Put the right "
-       "files "
-       "back, or start the node to have them fetched from the fleet",
-       directory.string(), report.version, shown);
+       "files back, or start the node to have them fetched from the fleet",
+       directory.string(), held, shown);
 }
 
 }  // namespace

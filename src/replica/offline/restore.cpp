@@ -180,7 +180,19 @@ class StoppedNode {
   void save_what_is_left_out(BackupFile& backup, bool may_lose_it) {
     const Position& target = backup.position();
     const auto held = place_of(label());
-    if (!held || target.includes(lineage_->before_jumps(held_)) || held->explains(target.point())) return;
+    const Point own = lineage_->before_jumps(held_);
+    if (!held || target.includes(own)) return;
+    if (held->explains(target.point())) {
+      // A backup of before the jump cannot show which of the later changes were abandoned.
+      const bool left_out =
+          heard_of_ ? !heard_of_->includes(own) : standing().record().fenced_by > held_.version;
+      if (!left_out || may_lose_it) return;
+      fail(
+          Code::kConflict,
+          "this node may have the only copy of commits that a restore or promotion abandoned, and the backup "
+          "is too old to tell them apart. Nothing was restored. Take a backup of the present primary, or "
+          "start this node as its follower; --force loses them");
+    }
     std::string obstacle = "that takes a backup in one file";
     try {
       end_replay();
