@@ -190,6 +190,7 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 
 ## The fixes of 0.5.0
 
+- [A second reading of the limits, promises and changed tests](second-reading-of-0.5.0.md)
 - [Where the manual contradicted itself](contradictions-of-0.4.0.md)
 - [A seat belongs to a directory](a-seat-belongs-to-a-directory.md)
 - [Conditions fail closed](conditions-fail-closed.md)

@@ -5,11 +5,11 @@ The reader who listed the promises of 0.4.0 found 21 pairs of statements that di
 | | The disagreement | Settled by | How |
 |---|---|---|---|
 | Z1 | Every read reports its version; a plain `GET` does not. | Nothing needed | `LASTREAD` reports it, as P2 says, and a follower refuses `GET` by default. |
-| Z2 | Only a reported restore goes back; a rolled-back follower went back unreported. | Code | [Rollbacks and reboots](rollbacks-and-reboots.md) |
+| Z2 | Only a reported restore goes back; a rolled-back follower went back unreported. | Code, in part | [Rollbacks and reboots](rollbacks-and-reboots.md). The known issues and the limits have the rest. |
 | Z3 | A refused delta falls back to a snapshot; a follower can stay `diverged`. | Nothing needed | It takes the snapshot once the primary has abandoned its version. Before that it may hold the only copy of commits. A refused file has no link to fall back on; the next ticket brings the snapshot. |
 | Z4 | A crash leaves no trace; staged work stays. | Nothing needed | No read sees staged work. Dropping it would keep a ship on short contacts from ever finishing. |
 | Z5 | The primary keeps base pages; it keeps nothing. | Nothing needed | A delta is made from the births of the target's pages, so it needs no page of the base. |
-| Z6 | Followers are never wrong; the fleet's benchmark reported two wrong answers. | Code of the benchmark | Its check called right answers wrong. See `tests/faults/checks`. |
+| Z6 | Followers are never wrong; the fleet's benchmark reported two wrong answers. | Code of the benchmark | Its check could call right answers wrong; see `tests/faults/checks`. That it did so in that run is inferred, since the records are gone. |
 | Z7 | `ABANDONED` is for every later history; a restore can bring a version back. | Text | [No design can promise the former](proofs-of-limits.md#abandoned-is-not-for-ever). |
 | Z8 | A revoked token gets nothing; it worked after a promotion. | Code | The new primary holds all tokens until the operator confirms. |
 | Z9 | P8 covers any minority; `--trust-disk` and a resumed machine lost commits. | Code, and text | The option has no effect. P8 names the limits that the model of the new rule finds. |
@@ -21,7 +21,7 @@ The reader who listed the promises of 0.4.0 found 21 pairs of statements that di
 | Z15 | A pair's commits wait; they are refused. | Text | It takes none. |
 | Z16 | A ship is sent no other keys; it could be after a promotion, and keeps dropped ones. | Code, and text | As Z8. What a ship once rightly had can stay on it. |
 | Z17 | `compact` leaves no deleted text; some can remain. | Text | The changelog overstated it. |
-| Z18 | 128 MiB beside the cache is enough; relays were killed with that. | Code | What is kept for silent followers is now bounded. |
+| Z18 | 128 MiB beside the cache is enough; relays were killed with that. | Code, unconfirmed | What is kept for silent followers is now bounded. `bench crowd` has not been run again at that size. |
 | Z19 | The witness follows a move; a moved directory starts a new one. | Text | The first is a node's, and the second the library's. |
 | Z20 | After `kIo` commits fail until a reopening; one case needs none. | Text | They may. |
 | Z21 | `+@admin` allows operators' commands; a group's need the full password. | Text | The code takes either. |

@@ -263,7 +263,7 @@ Two of the changes of 0.5.0 then failed in CI, by chance:
 
 - `PendingLeaves.AreStackedAndFolded…` failed 8 of 300 repeats, at up to 2.8 times the need. A store keeps as many free segments as it last wrote until it has been idle for two
   checkpoints' time, and the test's clock stood still. With the clock moved on, 600 repeats gave 1.21 to 1.73, under the unchanged limit of 2. The file's length reached 3.70 of its 4, so the test
-  now runs twice: on threads, and on one thread, where the layout is fixed and the length has its first limit of 3.
+  now runs twice: on threads, with no limit on the length, and on one thread, where the layout is fixed, the clock stands still, and the length has its first limit of 3.
 - `test_a_group_that_has_lost_its_majority…` judged the first reason that had the word "majority". Two members are killed in turn, and until the survivor misses the second it rightly gives other advice. It now waits for the same text.
 
 The tester of the fixes to tools read the table's changes. It found two weaker: short stalls can add up to the lossy link's skip, and nothing shows any more that the field case leaves the primary's device unlimited.

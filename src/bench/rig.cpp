@@ -28,14 +28,14 @@ bool resends(const Options& options) {
          !options.phases.empty();
 }
 
-// False if the node is loading, as a member is for a moment when its group changes primary.
-bool try_reads(const NodeUnderTest& node, std::span<const Ledger::Key> keys, Ledger& ledger) {
+// False if a member is loading, as it is for a moment when its group changes primary.
+bool try_reads(const NodeUnderTest& node, bool is_member, std::span<const Ledger::Key> keys, Ledger& ledger) {
   try {
     Client client = node.endpoint.connect();
     AnswerLog(node.name(), ledger).read_all(client, keys, kKeysPerFinalRead);
     return true;
   } catch (const Error& error) {
-    if (error.code() != Code::kLoading) throw;
+    if (error.code() != Code::kLoading || !is_member) throw;
     return false;
   }
 }
@@ -158,6 +158,7 @@ void Rig::compare_roots() {
   const std::string root = root_of(primary());
   std::vector<Ledger::Key> keys = ledger.keys();
   keys.resize(std::min(keys.size(), kFinalReads / deployment.nodes().size()));
+  const std::vector<NodeUnderTest*> members = deployment.members();
   size_t same = 0;
   size_t slices = 0;
   for (const NodeUnderTest& node : deployment.nodes()) {
@@ -178,7 +179,8 @@ void Rig::compare_roots() {
     if (own != root)
       ledger.submit_violation(fmt::format("{} has the root {}, not {}", node.name(), own, root));
     same += own == root ? 1 : 0;
-    if (!await(kSettleSeconds, [&] { return try_reads(node, keys, ledger); }))
+    const bool is_member = members.size() > 1 && std::ranges::find(members, &node) != members.end();
+    if (!await(kSettleSeconds, [&] { return try_reads(node, is_member, keys, ledger); }))
       report.problem(fmt::format("{} kept answering LOADING", node.name()));
   }
   report.figure("root hash", "{:.16} at version {}, on {} of {} nodes", root, newest, same,

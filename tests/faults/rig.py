@@ -179,6 +179,8 @@ class Node:
 
     def _confirm_once_serving(self, process):
         until(lambda: process.poll() is not None or self.call("TOKEN", "CONFIRM") == b"OK", 120, 0.2)
+        if process.poll() is None:
+            Grants.restored.discard(str(self.dir))
 
     def kill(self, sig=signal.SIGKILL):
         if self.proc and self.proc.poll() is None:

@@ -48,7 +48,7 @@ Fleet::~Fleet() {
 void Fleet::start_primary(Host& host) {
   start_unconfirmed(host);
   if (host.was_restored && host.status().tokens_held)
-    host.node->confirm_tokens([](const auto& /*unless_fenced*/) {});
+    host.node->confirm_tokens([&host](const auto& confirmed) { host.was_restored = !confirmed; });
 }
 
 void Fleet::start_unconfirmed(Host& host) {

@@ -257,7 +257,7 @@ void expect_stacks_to_lose_no_space(bool staged_on_threads) {
     EXPECT_LT(follower->stats().file_bytes, 3 * follower->stats().used_bytes);
   }
   // Until it is idle, a store keeps as many free segments as it last wrote. Each call makes only a few holes.
-  follower.pass_time(2 * StoreOptions().checkpoint_interval);
+  if (staged_on_threads) follower.pass_time(2 * StoreOptions().checkpoint_interval);
   for (int call = 0; call < 100; ++call) follower->upkeep().maintain();
   EXPECT_LT(follower.disk().bytes_in_use("/store/data"), 2 * follower->stats().used_bytes);
 }
