@@ -142,5 +142,4 @@ Later commits:
 Nor these two races in set-ups: `full-disks/hopeless_commit_ends_a_standbys_pin` stopped its second standby before the first counted again, and now runs `group wait`.
 `members/power_loss_beside_a_full_standby_stops_reads` sends all but the last byte of its commit before it fills the disk.
 
-`pair/takeover_races_the_old_primary` once printed `RIGHT`, and Python then ended with a segmentation fault; 20 repeats passed. The rigs' daemon threads are the likely cause, which is not proven.
-The runner now accepts that one signal, if the script's last line is the verdict `RIGHT`. Nobody else has checked that.
+`pair/takeover_races_the_old_primary` once printed `RIGHT`, and Python then ended with a segmentation fault; 20 repeats passed. The rigs' daemon threads are the likely cause, which is not proven. A script now ends without the interpreter's teardown.

@@ -13,7 +13,8 @@ Base last_applied(Base base, const std::vector<EntryPtr>& entries, const Label& 
   Base reached = base;
   for (const EntryPtr& entry : entries) {
     const bool made_versions = entry->version > reached.version;
-    reached = {reached.index + 1, entry->term, entry->version, entry->config.value_or(reached.config)};
+    reached = {reached.index + 1, entry->term, entry->version, entry->config.value_or(reached.config),
+               entry->chain};
     if (made_versions && history && entry->version <= held.version &&
         history->lineage->contains({entry->epoch, entry->version}))
       base = reached;

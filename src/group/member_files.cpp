@@ -186,8 +186,10 @@ void MemberFiles::load() {
     damage_ = error.what();
     throw;
   }
-  if (old) fail(Code::kCorrupt, "its directory is an old copy");
   LogOffset end = log_->end();
+  if (old && marked_end_ > end)
+    damage_ = "its directory is an old copy, which lacks entries that it had synced";
+  if (old) fail(Code::kCorrupt, "its directory is an old copy");
   for (const LiveMark& later : live_marks) {
     for (const Record& record : later.records) {
       if (record.offset != end) continue;

@@ -34,8 +34,9 @@ class Succession {
   Succeeded restore() {
     const bool member = options_.abandon && is_member();
     RestoreChecks checks{.abandon = options_.abandon, .accept_damaged_pages = options_.accept_damage};
-    Approval approval;
-    checks.approve = [&](const JumpPlan& plan) { return options_.backup ? approve(plan) : approval; };
+    // Only a plan that is approved beforehand can fetch. A backup has none, nor has a member's second try.
+    std::optional<Approval> approval;
+    checks.approve = [&](const JumpPlan& plan) { return approval ? *approval : approve(plan); };
     if (!options_.backup && member) {
       const auto inspect = [&] { return group::inspect_survivor(fleet_.environment, replica_); };
       if (const auto plan = inspect()) approval = approve(*plan, [&] { return inspect().value_or(*plan); });

@@ -1,6 +1,9 @@
 // A member's files: slips that are put right, machines that are put back, and restores that are cut short.
+#include "group/compact.h"
 #include "group/leave.h"
+#include "group/member_files.h"
 #include "group/record_pace.h"
+#include "history/witness_file.h"
 #include "sim/group_scenario.h"
 
 namespace tidemark::sim {
@@ -342,6 +345,21 @@ TEST_F(Member, ARestoreGetsPastDamageInEntriesThatTheStoreHasAndRefusesOtherDama
                                                     {.accept_damaged_pages = needed});
     EXPECT_GE(restored.from, region.acknowledged() + (needed ? 0 : 4));
   }
+}
+
+// Without the hash, its log would pass for any other of that term and length.
+TEST_F(Member, KeepsTheHashOfTheEntriesThatCompactionDrops) {
+  Region& region = begin();
+  Machine& member = *region.standbys().front();
+  goes_on();
+  region.stop(member, Stop::kClean);
+  const ReplicaOptions options = member.replica_options();
+  group::compact_member(member.environment(), options, {});
+  const WitnessFile witness(member.disk, options.state_directory, options.directory);
+  const group::MemberFiles files(member.environment(), options.directory, witness.path(),
+                                 options.store.log_segment_bytes);
+  EXPECT_GT(files.state().base.index, 0);
+  EXPECT_NE(files.state().base.chain, 0);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
+#include "history/witness_file.h"
 #include "io/address.h"
 #include "library/local_store.h"
 #include "net/tls_network.h"
@@ -18,6 +19,17 @@
 
 namespace tidemark::cli {
 namespace {
+
+// The marks that stayed in its real state directory would keep it from founding a group.
+void require_members_state(const Local& local) {
+  if (!local.state_directory.empty()) return;
+  Disk& disk = system_environment().disk;
+  const Path usual = replica_options(local).state_directory;
+  if (disk.exists(marks_beside(WitnessFile(disk, usual, local.directory).path()).front())) return;
+  fail(Code::kInvalid,
+       "{} knows nothing of this member, so give the --state-dir with which it runs. Nothing was restored",
+       usual.string());
+}
 
 // Runs promote() or restore_primary(), and says what it found. `advice` follows a refusal.
 Succeeded succeed(decltype(promote)& procedure, const SuccessionCommand& command, const PrimaryKey& key,
@@ -127,6 +139,7 @@ void run_restore(const RestoreCommand& command) {
   const auto has = [&](std::string_view file) {
     return environment.disk.exists(command.local.directory / file);
   };
+  if (command.force && has(kMemberFile)) require_members_state(command.local);
   if (has(kKeyFile) || (command.force && has(kMemberFile))) return restore_as_primary(command, backup);
   const Restored restored = [&] {
     Progress progress("Restoring");
