@@ -256,7 +256,9 @@ void Drills::help_past_strangers() {
     if (std::ranges::none_of(region_.members, awaits_one)) continue;
     Machine& best = *std::ranges::max_element(region_.members, {}, [](const Machine& machine) {
       const GroupStatus group = group_of(machine);
-      return std::tuple(group.members.size() > 1, group.synced.term, group.synced.entry);
+      // One that has copied the data and has no seat yet sends the operator to the others.
+      const bool seated = group.members.size() > 1 && !machine.status().state_reason.contains("has no seat");
+      return std::tuple(seated, group.synced.term, group.synced.entry);
     });
     if (!take_over(best, false)) std::ignore = take_over(best, true);
   }
