@@ -170,6 +170,12 @@ void Applier::admit(bool admitted) {
   summon();
 }
 
+void Applier::rehearse_fully(bool fully) {
+  const Lock lock(mutex_);
+  fully_ = fully;
+  summon();
+}
+
 Applier::Queue Applier::queue() {
   const Lock lock(mutex_);
   Queue queue{.commits = arrived_.size()};
@@ -196,9 +202,9 @@ Applier::Activity Applier::activity() {
   return summoned_ ? Activity::kApplying : Activity::kIdle;
 }
 
-std::optional<uint64_t> Applier::rehearsal_reads() {
+std::optional<uint64_t> Applier::reads() {
   const Lock lock(mutex_);
-  return rehearsing_ ? std::optional(writers_reads_->load()) : std::nullopt;
+  return writers_reads_ != nullptr ? std::optional(writers_reads_->load()) : std::nullopt;
 }
 
 bool Applier::settled() {
@@ -250,7 +256,8 @@ bool Applier::can_rehearse() const {
   if (arrived_.empty()) return false;
   if (unsure_) return proposed_.empty();
   // A batch does not wait for a sync, as on a single primary, since each member gathers entries for its own.
-  if (proposed_.size() >= (may_not_fit_ ? 1 : kMostProposals)) return false;
+  // But a full rehearsal would make every edit of those ahead again.
+  if (proposed_.size() >= (may_not_fit_ || fully_ ? 1 : kMostProposals)) return false;
   size_t ahead = 0;
   size_t commits = 0;
   for (const Proposal& proposal : proposed_) {
@@ -314,6 +321,7 @@ void Applier::apply_next(Lock& lock) {
     bytes += entry->record.size();
     entries.push_back(entry);
   }
+  writers_reads_ = &pages_read_by_this_thread;
   lock.unlock();
   std::optional<Error> failure;
   try {
@@ -328,6 +336,7 @@ void Applier::apply_next(Lock& lock) {
   measure_ids();
   room_.watch(hooks_.store());
   lock.lock();
+  writers_reads_ = nullptr;
   apply_trouble_ = failure;
   if (failure) return;
   for (const EntryPtr& entry : entries) {
@@ -409,7 +418,7 @@ bool Applier::rehearse(Lock& lock) {
   const uint64_t epoch = epoch_;
   std::vector<EntryPtr> entries_ahead;
   std::vector<Bytes> ahead;
-  RoomLimit limit{.elsewhere = room_.majoritys()};
+  RoomLimit limit{.elsewhere = room_.majoritys(), .every_edit = fully_};
   for (const Proposal& proposal : proposed_) {
     limit.taken += proposal.entry->record.empty() ? 0 : proposal.most_bytes;
     if (!proposal.entry->record.empty())
@@ -441,6 +450,7 @@ bool Applier::rehearse(Lock& lock) {
 
   lock.lock();
   rehearsing_ = false;
+  writers_reads_ = nullptr;
   if (!failure) failure = closed_;
   if (!failure && term != term_)
     failure = Error(Code::kReadOnly, "the primary changed meanwhile; send it again");

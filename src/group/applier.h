@@ -56,6 +56,8 @@ class Applier {
   void hold(bool held);
   // Commits also wait while they are not admitted, whatever the other calls say.
   void admit(bool admitted);
+  // Whether rehearsals make every edit, since a damaged page that they passed over might have no copy.
+  void rehearse_fully(bool fully);
   // Ends every commit that is not known to be committed, and refuses later ones.
   void close(const Error& why);
   // What has arrived and is not yet applied.
@@ -66,8 +68,8 @@ class Applier {
   [[nodiscard]] Queue queue();
   enum class Activity : uint8_t { kIdle, kRehearsing, kApplying };
   [[nodiscard]] Activity activity();
-  // A count that rises while a rehearsal reads pages, or nothing if none is under way.
-  [[nodiscard]] std::optional<uint64_t> rehearsal_reads();
+  // A count that rises as pages are read to rehearse or apply, or nothing if neither is under way.
+  [[nodiscard]] std::optional<uint64_t> reads();
   // Whether no batch is being rehearsed or proposed.
   [[nodiscard]] bool settled();
 
@@ -151,7 +153,8 @@ class Applier {
   bool unsure_ = false;
   Version to_skip_ = 0;  // until the store is past it
   bool rehearsing_ = false;
-  const std::atomic<uint64_t>* writers_reads_ = nullptr;
+  bool fully_ = false;
+  const std::atomic<uint64_t>* writers_reads_ = nullptr;  // while it rehearses or applies
   bool may_not_fit_ = false;  // beside the proposals, so the next batch waits for those
   std::deque<Proposal> proposed_;
 

@@ -171,8 +171,10 @@ void Core::tick() {
       std::exchange(synced_before_, log.synced()) == log.synced() && log.synced() < log.last();
   unsynced_for_ = stands ? unsynced_for_ + context.tuning.tick : Duration();
 
-  // Nothing is applied during a rehearsal, which is no sign of a bad disk as long as it reads pages.
-  const std::optional<uint64_t> reads = engine.applier().rehearsal_reads();
+  if (applied_ >= due_.first) due_ = {committed_, context.now()};
+
+  // One commit may take long, which is no sign of a bad disk as long as it reads pages.
+  const std::optional<uint64_t> reads = engine.applier().reads();
   if (std::exchange(reads_so_far_, reads) != reads) progressed_ = context.now();
 }
 

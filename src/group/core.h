@@ -35,6 +35,13 @@ class Core {
 
   // Says nothing while a promise has yet to reach the disk.
   void send(const std::string& address, Content content, Route route = Route::kMain);
+  // For a repeated request, which `asked` describes. `sent_for` is the attempt for which the piece last went.
+  void send_piece_again(const std::string& address, const auto& piece, AlreadySent asked,
+                        uint64_t& sent_for) {
+    const bool lost = asked.attempt == 0 || asked.attempt > sent_for;
+    sent_for = std::max(sent_for, asked.attempt);
+    send(address, lost ? Content(piece) : Content(asked), Route::kSide);
+  }
   void send_to_seats(const Content& content);
   // Where the config has the others, and where each was last heard.
   [[nodiscard]] std::set<std::string> addresses_of_seats() const;
@@ -100,6 +107,8 @@ class Core {
   // Its primary has long had no room to send it the next entry.
   void note_starved(bool starved) { starved_ = starved; }
   [[nodiscard]] bool starved() const { return starved_; }
+  // Whether it has yet to apply what was committed seconds ago.
+  [[nodiscard]] bool applies_late() const { return context.now() - due_.second > 2 * context.tuning.silence; }
   // Why it can make no entry durable, or nothing.
   [[nodiscard]] std::optional<Error> cannot_sync() const;
   // Why it should not be the primary, or nothing.
@@ -113,7 +122,8 @@ class Core {
   Index handed_;  // to the applier
   Index applied_;
   Instant progressed_;
-  std::optional<uint64_t> reads_so_far_;  // at the last tick, if that fell in a rehearsal
+  std::pair<Index, Instant> due_{0, context.now()};  // what was committed at some tick, until that is applied
+  std::optional<uint64_t> reads_so_far_;             // at the last tick, if the applier was at work
   std::optional<Index> hung_at_;
   bool starved_ = false;
   Index synced_before_ = 0;

@@ -36,7 +36,8 @@ void Election::hear_primary() {
   bound_until_ = context_.now() + context_.tuning.silence;
   bound_in_ = core_.log.term();
   poll_ = standing_in_ = defeats_ = 0;
-  defer(context_.tuning.silence + context_.tuning.tick);
+  // Another may be able to serve at once.
+  defer(context_.tuning.silence + (core_.applies_late() ? 2 * context_.tuning.retry : context_.tuning.tick));
 }
 
 void Election::release(Duration wait_for) {

@@ -31,6 +31,10 @@ class Election {
   // For a takeover: it stands as soon as its promise allows, until it wins or the call is withdrawn.
   void call(Bid bid);
   void withdraw_call();
+  // As in Bid, for the present call.
+  void note_full_partner(bool full) {
+    if (call_) call_->full_partner = full;
+  }
   // Whether it waits for votes.
   [[nodiscard]] bool stands() const { return standing_in_ != 0 && standing_in_ == core_.log.term(); }
   // One that has answered a poll since the call, and holds more than this member.

@@ -75,8 +75,9 @@ void FleetPort::sort(uint64_t serial, const Message& first) {
   // Only a node that holds the primary's key can be a member.
   if (link->peer().is_primary && Peers::is_greeting(first)) return hooks_.take_member(std::move(link), first);
   if (Message farewell = hooks_.turn_away()) {
-    hooks_.overhear(first);
-    return link->send(std::move(farewell));
+    hooks_.overhear(first, link);
+    if (link) link->send(std::move(farewell));
+    return;
   }
   auto& peeked = dynamic_cast<PeekedLink&>(*link);
   take_follower_(std::move(link));

@@ -14,8 +14,8 @@ class FleetPort final : public Network {
     std::function<void(std::unique_ptr<Link>, const Message& greeting)> take_member;
     // The frame that turns a follower away, or null to let it in.
     std::function<Message()> turn_away;
-    // The first message of one that is turned away.
-    std::function<void(const Message&)> overhear;
+    // The first message of one that is to be turned away. It may take the link instead.
+    std::function<void(const Message&, std::unique_ptr<Link>&)> overhear;
   };
 
   explicit FleetPort(Network& network) : network_(network) {}

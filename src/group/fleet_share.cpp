@@ -6,14 +6,92 @@
 
 namespace tidemark::group {
 
-void FleetShare::tell(const Roster& roster) {
-  if (core_.context.now() < std::max(next_, roster.began() + core_.context.tuning.silence)) return;
+void FleetShare::review_copy() {
+  if (core_.context.now() < next_) return;
   next_ = core_.context.now() + core_.context.tuning.fleet_interval;
   const KnownFleet& known = root_.source().fleet_list().known();
-  const FleetNotes notes{{.list = known.list},
-                         core_.engine.follower_notes().encode(),
-                         {known.issued.begin(), known.issued.end()}};
-  for (const Contact& member : roster.answering()) core_.send(member.fleet_address, notes);
+  std::string text = encoded(FleetNotes{{.list = known.list},
+                                        core_.engine.follower_notes().encode(),
+                                        {known.issued.begin(), known.issued.end()}});
+  if (newest_ && newest_->text == text) return;
+  std::string packed = compressed(text);
+  newest_ = std::make_shared<const Copy>(core_.context.fleet.environment.random.next(), std::move(text),
+                                         std::move(packed));
+}
+
+void FleetShare::tell(const Roster& roster) {
+  const Instant now = core_.context.now();
+  const GroupTuning& tuning = core_.context.tuning;
+  if (now < roster.began() + tuning.silence) {
+    next_ = {};
+    return;
+  }
+  review_copy();
+  std::erase_if(deliveries_, [&](const auto& each) { return !roster.others().contains(each.first); });
+  for (const auto& [id, other] : roster.others()) {
+    if (!roster.reachable(id)) continue;
+    Delivery& to = deliveries_[id];
+    if (to.member.run != other.member.run || to.term != core_.log.term())
+      to = {other.member, core_.log.term()};
+    to.round_trip = other.round_trip.value_or(Duration());
+    if (!other.takes_notes_in_parts) {
+      // Release 0.4.0 does not say what has come, so it is sent each copy again and again.
+      if (now < to.next_copy) continue;
+      to.next_copy = now + tuning.fleet_interval;
+      core_.send(other.member.fleet_address, decoded<FleetNotes>(newest_->text));
+    } else if (to.under_way()) {
+      if (now - to.sent < tuning.patience) continue;
+      to.part_bytes = kPartBytes;
+      send_part(to);
+    } else if (to.copy != newest_ && now >= to.next_copy) {
+      to.copy = newest_;
+      to.held = 0;
+      to.next_copy = now;
+      send_part(to);
+    }
+  }
+}
+
+void FleetShare::send_part(Delivery& to) {
+  const std::string& packed = to.copy->packed;
+  to.sent = core_.context.now();
+  core_.send(to.member.fleet_address, NotesPart{to.copy->id, to.held, packed.substr(to.held, to.part_bytes),
+                                                to.held + to.part_bytes >= packed.size()});
+}
+
+void FleetShare::take(const Process& from, const NotesHeld& held) {
+  const auto found = deliveries_.find(from.id);
+  if (found == deliveries_.end()) return;
+  Delivery& to = found->second;
+  if (to.member.run != from.run || !to.under_way() || held.copy != to.copy->id || held.bytes == to.held)
+    return;
+  to.held = held.bytes;
+  // About the time for which the part kept the link busy. The copies get a fifth of it at most.
+  const GroupTuning& tuning = core_.context.tuning;
+  const Duration busy = std::max(core_.context.now() - to.sent - to.round_trip, Duration());
+  to.next_copy += 5 * std::min(busy, tuning.silence);
+  to.part_bytes =
+      std::max(kPartBytes, busy < tuning.heartbeat ? std::min(2 * to.part_bytes, tuning.piece_bytes / 16)
+                                                   : to.part_bytes / 2);
+  if (to.under_way()) send_part(to);
+}
+
+void FleetShare::take(const Process& from, const NotesPart& part) try {
+  constexpr size_t kMostNotesBytes = size_t{256} << 20;
+  if (part.copy != held_.copy) {
+    held_ = {part.copy};
+    arriving_.clear();
+  }
+  const bool fits = part.offset == held_.bytes;
+  if (fits) {
+    arriving_ += part.bytes;
+    held_.bytes = arriving_.size();
+  }
+  core_.send(from.fleet_address, held_);
+  if (fits && part.ends)
+    take(decoded<FleetNotes>(decompressed(std::exchange(arriving_, {}), kMostNotesBytes)));
+} catch (const Error& error) {
+  spdlog::warn("cannot read the primary's list of followers: {}", error.what());
 }
 
 void FleetShare::take(FleetNotes notes) try {

@@ -49,16 +49,22 @@ void GroupMember::start() {
   root_.source().slice_file().on_change([this] { slices_.review(); });
   root_.source().fleet_list().stand_by();
   const auto answering = [this] { return leader_ ? leader_->roster().answering() : std::vector<Contact>(); };
-  root_.mender().ask_first({.count = [=] { return answering().size(); },
-                            .ask =
-                                [=, this](const RepairRequest& request, size_t which) {
-                                  if (leader_) pages_.ask(answering().at(which), request);
-                                }});
+  root_.mender().ask_first(
+      {.count = [=, this] { return answering().size() + (appeal_.has_helper() ? 1 : 0); },
+       .ask =
+           [=, this](const RepairRequest& request, size_t which) {
+             const std::vector<Contact> members = answering();
+             which < members.size() ? pages_.ask(members[which], request) : appeal_.ask(request);
+           }});
   port_.open(
       {.take_member = [this](std::unique_ptr<Link> link,
                              const Message& greeting) { core_.peers.accept(std::move(link), greeting); },
        .turn_away = [this] { return turn_away(); },
-       .overhear = [this](const Message& first) { fence_.overhear(first); }});
+       .overhear =
+           [this](const Message& first, std::unique_ptr<Link>& link) {
+             fence_.overhear(first);
+             appeal_.offer(link);
+           }});
   if (core_.engine.store().current()->version() < core_.log.base().version)
     core_.log.promise([](MemberState& state) { state.refilling = true; });
   if (core_.log.state().refilling) core_.engine.applier().suspend();
@@ -71,6 +77,7 @@ void GroupMember::tick() {
   core_.peers.keep_in_reach(core_.log.config(), core_.self.id, heard_primary());
   fence_.tick();
   ids_.tick();
+  appeal_.tick(leader_.has_value());
   if (leader_) leader_->seats().share_revocations(root_.revocations().names());
   if (leader_) leader_->tick();
   if (leader_ && leader_->should_give_way()) give_way();
@@ -226,6 +233,13 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
           ids_.take(from, content);
         } else if constexpr (std::same_as<T, IdPiece>) {
           ids_.take(std::move(content));
+        } else if constexpr (std::same_as<T, AlreadySent>) {
+          ids_.take(content);
+          if (standby_) standby_->take(content);
+        } else if constexpr (std::same_as<T, NotesPart>) {
+          if (standby_ && term == log.term()) fleet_.take(from, content);
+        } else if constexpr (std::same_as<T, NotesHeld>) {
+          if (leader_ && term == log.term()) fleet_.take(from, content);
         } else if constexpr (std::same_as<T, HandOver>) {
           if (standby_) election_.take(content);
         } else if constexpr (std::same_as<T, StandFor>) {

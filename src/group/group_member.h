@@ -7,6 +7,7 @@
 #include "group/fleet_share.h"
 #include "group/joining.h"
 #include "group/member_view.h"
+#include "group/page_appeal.h"
 #include "group/page_exchange.h"
 #include "group/recorder.h"
 #include "group/slice_share.h"
@@ -74,6 +75,7 @@ class GroupMember {
   std::optional<Recorder> recorder_;
   FenceRelay fence_{core_};
   PageExchange pages_{core_, root_};
+  PageAppeal appeal_{core_, root_};
   SliceShare slices_{core_, root_.source().slice_file(),
                      [this] { return leader_ ? &leader_->roster() : nullptr; }};
   FleetShare fleet_{core_, root_};

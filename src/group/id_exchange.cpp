@@ -25,8 +25,9 @@ void IdExchange::fetch(const Contact& from, const std::optional<IdReach>& theirs
   const Instant now = core_.context.now();
   if (fetch_ && fetch_->from.id == from.id) fetch_->wanted = now;
   if (fetch_ || !wants(from.id, theirs)) return;
-  fetch_ = {
-      .from = from, .request = {.serial = core_.context.fleet.environment.random.next()}, .wanted = now};
+  fetch_ = {.from = from,
+            .request = {.serial = core_.context.fleet.environment.random.next(), .attempt = 1},
+            .wanted = now};
   ask();
 }
 
@@ -51,36 +52,49 @@ void IdExchange::take(const Contact& from, const IdRequest& request) {
   if (found == gifts_.end() || found->second->serial != request.serial) {
     if (request.piece != 0 || !own())
       return core_.send(from.fleet_address, IdPiece{request.serial, request.piece});
-    return give(from, gifts_[from.id] = std::make_shared<Gift>(request.serial, core_.context.now()), 0);
+    return give(from, gifts_[from.id] = std::make_shared<Gift>(request.serial, core_.context.now()), request);
   }
   Gift& gift = *found->second;
   gift.asked = core_.context.now();
   if (!gift.last) return;
-  if (request.piece == gift.last->piece) return core_.send(from.fleet_address, *gift.last, Route::kSide);
-  if (request.piece == gift.last->piece + 1) give(from, found->second, request.piece);
+  if (request.piece == gift.last->piece) {
+    return core_.send_piece_again(from.fleet_address, *gift.last,
+                                  {request.serial, request.piece, request.attempt}, gift.attempt);
+  }
+  if (request.piece == gift.last->piece + 1) give(from, found->second, request);
 }
 
 // On the writer, so that the first step is ahead of any refill, and commits take turns with the others.
-void IdExchange::give(const Contact& to, const std::shared_ptr<Gift>& gift, uint64_t piece) {
+void IdExchange::give(const Contact& to, const std::shared_ptr<Gift>& gift, const IdRequest& request) {
+  gift->attempt = request.attempt;
   gift->last.reset();
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
       [&engine = core_.engine, cursor = gift->cursor, bytes = core_.context.tuning.piece_bytes] {
         return engine.store().ids().read(*cursor, bytes);
       },
-      [this, to, piece, wanted = std::weak_ptr(gift)](std::expected<std::optional<std::string>, Error> read) {
+      [this, to, request,
+       wanted = std::weak_ptr(gift)](std::expected<std::optional<std::string>, Error> read) {
         const auto same = wanted.lock();
         if (!same) return;
-        IdPiece next{same->serial, piece};
+        IdPiece next{same->serial, request.piece};
         if (read) {
           std::optional<std::string>& record = *read;
-          if (!record) return give(to, same, piece);
+          if (!record) return give(to, same, request);
           next.reach = same->cursor->reach;
           next.record = std::move(*record);
         }
         same->last = next;
         core_.send(to.fleet_address, std::move(next), Route::kSide);
       });
+}
+
+void IdExchange::take(const AlreadySent& sent) {
+  if (!fetch_ || fetch_->merging) return;
+  IdRequest& request = fetch_->request;
+  if (sent != AlreadySent{request.serial, request.piece, request.attempt}) return;
+  ++request.attempt;
+  ask();
 }
 
 void IdExchange::take(IdPiece piece) {

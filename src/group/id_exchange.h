@@ -20,6 +20,7 @@ class IdExchange {
 
   void take(const Contact& from, const IdRequest& request);
   void take(IdPiece piece);
+  void take(const AlreadySent& sent);
 
  private:
   struct Fetch {
@@ -35,10 +36,11 @@ class IdExchange {
     Instant asked;
     std::shared_ptr<IdCursor> cursor = std::make_shared<IdCursor>();
     std::optional<IdPiece> last;  // that was sent; nothing while the next is being read
+    uint64_t attempt = 0;         // for which that was
   };
 
   void ask();
-  void give(const Contact& to, const std::shared_ptr<Gift>& gift, uint64_t piece);
+  void give(const Contact& to, const std::shared_ptr<Gift>& gift, const IdRequest& request);
 
   Core& core_;
   std::optional<Fetch> fetch_;

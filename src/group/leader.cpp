@@ -20,6 +20,11 @@ Leader::Leader(Core& core, IdExchange& ids, Victory victory, const Voters& polle
       switchover_(core, roster_, seats_, [this] { take_commits(); }) {
   core_.engine.applier().expect_ids(true);
   core_.engine.take_repairs(true);
+  // What an unfinished refill has staged takes room.
+  core_.context.fleet.offload(
+      core_.engine.applier().writer(), [&engine = core_.engine] { engine.store().stager().discard(); },
+      [](const std::expected<void, Error>& /*discarded*/) {});
+  review_rehearsals();
   if (victory.opening.unsure_at != 0) core_.engine.applier().skip_first();
   // As a config, so that no change of seats begins before it is committed.
   append({.config = std::move(victory.opening)});
@@ -216,6 +221,7 @@ void Leader::take(const Process& from, const Appended& answer) {
   other.clock = answer.clock;
   other.room = answer.room;
   other.could_claim = answer.could_claim;
+  other.takes_notes_in_parts = answer.takes_notes_in_parts;
   other.trouble.reset();
   if (!answer.trouble.empty())
     other.trouble = Error(answer.no_space ? Code::kNoSpace : Code::kReadOnly, plain_text(answer.trouble));
@@ -287,15 +293,36 @@ void Leader::advance() {
 bool Leader::brakes() {
   bool holds = false;
   for (auto& [id, other] : roster_.others()) {
-    if (!roster_.alone() || roster_.hindrance(id) || !other.fit || roster_.cramped(other) ||
+    if (roster_.alone() && roster_.reachable(id) && !other.trouble) holds |= refills_.brakes_for(id);
+    const bool takes_entries = other.fit || !other.ids;
+    if (!roster_.alone() || roster_.hindrance(id) || !takes_entries || roster_.cramped(other) ||
         other.synced < log_.base().index || roster_.close_behind(other)) {
       other.brake = {};
       continue;
     }
+    // One that the log has passed twice has shown that it cannot keep up.
+    const Duration patience = refills_.in_a_row(id) > 1 ? Duration() : tuning_.patience;
     holds |= other.brake.holds({core_.context.now(), log_.bytes_to(log_.last()), log_.bytes_to(other.synced)},
-                               tuning_.patience);
+                               patience);
   }
   return holds;
+}
+
+bool Leader::outruns_every_heir() {
+  ApplyPace::Reading reading{core_.context.now(), log_.bytes_to(log_.last())};
+  Index furthest = 0;
+  for (const auto& [id, other] : roster_.others()) {
+    if (!roster_.confirmed(id) || roster_.hindrance(id) || !other.fit || other.applied <= furthest) continue;
+    furthest = other.applied;
+    reading.applied_bytes = log_.bytes_to(other.applied);
+    reading.waiting_bytes = log_.bytes_between(other.applied + 1, std::min(other.synced, core_.applied()));
+    reading.round_trip = other.round_trip.value_or(Duration());
+  }
+  return apply_pace_.holds(reading);
+}
+
+void Leader::review_rehearsals() {
+  core_.engine.applier().rehearse_fully(roster_.goes_alone() || !core_.engine.damage().empty());
 }
 
 void Leader::wait_for_those_behind() {
@@ -318,7 +345,8 @@ void Leader::wait_for_those_behind() {
   const bool queued = queue.commits >= tuning_.queued_commits ||
                       queue.bytes >= std::min(tuning_.backlog_bytes, tuning_.window_bytes / 2);
   const bool throttled = throttle_.holds({core_.context.now(), log_.bytes_to(log_.last()), queued, divisor});
-  applier.hold(brakes() || throttled);
+  const bool outruns = outruns_every_heir();
+  applier.hold(brakes() || throttled || outruns);
   if (throttle_.active() && !std::exchange(told_of_throttle_, true))
     spdlog::info("commits arrive faster than a member can catch up, so they are slowed while it is behind");
 }
@@ -373,6 +401,7 @@ void Leader::tick() {
   }
   refills_.tick();
   wait_for_those_behind();
+  review_rehearsals();
   watch_disk();
   lost_ids_.review(!refusal_);
   room_.review(!refusal_);
@@ -413,14 +442,21 @@ std::optional<Error> Leader::no_quorum() const {
     if (why->code() == Code::kNoSpace) code = Code::kNoSpace;
     reasons += fmt::format("{} ({}), ", member.name, why->what());
   }
+  const bool full = code == Code::kNoSpace;
   return Error(code, fmt::format("this primary has no majority that can sync, for want of {}so {}{}", reasons,
-                                 code == Code::kNoSpace ? "free some room, or " : "", way_out(core_, able)));
+                                 full ? "free some room, or " : "", way_out(core_, able, false, full)));
 }
 
 void Leader::review_refusal() {
   std::optional<Error> why = unfit();
   if (std::exchange(seeks_heir_, why.has_value()) != why.has_value()) send_to_all(true);
-  if (why) why = Error(why->code(), fmt::format("this primary takes no commits, since {}", why->what()));
+  if (why) {
+    const std::string_view way_on =
+        why->code() == Code::kCorrupt
+            ? "; if no member or follower mends that, see 'A commit cannot be applied' in the manual"
+            : "";
+    why = Error(why->code(), fmt::format("this primary takes no commits, since {}{}", why->what(), way_on));
+  }
   if (auto lack = no_quorum()) why = std::move(lack);
   if (!why) return;
   if (!refusal_) spdlog::error("{}", why->what());

@@ -2,6 +2,7 @@
 // refuses commits while it cannot.
 #pragma once
 
+#include "group/apply_pace.h"
 #include "group/disk_watch.h"
 #include "group/leader_room.h"
 #include "group/lease.h"
@@ -65,7 +66,9 @@ class Leader {
   [[nodiscard]] std::optional<Error> unfit() const;
   [[nodiscard]] std::optional<Error> no_quorum() const;
   [[nodiscard]] bool brakes();
+  [[nodiscard]] bool outruns_every_heir();
   void wait_for_those_behind();
+  void review_rehearsals();
   void watch_disk();
 
   Core& core_;
@@ -81,6 +84,7 @@ class Leader {
   LostIds lost_ids_{core_, roster_, ids_};
   RefillOut refills_{core_};
   Throttle throttle_{tuning_.silence};
+  ApplyPace apply_pace_{tuning_};
   bool told_of_throttle_ = false;
   DiskWatch disk_watch_{tuning_};
   std::optional<Error> refusal_;

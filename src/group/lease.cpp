@@ -61,6 +61,11 @@ bool Lease::stands_back() const {
 void Lease::show_without() {
   if (roster_.established() || shows_every_commit() || core_.engine.showing() || core_.log.state().refilling)
     return;
+  // A power loss may have taken from the store what it had shown, and so is committed.
+  const Point shown = core_.engine.last_shown();
+  if (const auto index = core_.log.index_of(shown.version);
+      index && *index > core_.log.base().index && core_.log.at(*index)->epoch == shown.epoch)
+    core_.commit(*index);
   if (core_.engine.serve_as_standby()) current_before_ = std::min(current_before_, core_.stored_at());
 }
 

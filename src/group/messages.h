@@ -143,12 +143,13 @@ struct Appended {
   std::optional<IdReach> ids;
   ParcelPlace parcel;  // the first byte that it lacks, if it has a part of one
   EntryId end;         // of its log
+  bool takes_notes_in_parts = false;
 
   static auto fields(auto& v) {
     return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied, v.clock, v.could_claim,
                     v.trouble, v.no_space, v.room.free, v.room.spare, v.room.held, v.ids, v.parcel);
   }
-  static auto added_fields(auto& v) { return std::tie(v.end); }
+  static auto added_fields(auto& v) { return std::tie(v.end, v.takes_notes_in_parts); }
 };
 
 // A primary has stepped down.
@@ -159,16 +160,32 @@ struct HandOver {
   static auto fields(auto& v) { return std::tie(v.term, v.released); }
 };
 
-constexpr unsigned kMostRefillChunks = 8;
+// Answers a request for a piece that was already sent for that `attempt`. It follows the piece on the same
+// link, so one that still lacks the piece knows that it is lost, and not just slow, and makes a new attempt.
+// Release 0.4.0 asks with attempt 0, which always brings the piece.
+struct AlreadySent {
+  uint64_t serial = 0;  // of the refill, or of the request for ids
+  uint64_t piece = 0;
+  uint64_t attempt = 0;
 
-// A refill is a start, then pages, then commit ids. Asking for a piece again gives the same.
+  static auto fields(auto& v) { return std::tie(v.serial, v.piece, v.attempt); }
+  bool operator==(const AlreadySent&) const = default;
+};
+
+// So many make GroupTuning::piece_bytes.
+constexpr unsigned kRefillChunksInAPiece = 8;
+constexpr unsigned kMostRefillChunks = 8 * kRefillChunksInAPiece;
+
+// A refill is a start, then pages, then commit ids.
 struct RefillRequest {
   uint64_t refill = 0;
   uint64_t piece = 0;
   std::optional<Floors> floors;  // with piece 1
   unsigned chunks = 1;           // of pages, that the piece may have
+  uint64_t attempt = 0;
 
   static auto fields(auto& v) { return std::tie(v.refill, v.piece, v.floors, v.chunks); }
+  static auto added_fields(auto& v) { return std::tie(v.attempt); }
 };
 
 struct RefillStart {
@@ -230,6 +247,23 @@ struct FleetNotes {
   static auto fields(auto& v) { return std::tie(v.fleet, v.notes, v.issued); }
 };
 
+// Of FleetNotes, encoded and compressed. The next is sent once NotesHeld has come back.
+struct NotesPart {
+  uint64_t copy = 0;
+  uint64_t offset = 0;
+  std::string bytes;
+  bool ends = false;
+
+  static auto fields(auto& v) { return std::tie(v.copy, v.offset, v.bytes, v.ends); }
+};
+
+struct NotesHeld {
+  uint64_t copy = 0;
+  uint64_t bytes = 0;
+
+  static auto fields(auto& v) { return std::tie(v.copy, v.bytes); }
+};
+
 // For one of the primary's damaged pages, as in Damage.
 struct PageRequest {
   uint64_t serial = 0;
@@ -258,12 +292,14 @@ struct Fence {
   static auto added_fields(auto& v) { return std::tie(v.own); }
 };
 
-// For the commit ids that a member has in memory. Asking for a piece again gives the same.
+// For the commit ids that a member has in memory.
 struct IdRequest {
   uint64_t serial = 0;
   uint64_t piece = 0;
+  uint64_t attempt = 0;
 
   static auto fields(auto& v) { return std::tie(v.serial, v.piece); }
+  static auto added_fields(auto& v) { return std::tie(v.attempt); }
 };
 
 struct IdPiece {
@@ -283,7 +319,7 @@ struct Farewell {
 // New kinds go at the end.
 using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, RefillRequest,
                              RefillPiece, FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece,
-                             Seating, StandFor, Farewell, SliceNews>;
+                             Seating, StandFor, Farewell, SliceNews, AlreadySent, NotesPart, NotesHeld>;
 
 struct GroupMessage {
   uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it

@@ -29,7 +29,11 @@ void PageExchange::take(const Contact& from, const PageRequest& request, bool ne
 
 void PageExchange::take(const Contact& from, PageReply reply) try {
   if (reply.serial != asked_.serial) return;
-  if (reply.chunks.empty() && reply.final) core_.engine.page_holders().note_lack(asked_.damage, from.id);
+  if (reply.chunks.empty() && reply.final) {
+    // One that replaces a member speaks for its seat, which it cannot take without that page.
+    const Member* replaced = core_.log.config().has(from.id) ? nullptr : core_.log.config().namesake(from);
+    core_.engine.page_holders().note_lack(asked_.damage, replaced != nullptr ? replaced->id : from.id);
+  }
   for (std::string& chunk : reply.chunks) root_.mender().take({reply.serial, std::move(chunk)});
   root_.mender().take({reply.serial});
 } catch (const Error& error) {

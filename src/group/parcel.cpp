@@ -6,21 +6,24 @@
 #include "transfer/pack/streams.h"
 
 namespace tidemark::group {
-namespace {
 
-// Each part is a heartbeat too, and takes half a second at 9.6 kbit/s.
-constexpr size_t kPartBytes = 450;
-constexpr int kZstdLevel = 3;
+std::string compressed(Bytes text) {
+  constexpr int kZstdLevel = 3;
+  PackedWriter writer;
+  writer.put_sized_text(text);
+  std::string packed;
+  writer.finish(packed, kZstdLevel);
+  return packed;
+}
 
-}  // namespace
+std::string decompressed(Bytes packed, size_t most_bytes) {
+  return std::string(PackedReader(ByteReader(packed), most_bytes).sized_text());
+}
 
 std::deque<ParcelPart> parts_to_send(const GroupLog& log, Index previous, Index last, size_t from) {
   std::vector<EntryPtr> entries;
   for (Index index = previous; index < last;) entries.push_back(log.at(++index));
-  PackedWriter writer;
-  writer.put_sized_text(encoded(entries) + encoded(chains_of(entries)));
-  std::string packed;
-  writer.finish(packed, kZstdLevel);
+  const std::string packed = compressed(encoded(entries) + encoded(chains_of(entries)));
   std::deque<ParcelPart> parts;
   for (size_t at = from; at < packed.size(); at += kPartBytes)
     parts.push_back({{previous, last, at}, packed.substr(at, kPartBytes), at + kPartBytes >= packed.size()});
@@ -39,8 +42,7 @@ std::vector<EntryPtr> ArrivingParcel::take(const ParcelPart& part) {
   if (!part.ends) return {};
   const std::string packed = std::exchange(*this, ArrivingParcel()).bytes_;
   try {
-    PackedReader unpacked(ByteReader(packed), 2 * kMostParcelBytes);
-    const auto text = unpacked.sized_text();
+    const std::string text = decompressed(packed, 2 * kMostParcelBytes);
     ByteReader reader(text);
     auto entries = get<std::vector<EntryPtr>>(reader);
     std::vector<Chain> chains;

@@ -12,6 +12,13 @@ namespace tidemark::group {
 // Of entries, before they are compressed.
 constexpr size_t kMostParcelBytes = size_t{256} << 10;
 
+// Each part is a heartbeat too, and takes half a second at 9.6 kbit/s.
+constexpr size_t kPartBytes = 450;
+
+std::string compressed(Bytes text);
+// Throws kCorrupt, also if it is longer than that.
+std::string decompressed(Bytes packed, size_t most_bytes);
+
 // Of the entries after `previous` and up to `last`, from that byte on.
 std::deque<ParcelPart> parts_to_send(const GroupLog& log, Index previous, Index last, size_t from);
 

@@ -55,7 +55,10 @@ std::optional<Victory> judge_votes(const Config& config, const Process& candidat
                                    const Voters& voters, const Voters& polled) {
   // Earlier releases made such groups. Any old image of one would be a quorum by itself.
   if (config.members.size() < 2) return std::nullopt;
-  if (bid.alone && may_go_alone(config, candidate, bid.mandate))
+  // Its election has shown that it has every commit, as would the confirmation for which the other has no
+  // room.
+  const Mandate trust = bid.full_partner && config.is_pair() ? Mandate::kForce : bid.mandate;
+  if (bid.alone && may_go_alone(config, candidate, trust))
     return Victory{opening_alone(config, candidate), true};
   if (bid.mandate >= Mandate::kQuorum && majority_has(config, word_of(voters))) return Victory{config};
   if (bid.mandate == Mandate::kForce && has_credible_majority(config, voters))

@@ -70,6 +70,8 @@ enum class Mandate : uint8_t {
 struct Bid {
   Mandate mandate = Mandate::kFullHouse;
   bool alone = false;  // an operator has told this very process to take over
+  // It is the elected primary, and the other of a pair answers it, but has no room for its entries.
+  bool full_partner = false;
 };
 
 struct Victory {

@@ -13,7 +13,9 @@ struct RefillIn::Work {
   struct Outcome {
     std::optional<Floors> floors;
     bool ahead = false;  // of the primary's store, so nothing can be copied yet
+    bool early = false;  // the primary has yet to apply the version that the staged pages are of
     bool has_pages = false;
+    bool installed = false;
     bool done = false;
   };
 
@@ -23,13 +25,29 @@ struct RefillIn::Work {
   std::optional<StagedBody> body;
   std::optional<Ref> root;
   bool whole = false;
-  bool staged = false;
+  bool may_wait = true;  // rather than give up the staged pages
+  bool spoiled = false;  // by a failure of its own, so they may be wrong, or have filled the disk
+
+  Outcome take_any(decltype(RefillPiece::content)& content) {
+    // First, since there is no store if this fails.
+    if (const auto* given = std::get_if<RefillStart>(&content))
+      engine.adopt_page_size(given->position.header.page_size);
+    spoiled = !std::holds_alternative<RefillFailure>(content);
+    Outcome outcome = std::visit([this](auto& chosen) { return take(chosen); }, content);
+    spoiled = false;
+    return outcome;
+  }
+
+  void resume_body() try {
+    if (!body && engine.store().stager().has_tree()) body.emplace(engine.store());
+  } catch (const Error& error) {
+    spdlog::info("dropped a copy that cannot be resumed: {}", error.what());
+  }
 
   static Outcome take(const RefillFailure& failure) { throw Error(Code::kIo, failure.reason); }
 
   Outcome take(RefillStart& given) {
     start = std::move(given);
-    engine.adopt_page_size(start.position.header.page_size);
     Store& store = engine.store();
     if (store.current()->version() != 0) store.sync();
     Floors floors;
@@ -48,14 +66,18 @@ struct RefillIn::Work {
       }
     }
     whole = floors == Floors();
-    if (body && !body->overgrown() && start.position.includes(body->offer().target.point())) {
-      body->retarget({.target = start.position});
-      return {.floors = body->floors(floors)};
+    resume_body();
+    if (body && !body->overgrown() && !body->offer().target.slice) {
+      const Point staged = body->offer().target.point();
+      if (start.position.includes(staged)) {
+        body->retarget({.target = start.position});
+        return {.floors = body->floors(floors)};
+      }
+      if (may_wait && start.logs(staged)) return {.early = true};
     }
     body.reset();
     store.stager().discard();
     body.emplace(store, Offer{.target = start.position});
-    staged = true;
     return {.floors = std::move(floors)};
   }
 
@@ -71,8 +93,7 @@ struct RefillIn::Work {
     if (!body) fail(Code::kCorrupt, "pages came out of turn");
     try {
       for (const std::string& chunk : pages.chunks) body->apply(unpack(chunk), {});
-      // Only to free what it has superseded.
-      if (!body->done()) body->save(UINT64_MAX);
+      if (!body->done()) body->save();
     } catch (const LocalDamage& damage) {
       engine.store().damage().suspect(damage.key());
       throw;
@@ -96,11 +117,11 @@ struct RefillIn::Work {
     for (const std::string& record : ids.records) store.ids().adopt(record, ids.complete_since);
     if (ids.last) store.checkpoint();
     engine.applier().measure_ids();
-    return {.done = ids.last};
+    return {.installed = true, .done = ids.last};
   }
 };
 
-RefillIn::RefillIn(Core& core, Contact primary)
+RefillIn::RefillIn(Core& core, Process primary)
     : core_(core),
       primary_(std::move(primary)),
       work_(std::make_shared<Work>(core.engine, core.log.last() == 0)) {
@@ -111,7 +132,8 @@ RefillIn::RefillIn(Core& core, Contact primary)
 
 void RefillIn::begin() {
   state_->request = {.refill = core_.context.fleet.environment.random.next(),
-                     .chunks = state_->request.chunks};
+                     .chunks = state_->request.chunks,
+                     .attempt = 1};
   state_->asked = {};
   ask();
 }
@@ -123,18 +145,25 @@ void RefillIn::ask() {
   core_.send(primary_.fleet_address, state_->request);
 }
 
-// On a long way one chunk in each round trip could be slower than the commits. A piece must still arrive
-// before it is asked for again.
+// On a long way one chunk in each round trip could be slower than the commits. On a thin link a large piece
+// would hold up all else, and be lost whole with its connection.
 void RefillIn::size_next_piece() {
   const Duration took = core_.context.now() - state_->wanted;
   const Duration silence = core_.context.tuning.silence;
   unsigned& chunks = state_->request.chunks;
-  if (took < silence * 2 / 3) chunks = std::min(chunks + 1, kMostRefillChunks);
+  if (took < silence * 2 / 3) chunks = std::min(2 * chunks, kMostRefillChunks);
   if (took > silence * 4 / 3) chunks = std::max(chunks / 2, 1U);
 }
 
 void RefillIn::tick() {
   if (!state_->working && core_.context.now() - state_->asked > 2 * core_.context.tuning.silence) ask();
+}
+
+void RefillIn::take(const AlreadySent& sent) {
+  RefillRequest& request = state_->request;
+  if (state_->working || sent != AlreadySent{request.refill, request.piece, request.attempt}) return;
+  ++request.attempt;
+  ask();
 }
 
 void RefillIn::take(RefillPiece piece) {
@@ -145,10 +174,14 @@ void RefillIn::take(RefillPiece piece) {
   if (const auto* start = std::get_if<RefillStart>(&piece.content)) state.base = start->base;
   if (std::holds_alternative<RefillPages>(piece.content)) size_next_piece();
   state.working = true;
+  // Not for long, since a new primary may need this member before it can apply anything.
+  const bool may_wait =
+      !state.early_since || core_.context.now() - *state.early_since < core_.context.tuning.patience;
   core_.context.fleet.offload(
       core_.engine.applier().writer(),
-      [work = work_, content = std::move(piece.content)]() mutable {
-        return std::visit([&](auto& chosen) { return work->take(chosen); }, content);
+      [work = work_, may_wait, content = std::move(piece.content)]() mutable {
+        work->may_wait = may_wait;
+        return work->take_any(content);
       },
       [this, wanted = std::weak_ptr(state_)](std::expected<Work::Outcome, Error> outcome) {
         if (wanted.expired()) return;
@@ -158,6 +191,10 @@ void RefillIn::take(RefillPiece piece) {
           return;
         }
         if (outcome->ahead) return wait_for_primary();
+        if (outcome->early) return ask_again_later();
+        state_->early_since.reset();
+        if (outcome->installed && !state_->installed) move_log();
+        if (!state_->failure.empty()) return;
         if (outcome->done) return finish();
         state_->has_pages |= outcome->has_pages;
         if (outcome->has_pages) core_.log.promise([](MemberState& member) { member.refilling = true; });
@@ -180,14 +217,28 @@ void RefillIn::wait_for_primary() {
   core_.move_to(state_->base);
 }
 
-void RefillIn::finish() {
+void RefillIn::ask_again_later() {
+  state_->early_since = state_->early_since.value_or(core_.context.now());
+  core_.context.fleet.loop.post_after(core_.context.tuning.silence, [this, wanted = std::weak_ptr(state_)] {
+    if (wanted.expired()) return;
+    state_->working = false;
+    begin();
+  });
+}
+
+void RefillIn::move_log() {
   const Base& base = state_->base;
   if (base.version < core_.log.base().version) {
     state_->failure = "the primary's version is older than this member's log";
     return;
   }
-  spdlog::info("took version {} from the primary", base.version);
   core_.move_to(base);
+  state_->installed = true;
+}
+
+void RefillIn::finish() {
+  const Base& base = state_->base;
+  spdlog::info("took version {} from the primary", base.version);
   core_.log.promise([](MemberState& member) { member.refilling = false; });
   core_.engine.applier().resume(base.index);
   state_->done = true;
@@ -199,8 +250,7 @@ void RefillIn::abandon() {
       core_.engine.applier().writer(),
       [work = std::move(work_)] {
         work->body.reset();
-        // No later refill goes on from it, and it may have filled the disk.
-        if (work->staged) work->engine.store().stager().discard();
+        if (work->spoiled) work->engine.store().stager().discard();
       },
       [](const std::expected<void, Error>& /*discarded*/) {});
   // Until its first refill the store may be replaced, so nothing else uses it.

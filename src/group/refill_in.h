@@ -1,5 +1,6 @@
 // A standby's side of one refill. The store keeps what it has until every page has come, and the member is
-// marked as `refilling` from just before then until it has the commit ids too.
+// marked as `refilling` from just before then until it has the commit ids too. While those come it syncs
+// entries, but applies none. Pages stay staged on its disk, for any later refill to go on from.
 #pragma once
 
 #include "group/core.h"
@@ -8,14 +9,17 @@ namespace tidemark::group {
 
 class RefillIn {
  public:
-  RefillIn(Core& core, Contact primary);
+  RefillIn(Core& core, Process primary);
 
   void tick();
   void take(RefillPiece piece);
+  void take(const AlreadySent& sent);
   // It must be called before the refill is dropped, unless it is done().
   void abandon();
 
-  [[nodiscard]] const Contact& primary() const { return primary_; }
+  [[nodiscard]] const Process& primary() const { return primary_; }
+  // Whether the store and the log are at the refill's version.
+  [[nodiscard]] bool installed() const { return state_->installed; }
   [[nodiscard]] bool done() const { return state_->done; }
   [[nodiscard]] const std::string& failure() const { return state_->failure; }
   [[nodiscard]] bool lacked_room() const { return state_->lacked_room; }
@@ -29,6 +33,8 @@ class RefillIn {
     Instant wanted;  // when it first asked for this piece
     bool working = false;
     bool has_pages = false;
+    bool installed = false;
+    std::optional<Instant> early_since;  // the primary has had an older version than the staged pages
     bool done = false;
     std::string failure;
     bool lacked_room = false;
@@ -40,10 +46,12 @@ class RefillIn {
   void ask();
   void size_next_piece();
   void wait_for_primary();
+  void ask_again_later();
+  void move_log();
   void finish();
 
   Core& core_;
-  const Contact primary_;
+  const Process primary_;
   const std::shared_ptr<State> state_ = std::make_shared<State>();
   std::shared_ptr<Work> work_;
 };

@@ -28,16 +28,19 @@ struct RefillOut::Work {
   std::shared_ptr<std::atomic<bool>> let_go = std::make_shared<std::atomic<bool>>();
   std::atomic<bool> needs_hold = true;
   std::optional<Encoder> encoder;
+  bool told_of_end = false;
   std::optional<uint64_t> next_ids;
+  std::atomic<uint64_t> raw_bytes = 0;  // of the pages so far
 
   decltype(RefillPiece::content) next(MemberEngine& engine, RefillRequest request, size_t bytes) {
     if (request.floors && snapshot)
       encoder.emplace(std::exchange(snapshot, nullptr), std::move(*request.floors),
-                      ChunkLimits{.bytes = bytes});
+                      ChunkLimits{.bytes = bytes / kRefillChunksInAPiece});
     if (encoder) {
       RefillPages pages;
       while (!encoder->done() && pages.chunks.size() < std::min(request.chunks, kMostRefillChunks))
         pages.chunks.push_back(pack(next_chunk(*encoder, engine).raw, Effort::kFast));
+      raw_bytes = encoder->raw_bytes();
       if (encoder->done()) {
         encoder.reset();
         hold.reset();
@@ -45,6 +48,8 @@ struct RefillOut::Work {
       }
       return pages;
     }
+    // The member takes entries from the first such piece on, so that one must not be long in coming.
+    if (!std::exchange(told_of_end, true)) return RefillIds();
     // It saves every id up to the refill's version.
     if (!next_ids) engine.store().checkpoint();
     RefillIds ids;
@@ -89,19 +94,25 @@ void RefillOut::take(const Contact& from, RefillRequest request) {
     if (request.piece != 0)
       return send({request.refill, request.piece, RefillFailure{std::string(kRefillGivenUp)}});
     // It needs another so soon because the log passed the last.
-    const bool again = found != refills_.end() && found->second->has_its_pages();
+    const bool again = found != refills_.end() && found->second->has_its_pages;
     const unsigned count = again ? std::min(found->second->in_a_row + 1, kMostInARow) : 1;
     refills_[from.id] =
         std::make_shared<Refill>(request.refill, from.fleet_address,
                                  core_.engine.store().current()->version(), core_.context.now(), count);
+    refills_[from.id]->attempt = request.attempt;
     return begin_if_sealed(*refills_[from.id]);
   }
   const std::shared_ptr<Refill> refill = found->second;
   refill->asked = core_.context.now();
   if (!refill->last || request.piece < refill->last->piece) return;
-  if (request.piece == refill->last->piece) return send(*refill->last);
+  if (request.piece == refill->last->piece) {
+    return core_.send_piece_again(from.fleet_address, *refill->last,
+                                  {request.refill, request.piece, request.attempt}, refill->attempt);
+  }
 
   refill->last.reset();
+  refill->attempt = request.attempt;
+  refill->moved = refill->asked;
   const FleetContext& fleet = core_.context.fleet;
   fleet.offload(
       fleet.workers,
@@ -114,19 +125,37 @@ void RefillOut::take(const Contact& from, RefillRequest request) {
         if (!same) return;
         if (!content) spdlog::warn("cannot send a member its copy: {}", content.error().what());
         same->last = {same->id, piece, content ? std::move(*content) : RefillFailure{content.error().what()}};
+        if (const auto* ids = std::get_if<RefillIds>(&same->last->content)) {
+          same->has_its_pages = true;
+          same->has_its_ids = ids->last;
+        }
         send(*same->last);
       });
 }
 
+// They are all in memory. If the log passes a refill all the same, the next one is smaller.
 size_t RefillOut::kept_bytes() const {
   size_t times = 1;
-  for (const auto& [id, refill] : refills_) times = std::max(times, size_t{2} << refill->in_a_row);
-  return times * core_.context.tuning.kept_bytes;
+  for (const auto& [id, refill] : refills_) times = std::max(times, size_t{1} << (2 * refill->in_a_row - 1));
+  return std::min(times * core_.context.tuning.kept_bytes, core_.context.tuning.most_kept_bytes);
+}
+
+bool RefillOut::brakes_for(MemberId member) {
+  const auto found = refills_.find(member);
+  if (found == refills_.end()) return false;
+  Refill& refill = *found->second;
+  const Instant now = core_.context.now();
+  const GroupTuning& tuning = core_.context.tuning;
+  // Commits do not wait for one that stands still.
+  if (refill.in_a_row > 1 && refill.work && !refill.has_its_pages && now - refill.moved < tuning.patience)
+    return refill.brake.holds({now, core_.log.bytes_to(core_.log.last()), refill.work->raw_bytes}, {});
+  refill.brake = {};
+  return false;
 }
 
 void RefillOut::keep_entries_for(MemberId member) {
   const auto found = refills_.find(member);
-  if (found != refills_.end() && found->second->has_its_pages()) found->second->asked = core_.context.now();
+  if (found != refills_.end() && found->second->has_its_pages) found->second->asked = core_.context.now();
 }
 
 unsigned RefillOut::in_a_row(MemberId member) const {
@@ -137,8 +166,10 @@ unsigned RefillOut::in_a_row(MemberId member) const {
 void RefillOut::tick() {
   std::erase_if(refills_, [&](const auto& each) {
     const Refill& refill = *each.second;
+    // Another refill would send every id again, and waiting with those holds no old pages.
+    const int waits = refill.has_its_pages && !refill.has_its_ids ? 120 : 4;
     return (refill.work && *refill.work->let_go && refill.work->needs_hold) ||
-           core_.context.now() - refill.asked > 4 * core_.context.tuning.patience;
+           core_.context.now() - refill.asked > waits * core_.context.tuning.patience;
   });
   for (const auto& [id, refill] : refills_) begin_if_sealed(*refill);
 }

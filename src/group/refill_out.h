@@ -2,6 +2,7 @@
 // and then the commit ids.
 #pragma once
 
+#include "group/brake.h"
 #include "group/core.h"
 
 namespace tidemark::group {
@@ -19,6 +20,9 @@ class RefillOut {
   [[nodiscard]] size_t kept_bytes() const;
   // It has yet to apply them.
   void keep_entries_for(MemberId member);
+  // For a primary that commits alone, at each tick. Returns whether commits must wait until the next, so that
+  // a refill which follows another leaves less for the next.
+  [[nodiscard]] bool brakes_for(MemberId member);
   // How many refills it has lately needed, up to three.
   [[nodiscard]] unsigned in_a_row(MemberId member) const;
 
@@ -32,10 +36,11 @@ class RefillOut {
     unsigned in_a_row = 1;
     std::shared_ptr<Work> work;       // null until it begins; a worker has it while there is no `last`
     std::optional<RefillPiece> last;  // that was sent
-
-    [[nodiscard]] bool has_its_pages() const {
-      return last && std::holds_alternative<RefillIds>(last->content);
-    }
+    uint64_t attempt = 0;             // for which that was
+    bool has_its_pages = false;
+    bool has_its_ids = false;
+    Instant moved;  // when it last asked for a new piece
+    Brake brake;
   };
 
   void begin_if_sealed(Refill& refill);

@@ -59,6 +59,8 @@ std::optional<Config> SeatKeeper::confirming_step() const {
         continue;
       const bool has_place = may_grow || config.namesake(other.member) != nullptr;
       if (!config.has(id) && !(has_place && other.fit)) continue;
+      // Nothing needs it yet, and it could not answer resends. See IdExchange::own().
+      if ((roster_.goes_alone() || !present) && !other.ids) continue;
       // It would stop the commits that a takeover has let go on.
       if (roster_.goes_alone() && roster_.cramped(other)) continue;
       if (!core_.has_slices(other.member)) continue;

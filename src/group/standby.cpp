@@ -50,6 +50,8 @@ void Standby::take(const Process& from, const Append& append) {
   set_chains(append.entries, append.chains);
   retry_at_ =
       append.part ? put_entries(append, parcel_.take(*append.part)) : put_entries(append, append.entries);
+  // The log has passed this refill, and the next one brings the commit ids too.
+  if (out_of_reach_ && refill_ && refill_->installed()) stop_refill();
   core_.log.note_everywhere(append.everywhere);
   if (forked_) {
     core_.engine.serve_nothing(trouble());
@@ -123,6 +125,10 @@ std::optional<Index> Standby::put_entries(const Append& append, std::span<const 
     out_of_reach_ = append.oldest;
     return append.previous > log.last() ? log.last() : core_.committed();
   }
+  // A refill has taken it past these.
+  if (const Index base = log.base().index;
+      std::max(matched_, append.previous) < base && base <= append.committed.index)
+    return base;
   Index index = append.previous;
   for (const EntryPtr& entry : entries) {
     // Its store is stuck, so it lets the primary go on without it.
@@ -160,7 +166,9 @@ void Standby::answer() {
                       .no_space = trouble && trouble->code() == Code::kNoSpace,
                       .room = room,
                       .ids = ids_.own(),
-                      .parcel = parcel_.held()});
+                      .parcel = parcel_.held(),
+                      .end = log.end(),
+                      .takes_notes_in_parts = true});
 }
 
 void Standby::advance() {
@@ -190,6 +198,10 @@ bool Standby::may_refill() const { return !forked_ && (core_.log.last() != 0 || 
 
 void Standby::take(RefillPiece piece) {
   if (refill_ && may_refill()) refill_->take(std::move(piece));
+}
+
+void Standby::take(const AlreadySent& sent) {
+  if (refill_) refill_->take(sent);
 }
 
 void Standby::stop_refill() {
@@ -235,7 +247,8 @@ void Standby::review_refill() {
       refill_failure_ = refill_->failure();
       next_refill_ = now + tuning.silence;
       if (refill_->lacked_room()) short_of_room_until_ = now + tuning.patience;
-    } else if (refill_->primary().id == primary_.id && silence() < tuning.silence) {
+    } else if (refill_->primary().run == primary_.run && (silence() < tuning.silence || needs_refill())) {
+      // In a silence only one that could take over gives up its refill, which keeps it from applying entries.
       return refill_->tick();
     }
     return stop_refill();
@@ -270,7 +283,7 @@ std::string Standby::trouble() const {
     return "the primary refuses this member: " + plain_text(refused_);
   if (!refill_failure_.empty())
     return "this member cannot copy the primary's data: " + plain_text(refill_failure_);
-  if (refill_) return "this member is copying the primary's data";
+  if (refill_ && is_called()) return "this member is copying the primary's data";
   if (primary() == nullptr) return why_no_primary();
   if (!primary_seeks_heir_ || !core_.log.config().is_pair()) return {};
   return "the primary cannot take commits; see `tidemark status` there, or run `tidemark takeover` on this "

@@ -22,6 +22,7 @@ class Standby {
   // From the primary of the member's term.
   void take(const Process& from, const Append& append);
   void take(RefillPiece piece);
+  void take(const AlreadySent& sent);
   void take(const JoinRefusal& refusal);
 
   // Null unless it has lately heard one that has a quorum.

@@ -82,11 +82,14 @@ void Takeover::tick_as_primary(Leader& leader) {
     return finish(leader, *order_);
   if (refusal && !has_won && has_lapsed(*order_)) return end({});
   if (refusal && !has_won && waited > patience) return refuse(why_not(*order_));
-  if (waited > 4 * patience) {
+  const bool applying = core_.applied() < core_.committed() && !core_.unfit();
+  if (applying && !refusal) order_->applying_at = core_.context.now();
+  if (core_.context.now() - std::max(order_->given, order_->applying_at) > 4 * patience) {
     return end(std::unexpected(
         Error(Code::kTimeout, fmt::format("this member is the primary, but takes no commits yet; {}",
                                           refusal ? refusal->what() : "see `tidemark status`"))));
   }
+  election_.note_full_partner(refusal && refusal->code() == Code::kNoSpace && !core_.unfit());
   // Last, since it may step down.
   if (leaves_standby || (!roster.can_commit() && !roster.awaits_record())) election_.tick(true);
 }
@@ -94,6 +97,7 @@ void Takeover::tick_as_primary(Leader& leader) {
 void Takeover::tick_as_standby(const Contact* primary) {
   if (!order_) return;
   if (has_lapsed(*order_)) return end({});
+  if (!election_.stands()) election_.note_full_partner(false);
   const GroupTuning& tuning = core_.context.tuning;
   const Duration waited = core_.context.now() - order_->given;
   // One that has just lost its quorum asks for promises a little longer.

@@ -27,6 +27,7 @@ class Takeover {
     Done<void> done;  // none if it stands for another
     std::string on_behalf_of;
     Instant given;
+    Instant applying_at;     // when it last worked on earlier commits
     Instant repeated;        // by the other
     Instant ends;            // for the other
     bool passed_on = false;  // to one that holds more

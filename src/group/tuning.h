@@ -22,7 +22,8 @@ struct GroupTuning {
 
   // Of applied entries, in memory and on disk. A standby that is further behind is sent pages.
   size_t kept_bytes = size_t{64} << 20;
-  size_t window_bytes = size_t{4} << 20;  // of entries that are sent and not yet acknowledged
+  size_t most_kept_bytes = size_t{160} << 20;  // for a member that takes one refill after another
+  size_t window_bytes = size_t{4} << 20;       // of entries that are sent and not yet acknowledged
   // A member that has more than this left to apply is behind: it would be slow to take over.
   size_t backlog_bytes = size_t{1} << 20;
   // While a member is behind, a standing queue of this many commits, or of backlog_bytes, is slowed.

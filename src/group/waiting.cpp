@@ -25,7 +25,7 @@ const Member* possible_successor(const Core& core) {
 
 }  // namespace
 
-std::string way_out(const Core& core, const Voters& able, bool ordered) {
+std::string way_out(const Core& core, const Voters& able, bool ordered, bool full_partner) {
   const Process* holder = core.callers.holder_of_more();
   if (holder != nullptr)
     return fmt::format(
@@ -43,7 +43,8 @@ std::string way_out(const Core& core, const Voters& able, bool ordered) {
     const auto wins = [&](const Process& candidate) {
       if (candidate.id == core.self.id && core.lacks_commits()) return false;
       return core.log.config().is_present(candidate.id) && candidate.memory != Memory::kNone &&
-             judge_votes(core.log.config(), candidate, {mandate, true}, able, able);
+             judge_votes(core.log.config(), candidate,
+                         {mandate, true, full_partner && candidate.id == core.self.id}, able, able);
     };
     const auto other = std::ranges::find_if(able, [&](const auto& each) { return wins(each.second); });
     if (other == able.end()) continue;

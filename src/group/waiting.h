@@ -9,6 +9,7 @@ namespace tidemark::group {
 // Core::unaccounted().
 [[nodiscard]] std::vector<std::string> awaited(const Core& core);
 // In words, given those that could take part. `ordered` is whether the operator has tried a takeover.
-[[nodiscard]] std::string way_out(const Core& core, const Voters& able, bool ordered = false);
+[[nodiscard]] std::string way_out(const Core& core, const Voters& able, bool ordered = false,
+                                  bool full_partner = false);
 
 }  // namespace tidemark::group

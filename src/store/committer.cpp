@@ -2,6 +2,7 @@
 
 #include "store/commit_edits.h"
 #include "store/decision.h"
+#include "store/disk/read_count.h"
 #include "store/logged_commits.h"
 #include "store/tip_mover.h"
 
@@ -24,7 +25,8 @@ void apply_within(size_t most_pages, const TreeChange& change, TreeEditor& edito
   const size_t made_before = change.made().size();
   for (ByteReader reader(commit.encoded()); !reader.done();) {
     const Operation operation = read_operation(reader);
-    if (only != nullptr && !only->is_changed_by(operation)) continue;
+    // Only erasing a range shows which pages that reads.
+    if (only != nullptr && operation.kind != Kind::kEraseRange && !only->is_changed_by(operation)) continue;
     const bool erased = apply_operation(editor, operation);
     if (erased) erases.note(operation, result.version);
     if (operation.kind == Kind::kErase) result.erased.push_back(erased ? '1' : '0');
@@ -66,6 +68,34 @@ size_t most_edits(const Commit& commit) {
 bool needs_every_edit(const Commit& commit, size_t most_pages) {
   return most_edits(commit) * kPagesPerEdit > most_pages || commit.count(Kind::kClearPage) != 0 ||
          (commit.procedure() != nullptr && commit.procedure()->reads_ranges());
+}
+
+// A put that is left out of a rehearsal must still be refused if its page is damaged, since a group can take
+// back no commit that it has logged.
+bool can_read_leaves_of_puts(const TreeReader& tree, std::span<const Commit> commits) try {
+  constexpr size_t kMostKeysAhead = 65'536;
+  std::vector<Operation> puts;
+  const auto read_all = [&] {
+    const uint64_t reads = pages_read_by_this_thread;
+    bool cold = false;
+    for (size_t i = 0; i < puts.size(); ++i) {
+      static_cast<void>(tree.leaf_for(puts[i].key));
+      if (pages_read_by_this_thread != reads && !std::exchange(cold, true))
+        tree.prefetch(std::span(puts).subspan(i + 1));
+    }
+    puts.clear();
+  };
+  for (const Commit& commit : commits) {
+    for (ByteReader reader(commit.encoded()); !reader.done();) {
+      if (const Operation operation = read_operation(reader); operation.kind == Kind::kPut)
+        puts.push_back(operation);
+      if (puts.size() == kMostKeysAhead) read_all();
+    }
+  }
+  read_all();
+  return true;
+} catch (const Error&) {
+  return false;
 }
 
 // As if this disk had no more than another.
@@ -166,7 +196,9 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
   const ReadSet reads(commits);
   const auto run = [&](bool surely) {
     const auto needs_all = [this](const Commit& commit) { return needs_every_edit(commit, most_pages_); };
-    const bool all = !surely || std::ranges::any_of(commits, needs_all);
+    const bool all = !surely || limit.every_edit || std::ranges::any_of(commits, needs_all) ||
+                     !can_read_leaves_of_puts({file_, tip_.snapshot()->root(), Access::kKeep}, commits);
+    beside_damage_.clear();
     Rehearsal rehearsal{dry_run, ahead, all ? nullptr : &reads,
                         surely ? std::nullopt : std::optional(limit.elsewhere)};
     std::vector<bool> refused(commits.size());
@@ -261,7 +293,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       note_conflict(commit, label.version, record, new_ids);
       continue;
     }
-    const bool apart = rehearsal == nullptr && std::ranges::count(beside_damage_, &commit) != 0;
+    const bool apart = std::ranges::count(beside_damage_, &commit) != 0;
     if (apart) edits = &(computed = edits->kept_apart());
     const uint64_t dropped = change.dropped_count();
     const size_t made = change.made().size();
@@ -269,8 +301,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     try {
       if (threads.count == 0) apply_within(most_pages_, change, editor, *edits, result, erases, only);
     } catch (const Error& error) {
-      // A group mends the sibling from another member.
-      if (rehearsal == nullptr && !apart && editor.met_bad_sibling()) {
+      if (!apart && editor.met_bad_sibling()) {
         beside_damage_.push_back(&commit);
         return false;
       }

@@ -491,7 +491,8 @@ inline vote(b, a) {
 #elif defined(BUG_PENDING_GOES_ALONE)
 #define sure_of_itself(a) (state_of(a, seat_of(a)) >= PENDING && run_in(config_of(a), seat_of(a)) == run_of(a))
 #else
-#define sure_of_itself(a) counts_in(config_of(a), seat_of(a), run_of(a))
+/* The code lets an elected run go on alone only while the other answers that it is full, which allows less. */
+#define sure_of_itself(a) (counts_in(config_of(a), seat_of(a), run_of(a)) || m[a].role == PRIMARY)
 #endif
 
 #define is_pair(a) (at_least(config_of(a), AWAY) == 2)

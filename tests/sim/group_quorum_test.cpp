@@ -335,6 +335,60 @@ TEST_F(Quorum, APageCanBeGivenUpOnlyOnceEveryMemberHasSaidThatItLacksIt) {
   }
 }
 
+// The commit is in the survivor's log alone, and its page rots before it is applied.
+TEST_F(Quorum, ASurvivorThatCannotApplyAnEntryAsksAFollowerForItsPage) {
+  settings.members = 2;
+  settings.etcd = false;
+  settings.followers = 1;
+  Region& region = begin();
+  add_cold_keys(region);
+  Machine& survivor = *region.primary();
+  ASSERT_FALSE(commit_on(survivor).error);  // so that the term has made its skip
+  region.run_for(30s);
+  region.stop(region.followers.front(), Stop::kClean);
+  region.stop(*region.standbys().front(), Stop::kKill);
+  Commit put;
+  put.put("cold/1500", "again");
+  ASSERT_TRUE(send(survivor, put).error);
+  spoil_cold_page(survivor);
+  region.stop(survivor, Stop::kKill);
+  region.start(survivor);
+  region.run_for(1s);
+  EXPECT_FALSE(take_over(survivor, true));
+  EXPECT_THAT(survivor.status().state_reason, HasSubstr("A commit cannot be applied"));
+
+  region.start(region.followers.front());
+  ASSERT_TRUE(region.run_until([&] { return region.primary() != nullptr; })) << region.describe();
+  EXPECT_EQ(survivor.node()->replica().view()->get("cold/1500"), "again");
+  EXPECT_FALSE(commit_on(survivor).error);
+}
+
+// Each put grows its leaf, so some must split beside the damaged one, of which nobody knows.
+TEST_F(Quorum, ASurvivorRefusesOnlyThePutsIntoADamagedPage) {
+  settings.members = 2;
+  settings.etcd = false;
+  settings.store.cache_bytes = 16 << 10;
+  Region& region = begin();
+  add_cold_keys(region);
+  Machine& survivor = *region.primary();
+  region.stop(*region.standbys().front(), Stop::kKill);
+  ASSERT_TRUE(take_over(survivor));
+  spoil_cold_page(survivor);
+  survivor.disk.evict_cache();
+  int refused = 0;
+  for (int key = 1400; key < 1600; ++key) {
+    Commit put;
+    put.put(fmt::format("cold/{}", key), region.random.bytes(150));
+    if (const auto error = send(survivor, put).error) {
+      ASSERT_EQ(error->code(), Code::kCorrupt);
+      EXPECT_THROW(std::ignore = survivor.node()->replica().view()->get(fmt::format("cold/{}", key)), Error);
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, 0);
+  EXPECT_FALSE(commit_on(survivor).error);
+}
+
 TEST_F(Quorum, APrimaryWhoseClockStoodStillIsNotConfirmed) {
   Region& region = begin();
   region.converge();

@@ -61,6 +61,17 @@ TEST(QuorumRules, AMajorityCountsOnlyConfirmedRuns) {
   EXPECT_EQ(elect("cccaa", "nn---"), "loses");
 }
 
+TEST(QuorumRules, AnElectedRunOfAPairMayLeaveAFullPartner) {
+  constexpr Bid kBesideAFullOne{Mandate::kQuorum, true, true};
+  EXPECT_EQ(elect("cc", "rr", kBesideAFullOne), "cP alone");
+  EXPECT_EQ(elect("cc", "r-", kBesideAFullOne), "cP alone");
+  EXPECT_EQ(elect("cc", "r-", {Mandate::kQuorum, false, true}), "loses");
+  EXPECT_EQ(elect("cc", "cr", kBesideAFullOne), "cc");
+  EXPECT_EQ(elect("Pc", "rr", kBesideAFullOne), "Pc");
+  EXPECT_EQ(elect("cca", "rr-", kBesideAFullOne), "cca");
+  EXPECT_EQ(elect("cc", "rr", kTakeover), "cc");
+}
+
 TEST(QuorumRules, AFullHouseTakesAnyRunsOfItsOwnDirectories) {
   EXPECT_EQ(elect("cpc", "rrc"), "cpc");
   EXPECT_EQ(elect("cca", "rr-"), "cca");

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "group/apply_pace.h"
+
 namespace tidemark::group {
 namespace {
 
@@ -29,6 +31,26 @@ TEST(Throttle, SlowsOnlyASaturatingLoadAndOnlyWhileAMemberIsBehind) {
   EXPECT_DOUBLE_EQ(share_taken(0.9, 8), 0.9);
   EXPECT_NEAR(share_taken(2, 2), 0.6, 0.03);
   EXPECT_NEAR(share_taken(2, 8), 0.18, 0.03);
+}
+
+// After a minute, the bytes that were logged and that wait. Both rates are for each tick.
+std::pair<uint64_t, uint64_t> paced(uint64_t offered, uint64_t applied) {
+  const GroupTuning tuning;
+  ApplyPace pace(tuning);
+  ApplyPace::Reading reading;
+  for (int tick = 0; tick < 2400; ++tick, reading.now += tuning.tick) {
+    reading.applied_bytes += std::min(applied, reading.waiting_bytes);
+    if (!pace.holds(reading)) reading.logged_bytes += offered;
+    reading.waiting_bytes = reading.logged_bytes - reading.applied_bytes;
+  }
+  return {reading.logged_bytes, reading.waiting_bytes};
+}
+
+TEST(ApplyPace, LeavesASlowStandbySecondsOfWorkAndSlowsNothingElse) {
+  EXPECT_LT(paced(1000, 100).second, 100 * 40 * 8);
+  EXPECT_GT(paced(1000, 100).first, 100 * 2400);
+  EXPECT_EQ(paced(1000, 1000).first, 1000 * 2400);
+  EXPECT_EQ(paced(1000, 0).first, 1000 * 2400);
 }
 
 }  // namespace

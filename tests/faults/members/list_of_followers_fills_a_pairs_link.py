@@ -6,7 +6,6 @@ each commit must be acknowledged within 10 s. Each follower costs 0.4 kbit/s, so
 
 With CONTROL=1 the pair knows 20 followers.
 """
-# Known issue: pair-on-9-kbit
 import time
 
 import group_rig

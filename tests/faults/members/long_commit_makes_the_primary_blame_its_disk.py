@@ -5,7 +5,6 @@ overwrites 4,000 scattered keys, so applying it takes over 10 s, and the disk an
 
 With CONTROL=1 the node is a single primary, on the same disk.
 """
-# Known issue: members-disks
 import faults
 
 faults.own_mounts()

@@ -4,7 +4,6 @@ and there are no more commits. It takes a copy, a delta of 4 MB, and then has th
 Until it counts, every commit is on one disk. So it must not first be sent the commits that its copy holds. It
 may receive five times the delta. With CONTROL=1 the scans are written once.
 """
-# Known issue: members-copy
 import os
 import time
 

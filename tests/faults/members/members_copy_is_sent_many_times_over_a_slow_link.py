@@ -5,7 +5,6 @@ The newcomer must catch up having received less than twice the database, as a fo
 
 With CONTROL=1 the link has 16 Mbit/s, so that a piece of the copy takes less than 1.5 s.
 """
-# Known issue: members-copy
 import time
 
 import rig

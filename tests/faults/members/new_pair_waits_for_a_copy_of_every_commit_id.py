@@ -7,7 +7,6 @@ within 15 s of the primary's start.
 
 With CONTROL=1 the commits had no IDs.
 """
-# Known issue: members-copy
 import threading
 import time
 

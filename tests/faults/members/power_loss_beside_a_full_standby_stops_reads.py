@@ -4,7 +4,6 @@ project's own group/restarted_pair_whose_full_disk_lacks_a_large_commit checks a
 
 With CONTROL=1 the power goes 3 s later, when the store's own log has been synced.
 """
-# Known issue: members-disks
 import faults
 
 faults.own_mounts()

@@ -3,7 +3,6 @@ that. Beside its cache a primary needs 512 MiB, so with 16 MB of cache and no co
 640 MiB.
 CONTROL=1 leaves that member off.
 """
-# Known issue: members-copy
 import os
 import time
 

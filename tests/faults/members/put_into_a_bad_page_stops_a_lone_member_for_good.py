@@ -6,7 +6,6 @@ That one commit may be refused, as a single primary does. Commits of other keys 
 
 With CONTROL=1 no client writes to the page.
 """
-# Known issue: lone-members-page
 import time
 
 import rig

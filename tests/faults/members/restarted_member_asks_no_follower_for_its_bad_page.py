@@ -6,7 +6,6 @@ The member must mend itself from the fleet, and serve reads and commits again.
 
 With CONTROL=1 the survivor is not restarted.
 """
-# Known issue: lone-members-page
 import time
 
 import rig

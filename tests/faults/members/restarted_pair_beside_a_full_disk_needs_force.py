@@ -3,7 +3,6 @@ members run, so the group must work as it did before: either commits go on, or t
 `takeover`, which loses nothing, lets them go on.
 CONTROL=1 leaves out the restart.
 """
-# Known issue: members-disks
 import os
 import time
 

@@ -6,7 +6,6 @@ database. At 200 GB a copy takes hours, so a stall of a second in each of those 
 
 With CONTROL=1 the link never stalls.
 """
-# Known issue: members-copy
 import time
 
 import rig

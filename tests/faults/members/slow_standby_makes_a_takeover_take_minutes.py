@@ -7,7 +7,6 @@ bounded, as it is under a load that queues.
 
 With CONTROL=1 the standby's disk is not slowed.
 """
-# Known issue: members-disks
 import faults
 
 faults.own_mounts()

@@ -1,0 +1,117 @@
+// A member's copy, and what else shares the members' link with commits.
+#include "sim/group_scenario.h"
+
+namespace tidemark::sim {
+namespace {
+
+class Copy : public Group {
+ protected:
+  static constexpr uint64_t kDatabaseBytes = 4'000'000;
+
+  Copy() {
+    settings.followers = 0;
+    settings.store.cache_bytes = 4 << 20;
+    settings.group.piece_bytes = 64 << 10;
+  }
+
+  // Returns a standby that has been stopped and emptied.
+  Machine& load_and_empty_one(Region& region) {
+    region.converge();
+    Machine& joiner = *region.standbys().front();
+    for (uint64_t key = 0; key < kDatabaseBytes / 1000;) {
+      Commit cold;
+      for (int count = 0; count < 100; ++count)
+        cold.put(fmt::format("cold/{:05}", key++), region.random.bytes(1000));
+      EXPECT_FALSE(send(*region.primary(), cold).error);
+    }
+    region.stop(joiner, Stop::kClean);
+    joiner.disk.remove_tree(kDataDirectory);
+    region.forget_shown(joiner);
+    region.run_for(7s);
+    return joiner;
+  }
+
+  // The copy takes 40 s, and `fault` comes every 10 s. Returns how many times the database was sent.
+  double times_sent(const std::function<void(Region&, Machine& joiner)>& fault) {
+    Region& region = begin();
+    Machine& joiner = load_and_empty_one(region);
+    const uint64_t before = region.network.wire_bytes(joiner.name).received;
+    region.network.set_conditions(joiner.name, {.bytes_per_second = kDatabaseBytes / 40});
+    region.start(joiner);
+    for (int faults = 0; faults < 12; ++faults) {
+      region.run_for(10s);
+      if (joiner.status().label.version != 0) break;
+      fault(region, joiner);
+    }
+    const uint64_t received = region.network.wire_bytes(joiner.name).received - before;
+    become_whole();
+    return static_cast<double>(received) / kDatabaseBytes;
+  }
+};
+
+TEST_F(Copy, GoesOnAfterAStallOfAnyLength) {
+  for (const Duration stall : {1s, 4s, 30s}) {
+    const auto fault = [&](Region& region, Machine& joiner) {
+      region.network.isolate(joiner.name);
+      region.run_for(stall);
+      region.network.rejoin(joiner.name);
+    };
+    EXPECT_LT(times_sent(fault), 1.5);
+  }
+}
+
+TEST_F(Copy, GoesOnAfterALostConnection) {
+  EXPECT_LT(times_sent([](Region& region, Machine& joiner) { region.network.cut(joiner.name); }), 1.5);
+}
+
+TEST_F(Copy, GoesOnAfterItsMemberRestarts) {
+  for (const Stop how : {Stop::kClean, Stop::kKill, Stop::kPowerLoss}) {
+    const auto fault = [&](Region& region, Machine& joiner) {
+      region.stop(joiner, how);
+      region.start(joiner);
+    };
+    EXPECT_LT(times_sent(fault), 1.5);
+  }
+}
+
+TEST_F(Copy, GoesOnFromAnotherPrimary) {
+  for (const Stop how : {Stop::kClean, Stop::kPowerLoss}) {
+    const auto fault = [&](Region& region, Machine& /*joiner*/) {
+      if (Machine* primary = region.primary()) region.restart(*primary, how, 2s);
+    };
+    EXPECT_LT(times_sent(fault), 1.5);
+  }
+}
+
+TEST_F(Copy, OfAPieceThatTakesSecondsIsSentOnce) {
+  settings.group.piece_bytes = 4 << 20;
+  EXPECT_LT(times_sent([](Region& /*region*/, Machine& /*joiner*/) {}), 1.2);
+}
+
+// It is past the region's checks, which know only its own clients.
+TEST_F(Copy, EndsThoughAPrimaryThatIsAloneCommitsFasterThanTheLink) {
+  settings.members = 2;
+  settings.etcd = false;
+  settings.group.kept_bytes = 200'000;
+  settings.group.most_kept_bytes = 500'000;
+  settings.group.window_bytes = 64 << 10;
+  Region& region = begin();
+  Machine& primary = *region.primary();
+  Machine& joiner = load_and_empty_one(region);
+  ASSERT_TRUE(take_over(primary));
+  region.network.set_conditions(joiner.name, {.bytes_per_second = 100'000});
+  region.start(joiner);
+  const auto waiting = std::make_shared<int>();
+  for (Duration time{}; time < 5min && group_of(primary).alone;
+       time += 20ms, region.scheduler.run_for(20ms)) {
+    if (*waiting > 4) continue;
+    Commit commit;
+    commit.put(fmt::format("cold/{:05}", region.random.below(1000)), region.random.bytes(4000));
+    ++*waiting;
+    primary.node()->commit({commit}, [waiting](const auto& /*results*/) { --*waiting; });
+  }
+  EXPECT_FALSE(group_of(primary).alone) << region.describe();
+}
+
+}  // namespace
+}  // namespace tidemark::sim
