@@ -4,7 +4,7 @@
 
 namespace tidemark {
 
-// The message without the fields that were added since 0.3.0, or null if its kind was.
-Message frame_for_0_3(const Message& message);
+// The message without the fields that were added since that release, or null if its kind was.
+Message frame_for(PeerRelease release, const Message& message);
 
 }  // namespace tidemark

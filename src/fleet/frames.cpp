@@ -18,9 +18,24 @@ constexpr size_t kStalledBytes = size_t{1} << 20;
 // A frame's first byte is its kind and its layout.
 constexpr uint8_t kKindMask = 0x3f;
 constexpr uint8_t kLayoutOf0_3 = 0xc0;
-constexpr uint8_t kLayoutWithAdded = 0x80;
+constexpr uint8_t kLayoutOf0_4 = 0x80;
+constexpr uint8_t kLayoutOf0_5 = 0x40;
 constexpr size_t kKindsOf0_3 = 36;
+constexpr size_t kKindsOf0_4 = 46;
 static_assert(std::variant_size_v<Frame> <= kKindMask + 1);
+
+PeerRelease first_with_kind(size_t kind) {
+  return kind < kKindsOf0_3   ? PeerRelease::k0_3
+         : kind < kKindsOf0_4 ? PeerRelease::k0_4
+                              : PeerRelease::kCurrent;
+}
+
+PeerRelease layout_of(uint8_t first_byte) {
+  const unsigned layout = first_byte & ~kKindMask;
+  return layout == kLayoutOf0_5   ? PeerRelease::kCurrent
+         : layout == kLayoutOf0_4 ? PeerRelease::k0_4
+                                  : PeerRelease::k0_3;
+}
 
 // The fields of each record, in the order sent.
 template <class T, class U>
@@ -106,6 +121,8 @@ auto fields(Is<SignRequest> auto& v) { return std::tie(v.slices); }
 auto fields(Is<SigningStart> auto& v) { return std::tie(v.point); }
 auto fields(Is<SliceSignature> auto& v) { return std::tie(v.slice, v.number, v.signature); }
 auto fields(Is<SliceSignatures> auto& v) { return std::tie(v.whole, v.signatures); }
+auto fields(Is<RevokedRun> auto& v) { return std::tie(v.last, v.sum); }
+auto fields(Is<Part> auto& v) { return std::tie(v.last, v.bytes); }
 
 // The fields that follow those, and that a node of 0.3.0 neither sends nor gets.
 auto added(Is<FollowerReport> auto& v) { return std::tie(v.feeds_slices, v.takes_patches); }
@@ -118,6 +135,12 @@ auto added(Is<Ack> auto& v) { return std::tie(v.filed, v.cold, v.patches_from); 
 auto added(Is<FollowerRow> auto& v) {
   return std::tie(v.pace_ms, v.moved, v.release, v.free_disk_bytes, v.month_bytes, v.slice);
 }
+
+// And those that follow in turn, which a node of 0.4.0 lacks too.
+auto added_in_0_5(Is<Hello> auto& v) { return std::tie(v.revoked); }
+auto added_in_0_5(Is<Welcome> auto& v) { return std::tie(v.revoked); }
+auto added_in_0_5(Is<Pulse> auto& v) { return std::tie(v.slice_number); }
+auto added_in_0_5(Is<FollowerRow> auto& v) { return std::tie(v.budget_spent); }
 
 template <class T>
 constexpr T kLargest = std::numeric_limits<T>::max();
@@ -143,16 +166,24 @@ concept SelfCoding = requires(ByteReader& reader) { T::decode(reader); };
 
 template <class T>
 concept HasAdded = requires(T& value) { added(value); };
+template <class T>
+concept HasAddedIn0_5 = requires(T& value) { added_in_0_5(value); };
 
 struct Output {
+  // Whether the reader knows what that release added, which the frame then has.
+  bool takes(PeerRelease release) {
+    if (reader >= release) layout = std::max(layout, release);
+    return reader >= release;
+  }
+
   std::string bytes;
-  bool for_0_3 = false;
-  bool has_added = false;
+  PeerRelease reader;
+  PeerRelease layout;
 };
 
 struct Input : ByteReader {
   using ByteReader::ByteReader;
-  bool has_added = false;
+  PeerRelease layout = PeerRelease::k0_3;
 };
 
 template <class T>
@@ -168,12 +199,11 @@ void put(Output& out, const T& value) {
     if (value) put(out, *value);
   } else if constexpr (Is<T, std::vector<SignedHeader>>) {
     // A relay passes on its followers' evidence, and a node of 0.3.0 would end the link at a slice's header.
-    const auto is_sent = [&](const SignedHeader& header) { return !out.for_0_3 || !header.slice_hash; };
+    const auto is_sent = [&](const SignedHeader& header) {
+      return !header.slice_hash || out.takes(PeerRelease::k0_4);
+    };
     put(out, std::ranges::count_if(value, is_sent));
-    for (const SignedHeader& header : value | std::views::filter(is_sent)) {
-      out.has_added |= header.slice_hash.has_value();
-      put(out, header);
-    }
+    for (const SignedHeader& header : value | std::views::filter(is_sent)) put(out, header);
   } else if constexpr (List<T>) {
     put(out, value.size());
     for (const auto& item : value) put(out, item);
@@ -183,16 +213,21 @@ void put(Output& out, const T& value) {
     const auto put_each = [&](const auto&... field) { (put(out, field), ...); };
     std::apply(put_each, fields(value));
     if constexpr (HasAdded<T>) {
-      out.has_added = !out.for_0_3;
-      if (out.has_added) std::apply(put_each, added(value));
+      if (out.takes(PeerRelease::k0_4)) std::apply(put_each, added(value));
+    }
+    if constexpr (HasAddedIn0_5<T>) {
+      if (out.takes(PeerRelease::kCurrent)) std::apply(put_each, added_in_0_5(value));
     }
   }
 }
 
-Message put_frame(const Frame& frame, bool for_0_3) {
-  Output out{std::string(1, '\0'), for_0_3, frame.index() >= kKindsOf0_3};
+Message put_frame(const Frame& frame, PeerRelease reader) {
+  Output out{std::string(1, '\0'), reader, first_with_kind(frame.index())};
   std::visit([&](const auto& record) { put(out, record); }, frame);
-  out.bytes.front() = static_cast<char>(frame.index() | (out.has_added ? kLayoutWithAdded : kLayoutOf0_3));
+  const uint8_t layout = out.layout == PeerRelease::kCurrent ? kLayoutOf0_5
+                         : out.layout == PeerRelease::k0_4   ? kLayoutOf0_4
+                                                             : kLayoutOf0_3;
+  out.bytes.front() = static_cast<char>(frame.index() | layout);
   return std::make_shared<const std::string>(std::move(out.bytes));
 }
 
@@ -263,7 +298,10 @@ void get(Input& reader, T& value) {
     const auto get_each = [&](auto&&... field) { (get(reader, field), ...); };
     std::apply(get_each, fields(value));
     if constexpr (HasAdded<T>) {
-      if (reader.has_added) std::apply(get_each, added(value));
+      if (reader.layout >= PeerRelease::k0_4) std::apply(get_each, added(value));
+    }
+    if constexpr (HasAddedIn0_5<T>) {
+      if (reader.layout == PeerRelease::kCurrent) std::apply(get_each, added_in_0_5(value));
     }
     if constexpr (Is<T, FollowerReport>) complete(value);
     if constexpr (Is<T, LinkFigures>)
@@ -307,22 +345,26 @@ Protocol Protocol::decode(ByteReader& reader) {
   return {};
 }
 
-Message encode_frame(const Frame& frame) { return put_frame(frame, false); }
+Message encode_frame(const Frame& frame) { return put_frame(frame, PeerRelease::kCurrent); }
 
 Frame decode_frame(Bytes bytes) {
   Input reader(bytes);
   const auto first = reader.fixed<uint8_t>();
-  reader.has_added = (first & ~kKindMask) == kLayoutWithAdded;
+  reader.layout = layout_of(first);
   Frame frame = get_frame(reader, first & kKindMask);
   if (!reader.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
   return frame;
 }
 
-Message frame_for_0_3(const Message& message) try {
-  if (message->empty() || (static_cast<uint8_t>(message->front()) & ~kKindMask) != kLayoutWithAdded)
+size_t kind_of(const Message& message) { return static_cast<uint8_t>(message->front()) & kKindMask; }
+
+Message frame_for(PeerRelease release, const Message& message) try {
+  // A group's greeting is no frame.
+  if (message->empty() || layout_of(message->front()) <= release ||
+      kind_of(message) >= std::variant_size_v<Frame>)
     return message;
-  if (static_cast<size_t>(message->front() & kKindMask) >= kKindsOf0_3) return nullptr;
-  return put_frame(decode_frame(*message), true);
+  if (first_with_kind(kind_of(message)) > release) return nullptr;
+  return put_frame(decode_frame(*message), release);
 } catch (const Error&) {
   return message;  // the peer refuses it, as one of this release would
 }

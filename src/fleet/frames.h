@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fleet/network.h"
+#include "fleet/revocation_exchange.h"
 #include "fleet/slice_news.h"
 #include "history/voucher.h"
 #include "replica/known_fleet.h"
@@ -100,6 +101,7 @@ struct Hello {
   Question question;
   ListRevision list_held;
   uint64_t cache_bytes = 0;  // 0 if it does not say
+  RevokedSummary revoked;
 };
 
 // Replaces those of the Hello.
@@ -146,6 +148,7 @@ struct RepairReply {
 struct Welcome {
   Protocol protocol;
   std::string name;
+  RevokedSummary revoked;
 };
 
 // The link's last frame. Its first two fields stay the same in every version of the protocol.
@@ -196,6 +199,7 @@ struct Pulse {
   std::optional<uint64_t> stamp;  // the sender's steady clock, in ms
   std::optional<ListNews> list_news;
   bool signs_slices = false;  // a SignRequest to the sender is of use
+  uint64_t slice_number = 0;  // of the latest definition of the receiver's slice
 };
 
 // For the Step frames that follow.
@@ -241,7 +245,8 @@ struct Piece {
 // The source has lost the body that it was sending, and needs a new Ask.
 struct BodyLost {};
 
-// The source knows that the follower is behind, and is waiting for a body itself.
+// The source has a reason to send no data yet: it waits for a body, for the rest of a long frame from the
+// follower, or for the follower's rate.
 struct Waiting {};
 
 // The heartbeat was made at least that long after the Ping with that stamp reached the source.
@@ -304,7 +309,7 @@ struct Prints {
 
 // From either end.
 struct Revoked {
-  std::string list;  // Revocations::encode()
+  std::string list;  // as Revocations::encode(), with some of the entries
 };
 
 // Copies of bodies, which a relay gets for its followers beside its own data.
@@ -381,6 +386,12 @@ struct SliceSignatures {
   std::vector<SliceSignature> signatures;
 };
 
+// Of a frame that is too long to go at once under the follower's rate. Others may come between its parts.
+struct Part {
+  bool last = false;
+  std::string bytes;
+};
+
 // Frames that only nodes of 0.3.0 have a use for. What they hold is ignored.
 template <int>
 struct Retired {
@@ -402,11 +413,17 @@ using Frame =
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits,
                  SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews, Dating,
-                 StepPatches, PatchesToPass>;
+                 StepPatches, PatchesToPass, Part>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
 Frame decode_frame(Bytes bytes);
+// An encoded frame's place in that list.
+size_t kind_of(const Message& message);
+template <class... Kinds>
+bool is_one_of(const Message& message) {
+  return ((kind_of(message) == Frame(std::in_place_type<Kinds>).index()) || ...);
+}
 
 // A peer's words, made fit for one line of a log or of INFO.
 std::string plain_text(std::string_view words);

@@ -58,6 +58,7 @@ struct PacketBytes {
 enum class PeerRelease : uint8_t {
   kOutdated,  // older than 0.3.0, so the link is good only for telling it that
   k0_3,
+  k0_4,
   kCurrent,
 };
 
@@ -94,6 +95,8 @@ class Link {
   [[nodiscard]] bool outdated() const { return release() == PeerRelease::kOutdated; }
   // Such a link leaves out the frames and fields that 0.3.0 does not know.
   [[nodiscard]] bool speaks_0_3() const { return release() == PeerRelease::k0_3; }
+  // Likewise for 0.4.0, or any earlier release.
+  [[nodiscard]] bool speaks_0_4() const { return release() <= PeerRelease::k0_4; }
   // The time since its handshake began, which no message on it is older than.
   [[nodiscard]] virtual Duration age() const = 0;
   // host:port. The numeric address once open.

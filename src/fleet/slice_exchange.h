@@ -16,7 +16,9 @@ class SliceExchange {
   // After the catalog has taken its definitions.
   void take(SliceNews news);
   // What to send now. `saved` is whether the catalog is durable.
-  std::optional<SliceNews> next(Instant now, bool saved);
+  // With a `share`, it has about that many bytes of definitions, and the next goes on unasked. That needs a
+  // link that loses no message.
+  std::optional<SliceNews> next(Instant now, bool saved, std::optional<size_t> share = {});
   // Says all again, where messages can be lost.
   void repeat();
 

@@ -192,4 +192,21 @@ bool Revocations::removes_any() const {
 
 std::string Revocations::encode() const { return static_cast<char>(kRevocationsFormat) + entries_; }
 
+std::vector<Bytes> Revocations::entries() const {
+  std::vector<Bytes> entries;
+  for (ByteReader reader(entries_); !reader.done();) {
+    const Bytes rest = reader.rest();
+    reader.sized();
+    reader.take(sizeof(Signature));
+    entries.push_back(rest.substr(0, rest.size() - reader.rest().size()));
+  }
+  return entries;
+}
+
+std::string Revocations::encode(std::span<const Bytes> entries) {
+  std::string encoded = Revocations().encode();
+  for (const Bytes entry : entries) encoded += entry;
+  return encoded;
+}
+
 }  // namespace tidemark

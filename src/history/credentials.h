@@ -5,7 +5,9 @@
 #include <array>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "io/environment.h"
@@ -109,6 +111,10 @@ class Revocations {
   [[nodiscard]] bool removes_any() const;
   [[nodiscard]] const std::set<std::string, std::less<>>& names() const { return names_; }
   [[nodiscard]] std::string encode() const;
+  // In the order in which they came here. Each ends with its signature, and lasts until the list changes.
+  [[nodiscard]] std::vector<Bytes> entries() const;
+  // As encode(), for a list of only those.
+  static std::string encode(std::span<const Bytes> entries);
 
  private:
   std::set<std::string, std::less<>> names_;

@@ -80,7 +80,7 @@ Spreader::Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::s
       window_(members_.front().sending.reading().round_trip, std::chrono::steady_clock::now()),
       pace_(window_.round_trip(), members_.front().sending.reading().least_round_trip,
             members_.front().sending.reading().packet_bytes, std::chrono::steady_clock::now()),
-      takes_fillers_(main.release() == PeerRelease::kCurrent),
+      takes_fillers_(main.release() >= PeerRelease::k0_4),
       lost_packets_(members_.front().sending.reading().packets_resent > 0) {
   main.keep_no_queue();
 }

@@ -323,6 +323,20 @@ void TlsConnection::close(const Error& reason) {
   if (const auto done = std::exchange(handshake_done_, {})) done(reason);
 }
 
+// A record can take a thin link seconds, so its bytes count whenever TLS has to wait for more of them.
+void TlsConnection::set_meter(std::shared_ptr<LinkMeter> meter) {
+  meter_ = std::move(meter);
+  BIO* incoming = SSL_get_rbio(stream_.native_handle());
+  BIO_set_callback_arg(incoming, reinterpret_cast<char*>(this));
+  BIO_set_callback_ex(incoming,
+                      [](BIO* bio, int operation, const char* /*data*/, size_t /*size*/, int /*number*/,
+                         long /*other*/, int result, size_t* /*done*/) -> long {
+                        if (operation == (BIO_CB_READ | BIO_CB_RETURN) && result <= 0)
+                          reinterpret_cast<TlsConnection*>(BIO_get_callback_arg(bio))->count_wire_bytes();
+                        return result;
+                      });
+}
+
 void TlsConnection::count_wire_bytes() {
   SSL* tls = stream_.native_handle();
   const WireBytes now{BIO_number_written(SSL_get_wbio(tls)), BIO_number_read(SSL_get_rbio(tls))};

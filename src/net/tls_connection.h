@@ -81,7 +81,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   // On its own thread, or before it begins.
 
   void set_owner(std::shared_ptr<Owner> owner);
-  void set_meter(std::shared_ptr<LinkMeter> meter) { meter_ = std::move(meter); }
+  void set_meter(std::shared_ptr<LinkMeter> meter);
   // A side connection to the same node, on the same thread.
   std::shared_ptr<TlsConnection> dial_beside(std::shared_ptr<Owner> owner);
   // It closes if the second does not follow the first in the time that a handshake gets.

@@ -6,7 +6,7 @@ namespace tidemark {
 namespace {
 
 // ALPN lists: each name follows its length. With a node before 0.3.0, none is agreed.
-constexpr Bytes kLinkNames = "\x0atidemark/4\x0atidemark/3";
+constexpr Bytes kLinkNames = "\x0atidemark/5\x0atidemark/4\x0atidemark/3";
 constexpr Bytes kSideName = "\x0ftidemark/2/side";
 
 const unsigned char* list_of(Bytes names) { return reinterpret_cast<const unsigned char*>(names.data()); }
@@ -107,7 +107,8 @@ Owned<SSL, SSL_free> make_tls_session(SSL_CTX* context) {
 PeerRelease peer_release(const SSL* tls) {
   const Bytes name = agreed_name(tls);
   if (name.empty()) return PeerRelease::kOutdated;
-  return name == "tidemark/3" ? PeerRelease::k0_3 : PeerRelease::kCurrent;
+  if (name == "tidemark/3") return PeerRelease::k0_3;
+  return name == "tidemark/4" ? PeerRelease::k0_4 : PeerRelease::kCurrent;
 }
 
 void offer_as_side(SSL* tls) {

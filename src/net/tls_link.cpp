@@ -21,9 +21,9 @@ class MainEnd final : public TlsConnection::Owner {
     if (!spreader_) main.write();
   }
   void add(Message message) {
-    if (release_ == PeerRelease::k0_3) {
+    if (release_ == PeerRelease::k0_3 || release_ == PeerRelease::k0_4) {
       const size_t queued = message->size();
-      message = frame_for_0_3(message);
+      message = frame_for(release_, message);
       mailbox_->count_sent(queued - (message ? message->size() : 0));
       if (!message) return;
     }

@@ -1,6 +1,7 @@
 #include "replica/offer.h"
 
 #include "history/format.h"
+#include "store/damage_finder.h"
 
 namespace tidemark {
 namespace {
@@ -19,8 +20,16 @@ bool Offer::same_body(const Offer& other) const {
 bool Want::could_take(const Offer& offer) const {
   if (partial && partial->offer.same_body(offer)) return true;
   if (!base) return offer.base.none();
-  const bool gains = offer.target.version() > base->version() || damaged();
+  const bool gains = offer.target.version() > base->version() || damaged() ||
+                     (offer.target.point() == base->point() && supersedes(offer.target.slice, base->slice));
   return gains && (offer.base.none() || offer.base == base->point());
+}
+
+Floors floors_of(Version base, std::span<const Damage> damage) {
+  if (damage.size() >= DamageFinder::kMostDamage) return Floors();
+  Floors floors(base);
+  for (const Damage& each : damage) floors.set(each.range, 0);
+  return floors;
 }
 
 void Offer::encode(std::string& out) const {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "history/position.h"
+#include "store/damage.h"
 #include "transfer/floors.h"
 
 namespace tidemark {
@@ -47,6 +48,9 @@ struct Want {
   void encode(std::string& out) const;
   static Want decode(ByteReader& reader);
 };
+
+// For Want::floors. With more damage than can be listed, nothing counts as held.
+Floors floors_of(Version base, std::span<const Damage> damage);
 
 enum class Verdict : uint8_t {
   kTaken,        // the body needs more chunks

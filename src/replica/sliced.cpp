@@ -32,6 +32,12 @@ std::optional<Floors> floors_across_slices(const Position& base, const Position&
                              base.version(), held, std::move(built));
 }
 
+std::vector<KeyRange> ranges_unlike(const Position& one, const Position& other) {
+  if (one.header.slice_hash == other.header.slice_hash) return {};
+  if (!one.slice || !other.slice) return {KeyRange()};
+  return slice_change_gaps(one.slice->ranges(), other.slice->ranges(), {other.header.page_size});
+}
+
 Floors floors_for_the_rest(const Want& want) {
   const auto& [offer, built] = std::tie(want.partial->offer, want.partial->floors);
   if (offer.base.none() || !want.base || want.base->header.slice_hash == offer.target.header.slice_hash)

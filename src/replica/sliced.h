@@ -21,5 +21,7 @@ std::optional<Floors> floors_across_slices(const Position& base, const Position&
                                            Floors built = Floors());
 // For a body that builds on the want's partial one.
 Floors floors_for_the_rest(const Want& want);
+// Where a tree that was begun for the one is of no use for the other, because their slices differ.
+std::vector<KeyRange> ranges_unlike(const Position& one, const Position& other);
 
 }  // namespace tidemark

@@ -12,9 +12,21 @@ DamageFinder::DamageFinder(StoreCore& core)
 }
 
 bool DamageFinder::scrub(size_t pages) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const Inspection found = inspect(core_.file, *core_.tip.current(), note_.resume_at, pages);
-  for (const Damage& damage : found.damage) suspect(damage.range.low);
+  // Reads can have noted several keys of one page. Those must make room, or a short list would pass for
+  // whole.
+  constexpr int kMostRounds = 8;
+  for (int round = 0; round < kMostRounds && !found.damage.empty(); ++round) {
+    for (const Damage& damage : found.damage) suspect(damage.range.low);
+    if (known_.size() >= kMostDamage) break;
+    const auto suspects = core_.file.take_suspects();
+    for (const std::string& key : suspects) suspect(key);
+    if (suspects.size() < kMostDamage) break;
+    lock.unlock();
+    list();
+    lock.lock();
+  }
   update_note({found.resume_at.value_or(""), note_.damaged});
   return !found.resume_at;
 }

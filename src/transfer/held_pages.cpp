@@ -26,7 +26,7 @@ uint64_t copy_entries(const Subtree& from, const PageHandle& page, uint64_t limi
 }  // namespace
 
 HeldPages::HeldPages(const Draft& draft, const Ref& base, std::span<const PartialTree> partial_trees)
-    : draft_(draft), base_(base), partial_tree_count_(partial_trees.size()) {
+    : draft_(draft), base_(base), partial_trees_(partial_trees) {
   trees_.reserve(partial_tree_count_ + 1);
   for (const PartialTree& partial_tree : partial_trees)
     trees_.emplace_back(draft.pages(), partial_tree.subtrees);
@@ -97,23 +97,34 @@ uint64_t HeldPages::entries_left(unsigned level, Bytes cursor) {
   return page.count() - (level == 0 ? page.lower_bound(cursor) : page.child_for(cursor));
 }
 
-std::pair<const Page&, size_t> HeldPages::find_cell(Bytes key, OpenPage& leaf) {
+const CutLeaf* HeldPages::cut_leaf_with(Bytes key) const {
+  for (const PartialTree& each : partial_trees_) {
+    if (each.last_range().ends_by(key)) continue;
+    return each.cut_leaf && each.cut_leaf->range.contains(key) ? &*each.cut_leaf : nullptr;
+  }
+  return nullptr;
+}
+
+HeldPages::HeldCells HeldPages::find_cells(Bytes key, OpenPage& leaf) {
   for (std::string beyond;; key = beyond) {
+    if (const CutLeaf* cut = cut_leaf_with(key)) {
+      const auto before = [&](const Cell& cell) { return cell.key.compare(key) < 0; };
+      const auto first = std::ranges::partition_point(cut->cells, before);
+      if (first == cut->cells.end()) not_held("cell");
+      return {.cut = &cut->cells, .first = static_cast<size_t>(first - cut->cells.begin())};
+    }
     HeldTree& held = require_tree_with(0, key);
     const PageHandle& page = held.page(0);
     if (const size_t index = page->lower_bound(key); index < page->count()) {
       leaf.keep(page);
-      return {*page, index};
+      return {.page = page.get(), .first = index};
     }
     beyond = held.found(0).range.high;
     if (beyond.empty()) not_held("cell");
   }
 }
 
-Cell HeldPages::next_cell(Bytes key, OpenPage& leaf) {
-  const auto [page, index] = find_cell(key, leaf);
-  return page.cell(index);
-}
+Cell HeldPages::next_cell(Bytes key, OpenPage& leaf) { return find_cells(key, leaf).at(0); }
 
 // By a path of its own, since the key may lie anywhere.
 std::string HeldPages::base_value(Bytes key) const {
@@ -128,11 +139,11 @@ std::string HeldPages::base_value(Bytes key) const {
 
 void HeldPages::copy_cells(uint64_t count, std::string& cursor, OpenPage& leaf) {
   while (count > 0) {
-    const auto [page, first] = find_cell(cursor, leaf);
-    const size_t end = first + std::min<uint64_t>(count, page.count() - first);
-    for (size_t i = first; i < end; ++i) leaf.cells.push_back(page.cell(i));
+    const HeldCells held = find_cells(cursor, leaf);
+    const size_t copied = std::min<uint64_t>(count, held.count());
+    for (size_t i = 0; i < copied; ++i) leaf.cells.push_back(held.at(i));
     move_past(cursor, leaf.cells.back().key);
-    count -= end - first;
+    count -= copied;
   }
 }
 

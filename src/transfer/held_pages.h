@@ -46,11 +46,25 @@ class HeldPages {
   const Subtree& page_at(unsigned level, Bytes key);
   std::string start_of_tagged(uint64_t tag, unsigned level, Bytes after, Bytes before);
   uint64_t copy_some_pages(unsigned level, uint64_t limit, std::string& cursor, OpenPage* parent);
-  std::pair<const Page&, size_t> find_cell(Bytes key, OpenPage& leaf);
+  // The cells from `first` on, of a cut leaf or else of a page.
+  struct HeldCells {
+    const Cells* cut = nullptr;
+    const Page* page = nullptr;
+    size_t first = 0;
+
+    [[nodiscard]] size_t count() const { return (cut != nullptr ? cut->size() : page->count()) - first; }
+    [[nodiscard]] Cell at(size_t index) const {
+      return cut != nullptr ? (*cut)[first + index] : page->cell(first + index);
+    }
+  };
+  // Null if there is none around `key`, or if a newer tree has that key.
+  [[nodiscard]] const CutLeaf* cut_leaf_with(Bytes key) const;
+  HeldCells find_cells(Bytes key, OpenPage& leaf);
 
   const Draft& draft_;
   Ref base_;
-  size_t partial_tree_count_;
+  std::span<const PartialTree> partial_trees_;
+  size_t partial_tree_count_ = partial_trees_.size();
   std::vector<Ref> expected_;
   std::vector<HeldTree> trees_;  // the base is added when first needed, since its root may be damaged
 };

@@ -1,15 +1,31 @@
 // The pages that an abandoned body finished: part of the tree at version `target`.
 #pragma once
 
+#include "store/damage.h"
 #include "transfer/held_tree.h"
 
 namespace tidemark {
 
+// The first cells of a leaf. Its large values can be far more than one contact carries.
+struct CutLeaf {
+  KeyRange range;  // up to just past the last cell
+  Cells cells;     // they view the saved state
+};
+
 struct PartialTree {
   Version target = 0;
-  std::vector<Subtree> subtrees;  // they adjoin, in key order
+  std::vector<Subtree> subtrees;      // they adjoin, in key order
+  std::optional<CutLeaf> cut_leaf{};  // it follows them
+  // Where it is of no use, since it is of an earlier definition of its slice.
+  std::vector<KeyRange> gaps{};
 
-  [[nodiscard]] const std::string& end() const { return subtrees.back().range.high; }
+  [[nodiscard]] bool empty() const { return subtrees.empty() && !cut_leaf; }
+  [[nodiscard]] const KeyRange& last_range() const {
+    return cut_leaf ? cut_leaf->range : subtrees.back().range;
+  }
+  [[nodiscard]] const std::string& end() const { return last_range().high; }
+  // Whether its part of that range is free of the base's damage. It may point to that without having read it.
+  [[nodiscard]] bool avoids(const PageSource& pages, const Damage& damage) const;
 
   // Both keep only whole subtrees, so that no page that stays points to one that has gone.
   // They throw LocalDamage.

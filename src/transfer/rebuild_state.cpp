@@ -5,20 +5,25 @@
 namespace tidemark {
 namespace {
 
-constexpr uint8_t kStateFormat = 1;
+constexpr uint8_t kStateFormat = 2;  // 1 has no cut leaves or gaps
+
+void put_range(std::string& out, const KeyRange& range) {
+  put_sized(out, range.low);
+  put_sized(out, range.high);
+}
+
+KeyRange read_range(ByteReader& reader) { return {std::string(reader.sized()), std::string(reader.sized())}; }
 
 void put_span(std::string& out, unsigned level, const KeyRange& range) {
   put_varint(out, level);
-  put_sized(out, range.low);
-  put_sized(out, range.high);
+  put_range(out, range);
 }
 
 void read_span(ByteReader& reader, unsigned& level, KeyRange& range) {
   const uint64_t number = reader.varint();
   if (number > kMaxLevel + 1) fail(Code::kCorrupt, "a saved transfer names a page at level {}", number);
   level = static_cast<unsigned>(number);
-  range.low = reader.sized();
-  range.high = reader.sized();
+  range = read_range(reader);
 }
 
 void put_cell(std::string& out, const Cell& cell) {
@@ -41,6 +46,17 @@ Cell read_cell(ByteReader& reader) {
   return cell;
 }
 
+void put_cells(std::string& out, const Cells& cells) {
+  put_varint(out, cells.size());
+  for (const Cell& cell : cells) put_cell(out, cell);
+}
+
+Cells read_cells(ByteReader& reader) {
+  Cells cells;
+  for (uint64_t left = reader.varint(); left > 0; --left) cells.push_back(read_cell(reader));
+  return cells;
+}
+
 }  // namespace
 
 std::string RebuildState::save() const {
@@ -52,8 +68,7 @@ std::string RebuildState::save() const {
   put_varint(out, open.size());
   for (const OpenPage& page : open) {
     put_span(out, page.level, page.range);
-    put_varint(out, page.cells.size());
-    for (const Cell& cell : page.cells) put_cell(out, cell);
+    put_cells(out, page.cells);
   }
   put_varint(out, partial_trees.size());
   for (const PartialTree& partial_tree : partial_trees) {
@@ -63,6 +78,13 @@ std::string RebuildState::save() const {
       put_span(out, subtree.level, subtree.range);
       put_fixed(out, subtree.ref);
     }
+    put_varint(out, partial_tree.cut_leaf ? 1 : 0);
+    if (const std::optional<CutLeaf>& leaf = partial_tree.cut_leaf) {
+      put_range(out, leaf->range);
+      put_cells(out, leaf->cells);
+    }
+    put_varint(out, partial_tree.gaps.size());
+    for (const KeyRange& gap : partial_tree.gaps) put_range(out, gap);
   }
   return out;
 }
@@ -71,8 +93,9 @@ RebuildState RebuildState::load(Bytes saved) {
   RebuildState state;
   if (saved.empty()) return state;
   ByteReader reader(saved);
-  if (const auto format = reader.fixed<uint8_t>(); format != kStateFormat) {
-    fail(Code::kInvalid, "a saved transfer has format {}, and this release reads format {}", format,
+  const auto format = reader.fixed<uint8_t>();
+  if (format == 0 || format > kStateFormat) {
+    fail(Code::kInvalid, "a saved transfer has format {}, and this release reads up to format {}", format,
          kStateFormat);
   }
   state.chunks = reader.varint();
@@ -81,7 +104,7 @@ RebuildState RebuildState::load(Bytes saved) {
   for (uint64_t pages = reader.varint(); pages > 0; --pages) {
     OpenPage& page = state.open.emplace_back();
     read_span(reader, page.level, page.range);
-    for (uint64_t cells = reader.varint(); cells > 0; --cells) page.cells.push_back(read_cell(reader));
+    page.cells = read_cells(reader);
   }
   for (uint64_t partial_trees = reader.varint(); partial_trees > 0; --partial_trees) {
     PartialTree& partial_tree = state.partial_trees.emplace_back(reader.varint());
@@ -90,7 +113,11 @@ RebuildState RebuildState::load(Bytes saved) {
       read_span(reader, subtree.level, subtree.range);
       subtree.ref = reader.fixed<Ref>();
     }
-    if (partial_tree.subtrees.empty()) fail(Code::kCorrupt, "a saved transfer is malformed");
+    if (format > 1) {
+      if (reader.varint() != 0) partial_tree.cut_leaf = CutLeaf{read_range(reader), read_cells(reader)};
+      for (uint64_t gaps = reader.varint(); gaps > 0; --gaps) partial_tree.gaps.push_back(read_range(reader));
+    }
+    if (partial_tree.empty()) fail(Code::kCorrupt, "a saved transfer is malformed");
   }
   return state;
 }
@@ -101,7 +128,8 @@ bool RebuildState::can_be_resumed() const {
          std::ranges::all_of(open,
                              [&](const OpenPage& page) { return std::ranges::all_of(page.cells, stored); }) &&
          std::ranges::all_of(partial_trees, [&](const PartialTree& each) {
-           return std::ranges::all_of(each.subtrees, stored);
+           return std::ranges::all_of(each.subtrees, stored) &&
+                  (!each.cut_leaf || std::ranges::all_of(each.cut_leaf->cells, stored));
          });
 }
 
@@ -113,6 +141,10 @@ void RebuildState::for_each_root(const std::function<void(Ref&)>& visit) {
   }
   for (PartialTree& partial_tree : partial_trees) {
     for (Subtree& subtree : partial_tree.subtrees) visit(subtree.ref);
+    if (!partial_tree.cut_leaf) continue;
+    for (Cell& cell : partial_tree.cut_leaf->cells) {
+      if (cell.large()) visit(cell.ref);
+    }
   }
 }
 
@@ -121,7 +153,7 @@ const std::string& RebuildState::finished_until() const {
 }
 
 bool RebuildState::has_passed(const PartialTree& partial_tree) const {
-  return done || partial_tree.subtrees.back().range.ends_by(finished_until());
+  return done || partial_tree.last_range().ends_by(finished_until());
 }
 
 void RebuildState::abandon(Version target) {
@@ -135,7 +167,9 @@ void RebuildState::abandon(Version target) {
       partial_tree.subtrees.push_back({page.level - 1, std::move(range), page.cells[i].ref});
     }
   }
-  if (!partial_tree.subtrees.empty()) {
+  if (!open.empty() && open.back().level == 0 && std::ranges::any_of(open.back().cells, &Cell::large))
+    partial_tree.cut_leaf = CutLeaf{{open.back().range.low, cursor}, std::move(open.back().cells)};
+  if (!partial_tree.empty()) {
     const std::string& end = partial_tree.end();
     std::erase_if(partial_trees, [&](const PartialTree& older) {
       return end.empty() || (!older.end().empty() && older.end() <= end);

@@ -48,7 +48,7 @@ struct RebuildState {
   [[nodiscard]] const std::string& finished_until() const;
   [[nodiscard]] bool has_passed(const PartialTree& partial_tree) const;
 
-  // Turns the finished pages into a partial tree.
+  // Turns the finished pages, and a leaf that has large values so far, into a partial tree.
   void abandon(Version target);
 };
 

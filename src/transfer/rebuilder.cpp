@@ -1,7 +1,6 @@
 #include "transfer/rebuilder.h"
 
-#include <ranges>
-
+#include "transfer/built_floors.h"
 #include "transfer/chunk_builder.h"
 #include "transfer/scout.h"
 
@@ -15,15 +14,6 @@ uint32_t check_of(const RebuildState& state) {
     for (const Cell& cell : page.cells) check = crc32c(bytes_of(hash_of(cell.ref)), check);
   }
   return check;
-}
-
-Floors raised(Floors base, const RebuildState& state) {
-  // A partial tree may point to damaged pages of the base without having read them.
-  const auto damaged = base.uniform() ? std::vector<KeyRange>{} : base.ranges_at(0);
-  for (const PartialTree& partial_tree : state.partial_trees | std::views::reverse)
-    base.set({"", partial_tree.end()}, partial_tree.target);
-  base.set_all(damaged, 0);
-  return base;
 }
 
 }  // namespace
@@ -119,14 +109,27 @@ void Rebuilder::abandon_body(Version target) {
   impl_->keep(state);
 }
 
-Floors Rebuilder::floors(Floors base) const {
-  return raised(std::move(base), RebuildState::load(impl_->saved));
+void Rebuilder::disuse(std::span<const KeyRange> ranges) {
+  RebuildState state = RebuildState::load(impl_->saved);
+  for (PartialTree& partial_tree : state.partial_trees) {
+    Floors useful(1);
+    useful.set_all(partial_tree.gaps, 0);
+    useful.set_all(ranges, 0);
+    if (!partial_tree.end().empty()) useful.set({partial_tree.end(), ""}, 1);
+    partial_tree.gaps = useful.ranges_at(0);
+  }
+  impl_->keep(state);
 }
 
-Floors Rebuilder::floors_if_abandoned(Version target, Floors base) const {
+Floors Rebuilder::floors(const Floors& base, std::span<const Damage> damage) const {
+  return built_floors(base, damage, impl_->draft.pages(), RebuildState::load(impl_->saved).partial_trees);
+}
+
+Floors Rebuilder::floors_if_abandoned(Version target, const Floors& base,
+                                      std::span<const Damage> damage) const {
   RebuildState state = RebuildState::load(impl_->saved);
   state.abandon(target);
-  return raised(std::move(base), state);
+  return built_floors(base, damage, impl_->draft.pages(), state.partial_trees);
 }
 
 size_t Rebuilder::bodies_ahead() const { return impl_->bodies_ahead; }
@@ -158,7 +161,7 @@ void Rebuilder::drop_last(uint64_t pages, Version base) {
   RebuildState state = RebuildState::load(impl_->saved);
   for (auto& partial_trees = state.partial_trees; pages > 0 && !partial_trees.empty();) {
     pages -= std::min(pages, partial_trees.back().drop_last(impl_->draft.pages(), pages, base));
-    if (partial_trees.back().subtrees.empty()) partial_trees.pop_back();
+    if (partial_trees.back().empty()) partial_trees.pop_back();
   }
   impl_->keep(state);
 }

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "io/spare_threads.h"
+#include "store/damage.h"
 #include "store/draft.h"
 #include "transfer/chunk.h"
 #include "transfer/floors.h"
@@ -50,11 +51,15 @@ class Rebuilder {
   // What has been built stays, as pages that the next body can copy. That body's target must be `target` or
   // descend from it; otherwise discard the staging. Does nothing if no chunk has been applied.
   void abandon_body(Version target);
+  // Right after that, if the next target has other pages there, whatever their births. They ascend.
+  void disuse(std::span<const KeyRange> ranges);
   // The floors to ask for: `base`, raised over the keys that abandoned bodies built. `base` is the version
-  // of the draft's base, or 0 if that is no ancestor of the target, with 0 on damaged ranges.
-  [[nodiscard]] Floors floors(Floors base) const;
+  // of the draft's base, or 0 if that is no ancestor of the target, with 0 on damaged ranges. Those
+  // are raised only if they are in `damage`.
+  [[nodiscard]] Floors floors(const Floors& base, std::span<const Damage> damage = {}) const;
   // Likewise, were the present body abandoned now.
-  [[nodiscard]] Floors floors_if_abandoned(Version target, Floors base) const;
+  [[nodiscard]] Floors floors_if_abandoned(Version target, const Floors& base,
+                                           std::span<const Damage> damage = {}) const;
 
   // How many abandoned bodies have pages beyond those that the present one has finished.
   [[nodiscard]] size_t bodies_ahead() const;

@@ -11,5 +11,8 @@ namespace tidemark {
 // what it has staged of `after`, as if that were a snapshot.
 Floors slice_change_floors(const SliceRanges& before, const SliceRanges& after, Geometry geometry,
                            Version base, const Floors& held, Floors built = Floors());
+// Where a tree with the one definition can give nothing to a tree with the other.
+std::vector<KeyRange> slice_change_gaps(const SliceRanges& before, const SliceRanges& after,
+                                        Geometry geometry);
 
 }  // namespace tidemark

@@ -12,7 +12,7 @@ TEST(FrameLayout, AReportLosesOnlyItsAddedFieldsOnTheWayToAnOlderRelease) {
   const Message sent = encode_frame(Report{{ship, ship}});
   EXPECT_EQ(std::get<Report>(decode_frame(*sent)).followers.at(1).row.month_bytes, 7);
 
-  const Message older = frame_for_0_3(sent);
+  const Message older = frame_for(PeerRelease::k0_3, sent);
   EXPECT_EQ(static_cast<uint8_t>(older->front()), 192 + 7);
   const FollowerReport seen = std::get<Report>(decode_frame(*older)).followers.at(1);
   EXPECT_EQ(seen.row.name, "ship");
@@ -21,9 +21,20 @@ TEST(FrameLayout, AReportLosesOnlyItsAddedFieldsOnTheWayToAnOlderRelease) {
   EXPECT_FALSE(seen.row.month_bytes);
 }
 
+TEST(FrameLayout, ANodeOf040KeepsTheFieldsThatItKnows) {
+  const Message sent = encode_frame(Report{{{.row = {.month_bytes = 7, .budget_spent = true}}}});
+  EXPECT_TRUE(std::get<Report>(decode_frame(*sent)).followers.at(0).row.budget_spent);
+
+  const Message older = frame_for(PeerRelease::k0_4, sent);
+  EXPECT_EQ(static_cast<uint8_t>(older->front()), 128 + 7);
+  EXPECT_EQ(older->size(), sent->size() - 1);
+  EXPECT_EQ(std::get<Report>(decode_frame(*older)).followers.at(0).row.month_bytes, 7);
+  EXPECT_EQ(frame_for(PeerRelease::k0_4, encode_frame(Part{})), nullptr);
+}
+
 TEST(FrameLayout, AFrameWithNothingAddedIsTheSameBufferForEveryRelease) {
   const Message ping = encode_frame(Ping{5});
-  EXPECT_EQ(frame_for_0_3(ping), ping);
+  EXPECT_EQ(frame_for(PeerRelease::k0_3, ping), ping);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include "fleet/fleet_rig.h"
 #include "fleet/uplink/ration.h"
 #include "replica/node_files.h"
+#include "replica/saved_revocations.h"
 
 namespace tidemark::fleet_test {
 namespace {
@@ -229,6 +230,114 @@ TEST_F(ThinLink, ATinyRateKeepsItsLink) {
   write(100);
   EXPECT_TRUE(within(10min, [&] { return ship.version() == first.version(); }));
   EXPECT_EQ(hellos, 0);
+}
+
+TEST_F(ThinLink, AStepThatOutlastsEveryContactArrives) {
+  stop(first);
+  first.options.fleet.step_bytes = 4 << 20;
+  first.options.fleet.ring_reach = 10min;
+  start_primary(first);
+  Host& relay = join(add_relay("relay"));
+  add("ship").options.source = relay.address();
+  join(hosts.back());
+  network.set_conditions(relay.name, {.bytes_per_second = 8000, .delay = 10ms});
+  write(1000);
+  for (int contacts = 0; contacts < 8 && relay.version() != first.version(); ++contacts) {
+    run_for(4s);
+    network.cut(relay.name);
+  }
+  EXPECT_EQ(relay.version(), first.version());
+  network.set_conditions(relay.name, {});
+  expect_all_exact();
+}
+
+class LongRevocations : public ThinLink {
+ protected:
+  void revoke(int count) {
+    for (; count > 0; --count) {
+      const std::string name = fmt::format("voyage-{}", revoked_++);
+      world.await<std::expected<void, Error>>([&](auto done) { first.node->revoke_token(name, done); })
+          .value();
+    }
+  }
+  size_t known_to(Host& host) {
+    run_for(100ms);
+    const Replica& replica = host.node->replica();
+    return SavedRevocations(host.disk, replica.options(), replica.database_key()).read().list.names().size();
+  }
+
+ private:
+  int revoked_ = 0;
+};
+
+TEST_F(LongRevocations, OnlyWhatHasChangedTravels) {
+  Host& ship = join(add_ship(10s));
+  revoke(500);
+  run_for(1s);
+  EXPECT_EQ(known_to(ship), 500);
+  EXPECT_LT(bytes_of(ship), 500 * 120);
+
+  stop_gracefully(ship);
+  revoke(1);
+  const uint64_t before = bytes_of(ship);
+  join(ship);
+  EXPECT_EQ(known_to(ship), 501);
+  EXPECT_LT(bytes_of(ship) - before, 8000);
+}
+
+TEST_F(LongRevocations, ShortContactsAddUp) {
+  revoke(300);
+  Host& ship = join(add("ship"));
+  stop_gracefully(ship);
+  revoke(700);
+  write();
+  network.set_conditions(ship.name, {.bytes_per_second = 4000, .delay = 10ms});
+  start(ship);
+  for (int contacts = 0; contacts < 15 && ship.version() != first.version(); ++contacts) {
+    run_for(4s);
+    network.cut(ship.name);
+  }
+  EXPECT_EQ(ship.version(), first.version());
+  EXPECT_EQ(known_to(ship), 1000);
+}
+
+TEST_F(LongRevocations, TheyKeepToTheRate) {
+  revoke(1000);
+  write();
+  Host& ship = add("ship");
+  ship.options.max_bytes_per_second = 4000;
+  start(ship);
+  run_for(10s);
+  EXPECT_LT(received(ship), 45'000);
+  EXPECT_TRUE(in_step(ship, 1min));
+  EXPECT_EQ(known_to(ship), 1000);
+}
+
+TEST_F(ThinLink, ASpentBudgetShowsAtThePrimaryAndExcusesNoLag) {
+  Host& ship = add_ship(10s);
+  ship.options.monthly_bytes = 600'000;
+  join(ship);
+  EXPECT_FALSE(row_of(ship).budget_spent);
+  load(6000);
+  ASSERT_TRUE(within(10min, [&] { return row_of(ship).budget_spent; }));
+  EXPECT_EQ(row_of(ship).pace_ms, 10'000);
+  ship.node->set_limits({});
+  EXPECT_TRUE(within(1min, [&] { return !row_of(ship).budget_spent; }));
+}
+
+TEST_F(ThinLink, PowerLossesAddLittleToTheMonthsCount) {
+  load(2000);
+  Host& ship = add("ship");
+  ship.options.monthly_bytes = 50'000'000'000;
+  join(ship);
+  for (int crashes = 0; crashes < 5; ++crashes) {
+    run_for(5s);
+    const uint64_t before = ship.status().month_bytes;
+    lose_power(ship);
+    join(ship);
+    EXPECT_GE(ship.status().month_bytes, before);
+    EXPECT_LT(ship.status().month_bytes, before + 1'000'000);
+  }
 }
 
 TEST_F(ThinLink, APromotionOrARestoreLeavesNoInbox) {

@@ -212,6 +212,46 @@ TEST(ClippedTree, AChangeOfSliceIsOneBodyWhichResumesTowardLaterVersions) {
   }
 }
 
+TEST(ClippedTree, WhatWasBuiltCountsTowardOtherDefinitions) {
+  for (uint64_t seed = 0; seed < 3 * histories() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed);
+    SnapshotPtr whole = history.advance(100);
+    const SliceRanges held = random_slice(history, {whole});
+    Holder holder(held);
+    const Version base = seed % 2 == 0 ? 0 : whole->version();
+    if (base != 0) holder.take(drain(Encoder(clipped(whole, held), Floors(0))), whole, true);
+    whole = history.advance(100);
+
+    Rebuilder rebuilder(holder.store->stager().stage());
+    SliceRanges slice = held;
+    bool redefined = false;
+    for (uint64_t breaks = 1 + history.below(5);; --breaks) {
+      Floors floors = rebuilder.floors(Floors(redefined ? 0 : base));
+      if (redefined && base != 0)
+        floors = slice_change_floors(held, slice, kTinyPages, base, Floors(base), floors);
+      if (history.below(2) == 0) {
+        const SliceRanges before = std::exchange(slice, random_slice(history, {whole}));
+        const std::vector<KeyRange> gaps = slice_change_gaps(before, slice, kTinyPages);
+        floors.set_all(gaps, 0);
+        rebuilder.disuse(gaps);
+        redefined = true;
+      }
+      const Body body = drain(Encoder(clipped(whole, slice), floors, history.small_chunks()));
+      for (const std::string& chunk :
+           std::span(body).first(breaks == 0 ? body.size() : history.below(body.size())))
+        rebuilder.apply(chunk, next_threads());
+      if (breaks == 0) break;
+      rebuilder.abandon_body(whole->version());
+      if (history.below(2) == 0) rebuilder.drop_passed();
+      if (history.below(3) != 0) whole = history.advance(1U << history.below(5));
+    }
+    holder.store->stager().finish({rebuilder.root(), whole->label()});
+    holder.change_to(slice);
+    holder.expect_slice_of(whole);
+  }
+}
+
 TEST(ClippedTree, FollowsARootThatGrowsAndShrinksAndRangesThatEmptyAndFill) {
   TestStore primary;
   std::vector versions{primary->current()};

@@ -82,6 +82,29 @@ TEST(Delta, ResumesAfterCrashesAndTowardNewerTargets) {
   }
 }
 
+TEST(Delta, TheLargeValuesOfOneLeafAddUpOverBodies) {
+  TestStore primary(Geometry{});
+  Commit commit;
+  for (int i = 0; i < 20; ++i)
+    commit.put(fmt::format("scan/{:02}", i), std::string(100'000, static_cast<char>('a' + i)));
+  const SnapshotPtr target = primary.commit(commit);
+  TestStore follower(Geometry{});
+  for (int contact = 1; contact < 30; ++contact) {
+    Staging& staging = follower->stager().stage();
+    Rebuilder rebuilder(staging, staging.progress());
+    rebuilder.abandon_body(target->version());
+    rebuilder.apply(Encoder(target, rebuilder.floors(Floors()), {.bytes = 150'000}).next().raw);
+    if (rebuilder.done()) {
+      EXPECT_LE(contact, 11);
+      follower.finish_staging(rebuilder.root(), *target);
+      break;
+    }
+    rebuilder.drop_passed();
+    staging.save_only(rebuilder.roots(), rebuilder.save());
+  }
+  follower.expect_equal(*target);
+}
+
 TEST(Delta, FreesSupersededPagesAndGivesBackTheLastOnes) {
   for (uint64_t seed = 0; seed < 3 * histories() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

@@ -52,6 +52,36 @@ TEST(Repair, AFollowerAsksForItsDamagedRanges) {
   }
 }
 
+TEST(Repair, GoesOnFromWhatEarlierBodiesHaveMended) {
+  for (uint64_t seed = 0; seed < histories() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed);
+    const SnapshotPtr base = load(history);
+    TestStore follower;
+    follower.stage_to(drain(Encoder(base, Floors(0))), *base);
+    rot_somewhere(follower, history);
+    scrub(follower);
+    const std::vector<Damage> damage = follower->damage().list();
+    Floors held(base->version());
+    for (const Damage& each : damage) held.set(each.range, 0);
+
+    SnapshotPtr target = seed % 3 == 0 ? base : history.advance(20);
+    Rebuilder rebuilder(follower->stager().stage());
+    // Each contact carries two chunks, and the next has another body.
+    for (unsigned contacts = 0; !rebuilder.done(); ++contacts) {
+      ASSERT_LT(contacts, 1000);
+      rebuilder.abandon_body(target->version());
+      if (history.below(2) == 0) rebuilder.drop_passed();
+      if (seed % 3 == 2 && contacts < 5) target = history.advance(2);
+      Encoder encoder(target, rebuilder.floors(held, damage), {.pages = 12});
+      for (int chunk = 0; chunk < 2 && !encoder.done(); ++chunk) rebuilder.apply(encoder.next().raw);
+    }
+    follower.finish_staging(rebuilder.root(), *target);
+    follower.expect_equal(*target);
+    EXPECT_TRUE(follower->damage().list().empty());
+  }
+}
+
 TEST(Repair, APrimaryGraftsASubtreeFromAFollower) {
   for (uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

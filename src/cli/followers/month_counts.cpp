@@ -8,6 +8,8 @@ namespace tidemark::cli {
 namespace {
 
 constexpr Envelope kEnvelope{"TIDESPNT"};
+// The name of one of a follower's files, so that no other follower's directory has it.
+constexpr std::string_view kForgotten = "traffic";
 
 }  // namespace
 
@@ -25,6 +27,12 @@ MonthCounts::MonthCounts(Path file) : file_(std::move(file)) {
 }
 
 void MonthCounts::note(const Path& directory, uint64_t month, uint64_t bytes) {
+  // Its directory was emptied or put back from a copy. What it has forgotten counts as a removed follower's.
+  if (const Count last = counts_[directory]; bytes < last.bytes && month <= last.month) {
+    Count& forgotten = counts_[directory / kForgotten];
+    if (forgotten.month != last.month) forgotten = {last.month};
+    forgotten.bytes += last.bytes - (month == last.month ? bytes : 0);
+  }
   const Count count = counts_[directory] = {month, bytes};
   Count& first = first_noted_.try_emplace(directory, count).first->second;
   if (first.month != month || first.bytes > bytes) first = count;

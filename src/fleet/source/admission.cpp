@@ -10,6 +10,12 @@
 #include "fleet/tree/placement.h"
 
 namespace tidemark {
+namespace {
+
+// Of followers. It takes some seconds of a thin link.
+constexpr size_t kLongList = 64;
+
+}  // namespace
 
 bool Source::counts_toward_load(const Child& child) const {
   const FleetTuning& tuning = context_.tuning;
@@ -96,6 +102,12 @@ bool Source::is_clone_in_path(const Hello& hello) {
   return std::ranges::find(pulse_.clones, hello.run) != pulse_.clones.end();
 }
 
+bool Source::joins_where_it_did(const FollowerRow& follower) {
+  if (joined_at_.size() >= kMostKnownFollowers) joined_at_.erase(joined_at_.begin());
+  const auto [last, is_new] = joined_at_.try_emplace(follower.id);
+  return std::exchange(last->second, follower.version) == follower.version && !is_new;
+}
+
 void Source::admit(Child& child, Hello& hello) {
   spdlog::info("follower {} joined from {} at version {}", printable(hello.follower.row.name),
                child.link->peer_address(), hello.follower.row.version);
@@ -103,19 +115,21 @@ void Source::admit(Child& child, Hello& hello) {
   child.tied = hello.approach >= Approach::kTied;
   child.promoting = hello.approach == Approach::kPromoting;
   child.list_held = hello.list_held;
+  child.short_contact = !child.promoting && joins_where_it_did(hello.follower.row);
   if (child.promoting) {
     child.follower = hello.follower;
   } else {
     note(child, hello.follower, child.link->age());
   }
 
-  child.link->send(encode_frame(Welcome{.name = context_.name}));
+  child.link->send(encode_frame(Welcome{.name = context_.name, .revoked = summarize(context_.revoked)}));
+  child.link->set_rate(hello.max_bytes_per_second);
   Pulse pulse = full_pulse();
   if (context_.now() - pulsed_ > 2 * context_.tuning.heartbeat) pulse.heartbeat.reset();
   child.link->send(pulse_for(child, encode_frame(pulse)));
-  revocations_.send_to(*child.link);
+  child.revoked.emplace(context_.revoked).begin(*child.link, hello.revoked);
   child.definitions = slice_file_.exchange_on(*child.link, /*pushes=*/true);
-  slice_file_.tell(child.definitions, *child.link);
+  send_definitions(child);
   send_list(child);
   // A promotion must pass that jump, but may fetch what it abandons.
   if (announced_ && !(child.promoting && hello.ask.want)) child.link->send(announced_);
@@ -134,6 +148,7 @@ void Source::admit(Child& child, Hello& hello) {
                                  if (Child* woken = find(serial)) woken->feed->pump();
                                });
                              });
+  if (child.short_contact) child.feed->expect_short_contact();
   child.awaits_a_relay = context_.id == 0 && clips_for(child) && hello.approach < Approach::kInsisting;
   if (child.slice() == kWholeDatabase && context_.replica.options().slice == kWholeDatabase)
     child.copies = std::make_unique<CopyFeed>(context_, *child.link, spools_, *live_, hello.follower.row.id);
@@ -150,7 +165,9 @@ void Source::send_list(Child& child) {
   // Each ship of a crowd changes the list twice, which on a thin link would hold up the others' data.
   const bool returning = child.list_held.edition != 0 && !child.promoting && child.follower.children == 0 &&
                          from_millis(child.follower.row.lag_ms) > context_.tuning.ring_keep;
-  if (returning && !cut_off && child.link->age() < context_.tuning.drop_limit) return;
+  // A long list is lost with its link, and could take the whole of every short contact.
+  const bool crowds_out_data = child.short_contact && fleet_list_.known().list.followers.size() > kLongList;
+  if ((returning || crowds_out_data) && !cut_off && child.link->age() < context_.tuning.drop_limit) return;
   if (auto changes = fleet_list_.changes_since(child.list_held, cut_off)) {
     const ListRevision revision = changes->fleet.list.revision;
     Message frame = encode_frame(std::move(*changes));

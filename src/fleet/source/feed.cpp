@@ -9,12 +9,14 @@ namespace tidemark {
 namespace {
 
 constexpr std::chrono::seconds kLongestBurst(1);
+// Some seconds of the thinnest link.
+constexpr uint64_t kLeastResumedStep = 8 << 10;
 // Ten minutes' worth.
 constexpr uint64_t kMostChunksWaitedFor = 2400;
 
 }  // namespace
 
-Feed::Feed(const FleetContext& context, const TokenGate& tokens, Link& link, Spools& spools,
+Feed::Feed(const FleetContext& context, const TokenGate& tokens, MeteredLink& link, Spools& spools,
            std::shared_ptr<StepChain> chain, const StepChain& live, const Hello& hello,
            std::function<void(Instant)> wake)
     : context_(context),
@@ -50,8 +52,12 @@ void Feed::take(Ask ask) {
   active_ = ask.want.has_value();
   rest_ = ask.resumed();
   want_ = std::move(ask.want);
-  if (want_ && want_->partial && !tokens_.allows(link_.peer(), want_->partial->offer.target.slice))
-    want_->partial.reset();
+  if (want_ && want_->partial) {
+    const SlicePtr& keys = want_->partial->offer.target.slice;
+    if (slice_id_of(keys) != link_.peer().slice ||
+        (link_.speaks_0_4() && !tokens_.allows(link_.peer(), keys)))
+      want_->partial.reset();
+  }
   fresh_ = ask.fresh;
   // These travel up in a CopyRequest, and only a signature bounds a lineage.
   const PublicKey& key = context_.replica.database_key();
@@ -134,7 +140,7 @@ void Feed::pump() {
   if (active_ && position_) chain_->kept().keep_from(position_->version());
   while (active_) {
     if (!link_takes_more()) return;
-    if (const Instant allowed = flow_.next_send(); allowed > context_.now()) return wake_at(allowed);
+    if (const Instant allowed = link_.next_send(); allowed > context_.now()) return wake_at(allowed);
     if (!(sending_ ? send_piece() : send_next())) break;
   }
   pass_steps();
@@ -222,9 +228,13 @@ bool Feed::send_first() {
     const SealedPtr& target = head();
     const Relation relation = target ? relate(partial->offer.target, target->position) : Relation::kAhead;
     if (relation == Relation::kAhead) return false;
-    if (relation == Relation::kSame || relation == Relation::kAncestor) {
+    // On a full disk, what was staged of a withdrawn range must go first.
+    const bool redefined = relation == Relation::kOtherSlice && !link_.speaks_0_4() && !fresh_ && !full_at_;
+    if (relation == Relation::kSame || relation == Relation::kAncestor || redefined) {
+      Floors floors = floors_for_the_rest(*want_);
+      floors.set_all(ranges_unlike(partial->offer.target, target->position), 0);
       auto body = queue_for({.head = target,
-                             .floors = floors_for_the_rest(*want_),
+                             .floors = std::move(floors),
                              .built = partial->offer.target,
                              .rest = fresh_ || partial->offer.body_id == kNoBodyId ? std::nullopt : partial,
                              .shareable = false});
@@ -273,13 +283,20 @@ bool Feed::breaks_the_cap(const LiveStep& step) const {
   return !flow_.cap_allows(step.frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst));
 }
 
-bool Feed::send_step(const LiveStep& step) {
-  if (!token_allows(step.target)) return false;
-  // A frame holds up all behind it, and is lost with the link.
+// A frame holds up all behind it, and is lost with the link.
+bool Feed::goes_in_pieces(const LiveStep& step) const {
+  if (breaks_the_cap(step)) return true;
+  const bool doubtful = short_contact_ && (flow_.received() == 0 || flow_.narrow()) && !link_.speaks_0_3();
+  if (doubtful) return step.frame->size() > std::max(kLeastResumedStep, flow_.bytes_in(kLongestBurst));
   const bool thin =
       !has_followers_ && !link_.speaks_0_3() && (flow_.narrow() || gate_.pace() != Duration::zero());
   const uint64_t brief = std::max<uint64_t>(context_.tuning.piece_bytes, flow_.bytes_in(kLongestBurst));
-  if (breaks_the_cap(step) || (thin && step.frame->size() > brief)) {
+  return thin && step.frame->size() > brief;
+}
+
+bool Feed::send_step(const LiveStep& step) {
+  if (!token_allows(step.target)) return false;
+  if (goes_in_pieces(step)) {
     auto body = spools_.body_of(step);
     const Offer offer{step.target, step.base, body->id()};
     start_body(std::move(body), {.offer = offer});

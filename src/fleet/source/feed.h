@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "fleet/source/body_reader.h"
+#include "fleet/source/metered_link.h"
 #include "fleet/source/pace_gate.h"
 #include "fleet/source/patch_sender.h"
 #include "fleet/source/spools.h"
@@ -17,7 +18,7 @@ namespace tidemark {
 class Feed {
  public:
   // `live` is the chain without a pace. `wake` has pump() called at the given time.
-  Feed(const FleetContext& context, const TokenGate& tokens, Link& link, Spools& spools,
+  Feed(const FleetContext& context, const TokenGate& tokens, MeteredLink& link, Spools& spools,
        std::shared_ptr<StepChain> chain, const StepChain& live, const Hello& hello,
        std::function<void(Instant)> wake);
   Feed(const Feed&) = delete;
@@ -30,7 +31,9 @@ class Feed {
   void take(const FollowerReport& follower);
   // Meanwhile it sends nothing, and its body is kept only as for a follower that has left.
   void set_silent(bool silent);
-  void set_cap(uint64_t max_bytes_per_second) { flow_.set_cap(max_bytes_per_second, context_.now()); }
+  void set_cap(uint64_t max_bytes_per_second) { flow_.set_cap(max_bytes_per_second); }
+  // Its last link brought it no version, perhaps because that ended within a step.
+  void expect_short_contact() { short_contact_ = true; }
   // Returns the chain that it had.
   std::shared_ptr<StepChain> set_pace(Duration pace, std::shared_ptr<StepChain> chain);
   // Its next turn is due now.
@@ -70,6 +73,7 @@ class Feed {
   void advance_to(const Position& target);
   // If not, a body must go instead.
   [[nodiscard]] bool can_take(const LiveStep& step) const;
+  [[nodiscard]] bool goes_in_pieces(const LiveStep& step) const;
   [[nodiscard]] bool breaks_the_cap(const LiveStep& step) const;
   // Each returns whether it sent anything.
   bool send_next();
@@ -106,7 +110,7 @@ class Feed {
 
   const FleetContext& context_;
   const TokenGate& tokens_;
-  Link& link_;
+  MeteredLink& link_;
   Spools& spools_;
   std::shared_ptr<StepChain> chain_;
   const StepChain& live_;
@@ -120,6 +124,7 @@ class Feed {
   std::shared_ptr<StepPicker> picker_;
   bool has_followers_ = false;
   bool loading_ = false;
+  bool short_contact_ = false;
   std::optional<Version> full_at_;  // the follower's version, if its disk has been full since it reached that
 
   uint64_t serial_ = 0;

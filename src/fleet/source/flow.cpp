@@ -5,9 +5,6 @@
 namespace tidemark {
 namespace {
 
-// What TLS, TCP and acknowledgements add, and what pulses and proofs take, so that a cap holds on the wire.
-constexpr double kWireOverhead = 1.05;
-constexpr double kPulseBytesPerSecond = 800;
 constexpr size_t kLeastPiece = 512;
 // One core packs at the best effort a few times faster than this.
 constexpr uint64_t kNarrowBytesPerSecond = 256 << 10;
@@ -26,23 +23,6 @@ void Flow::restart() {
 void Flow::count_sent(size_t bytes, Instant now) {
   sent_ += bytes;
   unapplied_.push_back({sent_, now});
-  if (!capped()) return;
-  const std::chrono::duration<double> time(static_cast<double>(bytes) * seconds_per_byte());
-  next_send_ = std::max(next_send_, now - tuning_.tick) + std::chrono::duration_cast<Duration>(time);
-}
-
-double Flow::seconds_per_byte() const {
-  const auto cap = static_cast<double>(max_bytes_per_second_);
-  return capped() ? kWireOverhead / std::max(cap - kPulseBytesPerSecond, cap / 2) : 0;
-}
-
-// What was sent ahead of the old cap is paid for at the higher of the two.
-void Flow::set_cap(uint64_t max_bytes_per_second, Instant now) {
-  const double before = seconds_per_byte();
-  max_bytes_per_second_ = max_bytes_per_second;
-  if (next_send_ > now)
-    next_send_ = now + std::chrono::duration_cast<Duration>((next_send_ - now) *
-                                                            std::min(seconds_per_byte() / before, 1.0));
 }
 
 void Flow::take(const Ack& ack, Instant now) {

@@ -16,7 +16,8 @@ class Flow {
 
   // Begins the counts again, for a new Ask.
   void restart();
-  void set_cap(uint64_t max_bytes_per_second, Instant now);
+  // The link keeps to it. Here it only tells what suits that link.
+  void set_cap(uint64_t max_bytes_per_second) { max_bytes_per_second_ = max_bytes_per_second; }
   void count_sent(size_t bytes, Instant now);
   // Throws Error(kCorrupt) if it counts more than was sent.
   void take(const Ack& ack, Instant now);
@@ -50,7 +51,6 @@ class Flow {
   [[nodiscard]] uint64_t most_bytes_per_second() const {
     return capped() ? max_bytes_per_second_ : UINT64_MAX;
   }
-  [[nodiscard]] Instant next_send() const { return next_send_; }
   [[nodiscard]] size_t piece_bytes() const;
   [[nodiscard]] bool cap_allows(size_t bytes, Duration time) const;
 
@@ -61,8 +61,6 @@ class Flow {
     std::optional<Instant> received;
   };
 
-  // Of frames, under the cap.
-  [[nodiscard]] double seconds_per_byte() const;
   [[nodiscard]] bool in_flight_within(Duration time) const;
 
   const FleetTuning& tuning_;
@@ -74,7 +72,6 @@ class Flow {
   uint64_t filed_ = 0;
   std::deque<SentFrame> unapplied_;
   Instant last_ack_;
-  Instant next_send_;
   double bytes_per_second_ = 0;
   double full_speed_ = 0;   // when data last queued
   bool congested_ = false;  // data has queued on a narrow link, and none has gone faster since

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/printable.h"
+#include "fleet/frame_layout.h"
 #include "fleet/frames.h"
 
 namespace tidemark {
@@ -20,7 +21,7 @@ constexpr Bytes kIdlePulse("\x0c\0\0\0\0\0", 6);
 
 // For the frames that differ from theirs only in the first byte.
 Message old_frame(const Frame& frame) {
-  std::string bytes = *encode_frame(frame);
+  std::string bytes = *frame_for(PeerRelease::k0_3, encode_frame(frame));
   bytes.front() = static_cast<char>(frame.index());
   return std::make_shared<const std::string>(std::move(bytes));
 }

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fleet/frames.h"
-
 namespace tidemark {
 
 RevocationFile::RevocationFile(const FleetContext& context)
@@ -68,17 +66,12 @@ void RevocationFile::merge(Bytes list) {
   save();
 }
 
-void RevocationFile::send_to_caller(Link& link) const {
-  if (!covers(link.peer())) send_to(link);
-}
-
-void RevocationFile::send_to(Link& link) const {
-  if (frame_) link.send(frame_);
+void RevocationFile::send_to_caller(Link& link, const RevokedSummary& theirs) const {
+  if (!covers(link.peer())) RevocationExchange(list_).begin(link, theirs);
 }
 
 void RevocationFile::publish() {
   context_.slices.drop_removed(list_);
-  frame_ = encode_frame(Revoked{list_.encode()});
   for (const auto& listener : listeners_) context_.loop.post(listener);
   const std::lock_guard lock(mutex_);
   encoded_ = list_.encode();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "fleet/context.h"
+#include "fleet/revocation_exchange.h"
 #include "replica/saved_revocations.h"
 
 namespace tidemark {
@@ -38,10 +39,8 @@ class RevocationFile {
 
   [[nodiscard]] const Revocations& list() const { return list_; }
   [[nodiscard]] bool covers(const Identity& identity) const { return list_.covers(identity); }
-  // Does nothing while the list is empty.
-  void send_to(Link& link) const;
-  // The same for a caller that will not be welcomed.
-  void send_to_caller(Link& link) const;
+  // For a caller that will not be welcomed.
+  void send_to_caller(Link& link, const RevokedSummary& theirs = {}) const;
 
  private:
   void publish();
@@ -62,7 +61,6 @@ class RevocationFile {
   std::vector<std::pair<size_t, Done<void>>> awaiting_save_;  // with how many changes each needs saved
   mutable std::mutex mutex_;
   std::string encoded_;  // under the mutex
-  Message frame_;
   std::vector<std::function<void()>> listeners_;
 };
 

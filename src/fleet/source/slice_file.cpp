@@ -68,9 +68,23 @@ std::optional<SliceExchange> SliceFile::exchange_on(const Link& link, bool pushe
   return SliceExchange(catalog_, pushes);
 }
 
-void SliceFile::tell(std::optional<SliceExchange>& exchange, Link& link) const {
+void SliceFile::tell(std::optional<SliceExchange>& exchange, Link& link, std::optional<size_t> share) const {
   if (!exchange || link.unsent_bytes() > context_.tuning.window_bytes) return;
-  if (auto news = exchange->next(context_.now(), saved())) link.send(encode_frame(std::move(*news)));
+  std::optional<SliceNews> news = exchange->next(context_.now(), saved(), share);
+  if (!news) return;
+  // In short frames, so that a brief contact keeps what it has carried.
+  const size_t frame_bytes = affordable_to_lose(link.wire_bytes().sent, context_.tuning.piece_bytes);
+  size_t bytes = 0;
+  for (std::string& definition : std::exchange(news->definitions, {})) {
+    if (bytes >= frame_bytes) {
+      link.send(encode_frame(SliceNews{.digest = news->digest,
+                                       .saved = news->saved,
+                                       .definitions = std::exchange(news->definitions, {})}));
+      bytes = 0;
+    }
+    bytes += news->definitions.emplace_back(std::move(definition)).size();
+  }
+  link.send(encode_frame(std::move(*news)));
 }
 
 void SliceFile::take(std::optional<SliceExchange>& exchange, SliceNews news) {

@@ -33,7 +33,8 @@ class SliceFile {
 
   // For a fleet link. There is none unless both ends hold the whole database.
   [[nodiscard]] std::optional<SliceExchange> exchange_on(const Link& link, bool pushes) const;
-  void tell(std::optional<SliceExchange>& exchange, Link& link) const;
+  // `share` is as in SliceExchange::next.
+  void tell(std::optional<SliceExchange>& exchange, Link& link, std::optional<size_t> share = {}) const;
   // Throws Error(kCorrupt) as merge() does, or without an exchange.
   void take(std::optional<SliceExchange>& exchange, SliceNews news);
 

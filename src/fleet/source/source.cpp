@@ -40,7 +40,9 @@ void Source::accept(std::unique_ptr<Link> link) {
   }
   if (taker_) return taker_(std::move(link));
   const uint64_t serial = next_serial_++;
-  Child& child = children_[serial] = {.serial = serial, .link = std::move(link), .heard = context_.now()};
+  Child& child = children_[serial] = {.serial = serial,
+                                      .link = std::make_unique<MeteredLink>(context_, std::move(link)),
+                                      .heard = context_.now()};
   child.link->start({
       .received =
           [this, serial](const Message& message) {
@@ -72,10 +74,12 @@ Source::Child* Source::find(uint64_t serial) {
 
 void Source::receive(Child& child, const Message& message) try {
   child.heard = context_.now();
+  child.bytes_heard = child.link->wire_bytes().received;
+  child.next_sign_of_life.reset();
   if (const auto revoked = token_gate_.revocation(child.link->peer())) return close(child, *revoked);
   Frame frame = decode_frame(*message);
   if (child.refusal) {
-    if (const auto* known = std::get_if<Revoked>(&frame)) revocations_.merge(known->list);
+    if (const auto* known = std::get_if<Revoked>(&frame)) return revocations_.merge(known->list);
     return close(child, *child.refusal);
   }
   if (std::holds_alternative<Hello>(frame) == (child.feed != nullptr)) {
@@ -93,7 +97,7 @@ void Source::receive(Child& child, const Message& message) try {
         } else if constexpr (std::same_as<T, RepairReply>) {
           if (child.slice() == kWholeDatabase) upstream_.take(std::move(record));
         } else if constexpr (std::same_as<T, Revoked>) {
-          revocations_.merge(record.list);
+          child.revoked->take([&] { revocations_.merge(record.list); });
         } else {
           fail(Code::kCorrupt, "a follower sent a frame that only a source sends");
         }
@@ -110,10 +114,11 @@ void Source::handle(Child& child, Hello& hello) {
   // An Inquiry gets only a position, which a replaced primary must hear of even during a hold.
   auto refusal = hello.follower.row.id == 0 ? upstream_.refusal() : refusal_of(child);
   // A fenced primary may be the only node that knows of one.
-  if (refusal || hello.follower.row.id == 0) revocations_.send_to_caller(*child.link);
+  if (refusal || hello.follower.row.id == 0) revocations_.send_to_caller(*child.link, hello.revoked);
   if (refusal && hello.follower.row.id != 0 && token_gate_.asks_for_revocations(hello.run)) {
     child.refusal = std::move(refusal);
-    return child.link->send(encode_frame(Welcome{.name = context_.name}));
+    return child.link->send(
+        encode_frame(Welcome{.name = context_.name, .revoked = summarize(context_.revoked)}));
   }
   if (refusal) return close(child, std::move(*refusal));
   if (auto unfit = slice_refusal(child, hello)) return close(child, std::move(*unfit));
@@ -256,6 +261,7 @@ void Source::note_if_ahead(const Child& caller, FollowerReport follower) {
 // The child is removed later, since a caller may be using it.
 void Source::close(Child& child, const std::optional<Frame>& farewell) {
   if (std::exchange(child.closing, true)) return;
+  child.link->give_up_waiting();
   if (farewell) child.link->send(encode_frame(*farewell));
   if (child.feed) {
     // The link of a run that has ended can close long after the next run has joined.
@@ -273,6 +279,17 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
   context_.loop.post([this, serial = child.serial] { children_.erase(serial); });
 }
 
+// Buffers hide from a follower whether its long hello or Ask is getting through, so it is told.
+void Source::hear_bytes(Child& child) {
+  const uint64_t bytes = child.link->wire_bytes().received;
+  if (std::exchange(child.bytes_heard, bytes) == bytes || child.closing) return;
+  const Instant now = child.heard = context_.now();
+  if (child.next_sign_of_life && now < *child.next_sign_of_life) return;
+  if (child.next_sign_of_life && (child.feed || !child.link->speaks_0_4()))
+    send_unless_stalled(*child.link, encode_frame(Waiting{}));
+  child.next_sign_of_life = now + 2 * context_.tuning.heartbeat;
+}
+
 // A link that has long been silent is kept in case it is only stalled, but its follower is likely elsewhere.
 bool Source::is_silent(const Child& child) const {
   return context_.now() - child.heard > context_.tuning.drop_limit + from_millis(child.follower.quiet_ms);
@@ -285,7 +302,7 @@ void Source::count_followers() {
 
 void Source::refuse_revoked() {
   for (auto& [serial, child] : children_) {
-    if (child.feed) revocations_.send_to(*child.link);
+    if (child.feed) child.revoked->tell(*child.link);
     const auto revoked = token_gate_.revocation(child.link->peer());
     if (!revoked) continue;
     if (child.feed)
@@ -440,6 +457,7 @@ void Source::tick() {
   for (auto& [serial, child] : children_) {
     if (const auto refusal = refuses && child.feed ? refusal_of(child) : std::nullopt) close(child, *refusal);
     if (child.feed && pulse_.follow_state == FollowState::kCutOff) child.feed->source_cut_off(last_fed_);
+    hear_bytes(child);
     if (child.feed) child.feed->set_silent(is_silent(child));
     const Duration limit = child.feed ? context_.tuning.stall_limit : context_.tuning.drop_limit;
     if (now - child.heard <= limit + from_millis(child.follower.quiet_ms)) continue;

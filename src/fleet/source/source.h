@@ -139,8 +139,10 @@ class Source {
   };
   struct Child {
     uint64_t serial = 0;
-    std::unique_ptr<Link> link;
+    std::unique_ptr<MeteredLink> link;
     Instant heard;
+    uint64_t bytes_heard = 0;
+    std::optional<Instant> next_sign_of_life;  // set while a frame from it is arriving
     bool closing = false;
     std::optional<Refusal> refusal;  // if it is welcomed only for its answer, which has its revocations
     // Once admitted.
@@ -151,7 +153,10 @@ class Source {
     bool tied = false;
     bool promoting = false;
     ListRevision list_held;
+    std::optional<RevocationExchange> revoked;
     std::optional<SliceExchange> definitions;
+    Instant next_definitions;    // under a rate
+    bool short_contact = false;  // as in Feed
     ReportClock clock;
     std::deque<WaitingPing> pings;
     bool pinged = false;  // since its last pulse
@@ -193,6 +198,7 @@ class Source {
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
   [[nodiscard]] Pulse full_pulse() const;
   std::optional<Refusal> refusal_of(const Child& child);
+  void hear_bytes(Child& child);
   [[nodiscard]] bool is_silent(const Child& child) const;
   void count_followers();
   void refuse_revoked();
@@ -208,6 +214,7 @@ class Source {
   void expect_body(const Child& child, const Hello& hello);
   // One that has the id of this relay, or of one above it, cannot be fed and so is never reported.
   [[nodiscard]] bool is_clone_in_path(const Hello& hello);
+  [[nodiscard]] bool joins_where_it_did(const FollowerRow& follower);
   void admit(Child& child, Hello& hello);
   void set_pace(Child& child, Duration pace);
   void send_list(Child& child);
@@ -224,13 +231,14 @@ class Source {
   [[nodiscard]] std::optional<Refusal> slice_refusal(const Child& child, const Hello& hello) const;
   void handle(Child& child, SignRequest& request);
   void handle(Child& child, SliceNews& news);
+  void send_definitions(Child& child);
   void spread_definitions();
   void review_slices();
   void pump_slice(SliceId id);
   void await_slice(SliceId id, Version least, Instant deadline, Done<SealedPtr> done);
   void send_slices_to_relays();
   // Every pulse must pass through this.
-  [[nodiscard]] static Message pulse_for(const Child& child, Message pulse);
+  [[nodiscard]] Message pulse_for(const Child& child, Message pulse) const;
   void send_own_row(Child& child);
 
   const FleetContext& context_;
@@ -262,9 +270,10 @@ class Source {
   Instant stalled_;  // the start and the end of this node's last long pause
   Instant resumed_;
   Instant next_advice_;
-  Instant last_fed_;                    // when this node was last not cut off
-  std::map<uint64_t, Child> children_;  // by serial
-  std::map<uint64_t, Route> routes_;    // by nonce
+  Instant last_fed_;                       // when this node was last not cut off
+  std::map<uint64_t, Child> children_;     // by serial
+  std::map<uint64_t, Route> routes_;       // by nonce
+  std::map<uint64_t, Version> joined_at_;  // by follower id
   uint64_t next_serial_ = 0;
   Counts counts_{};
   bool listening_ = false;

@@ -47,9 +47,22 @@ void Source::handle(Child& child, SignRequest& request) {
 
 void Source::handle(Child& child, SliceNews& news) { slice_file_.take(child.definitions, std::move(news)); }
 
+// Under a rate they take at most half of it, and none of a spent budget's reserve unless it is a relay's.
+void Source::send_definitions(Child& child) {
+  MeteredLink& link = *child.link;
+  if (link.rate() == 0) return slice_file_.tell(child.definitions, link);
+  const Instant now = context_.now();
+  const FollowerRow& row = child.follower.row;
+  const bool due = now >= child.next_definitions && (!row.budget_spent || !row.relay.empty());
+  const Instant before = std::max(link.next_send(), now);
+  slice_file_.tell(child.definitions, link, due ? link.rate() / 10 + 1 : 0);
+  if (const Instant after = link.next_send(); due && after > before)
+    child.next_definitions = after + (after - before);
+}
+
 void Source::spread_definitions() {
   for (auto& [serial, child] : children_) {
-    if (child.feed) slice_file_.tell(child.definitions, *child.link);
+    if (child.feed) send_definitions(child);
   }
 }
 
@@ -147,10 +160,12 @@ void Source::send_slices_to_relays() {
 }
 
 // The primary's trouble can name keys.
-Message Source::pulse_for(const Child& child, Message pulse) {
+Message Source::pulse_for(const Child& child, Message pulse) const {
   if (child.slice() == kWholeDatabase) return pulse;
   Pulse own = std::get<Pulse>(decode_frame(*pulse));
   own.list_news.reset();
+  if (const SlicePtr slice = context_.slices.find(child.slice()))
+    own.slice_number = std::max(own.slice_number, slice->number());
   if (!own.trouble.empty()) own.trouble = "a page of the primary is damaged, which may hold this follower up";
   return encode_frame(own);
 }

@@ -37,7 +37,7 @@ bool Asker::keeps_a_follower_loading(Version held) {
 void Asker::review(const NodeStatus& status, Version held) {
   const Instant now = context_.now();
   const bool full = status.state == NodeState::kNoSpace;
-  if (full_disk_.time_to_try(full, newest_above_, now, follower_.obstacle())) {
+  if (full_disk_.time_to_try(full, newest_above_, now, follower_.obstacle(), slice_number_)) {
     follower_.make_way();
     // Or it would get the very step that did not fit.
     receiver_.want_fresh();

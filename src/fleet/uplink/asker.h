@@ -30,7 +30,10 @@ class Asker {
 
   void source_has(Version version) { newest_above_ = std::max(newest_above_, version); }
   void primary_has(Version version) { newest_above_ = version; }
-  void offered(Version version) { full_disk_.offered(version); }
+  void slice_has(uint64_t number) { slice_number_ = number; }
+  void offered(const Position& target) {
+    full_disk_.offered(target.version(), target.slice ? target.slice->number() : 0);
+  }
   void vouched(Version version) { vouched_ = version; }
   // Before the receiver takes it. It may ask for a repair in its place.
   void body_begins();
@@ -49,8 +52,9 @@ class Asker {
 
   uint64_t ask_token_ = 0;  // only the newest delayed Ask is sent
   FullDisk full_disk_;
-  Version newest_above_ = 0;  // that any source has told of
-  Version vouched_ = 0;       // as the last voucher named it
+  Version newest_above_ = 0;   // that any source has told of
+  Version vouched_ = 0;        // as the last voucher named it
+  uint64_t slice_number_ = 0;  // as in Pulse
   bool damaged_ = false;
   Instant next_repair_;
   std::optional<Instant> loading_below_since_;

@@ -3,13 +3,25 @@
 namespace tidemark {
 namespace {
 
+void receive(Call& call, Message message) {
+  Frame frame = decode_frame(*message);
+  if (const auto* part = std::get_if<Part>(&frame); part != nullptr && !call.address.empty()) {
+    if (call.parts.size() + part->bytes.size() > kMaxMessageBytes)
+      fail(Code::kCorrupt, "a frame has too many parts");
+    call.parts += part->bytes;
+    if (!part->last) return;
+    message = std::make_shared<const std::string>(std::exchange(call.parts, {}));
+    frame = decode_frame(*message);
+  }
+  call.owner->received(call, frame, message);
+}
+
 LinkEvents events_of(const std::weak_ptr<Call>& weak) {
   return {.received =
               [weak](const Message& message) {
                 const CallPtr self = weak.lock();
                 try {
-                  Frame frame = decode_frame(*message);
-                  self->owner->received(*self, frame, message);
+                  receive(*self, message);
                 } catch (const Error& error) {
                   self->owner->closed(*self, error);
                 }

@@ -34,6 +34,7 @@ struct Call {
   Approach approach = Approach::kConfigured;
   Instant dialled;
   bool open = false;
+  std::string parts;      // of a frame
   Duration round_trip{};  // the least seen, once open
 };
 

@@ -105,6 +105,7 @@ void FeedReceiver::expect(const Ask& ask) {
   stop_taking();
   expected_ = ask.serial;
   holding_ = !ask.want;
+  asked_for_fresh_ = ask.fresh;
   slice_ = ask.want && ask.want->base ? ask.want->base->slice : nullptr;
   counts_ = acknowledged_ = {.serial = ask.serial};
   last_progress_ = context_.now();
@@ -181,6 +182,8 @@ void FeedReceiver::take(BodyStart& start) {
   if (!inbox_.begin(start))
     return finished({Verdict::kSkipped, "the body does not go on where it stopped"}, 0);
   in_body_ = true;
+  // This is the body that it asked for, so a later Ask is for its rest.
+  if (std::exchange(asked_for_fresh_, false)) fresh_ = false;
   slice_ = start.offer.target.slice;
   rest_lost_ = false;
   events_.body_began(&start);

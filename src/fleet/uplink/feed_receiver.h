@@ -37,7 +37,10 @@ class FeedReceiver {
   void expect(const Ask& ask);
   void stop_taking();
   // The next Ask is for a body that is made for it, and not for steps.
-  void want_fresh() { fresh_ = true; }
+  void want_fresh() {
+    fresh_ = true;
+    asked_for_fresh_ = false;
+  }
   // Meanwhile each Ask is for nothing.
   void abstain(bool abstains) { abstains_ = abstains; }
   // Runs the task once all that has arrived has been applied.
@@ -121,6 +124,7 @@ class FeedReceiver {
   bool abstains_ = false;
   bool rest_lost_ = false;
   bool fresh_ = false;
+  bool asked_for_fresh_ = false;
   unsigned failures_ = 0;
   unsigned bad_bodies_ = 0;
   Digest source_history_{};  // its lineage's hash

@@ -20,7 +20,11 @@ Inquiry::Inquiry(const FleetContext& context, std::string address, std::optional
       done_(std::move(done)),
       call_(Call::dial(context, std::move(address), Approach::kPromoting, *this)) {}
 
-void Inquiry::opened(Call& call) { call.send(inquiry_hello(context_.name, evidence_, *call.link)); }
+void Inquiry::opened(Call& call) {
+  Hello hello = inquiry_hello(context_.name, evidence_, *call.link);
+  hello.revoked = summarize(context_.revoked);
+  call.send(hello);
+}
 
 void Inquiry::received(Call& /*call*/, Frame& frame, const Message& /*message*/) {
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {

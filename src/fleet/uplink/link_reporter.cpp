@@ -21,7 +21,8 @@ Hello LinkReporter::hello(Ask ask) const {
           .ask = std::move(ask),
           .question = question,
           .list_held = parts_.source.fleet_list().known().list.revision,
-          .cache_bytes = context_.replica.options().store.cache_bytes};
+          .cache_bytes = context_.replica.options().store.cache_bytes,
+          .revoked = summarize(context_.revoked)};
 }
 
 // With a pace it passes over the versions at which they are signed.
@@ -36,6 +37,8 @@ FollowerReport LinkReporter::describe(const NodeStatus& status) const {
   // A follower that holds itself back would hold back whoever was sent to it.
   const bool offers = !relay_address_.empty() && !parts_.allowance.limits().any();
   const FollowerProgress progress = parts_.follower.progress();
+  // Its long pace then only keeps it quiet, and excuses no lag.
+  const bool spent = !parts_.allowance.ration().takes_data();
   return {.row = {.name = context_.name,
                   .source = view.source,
                   .relay = relay_address_,
@@ -44,10 +47,11 @@ FollowerReport LinkReporter::describe(const NodeStatus& status) const {
                   .bytes_received = bytes.received,
                   .bytes_sent = bytes.sent,
                   .transfer = view.transfer,
-                  .pace_ms = status.pace_ms,
+                  .pace_ms = spent ? to_millis(parts_.allowance.limits().pace) : status.pace_ms,
                   .release = std::string(release_name()),
                   .free_disk_bytes = status.free_disk_bytes,
-                  .month_bytes = parts_.allowance.meter().bytes()},
+                  .month_bytes = parts_.allowance.meter().bytes(),
+                  .budget_spent = spent},
           .progress = progress,
           .capacity = offers ? context_.tuning.max_children : 0,
           .children = parts_.source.load(),

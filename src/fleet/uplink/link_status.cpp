@@ -86,7 +86,7 @@ void LinkStatus::share() {
   const LinkLimits& limits = allowance_.limits();
   view_.current_at = freshness_.current_at();
   view_.committed_at = freshness_.committed_at();
-  view_.pace = limits.pace + std::min(chatter_.quiet(), limits.pace);
+  view_.pace = limits.pace;
   view_.ration = allowance_.ration();
   view_.month = allowance_.meter().month();
   view_.month_bytes = allowance_.meter().bytes();

@@ -14,7 +14,7 @@ namespace tidemark {
 struct LinkView {
   std::string source;  // empty without one, or while it is silent
   uint32_t depth = 0;
-  Duration pace{};  // and the time that it may be quiet
+  Duration pace{};  // as it was asked for
   uint64_t month = 0;
   uint64_t month_bytes = 0;
   uint64_t monthly_budget = 0;

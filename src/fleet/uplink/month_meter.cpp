@@ -11,6 +11,9 @@ constexpr std::string_view kFile = "traffic";
 constexpr Envelope kEnvelope{"TIDETRAF"};
 constexpr Duration kSaveInterval = minutes(5);
 constexpr uint64_t kSavesPerBudget = 500;
+// What a crash adds to the count of a link that is nearly idle.
+constexpr uint64_t kLeastLead = 256 << 10;
+constexpr double kKeptEachTick = 0.9;
 // Without a budget, a crash may forget this much.
 constexpr uint64_t kSavesPerDoubling = 100;
 constexpr uint64_t kLeastGrowth = 16 << 10;
@@ -93,16 +96,20 @@ Duration MonthMeter::time_left() const {
 void MonthMeter::tick(uint64_t budget) {
   const uint64_t before = count_.bytes;
   advance();
-  const uint64_t lead = budget / kSavesPerBudget;
+  const uint64_t growth = count_.bytes - std::min(count_.bytes, before);
+  recent_bytes_ = kKeptEachTick * recent_bytes_ + static_cast<double>(growth);
+  const uint64_t lead = std::min(budget / kSavesPerBudget, kLeastLead + static_cast<uint64_t>(recent_bytes_));
+  const uint64_t most_ahead = lead + 2 * growth;
   const Duration waited = context_.now() - saved_at_;
   const bool pressing = month_of(saved_.unix_ms) != month_of(count_.unix_ms) ||
-                        (budget != 0 && count_.bytes + lead / 2 > saved_.bytes);
+                        (budget != 0 && count_.bytes + lead / 2 > saved_.bytes) ||
+                        saved_.bytes > count_.bytes + 2 * most_ahead + kLeastLead;
   const bool grown = count_.bytes > saved_.bytes + std::max(saved_.bytes / kSavesPerDoubling, kLeastGrowth);
   const bool due = (pressing && !save_failed_) ||
                    waited >= (pressing || grown ? context_.tuning.drop_limit : kSaveInterval);
   if (!due || std::exchange(saving_, true)) return;
   Count ahead = count_;
-  if (budget != 0) ahead.bytes += lead + 2 * (count_.bytes - std::min(count_.bytes, before));
+  if (budget != 0) ahead.bytes += most_ahead;
   context_.offload(
       context_.saves, [&context = context_, ahead] { save(context, ahead); },
       [this, ahead](const std::expected<void, Error>& saved) {

@@ -44,6 +44,7 @@ class MonthMeter {
   Instant counted_at_ = context_.now();
   PacketBytes counted_;
   uint32_t loss_permille_ = 0;
+  double recent_bytes_ = 0;  // of about the last ten ticks
   Instant saved_at_ = counted_at_;
   bool saving_ = false;
   bool save_failed_ = false;

@@ -12,6 +12,7 @@ constexpr size_t kMaxShunned = 16;
 constexpr size_t kMaxLeads = 8;
 constexpr size_t kMostListedInAProbe = 32;
 constexpr size_t kMostRedirectsInARow = 32;
+constexpr uint64_t kThinnestLink = 1000;  // in bytes a second
 
 }  // namespace
 
@@ -256,14 +257,25 @@ void SourceFinder::greet(Hello hello) {
   // The primary may not know yet that the last source is dead. It is still wanted if it has half of a body.
   const bool just_lost = is_young_search(context_.now() - began_, context_.tuning);
   if (!last_.empty() && just_lost && !hello.ask.resumed()) hello.avoid.push_back(last_);
-  greeting_->send(hello);
+  const Message frame = encode_frame(hello);
+  greeting_->link->send(frame);
   hello_ = std::move(hello);
   greeted_ = context_.now();
   // A dial that has waited for the link to come back makes the round trip look far longer than it is.
   const Duration likely = std::min(round_trip_, std::exchange(answered_in_, Duration::max()));
-  context_.loop.post_after(context_.tuning.silence_limit + 6 * likely, [this, timer = timer_] {
-    if (timer == timer_) closed(*CallPtr(greeting_), Error(Code::kTimeout, "it did not answer in time"));
-  });
+  // Such a source gives no sign of life until it has the whole hello.
+  const Duration to_send =
+      greeting_->link->speaks_0_4() ? from_millis(frame->size() * 1000 / kThinnestLink) : Duration();
+  await_answer(context_.tuning.silence_limit + 6 * likely, std::min(to_send, context_.tuning.drop_limit));
+}
+
+void SourceFinder::await_answer(Duration limit, Duration extra) {
+  context_.loop.post_after(limit + extra,
+                           [this, limit, timer = timer_, bytes = greeting_->link->wire_bytes().received] {
+                             if (timer != timer_) return;
+                             if (greeting_->link->wire_bytes().received != bytes) return await_answer(limit);
+                             closed(*CallPtr(greeting_), Error(Code::kTimeout, "it did not answer in time"));
+                           });
 }
 
 void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/) {
@@ -278,6 +290,7 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
         refusal->code == Code::kNoAuth);
   }
   if (!hello_) fail(Code::kCorrupt, "it spoke before it was asked");
+  if (std::holds_alternative<Waiting>(frame)) return;
   if (const auto* voucher = std::get_if<Voucher>(&frame)) return client_.vouched(*voucher);
   if (const auto* redirect = std::get_if<Redirect>(&frame)) return redirected(*redirect);
   const auto* welcome = std::get_if<Welcome>(&frame);

@@ -85,6 +85,8 @@ class SourceFinder final : private Call::Owner {
   // Each in turn, and one for each second since the last, up to `most`.
   void add_listed(size_t most, const std::string& except = {});
   void greet(Hello hello);
+  // Gives the call up, unless bytes of it come within each `limit`. The first is longer by `extra`.
+  void await_answer(Duration limit, Duration extra = {});
   // The call that is being greeted has given a useful answer.
   void note_answer();
   void redirected(Redirect redirect);

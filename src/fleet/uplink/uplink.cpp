@@ -10,6 +10,8 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kLongestPath = 64;
+// Such a frame can hold up a thin link's data for a second or more.
+constexpr size_t kLongFrameBytes = 1024;
 
 }  // namespace
 
@@ -35,7 +37,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, const UplinkOpti
   revocations_.on_growth([this] {
     if (!call_) return;
     if (!trusts(call_->link->peer())) return drop_source("its token has been revoked", true);
-    revocations_.send_to(*call_->link);
+    revoked_.tell(*call_->link);
   });
   std::vector<std::string> primaries = options.primaries;
   if (options.tied && std::ranges::count(primaries, options.addresses.front()) == 0)
@@ -102,7 +104,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   receiver_.expect(hello.ask);
   allowance_.begin_link(hello);
   attach_copier();
-  revocations_.send_to(*call_->link);
+  revoked_.begin(*call_->link, welcome.revoked);
   definitions_ = source_.slice_file().exchange_on(*call_->link, /*pushes=*/false);
   source_.slice_file().tell(definitions_, *call_->link);
   call_->send(status_.ping());
@@ -131,6 +133,7 @@ void Uplink::unreachable(const std::string& address, const Error& error, bool al
 void Uplink::received(Call& call, Frame& frame, const Message& message) {
   status_.hear(context_.now());
   chatter_.hear();
+  if (message->size() > kLongFrameBytes && !std::holds_alternative<Pulse>(frame)) watch_.excuse();
   // Before a dial that has waited out the same stall takes this link's place.
   if (finder_.searching()) finder_.stop();
   finder_.note_frame(call, frame);
@@ -158,7 +161,7 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
         } else if constexpr (std::same_as<T, Move>) {
           source_.deliver(record);
         } else if constexpr (std::same_as<T, Revoked>) {
-          revocations_.merge(record.list);
+          revoked_.take([&] { revocations_.merge(record.list); });
         } else if constexpr (std::same_as<T, ListChanges>) {
           source_.fleet_list().take(std::move(record));
         } else {
@@ -182,7 +185,7 @@ void Uplink::handle(const Answer& answer) {
 void Uplink::handle(BodyStart& start) {
   requests_.stop_printing();
   history_.take_offer(start.offer);
-  asker_.offered(start.offer.target.version());
+  asker_.offered(start.offer.target);
   asker_.body_begins();
   receiver_.take(start);
 }
@@ -193,6 +196,7 @@ void Uplink::handle(Pulse& pulse) {
   }
   status_.take(pulse, call_->round_trip);
   if (pulse.heartbeat) asker_.primary_has(pulse.heartbeat->newest.version);
+  asker_.slice_has(pulse.slice_number);
   const Point held = follower_.progress().held;
   history_.take_heartbeat(pulse.heartbeat, held);
   const bool behind = pulse.heartbeat && pulse.heartbeat->newest.version > held.version;
@@ -366,7 +370,9 @@ void Uplink::review_ration() {
   const bool mute = allowance_.forbids_a_link(context_.now() - status_.view().started);
   finder_.restrain(ration.pace, mute);
   if (call_ && mute) drop_source("nothing is left of its budget, so it calls only every six hours", false);
-  if (call_ && !allowance_.tell(*call_->link)) drop_source("it takes new limits only on a new link", false);
+  // Such a source resumes only whole chunks, so the link is given up only where little of one is lost.
+  if (call_ && !allowance_.tell(*call_->link) && receiver_.time_in_chunk() <= context_.tuning.tick)
+    drop_source("it takes new limits only on a new link", false);
 }
 
 void Uplink::sealed() {

@@ -101,6 +101,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   CallPtr call_;
   Pulse above_;  // the source's last
 
+  RevocationExchange revoked_{context_.revoked};
   std::optional<SliceExchange> definitions_;
   bool paused_ = false;
   bool new_id_taken_ = false;

@@ -259,8 +259,7 @@ std::string make_ticket(Follower& follower, const Token* signer, std::string rev
   Want want;
   if (const SealedPtr held = follower.newest()) {
     want.base = held->position;
-    want.floors = Floors(held->position.version());
-    for (const Damage& damage : follower.damage()) want.floors.set(damage.range, 0);
+    want.floors = floors_of(held->position.version(), follower.damage());
   }
   return Ticket{.want = want, .slice = follower.options().slice, .revocations = std::move(revocations)}
       .encode(database_id_of(follower.database_key()), signer);

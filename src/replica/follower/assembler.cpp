@@ -233,7 +233,6 @@ std::optional<Outcome> Assembler::begin(const OfferPtr& offer) {
   std::unique_ptr<StagedBody> kept;
   if (offer->builds_on_partial) {
     if (!body_ || body_->offer->base != offer->base ||
-        body_->offer->target.header.slice_hash != offer->target.header.slice_hash ||
         !offer->target.includes(body_->offer->target.point())) {
       return Outcome{Verdict::kWrongBase, "it builds on a part that this follower does not have"};
     }
@@ -397,25 +396,18 @@ void Assembler::drop_body() {
   }
 }
 
-Floors Assembler::floors() const {
-  Floors floors(tip_ && tip_signed_ ? tip_->version() : 0);
-  const std::vector<Damage> known = store_.damage().list();
-  if (known.size() >= DamageFinder::kMostDamage) return Floors();
-  for (const Damage& damage : known) floors.set(damage.range, 0);
-  return floors;
-}
-
 Want Assembler::want() const {
   Want want;
   if (tip_signed_) want.base = tip_;
-  want.floors = floors();
+  const std::vector<Damage> damage = store_.damage().list();
+  want.floors = floors_of(want.base ? want.base->version() : 0, damage);
   if (!body_) return want;
 
   // For a change of slice, the source adds what the base still has.
   const bool on_base =
       !body_->offer->base.none() && tip_ && tip_->header.slice_hash == body_->offer->target.header.slice_hash;
   Partial& partial = want.partial.emplace(*body_->offer, body_->chunks, on_base ? want.floors : Floors());
-  if (staging()) partial.floors = body_->staged->floors(partial.floors);
+  if (staging()) partial.floors = body_->staged->floors(partial.floors, damage);
   if (body_->in_memory) partial.floors = body_->in_memory->floors(partial.floors);
   return want;
 }

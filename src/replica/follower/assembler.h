@@ -100,7 +100,6 @@ class Assembler {
   void stage(Body& body);
   void hold(std::unique_ptr<StagedBody> staged);
   void drop_body();
-  [[nodiscard]] Floors floors() const;
 
   Disk& disk_;
   Store& store_;

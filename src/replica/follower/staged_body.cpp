@@ -1,6 +1,7 @@
 #include "replica/follower/staged_body.h"
 
 #include "replica/logged_step.h"
+#include "replica/sliced.h"
 
 namespace tidemark {
 namespace {
@@ -79,6 +80,7 @@ std::string StagedBody::note() const {
 
 void StagedBody::retarget(const Offer& offer) {
   abandon();
+  rebuilder_.disuse(ranges_unlike(offer_.target, offer.target));
   offer_ = offer;
   most_pages_ = std::max(most_pages_, offer.target.header.most_pages);
 }
@@ -99,8 +101,8 @@ void StagedBody::give_back(uint64_t pages) {
   free_superseded();
 }
 
-Floors StagedBody::floors(const Floors& base) const {
-  return rebuilder_.floors_if_abandoned(offer_.target.version(), base);
+Floors StagedBody::floors(const Floors& base, std::span<const Damage> damage) const {
+  return rebuilder_.floors_if_abandoned(offer_.target.version(), base, damage);
 }
 
 }  // namespace tidemark

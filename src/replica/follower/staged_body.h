@@ -44,7 +44,7 @@ class StagedBody {
   // More pages than the parts of any honest targets could come to.
   [[nodiscard]] bool overgrown() const;
   // As Rebuilder::floors, were this body abandoned now.
-  [[nodiscard]] Floors floors(const Floors& base) const;
+  [[nodiscard]] Floors floors(const Floors& base, std::span<const Damage> damage = {}) const;
 
  private:
   StagedBody(Store& store, ByteReader note);

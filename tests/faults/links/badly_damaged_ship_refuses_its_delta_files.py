@@ -3,14 +3,13 @@ the disk has run, a ticket and its delta file are carried to the primary and bac
 as one contact by link would.
 CONTROL=1 damages 1,000 pages.
 """
-# Known issue: ships-limits
 import os
 import re
 import time
 
 from command_rig import at, commit, do, nowhere, run
 from faults import CONTROL
-from rig import TMP, Client, Err, Node, encode, finish
+from rig import TMP, Client, Err, Node, encode, finish, until
 
 KEYS = 36_000
 primary = Node("primary").init().primary()
@@ -40,8 +39,8 @@ def unreadable():
     return count
 
 
-time.sleep(5)
 left, codes = [unreadable()], []
+assert until(lambda: ship.status()["damaged_ranges"] >= (900 if CONTROL else 4096), 180), ship.status()
 while left[-1] and len(left) < 4:
     listed = None
     while listed != (listed := ship.status()["damaged_ranges"]):

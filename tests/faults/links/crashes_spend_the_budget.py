@@ -3,7 +3,6 @@ the 8 MB that it has carried.
 CONTROL=1 stops it in order.
 """
 
-# Known issue: past-the-budget
 import os
 import time
 

@@ -4,7 +4,6 @@ its data file go bad, and its scrub finds them. Then the link comes back.
 The ship must get a link, mend itself and catch up.
 CONTROL=1 has the same damage, and 2 Mbit/s both ways.
 """
-# Known issue: long-greeting
 import os
 import random
 import time

@@ -3,7 +3,6 @@
 
 CONTROL=1 has no slices, but as many bytes of records.
 """
-# Known issue: past-the-budget
 import os
 import time
 

@@ -6,7 +6,6 @@ What a follower has built counts toward any later body, so that one with only sh
 The ship must have the 25 MB within eight contacts.
 CONTROL=1 puts the same documents under keys that lie apart.
 """
-# Known issue: starts-over
 import os
 import time
 

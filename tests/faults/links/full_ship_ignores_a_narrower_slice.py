@@ -4,7 +4,6 @@ must take the narrow slice, and give back the room, by itself.
 
 CONTROL=1 makes one commit after the change.
 """
-# Known issue: ships-limits
 from faults import CONTROL, Disk, own_mounts
 
 own_mounts()

@@ -3,7 +3,6 @@ records, which takes that link about 11 s, and nothing more is committed. A tran
 byte, so the ship must have that commit within 75 s.
 CONTROL=1 leaves the drops out.
 """
-# Known issue: starts-over
 import os
 import random
 import time

@@ -2,7 +2,6 @@
 on 9.6 kbit/s, which was in step, then restarts, and must get the next commit.
 CONTROL=1 restarts the primary ten times. RESTARTS and RATE, in bytes a second, change those.
 """
-# Known issue: long-greeting
 import os
 
 from command_rig import commit

@@ -5,7 +5,6 @@ ship must keep within its budget, and go on taking commits.
 CONTROL=1 has the ship connect only after the removals. DROPS=1 does too, over a link of 64 kbit/s that drops
 every 6 s, where it must get a commit of a few bytes within ten contacts.
 """
-# Known issue: past-the-budget
 import os
 import time
 

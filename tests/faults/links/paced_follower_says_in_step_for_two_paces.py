@@ -3,7 +3,6 @@
 By the manual, `in_step` means that it "lags by at most 2 s, plus its --pace". So it must not say that while
 it lacks a commit that was acknowledged over 12 s ago; the script allows 14. CONTROL=1 keeps the update small.
 """
-# Known issue: ships-limits
 import os
 import time
 

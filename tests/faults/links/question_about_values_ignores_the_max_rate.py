@@ -2,7 +2,6 @@
 key. In its first 20 s back it must receive no more than that rate allows.
 CONTROL=1 makes the documents 1.9 kB.
 """
-# Known issue: past-the-budget
 import os
 import time
 import uuid

@@ -3,7 +3,6 @@ link of 256 kbit/s that drops every 6 s, and nothing more is committed. A follow
 still gets there, so it must have them within 90 s.
 CONTROL=1 leaves the drops out.
 """
-# Known issue: starts-over
 import os
 import time
 import uuid

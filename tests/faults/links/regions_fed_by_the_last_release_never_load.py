@@ -5,7 +5,6 @@ has 600 kB to fetch, and the other a light, uneven load. There is no fault.
 The first region must load before it has received twice its size. TIDEMARK_0_3 names that release.
 CONTROL=1 runs this release on the sources.
 """
-# Known issue: starts-over
 import atexit
 import json
 import os

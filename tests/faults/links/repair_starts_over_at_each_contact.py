@@ -6,7 +6,6 @@ What a follower has built counts toward any later body, so the ship must be mend
 commit within eight contacts.
 CONTROL=1 has no damage, but the same 12 MB to fetch since they were overwritten.
 """
-# Known issue: starts-over
 import os
 import random
 import time

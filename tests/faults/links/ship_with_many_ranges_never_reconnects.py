@@ -3,7 +3,6 @@ the link then drops once. The ship must connect again, and get the next commit.
 
 CONTROL=1 gives the slice the same keys by one prefix.
 """
-# Known issue: long-greeting
 import uuid
 
 from ship_rig import follow, issue, new_ship, set_slice

@@ -4,7 +4,6 @@ need about the other 10 MB, and repeat at most 10 MiB.
 
 CONTROL=1 leaves the slice as it is.
 """
-# Known issue: starts-over
 import os
 
 from ship_rig import follow, issue, new_ship, set_slice

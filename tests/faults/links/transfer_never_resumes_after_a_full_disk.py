@@ -4,7 +4,6 @@ room. The primary then takes a document of 5 MB. The ship's link comes back, but
 A transfer goes on from its last byte, so the ship must have the document within 15 contacts.
 CONTROL=1 never fills the disk.
 """
-# Known issue: starts-over
 from faults import CONTROL, Disk, own_mounts, put
 
 own_mounts()

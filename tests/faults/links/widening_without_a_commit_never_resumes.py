@@ -4,7 +4,6 @@ a few contacts, and be sent it about once.
 
 CONTROL=1 makes one commit, outside the slice, before the ship has begun.
 """
-# Known issue: starts-over
 import os
 import time
 

@@ -1,0 +1,61 @@
+// A source's link to one follower, which holds whatever is sent on it to that follower's rate. Frames wait
+// here for their turn, and long ones go in parts. Pulses and the like have a share of their own, and never
+// wait.
+#pragma once
+
+#include <deque>
+
+#include "fleet/context.h"
+#include "fleet/frames.h"
+
+namespace tidemark {
+
+class MeteredLink final : public Link {
+ public:
+  MeteredLink(const FleetContext& context, std::unique_ptr<Link> link)
+      : context_(context), link_(std::move(link)) {}
+
+  // 0 is no limit. Not before the Welcome.
+  void set_rate(uint64_t bytes_per_second);
+  [[nodiscard]] uint64_t rate() const { return rate_; }
+  // From when a frame would not have to wait.
+  [[nodiscard]] Instant next_send() const { return next_send_ + time_for(waiting_bytes_); }
+  // Drops what is waiting, so that a last frame leaves at once.
+  void give_up_waiting();
+
+  void send(Message message) override;
+  void send_together(std::vector<Message> messages) override;
+  [[nodiscard]] size_t unsent_bytes() const override { return link_->unsent_bytes() + waiting_bytes_; }
+  void notify_when_drained(size_t bytes) override;
+
+  void start(LinkEvents events) override { link_->start(std::move(events)); }
+  void pause_reading() override { link_->pause_reading(); }
+  void resume_reading() override { link_->resume_reading(); }
+  void set_stalled(bool stalled) override { link_->set_stalled(stalled); }
+  [[nodiscard]] const Identity& peer() const override { return link_->peer(); }
+  [[nodiscard]] PeerRelease release() const override { return link_->release(); }
+  [[nodiscard]] Duration age() const override { return link_->age(); }
+  [[nodiscard]] std::string peer_address() const override { return link_->peer_address(); }
+  [[nodiscard]] WireBytes wire_bytes() const override { return link_->wire_bytes(); }
+  [[nodiscard]] LinkFigures figures() const override { return link_->figures(); }
+
+ private:
+  [[nodiscard]] double seconds_per_byte() const;
+  [[nodiscard]] Duration time_for(size_t bytes) const;
+  void send_what_is_due();
+  Message take_next();
+
+  const FleetContext& context_;
+  const std::unique_ptr<Link> link_;
+  uint64_t rate_ = 0;
+  Instant next_send_;
+  std::deque<Message> revocations_;  // they go first
+  std::deque<Message> waiting_;
+  size_t offset_ = 0;  // into the first of those
+  size_t waiting_bytes_ = 0;
+  Instant next_excuse_;
+  std::optional<size_t> drain_at_;
+  std::shared_ptr<bool> timer_;  // only the newest counts, and none outlives the link
+};
+
+}  // namespace tidemark
