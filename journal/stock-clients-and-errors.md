@@ -28,4 +28,5 @@ Nil would be true, but redis-py's `transaction()` would then spin for as long as
 ## redis-py on a former primary
 
 It sends no `ROLE`, so it looks like any reader of a standby. Refusing reads for some seconds after a demotion would fail those readers too.
-Instead, a connection from the first 2 s is ended at its first later read. Its reads within those 2 s may lag, as a standby's do.
+Instead, a connection from the first 2 s is ended at its first later read. Its reads within those 2 s may lag, as a standby's do,
+so the manual's settings [add the `ROLE`](bugs/redis_py_reads_from_a_former_primary.md).

@@ -67,6 +67,14 @@ def book(primary: redis.Redis, slot: str, booking: str) -> int:
                 raise
 
 
+def require_primary(connection: redis.Connection) -> None:
+    """A member may name the old primary for a moment, and redis-py would read from it."""
+    connection.on_connect()
+    connection.send_command("ROLE")
+    if connection.read_response()[0] != b"master":
+        raise redis.ConnectionError("that member is no longer the primary")
+
+
 def connect(where: str) -> redis.Redis:
     options = {"password": os.environ.get("TIDEMARK_PASSWORD"), "socket_timeout": 2}
     group, _, addresses = where.rpartition("@")
@@ -74,7 +82,8 @@ def connect(where: str) -> redis.Redis:
         return redis.Redis.from_url(f"redis://{addresses}", **options)
     # Each member answers as a Sentinel. After any error, redis-py asks them again where the primary is.
     members = [address.rsplit(":", 1) for address in addresses.split(",")]
-    return redis.Sentinel(members, sentinel_kwargs=options, **options).master_for(group)
+    sentinel = redis.Sentinel(members, sentinel_kwargs=options, **options)
+    return sentinel.master_for(group, redis_connect_func=require_primary)
 
 
 def main(where: str, slot: str, booking: str) -> None:

@@ -151,6 +151,8 @@ size_t Connection::take_requests(Bytes input) {
 
 void Connection::send() {
   if (backlog() == 0) return;
+  // A client's pool then finds the connection closed before it sends another request, which would be lost.
+  if (phase_ == Phase::kClosing && outstanding_bytes_ == 0 && tasks_ == 0) stream_.hold_for_end();
   const auto [size, stop] = stream_.write(Bytes(output_).substr(sent_));
   counters().add(Count::kBytesSent, size);
   note_moved(size);

@@ -2,6 +2,7 @@
 
 #include <linux/sockios.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <spdlog/spdlog.h>
@@ -95,6 +96,11 @@ size_t Stream::queued_bytes() const {
   int bytes = 0;
   checked(ioctl(fd(), SIOCOUTQ, &bytes), "look at a socket's queue");
   return static_cast<size_t>(bytes);
+}
+
+void Stream::hold_for_end() const {
+  const int on = 1;
+  checked(setsockopt(fd(), IPPROTO_TCP, TCP_CORK, &on, sizeof on), "hold back a socket's last bytes");
 }
 
 void Stream::end_writing() {

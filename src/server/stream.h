@@ -39,6 +39,8 @@ class Stream {
   [[nodiscard]] size_t queued_bytes() const;
   // Goes on in plain text, to tell a peer that it should have spoken TLS.
   void drop_tls() { tls_.reset(); }
+  // Keeps the last, partly filled packet until end_writing(), so that the peer gets both at once.
+  void hold_for_end() const;
   void end_writing();
   void close();
 

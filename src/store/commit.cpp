@@ -31,16 +31,20 @@ void Commit::add(const Operation& operation) {
   } else if (operation.kind == Kind::kRequireUnwritten && to_integer(operation.value).value_or(-1) < 0) {
     fail(Code::kInvalid, "a condition's version must be a whole number");
   }
-  const size_t bytes = std::max<size_t>(operation.key.size() + operation.value.size(), 1);
-  if (payload_bytes_ + bytes > kMaxCommitBytes) {
-    fail(Code::kInvalid, "the commit is over the limit of 64 MiB; split it");
-  }
-  payload_bytes_ += bytes;
+  encode(operation);
   Kind counted = operation.kind;
   if (counted == Kind::kAdd || counted == Kind::kAppend) counted = Kind::kPut;
   if (counted == Kind::kRequireUnwritten) counted = Kind::kRequire;
   computed_ |= counted != operation.kind;
   ++counts_[static_cast<size_t>(counted)];
+}
+
+void Commit::encode(const Operation& operation) {
+  const size_t bytes = std::max<size_t>(operation.key.size() + operation.value.size(), 1);
+  if (payload_bytes_ + bytes > kMaxCommitBytes) {
+    fail(Code::kInvalid, "the commit is over the limit of 64 MiB; split it");
+  }
+  payload_bytes_ += bytes;
   constexpr size_t kFraming = 8;
   if (const size_t needed = encoded_.size() + bytes + kFraming; encoded_.capacity() < needed) {
     // Doubling the largest commit holds up its thread for most of a second, and pages not yet used cost
@@ -55,6 +59,11 @@ void Commit::add(const Operation& operation) {
 
 void Commit::clear_page(const KeyRange& range, Version birth) {
   add({Operation::Kind::kClearPage, range.low, std::string(bytes_of(birth)).append(range.high)});
+}
+
+void Commit::put_back(Bytes key, Bytes value, Version written) {
+  encode({Operation::Kind::kWrittenAt, {}, bytes_of(written)});
+  put(key, value);
 }
 
 Commit Commit::kept_apart() const {
@@ -83,7 +92,7 @@ Error may_have_happened(const Error& why) {
 
 Operation read_operation(ByteReader& reader) {
   const auto kind = reader.fixed<Operation::Kind>();
-  if (kind > Operation::Kind::kKeepApart) fail(Code::kCorrupt, "a commit has an unknown operation");
+  if (kind > Operation::Kind::kWrittenAt) fail(Code::kCorrupt, "a commit has an unknown operation");
   const Bytes key = reader.sized();
   return {kind, key, reader.sized()};
 }

@@ -28,7 +28,8 @@ struct Operation {
     kAppend,
     kAdd,
     kRequireUnwritten,
-    kKeepApart  // only in the log: see Commit::kept_apart
+    kKeepApart,  // only in the log: see Commit::kept_apart
+    kWrittenAt   // see Commit::put_back
   };
   Kind kind;
   Bytes key;    // or a range's start
@@ -36,7 +37,8 @@ struct Operation {
 
   // Of a kEraseRange or a kClearPage.
   [[nodiscard]] KeyRange range() const;
-  [[nodiscard]] Version page_birth() const { return ByteReader(value).fixed<Version>(); }
+  // A kClearPage's birth, or a kWrittenAt's version.
+  [[nodiscard]] Version version() const { return ByteReader(value).fixed<Version>(); }
 };
 
 using CommitId = std::array<uint64_t, 2>;
@@ -69,6 +71,9 @@ class Commit {
   // Erases the keys of one page, or one large value's, without reading it, or else fails with kConflict.
   // No condition may follow.
   void clear_page(const KeyRange& range, Version birth);
+  // A put of the value that the key has had since that version, which therefore counts as no write. It is for
+  // a key of a part that this commit has cleared.
+  void put_back(Bytes key, Bytes value, Version written);
   // Conditions see the operations before them. If one fails, the commit fails with kConflict.
   void require(Bytes key, Bytes value) { add({Operation::Kind::kRequire, key, value}); }
   void require_absent(Bytes key) { add({Operation::Kind::kRequireAbsent, key, {}}); }
@@ -105,6 +110,8 @@ class Commit {
   }
 
  private:
+  void encode(const Operation& operation);
+
   std::string encoded_;
   std::optional<CommitId> id_;
   std::optional<Version> since_;
@@ -140,5 +147,9 @@ enum class InDoubt : uint8_t {
 
 // In place of an error that would say that nothing changed.
 Error may_have_happened(const Error& why);
+// For a commit whose ID, if it has one, was not looked up.
+inline Error refusal_of_unread_commit(const Error& why) {
+  return why.code() == Code::kNoSpace ? may_have_happened(why) : why;
+}
 
 }  // namespace tidemark

@@ -14,12 +14,14 @@ inline bool apply_operation(TreeEditor& editor, const Operation& operation) {
   using Kind = Operation::Kind;
   const auto& [kind, key, value] = operation;
   if (kind == Kind::kKeepApart) editor.keep_apart();
+  if (kind == Kind::kWrittenAt) editor.backdate_next_put(operation.version());
   if (kind == Kind::kPut) editor.put(key, value);
   if (kind == Kind::kAppend) editor.append(key, value);
   if (kind == Kind::kErase) return editor.erase(key);
   if (kind == Kind::kEraseRange) editor.erase_range(operation.range());
-  if (kind == Kind::kClearPage) editor.clear_page(operation.range(), operation.page_birth());
-  return kind == Kind::kEraseRange || kind == Kind::kClearPage;
+  if (kind == Kind::kClearPage) editor.clear_page(operation.range(), operation.version());
+  // Whoever clears a page by its name for parts puts back every key that it held.
+  return kind == Kind::kEraseRange || (kind == Kind::kClearPage && operation.version() < kVersionLimit);
 }
 
 // `only` is null unless the other edits are to be left out. Returns false if it met an edit that needs them

@@ -38,11 +38,7 @@ void LogReplay::cut_for(const Label& next) { core_.mover.cut_log_for(next); }
 
 void LogReplay::read_unreplayed(const std::function<void(Version, const Operation&)>& visit) const {
   core_.log.search(core_.log.end(), [&](LogOffset /*offset*/, Bytes record) {
-    if (!holds_commits(record)) return true;
-    LoggedCommits commits(record);
-    Version version = commits.first - 1;
-    commits.for_each([&](Bytes id, Bytes) { version += id.size() == sizeof(LoggedConflict) ? 0 : 1; },
-                     [&](const Operation& operation) { visit(version, operation); });
+    if (holds_commits(record)) read_operations(record, visit);
     return true;
   });
 }

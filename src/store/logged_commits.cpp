@@ -22,8 +22,11 @@ std::optional<LoggedSpan> span_of(Bytes record) {
   return LoggedSpan{label.version, label.version, label};
 }
 
-void read_operations(Bytes record, const std::function<void(const Operation&)>& visit) {
-  LoggedCommits(record).for_each([](Bytes, Bytes) {}, visit);
+void read_operations(Bytes record, const std::function<void(Version, const Operation&)>& visit) {
+  LoggedCommits commits(record);
+  Version version = commits.first - 1;
+  commits.for_each([&](Bytes id, Bytes) { version += id.size() == sizeof(LoggedConflict) ? 0 : 1; },
+                   [&](const Operation& operation) { visit(version, operation); });
 }
 
 std::string record_of_no_commits(Version first, uint64_t time_ms) {

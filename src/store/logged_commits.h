@@ -17,8 +17,8 @@ struct LoggedSpan {
 
 std::optional<LoggedSpan> span_of(Bytes record);
 bool holds_commits(Bytes record);
-// Of a record of commits.
-void read_operations(Bytes record, const std::function<void(const Operation&)>& visit);
+// Of a record of commits, each with its commit's version.
+void read_operations(Bytes record, const std::function<void(Version, const Operation&)>& visit);
 std::string record_of_no_commits(Version first, uint64_t time_ms);
 
 // A conflict is logged in a commit's form, with this as its id and no operations. It takes no version.

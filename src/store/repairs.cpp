@@ -46,7 +46,7 @@ void Repairs::keep_old_log(Version version, uint64_t most_bytes) {
 }
 
 bool Repairs::read_old_commits(Version after, Version last,
-                               const std::function<void(const Operation&)>& visit,
+                               const std::function<void(Version, const Operation&)>& visit,
                                const std::function<Version(Version)>& past_skips) {
   Version reached = after;
   core_.log.search(0, [&](LogOffset /*offset*/, Bytes record) {

@@ -33,7 +33,8 @@ class Repairs {
   // Shows the operations of the commits after `after`, which ended a batch, up to the end of the batch of
   // `last`. Returns whether the log's files still have them all. `past_skips` gives the last version that has
   // the same records as another only because no commit had the numbers between.
-  bool read_old_commits(Version after, Version last, const std::function<void(const Operation&)>& visit,
+  bool read_old_commits(Version after, Version last,
+                        const std::function<void(Version, const Operation&)>& visit,
                         const std::function<Version(Version)>& past_skips = std::identity());
 
  private:

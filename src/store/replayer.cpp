@@ -113,7 +113,7 @@ bool Replayer::replay_in_parallel(std::span<const Bytes> records, const SpareThr
 // Or a member, and a start after a power loss, would wait for each leaf in turn.
 void Replayer::read_ahead(std::span<const Bytes> records, const SpareThreads& threads) const {
   std::vector<Operation> operations;
-  const auto note = [&](const Operation& operation) {
+  const auto note = [&](Version, const Operation& operation) {
     if (operations.size() < kMostKeysAhead) operations.push_back(operation);
   };
   for (const Bytes record : records) read_operations(record, note);

@@ -19,7 +19,7 @@ struct LeftOut {};
 struct Walk {
   const PageSource& pages;
   const KeyRange& range;
-  std::function<void(std::string key, Bytes value)> visit;
+  std::function<void(const Cell& cell, Bytes value)> visit;
   std::vector<KeyRange> gaps{};
 
   void below(const Ref& ref, const KeyRange& bounds) try {
@@ -34,7 +34,7 @@ struct Walk {
 
   void take(const Cell& cell) try {
     std::string buffer;
-    visit(cell.key.str(), pages.value(cell, buffer, Access::kOnce));
+    visit(cell, pages.value(cell, buffer, Access::kOnce));
   } catch (const LeftOut&) {
     gaps.push_back(range_of_key(cell.key.str(), pages.geometry()));
   }
@@ -151,7 +151,7 @@ class ProofReader final : public PageSource {
 
 void prove_range(const Snapshot& snapshot, const KeyRange& range, size_t most_bytes, std::string& out) {
   const ProofWriter writer(snapshot.pages(), most_bytes, out);
-  Walk{writer, range, [](const std::string&, Bytes) {}}.below(snapshot.root(), {});
+  Walk{writer, range, [](const Cell&, Bytes) {}}.below(snapshot.root(), {});
 }
 
 void prove_page(const PageSource& pages, const Ref& ref, std::string& out) {
@@ -168,10 +168,14 @@ PageHandle read_proven_page(Bytes proof, const Digest& hash, Geometry geometry) 
 ProvenRange read_proven_range(Bytes proof, const KeyRange& range, const Digest& root, Geometry geometry) {
   ByteReader bytes(proof);
   const ProofReader reader(bytes, geometry);
-  Records records;
-  Walk walk{reader, range, [&](std::string key, Bytes value) { records.emplace(std::move(key), value); }};
+  ProvenRange proven;
+  const auto take = [&](const Cell& cell, Bytes value) {
+    if (proven.records.emplace(cell.key.str(), value).second) proven.written.push_back(cell.value_version());
+  };
+  Walk walk{reader, range, take};
   walk.below({0, root, kNowhere}, {});
-  return {std::move(records), std::move(walk.gaps)};
+  proven.gaps = std::move(walk.gaps);
+  return proven;
 }
 
 KeyRange range_of_key(const std::string& key, Geometry geometry) {

@@ -13,7 +13,8 @@ using Records = std::map<std::string, std::string, std::less<>>;
 
 struct ProvenRange {
   Records records;
-  std::vector<KeyRange> gaps;  // of which the proof says nothing, in order; they may reach beyond the range
+  std::vector<Version> written;  // the version that put each of those
+  std::vector<KeyRange> gaps;    // of which the proof says nothing, in order; they may reach beyond the range
 };
 
 // Appends the proof. It leaves out each bad page, and all that follows once `out` has `most_bytes`.

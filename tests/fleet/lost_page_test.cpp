@@ -5,7 +5,9 @@
 #include "replica/logged_step.h"
 #include "replica/offline/offline.h"
 #include "replica/repair_body.h"
+#include "store/changes.h"
 #include "store/spoil.h"
+#include "store/tree/tree_reader.h"
 
 namespace tidemark::fleet_test {
 namespace {
@@ -95,6 +97,35 @@ TEST_F(LostPage, LeavesAreRebuiltFromAnOlderCopyAndTheLog) {
 TEST_F(LostPage, SoIsAPageAboveThem) {
   change_much();
   spoil({1001}, 1);
+  expect_whole();
+}
+
+TEST_F(LostPage, ARebuildIsNoWrite) {
+  change_much();
+  ASSERT_FALSE(send(put(TestStore::key(1002), world.random.bytes(20'000))).error);
+  const auto last_writes = [&] {
+    const SnapshotPtr view = first.node->replica().view();
+    std::map<std::string, Version> written;
+    for (const auto& [key, value] : contents(*view))
+      written[key] = view->reader(Access::kKeep).last_write(key).second;
+    return written;
+  };
+  const auto before = last_writes();
+  const Version version = first.version();
+  spoil({1001}, 1);
+  ASSERT_TRUE(within(30s, [&] { return first.version() > version && all_in_step(100ms); }));
+  EXPECT_TRUE(last_writes() == before);
+  for (const Change& change :
+       list_changes(*ship.node->replica().view(), {.since = version}, Access::kKeep).list) {
+    ASSERT_EQ(change.kind, Change::Kind::kEraseRange) << change.key;
+    const auto next = expected.lower_bound(change.key);
+    EXPECT_TRUE(next == expected.end() || !KeyRange(change.key, change.value).contains(next->first));
+  }
+  Commit guarded;
+  for (const std::string& key :
+       {TestStore::key(1001), TestStore::key(1002), TestStore::key(1002) + "-absent"})
+    guarded.add({Operation::Kind::kRequireUnwritten, key, std::to_string(version)});
+  EXPECT_FALSE(send(guarded).error);
   expect_whole();
 }
 
@@ -301,8 +332,8 @@ TEST(UnshippedLog, IsKeptOnADiskThatReportsNoLimit) {
     store.fill(20, store.world.random.bytes(500));
     store->checkpoint();
   }
-  EXPECT_TRUE(
-      store->repairs().read_old_commits(shipped, store->current()->version(), [](const Operation&) {}));
+  EXPECT_TRUE(store->repairs().read_old_commits(shipped, store->current()->version(),
+                                                [](Version, const Operation&) {}));
 }
 
 }  // namespace

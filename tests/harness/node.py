@@ -159,12 +159,7 @@ class Node:
 
     def call(self, *words):
         self._client = self._client or self.client()
-        try:
-            return self._client.execute_command(*words)
-        except redis.ResponseError:
-            if words[0] == "SCAN":  # the node closes the connection too, but perhaps not yet
-                self._client.connection_pool.disconnect()
-            raise
+        return self._client.execute_command(*words)
 
     def put(self, pairs):
         """Commits a dict and returns the version."""

@@ -222,7 +222,7 @@ def test_greedy_clients_are_refused_within_the_memory_cap(lab):
         hoarders = [pool.submit(Wire(node.address).send, unfinished) for _ in range(40)]
         assert node.read("small") == b"1" and node.put({"small": "2"})
     assert hoarders[-1].result().reply().startswith("NOSPACE")
-    assert Wire(node.http_address).send(post).rest().startswith(b"HTTP/1.1 507")
+    assert Wire(node.http_address).send(post).rest().startswith(b"HTTP/1.1 504")
     # Unchecked, they would hold 600 MiB of requests and 40 GB of replies.
     assert peak_memory(node) - before < 200 * MIB
 
@@ -237,6 +237,21 @@ def test_a_commit_that_is_refused_unread_may_have_been_made_before(lab):
     put = "PUT", "a", b"x" * (15 * MIB)
     assert Wire(node.address).call("COMMIT", *put).startswith("NOSPACE")
     assert Wire(node.address).call("commit", "id", "x", "since", 1, *put).startswith("TIMEOUT")
+    wire = Wire(node.address)
+    assert wire.call("MULTI") == "OK" and wire.call("SET", *put[1:]).startswith("TIMEOUT")
+
+
+@pytest.mark.parametrize("place, code", [(None, "NOSPACE"), (0, "TIMEOUT"), (3000, "TIMEOUT")])
+def test_a_transaction_that_outgrows_the_buffers_is_in_doubt_only_with_an_id(lab, place, code):
+    node = lab.primary("--max-buffer-mb", 8)
+    requests = [("SET", f"k{n}", "x" * 4000) for n in range(3000)]
+    if place is not None:
+        requests.insert(place, ("COMMIT", "ID", "x", "SINCE", 1, "PUT", "a", "1"))
+    wire = Wire(node.address)
+    assert wire.call("MULTI") == "OK"
+    assert all(wire.call(*request) == "QUEUED" for request in requests)
+    assert wire.call("EXEC").startswith(code)
+    assert wire.call("DEL", "k0", "a") == 0
 
 
 def test_large_commits_wait_their_turn_for_memory(lab):

@@ -4,6 +4,7 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import redis
 
 from harness.wire import Wire, encode, fetch
 
@@ -255,3 +256,16 @@ def test_reset_logs_out(lab):
     node = lab.primary("--password-file", lab.directory / "password", client_options={"password": "pw"})
     replies = pipeline(Wire(node.address), "AUTH pw", "RESET", "GET a", "AUTH pw", "GET a")
     assert replies[2].startswith("NOAUTH") and replies[3:] == ["OK", None]
+
+
+def test_a_refused_scan_costs_a_pool_no_request(lab):
+    node = lab.primary()
+    follower = lab.follower(node)
+    client = follower.client()
+    for _ in range(500):
+        with pytest.raises(redis.ResponseError, match="plain-reads"):
+            client.scan()
+        assert client.ping()
+    for words in ("scan", 0), ("SCAN", 0, "MATCH", "*", "COUNT", 5):  # which phpredis never sends
+        wire = Wire(follower.address)
+        assert wire.call(*words).startswith("ERR") and wire.call("PING") == "PONG"

@@ -26,13 +26,17 @@ std::optional<KeyRange> first_proven_part(KeyRange range, const std::vector<KeyR
 class Part {
  public:
   // Without the older records, only those that the log puts become known.
-  Part(KeyRange range, std::optional<Records> older) : range_(std::move(range)), whole_(older) {
-    for (auto& [key, value] : std::move(older).value_or(Records())) add(key, std::exchange(value, {}));
+  Part(KeyRange range, std::optional<ProvenRange> older) : range_(std::move(range)), whole_(older) {
+    if (!older) return;
+    auto written = older->written.begin();
+    for (auto& [key, value] : older->records) add(key, std::exchange(value, {}), *written++);
   }
 
-  void apply(const Operation& operation) {
+  void apply(Version version, const Operation& operation) {
     using enum Operation::Kind;
     const auto& [kind, key, value] = operation;
+    const Version written = std::exchange(backdated_, std::nullopt).value_or(version);
+    if (kind == kWrittenAt) backdated_ = operation.version();
     if (kind == kEraseRange || kind == kClearPage) {
       const KeyRange erased = operation.range();
       auto record = records_.lower_bound(erased.low);
@@ -42,7 +46,7 @@ class Part {
     const auto record = records_.find(key);
     const bool held = record != records_.end();
     if (held && (kind == kPut || kind == kErase)) erase(record);
-    if (kind == kPut || (kind == kAppend && held)) add(key, value);
+    if (kind == kPut || (kind == kAppend && held)) add(key, value, written);
   }
 
   [[nodiscard]] Commit commit(const Damage& page, Geometry geometry) const {
@@ -50,32 +54,40 @@ class Part {
     const KeyRange range = whole_ ? range_ : range_of_key(records_.begin()->first, geometry);
     Commit commit;
     commit.clear_page(range, name_for_parts(page.hash));
-    for (const auto& [key, value] : records_) {
-      if (range.contains(key)) commit.put(key, value);
+    for (const auto& [key, record] : records_) {
+      if (range.contains(key)) commit.put_back(key, record.value, record.written);
     }
     return commit;
   }
 
  private:
-  void add(Bytes key, Bytes suffix) {
+  struct Record {
+    std::string value;
+    Version written = 0;
+  };
+  using Known = std::map<std::string, Record, std::less<>>;
+
+  void add(Bytes key, Bytes suffix, Version written) {
     if (!range_.contains(key)) return;
     const auto [record, is_new] = records_.try_emplace(std::string(key));
-    record->second += suffix;
-    bytes_ += suffix.size() + (is_new ? key.size() : 0);
+    record->second.value += suffix;
+    record->second.written = written;
+    bytes_ += suffix.size() + (is_new ? key.size() + sizeof written : 0);
     while (bytes_ > kMaxCommitBytes / 4 * 3) {
       range_.high = records_.rbegin()->first;
       erase(std::prev(records_.end()));
     }
   }
 
-  Records::iterator erase(Records::iterator record) {
-    bytes_ -= record->first.size() + record->second.size();
+  Known::iterator erase(Known::iterator record) {
+    bytes_ -= record->first.size() + sizeof(Version) + record->second.value.size();
     return records_.erase(record);
   }
 
   KeyRange range_;
   bool whole_;
-  Records records_;
+  Known records_;
+  std::optional<Version> backdated_;  // by an earlier rebuild, for its next put
   size_t bytes_ = 0;
 };
 
@@ -137,10 +149,9 @@ Commit rebuild_lost_page(Store& store, const PublicKey& key, const Lineage& line
     fail(Code::kCorrupt, "version {} is not an earlier one of this history", older.point.version);
   ProvenRange proven = read_proven_range(reader.rest(), page.range, older.root_hash, store.geometry());
   const auto range = first_proven_part(page.range, proven.gaps);
-  Part part = range ? Part(*range, std::move(proven.records)) : Part(page.range, std::nullopt);
-  if (!store.repairs().read_old_commits(
-          older.point.version, page.birth, [&](const Operation& operation) { part.apply(operation); },
-          std::bind_front(&Lineage::past_skips, &lineage))) {
+  Part part = range ? Part(*range, std::move(proven)) : Part(page.range, std::nullopt);
+  if (!store.repairs().read_old_commits(older.point.version, page.birth, std::bind_front(&Part::apply, &part),
+                                        std::bind_front(&Lineage::past_skips, &lineage))) {
     fail(Code::kExpired, "the log no longer has every commit since version {}", older.point.version);
   }
   return part.commit(page, store.geometry());

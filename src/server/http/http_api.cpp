@@ -217,7 +217,7 @@ void HttpConnection::post_commit(std::string body) {
       },
       [this](std::expected<Commit, Error> parsed) {
         or_error([&] {
-          if (!parsed) throw Error(parsed.error());
+          if (!parsed) throw refusal_of_unread_commit(parsed.error());
           commit(std::move(*parsed));
         });
       });

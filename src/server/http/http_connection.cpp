@@ -69,7 +69,7 @@ bool HttpConnection::advance(const std::function<void()>& step) {
   } catch (const Error& error) {
     // With a body unread, the next request cannot be found.
     if (!incoming_->parser.is_done()) framing_.keep_alive = false;
-    respond(error_response(error, framing_));
+    respond(error_response(refusal_of_unread(error), framing_));
     incoming_.reset();
     return framing_.keep_alive;
   }
@@ -141,8 +141,14 @@ void HttpConnection::respond_from_pool(ReadTier tier, std::move_only_function<Ht
       });
 }
 
+Error HttpConnection::refusal_of_unread(const Error& error) const {
+  const bool has_head = incoming_ && incoming_->parser.is_header_done();
+  const bool posts = has_head ? incoming_->parser.head.method == "POST" : unread_input().starts_with("POST");
+  return posts ? refusal_of_unread_commit(error) : error;
+}
+
 void HttpConnection::reply_with_refusal(const Error& error, Count reason) {
-  HttpResponse response = error_response(error);
+  HttpResponse response = error_response(refusal_of_unread(error));
   if (reason == Count::kRefusedAtConnectionLimit) response.status = HttpStatus::kUnavailable;
   if (reason == Count::kTimedOut) response.status = HttpStatus::kRequestTimeout;
   append_output(response.serialize({}));

@@ -43,6 +43,8 @@ class HttpConnection final : public Connection {
     }
   }
 
+  [[nodiscard]] Error refusal_of_unread(const Error& error) const;
+
   // In http_api.cpp.
   void authorize(const HttpHead& head);
   void route(const HttpHead& head, std::string body);

@@ -13,9 +13,23 @@ namespace {
 constexpr resp::RequestLimits kLimits{kMaxRequestBytes, kMaxArguments, kMaxValueBytes};
 constexpr resp::RequestLimits kLimitsBeforeLogin{kAllowanceBytes / 2, 16};
 
-bool begins_commit_with_id(Bytes input) {
-  constexpr Bytes kWords = "\n$6\r\nCOMMIT\r\n$2\r\nID\r\n";
-  return boost::istarts_with(input.substr(std::min(input.find('\n'), input.size())), kWords);
+// By its first bytes, which is all that there may be of it. An inline command's words have many spellings.
+bool may_begin_commit_with_id(Bytes input) {
+  if (!input.starts_with('*')) return true;
+  const Bytes words = input.substr(std::min(input.find('\n'), input.size()));
+  return std::ranges::any_of(
+      std::array<Bytes, 2>{"\n$6\r\nCOMMIT\r\n$2\r\nID\r\n", "\n$5\r\nMULTI\r\n"},
+      [&](Bytes start) { return boost::istarts_with(start, words.substr(0, start.size())); });
+}
+
+// As its scan() writes it: in capitals, with any of COUNT, MATCH and TYPE in that order.
+bool has_form_of_phpredis_scan(Arguments request) {
+  if (request.size() < 2 || request[0] != "SCAN") return false;
+  size_t next = 2;
+  for (const Bytes option : {"COUNT", "MATCH", "TYPE"}) {
+    if (next < request.size() && request[next] == option) next += 2;
+  }
+  return next == request.size();
 }
 
 }  // namespace
@@ -64,8 +78,7 @@ bool RespConnection::handle(Arguments request) {
   const size_t reply_start = out().size();
   exec_came_last_ = false;
   may_be_phpredis_scan_ = came_alone_ && !transaction_ && library_.empty() &&
-                          protocol_ == resp::Protocol::kResp2 && request.size() > 1 &&
-                          is_word(request[0], "SCAN");
+                          protocol_ == resp::Protocol::kResp2 && has_form_of_phpredis_scan(request);
   try {
     const Command& command = find_command(request);
     exec_came_last_ = command.run == &RespConnection::exec && transaction_;
@@ -121,10 +134,9 @@ void RespConnection::reply_with_error(const Error& error) {
     close_after_replies();
 }
 
-// The ID of a commit that is refused unread cannot be looked up.
 void RespConnection::reply_with_refusal(const Error& error, Count /*reason*/) {
-  const bool in_doubt = error.code() == Code::kNoSpace && begins_commit_with_id(unread_input());
-  reply_with_error(in_doubt ? may_have_happened(error) : error);
+  const bool may_have_id = transaction_ || may_begin_commit_with_id(unread_input());
+  reply_with_error(may_have_id ? refusal_of_unread_commit(error) : error);
 }
 
 // phpredis sends MULTI by itself. It takes EXEC's error for the head of an array, and then waits for the
@@ -313,6 +325,16 @@ void RespConnection::multi(Arguments /*request*/) {
 }
 
 void RespConnection::queue(const Command& command, Arguments request) {
+  try {
+    add_to_transaction(command, request);
+  } catch (const Error& error) {
+    if (error.code() != Code::kNoSpace) throw;
+    transaction_->starve(error);
+  }
+  resp::put_status(out(), "QUEUED");
+}
+
+void RespConnection::add_to_transaction(const Command& command, Arguments request) {
   if (command.kind == Command::Kind::kWrite) {
     // A client that pipelines its transaction is told by EXEC, where it looks for the reason.
     if (multi_came_alone_ && !on_primary()) throw not_the_primary();
@@ -322,12 +344,12 @@ void RespConnection::queue(const Command& command, Arguments request) {
   } else if (command.kind == Command::Kind::kConstant) {
     const size_t reply_start = out().size();
     (this->*command.run)(request);
-    transaction_->queue_reply(out().substr(reply_start));
+    std::string reply = out().substr(reply_start);
     out().resize(reply_start);
+    transaction_->queue_reply(std::move(reply));
   } else {
     fail(Code::kInvalid, "{} cannot be part of a transaction; send it before MULTI", command.name);
   }
-  resp::put_status(out(), "QUEUED");
 }
 
 void RespConnection::exec(Arguments /*request*/) {
@@ -337,6 +359,7 @@ void RespConnection::exec(Arguments /*request*/) {
     note_refused_exec();
     return resp::put_error(out(), "EXECABORT", "Transaction discarded because of previous errors.");
   }
+  if (const auto starvation = transaction->starvation()) throw Error(*starvation);
   if (transaction->session() != session()) {
     note_refused_exec();
     return resp::put_error(out(), "EXECABORT",

@@ -84,6 +84,7 @@ class RespConnection final : public Connection {
   bool reads_in_line(Arguments request);
   bool reads_little(Arguments request);
   void queue(const Command& command, Arguments request);
+  void add_to_transaction(const Command& command, Arguments request);
   void submit(std::shared_ptr<Transaction> transaction);
   void read_then_check_watches(const std::shared_ptr<Transaction>& transaction);
   void submit(Commit commit, WriteReply reply, std::shared_ptr<Transaction> transaction);

@@ -29,7 +29,8 @@ Transaction::Transaction(Form form, SessionPtr session, std::unique_ptr<Watches>
     : form_(form), session_(std::move(session)), watches_(std::move(watches)), claim_(*session_->budget) {}
 
 void Transaction::queue_write(Arguments request) {
-  if (spoiled_) return;
+  names_id_ |= request.size() > 1 && is_word(request[0], "COMMIT") && is_word(request[1], "ID");
+  if (dropped()) return;
   const size_t first = commit_.encoded().size();
   WriteReply reply;
   std::string refusal;
@@ -48,7 +49,7 @@ void Transaction::queue_write(Arguments request) {
 }
 
 void Transaction::queue_read(Arguments request) {
-  if (spoiled_) return;
+  if (dropped()) return;
   const size_t first = commit_.encoded().size();
   reach_ = std::max(reach_, plan_read(commit_, request, *session_->user));
   asks_for_earlier_read_ |= reach_ == Reach::kNothing && is_word(request[0], "LASTREAD");
@@ -64,7 +65,7 @@ void Transaction::queue_request(Arguments request, bool writes) {
 }
 
 void Transaction::queue_reply(std::string reply) {
-  if (spoiled_) return;
+  if (dropped()) return;
   make_room(reply.size());
   queued_.emplace_back(std::move(reply));
 }
@@ -100,6 +101,19 @@ void Transaction::check_from(size_t first) const {
 
 void Transaction::spoil() {
   spoiled_ = true;
+  drop_all();
+}
+
+void Transaction::starve(const Error& why) {
+  starved_ = why;
+  drop_all();
+}
+
+std::optional<Error> Transaction::starvation() const {
+  return names_id_ ? starved_.transform(refusal_of_unread_commit) : starved_;
+}
+
+void Transaction::drop_all() {
   queued_.clear();
   queued_.shrink_to_fit();
   queued_bytes_ = 0;

@@ -34,15 +34,19 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   // `watches` may be null.
   Transaction(Form form, SessionPtr session, std::unique_ptr<Watches> watches = nullptr);
 
-  // If one of these throws, call spoil().
+  // If one of these throws, call starve() or spoil().
   void queue_write(Arguments request);
   void queue_read(Arguments request);
   // For a request whose reply is known already, such as PING.
   void queue_reply(std::string reply);
   // Drops what is queued and what comes later, so that EXEC does nothing.
   void spoil();
+  // The same for a lack of buffers. EXEC reports that, since only then is it known whether there is an ID.
+  void starve(const Error& why);
 
   [[nodiscard]] bool spoiled() const { return spoiled_; }
+  // What EXEC says after starve().
+  [[nodiscard]] std::optional<Error> starvation() const;
   [[nodiscard]] const SessionPtr& session() const { return session_; }
   [[nodiscard]] bool watches() const { return watches_ != nullptr; }
   [[nodiscard]] bool is_commit() const { return writes_end_ > 0 || watches_ || form_ == Form::kOneRequest; }
@@ -84,6 +88,8 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   };
   using Queued = std::variant<Write, Request, std::string>;
 
+  void drop_all();
+  [[nodiscard]] bool dropped() const { return spoiled_ || starved_; }
   // For one more step, and what it owns.
   void make_room(size_t bytes);
   void queue_request(Arguments request, bool writes);
@@ -108,6 +114,8 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   bool gives_values_ = false;
   bool asks_for_earlier_read_ = false;
   bool spoiled_ = false;
+  bool names_id_ = false;  // also in a request that was dropped
+  std::optional<Error> starved_;
   std::optional<Reader> reader_;  // which keeps the memory of reply_ claimed
   std::string reply_;             // of the last run(), or of answer_ahead()
   bool watch_failed_ = false;     // in the last run()

@@ -40,10 +40,10 @@ Ref TreeEditor::make(unsigned level, std::span<const Cell> cells) {
   return born_now(page);
 }
 
-Ref TreeEditor::make_value_page(std::span<const Ref> parts, Bytes rest) {
+Ref TreeEditor::make_value_page(Version birth, std::span<const Ref> parts, Bytes rest) {
   Page* page = change_.make_page();
   PageWriter(*page).fill_value(parts, rest);
-  return born_now(page);
+  return Ref::to_unsaved(page, birth);
 }
 
 void TreeEditor::descend(Bytes key) {
@@ -117,16 +117,25 @@ const Page* TreeEditor::sibling(size_t depth, bool right) try {
   throw;
 }
 
+void TreeEditor::backdate_next_put(Version written) {
+  if (written == 0 || written >= version_)
+    fail(Code::kCorrupt, "a commit puts back a value that is no older");
+  backdated_ = written;
+}
+
 void TreeEditor::put(Bytes key, Bytes value) {
   if (key.empty() || key.size() > geometry_.max_key()) {
     fail(Code::kInvalid, "a key has {} bytes; with this page size it must have 1 to {}", key.size(),
          geometry_.max_key());
   }
-  Cell cell{.key = {key, {}}, .value = value, .stamp = version_};
+  Cell cell{.key = {key, {}}, .value = value, .stamp = version_, .written = std::exchange(backdated_, 0)};
   if (geometry_.is_large(key.size(), value.size())) {
+    const Version birth = cell.value_version();
+    cell.written = 0;
     cell.large_size = static_cast<uint32_t>(std::exchange(cell.value, {}).size());
-    file_.note_large_value(version_);
-    cell.ref = build_large_value(value, geometry_, std::bind_front(&TreeEditor::make_value_page, this));
+    file_.note_large_value(birth);
+    cell.ref =
+        build_large_value(value, geometry_, std::bind_front(&TreeEditor::make_value_page, this, birth));
   }
   if (!step_right(key)) descend(key);
   const size_t depth = path_.size() - 1;
@@ -168,7 +177,7 @@ ValuePieces TreeEditor::take_apart_in_memory(Bytes key, const Cell& cell) try {
   for (Ref& part : pieces.full) {
     if (part.unsaved() == nullptr) {
       pieces.other.push_back(part);
-      part = make_value_page({}, file_.load(part, Access::kOnce)->value_bytes());
+      part = make_value_page(version_, {}, file_.load(part, Access::kOnce)->value_bytes());
     }
     part.birth = version_;
   }
@@ -189,7 +198,7 @@ void TreeEditor::append(Bytes key, Bytes suffix) {
   ValuePieces pieces = take_apart_in_memory(key, cell);
   file_.note_large_value(version_);
   cell.ref = build_large_value(pieces.full, pieces.rest.append(suffix), geometry_,
-                               std::bind_front(&TreeEditor::make_value_page, this));
+                               std::bind_front(&TreeEditor::make_value_page, this, version_));
   cell.large_size += static_cast<uint32_t>(suffix.size());
   cell.stamp = version_;
   for (const Ref& page : pieces.other) change_.drop(page);

@@ -26,6 +26,8 @@ class TreeEditor {
   void keep_apart() { apart_ = true; }
   // Whether that would have spared the last exception.
   [[nodiscard]] bool met_bad_sibling() const { return met_bad_sibling_; }
+  // The next put's cell is stamped as ever, but its value counts as written by that earlier version.
+  void backdate_next_put(Version written);
   void put(Bytes key, Bytes value);
   // Gives the hashes that put() would. The key must have a large value.
   void append(Bytes key, Bytes suffix);
@@ -66,7 +68,7 @@ class TreeEditor {
   Page* own(const Ref& ref, const Key& key);
   const Page& load(const Ref& ref, const Key& key);
   Ref make(unsigned level, std::span<const Cell> cells);
-  Ref make_value_page(std::span<const Ref> parts, Bytes rest);
+  Ref make_value_page(Version birth, std::span<const Ref> parts, Bytes rest);
   // Copies its full pages that are not in memory, and lists the originals among the others.
   ValuePieces take_apart_in_memory(Bytes key, const Cell& cell);
   [[nodiscard]] Ref born_now(const Page* page) const { return Ref::to_unsaved(page, version_); }
@@ -92,6 +94,7 @@ class TreeEditor {
   Geometry geometry_;
   Ref root_;
   Version version_ = 0;
+  Version backdated_ = 0;
   bool confined_ = false;
   bool apart_ = false;
   bool met_bad_sibling_ = false;

@@ -13,12 +13,15 @@ PROGRAM = """
     $redis = new Redis;
     $redis->connect("127.0.0.1", (int) $argv[1]);
     $got = [];
-    $cursor = null;
-    try { $redis->scan($cursor, $argv[2] ?: null); } catch (RedisException) {}
-    for ($slot = 1; $slot <= 10; ++$slot) {
-      try { $got[$slot] = $redis->get("slot/$slot"); } catch (RedisException) {}
+    $any = $argv[2] ?: "*";
+    foreach ([[$argv[2] ?: null], [$any], [$any, 5], [$argv[2] ?: null, 5], [$any, 5, "string"]] as $options) {
+      $cursor = null;
+      try { $redis->scan($cursor, ...$options); } catch (RedisException) {}
+      for ($slot = 1; $slot <= 10; ++$slot) {
+        try { $got[] = [$slot, $redis->get("slot/$slot")]; } catch (RedisException) {}
+      }
     }
-    echo json_encode((object) $got);
+    echo json_encode($got);
 """
 p = Node("p").init().primary()
 version = p.call("COMMIT", *[word for n in range(1, 11) for word in ("PUT", f"slot/{n}", f"cargo {n}")])
@@ -30,5 +33,5 @@ assert ship.follower(p.addr, "--plain-reads").reaches(version, 30)
 pattern = "slot/*" if os.environ.get("CONTROL") else ""
 done = subprocess.run(["php", "-r", PROGRAM, str(ship.port), pattern], stdout=subprocess.PIPE, check=True)
 got = json.loads(done.stdout)
-wrong = {f"slot/{n}": value for n, value in got.items() if value != f"cargo {n}"}
+wrong = {f"slot/{n}": value for n, value in got if value != f"cargo {n}"}
 finish(not wrong, f"{len(wrong)} of {len(got)} answers are another key's value: {list(wrong.items())[:3]}")

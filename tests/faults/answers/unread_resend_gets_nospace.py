@@ -1,7 +1,6 @@
 """A commit with an ID is made. Its resend over HTTP meets full client buffers, and must not be told NOSPACE,
 which means that nothing changed. CONTROL=1 leaves the buffers free.
 """
-# Known issue: unread-resend
 import json
 import socket
 import time

@@ -3,7 +3,6 @@ from the follower's older copy and its log. No client writes those keys again. S
 import must undo the whole batch.
 CONTROL=1 leaves the page sound.
 """
-# Known issue: undo-after-repair
 import os
 
 from archive_rig import archived, start_archiver
