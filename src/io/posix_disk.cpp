@@ -206,6 +206,13 @@ class PosixFile final : public File {
     return false;
   }
 
+  [[nodiscard]] bool is_at(const Path& path) const {
+    struct stat own{};
+    struct stat named{};
+    return ::fstat(fd_, &own) == 0 && ::stat(path.c_str(), &named) == 0 && own.st_dev == named.st_dev &&
+           own.st_ino == named.st_ino;
+  }
+
   void stop_read_ahead() const { ::posix_fadvise(fd_, 0, 0, POSIX_FADV_RANDOM); }
 
  private:
@@ -301,7 +308,7 @@ class PosixDisk final : public Disk {
   }
 
   void sync_directory(const Path& directory) override {
-    PosixFile(or_current(directory), O_RDONLY | O_DIRECTORY).sync_entries();
+    open_directory(or_current(directory))->sync_entries();
   }
 
   void rename(const Path& from, const Path& to) override {
@@ -370,7 +377,19 @@ class PosixDisk final : public Disk {
     }
   }
 
+  // A store's own stays open. Its sync follows changes that cannot be taken back, so it must not fail for
+  // want of a descriptor.
+  std::shared_ptr<PosixFile> open_directory(const Path& directory) {
+    const auto open_it = [&] { return std::make_shared<PosixFile>(directory, O_RDONLY | O_DIRECTORY); };
+    if (guard_ == nullptr || !guard_->covers(directory / "file")) return open_it();
+    const std::lock_guard lock(directory_mutex_);
+    if (!own_directory_ || !own_directory_->is_at(directory)) own_directory_ = open_it();
+    return own_directory_;
+  }
+
   FileGuard* guard_;
+  std::mutex directory_mutex_;
+  std::shared_ptr<PosixFile> own_directory_;
 };
 
 }  // namespace

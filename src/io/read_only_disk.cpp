@@ -57,6 +57,8 @@ class ReadOnlyDisk final : public Disk {
 
 }  // namespace
 
+std::unique_ptr<File> make_empty_file() { return std::make_unique<ReadOnlyFile>(nullptr); }
+
 std::unique_ptr<Disk> make_read_only_disk(Disk& disk) { return std::make_unique<ReadOnlyDisk>(disk); }
 
 }  // namespace tidemark

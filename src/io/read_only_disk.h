@@ -7,5 +7,7 @@
 namespace tidemark {
 
 std::unique_ptr<Disk> make_read_only_disk(Disk& disk);
+// What such a disk gives in place of a new file.
+std::unique_ptr<File> make_empty_file();
 
 }  // namespace tidemark

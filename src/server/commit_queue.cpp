@@ -10,6 +10,10 @@ namespace {
 // The bookkeeping of a commit, here and in the node. It also bounds the number of tiny commits.
 constexpr size_t kBytesPerCommit = 256;
 constexpr size_t kBytesPerBatch = 768;
+// Tiny operations take far longer than their bytes suggest. At this weight, a connection has about as many
+// under way as one commit may have.
+constexpr size_t kBytesPerOperation = 32;
+constexpr size_t kManyOperations = 1000;
 // Enough to keep the log busy while it syncs; more would only make everyone's commits queue for longer.
 constexpr size_t kOutstandingBytes = 16 * kMiB;
 // Commits that average no more than this count in full until their results, which saves a wake-up.
@@ -20,7 +24,8 @@ constexpr Duration kLongWait = std::chrono::seconds(2);
 }  // namespace
 
 size_t CommitQueue::add(Commit commit, const std::shared_ptr<CommitLine>& line, size_t reply_bytes) {
-  const size_t bytes = commit.encoded().size() + kBytesPerCommit + reply_bytes;
+  const size_t for_work = commit.size() > kManyOperations ? commit.size() * kBytesPerOperation : 0;
+  const size_t bytes = commit.encoded().size() + kBytesPerCommit + reply_bytes + for_work;
   commits_.push_back(std::move(commit));
   owners_.push_back({line, line->added++, bytes});
   bytes_ += bytes;

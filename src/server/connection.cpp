@@ -275,6 +275,10 @@ void Connection::close() {
 
 void Connection::commit(Commit commit, size_t reply_bytes) {
   if (phase_ == Phase::kClosed) return;
+  // A procedure has a limit of its own, beside that on watched keys.
+  if (commit.size() > kMaxOperations && commit.procedure() == nullptr)
+    fail(Code::kInvalid, "a commit may have {} operations, since all others wait for it; split it",
+         kMaxOperations);
   user()->require_operations(commit.encoded());
   log_erased_ranges(commit);
   if (!commit_line_) commit_line_ = std::make_shared<CommitLine>(this);

@@ -15,7 +15,7 @@ constexpr size_t kMaxArguments = 4 * kMiB;
 constexpr size_t kMaxReplyBytes = 128 * kMiB;
 // All other commits wait while the writer goes through these.
 constexpr size_t kMaxWatchedKeys = 100'000;
-constexpr size_t kMaxProcedureSteps = 250'000;
+constexpr size_t kMaxOperations = 250'000;
 // A range stops once it has this many bytes of keys and values.
 constexpr size_t kMaxRangeBytes = 8 * kMiB;
 constexpr size_t kDefaultRangeLimit = 1000;

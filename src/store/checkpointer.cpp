@@ -271,7 +271,8 @@ void Checkpointer::begin() {
               .changes = parts_.tip.changes(),
               .fill = std::clamp(fill(), kFillWhenDue, 1.0),
               .after_a_pass = !cleaner_.walking(),
-              .hurried = hurried_.exchange(false)});
+              .hurried = hurried_.exchange(false),
+              .keeps_all_ids = std::exchange(keeps_all_ids_, false)});
   stacked_ = false;
   pace();
 }
@@ -311,8 +312,9 @@ void Checkpointer::finish() {
   next.root = saved_ref(tree.snapshot->root());
   next.log_start = run_->log_end;
   next.erases = tree.erases.encode();
-  next.commit_ids = parts_.ids.save(
-      run_->ids, parts_.room.now().id_allowance(parts_.ids.saved_bytes(), manifest_.used.segments().size()));
+  const uint64_t allowance =
+      parts_.room.now().id_allowance(parts_.ids.saved_bytes(), manifest_.used.segments().size());
+  next.commit_ids = parts_.ids.save(run_->ids, run_->keeps_all_ids ? UINT64_MAX : allowance);
   const uint64_t written = parts_.file.records().bytes_written();
   last_segments_written_ =
       (written - std::exchange(written_before_, written)) / parts_.file.layout().segment_bytes();
@@ -409,6 +411,17 @@ void Checkpointer::adopt_staged(const Target& target, const SegmentUse& added, c
   saved_changes_ = parts_.tip.changes();
   written_before_ = parts_.file.records().bytes_written();
   last_begun_ = parts_.environment.clock.now();
+}
+
+bool Checkpointer::may_keep_all_ids() {
+  uint64_t bytes = 0;
+  {
+    const auto lock = parts_.tip.lock();
+    if (manifest_.commit_ids.complete_since <= parts_.ids.complete_since()) return false;
+    bytes = parts_.ids.bytes_of_all();
+  }
+  measure_room();
+  return keeps_all_ids_ = parts_.room.now().admits(StoreRoom::Use::kAdds, bytes, 0);
 }
 
 void Checkpointer::drop_spare_log() { parts_.log.trim(manifest_.log_start); }

@@ -45,6 +45,8 @@ class Checkpointer {
   // unless the tree is on the log's own history and `lost_ids` is the newest version whose id is missing.
   void adopt_staged(const Target& target, const SegmentUse& added, const DroppedRecords& dropped,
                     std::optional<Version> lost_ids);
+  // Whether ids that left a tight disk would fit beside its reserve. If so, the next checkpoint lets none go.
+  bool may_keep_all_ids();
   // Gives back the free space that the next checkpoint is unlikely to need.
   void shrink_files();
   // Gives back all of it, if the disk is short or a commit lacks room. The log, the headers and open
@@ -96,6 +98,7 @@ class Checkpointer {
     double fill;        // of the room for unsaved pages, when it began
     bool after_a_pass;  // of the cleaner
     bool hurried;
+    bool keeps_all_ids;
   };
 
   [[nodiscard]] uint64_t memory_for_unsaved() const;
@@ -130,6 +133,7 @@ class Checkpointer {
   PageSink sink_;
   Cleaner cleaner_;
   std::unique_ptr<Run> run_;
+  bool keeps_all_ids_ = false;
   bool settling_ = false;
   bool stacked_ = false;       // by the latest checkpoint, so far
   bool stacked_many_ = false;  // by the last one that ended

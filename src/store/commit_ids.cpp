@@ -13,6 +13,8 @@ constexpr size_t kRecordHeadBytes = sizeof kFormat + sizeof(Version);
 // Unsaved slots are held twice, and three times while they are written. Only a flood of tiny commits gets
 // here.
 constexpr size_t kMostUnsavedBytes = size_t{5} << 20;
+// A bad sector costs a whole record.
+constexpr size_t kRecordBytes = size_t{128} << 10;
 
 struct FirstEntry {
   CommitId id;
@@ -165,7 +167,10 @@ void CommitIds::remember(const Pending& pending) {
   }
   window_.return_to(newest, &unsaved_);
   bytes_ = window_.bytes();
-  if (unsaved_.size() >= kMostUnsavedBytes) piled_up_ = true;
+  if (unsaved_.size() < kRecordBytes) return;
+  const size_t bytes = unsaved_.size();
+  to_save_again_.push_back({std::exchange(unsaved_, {}), window_.newest()});
+  if (to_save_again_.size() * bytes >= kMostUnsavedBytes) piled_up_ = true;
 }
 
 std::optional<std::string> CommitIds::read_on(IdCursor& cursor, Version tip, size_t record_bytes) const {
@@ -228,7 +233,7 @@ void CommitIds::save_again() {
   merged_before_ = 0;
   unsaved_.clear();
   to_save_again_.clear();
-  window_.store_again(kMostUnsavedBytes / IdWindow::kSlotBytes,
+  window_.store_again(kRecordBytes / IdWindow::kSlotBytes,
                       [this](Version before, Bytes stored, Version newest) {
                         to_save_again_.push_back({record_head(before) += stored, newest});
                       });

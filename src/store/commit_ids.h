@@ -70,6 +70,8 @@ class CommitIds {
   // `most_bytes` leave the disk, and are then remembered only until a restart.
   SavedIds save(Capture& capture, uint64_t most_bytes);
   [[nodiscard]] uint64_t saved_bytes() const { return saved_slots_ * IdWindow::kSlotBytes; }
+  // What save_again() would write.
+  [[nodiscard]] uint64_t bytes_of_all() const { return window_.stored_bytes(); }
   void set_file_bytes(uint64_t bytes) { log_.set_segment_bytes(bytes); }
   void trim(const SavedIds& saved) { log_.trim(saved.start); }
 

@@ -61,8 +61,9 @@ class IdWindow {
 
   [[nodiscard]] bool empty() const { return slots_.empty(); }
   [[nodiscard]] bool full() const { return slots_.size() == capacity_; }
+  [[nodiscard]] size_t stored_bytes() const { return slots_.size() * kSlotBytes; }
   [[nodiscard]] size_t bytes() const {
-    return slots_.size() * kSlotBytes + heads_.size() * sizeof(uint32_t) + marks_.size() * sizeof(Version);
+    return stored_bytes() + heads_.size() * sizeof(uint32_t) + marks_.size() * sizeof(Version);
   }
   [[nodiscard]] Version newest() const { return newest_; }
   // No commit that was sent at this version or a later one has been dropped.

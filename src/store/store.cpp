@@ -105,6 +105,14 @@ uint64_t Store::log_end() const { return core_->log.synced_end(); }
 void Store::checkpoint() {
   const std::lock_guard lock(core_->checkpoint_mutex);
   upkeep_.save_tip();
+  // A stopped store needs no margin for overwrites. The next checkpoint of a running one takes it back.
+  if (!core_->checkpointer.may_keep_all_ids()) return;
+  {
+    const auto tip_lock = core_->tip.lock();
+    core_->ids.save_again();
+    core_->mover.touch();
+  }
+  upkeep_.save_tip();
 }
 
 VerifyReport Store::verify(const std::function<void(uint64_t)>& progress) {

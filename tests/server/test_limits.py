@@ -77,7 +77,7 @@ def test_a_request_may_take_128_mib_on_the_wire(primary):
 def test_a_request_may_have_4194304_arguments(primary):
     primary.put({"a": "1"})
     wire, most = Wire(primary.address), 4_194_304
-    assert wire.send(b"*%d\r\n$3\r\nDEL\r\n" % most + b"$1\r\na\r\n" * (most - 1)).reply() == 1
+    assert wire.send(b"*%d\r\n$6\r\nEXISTS\r\n" % most + b"$1\r\na\r\n" * (most - 1)).reply() == most - 1
     assert wire.send(b"*%d\r\n" % (most + 1)).reply().startswith("ERR")
     assert wire.rest() == b""
 

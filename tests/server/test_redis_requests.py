@@ -45,9 +45,9 @@ def test_only_the_primary_serves_plain_reads_unless_the_operator_chooses(lab):
     for node in strict, standby, plain:
         node.wait_version(version)
         assert Wire(node.address).call("WATCH", "a").startswith("READONLY")
-    for node, code in (strict, "ERR"), (standby, "READONLY"):
+    for node in strict, standby:
         for refusal in pipeline(Wire(node.address), *PLAIN_READS):
-            assert refusal.startswith(code) and "--plain-reads" in refusal and "READ" in refusal
+            assert refusal.startswith("READONLY") and "--plain-reads" in refusal and "READ" in refusal
         assert transaction(Wire(node.address), "GET a").startswith("EXECABORT")
     wire = Wire(plain.address)
     assert pipeline(wire, *PLAIN_READS) == pipeline(Wire(primary.address), *PLAIN_READS)
@@ -268,4 +268,31 @@ def test_a_refused_scan_costs_a_pool_no_request(lab):
         assert client.ping()
     for words in ("scan", 0), ("SCAN", 0, "MATCH", "*", "COUNT", 5):  # which phpredis never sends
         wire = Wire(follower.address)
-        assert wire.call(*words).startswith("ERR") and wire.call("PING") == "PONG"
+        assert wire.call(*words).startswith("READONLY") and wire.call("PING") == "PONG"
+
+
+@pytest.mark.parametrize(
+    "form", ["GETDEL {0}", "GETSET {0} x", "SET {0} x GET", "MULTI,GET {0},DEL {0},EXEC"]
+)
+def test_a_pipeline_of_writes_that_give_large_values_is_refused_nothing(lab, form):
+    node = lab.primary("--max-buffer-mb", 16)
+    value = "v" * MIB
+    for number in range(40):
+        node.put({f"k{number}": value})
+    requests = [request for number in range(40) for request in form.format(f"k{number}").split(",")]
+    replies = pipeline(Wire(node.address), *requests)
+    assert sum(reply in (value.encode(), [value.encode(), 1]) for reply in replies) == 40
+
+
+def test_a_commit_of_too_many_operations_is_refused(lab):
+    node = lab.primary()
+    wire, keys = Wire(node.address), [f"k{number}" for number in range(250_000)]
+    assert wire.call("SET", "k0", "1") == "OK"
+    assert "250000 operations" in wire.call("DEL", *keys, "one more")
+    assert [wire.call("MULTI"), wire.call("DEL", *keys), wire.call("SET", "a", "1")] == [
+        "OK",
+        "QUEUED",
+        "QUEUED",
+    ]
+    assert "250000 operations" in wire.call("EXEC")
+    assert wire.call("DEL", *keys) == 1

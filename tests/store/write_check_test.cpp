@@ -88,6 +88,29 @@ TEST(WriteCheck, AGoldenHeaderHasItsOutline) {
   EXPECT_LT(outline.last_erase("other"), header.label.version - 1);
 }
 
+// The file has the commit's operations, as the log does, after the root hash that they led to.
+TEST(WriteCheck, AGoldenRebuildGivesItsRootAndIsNoWrite) {
+  TestStore store;
+  const std::string large(2000, 'x');
+  const Version small_put = make(store, {Kind::kPut, "a", "1"});
+  const Version large_put = make(store, {Kind::kPut, "b", large});
+  Commit rebuild;
+  rebuild.clear_page({}, name_for_parts(store->current()->root_hash()));
+  rebuild.put_back("a", "1", small_put);
+  rebuild.put_back("b", large, large_put);
+  rebuild = rebuild.kept_apart();
+  ASSERT_FALSE(store.commit(rebuild).error);
+  for (int run = 0; run < 2; ++run, store.crash()) {
+    const std::string made = std::string(bytes_of(store->current()->root_hash())).append(rebuild.encoded());
+    EXPECT_TRUE(made == read_file(posix_disk(), Path(TIDEMARK_GOLDEN) / "0.5.0" / "rebuild.commit"));
+    EXPECT_EQ(written(store, "a", small_put), Written::kNo);
+    EXPECT_EQ(written(store, "b", small_put), Written::kYes);
+    EXPECT_EQ(written(store, "b", large_put), Written::kNo);
+    EXPECT_EQ(written(store, "absent", small_put), Written::kNo);
+    store.expect_sound();
+  }
+}
+
 TEST(Refusal, SaysThatNothingChangedOnlyIfNoSendOfTheIdDid) {
   TestStore store;
   const auto with_id = [](Bytes id) {

@@ -49,7 +49,7 @@ class Diff {
       const SnapshotPtr then = rebuild(first);
       undo_all([&](const Visitor& take) { then->scan(range_, Direction::kForward, take); });
     } else {
-      undo_all([&](const Visitor& take) { first.verify(environment_, temp_directory_, take); });
+      undo_all([&](const Visitor& take) { first.verify(take); });
     }
     const std::string outcome = file_.finish();
     progress_.finish(fmt::format("Against version {}: {}", first.position().version(), outcome),

@@ -20,7 +20,7 @@ DirectoryReport verify(const Local& local) {
   if (!std::filesystem::is_regular_file(local.directory))
     return verify_directory(environment, replica_options(local), reporting_to(progress));
   return BackupFile(environment.disk, local.directory, system_spare_threads(), reporting_to(progress))
-      .verify(environment, temp_directory_or_default({}));
+      .verify();
 }
 
 // What the next start would find, though the store is sound in itself.

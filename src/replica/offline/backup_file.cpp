@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "replica/logged_step.h"
-#include "replica/offline/scratch_store.h"
+#include "store/empty_snapshot.h"
 #include "store/tree/hashing_draft.h"
 
 namespace tidemark {
@@ -37,15 +37,15 @@ BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads thre
   slices_.merge(source.slices);
 }
 
-DirectoryReport BackupFile::verify(Environment environment, const Path& scratch, const Visitor& on_record) {
+DirectoryReport BackupFile::verify(const Visitor& on_record) {
   TIDEMARK_CHECK(files_.size() == 1);
-  return hash_backup(environment, scratch, on_record, nullptr);
+  return hash_backup(on_record, nullptr);
 }
 
-uint64_t BackupFile::verify_and_measure(Environment environment, const Path& scratch) {
+uint64_t BackupFile::verify_and_measure() {
   const SignedHeader& header = position().header;
   StoredSize size(Geometry{header.page_size});
-  hash_backup(environment, scratch, {}, &size);
+  hash_backup({}, &size);
   uint64_t added = 0;
   uint64_t most_pages = 0;
   for (const SignedFile& delta : files_ | std::views::drop(1)) {
@@ -58,12 +58,10 @@ uint64_t BackupFile::verify_and_measure(Environment environment, const Path& scr
          std::min(std::min(delta_pages_, 2 * most_pages) * header.page_size, size.bytes() + added);
 }
 
-DirectoryReport BackupFile::hash_backup(Environment environment, const Path& scratch,
-                                        const Visitor& on_record, StoredSize* size) {
+DirectoryReport BackupFile::hash_backup(const Visitor& on_record, StoredSize* size) {
   // Every draft has a base, though a snapshot takes nothing from it.
-  const ScratchStore empty(environment, scratch, {position().header.page_size});
-  const SnapshotPtr base = empty.store().current();
-  HashingDraft draft(*base, on_record, size);
+  const EmptySnapshot base(Geometry{position().header.page_size});
+  HashingDraft draft(base.get(), on_record, size);
   const Ref root = files_.front().rebuild(draft, threads_, {}, reporting_after(0));
   return {{draft.page_count(), draft.keys(), draft.key_value_bytes()}, position().version(), root.hash};
 }

@@ -20,10 +20,10 @@ class BackupFile {
   [[nodiscard]] const SliceCatalog& slices() const { return slices_; }
   [[nodiscard]] bool lists_in_doubt() const { return lists_in_doubt_; }
   // Only without deltas. Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root
-  // hash, by when `on_record` has seen every record, in key order. It needs a few KB in `scratch` meanwhile.
-  DirectoryReport verify(Environment environment, const Path& scratch, const Visitor& on_record = {});
+  // hash, by when `on_record` has seen every record, in key order.
+  DirectoryReport verify(const Visitor& on_record = {});
   // Verifies the backup likewise, and returns what a directory would take for it and the deltas.
-  uint64_t verify_and_measure(Environment environment, const Path& scratch);
+  uint64_t verify_and_measure();
   // Stages the tree in a store that is empty or holds an ancestor, and returns its root, checked against the
   // signed one.
   Ref stage_into(Store& store);
@@ -31,8 +31,7 @@ class BackupFile {
   std::optional<Ref> stage_beside(Staging& staging);
 
  private:
-  DirectoryReport hash_backup(Environment environment, const Path& scratch, const Visitor& on_record,
-                              StoredSize* size);
+  DirectoryReport hash_backup(const Visitor& on_record, StoredSize* size);
   [[nodiscard]] SignedFile::BytesRead reporting_after(uint64_t passed) const;
   void report(uint64_t bytes_done) const;
 

@@ -402,8 +402,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   if (key) label = stopped.go_on_from(label, approval, checks.abandon);
   // Pages without their headers may yet be put right.
   if (stopped.has_store() || environment.disk.exists(options.directory / kDataFile))
-    require_room(environment.disk, options.directory,
-                 backup.verify_and_measure(environment, options.state_directory));
+    require_room(environment.disk, options.directory, backup.verify_and_measure());
   if (key) stopped.save_revocations(approval, label, *key);
   if (!key) stopped.save_what_is_left_out(backup, checks.abandon);
   stopped.fill(backup, label);

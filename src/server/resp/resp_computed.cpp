@@ -89,7 +89,6 @@ struct ComputedWrite {
   Bytes name;
   void (*run)(Decision&, const Answering&, Arguments words);
   Kind kind;  // of what it may do to its keys; a kAdd also tells of their values
-  bool gives_value = false;
 };
 
 const ComputedWrite& find_write(Bytes name) {
@@ -102,8 +101,8 @@ const ComputedWrite& find_write(Bytes name) {
       {"SETNX", set_if_all_absent, Kind::kPut},
       {"MSETNX", set_if_all_absent, Kind::kPut},
       {"APPEND", append, Kind::kAdd},
-      {"GETSET", get_and_set, Kind::kPut, true},
-      {"GETDEL", get_and_erase, Kind::kErase, true},
+      {"GETSET", get_and_set, Kind::kPut},
+      {"GETDEL", get_and_erase, Kind::kErase},
   });
   const auto* found =
       std::ranges::find_if(kWrites, [&](const auto& each) { return is_word(name, each.name); });
@@ -113,10 +112,16 @@ const ComputedWrite& find_write(Bytes name) {
 
 }  // namespace
 
+bool write_gives_value(Arguments request) {
+  if (!is_word(request[0], "SET")) return is_word(request[0], "GETSET") || is_word(request[0], "GETDEL");
+  return std::ranges::any_of(request.subspan(3), [](Bytes word) { return is_word(word, "GET"); });
+}
+
 WriteReply add_computed_write(Commit& commit, Arguments request) {
   const ComputedWrite& write = find_write(request[0]);
   const Arguments words = request.subspan(1);
-  const bool gives_value = write.gives_value || (write.run == set && parse_set(words).get);
+  if (write.run == set) parse_set(words);
+  const bool gives_value = write_gives_value(request);
   if (gives_value) commit.require_absent(words[0]);
   for (size_t i = 0; i < (write.run == set_if_all_absent ? words.size() : 1); i += 2)
     commit.add({write.kind, words[i], "0"});

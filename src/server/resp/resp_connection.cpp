@@ -91,6 +91,9 @@ bool RespConnection::handle(Arguments request) {
                                          (command.kind == Kind::kRead || command.kind == Kind::kOther) &&
                                          !(plain && reads_in_line(request));
     if (looks_at_node && (wait_for_commits() || wait_for_confirmation(command))) return false;
+    if (queued && may_pile_up(command, request)) transaction_->expect_large_reply();
+    if (!queued && command.kind == Kind::kWrite && may_pile_up(command, request) && wait_for_commits())
+      return false;
     // PIN and INFO may show a later version, and no read after them may go back.
     if (command.kind == Kind::kOther) view_.reset();
     if (queued) {
@@ -162,8 +165,8 @@ bool RespConnection::on_primary() {
 
 void RespConnection::require_plain_reads(Bytes command) {
   if (context().plain_reads || on_primary()) return;
-  // After READONLY, a Sentinel's client looks for the primary again.
-  fail(context().node.status(false).group ? Code::kReadOnly : Code::kInvalid,
+  // After READONLY, a Sentinel's client looks for the primary again. phpredis takes ERR for an absent key.
+  fail(Code::kReadOnly,
        "{} reports no version, and this node may lag; use READ or RANGE, ask the primary, or start this node "
        "with --plain-reads",
        command);
@@ -172,24 +175,32 @@ void RespConnection::require_plain_reads(Bytes command) {
 bool RespConnection::reads_in_line(Arguments request) {
   // A longer run of reads is worth the wait for one sync, and would keep the writer from commits.
   constexpr unsigned kMostInARow = 16;
-  constexpr size_t kMostKeys = 16;
-  return !pending_.empty() && reads_in_line_ < kMostInARow && request.size() <= 1 + kMostKeys &&
-         reach_of(request) != Reach::kRanges && user()->has(Right::kWrite) && on_primary() &&
-         reads_little(request);
+  return !pending_.empty() && reads_in_line_ < kMostInARow && reach_of(request) != Reach::kRanges &&
+         user()->has(Right::kWrite) && on_primary() && reads_little(request);
 }
 
 // The writer makes the replies of a whole pipeline before any is sent.
 bool RespConnection::reads_little(Arguments request) try {
   constexpr size_t kLittle = 64 * kKiB;
+  constexpr size_t kMostKeys = 16;
+  if (request.size() > 1 + kMostKeys) return false;
   const SnapshotPtr current = context().node.replica().view();
+  const bool many = is_word(request[0], "MGET") || is_word(request[0], "READ");
   size_t bytes = 0;
-  for (const Bytes key : request.subspan(1, is_word(request[0], "MGET") ? request.size() - 1 : 1))
+  for (const Bytes key : request.subspan(1, many ? request.size() - 1 : 1))
     bytes += std::max(current->value_size(key, Access::kOfferIfPrompt).value_or(0), largest_pending_);
   return bytes <= kLittle;
 } catch (const NotCached&) {
   return false;
 } catch (const Error&) {
   return false;
+}
+
+bool RespConnection::may_pile_up(const Command& command, Arguments request) {
+  if (pending_.empty() || request.size() < 2) return false;
+  const bool gives_values = command.kind == Command::Kind::kRead ||
+                            (command.kind == Command::Kind::kWrite && write_gives_value(request));
+  return gives_values && !reads_little(request);
 }
 
 void RespConnection::plain_read(Arguments request) {

@@ -83,6 +83,8 @@ class RespConnection final : public Connection {
   // Whether the writer should answer this read in its turn, so that the commits after it need not wait.
   bool reads_in_line(Arguments request);
   bool reads_little(Arguments request);
+  // Whether the writer may make a large reply to it while those to earlier commits are unsent.
+  bool may_pile_up(const Command& command, Arguments request);
   void queue(const Command& command, Arguments request);
   void add_to_transaction(const Command& command, Arguments request);
   void submit(std::shared_ptr<Transaction> transaction);

@@ -86,11 +86,11 @@ void Transaction::check_from(size_t first) const {
     fail(Code::kInvalid,
          "a transaction that writes or watches cannot hold AT or CHANGES; send those before MULTI");
   }
-  if (writes_end_ > 0 && std::max(commit_.size(), queued_.size()) > kMaxProcedureSteps) {
+  if (writes_end_ > 0 && std::max(commit_.size(), queued_.size()) > kMaxOperations) {
     fail(Code::kInvalid,
          "a transaction that writes, and also reads or watches, may have {} requests and name as many keys; "
          "split it",
-         kMaxProcedureSteps);
+         kMaxOperations);
   }
   if (commit_.id()) {
     fail(Code::kInvalid,

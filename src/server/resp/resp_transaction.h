@@ -57,8 +57,10 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   // Whether EXEC waits for the connection's earlier commits. One that scans in the writer does, or a pipeline
   // of them would keep all other clients waiting.
   [[nodiscard]] bool waits_for_commits() const {
-    return writes_end_ == 0 || asks_for_earlier_read_ || reads_ranges();
+    return writes_end_ == 0 || asks_for_earlier_read_ || reads_ranges() || may_read_much_;
   }
+  // So does one whose reply may be large, or a pipeline's replies would not fit the buffers together.
+  void expect_large_reply() { may_read_much_ = true; }
   // For a LASTREAD that comes before any read of its own.
   void follow(LastRead earlier) {
     if (asks_for_earlier_read_) earlier_read_ = earlier;
@@ -112,6 +114,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   Reach reach_ = Reach::kNothing;  // the furthest of its reads
   bool reads_ = false;             // also as part of a write
   bool gives_values_ = false;
+  bool may_read_much_ = false;
   bool asks_for_earlier_read_ = false;
   bool spoiled_ = false;
   bool names_id_ = false;  // also in a request that was dropped

@@ -32,5 +32,7 @@ void put_write_reply(std::string& out, WriteReply reply, Version version, Bytes&
 // `decision`.
 WriteReply add_computed_write(Commit& commit, Arguments request);
 void compute_write(Decision& decision, const Answering& to, Arguments request);
+// Whether its reply holds its key's value.
+bool write_gives_value(Arguments request);
 
 }  // namespace tidemark::server

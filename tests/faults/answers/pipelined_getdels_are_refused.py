@@ -1,5 +1,4 @@
 """One client pipelines 400 GETDELs of 2 MB each. None may be refused. CONTROL=1 sends them one at a time."""
-# Known issue: needless-refusals
 from faults import CONTROL
 from rig import Client, Err, Node, encode, finish
 

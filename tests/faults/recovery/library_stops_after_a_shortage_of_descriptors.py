@@ -3,7 +3,6 @@ it commits 40 MB. It tries that with one, two and three descriptors left. The di
 
 Commits may fail meanwhile, but must work again once descriptors are free. CONTROL=1 leaves 50 more free.
 """
-# Known issue: needless-refusals
 import os
 import subprocess
 

@@ -3,7 +3,6 @@ restarted. The resend of the first must get its first answer. A primary that ref
 forgetting is right too. DAMAGE=1 has room, and a sector with the IDs of later commits rots instead.
 CONTROL=1 has room, and no damage.
 """
-# Known issue: ids-forgotten
 import glob
 import os
 

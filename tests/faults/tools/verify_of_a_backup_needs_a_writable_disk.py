@@ -3,7 +3,6 @@ machine whose temporary directory is read-only, as in a rescue system or a conta
 
 It must exit 0. CONTROL=1 leaves that directory writable.
 """
-# Known issue: needless-refusals
 import os
 import subprocess
 
