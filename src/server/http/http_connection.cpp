@@ -69,7 +69,9 @@ bool HttpConnection::advance(const std::function<void()>& step) {
   } catch (const Error& error) {
     // With a body unread, the next request cannot be found.
     if (!incoming_->parser.is_done()) framing_.keep_alive = false;
-    respond(error_response(refusal_of_unread(error), framing_));
+    // A copy would lose the status of an HttpError.
+    respond(error.code() == Code::kNoSpace ? error_response(refusal_of_unread(error), framing_)
+                                           : error_response(error, framing_));
     incoming_.reset();
     return framing_.keep_alive;
   }

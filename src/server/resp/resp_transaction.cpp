@@ -81,16 +81,16 @@ void Transaction::make_room(size_t bytes) {
 
 void Transaction::check_from(size_t first) const {
   session_->user->require_operations(commit_.encoded().substr(first));
+  if (writes_end_ > 0 && std::max(commit_.size(), is_procedure() ? queued_.size() : 0) > kMaxOperations) {
+    fail(Code::kInvalid,
+         "a transaction that writes may name {0} keys, and have {0} requests if it also reads or watches; "
+         "split it",
+         kMaxOperations);
+  }
   if (!is_procedure()) return;
   if (reach_ == Reach::kOtherVersions) {
     fail(Code::kInvalid,
          "a transaction that writes or watches cannot hold AT or CHANGES; send those before MULTI");
-  }
-  if (writes_end_ > 0 && std::max(commit_.size(), queued_.size()) > kMaxOperations) {
-    fail(Code::kInvalid,
-         "a transaction that writes, and also reads or watches, may have {} requests and name as many keys; "
-         "split it",
-         kMaxOperations);
   }
   if (commit_.id()) {
     fail(Code::kInvalid,

@@ -1,5 +1,5 @@
-"""A redis-py client, made by the code in docs/group.md, reads through four switchovers. The member that it asks
-first is 100 ms away, and so names the old primary once more.
+"""A redis-py client, made by the code in docs/group.md, reads through four switchovers. The member that it
+asks first is 100 ms away, and so names the old primary once more.
 
 No read may be answered by a standby. CONTROL=1 leaves the switchovers out.
 """

@@ -14,7 +14,8 @@ PROGRAM = """
     $redis->connect("127.0.0.1", (int) $argv[1]);
     $got = [];
     $any = $argv[2] ?: "*";
-    foreach ([[$argv[2] ?: null], [$any], [$any, 5], [$argv[2] ?: null, 5], [$any, 5, "string"]] as $options) {
+    $none = $argv[2] ?: null;
+    foreach ([[$none], [$any], [$any, 5], [$none, 5], [$any, 5, "string"]] as $options) {
       $cursor = null;
       try { $redis->scan($cursor, ...$options); } catch (RedisException) {}
       for ($slot = 1; $slot <= 10; ++$slot) {
