@@ -28,6 +28,23 @@ A single primary keeps its two synced copies, and has no entry. Its definitions 
 milliseconds. The time since the last commit would not do, as it starts again at each commit. Letting a primary insist on what it
 defined in its own run would need no clock, but a replaced primary would then overrule its successor.
 
+## A rollback with the clock
+
+A primary that meets an unknown definition with a higher number was rolled back over it. Its own is older if it was in the snapshot, and newer if it was
+made afterwards under a clock that went back. The numbers do not say which.
+
+| Option | Why not |
+|---|---|
+| A commit for each change | The rollback would fence the primary, where it now mends itself. |
+| Each definition lists its ancestors | Exact, but ships of 0.4.0 could not read it, and 11 spare bits in the number are too few. |
+| The word of this run wins | A machine that is resumed with its memory, or a replaced primary, would overrule a later narrowing. |
+| The keys that both allow | It leaks nothing, but silently makes a slice that nobody asked for. |
+| **Hold the tokens** | Chosen. The primary has proof that it lost changes, and revocations may be among them. |
+
+It holds if the definition would widen the slice, or replace one made in this run. A narrowing that was rolled back still returns by itself, and so does anything
+from before a promotion, for which the operator has confirmed already. The cost is that a rollback over a widening now stops every follower until `token confirm`.
+After a restart, a forgotten narrower definition can still replace a newer, wider one. That sends nobody too much, and repeating the command mends it.
+
 ## One name, two ids
 
 Deriving the id from the name would make a repeated `slice set` reach the old ship. But if a removal was forgotten too, the sold
@@ -37,4 +54,13 @@ the last word on its name. A removal costs a second revoked name, and `slice set
 ## A copied ticket
 
 Encrypting a delta to its token would need nothing of the operator, but needs a new ticket and a new file format. Naming the receiver
-was enough, and is asked only where slices differ. It does not stop a revoked holder who is handed a file for the same slice.
+was enough. The slice is asked for where slices differ, and the token once any has lost its right. Until then, every holder of a token may have those keys anyway.
+
+## What has no fix yet
+
+**A relay that is cut off feeds a revoked token.** Its disk and messages are the same as if nothing had been revoked, and then it must feed. Only tokens or lists
+that expire would bound that. A revocation travels ahead of later commits, so the thief gets none of those:
+`test_a_relay_that_missed_a_revocation_passes_on_no_commit_made_after_it`.
+
+**Deleted text stays until `compact`.** Overwriting it at once would not reach the blocks that a file system or an SSD has moved. Only encryption with keys that can be
+thrown away would. A key that bounds a page is under the signed hash, so no node can drop it alone. `test_compact_leaves_a_ship_nothing_of_a_withdrawn_range` shows what holds.

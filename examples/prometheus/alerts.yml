@@ -73,6 +73,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} stopped writing after a disk error. Check the disk, then restart it."
 
+      - alert: TidemarkCommitsStopped
+        # TidemarkGroupWaits names the member that is missing.
+        expr: tidemark_state{state="waiting"} == 1 unless on (instance) tidemark_group_waits_for
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} makes no commits. Run tidemark status against it, and check its disk."
+
       - alert: TidemarkCertificateExpires
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: warning }
@@ -86,11 +94,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Check the process and its log."
 
-  # For a group, scrape every member.
+  # For a group, scrape every member. Groups that share a name need the label region.
   - name: tidemark-group
     rules:
       - alert: TidemarkGroupHasNoPrimary
-        expr: sum by (group) (tidemark_group_primary) == 0
+        expr: sum by (region, group) (tidemark_group_primary) == 0
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -99,8 +107,8 @@ groups:
       - alert: TidemarkGroupWaits
         # A member that is cut off waits too, while the others go on.
         expr: >-
-          max by (group, member) (tidemark_group_waits_for) == 1
-          unless on (group) tidemark_group_primary == 1
+          max by (region, group, member) (tidemark_group_waits_for) == 1
+          unless on (region, group) tidemark_group_primary == 1
         for: 15s
         labels: { severity: critical }
         annotations:
@@ -120,7 +128,7 @@ groups:
           summary: "{{ $labels.group }} keeps new commits on one disk. Start the other member again, or replace it."
 
       - alert: TidemarkMemberMissing
-        expr: max by (group, member) (tidemark_group_member_ready) == 0
+        expr: max by (region, group, member) (tidemark_group_member_ready) == 0
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -128,7 +136,7 @@ groups:
 
       - alert: TidemarkGroupTooSmall
         # Only a group with etcd is meant to outlive a member by itself.
-        expr: max by (group) (tidemark_group_members) < 3 and on (group) tidemark_group_etcd_up
+        expr: max by (region, group) (tidemark_group_members) < 3 and on (region, group) tidemark_group_etcd_up
         for: 1h
         labels: { severity: warning }
         annotations:
@@ -149,7 +157,7 @@ groups:
           summary: "{{ $labels.instance }} cannot dial {{ $labels.member }}, so a takeover may fail. Check the way between them."
 
       - alert: TidemarkPrimaryKeepsChanging
-        expr: sum by (group) (increase(tidemark_group_takeovers_total[1h])) > 5
+        expr: sum by (region, group) (increase(tidemark_group_takeovers_total[1h])) > 5
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.group }} keeps changing its primary. Check the members' links, disks and logs."

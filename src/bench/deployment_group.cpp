@@ -8,13 +8,15 @@
 namespace tidemark::bench {
 namespace {
 
-// Those that count and answer, if this is their primary.
+// Those that count, answer and could take over, if this is their primary.
 size_t ready_members(const Endpoint& member) try {
   const auto status = boost::json::parse(member.connect().call({"STATUS"}).text);
   if (!status.as_object().contains("members")) fail(Code::kInvalid, "{} is in no group", member.name);
   if (status.at("role") != "primary") return 0;
   return std::ranges::count_if(status.at("members").as_array(), [](const auto& row) {
-    return row.at("counts") == true && row.at("reachable") == true;
+    const auto* in_step = row.as_object().if_contains("in_step");  // not in release 0.4.0
+    return row.at("counts") == true && row.at("reachable") == true &&
+           (in_step == nullptr || *in_step == true);
   });
 } catch (const Error& error) {
   // It may be starting, or closing its connections as it steps down.
@@ -53,13 +55,7 @@ void Deployment::lead_from_first_member() {
   await_whole_group();
   for (const NodeUnderTest* member : followers("member")) {
     if (member->info()["role"] != "primary") continue;
-    // A member that counts may still be too far behind to succeed.
-    for (const double deadline = now() + options_.give_up_seconds;; sleep_for(0.1)) try {
-        member->endpoint.connect().call({"GROUP", "SWITCHOVER", primary().info()["name"]});
-        break;
-      } catch (const Error& error) {
-        if (!Bytes(error.what()).contains("is in step") || now() > deadline) throw;
-      }
+    member->endpoint.connect().call({"GROUP", "SWITCHOVER", primary().info()["name"]});
     return await_whole_group();
   }
 }

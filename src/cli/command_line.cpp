@@ -91,7 +91,8 @@ void add_node_commands(App& root) {
                                       "tidemark primary /srv/freight --listen 0.0.0.0:7379 --password-file "
                                       "password --fleet-listen 0.0.0.0:7380\n"
                                       "tidemark primary /srv/freight --group north --members "
-                                      "hq1:7380,hq2:7380 --fleet-listen hq1:7380 --key-file primary.key\n"
+                                      "hq1:7380,hq2:7380 --fleet-listen 0.0.0.0:7380 --advertise hq1:7380 "
+                                      "--key-file primary.key\n"
                                       "tidemark primary --config /etc/tidemark/primary.toml");
     command.node.fleet_listen = kFleetAddress;
     add_serving(app, command.serving, command.node);
@@ -356,6 +357,7 @@ void add_delta_commands(App& root) {
   add_path(make, "ticket", "FILE", made.ticket, "The follower's ticket")->required();
   add_file(make, made, "The delta to write");
   add_slice(make, made.slice, "The slice of whoever gets the file, or 'everything'");
+  add_text(make, "--for", "NAME", made.token, "The name of the token of whoever gets the file");
   make.add_flag("--trust", made.trust, "Take an unsigned ticket, as followers before release 0.4.0 write");
   auto [apply, applied] =
       add_command(delta, "apply", run_apply_delta, "Apply a delta to the running follower",

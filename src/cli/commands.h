@@ -131,6 +131,7 @@ struct BackupCommand : FileCommand {
 struct MakeDeltaCommand : BackupCommand {
   Path ticket;
   bool trust = false;
+  std::string token;  // the receiver's name
 };
 
 struct ForgetCommand {

@@ -134,6 +134,9 @@ void ClientSocket::start_tls(const ClientOptions& options) {
     SSL_CTX_set_default_verify_paths(context.get());
   } else if (SSL_CTX_load_verify_file(context.get(), options.tls_ca_file.c_str()) != 1) {
     fail(Code::kInvalid, "cannot read certificates from {}: {}", options.tls_ca_file, failure_reason());
+  } else {
+    // Or only a root could be the authority.
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.get()), X509_V_FLAG_PARTIAL_CHAIN);
   }
   if (!options.tls_cert_file.empty() &&
       (SSL_CTX_use_certificate_chain_file(context.get(), options.tls_cert_file.c_str()) != 1 ||

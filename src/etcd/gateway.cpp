@@ -102,7 +102,12 @@ Gateway::Login Gateway::log_in() {
         post("/v3/auth/authenticate", {{"name", user_}, {"password", password_}}, "", [] { return true; });
     token.set_value(std::string(granted.at("token").as_string()));
   } catch (const std::exception& error) {
-    token.set_value(std::unexpected(Error(Code::kIo, error.what())));
+    // As etcd's own client does. Once it is enabled, a request without a token is refused, and logs in again.
+    if (Bytes(error.what()).contains("authentication is not enabled")) {
+      token.set_value("");
+    } else {
+      token.set_value(std::unexpected(Error(Code::kIo, error.what())));
+    }
   }
   return login;
 }

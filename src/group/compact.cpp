@@ -27,7 +27,15 @@ Base last_applied(Base base, const std::vector<EntryPtr>& entries, const Label& 
 Compacted compact_member(Environment environment, const ReplicaOptions& options,
                          const Store::CompactionProgress& progress) {
   take_back_leaving(environment.disk, options.directory);
-  return compact_directory(environment, options, progress, [&](const Path& witness, const Label& held) {
+  // A member shows a version once it has synced the entry, so a power loss can leave its store behind that,
+  // or its store's log torn.
+  const auto reach = [&](const Path& witness, const Label& held) {
+    MemberFiles files(environment, options.directory, witness, options.store.log_segment_bytes);
+    const bool follows_on = files.doubt().empty() && files.state().base.version <= held.version;
+    const std::vector<EntryPtr> entries = files.take_entries();
+    return follows_on ? (entries.empty() ? held.version : entries.back()->version) : 0;
+  };
+  const auto drop_applied = [&](const Path& witness, const Label& held) {
     MemberFiles files(environment, options.directory, witness, options.store.log_segment_bytes);
     if (!files.doubt().empty()) {
       fail(Code::kInvalid, "nothing was compacted, since this member must first join its group again: {}",
@@ -38,7 +46,8 @@ Compacted compact_member(Environment environment, const ReplicaOptions& options,
     state.base = last_applied(state.base, files.take_entries(), held);
     files.write({.state = std::move(state)});
     files.erase_old_entries();
-  });
+  };
+  return compact_directory(environment, options, progress, {reach, drop_applied});
 }
 
 }  // namespace tidemark::group

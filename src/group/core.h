@@ -46,6 +46,10 @@ class Core {
   // Where the config has the others, and where each was last heard.
   [[nodiscard]] std::set<std::string> addresses_of_seats() const;
   void note(const Process& member);
+  // Of any run of that seat, or else when this process began.
+  [[nodiscard]] Instant last_heard(MemberId id) const {
+    return heard_.contains(id) ? heard_.at(id).second : began_;
+  }
   // With this member.
   [[nodiscard]] Voters heard_lately() const;
 
@@ -116,6 +120,7 @@ class Core {
 
  private:
   std::map<MemberId, std::pair<Process, Instant>> heard_;
+  const Instant began_ = context.now();
   Index committed_;
   Index decided_ = 0;
   Place heard_committed_;

@@ -62,8 +62,9 @@ void Election::withdraw_call() {
 }
 
 std::optional<Victory> Election::judge(const Voters& voters, const Voters& polled) const {
-  const bool by_quorum =
-      core_.registry || core_.callers.has_stranger() || (order_ && order_->released >= core_.log_end().term);
+  const bool by_quorum = core_.registry || core_.callers.has_stranger() ||
+                         reclaims_in_ >= core_.log_end().term ||
+                         (order_ && order_->released >= core_.log_end().term);
   Bid bid = call_.value_or(Bid{by_quorum ? Mandate::kQuorum : Mandate::kFullHouse});
   // It may have what a rollback took from this member.
   const bool outdone = core_.callers.holder_of_more() != nullptr;

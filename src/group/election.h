@@ -27,6 +27,8 @@ class Election {
   void hear_primary();
   // It was the primary of its term, and has stopped answering reads.
   void release(Duration wait);
+  // That was for a successor. If none takes over, a quorum may give this member its place back.
+  void reclaim() { reclaims_in_ = core_.log.term(); }
 
   // For a takeover: it stands as soon as its promise allows, until it wins or the call is withdrawn.
   void call(Bid bid);
@@ -70,6 +72,7 @@ class Election {
   Instant bound_until_;
   Term bound_in_ = 0;
   Term released_ = 0;
+  std::optional<Term> reclaims_in_;
   std::optional<HandOver> order_;
   std::optional<Bid> call_;
   Instant polled_since_;

@@ -83,6 +83,15 @@ std::vector<std::string> Founder::awaited() const {
 }
 
 std::string Founder::trouble() const {
+  if (const MemberState& state = core_.log.state(); core_.registry && state.may_found &&
+                                                    core_.log.last() == 0 && state.group != 0 &&
+                                                    state.group != state.id && !state.refilling) {
+    return fmt::format(
+        "this member has yet to reach the group's primary, and founds no group, since etcd has named another "
+        "as {0}. If that group has ended, stop this member, run `tidemark group dissolve` on its directory, "
+        "delete /tidemark/{0} from etcd, and start it again",
+        core_.context.name);
+  }
   std::vector<std::string> reasons = awaited();
   if (!failure_.empty() || !gathers()) return failure_;
   if (expected().empty()) return "this member founds the group once a second one has started";

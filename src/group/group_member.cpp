@@ -111,6 +111,7 @@ void GroupMember::advance() {
       successor_ = std::move(successor);
       successor_due_ = context_.now() + context_.tuning.patience;
       step_down(context_.tuning.silence);
+      election_.reclaim();
       core_.send(successor_->member.fleet_address, HandOver{successor_->term, core_.log.term()});
     } else if (!serving_ && !core_.engine.stands_by()) {
       spdlog::info("this member is the primary, in term {}", core_.log.term());
@@ -125,12 +126,26 @@ void GroupMember::advance() {
   await_successor();
 }
 
+// Each look at the standby reads the clock, so a caller must keep the answer.
+const Process* GroupMember::serving_primary() const {
+  const Process* primary = heard_primary();
+  return primary != nullptr && standby_->primary_serves() ? primary : nullptr;
+}
+
 void GroupMember::await_successor() {
   if (!successor_) return;
-  if (standby_ && standby_->primary_serves() && standby_->primary()->id == successor_->member.id) {
+  if (const Process* primary = serving_primary();
+      primary != nullptr && primary->id == successor_->member.id) {
     publish_view();
     successor_->done(successor_->member.name);
-  } else if (context_.now() > successor_due_) {
+  } else if (serving_) {
+    successor_->done(
+        std::unexpected(Error(Code::kTimeout, "that standby did not take over, so the primary stays")));
+  } else if (const Process* heard = heard_primary();
+             context_.now() >
+             successor_due_ + (heard != nullptr && heard->id == successor_->member.id ? 3 : 0) *
+                                  context_.tuning.patience) {
+    // One that has won may still be applying entries, and gets as long as in a takeover.
     successor_->done(
         std::unexpected(Error(Code::kTimeout, "that standby did not take over; see `tidemark status`")));
   } else {
@@ -216,8 +231,8 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
         if constexpr (std::same_as<T, Append> || std::same_as<T, Appended> || std::same_as<T, VoteRequest>) {
           take(from, term, content);
         } else if constexpr (std::same_as<T, Fence>) {
-          fence_.take(term, content,
-                      !standby_ || (standby_->primary_serves() && standby_->primary()->id != from.id));
+          const Process* primary = serving_primary();
+          fence_.take(term, content, !standby_ || (primary != nullptr && primary->id != from.id));
         } else if constexpr (std::same_as<T, Vote>) {
           enter_term(term);
           election_.take(from, term, content);
@@ -396,6 +411,7 @@ void GroupMember::publish_view() {
         fmt::format("another member is named {}, so this one keeps the name {}; correct its --name",
                     core_.asked_name, core_.self.name);
   }
+  view.failed = core_.log.failed();
   view.group.takeovers = takeovers_;
   const std::lock_guard lock(view_mutex_);
   // Under the lock, or a client could be told of a primary after the count that closes its connection.

@@ -58,6 +58,7 @@ class GroupMember {
   void give_way();
   void await_successor();
   [[nodiscard]] const Process* heard_primary() const { return standby_ ? standby_->primary() : nullptr; }
+  [[nodiscard]] const Process* serving_primary() const;
   [[nodiscard]] bool consulted() const { return !recorder_ || recorder_->consulted(); }
   [[nodiscard]] Error standby_refusal() const;
   [[nodiscard]] Message turn_away() const;

@@ -12,6 +12,8 @@ struct MemberView {
   bool primary = false;
   std::string trouble;
   bool fenced = false;
+  bool refuses = false;  // it leads, but takes no commits
+  bool failed = false;   // a write or sync of its entries did
   Duration lag{};
   Duration silence{};
 };

@@ -55,7 +55,7 @@ void Recorder::revise(GroupRecord& record, const Errand& errand) const {
       (state.group == 0 || state.group == state.id)) {
     record = {state.id, 0, core_.self.name, {core_.self.fleet_address}, core_.engine.latest_jump()};
   } else if (core_.log.last() != 0 && record.bars(core_.record_for(core_.self))) {
-    fail(Code::kInvalid, "the name {} now belongs to another group", core_.context.name);
+    throw name_is_taken(core_.context.name);
   } else if (errand.leads) {
     // It may have come from an old backup, or name a candidate that lost.
     const Term term = std::max(record.term, state.term);

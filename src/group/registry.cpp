@@ -8,6 +8,14 @@ namespace tidemark::group {
 
 namespace json = boost::json;
 
+Error name_is_taken(const std::string& name) {
+  return {
+      Code::kInvalid,
+      fmt::format("the name {0} now belongs to another group. If that has ended, delete /tidemark/{0} from "
+                  "etcd; to join it, start this member on a new directory",
+                  name)};
+}
+
 Registry::Registry(const GroupContext& context, Coordinator& coordinator)
     : context_(context),
       coordinator_(coordinator),
@@ -117,11 +125,7 @@ void Registry::claim(GroupRecord wanted, Place end, Done<Term> done) {
 void Registry::try_claim(GroupRecord wanted, Place end, std::optional<Term> found, Done<Term> done) {
   const auto met = std::make_shared<std::optional<Term>>();  // set if it goes on to take the next
   const auto take_next_term = [this, wanted, end, found, met](GroupRecord& record) {
-    if (record.bars(wanted)) {
-      fail(Code::kInvalid,
-           "the name {} now belongs to another group; to join that, start this member on a new directory",
-           context_.name);
-    }
+    if (record.bars(wanted)) throw name_is_taken(context_.name);
     const Place committed = record.committed_by(wanted.group);
     if (end < committed || found.value_or(record.term) != record.term) return;
     *met = record.term;

@@ -28,6 +28,9 @@ struct GroupRecord {
   bool operator==(const GroupRecord&) const = default;
 };
 
+// For a member whose group is barred by the record.
+Error name_is_taken(const std::string& name);
+
 class Registry {
  public:
   Registry(const GroupContext& context, Coordinator& coordinator);

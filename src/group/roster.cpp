@@ -245,11 +245,15 @@ std::vector<GroupRow> Roster::rows() const {
     return row;
   };
   std::vector rows{row_of(core_.self.id, true)};
+  rows.front().in_step = true;
   for (const auto& [id, other] : others_) {
     if (!reachable(id) && (!log_.config().has(id) || is_being_replaced(id))) continue;
     GroupRow& row = rows.emplace_back(row_of(id, other.caught_up));
     row.version = other.version;
-    row.last_contact_ms = to_millis(core_.context.now() - other.heard);
+    // A backlog that is small in bytes can take seconds with a cold cache.
+    row.in_step = could_succeed(other) && other.applied >= house_from_;
+    row.last_contact_ms =
+        to_millis(core_.context.now() - (other.answered ? other.heard : core_.last_heard(id)));
     // A rolling restart must not take the last run's confirmation for the next one's.
     if (may_have_restarted(other)) row.counts = false;
   }

@@ -15,6 +15,7 @@ void Switchover::try_until(Instant until, const std::string& name, Done<std::str
   if (successor_) return done(std::unexpected(Error(Code::kInvalid, "a switchover is under way")));
   successor_ = std::make_shared<Successor>(Contact(), 0, std::move(done));
   name_ = name;
+  asked_at_ = core_.context.now();
   choose_by_ = until;
   choose_successor();
 }
@@ -32,7 +33,8 @@ void Switchover::end(const Error& why) {
 
 const Process* Switchover::heir(const std::string& name) const {
   const auto merit = [&](const Progress& other) {
-    return std::tuple(roster_.confirmed(other.member.id), other.synced, other.heard);
+    return std::tuple(roster_.confirmed(other.member.id), other.heard >= asked_at_, other.synced,
+                      other.heard);
   };
   const Progress* best = nullptr;
   for (const auto& [id, other] : roster_.others()) {
@@ -42,11 +44,12 @@ const Process* Switchover::heir(const std::string& name) const {
   return best == nullptr ? nullptr : &best->member;
 }
 
-// It waits for one that answers to catch up, and to be confirmed.
+// It waits for one that answers to catch up, and to be confirmed. One that has not answered since the request
+// may be lost already.
 void Switchover::choose_successor() {
   const Instant now = core_.context.now();
   const Process* best = heir(name_);
-  if (best == nullptr || !roster_.confirmed(best->id)) {
+  if (best == nullptr || !roster_.confirmed(best->id) || roster_.others().at(best->id).heard < asked_at_) {
     const bool hopeful = std::ranges::any_of(roster_.others(), [&](const auto& each) {
       return core_.log.config().has(each.first) && (name_.empty() || each.second.member.name == name_) &&
              now - each.second.heard < core_.context.tuning.silence;

@@ -45,6 +45,7 @@ class Switchover {
   // Its id is 0 until it is chosen, and its term until that is claimed.
   std::shared_ptr<Successor> successor_;
   std::string name_;  // that was asked for
+  Instant asked_at_;
   Instant choose_by_;
   Instant hand_over_by_;
   Instant insist_until_;

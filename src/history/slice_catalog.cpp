@@ -90,19 +90,29 @@ void SliceCatalog::add(const SignedSlice& definition) {
   added_at_[held.slice->id()] = ++changes_;
 }
 
-void SliceCatalog::take(Bytes encoded, const PublicKey& key, const Revocations& revoked) {
-  const SignedSlice read = SignedSlice::decode(encoded);
-  if (!lacks(read) || revoked.removes(read.slice->id())) return;
+std::optional<SignedSlice> SliceCatalog::news_in(Bytes encoded, const PublicKey& key,
+                                                 const Revocations& revoked) const {
+  SignedSlice read = SignedSlice::decode(encoded);
+  if (!lacks(read) || revoked.removes(read.slice->id())) return std::nullopt;
   if (!read.signed_by(key))
     fail(Code::kCorrupt, "a slice's definition is not signed by this database's primary");
-  add(read);
+  return read;
+}
+
+std::optional<SignedSlice> SliceCatalog::news_in(const Position& position, const Revocations& revoked) const {
+  if (!position.slice || revoked.removes(position.slice->id())) return std::nullopt;
+  SignedSlice shown{position.slice, position.header};
+  return lacks(shown) ? std::optional(std::move(shown)) : std::nullopt;
+}
+
+void SliceCatalog::take(Bytes encoded, const PublicKey& key, const Revocations& revoked) {
+  if (const auto news = news_in(encoded, key, revoked)) add(*news);
 }
 
 bool SliceCatalog::learn_from(const Position& position, const Revocations& revoked) {
-  if (!position.slice || revoked.removes(position.slice->id())) return false;
-  const uint64_t before = changes_;
-  add({position.slice, position.header});
-  return changes_ != before;
+  const auto news = news_in(position, revoked);
+  if (news) add(*news);
+  return news.has_value();
 }
 
 void SliceCatalog::merge(const SliceCatalog& other) {

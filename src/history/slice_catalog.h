@@ -53,6 +53,11 @@ class SliceCatalog {
   void take(Bytes encoded, const PublicKey& key, const Revocations& revoked = {});
   // The same for the definition that an authentic position names, if any. Returns whether that was news.
   bool learn_from(const Position& position, const Revocations& revoked);
+  // What those two would add.
+  [[nodiscard]] std::optional<SignedSlice> news_in(Bytes encoded, const PublicKey& key,
+                                                   const Revocations& revoked) const;
+  [[nodiscard]] std::optional<SignedSlice> news_in(const Position& position,
+                                                   const Revocations& revoked) const;
   void merge(const SliceCatalog& other);
   void drop_removed(const Revocations& revoked);
 

@@ -26,7 +26,7 @@ const SliceNames::Overruled& SliceNames::overruled() {
   for (const auto& [id, each] : catalog_.all()) {
     const Slice& slice = *each.slice;
     const auto& [last, ids] = names[slice.name()];
-    if (slice.number() < removed_at(slice.name())) {
+    if (is_removed(slice)) {
       overruled_[id] = nullptr;
     } else if (last && last->rank() > slice.rank() &&
                (last->ranges() != slice.ranges() || last->number() - slice.number() >= ids)) {
@@ -39,35 +39,49 @@ const SliceNames::Overruled& SliceNames::overruled() {
 std::vector<SliceId> SliceNames::ids_of(std::string_view name) const {
   std::vector<SliceId> ids;
   for (const SlicePtr& each : catalog_.named(name)) {
-    if (each->number() >= removed_at(name)) ids.push_back(each->id());
+    if (!is_removed(*each)) ids.push_back(each->id());
   }
   return ids;
 }
 
 uint64_t SliceNames::last_number(std::string_view name) const {
-  uint64_t last = removed_at(name);
+  uint64_t last = removed_at(name).timed;
   for (const SlicePtr& each : catalog_.named(name)) last = std::max(last, each->number());
   return last;
 }
 
-std::string SliceNames::removal(std::string_view name, uint64_t number) const {
-  return removal_prefix(name) + std::to_string(number);
+bool SliceNames::widens(const Slice& slice) const {
+  const uint64_t last = last_number(slice.name());
+  return std::ranges::none_of(catalog_.named(slice.name()), [&](const SlicePtr& each) {
+    return each->number() == last && slice.ranges().without(each->ranges()).empty();
+  });
+}
+
+std::string SliceNames::removal(std::string_view name, Removal removal) const {
+  return fmt::format("{}{}.{}", removal_prefix(name), removal.timed, removal.untimed);
 }
 
 std::string SliceNames::removal_prefix(std::string_view name) const {
   return fmt::format(".removed.{}.", to_hex(bytes_of(sha256({bytes_of(secret_), name})).substr(0, 8)));
 }
 
-uint64_t SliceNames::removed_at(std::string_view name) const {
+SliceNames::Removal SliceNames::removed_at(std::string_view name) const {
   const auto& names = revoked_.names();
   const std::string prefix = removal_prefix(name);
-  uint64_t last = 0;
+  Removal last;
   for (auto each = names.lower_bound(prefix); each != names.end() && each->starts_with(prefix); ++each) {
-    uint64_t number = 0;
-    std::from_chars(each->data() + prefix.size(), each->data() + each->size(), number);
-    last = std::max(last, number);
+    Removal read;
+    const char* const end = each->data() + each->size();
+    std::from_chars(each->data() + prefix.size(), end, read.timed);
+    std::from_chars(each->data() + each->rfind('.') + 1, end, read.untimed);
+    last = {std::max(last.timed, read.timed), std::max(last.untimed, read.untimed)};
   }
   return last;
+}
+
+bool SliceNames::is_removed(const Slice& slice) const {
+  const Removal last = removed_at(slice.name());
+  return slice.number() < (slice.number() >= kFirstTimedNumber ? last.timed : last.untimed);
 }
 
 }  // namespace tidemark

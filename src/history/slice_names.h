@@ -6,6 +6,10 @@
 
 namespace tidemark {
 
+// The numbers that this release gives begin here, above any version. Release 0.4.0 gives a new slice its
+// version.
+constexpr uint64_t kFirstTimedNumber = 2 * kVersionLimit;
+
 class SliceNames {
  public:
   // For each slice that a later word has overruled, the definition whose ranges it is to get, or null if it
@@ -20,12 +24,20 @@ class SliceNames {
   [[nodiscard]] std::vector<SliceId> ids_of(std::string_view name) const;
   // Of the last definition or removal that is known for it, or 0.
   [[nodiscard]] uint64_t last_number(std::string_view name) const;
-  // The name whose revocation removes every slice of that name with a lower number.
-  [[nodiscard]] std::string removal(std::string_view name, uint64_t number) const;
+  // Whether it has keys that the last definition or removal of its name withholds.
+  [[nodiscard]] bool widens(const Slice& slice) const;
+  // It removes every slice of a name whose number is lower than the one of its kind.
+  struct Removal {
+    uint64_t timed = 0;
+    uint64_t untimed = 0;
+  };
+  // The name to revoke.
+  [[nodiscard]] std::string removal(std::string_view name, Removal removal) const;
 
  private:
   [[nodiscard]] std::string removal_prefix(std::string_view name) const;
-  [[nodiscard]] uint64_t removed_at(std::string_view name) const;
+  [[nodiscard]] Removal removed_at(std::string_view name) const;
+  [[nodiscard]] bool is_removed(const Slice& slice) const;
 
   const SliceCatalog& catalog_;
   const Revocations& revoked_;

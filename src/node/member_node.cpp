@@ -14,8 +14,9 @@ using group::MemberEngine;
 NodeState member_state(const NodeStatus& status, const group::MemberView& view, const FleetTuning& tuning) {
   if (view.fenced) return NodeState::kFenced;
   if (status.state == NodeState::kFailed || status.state == NodeState::kNoSpace) return status.state;
+  if (view.failed) return NodeState::kFailed;
   if (!status.ready) return NodeState::kLoading;
-  if (view.primary) return NodeState::kServing;
+  if (view.primary) return view.refuses ? NodeState::kWaiting : NodeState::kServing;
   if (!view.group.has_majority) return NodeState::kOffline;
   return view.lag > tuning.in_step_lag ? NodeState::kCatchingUp : NodeState::kInStep;
 }
@@ -26,6 +27,21 @@ group::Contact contact_of(const MemberNodeOptions& options, const std::string& l
           .fleet_address = address,
           .client_address = options.client_address,
           .http_address = options.http_address};
+}
+
+// Many systems give a machine's own name a loopback address in /etc/hosts.
+std::string loopback_warning(const MemberNodeOptions& options, const std::string& listening) {
+  const auto is_loopback = [](const std::string& address) {
+    const std::string host = Address::parse(address).host;
+    return host.starts_with("127.") || host == "::1" || host == "localhost";
+  };
+  if (options.advertise != options.fleet_listen || is_loopback(options.fleet_listen) ||
+      !is_loopback(listening))
+    return {};
+  return fmt::format(
+      "here {0} is the loopback address {1}, which no other machine can reach; listen on 0.0.0.0, and give "
+      "--advertise {0}",
+      options.fleet_listen, listening);
 }
 
 // Each spelled as a member advertises it.
@@ -63,7 +79,9 @@ class MemberNode final : public RootNode {
         port_(std::move(port)),
         root_(context(), engine_, options.fleet_listen),
         member_({context(), options.group_tuning, options.group, options.members}, engine_, coordinator,
-                *port_, root_, contact_of(options, port_->address())) {
+                *port_, root_, contact_of(options, port_->address())),
+        loopback_warning_(loopback_warning(options, port_->address())) {
+    if (!loopback_warning_.empty()) spdlog::warn("{}", loopback_warning_);
     const Duration interval = options.group_tuning.fleet_interval;
     context().repeat(interval, [this] { forget_followers_that_joined(); }, interval);
     watch_slices();
@@ -132,25 +150,30 @@ class MemberNode final : public RootNode {
 
   // A primary gives its place to a standby if it can, and otherwise waits for its followers.
   void hand_over(std::move_only_function<void(std::vector<std::string>)> done) override {
-    switchover(
-        {}, [this, done = std::move(done)](const std::expected<std::string, Error>& /*successor*/) mutable {
-          if (!engine_.stands_by()) return root_.hand_over(std::move(done));
-          member_.retire();
-          done({});
-        });
+    switchover({}, [this, before = demotions(),
+                    done = std::move(done)](const std::expected<std::string, Error>& /*successor*/) mutable {
+      // Its successor was lost, and another standby may do.
+      if (!engine_.stands_by() && demotions() != before) return hand_over(std::move(done));
+      if (!engine_.stands_by()) return root_.hand_over(std::move(done));
+      member_.retire();
+      done({});
+    });
   }
 
   NodeStatus status(bool with_fleet) override {
     NodeStatus status = common_status();
     group::MemberView view = member_.view();
     status.role = view.primary ? Role::kPrimary : Role::kStandby;
+    const bool store_failed = status.state == NodeState::kFailed;
     status.state = member_state(status, view, context().tuning);
     if (!view.trouble.empty() && status.state == NodeState::kNoSpace)
       status.state_reason += "; " + view.trouble;
-    else if (!view.trouble.empty() && status.state != NodeState::kFailed)
+    else if (!view.trouble.empty() && !store_failed)
       status.state_reason = root_.source().token_gate().shut()
                                 ? fmt::format("{}; {}", view.trouble, kTokenHoldReason)
                                 : view.trouble;
+    if (!view.group.has_majority && !loopback_warning_.empty())
+      status.state_reason.append(status.state_reason.empty() ? "" : "; ").append(loopback_warning_);
     status.lag_ms = to_millis(view.lag);
     status.last_contact_ms = to_millis(view.silence);
     if (const GroupRow* primary = view.group.primary(); primary != nullptr && !view.primary)
@@ -166,6 +189,7 @@ class MemberNode final : public RootNode {
 
  private:
   Root& root() override { return root_; }
+  [[nodiscard]] bool is_member() const override { return true; }
   void settle_slices(Done<uint64_t> done) override {
     context().loop.post([this, done = std::move(done)]() mutable { member_.settle_slices(std::move(done)); });
   }
@@ -191,6 +215,7 @@ class MemberNode final : public RootNode {
   const std::unique_ptr<FleetPort> port_;
   Root root_;
   group::GroupMember member_;
+  const std::string loopback_warning_;
 };
 
 }  // namespace

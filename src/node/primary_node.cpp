@@ -1,5 +1,6 @@
 #include "node/root_node.h"
 #include "replica/node_files.h"
+#include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
@@ -11,6 +12,8 @@ class PrimaryNode final : public RootNode {
       : RootNode(environment, scheduler, network, options, primary, 0),
         primary_(*primary),
         root_(context(), primary_, options.fleet_listen) {
+    context().loop.post(
+        [this] { root_.source().slice_file().contest(std::bind_front(&PrimaryNode::is_contested, this)); });
     watch_slices();
   }
   ~PrimaryNode() override { stop(); }
@@ -65,7 +68,19 @@ class PrimaryNode final : public RootNode {
     once_serving(std::move(done), [](auto& done) { done(1); });
   }
   void enact(SignedSlice definition, Done<void> done) override {
+    set_in_this_run_.insert(definition.slice->name());
     root_.source().slice_file().define(std::move(definition), std::move(done));
+  }
+
+  // A definition that outranks what this history has said of its name shows a rollback. Only the clock has
+  // ranked it, and that may have gone back too. So it must neither widen a slice nor undo a new command.
+  bool is_contested(const Slice& forgotten) {
+    const SliceNames& names = root_.slice_names();
+    const uint64_t last = names.last_number(forgotten.name());
+    const auto history = StoredHistory::of(replica().status().label);
+    const Version jump = history ? history->lineage->latest_jump() : 0;
+    if (forgotten.number() < last || last % kFirstTimedNumber <= jump) return false;
+    return names.widens(forgotten) || set_in_this_run_.contains(forgotten.name());
   }
 
   // Runs `work` on the fleet's loop. It ends `done`, or throws before it has taken that. No node would hear
@@ -88,6 +103,7 @@ class PrimaryNode final : public RootNode {
 
   Primary& primary_;
   Root root_;
+  std::set<std::string> set_in_this_run_;  // names of slices
 };
 
 }  // namespace

@@ -45,19 +45,41 @@ void RootNode::remove_slice(const std::string& name, Done<void> done) {
     const auto known = attempt([&] {
       if (!source()->token_gate().shut()) require_slice(context().slices, name);
     });
-    revoke_token(root().slice_names().removal(name, next_number(name, term)),
-                 [known, made = std::move(made)](const std::expected<void, Error>& removed) mutable {
-                   made(removed ? known : removed);
-                 });
+    remove_by_name(name, term,
+                   [known, made = std::move(made)](const std::expected<void, Error>& removed) mutable {
+                     made(removed ? known : removed);
+                   });
   };
   queue(remove, std::move(done));
+}
+
+// First the ids that it knows, whatever their numbers, and then those that it may have forgotten.
+void RootNode::remove_by_name(const std::string& name, uint64_t term, Done<void> done) {
+  // A member of release 0.4.0 may yet lead, and define the name again with its version and term.
+  const uint64_t untimed = is_member() ? replica().status().label.version + term + 1 : kFirstTimedNumber;
+  std::vector<std::string> revoked{root().slice_names().removal(name, {next_number(name, term), untimed})};
+  for (const SlicePtr& each : context().slices.named(name)) revoked.push_back(removal_of(each->id()));
+  revoke_all(std::move(revoked), std::move(done));
+}
+
+// From the last to the first.
+void RootNode::revoke_all(std::vector<std::string> names, Done<void> done) {
+  if (names.empty()) return done({});
+  std::string last = std::move(names.back());
+  names.pop_back();
+  revoke_token(std::move(last), [this, names = std::move(names),
+                                 done = std::move(done)](const std::expected<void, Error>& revoked) mutable {
+    revoked ? revoke_all(std::move(names), std::move(done)) : done(revoked);
+  });
 }
 
 // The version puts it after those that a restore or a promotion has forgotten, and the time after those that
 // a rollback has. The term puts it after one that a primary of release 0.4.0 made, and no quorum saved.
 uint64_t RootNode::next_number(const std::string& name, uint64_t term) {
   const uint64_t now_ms = context().environment.clock.unix_micros() / 1000;
-  return std::max(root().slice_names().last_number(name), replica().status().label.version + now_ms) + term;
+  return std::max(root().slice_names().last_number(name),
+                  kFirstTimedNumber + replica().status().label.version + now_ms) +
+         term;
 }
 
 SignedSlice RootNode::next_definition(const std::string& name, const SliceRanges& ranges, uint64_t term) {

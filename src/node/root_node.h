@@ -22,6 +22,7 @@ class RootNode : public ReplicaNode {
 
   virtual Root& root() = 0;
   Source* source() final { return &root().source(); }
+  [[nodiscard]] virtual bool is_member() const { return false; }
   // Ends on the fleet's loop, once this node is the primary, and has just the definitions that any later
   // primary will have. It gives the term, which is 1 without a group.
   virtual void settle_slices(Done<uint64_t> done) = 0;
@@ -34,6 +35,8 @@ class RootNode : public ReplicaNode {
   // It is given the term, and ends the Done.
   using Change = std::move_only_function<void(uint64_t, Done<void>)>;
 
+  void remove_by_name(const std::string& name, uint64_t term, Done<void> done);
+  void revoke_all(std::vector<std::string> names, Done<void> done);
   void align_slices();
   void queue(Change change, Done<void> done);
   void begin_first();

@@ -10,9 +10,9 @@
 namespace tidemark {
 
 constexpr std::string_view kTokenHoldReason =
-    "the primary feeds nobody, since a restore, a promotion or damage may have cost it revocations. Repeat "
-    "any "
-    "recent 'tidemark token revoke' or change of a slice, then run 'tidemark token confirm'";
+    "the primary feeds nobody, since a restore, a promotion, a rollback or damage may have cost it "
+    "revocations. Repeat any recent 'tidemark token revoke' or change of a slice, then run 'tidemark token "
+    "confirm'";
 constexpr std::string_view kRelayHoldReason =
     "it may lack revocations, so it feeds nobody until it hears from a source or applies a new delta file";
 

@@ -14,6 +14,7 @@ boost::json::object describe(const GroupRow& row, const NodeStatus& node) {
                            {"http_address", row.http_address}};
   if (node.role == Role::kPrimary)
     json.insert({{"reachable", row.reachable},
+                 {"in_step", row.in_step},
                  {"version", row.version},
                  {"last_contact_ms", row.last_contact_ms},
                  {"trouble", row.trouble}});

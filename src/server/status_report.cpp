@@ -62,6 +62,7 @@ Json describe(const FollowerRow& row) {
           {"source_id", fmt::format("{:016x}", row.source_id)},
           {"relay", row.relay},
           {"silent", row.silent},
+          {"revoked", row.revoked},
           {"second_hand", row.second_hand},
           {"state", state_name(row.state)},
           {"depth", row.depth},

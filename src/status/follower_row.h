@@ -23,6 +23,7 @@ enum class NodeState : uint8_t {
   kDiverged,  // holds history that the primary lacks, or another database
   kFailed,    // either role: a write or sync failed; reads go on
   kAbsent,    // only in a row: the follower has not been heard from lately
+  kWaiting,   // never in a row: a primary that answers reads, but can make no commit for now
 };
 
 // Whether a follower in that state may be given later versions at any moment.
@@ -31,8 +32,9 @@ constexpr bool is_fed(NodeState state) {
 }
 
 constexpr std::string_view state_name(NodeState state) {
-  constexpr std::string_view kNames[] = {"serving", "fenced",   "loading",  "catching_up", "in_step",
-                                         "offline", "no_space", "diverged", "failed",      "absent"};
+  constexpr std::string_view kNames[] = {"serving", "fenced",  "loading",  "catching_up",
+                                         "in_step", "offline", "no_space", "diverged",
+                                         "failed",  "absent",  "waiting"};
   return kNames[static_cast<size_t>(state)];
 }
 
@@ -80,7 +82,8 @@ struct FollowerRow {
   uint64_t source_id = 0;  // 0 for the primary
   // Known only from a replaced primary's list. Its version is a lower bound, and its times are upper ones.
   bool second_hand = false;
-  bool silent = false;  // its report is overdue, though not yet for so long that it is absent
+  bool revoked = false;  // its token is, or its slice was removed; only a primary says so
+  bool silent = false;   // its report is overdue, though not yet for so long that it is absent
 };
 
 }  // namespace tidemark

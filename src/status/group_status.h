@@ -29,6 +29,7 @@ struct GroupRow {
   uint64_t last_contact_ms = 0;
   std::string trouble;  // why it is not `reachable`
   Seat seat = Seat::kPending;
+  bool in_step = false;  // it has applied enough to be handed the primary's place; known as `reachable` is
 };
 
 // The last entry that a member has on its disk. Of several members, the one with the highest term, and then

@@ -76,6 +76,12 @@ struct NodeStatus {
 
   // On a primary every follower that it has known, and on a relay those below it. In order of name.
   std::vector<FollowerRow> fleet;
+
+  // A full disk still takes deletes.
+  [[nodiscard]] bool takes_commits() const {
+    return role == Role::kPrimary && ready && state != NodeState::kWaiting && state != NodeState::kFailed &&
+           (!group || group->has_majority);
+  }
 };
 
 }  // namespace tidemark

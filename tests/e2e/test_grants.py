@@ -1,6 +1,7 @@
 """A revoked token and a withdrawn range stay so, by every route."""
 
 import json
+import os
 import shutil
 
 import pytest
@@ -184,3 +185,70 @@ def test_a_second_computers_definition_reaches_the_primary_through_the_first(lab
     second.options += ["--source", first.fleet_address]
     second.start().wait_version(hq.put({"a/2": "2", "b/2": "2"}))
     assert starts(first) == starts(second) == ["a/"]
+
+
+@pytest.mark.parametrize("how", ["revoked", "name used again"])
+def test_a_copy_of_a_ticket_for_the_same_keys_needs_its_bearer_named(lab, hq, how):
+    def make(*options, expect):
+        return lab.run("delta", "make", hq.address, "ticket", "delta", *options, expect=expect).stderr
+
+    define(hq, "a/")
+    hq.call("TOKEN", "ISSUE", "thief", "SLICE", "aurora")
+    if how == "revoked":
+        hq.call("TOKEN", "REVOKE", "thief")
+    else:
+        hq.call("SLICE", "REMOVE", "aurora")
+        define(hq, "a/", "b/")
+    ship = board(lab, hq, source=free_address())
+    lab.run("delta", "ticket", ship.address, "ticket")
+    assert "--for" in make("--slice", "aurora", expect=2)
+    assert "not signed with" in make("--slice", "aurora", "--for", "thief", expect=2)
+    assert "not signed with" in make("--trust", "--for", "thief", expect=2)
+    assert not (lab.directory / "delta").exists()
+    make("--slice", "aurora", "--for", "ship", expect=0)
+    lab.run("delta", "apply", ship.address, "delta")
+
+
+def test_a_relay_that_missed_a_revocation_passes_on_no_commit_made_after_it(lab, hq):
+    relay = lab.follower(hq, name="relay", relay=True)
+    thief = board(lab, hq, "thief", of=(), source=relay.fleet_address)
+    thief.wait_version(hq.version())
+    relay.stop()
+    hq.call("TOKEN", "REVOKE", "thief")
+    later = hq.put({"a/2": "made after the revocation"})
+    relay.start().wait_version(later)
+    wait_until(lambda: "revoked" in thief.status()["state_reason"])
+    assert thief.version() < later
+
+
+def test_compact_leaves_a_ship_nothing_of_a_withdrawn_range(lab, hq):
+    def found():
+        files = [path for folder in (ship.directory, ship.state_dir) for path in folder.rglob("*")]
+        stored = b"".join(path.read_bytes() for path in files if path.is_file())
+        return sum(secret in stored for secret in secrets)
+
+    secrets = [os.urandom(200) for _ in range(50)]
+    define(hq, "a/", "b/")
+    version = hq.put({f"b/{number}": secret for number, secret in enumerate(secrets)})
+    ship = board(lab, hq)
+    ship.wait_version(version)
+    ship.stop()
+    assert found() > 0
+    define(hq, "a/")
+    ship.start()
+    wait_until(lambda: starts(ship) == ["a/"])
+    ship.stop()
+    lab.run_on(ship, "compact")
+    assert found() == 0
+
+
+def test_a_token_for_a_slice_that_was_lost_says_what_to_do(lab, hq):
+    lab.run("backup", hq.address, "backup")
+    define(hq, "a/")
+    ship = board(lab, hq, start=False)
+    move_to_a_new_machine(lab, hq, "backup")
+    define(hq, "a/")
+    hq.call("TOKEN", "CONFIRM")
+    ship.start()
+    wait_until(lambda: "ask for a new token" in ship.status()["state_reason"])
+    board(lab, hq, "again").wait_version(hq.put({"a/2": "2"}))

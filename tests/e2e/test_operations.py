@@ -52,7 +52,9 @@ def test_seeding(lab, primary, steps):
 
 @pytest.mark.sanitized
 @procedure("Update a ship that has no usable link")
-def test_delta_files(lab, primary, follower, steps):
+def test_delta_files(lab, primary, steps):
+    (lab.directory / "aurora.token").write_bytes(primary.call("TOKEN", "ISSUE", "aurora"))
+    follower = lab.follower(primary, token_file=lab.directory / "aurora.token")
     follower.wait_version(primary.put(records(5000)))
     cut_off(follower).start()
     primary.put(records(100, seed=2))

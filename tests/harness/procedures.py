@@ -43,6 +43,7 @@ def _options_file(node):
 
 def _moved_into(lab, node, block):
     moves = {f"{each.name}:7380": each.fleet_address for each in lab.nodes}
+    moves |= {"0.0.0.0:7380": node.fleet_address}
     moves |= {"/etc/tidemark": _options_file(node).parent, "/srv/tidemark/follower": node.directory}
     moves |= {"-o tidemark": f"-o {os.getuid()}"}
     return re.sub("|".join(moves), lambda match: str(moves[match[0]]), block)

@@ -34,6 +34,7 @@ class Stage:
         self.fleet, self.record, self.survey, self.hold_s = fleet, record, survey, hold_s
         self.random = random.Random(record.setup().seed)
         self._patience_s = record.setup().stall_limit_s
+        self._bearer = ""  # the token that signed the last ticket
 
     def follower(self) -> Node:
         return self.random.choice(self.fleet.followers)
@@ -117,12 +118,13 @@ class Stage:
         path = self.fleet.root / "ticket"
         path.unlink(missing_ok=True)
         self.fleet.run("delta", "ticket", node.address, path)
+        self._bearer = node.token_name
         return path
 
     def delta(self, ticket: Path) -> Path:
         path, primary = self.fleet.root / "delta", self.fleet.primary
         path.unlink(missing_ok=True)
-        self.run_holder(primary, "delta", "make", primary.address, ticket, path)
+        self.run_holder(primary, "delta", "make", primary.address, ticket, path, "--for", self._bearer)
         return path
 
     def backup(self, node: Node, name: str) -> Path:

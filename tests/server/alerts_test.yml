@@ -41,6 +41,7 @@ tests:
       - { series: 'tidemark_state{instance="bad", state="no_space"}', values: 1+0x70 }
       - { series: 'tidemark_state{instance="bad", state="fenced"}', values: 1+0x70 }
       - { series: 'tidemark_state{instance="bad", state="failed"}', values: 1+0x70 }
+      - { series: 'tidemark_state{instance="bad", state="waiting"}', values: 1+0x70 }
       - { series: 'tidemark_state{instance="good", state="fenced"}', values: 0+0x70 }
       - { series: 'tidemark_state{instance="good", state="offline"}', values: 1+0x70 }
       - { series: 'tidemark_disk_free_bytes{instance="bad"}', values: 10+0x70 }
@@ -58,6 +59,7 @@ tests:
           - { labels: '{alertname="TidemarkNoSpace", instance="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkDiskLow", instance="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkPrimaryFenced", instance="bad"}', value: 1 }
+          - { labels: '{alertname="TidemarkCommitsStopped", instance="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkWritesFailed", instance="bad"}', value: 1 }
           - { labels: '{alertname="TidemarkDown", instance="bad"}', value: 1 }
   - interval: 1m

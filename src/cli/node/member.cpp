@@ -67,8 +67,10 @@ MemberNodeOptions member_options(const PrimaryCommand& command) {
 void run_dissolve_group(const Local& local) {
   create_files_as_owner(local);
   group::dissolve_group(system_environment(), replica_options(local));
-  fmt::print("{} is now a single primary's, with every commit of its group. Start it without --group.\n",
-             local.directory.string());
+  fmt::print(
+      "{} is now a single primary's, with every commit of its group. Start it without --group.\n"
+      "If the group used etcd, delete its key there, or its name cannot be used again.\n",
+      local.directory.string());
 }
 
 }  // namespace tidemark::cli

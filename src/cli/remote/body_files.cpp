@@ -15,7 +15,7 @@ namespace {
 constexpr unsigned kPiecesInFlight = 8;
 constexpr auto kOutputPatience = std::chrono::milliseconds(200);
 
-void download_from(const Attempt& at, const FileCommand& command, std::initializer_list<Bytes> request,
+void download_from(const Attempt& at, const FileCommand& command, const std::vector<Bytes>& request,
                    std::string_view what) {
   OutputFile file(command.file);
   Client client = connect_to(at.address, client_options(command.remote), at.database);
@@ -47,7 +47,7 @@ void download_from(const Attempt& at, const FileCommand& command, std::initializ
                   file.size());
 }
 
-void download(const FileCommand& command, std::initializer_list<Bytes> request, std::string_view what) {
+void download(const FileCommand& command, const std::vector<Bytes>& request, std::string_view what) {
   start_over_until_done(command.remote.address, client_options(command.remote), command.file,
                         [&](const Attempt& at) { download_from(at, command, request, what); });
 }
@@ -82,9 +82,11 @@ void run_make_delta(const MakeDeltaCommand& command) {
   if (command.slice && command.trust)
     fail(Code::kInvalid, "a slice's ticket is always signed, so give --slice without --trust");
   const std::string ticket = read_small_file(command.ticket);
-  if (command.slice) return download(command, {"DELTA", "MAKE", ticket, "SLICE", *command.slice}, "delta");
-  if (command.trust) return download(command, {"DELTA", "MAKE", ticket, "TRUST"}, "delta");
-  download(command, {"DELTA", "MAKE", ticket}, "delta");
+  std::vector<Bytes> request{"DELTA", "MAKE", ticket};
+  if (command.slice) request.insert(request.end(), {"SLICE", *command.slice});
+  if (command.trust) request.emplace_back("TRUST");
+  if (!command.token.empty()) request.insert(request.end(), {"FOR", command.token});
+  download(command, request, "delta");
 }
 
 void run_apply_delta(const FileCommand& command) {

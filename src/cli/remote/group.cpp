@@ -17,7 +17,12 @@ std::string shortcoming_seen_by(Client member) {
     const auto* reachable = row.as_object().if_contains("reachable");
     if (row.at("counts") != true || (reachable != nullptr && *reachable != true))
       return fmt::format("{} does not count yet", Bytes(row.at("name").as_string()));
+    if (const auto* in_step = row.as_object().if_contains("in_step"); in_step != nullptr && *in_step != true)
+      return fmt::format("{} is still applying commits", Bytes(row.at("name").as_string()));
   }
+  // No switchover would work, and a primary that restarted would not come back.
+  if (const Bytes trouble = status.at("group").at("etcd_trouble").as_string(); !trouble.empty())
+    return fmt::format("no member can take over while etcd fails: {}", trouble);
   return {};
 }
 

@@ -123,7 +123,8 @@ void print_fleet(const boost::json::array& fleet) {
   Table table{{"FOLLOWER", "STATE", "VERSION", "LAG", "PACE", "LAST CONTACT", "SOURCE", "TOKEN", "SLICE",
                "RELEASE", "FREE DISK", "THIS MONTH", "LINK", "TRANSFER"}};
   for (const Json& row : fleet) {
-    const std::string state = row.at("silent") == true ? "silent" : text_of(row.at("state"));
+    std::string state = row.at("silent") == true ? "silent" : text_of(row.at("state"));
+    if (field_of(row, "revoked") == true) state = "revoked";
     ++counts[state];
     std::string name = text_of(row.at("name"));
     if (namesakes[name] > 1) name += fmt::format(" ({})", text_of(row.at("id")));

@@ -26,6 +26,11 @@ void RevocationFile::doubt() {
   if (!write_now()) ++changes_;
 }
 
+void RevocationFile::doubt(Done<void> saved) {
+  if (!in_doubt_.exchange(true)) ++changes_;
+  when_saved(std::move(saved));
+}
+
 void RevocationFile::trust() {
   if (!in_doubt_.exchange(false)) return;
   ++changes_;

@@ -29,6 +29,8 @@ class RevocationFile {
   void merge(Bytes list);
   // As the node starts, if it finds that it has lost a change of a slice.
   void doubt();
+  // The same while it runs. It holds at once, and ends as when_saved() does.
+  void doubt(Done<void> saved);
   // An operator has confirmed the list, or the group's log has it.
   void trust();
   // It has taken the list of a node with that version. An earlier one than its own proves nothing.

@@ -19,6 +19,7 @@ Root::Root(const FleetContext& context, Primary& primary, const std::string& add
           [this](const std::string& /*address*/, const std::optional<Position>& position) {
             if (position) confront(*position);
           }) {
+  revocations_.on_growth([this] { note_revoked_tokens(); });
   mend_log(address.empty() || roll().empty());
   if (!address.empty()) feed(address);
   recall_followers();

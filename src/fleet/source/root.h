@@ -31,7 +31,7 @@ class Root final : private Upstream {
   void hand_over(std::move_only_function<void(HandOver::Lacking)> done);
   [[nodiscard]] Source& source() { return source_; }
   // Every follower that the primary has known, across restarts. From any thread.
-  [[nodiscard]] std::vector<FollowerRow> rows() { return source_.rows(); }
+  [[nodiscard]] std::vector<FollowerRow> rows();
   // As in Node.
   void forget_follower(std::string_view name_or_id, Done<void> done);
   void forget_old_primary(Done<void> done);
@@ -57,6 +57,8 @@ class Root final : private Upstream {
   void vouch(const Challenge& challenge);
   // In root_list.cpp.
   void look_for_old_primary();
+  // In root_grants.cpp.
+  void note_revoked_tokens();
 
   const FleetContext& context_;
   Primary& primary_;
@@ -73,6 +75,9 @@ class Root final : private Upstream {
   std::optional<Position> last_position_;
   unsigned advices_ = 0;  // since it was cut off
   Instant next_advice_;
+  std::mutex revoked_mutex_;
+  // Under that: each token's name, with its slice's if only that was removed.
+  std::set<std::pair<std::string, std::string>> revoked_tokens_;
 };
 
 }  // namespace tidemark

@@ -8,7 +8,26 @@ std::string Root::issue(std::string_view name, const Slice* slice) {
   const Identity& identity = token.identity();
   if (revoked(identity)) fail(Code::kInvalid, "the name {} has been revoked for good; choose another", name);
   source_.fleet_list().note_issued({{identity.name, identity.slice, identity.slice_name}});
+  if (revocations().removes_any()) note_revoked_tokens();
   return token.text();
+}
+
+std::vector<FollowerRow> Root::rows() {
+  std::vector<FollowerRow> rows = source_.rows();
+  const std::lock_guard lock(revoked_mutex_);
+  for (FollowerRow& row : rows)
+    row.revoked =
+        revoked_tokens_.contains({row.token, ""}) || revoked_tokens_.contains({row.token, row.slice});
+  return rows;
+}
+
+void Root::note_revoked_tokens() {
+  std::set<std::pair<std::string, std::string>> found;
+  for (const TokenRow& token : tokens()) {
+    if (token.revoked || token.slice_removed) found.emplace(token.name, token.revoked ? "" : token.slice);
+  }
+  const std::lock_guard lock(revoked_mutex_);
+  revoked_tokens_ = std::move(found);
 }
 
 std::vector<TokenRow> Root::tokens() {

@@ -57,6 +57,7 @@ void Root::recall_followers() {
     source_.drop_row(id);  // from a member's earlier term as the primary
     source_.absentees().add(std::move(row));
   }
+  note_revoked_tokens();
 }
 
 void Root::forget_follower(std::string_view name_or_id, Done<void> done) {

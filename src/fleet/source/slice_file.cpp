@@ -15,6 +15,7 @@ constexpr size_t kSavedAtOnce = 32;
 
 SliceFile::SliceFile(const FleetContext& context, RevocationFile& revocations)
     : context_(context),
+      revocations_(revocations),
       files_(context.environment.disk, context.replica.options(), context.replica.database_key()),
       catalog_(context.slices) {
   const SavedSlices::Found found = files_.read();
@@ -44,8 +45,10 @@ void SliceFile::define(SignedSlice definition, Done<void> done) {
 }
 
 void SliceFile::merge(const std::vector<std::string>& definitions) {
-  for (const std::string& each : definitions)
-    catalog_.take(each, context_.replica.database_key(), context_.revoked);
+  for (const std::string& each : definitions) {
+    if (const auto news = catalog_.news_in(each, context_.replica.database_key(), context_.revoked))
+      adopt(*news);
+  }
   if (!definitions.empty()) review();
 }
 
@@ -55,11 +58,27 @@ bool SliceFile::learn_from(const Position& position) {
     const SealedPtr own = context_.replica.newest();
     if (!own || !supersedes(position.slice, own->position.slice)) return false;
   }
-  if (!catalog_.learn_from(position, context_.revoked)) return false;
+  const auto news = catalog_.news_in(position, context_.revoked);
+  if (!news) return false;
+  adopt(*news);
   spdlog::info("took a later definition of the slice {} from its follower",
                printable(position.slice->name()));
   review();
   return true;
+}
+
+void SliceFile::adopt(const SignedSlice& definition) {
+  if (!is_contested_ || !is_contested_(*definition.slice)) return catalog_.add(definition);
+  spdlog::error(
+      "a follower has a definition of the slice {} that this primary has forgotten, as after a rollback. It "
+      "may be older or newer than the primary's own, so the tokens are on hold",
+      printable(definition.slice->name()));
+  // A crash must not leave the definition without the doubt.
+  revocations_.doubt([this, definition](const std::expected<void, Error>& saved) {
+    if (!saved || context_.revoked.removes(definition.slice->id())) return;
+    catalog_.add(definition);
+    review();
+  });
 }
 
 std::optional<SliceExchange> SliceFile::exchange_on(const Link& link, bool pushes) const {

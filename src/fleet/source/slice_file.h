@@ -18,6 +18,8 @@ class SliceFile {
 
   // Each is called, later, when the catalog has changed, and when it has been saved.
   void on_change(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
+  // A peer's definition for which this is true puts the tokens on hold before it is taken.
+  void contest(std::function<bool(const Slice&)> is_contested) { is_contested_ = std::move(is_contested); }
   // For one that this primary has made, one at a time. It holds only once it is durable, or a crash could
   // take back what followers were sent.
   void define(SignedSlice definition, Done<void> done);
@@ -45,11 +47,13 @@ class SliceFile {
   };
 
   [[nodiscard]] SavedSlices::Changes some_unsaved() const;
+  void adopt(const SignedSlice& definition);
   void review();
   void save();
   void finish_save(const SavedSlices::Changes& changes, const std::expected<void, Error>& result);
 
   const FleetContext& context_;
+  RevocationFile& revocations_;
   const SavedSlices files_;
   SliceCatalog& catalog_;
   SliceCatalog::Ranks on_disk_;
@@ -58,6 +62,7 @@ class SliceFile {
   bool saving_ = false;               // or waiting to try again
   std::atomic<size_t> count_ = 0;
   bool failed_ = false;
+  std::function<bool(const Slice&)> is_contested_;
   std::vector<std::function<void()>> listeners_;
 };
 

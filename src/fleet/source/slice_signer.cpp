@@ -31,7 +31,7 @@ void SliceSigner::sign() {
       slices.push_back(std::move(slice));
   }
   const SealedPtr whole = source_.head();
-  busy_ = whole && !slices.empty() && !context_.slices_in_doubt;
+  busy_ = whole && !slices.empty() && !context_.slices_in_doubt && !source_.token_gate().shut();
   if (!busy_) return;
   next_ = context_.now() + context_.tuning.tick / 2;
   source_.deliver(SigningStart{whole->position.point()});

@@ -23,7 +23,9 @@ std::optional<Refusal> Source::slice_refusal(const Child& child, const Hello& he
     return Refusal{Code::kInvalid, "it holds only a slice, and feeds only followers of that slice"};
   if (inquires || !clips_for(child) || slices_.latest(child.slice())) return std::nullopt;
   if (!context_.slices.find(child.slice()))
-    return Refusal{Code::kLoading, "it has not heard of that slice yet"};
+    return Refusal{
+        Code::kLoading,
+        "it has not heard of that slice yet; if a restore or a promotion has lost it, ask for a new token"};
   if (context_.id == 0 || pulse_.signs_slices) return std::nullopt;
   return Refusal{
       Code::kLoading,

@@ -1,5 +1,7 @@
 #include "replica/carried/ticket.h"
 
+#include "base/printable.h"
+
 namespace tidemark {
 namespace {
 
@@ -55,6 +57,10 @@ Ticket Ticket::decode(Bytes file, const PublicKey& key) {
 
 void require_terms(const Ticket& ticket, const TicketTerms& terms, const SliceCatalog& slices,
                    const Revocations& revoked) {
+  if (terms.token && (!ticket.signer || ticket.signer->name != *terms.token)) {
+    fail(Code::kInvalid, "the ticket was not signed with the token {}, and may be a copy of another's",
+         printable(*terms.token));
+  }
   if (terms.trusted) return;
   const SlicePtr asked = slices.find(ticket.slice);
   if (terms.slice) {
@@ -80,6 +86,13 @@ void require_terms(const Ticket& ticket, const TicketTerms& terms, const SliceCa
     fail(Code::kInvalid,
          "the ticket may be a copy of another follower's, so say what its bearer may have: give --slice with "
          "the name of that ship's slice, or --slice everything");
+  }
+  // Whoever has lost a token, or a slice whose name was used again, can fit the same --slice.
+  if (!terms.token && (any_revoked || revoked.removes_any())) {
+    fail(Code::kInvalid,
+         "the ticket may be a copy in the hands of one whose token was revoked, so say who gets the file: "
+         "give "
+         "--for with the name of that follower's token");
   }
 }
 

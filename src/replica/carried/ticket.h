@@ -24,6 +24,7 @@ struct Ticket {
 struct TicketTerms {
   std::optional<std::string> slice;  // of whoever gets the file, or "everything"
   bool trusted = false;              // that one may have whatever it asks for, signed or not
+  std::optional<std::string> token;  // the name of that one's
 };
 
 // Throws kInvalid unless they fit the ticket, and say enough where followers have different rights.

@@ -11,8 +11,9 @@ namespace tidemark {
 namespace {
 
 // Only a node can mend damage, and for that it needs the logs that a compaction erases.
-void require_sound(Store& store, const RestoreProgress& progress) {
-  if (const auto gap = store.replay().gap()) throw Error(Code::kCorrupt, gap->cause);
+void require_sound(Store& store, bool may_be_torn, const RestoreProgress& progress) {
+  if (const auto gap = store.replay().gap(); gap && !(gap->torn && may_be_torn))
+    throw Error(Code::kCorrupt, gap->cause);
   const DirectoryReport report = verify_store(store, progress);
   if (!report.problems.empty()) throw Error(Code::kCorrupt, report.problems.front());
 }
@@ -41,9 +42,8 @@ Compacted compact_directory(Environment environment, const ReplicaOptions& optio
   StoreOptions settings = with_step_replay(options.store);
   settings.keep_log_open = true;
   auto store = std::make_unique<Store>(environment, directory, settings);
-  require_sound(*store, report(0, 1));
   const Label label = store->current()->label();
-  Compacted done{label.version, store->current()->root_hash(), occupied_by_store(disk, directory)};
+  Compacted done{.version = label.version};
 
   // A library keeps only numbers in its state directory.
   std::optional<WitnessFile> witness;
@@ -53,8 +53,12 @@ Compacted compact_directory(Environment environment, const ReplicaOptions& optio
       shown = Standing(database_id_of(history->key), record).record().shown.version;
     done.lacks_witness = !record;
   }
+  const Version reach = witness && role.reach ? role.reach(witness->path(), label) : 0;
+  require_sound(*store, reach != 0, report(0, 1));
+  done.root_hash = store->current()->root_hash();
+  done.bytes_before = occupied_by_store(disk, directory);
   // A log that was cut between two records looks whole, and the right one could not be put back afterwards.
-  if (label.version < shown)
+  if (std::max(label.version, reach) < shown)
     fail(Code::kCorrupt, "the data, at version {}, lacks version {}, which it once had", label.version,
          shown);
   store->replay().end();
@@ -63,7 +67,7 @@ Compacted compact_directory(Environment environment, const ReplicaOptions& optio
     remove_transfers(disk, directory);
     store->stager().discard();
     store->checkpoint();
-    if (role) role(witness->path(), label);
+    if (role.compact) role.compact(witness->path(), label);
     if (!spare.emplace(disk, directory, witness->path()).remove()) spare.reset();
   }
   Store::compact(std::move(store), report(1, 2));

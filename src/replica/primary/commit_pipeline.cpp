@@ -125,6 +125,7 @@ void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Calle
     end({entry}, why);
     return;
   }
+  if (idle()) moved_at_ = clock_.now();
   const bool here = caller == Caller::kFree && loads == 0 && entry->edits <= kMostEditsOnCaller && idle();
   arrived_.push_back(entry);
   if (here) {
@@ -404,6 +405,11 @@ void CommitPipeline::acknowledge(const Entries& group) {
   hooks_.after_sync();
 }
 
+Duration CommitPipeline::stalled_for() {
+  const Lock lock(mutex_);
+  return idle() ? Duration() : clock_.now() - moved_at_.load();
+}
+
 void CommitPipeline::resume_after(Duration delay, bool& flag) {
   writers_->post_after(delay, [this, &flag] {
     Lock lock(mutex_);
@@ -418,6 +424,7 @@ CommitPipeline::Entries CommitPipeline::take_all(Queue& queue) {
 }
 
 void CommitPipeline::end(const Entries& entries, const std::optional<Error>& error) {
+  if (!entries.empty()) moved_at_ = clock_.now();
   for (const auto& entry : entries) {
     if (error) {
       // These have been written.

@@ -36,6 +36,8 @@ class CommitPipeline {
   void submit(std::vector<Commit> commits, CommitDone done, Caller caller = Caller::kBusy);
   // Ends every commit that is not yet written, and all later ones, with this error.
   void close(const Error& why);
+  // How long it has had work without answering any of it.
+  [[nodiscard]] Duration stalled_for();
 
  private:
   // The commits of one submit(), or a part of them if they are wide.
@@ -101,7 +103,7 @@ class CommitPipeline {
   // Clears `flag`, and goes on, after a while.
   void resume_after(Duration delay, bool& flag);
   static Entries take_all(Queue& queue);
-  static void end(const Entries& entries, const std::optional<Error>& error = {});
+  void end(const Entries& entries, const std::optional<Error>& error = {});
 
   Store& store_;
   Clock& clock_;
@@ -115,6 +117,7 @@ class CommitPipeline {
 
   std::vector<Commit> batch_commits_;  // for the writer alone
   size_t edits_since_preparing_ = 0;   // likewise
+  std::atomic<Instant> moved_at_ = clock_.now();
   std::atomic<bool> sync_lacks_room_ = false;
   std::atomic<int> sibling_looks_left_ = 0;
 

@@ -304,6 +304,12 @@ class LonePrimary final : public Primary {
     const bool lately = environment().clock.now() < refused_for_space_.load() + tuning().note_interval;
     if (status.store.out_of_space && (lately || room_in(status.free_disk_bytes) < needed))
       report_no_space(status, needed);
+    constexpr Duration kLongStall = std::chrono::seconds(10);
+    const Duration stalled = status.state == NodeState::kServing ? pipeline_->stalled_for() : Duration();
+    if (stalled < kLongStall) return;
+    status.state = NodeState::kWaiting;
+    status.state_reason = fmt::format("commits wait, and none has ended for {} s; check this primary's disks",
+                                      stalled / std::chrono::seconds(1));
   }
 
   // After the constructor, these two are for the fleet's loop alone.

@@ -77,7 +77,7 @@ bool HttpConnection::advance(const std::function<void()>& step) {
   }
   if (incoming_->parser.is_done()) {
     const std::unique_ptr<Incoming> request = std::move(incoming_);
-    or_error([&] { route(request->parser.head, std::move(request->parser.body)); });
+    or_error([&] { route_once_confirmed(request->parser.head, std::move(request->parser.body)); });
   }
   return true;
 }

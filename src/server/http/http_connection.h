@@ -58,6 +58,7 @@ class HttpConnection final : public Connection {
   void read_now(const SnapshotPtr& snapshot, Read read);
 
   // In http_group.cpp.
+  void route_once_confirmed(const HttpHead& head, std::string body);
   void get_primacy();
   HttpResponse refusal_of_commit(const Error& error);
 

@@ -7,10 +7,24 @@ namespace tidemark::server {
 
 void HttpConnection::get_primacy() {
   const NodeStatus node = context().node.status(false);
-  const bool leads = node.role == Role::kPrimary && node.ready && (!node.group || node.group->has_majority);
-  respond({.status = leads ? HttpStatus::kOk : HttpStatus::kUnavailable,
+  respond({.status = node.takes_commits() ? HttpStatus::kOk : HttpStatus::kUnavailable,
            .content_type = kTextType,
            .body = fmt::format("{}\n", role_name(node.role))});
+}
+
+// A primary that may have been replaced must not answer a read as the primary.
+void HttpConnection::route_once_confirmed(const HttpHead& head, std::string body) {
+  const Bytes path = head.path();
+  const bool reads =
+      path.starts_with("/v1/keys/") || path == "/v1/range" || path == "/v1/changes" || path == "/v1/pin";
+  if (!reads || !context().node.doubts_lead()) return route(head, std::move(body));
+  context().node.confirm_lead(resume_with<void>(
+      [this, head, body = std::move(body)](const std::expected<void, Error>& confirmed) mutable {
+        or_error([&] {
+          if (!confirmed) throw Error(confirmed.error());
+          route(head, std::move(body));
+        });
+      }));
 }
 
 HttpResponse HttpConnection::refusal_of_commit(const Error& error) {

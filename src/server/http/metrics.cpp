@@ -42,7 +42,7 @@ class Exposition {
     sample("", value);
   }
   void by_state(const auto& value_of) {
-    for (uint8_t number = 0; number <= static_cast<uint8_t>(NodeState::kAbsent); ++number) {
+    for (uint8_t number = 0; number <= static_cast<uint8_t>(NodeState::kWaiting); ++number) {
       const auto state = static_cast<NodeState>(number);
       sample(label("state", state_name(state)), value_of(state));
     }
@@ -181,8 +181,7 @@ void add_group(Exposition& out, const NodeStatus& node, const GroupStatus& group
   };
   figure("group_term", "gauge", group.term, "Grows at each change of primary.");
   figure("group_members", "gauge", group.counting(), "Members that count toward a majority.");
-  figure("group_primary", "gauge", node.role == Role::kPrimary && group.has_majority ? 1 : 0,
-         "1 on the member that takes commits.");
+  figure("group_primary", "gauge", node.takes_commits() ? 1 : 0, "1 on the member that takes commits.");
   figure("group_has_majority", "gauge", group.has_majority ? 1 : 0,
          "1 if this member is or hears a working primary.");
   figure("group_alone", "gauge", group.alone ? 1 : 0, "1 on a primary that commits alone after a takeover.");

@@ -17,6 +17,23 @@ std::string as_bulk(Bytes bytes) {
   return reply;
 }
 
+// Nothing, unless it is a well-formed DELTA MAKE.
+std::optional<TicketTerms> terms_of_delta(Arguments request) {
+  if (request.size() < 3 || !is_word(request[1], "MAKE")) return std::nullopt;
+  TicketTerms terms;
+  size_t next = 3;
+  const auto value_of = [&](Bytes word) -> std::optional<std::string> {
+    if (next + 2 > request.size() || !is_word(request[next], word)) return std::nullopt;
+    next += 2;
+    return std::string(request[next - 1]);
+  };
+  terms.slice = value_of("SLICE");
+  terms.trusted = !terms.slice && next < request.size() && is_word(request[next], "TRUST");
+  if (terms.trusted) ++next;
+  terms.token = value_of("FOR");
+  return next == request.size() ? std::optional(terms) : std::nullopt;
+}
+
 }  // namespace
 
 void RespConnection::info(Arguments /*request*/) {
@@ -89,19 +106,17 @@ void RespConnection::next(Arguments /*request*/) {
 void RespConnection::ticket(Arguments /*request*/) { resp::put_bulk(out(), context().node.ticket()); }
 
 void RespConnection::delta(Arguments request) {
-  const bool limited = asks(request, "MAKE", 3) && is_word(request[3], "SLICE");
-  const bool trusted = asks(request, "MAKE", 2) && is_word(request[3], "TRUST");
-  if (limited || trusted || asks(request, "MAKE", 1)) {
-    const TicketTerms terms{limited ? std::optional(std::string(request[4])) : std::nullopt, trusted};
+  if (const auto terms = terms_of_delta(request)) {
     start_download(
-        [&](auto done) { context().node.make_delta(std::string(request[2]), terms, std::move(done)); });
+        [&](auto done) { context().node.make_delta(std::string(request[2]), *terms, std::move(done)); });
   } else if (asks(request, "BEGIN", 0)) {
     upload_.reset();
     upload_ = context().node.apply_delta();
     resp::put_status(out(), "OK");
   } else if (!asks(request, "WRITE", 1) && !asks(request, "FINISH", 0)) {
     fail(Code::kInvalid,
-         "syntax error; write DELTA MAKE ticket [SLICE name | TRUST], DELTA BEGIN, DELTA WRITE bytes or "
+         "syntax error; write DELTA MAKE ticket [SLICE name | TRUST] [FOR token], DELTA BEGIN, DELTA WRITE "
+         "bytes or "
          "DELTA FINISH");
   } else if (!upload_) {
     fail(Code::kInvalid, "no delta is being applied; send DELTA BEGIN first");

@@ -17,7 +17,8 @@ OLD = [] if CONTROL else [os.environ["TIDEMARK_0_4"]]
 def carry(maker, ship):
     commit(maker, "PUT", "own/1", cargo := os.urandom(8))
     do("delta", "ticket", at(ship), f"{TMP}/ticket")
-    do("delta", "make", at(maker), f"{TMP}/ticket", f"{TMP}/delta")
+    bearer = [] if maker.program else ["--for", ship.name]
+    do("delta", "make", at(maker), f"{TMP}/ticket", f"{TMP}/delta", *bearer)
     do("delta", "apply", at(ship), f"{TMP}/delta")
     assert until(lambda: value(ship, "own/1") == cargo, 20)
 

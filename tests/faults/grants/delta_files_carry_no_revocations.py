@@ -29,7 +29,7 @@ if CONTROL:
     relay.start()
 else:
     assert run("delta", "ticket", at(relay), f"{TMP}/ticket")[0] == 0
-    assert run("delta", "make", at(p), f"{TMP}/ticket", f"{TMP}/delta")[0] == 0
+    assert run("delta", "make", at(p), f"{TMP}/ticket", f"{TMP}/delta", "--for", "aurora")[0] == 0
     assert run("delta", "apply", at(relay), f"{TMP}/delta")[0] == 0
 assert relay.reaches(version, 30)
 laptop.reaches(version, 10)

@@ -15,7 +15,7 @@ from rig import TMP, Node, finish
 
 def carry(name):
     do("delta", "ticket", at(relay), f"{TMP}/{name}.ticket")
-    do("delta", "make", at(primary), f"{TMP}/{name}.ticket", f"{TMP}/{name}")
+    do("delta", "make", at(primary), f"{TMP}/{name}.ticket", f"{TMP}/{name}", "--for", "join")
     do("delta", "apply", at(relay), f"{TMP}/{name}")
 
 

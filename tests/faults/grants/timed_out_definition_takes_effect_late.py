@@ -4,6 +4,7 @@ takeover must not appear when the other member returns.
 
 CONTROL=1 sends no second `slice set`.
 """
+import os
 import signal
 import time
 
@@ -17,10 +18,12 @@ first, (second,) = pair.primary(), pair.standbys()
 set_slice(first, "aurora", "own/")
 narrow = first.call("SLICE", "GET", "aurora")
 second.proc.send_signal(signal.SIGSTOP)
+os.waitpid(second.proc.pid, os.WUNTRACED)  # until then, its threads could still sync the entry
 assert CONTROL or isinstance(first.call("SLICE", "SET", "aurora", "PREFIX", "payroll/", timeout=60), Err)
 first.kill(), second.kill()
 code, said = takeover(second.start(), "--force")
 assert code == 0, said
+assert second.call("SLICE", "GET", "aurora") == narrow
 first.start()
 assert pair.whole()
 time.sleep(3)

@@ -2,7 +2,6 @@
 must not exit 3, "damaged data". HOW=kill or HOW=stop ends them in that way.
 CONTROL=1 stops them cleanly, with no load.
 """
-# Known issue: says-serving
 import os
 import threading
 import time

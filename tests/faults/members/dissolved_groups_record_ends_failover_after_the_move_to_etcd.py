@@ -7,7 +7,6 @@ it says to delete the key or to choose another name.
 
 With CONTROL=1 the key is deleted after the `dissolve`.
 """
-# Known issue: group-set-up
 import re
 
 import rig

@@ -3,7 +3,6 @@ which case etcdctl with the same login works. After a rolling restart of the sta
 standby must take over.
 CONTROL=1 enables authentication again.
 """
-# Known issue: group-set-up
 import shutil
 import time
 from pathlib import Path

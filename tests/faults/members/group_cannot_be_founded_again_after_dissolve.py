@@ -7,7 +7,6 @@ its status, that etcd holds an earlier group of that name.
 With CONTROL=1 the operator first deletes the group's key from etcd, which the manual asks for only when a
 majority is gone.
 """
-# Known issue: group-set-up
 import rig
 from faults import CONTROL, put, read
 from group_rig import Group, dissolve

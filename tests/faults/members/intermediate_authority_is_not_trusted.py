@@ -6,7 +6,6 @@ the group must form, and `status` must answer. A member that refuses the file at
 is right too, and so is a command that does.
 CONTROL=1 gives both the root.
 """
-# Known issue: group-set-up
 import os
 import subprocess
 
@@ -47,7 +46,9 @@ assert until(lambda: subprocess.run(ask, capture_output=True).returncode == 0, 3
 member, web = Node("m1").init(), f"127.0.0.1:{free_port()}"
 member.args = ["primary", "--group", "north", "--etcd", url, "--etcd-ca", authority, "--http", web]
 member.args += ["--tls-cert", "chain.pem", "--tls-key", "server.key"]
-member.start(wait=0)
+second = Node("m2")
+second.args = [*member.args[:7], "--key-file", f"{TMP}/primary.key"]
+member.start(wait=0), second.start(wait=0)
 ready = ["curl", "-fs", "--noproxy", "*", "--cacert", authority, f"https://{web}/primaryz"]
 formed = until(
     lambda: member.proc.poll() == 2 or subprocess.run(ready, capture_output=True).returncode == 0, 20, 0.3

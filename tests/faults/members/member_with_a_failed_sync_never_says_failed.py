@@ -3,7 +3,6 @@ more commits until it is restarted. So it must say `failed`, which is what the a
 reads, and not `serving`, which means that it takes commits.
 CONTROL=1 gives a single primary the same fault.
 """
-# Known issue: says-serving
 from faults import CONTROL, own_mounts
 
 own_mounts()

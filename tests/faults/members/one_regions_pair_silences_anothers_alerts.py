@@ -5,7 +5,6 @@ between the members of one fails, so it takes no commits.
 A critical alert on that group must become pending or fire.
 CONTROL=1 gives the groups different names.
 """
-# Known issue: says-serving
 import atexit
 import json
 import os

@@ -6,7 +6,6 @@ mends it.
 Commits must go on, or a member must refuse to start, or name the loopback address as the trouble.
 CONTROL=1 gives each machine's own name its real address.
 """
-# Known issue: group-set-up
 from faults import CONTROL, own_mounts, sh
 
 own_mounts()

@@ -2,7 +2,6 @@
 at who the primary is. gdb places that pause, and changes nothing else. The member must go on.
 CONTROL=1 stops there for no time.
 """
-# Known issue: switchover
 import re
 import subprocess
 from pathlib import Path

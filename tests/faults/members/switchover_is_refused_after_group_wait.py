@@ -3,7 +3,6 @@ other takes over and is busy for 30 s. Then the first starts, and `group wait` a
 follow. Both must succeed, however long either takes.
 CONTROL=1 waits in between until the member shows the last commit.
 """
-# Known issue: switchover
 import time
 
 from backlog import fill, write_scattered_keys

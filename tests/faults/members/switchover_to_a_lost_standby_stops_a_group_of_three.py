@@ -4,7 +4,6 @@ The primary and the other standby are sound, and reach each other.
 Only a standby is lost, so commits must go on with no `takeover`, whatever the command answers.
 CONTROL=1 loses the standby without a switchover.
 """
-# Known issue: switchover
 import signal
 import time
 

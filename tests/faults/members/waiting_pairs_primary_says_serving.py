@@ -3,7 +3,6 @@ as "The primary takes commits", so the primary must show another state, or the m
 
 With CONTROL=1 the standby runs on.
 """
-# Known issue: says-serving
 import time
 
 import rig

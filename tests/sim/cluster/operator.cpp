@@ -64,8 +64,11 @@ std::optional<std::string> make_delta_file(Cluster& cluster, Machine& from, cons
 
 std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to) {
   if (to.node() == nullptr) return {};
-  const TicketTerms receiver{to.slice_token ? to.slice_token->identity().slice_name : "everything"};
-  const auto file = make_delta_file(cluster, from, to.node()->ticket(), receiver);
+  const std::string ticket = to.node()->ticket();
+  TicketTerms receiver{to.slice_token ? to.slice_token->identity().slice_name : "everything"};
+  if (const auto signer = Ticket::decode(ticket, to.node()->replica().database_key()).signer)
+    receiver.token = signer->name;
+  const auto file = make_delta_file(cluster, from, ticket, receiver);
   if (!file || to.node() == nullptr) return {};
   try {
     to.upload = to.node()->apply_delta();
