@@ -115,6 +115,48 @@ const scenarios = {
     process.kill(Number(primaryPid), "SIGCONT");
   },
 
+  async waitingPair(primaryPid) {
+    await page.setViewportSize({ width: 1366, height: 650 });
+    await page.goto(url);
+    await page.locator('header [data-state="waiting"]').waitFor();
+    await page.locator('tbody [data-state="offline"]').nth(2).waitFor();
+    await page.locator("#tree > ul > li:first-child i").nth(2).waitFor();
+    assert.equal(await page.getByText("This is a standby").count(), 0);
+    await screenshot("waiting");
+    const table = await page.locator("#table").boundingBox();
+    const section = await page.locator(".followers").boundingBox();
+    assert.ok(table.y < 550 && section.height > 400, "the table begins in view, and has room");
+
+    await page.locator("#notices").getByText("tidemark takeover").waitFor();
+    process.kill(Number(primaryPid), "SIGSTOP");
+    await page.getByText("The node has not answered").waitFor();
+    assert.doesNotMatch(await page.locator("#notices").textContent(), /takeover/);
+    process.kill(Number(primaryPid), "SIGCONT");
+  },
+
+  async silentFor(leastSeconds) {
+    await page.goto(url);
+    const words = await page.getByText("silent for").textContent();
+    const [amount, unit] = words.split(" ").slice(-2);
+    assert.ok(unit === "min" || (unit === "s" && Number(amount) >= Number(leastSeconds)), words);
+  },
+
+  async shipsThatAreGone() {
+    await page.goto(url);
+    const cell = async (name, column) => {
+      const heads = await page.locator("th").allTextContents();
+      return page
+        .locator("tbody tr", { hasText: name })
+        .locator("td")
+        .nth(heads.indexOf(column))
+        .textContent();
+    };
+    await page.locator('tbody [data-state="revoked"]').nth(1).waitFor();
+    assert.deepEqual([await cell("stolen", "State"), await cell("sold", "State")], ["revoked", "revoked"]);
+    const away = await Promise.all(["State", "Source", "Pace"].map((column) => cell("away", column)));
+    assert.deepEqual(away, ["absent", "unknown", "unknown"]);
+  },
+
   async absentFor(leastSeconds) {
     await page.goto(url);
     const lag = await page.locator('tr:has([data-state="absent"]) td').nth(2).textContent();
@@ -156,6 +198,10 @@ const scenarios = {
     await page.locator("#tree").getByRole("button", { name: "depot-leith-8" }).click();
     const fed = fleet.filter((row) => row.source === "depot-leith-8" && row.state !== "absent");
     assert.deepEqual(new Set(await names()), new Set(fed.map((row) => row.name)));
+    const elsewhere = fleet.find((row) => row.name.startsWith("ship-") && !fed.includes(row)).name;
+    await page.getByLabel("Search").fill(elsewhere.replace("-", " "));
+    assert.deepEqual(await names(), [elsewhere]);
+    await page.getByLabel("Search").fill("");
 
     await page.emulateMedia({ colorScheme: "dark" });
     await screenshot("dark");

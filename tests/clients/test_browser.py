@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 
 from harness import ROOT, run_program, wait_until
 from harness.wire import fetch
@@ -81,6 +82,37 @@ def test_what_members_do_not_know_of_each_other(lab):
     primary, standby = group.primary(), group.standbys()[0]
     urls = [f"http://{node.http_address}/" for node in (primary, standby)]
     browse("realGroup", *urls, str(primary.process.pid))
+
+
+def test_a_pair_that_waits_and_then_takes_over(lab):
+    pair = lab.pair()
+    primary, (standby,) = pair.primary(), pair.standbys()
+    for _ in range(3):
+        lab.follower(pair).wait_state("in_step")
+    standby.kill()
+    killed = time.monotonic()
+    url = f"http://{primary.http_address}/"
+    browse("waitingPair", url, str(primary.process.pid))
+    silence = time.monotonic() - killed
+    wait_until(lambda: lab.run("takeover", primary.address, expect=None).returncode == 0)
+    browse("silentFor", url, str(int(silence) // 2))
+
+
+def test_ships_that_are_revoked_or_were_away_at_a_restart(lab):
+    primary = lab.primary(http=True)
+    primary.call("SLICE", "SET", "cargo", "PREFIX", "a/")
+    for name, of in ("stolen", ()), ("sold", ("SLICE", "cargo")), ("away", ()):
+        token = lab.directory / f"{name}.token"
+        token.write_bytes(primary.call("TOKEN", "ISSUE", name, *of))
+        ship = lab.follower(primary, name=name, token_file=token)
+        wait_until(lambda: any(row["name"] == name for row in primary.status()["fleet"]))
+        ship.stop()
+    primary.call("TOKEN", "REVOKE", "stolen")
+    primary.call("SLICE", "REMOVE", "cargo")
+    wait_until(lambda: sum(row["revoked"] for row in primary.status()["fleet"]) == 2)
+    primary.stop()
+    primary.start()
+    browse("shipsThatAreGone", f"http://{primary.http_address}/")
 
 
 def test_twelve_hundred_followers(lab):

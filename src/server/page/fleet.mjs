@@ -4,7 +4,7 @@ import { chartView } from "./chart.mjs";
 import { element, show } from "./dom.mjs";
 import { STATES, bytes, count, lag, stateBadge, stateName, transferProgress } from "./format.mjs";
 import { groupNotices, groupView } from "./group.mjs";
-import { asShown, findBranch, isConnected, lateMs, relayTree } from "./model.mjs";
+import { asShown, findBranch, isConnected, lateMs, relayTree, searchFor } from "./model.mjs";
 import { PAGE_ROWS, pagingView, tableView } from "./table.mjs";
 import { treeView } from "./tree.mjs";
 
@@ -88,7 +88,8 @@ function drawStates(fleet) {
 
 /** @type {(node: Status) => string} */
 function whyNoLags(node) {
-  if (node.role === "standby") return STANDBY_HAS_NONE;
+  if (node.role === "standby" && node.fleet.length === 0) return STANDBY_HAS_NONE;
+  if (node.state === "waiting") return "No lag can be known while commits wait.";
   if (history.length === 0 || node.fleet.some(isConnected))
     return "The first lags will show in a few seconds.";
   const since = new Date(history[0].time_ms).toLocaleTimeString("en-GB");
@@ -131,35 +132,21 @@ function draw() {
   document.body.classList.toggle("overdue", overdue > 0);
   const damage =
     status?.damaged_ranges && `Damaged key ranges on this node: ${count(status.damaged_ranges)}.`;
+  // Old advice could now do harm, as a second takeover would.
+  const notices =
+    overdue > 0 ? [problem, damage] : [problem, status?.state_reason, damage, ...groupNotices(status)];
   show(
     "notices",
-    [problem, status?.state_reason, damage, ...groupNotices(status)].map((text) =>
-      text ? element("p", {}, text) : undefined,
-    ),
+    notices.map((text) => (text ? element("p", {}, text) : undefined)),
   );
   if (!status) return;
   const tree = relayTree(status);
   // A choice that is no longer on the page must not come back by itself.
   if (!findBranch(tree, chosen.branch)) chosen.branch = "";
-  const words = search.value.toLowerCase().split(/\s+/);
-  const matching = new Set(
-    status.fleet.filter((row) => {
-      const text = [
-        row.name,
-        row.source,
-        row.token,
-        row.slice,
-        row.software_version,
-        row.relay,
-        row.state,
-        stateName(row.state),
-      ]
-        .join("\n")
-        .toLowerCase();
-      const found = chosen.square ? row.id === chosen.square : words.every((word) => text.includes(word));
-      return found && inState(row, chosen.state);
-    }),
-  );
+  const found = chosen.square
+    ? status.fleet.filter((row) => row.id === chosen.square)
+    : searchFor(status.fleet, search.value);
+  const matching = new Set(found.filter((row) => inState(row, chosen.state)));
   const rows = (findBranch(tree, chosen.branch)?.below ?? status.fleet).filter((row) => matching.has(row));
   chosen.page = Math.max(0, Math.min(chosen.page, Math.ceil(rows.length / PAGE_ROWS) - 1));
   const hasNone = status.role === "standby" ? STANDBY_HAS_NONE : "This node feeds no follower.";
@@ -275,7 +262,7 @@ document.addEventListener("click", ({ target }) => {
 });
 search.addEventListener("input", () => {
   chosen.page = 0;
-  chosen.square = "";
+  chosen.square = chosen.branch = "";
   draw();
 });
 addEventListener("resize", draw);

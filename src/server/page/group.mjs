@@ -71,7 +71,7 @@ export function groupView({ group, term, members = [] }, overdue) {
   ];
 }
 
-/** @type {(status?: {group?: Group, role: string}) => string[]} */
+/** @type {(status?: {group?: Group, role: string, fleet: unknown[]}) => string[]} */
 export function groupNotices(status) {
   const notices = [];
   if (status?.group?.waits_for.length) notices.push(`Commits wait for ${status.group.waits_for.join(", ")}.`);
@@ -79,6 +79,7 @@ export function groupNotices(status) {
     notices.push("The primary commits alone, to one disk. Start the other member again, or replace it.");
   if (status?.group?.etcd_trouble)
     notices.push(`No takeover is possible, since etcd takes no write: ${status.group.etcd_trouble}`);
-  if (status?.role === "standby") notices.push("This is a standby. The primary's page shows the followers.");
+  if (status?.role === "standby" && status.fleet.length === 0)
+    notices.push("This is a standby. The primary's page shows the followers.");
   return notices;
 }

@@ -1,5 +1,6 @@
 // @ts-check
 // The fleet as /v1/status reports it, arranged as a tree.
+import { stateName } from "./format.mjs";
 
 /** @typedef {{kind: string, permille: number, bytes_done: number, bytes_total: number}} Transfer */
 /**
@@ -10,6 +11,7 @@
  * @property {string} source
  * @property {string} source_id
  * @property {boolean} silent
+ * @property {boolean} revoked
  * @property {boolean} second_hand
  * @property {string} relay
  * @property {string} state
@@ -64,12 +66,18 @@ export function asShown(status, overdueMs) {
   const fleet = status.fleet.map((row) => ({
     ...row,
     name: nameOf(row),
-    source: names.get(row.source_id) ?? row.source,
-    state: known(row.silent ? "silent" : row.state),
+    source: isRecalled(row) ? "unknown" : (names.get(row.source_id) ?? row.source),
+    state: row.revoked ? "revoked" : known(row.silent ? "silent" : row.state),
     lag_ms: row.lag_ms + overdueMs,
     last_contact_ms: row.last_contact_ms + overdueMs,
   }));
-  return { ...status, state: known(status.state), lag_ms: status.lag_ms + overdueMs, fleet };
+  const waits = status.group?.has_majority === false && ["serving", "offline"].includes(status.state);
+  return {
+    ...status,
+    state: known(waits ? "waiting" : status.state),
+    lag_ms: status.lag_ms + overdueMs,
+    fleet,
+  };
 }
 
 /**
@@ -78,12 +86,49 @@ export function asShown(status, overdueMs) {
  */
 export const lateMs = (row) => Math.max(0, row.lag_ms - row.pace_ms);
 
+/**
+ * Whether the node knows it only from its files, which have neither its source nor its pace.
+ * @type {(row: Follower) => boolean}
+ */
+export const isRecalled = (row) => row.depth === 0;
+
+/**
+ * One that is `offline` still reports through its source, which hears no working primary.
+ * @type {(row: Follower) => boolean}
+ */
+const hasSource = ({ state }) => state !== "absent" && state !== "revoked";
+
 /** @type {(row: Follower) => boolean} */
-export const isConnected = ({ state }) => state !== "absent" && state !== "offline";
+export const isConnected = (row) => hasSource(row) && row.state !== "offline";
+
+/** @type {(text: string) => string[]} */
+const wordsOf = (text) =>
+  text
+    .toLowerCase()
+    .split(/[\s_-]+/)
+    .filter(Boolean);
+
+/**
+ * Several words that spell a name find just that. Otherwise each may be anywhere in a row.
+ * @type {(fleet: Follower[], query: string) => Follower[]}
+ */
+export function searchFor(fleet, query) {
+  const words = query.toLowerCase().trim().split(/\s+/);
+  const name = wordsOf(query).join(" ");
+  const named = words.length > 1 ? fleet.filter((row) => wordsOf(row.name).join(" ") === name) : [];
+  if (named.length > 0) return named;
+  return fleet.filter((row) => {
+    const { name, source, token, slice, software_version, relay, state } = row;
+    const text = [name, source, token, slice, software_version, relay, state, stateName(state)]
+      .join("\n")
+      .toLowerCase();
+    return words.every((word) => text.includes(word));
+  });
+}
 
 /** @type {(status: Status) => Branch[]} */
 export function relayTree(status) {
-  const connected = status.fleet.filter(isConnected);
+  const connected = status.fleet.filter(hasSource);
   const placed = new Set();
   /** @type {Map<string, Follower[]>} */
   const bySource = new Map();

@@ -2,7 +2,7 @@
 // The table of followers, a page at a time.
 import { element } from "./dom.mjs";
 import { STATES, bytes, count, duration, lag, stateBadge, transferProgress } from "./format.mjs";
-import { lateMs } from "./model.mjs";
+import { isRecalled, lateMs } from "./model.mjs";
 
 /** @typedef {import("./model.mjs").Follower} Follower */
 /** @typedef {{column: string, reversed: boolean}} Order */
@@ -66,10 +66,10 @@ const COLUMNS = {
   },
   "Last contact": figure("last_contact_ms", (ms, row) => (row.second_hand ? "≤ " : "") + duration(ms)),
   Pace: {
-    cell: (row) => row.pace_ms > 0 && duration(row.pace_ms),
+    cell: (row) => (isRecalled(row) ? "unknown" : row.pace_ms > 0 && duration(row.pace_ms)),
     compare: (a, b) => b.pace_ms - a.pace_ms,
     numeric: true,
-    needed: (row) => row.pace_ms > 0,
+    needed: (row) => row.pace_ms > 0 || isRecalled(row),
   },
   Transfer: {
     cell: (row) => transferProgress(row.transfer),
