@@ -12,7 +12,7 @@ from harness.wire import fetch
 
 def test_the_primary_takes_its_place_back_from_a_successor_that_is_lost(lab):
     group = lab.pair(size=3, round_trip=0.3)
-    primary, (lost, other) = group.primary(), group.standbys()
+    primary, lost = group.primary(), group.standbys()[0]
     # Answers that are on their way make it seem to be there.
     lost.process.send_signal(signal.SIGSTOP)
     with pytest.raises(redis.RedisError):

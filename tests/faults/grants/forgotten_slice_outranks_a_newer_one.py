@@ -1,7 +1,7 @@
 """A slice is widened, and the primary's volume and clock are then rolled back to before that, which loses no
-commit. The operator sets the slice to other ranges, and that succeeds. When the ship calls, it must get nothing
-more of the withdrawn range: either that change holds, or the primary says that it needs the operator, and a
-repeat of the change then holds. So it is too for a removal, and across a restart.
+commit. The operator sets the slice to other ranges, and that succeeds. When the ship calls, it must get
+nothing more of the withdrawn range: either that change holds, or the primary says that it needs the operator,
+and a repeat of the change then holds. So it is too for a removal, and across a restart.
 CONTROL=1 leaves the clock right.
 """
 import glob
@@ -12,6 +12,19 @@ own_mounts()
 from command_rig import at, commit, do, run, value
 from rig import BIN, Node, finish, until
 from ship_rig import follow, issue, set_slice
+
+
+def narrow():
+    set_slice(primary, "aurora", "a/", "d/")
+
+
+def remove():
+    run("slice", "remove", "sold", "--address", at(primary))
+
+
+def leaked(node):
+    return value(node, "b/1") == b"after the withdrawal"
+
 
 (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 disk = Disk("disk", 100)
@@ -32,8 +45,6 @@ if not CONTROL:
     primary.program = ["env", f"LD_PRELOAD={library}", "FAKETIME=-1h", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     primary.program += ["FAKETIME_FORCE_MONOTONIC_FIX=0", BIN]
 read(primary.start(), "a/1")
-narrow = lambda: set_slice(primary, "aurora", "a/", "d/")
-remove = lambda: run("slice", "remove", "sold", "--address", at(primary))
 narrow(), remove(), primary.stop(), read(primary.start(), "a/1")
 commit(primary, "PUT", "b/1", "after the withdrawal", "PUT", "a/1", "new")
 
@@ -42,13 +53,12 @@ for node, repeat, holds in (
     (sold, remove, lambda: "removed" in sold.status().get("state_reason", "")),
 ):
     node.start()
-    leaked = lambda: value(node, "b/1") == b"after the withdrawal"
-    assert until(lambda: holds() or leaked() or primary.status()["tokens_held"], 60)
+    assert until(lambda: holds() or leaked(node) or primary.status()["tokens_held"], 60)
     if primary.status()["tokens_held"]:
         assert until(lambda: "b/" in run("slice", "list", "--address", at(primary))[1], 60)
         primary.stop(), read(primary.start(), "a/1")
         assert primary.status()["tokens_held"]
         repeat(), do("token", "confirm", "--address", at(primary))
-    if not until(lambda: holds() or leaked(), 60) or leaked():
+    if not until(lambda: holds() or leaked(node), 60) or leaked(node):
         finish(False, f"{node.name} reads {value(node, 'b/1')} in the withdrawn range")
 finish(True, "neither ship was sent the withdrawn range")
