@@ -28,6 +28,7 @@ from golden.commits import (
 )
 from golden.nodes import FILES, lay_out, primary_of_notes, save, slices_of, supervised, traffic_of
 from harness import BINARY, RELEASE_0_3, Lab, wait_until
+from harness.group import Pair
 from harness.witness import roll_back
 
 
@@ -110,6 +111,26 @@ def write_member(lab, release):
     for path, content in logs.items():
         path.write_bytes(content)
     save(member, release, "member")
+
+
+def write_pair(lab, out):
+    """Both are confirmed, and lose power with the last commits synced only as entries."""
+    out.mkdir()
+    first, second = lab.primary(name="first", start=False), lab.member("second")
+    pair = Pair(lab).form(first, second)
+    commit_stage(first, 0)
+    second.wait_version(first.version())
+    logs = {path: path.read_bytes() for member in pair.members for path in member.directory.glob("log.*")}
+    for number in (1, 2):
+        version = commit_stage(first, number)
+    reached = {"version": version, "term": int(first.info()["term"])}
+    (out / "reached.json").write_text(json.dumps(reached) + "\n")
+    for member in pair.members:
+        member.kill()
+    for path, content in logs.items():
+        path.write_bytes(content)
+    for member in pair.members:
+        save(member, out, member.name)
 
 
 def write_backup_with_revocations(lab, release):
@@ -217,6 +238,7 @@ if __name__ == "__main__":
             write_backup_with_revocations(lab, release)
             write_unfinished(lab, release)
             write_member(lab, release)
+            write_pair(lab, release / "pair")
             write_told(lab, release)
             write_sliced(lab, release / "sliced")
             unseal(release)
