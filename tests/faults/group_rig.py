@@ -113,7 +113,7 @@ class Group:
             if member.proc and member.proc.poll() is None:
                 reply = member.call("STATUS", timeout=1)
                 status = {} if isinstance(reply, Err) else json.loads(reply)
-                if status.get("role") == "primary" and status.get("state") == "serving":
+                if status.get("role") == "primary" and status.get("state") in ("serving", "waiting"):
                     return member
 
     def primary(self, seconds=15, among=None):
