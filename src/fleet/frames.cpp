@@ -7,6 +7,7 @@
 
 #include "fleet/context.h"
 #include "fleet/frame_layout.h"
+#include "fleet/squeeze.h"
 
 namespace tidemark {
 namespace {
@@ -22,7 +23,9 @@ constexpr uint8_t kLayoutOf0_4 = 0x80;
 constexpr uint8_t kLayoutOf0_5 = 0x40;
 constexpr size_t kKindsOf0_3 = 36;
 constexpr size_t kKindsOf0_4 = 46;
-static_assert(std::variant_size_v<Frame> <= kKindMask + 1);
+// Another frame follows, compressed. The only higher kind is a group's greeting.
+constexpr size_t kSqueezed = 62;
+static_assert(std::variant_size_v<Frame> <= kSqueezed);
 
 PeerRelease first_with_kind(size_t kind) {
   return kind < kKindsOf0_3   ? PeerRelease::k0_3
@@ -345,9 +348,19 @@ Protocol Protocol::decode(ByteReader& reader) {
   return {};
 }
 
-Message encode_frame(const Frame& frame) { return put_frame(frame, PeerRelease::kCurrent); }
+Message encode_frame(const Frame& frame) {
+  Message plain = put_frame(frame, PeerRelease::kCurrent);
+  const bool repeats_itself = is_one_of<Hello, Ask, Answer, BodyStart, NewLineage, CopyRequest, CopyStart,
+                                        ListChanges, SliceNews, PrintRequest>(plain);
+  const std::optional<std::string> squeezed = repeats_itself ? squeeze(*plain) : std::nullopt;
+  if (!squeezed) return plain;
+  return std::make_shared<const std::string>(static_cast<char>(kSqueezed | kLayoutOf0_5) + *squeezed);
+}
 
 Frame decode_frame(Bytes bytes) {
+  std::string plain;
+  if (bytes.starts_with(static_cast<char>(kSqueezed | kLayoutOf0_5)))
+    bytes = plain = unsqueeze(bytes.substr(1));
   Input reader(bytes);
   const auto first = reader.fixed<uint8_t>();
   reader.layout = layout_of(first);
@@ -359,12 +372,10 @@ Frame decode_frame(Bytes bytes) {
 size_t kind_of(const Message& message) { return static_cast<uint8_t>(message->front()) & kKindMask; }
 
 Message frame_for(PeerRelease release, const Message& message) try {
-  // A group's greeting is no frame.
-  if (message->empty() || layout_of(message->front()) <= release ||
-      kind_of(message) >= std::variant_size_v<Frame>)
+  if (message->empty() || layout_of(message->front()) <= release || kind_of(message) > kSqueezed)
     return message;
-  if (first_with_kind(kind_of(message)) > release) return nullptr;
-  return put_frame(decode_frame(*message), release);
+  const Frame frame = decode_frame(*message);
+  return first_with_kind(frame.index()) > release ? nullptr : put_frame(frame, release);
 } catch (const Error&) {
   return message;  // the peer refuses it, as one of this release would
 }

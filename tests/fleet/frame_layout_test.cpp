@@ -32,6 +32,20 @@ TEST(FrameLayout, ANodeOf040KeepsTheFieldsThatItKnows) {
   EXPECT_EQ(frame_for(PeerRelease::k0_4, encode_frame(Part{})), nullptr);
 }
 
+TEST(FrameLayout, ALongGreetingIsCompressedOnlyForThisRelease) {
+  Ask ask{.want = Want{.floors = Floors(7)}};
+  for (int i = 0; i < 1000; ++i)
+    ask.want->floors.set({fmt::format("shipment/NLRTM/{:06}/a", i), fmt::format("shipment/NLRTM/{:06}/b", i)},
+                         0);
+  const Message sent = encode_frame(ask);
+  const Message older = frame_for(PeerRelease::k0_4, sent);
+  EXPECT_EQ(static_cast<uint8_t>(older->front()), 128 + 4);
+  EXPECT_LT(sent->size(), older->size() / 5);
+  for (const Message& message : {sent, older})
+    EXPECT_TRUE(std::get<Ask>(decode_frame(*message)).want.value().floors == ask.want->floors);
+  EXPECT_THROW(decode_frame(sent->substr(0, sent->size() - 1)), Error);
+}
+
 TEST(FrameLayout, AFrameWithNothingAddedIsTheSameBufferForEveryRelease) {
   const Message ping = encode_frame(Ping{5});
   EXPECT_EQ(frame_for(PeerRelease::k0_3, ping), ping);

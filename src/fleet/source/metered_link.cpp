@@ -1,5 +1,7 @@
 #include "fleet/source/metered_link.h"
 
+#include "fleet/frame_layout.h"
+
 namespace tidemark {
 namespace {
 
@@ -43,6 +45,9 @@ void MeteredLink::give_up_waiting() {
 
 void MeteredLink::send(Message message) {
   if (rate_ == 0 || is_routine(message)) return link_->send(std::move(message));
+  // At the size that it will have on the wire.
+  message = frame_for(release(), message);
+  if (!message) return;
   if (waiting_bytes_ == 0) next_excuse_ = context_.now() + context_.tuning.report_interval;
   waiting_bytes_ += message->size();
   std::deque<Message>& queue = is_one_of<Revoked>(message) ? revocations_ : waiting_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fleet/frame_layout.h"
 #include "fleet/tree/source_choice.h"
 
 namespace tidemark {
@@ -257,7 +258,7 @@ void SourceFinder::greet(Hello hello) {
   // The primary may not know yet that the last source is dead. It is still wanted if it has half of a body.
   const bool just_lost = is_young_search(context_.now() - began_, context_.tuning);
   if (!last_.empty() && just_lost && !hello.ask.resumed()) hello.avoid.push_back(last_);
-  const Message frame = encode_frame(hello);
+  const Message frame = frame_for(greeting_->link->release(), encode_frame(hello));
   greeting_->link->send(frame);
   hello_ = std::move(hello);
   greeted_ = context_.now();
