@@ -9,33 +9,63 @@ namespace {
 
 constexpr Envelope kEnvelope{"TIDELEFT"};
 constexpr std::string_view kFile = "departures";
+// Stands for any witness that it had before it kept this file.
+constexpr uint64_t kEarlier = 0;
 
-std::map<std::string, Version> read_departures(Disk& disk, const Path& directory) {
-  std::map<std::string, Version> departures;
-  const std::string content = read_wrapped(disk, directory / kFile, kEnvelope).value_or("");
-  for (ByteReader reader(content); !reader.done();) {
-    const std::string path(reader.sized());
-    departures[path] = reader.varint();
+struct Stay {
+  std::string path;
+  Version last = kVersionLimit;
+  bool operator==(const Stay&) const = default;
+};
+
+struct Stays {
+  uint64_t present = kEarlier;
+  std::map<uint64_t, Stay> by_witness;
+  bool operator==(const Stays&) const = default;
+};
+
+Stays read_stays(Disk& disk, const Path& directory) {
+  const auto content = read_wrapped(disk, directory / kFile, kEnvelope);
+  if (!content) {
+    const Path path = former_path(disk, directory).value_or(disk.canonical(directory));
+    return {.by_witness = {{kEarlier, {path.string()}}}};
   }
-  return departures;
+  ByteReader reader(*content);
+  Stays stays{.present = reader.fixed<uint64_t>()};
+  while (!reader.done()) {
+    Stay& stay = stays.by_witness[reader.fixed<uint64_t>()];
+    stay = {std::string(reader.sized()), reader.varint()};
+  }
+  return stays;
 }
 
 }  // namespace
 
-Version made_here(Disk& disk, const Path& directory, Version version) {
-  if (!former_path(disk, directory)) return version;
-  return std::min(version, read_departures(disk, directory)[disk.canonical(directory).string()]);
+Version made_here(Disk& disk, const Path& directory, uint64_t witness, Version version) {
+  const auto stays = read_stays(disk, directory).by_witness;
+  if (const auto own = stays.find(witness); witness != kEarlier && own != stays.end())
+    return std::min(version, own->second.last);
+  const auto earlier = stays.find(kEarlier);
+  const bool here = earlier != stays.end() && earlier->second.path == disk.canonical(directory).string();
+  return here ? std::min(version, earlier->second.last) : 0;
 }
 
-void note_departure(Disk& disk, const Path& directory, Version version) try {
-  const auto former = former_path(disk, directory);
-  if (!former) return;
-  auto departures = read_departures(disk, directory);
-  departures[former->string()] = version;
-  std::string content;
-  for (const auto& [path, last] : departures) {
-    put_sized(content, path);
-    put_varint(content, last);
+void note_arrival(Disk& disk, const Path& directory, uint64_t witness, Version version,
+                  bool loss_accepted) try {
+  const Stays before = read_stays(disk, directory);
+  const std::string path = disk.canonical(directory).string();
+  Stays stays = before;
+  stays.by_witness[std::exchange(stays.present, witness)].last = version;
+  stays.by_witness[witness] = {path};
+  for (auto& [id, stay] : stays.by_witness) {
+    if (loss_accepted && stay.path == path) stay.last = kVersionLimit;
+  }
+  if (stays == before) return;
+  std::string content(bytes_of(witness));
+  for (const auto& [id, stay] : stays.by_witness) {
+    put_fixed(content, id);
+    put_sized(content, stay.path);
+    put_varint(content, stay.last);
   }
   replace_file(disk, directory / kFile, kEnvelope.wrap(content));
 } catch (const Error& error) {

@@ -142,11 +142,12 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
   const Standing standing = this->standing();
   const Version held = store_->current()->version();
   const LogGap gap = store_->replay().gap().value_or(LogGap());
-  LibraryFacts facts{.version = held,
-                     .log_gap = gap.cause,
-                     .torn = gap.torn,
-                     .versions_in_gap = gap.most_versions,
-                     .made_here = made_here(*disk_, directory_, held)};
+  LibraryFacts facts{
+      .version = held,
+      .log_gap = gap.cause,
+      .torn = gap.torn,
+      .versions_in_gap = gap.most_versions,
+      .made_here = witness_ ? made_here(*disk_, directory_, standing.record().node_id, held) : held};
   const auto [action, cause] = standing.as_library(facts);
   const bool lost = action != Start::kServe || options.presume_loss;
   if (gap.read_failed && !options.accept_loss) {
@@ -175,8 +176,11 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
   }
   if (lost || skip) store_->sync();
   if (!witness_) return;
-  note_departure(*disk_, directory_, held);
+  const uint64_t known_id = standing.record().node_id;
+  const uint64_t id = known_id != 0 ? known_id : system_environment().random.next() | 1U;
+  note_arrival(*disk_, directory_, id, held, lost);
   witness_->apply(event::LibraryOpened{store_->current()->version(), store_->log_end()});
+  if (id != known_id) witness_->apply(event::TookNewId{id});
   witness_->file().adopt_directory();
 }
 

@@ -292,3 +292,13 @@ def test_a_commit_of_too_many_operations_is_refused(lab):
     replies = pipeline(wire, "MULTI", ["DEL", *keys], "SET a 1", "EXEC")
     assert "250000 keys" in replies[2] and replies[3].startswith("EXECABORT")
     assert wire.call("DEL", *keys) == 1
+
+
+def test_lastcommit_is_nil_after_a_write_that_made_no_commit(wire, primary):
+    for requests in ["SETNX a 2"], ["MULTI", "SET a 2 NX", "EXEC"], ["GETDEL absent"]:
+        assert pipeline(wire, "SET a 1", *requests, "LASTCOMMIT")[-1] is None
+    assert wire.call("WATCH", "a") == "OK" and primary.put({"a": "3"})
+    assert pipeline(wire, "MULTI", "SET a 4", "EXEC", "LASTCOMMIT")[-2:] == [None, None]
+    assert pipeline(wire, "INCR n", "LASTCOMMIT")[-1][0] == (own := primary.version())
+    primary.put({"other": "1"})
+    assert pipeline(wire, "WATCH a", "MULTI", "GET a", "EXEC", "LASTCOMMIT")[-1][0] == own

@@ -236,7 +236,9 @@ void RespConnection::submit(Commit commit, WriteReply reply, std::shared_ptr<Tra
 void RespConnection::reply_to_commit(const CommitResult& result) {
   const PendingCommit finished = std::move(pending_.front());
   pending_.pop_front();
-  last_commit_ = result.error ? 0 : result.version;
+  // Reads go through the writer too, and what changes nothing gets the version that it read.
+  if (const auto& transaction = finished.transaction; !transaction || transaction->writes())
+    last_commit_ = result.error || (transaction && !transaction->took_version()) ? 0 : result.version;
   if (result.error) {
     const Error& error = *result.error;
     // After READONLY, node-redis would send MULTI to EXEC again, with nothing watched.

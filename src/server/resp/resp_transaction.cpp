@@ -182,6 +182,7 @@ std::optional<Error> Transaction::run(Decision& decision) {
   const auto written = [&](const auto& watch) {
     return decision.written_after(watch.first, watch.second) != Written::kNo;
   };
+  took_version_ = false;
   watch_failed_ = watches_ && std::ranges::any_of(watches_->keys(), written);
   if (watch_failed_ || only_reads_under_watch()) return std::nullopt;
   reply_.clear();
@@ -201,6 +202,7 @@ std::optional<Error> Transaction::run(Decision& decision) {
       reply_ += std::get<std::string>(queued);
     }
   }
+  took_version_ = decision.takes_version();
   return std::nullopt;
 }
 

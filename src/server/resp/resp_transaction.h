@@ -49,6 +49,9 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   [[nodiscard]] std::optional<Error> starvation() const;
   [[nodiscard]] const SessionPtr& session() const { return session_; }
   [[nodiscard]] bool watches() const { return watches_ != nullptr; }
+  [[nodiscard]] bool writes() const { return writes_end_ > 0; }
+  // Once the writer has answered it without an error.
+  [[nodiscard]] bool took_version() const { return !is_procedure() || took_version_; }
   [[nodiscard]] bool is_commit() const { return writes_end_ > 0 || watches_ || form_ == Form::kOneRequest; }
   [[nodiscard]] bool large() const { return memory() + (watches_ ? watches_->bytes() : 0) > kAllowanceBytes; }
   // The part of what it holds, and will hold, that its own claims leave out.
@@ -121,6 +124,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   std::optional<Error> starved_;
   std::optional<Reader> reader_;  // which keeps the memory of reply_ claimed
   std::string reply_;             // of the last run(), or of answer_ahead()
+  bool took_version_ = false;     // in the last run()
   bool watch_failed_ = false;     // in the last run()
 };
 
