@@ -247,6 +247,8 @@ void Leader::take(const Process& from, const Appended& answer) {
   if (!roster_.hindrance(from.id)) other.able = other.heard;
   other.caught_up |= other.fit && roster_.close_behind(other);
   send(other, moved || returns);
+  // It may have waited for just this answer.
+  if (switchover_.under_way() && !switchover_.holds_commits()) switchover_.tick();
 }
 
 void Leader::take(const Process& from, RefillRequest request) {
@@ -322,7 +324,13 @@ bool Leader::outruns_every_heir() {
 }
 
 void Leader::review_rehearsals() {
-  core_.engine.applier().rehearse_fully(roster_.goes_alone() || !core_.engine.damage().empty());
+  // A full one may log an operation that release 0.4.0 cannot apply. That member is asked for the page
+  // instead.
+  const bool all_current = std::ranges::all_of(roster_.others(), [&](const auto& each) {
+    return each.second.takes_notes_in_parts || !log_.config().is_present(each.first);
+  });
+  core_.engine.applier().rehearse_fully(roster_.goes_alone() ||
+                                        (all_current && !core_.engine.damage().empty()));
 }
 
 void Leader::wait_for_those_behind() {

@@ -200,7 +200,7 @@ DryRun Committer::rehearse(std::span<const Commit> commits, std::span<const Byte
                      !can_read_leaves_of_puts({file_, tip_.snapshot()->root(), Access::kKeep}, commits);
     beside_damage_.clear();
     Rehearsal rehearsal{dry_run, ahead, all ? nullptr : &reads,
-                        surely ? std::nullopt : std::optional(limit.elsewhere)};
+                        surely ? std::nullopt : std::optional(limit.elsewhere), limit.every_edit};
     std::vector<bool> refused(commits.size());
     dry_run.results.resize(commits.size());
     dry_run.record.clear();
@@ -301,7 +301,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     try {
       if (threads.count == 0) apply_within(most_pages_, change, editor, *edits, result, erases, only);
     } catch (const Error& error) {
-      if (!apart && editor.met_bad_sibling()) {
+      if (!apart && (rehearsal == nullptr || rehearsal->may_keep_apart) && editor.met_bad_sibling()) {
         beside_damage_.push_back(&commit);
         return false;
       }

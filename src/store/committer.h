@@ -36,6 +36,7 @@ class Committer {
     std::span<const Bytes> ahead;
     const ReadSet* only = nullptr;
     std::optional<uint64_t> elsewhere;  // as in RoomLimit; not set if all surely fit
+    bool may_keep_apart = false;        // a commit beside a damaged page, which is otherwise refused
   };
 
   bool try_commit(std::span<const Commit> commits, uint64_t time_ms, std::vector<CommitResult>& results,
