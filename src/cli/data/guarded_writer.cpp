@@ -1,6 +1,6 @@
 #include "cli/data/guarded_writer.h"
 
-#include <set>
+#include <map>
 
 #include "cli/shell/text.h"
 #include "store/commit.h"
@@ -30,20 +30,27 @@ bool GuardedWriter::put(Bytes key, RecordValue value, const Guard& guard) {
 Version GuardedWriter::commit(Bytes id, Version since, Version present) {
   const std::vector<Record> records = std::exchange(records_, {});
   bytes_ = 0;
-  std::set<Bytes> keys;
-  const bool repeats =
-      !std::ranges::all_of(records, [&](const Record& record) { return keys.insert(record.key).second; });
+  // A full disk can refuse one commit and take the next, so a key's later records wait for later rounds.
+  std::vector<std::vector<const Record*>> rounds;
+  std::map<Bytes, size_t> counts;
+  for (const Record& record : records) {
+    const size_t round = counts[record.key]++;
+    if (round == rounds.size()) rounds.emplace_back();
+    rounds[round].push_back(&record);
+  }
   // Once the IDs are forgotten, the conditions alone make a repeat safe, unless a key comes twice.
-  if (!repeats) since = present;
+  if (rounds.size() == 1) since = present;
   auto next_id = [&, number = 0]() mutable { return fmt::format("{}{}", id, number++); };
   Version version = 0;
   send(records, next_id(), since);
   if (receive(version) == Outcome::kMade) return version;
-  for (const Record& record : records) send({&record, 1}, next_id(), since);
   Refused refused;
-  for (const Record& record : records) {
-    if (const Outcome outcome = receive(version); outcome != Outcome::kMade)
-      refused.emplace_back(&record, outcome);
+  for (const std::vector<const Record*>& round : rounds) {
+    for (const Record* record : round) send({record, 1}, next_id(), since);
+    for (const Record* record : round) {
+      if (const Outcome outcome = receive(version); outcome != Outcome::kMade)
+        refused.emplace_back(record, outcome);
+    }
   }
   report(refused);
   return version;

@@ -22,13 +22,17 @@ namespace {
 
 // The marks that stayed in its real state directory would keep it from founding a group.
 void require_members_state(const Local& local) {
-  if (!local.state_directory.empty()) return;
-  Disk& disk = system_environment().disk;
-  const Path usual = replica_options(local).state_directory;
-  if (disk.exists(marks_beside(WitnessFile(disk, usual, local.directory).path()).front())) return;
-  fail(Code::kInvalid,
-       "{} knows nothing of this member, so give the --state-dir with which it runs. Nothing was restored",
-       usual.string());
+  const Path state = replica_options(local).state_directory;
+  if (WitnessFile(system_environment().disk, state, local.directory).read()) return;
+  // One that is named may stand in for one that was lost.
+  if (local.state_directory.empty()) {
+    fail(Code::kInvalid,
+         "{} knows nothing of this member, so give the --state-dir with which it runs. Nothing was restored",
+         state.string());
+  }
+  spdlog::warn(
+      "{} knows nothing of this member. Start it with that --state-dir, or restore it again with its own",
+      state.string());
 }
 
 // Runs promote() or restore_primary(), and says what it found. `advice` follows a refusal.
