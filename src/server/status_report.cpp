@@ -70,6 +70,7 @@ Json describe(const FollowerRow& row) {
           {"restore_id", row.restore_id},
           {"lag_ms", row.lag_ms},
           {"pace_ms", row.pace_ms},
+          {"budget_spent", row.budget_spent},
           {"last_contact_ms", row.last_contact_ms},
           {"bytes_received", row.bytes_received},
           {"bytes_sent", row.bytes_sent},

@@ -4,6 +4,7 @@ import os
 import signal
 
 from harness import wait_until
+from harness.wire import fetch
 
 
 def fill(primary, megabytes):
@@ -46,6 +47,17 @@ def test_a_ship_in_port_drops_its_pace_and_a_bad_file_changes_nothing(lab):
     reload(lab, ship, "")
     ship.wait_version(version)
     assert ship.status()["max_bytes_per_second"] == 2e6
+
+
+def test_the_primary_shows_a_spent_budget(lab):
+    primary = lab.primary()
+    ship = start(lab, primary, 'pace = "2s"\nmonthly-budget = "50GB"')
+    ship.wait_version(fill(primary, 2))
+    used = wait_until(lambda: (count := ship.status()["month_bytes"]) > 2e6 and count)
+    reload(lab, ship, f'pace = "2s"\nmonthly-budget = {used * 1.09:.0f}')
+    (row,) = wait_until(lambda: [row for row in primary.status()["fleet"] if row["budget_spent"]])
+    assert row["pace_ms"] == 2000
+    assert 'state="budget_spent"} 1' in fetch(primary, "/metrics").body.decode()
 
 
 def test_a_spent_budget_outlasts_a_crash_and_admits_vouchers_and_revocations(lab):

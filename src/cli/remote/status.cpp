@@ -124,6 +124,9 @@ void print_fleet(const boost::json::array& fleet) {
                "RELEASE", "FREE DISK", "THIS MONTH", "LINK", "TRANSFER"}};
   for (const Json& row : fleet) {
     std::string state = row.at("silent") == true ? "silent" : text_of(row.at("state"));
+    if (field_of(row, "budget_spent") == true &&
+        (state == "in_step" || state == "catching_up" || state == "loading"))
+      state = "budget_spent";
     if (field_of(row, "revoked") == true) state = "revoked";
     ++counts[state];
     std::string name = text_of(row.at("name"));

@@ -246,10 +246,12 @@ void add_fleet(Exposition& out, const std::vector<FollowerRow>& fleet) {
   }
   out.family("fleet_follower_trouble", "gauge", "1 for a follower that needs an operator, with its state.");
   for (const FollowerRow& row : fleet) {
-    if (row.state != NodeState::kNoSpace && row.state != NodeState::kDiverged &&
-        row.state != NodeState::kFailed)
-      continue;
-    out.sample(fmt::format("{},{}", labels_of(row), label("state", state_name(row.state))), 1);
+    const bool stuck = row.state == NodeState::kNoSpace || row.state == NodeState::kDiverged ||
+                       row.state == NodeState::kFailed;
+    if (!stuck && !row.budget_spent) continue;
+    out.sample(
+        fmt::format("{},{}", labels_of(row), label("state", stuck ? state_name(row.state) : "budget_spent")),
+        1);
   }
 }
 

@@ -8,6 +8,7 @@ export const STATES = [
   "failed",
   "diverged",
   "no_space",
+  "budget_spent",
   "waiting",
   "unknown",
   "silent",

@@ -12,6 +12,7 @@ import { stateName } from "./format.mjs";
  * @property {string} source_id
  * @property {boolean} silent
  * @property {boolean} revoked
+ * @property {boolean} budget_spent
  * @property {boolean} second_hand
  * @property {string} relay
  * @property {string} state
@@ -63,11 +64,14 @@ export function asShown(status, overdueMs) {
   const names = new Map(status.fleet.map((row) => [row.id, nameOf(row)]));
   /** @type {(state: string) => string} */
   const known = (state) => (overdueMs > 0 && state !== "absent" ? "unknown" : state);
+  /** @type {(row: Follower) => string} */
+  const stateOf = ({ state, budget_spent }) =>
+    budget_spent && ["in_step", "catching_up", "loading"].includes(state) ? "budget_spent" : state;
   const fleet = status.fleet.map((row) => ({
     ...row,
     name: nameOf(row),
     source: isRecalled(row) ? "unknown" : (names.get(row.source_id) ?? row.source),
-    state: row.revoked ? "revoked" : known(row.silent ? "silent" : row.state),
+    state: row.revoked ? "revoked" : known(row.silent ? "silent" : stateOf(row)),
     lag_ms: row.lag_ms + overdueMs,
     last_contact_ms: row.last_contact_ms + overdueMs,
   }));

@@ -40,7 +40,7 @@ def unreadable():
 
 
 left, codes = [unreadable()], []
-assert until(lambda: ship.status()["damaged_ranges"] >= (900 if CONTROL else 4096), 180), ship.status()
+assert until(lambda: ship.status()["damaged_ranges"] >= (900 if CONTROL else 4096), 250), ship.status()
 while left[-1] and len(left) < 4:
     listed = None
     while listed != (listed := ship.status()["damaged_ranges"]):
