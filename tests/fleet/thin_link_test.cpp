@@ -251,6 +251,22 @@ TEST_F(ThinLink, AStepThatOutlastsEveryContactArrives) {
   expect_all_exact();
 }
 
+TEST_F(ThinLink, ShortContactsAddUpThoughEachFindsItsBodyGone) {
+  load(8000);
+  use_chunks_of(1 << 20);
+  Host& ship = add("ship");
+  network.set_conditions(ship.name, {.bytes_per_second = 1'000'000, .delay = 10ms});
+  start(ship);
+  for (int contacts = 0; contacts < 20 && ship.version() != first.version(); ++contacts) {
+    const uint64_t limit = received(ship) + 200'000;
+    ASSERT_TRUE(within(1min, [&] { return received(ship) > limit || ship.version() == first.version(); }));
+    network.cut(ship.name);
+    stop(first);
+    start_primary(first);
+  }
+  EXPECT_EQ(ship.version(), first.version());
+}
+
 class LongRevocations : public ThinLink {
  protected:
   void revoke(int count) {

@@ -11,6 +11,8 @@ namespace {
 constexpr std::chrono::seconds kLongestBurst(1);
 // Some seconds of the thinnest link.
 constexpr uint64_t kLeastResumedStep = 8 << 10;
+// Beyond these, the loss of a part of one is small beside what a contact brings.
+constexpr uint64_t kFewChunks = 16;
 // Ten minutes' worth.
 constexpr uint64_t kMostChunksWaitedFor = 2400;
 
@@ -357,6 +359,7 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
   }
   need.slice = link_.peer().slice;
   need.narrow = flow_.narrow();
+  need.lost_a_part = rest_ && rest_->byte > 0 && rest_->chunk < kFewChunks;
   need.round_trip_ms = to_millis(flow_.round_trip());
   need.joins_crowds = !need.narrow;
   // An answer takes long, and other bodies may begin meanwhile.

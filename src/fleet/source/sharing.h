@@ -31,6 +31,7 @@ struct Need {
   bool shareable = true;           // the floors are just the base, or 0, and any stored body will do
   bool recent = false;             // the base is so new that the body is short
   bool narrow = false;             // as in Flow
+  bool lost_a_part = false;        // its contact ended early in a body, and that is gone
   uint64_t round_trip_ms = 0;      // of the follower's link
   SliceId slice = kWholeDatabase;  // of its token
   Lender lender;                   // if the follower has said what large values it has

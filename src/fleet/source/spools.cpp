@@ -31,7 +31,7 @@ bool is_far_ahead(const Body& body) {
 ChunkLimits chunk_limits(const FleetTuning& tuning, const Need& need) {
   const uint64_t slowness = std::max<uint64_t>(need.round_trip_ms / 100, need.narrow ? 4 : 1);
   return {.bytes = tuning.chunk_bytes,
-          .first_bytes = std::max(tuning.chunk_bytes / slowness, size_t{64} << 10)};
+          .first_bytes = std::max(need.lost_a_part ? 0 : tuning.chunk_bytes / slowness, size_t{64} << 10)};
 }
 
 bool is_a_shared_delta(const Need& need) {
