@@ -43,7 +43,7 @@ made afterwards under a clock that went back. The numbers do not say which.
 
 It holds if the definition would widen the slice, or replace one made in this run. A narrowing that was rolled back still returns by itself, and so does anything
 from before a promotion, for which the operator has confirmed already. The cost is that a rollback over a widening now stops every follower until `token confirm`.
-After a restart, a forgotten narrower definition can still replace a newer, wider one. That sends nobody too much, and repeating the command mends it.
+After a restart, a forgotten narrower definition can still replace a newer, wider one. That sends nobody too much, and repeating the command mends it. `forgotten_narrower_slice_undoes_a_newer_one` shows it. Holding for every narrowing would close that, at the price of stopping the fleet after a plain rollback.
 
 ## One name, two ids
 

@@ -1,5 +1,6 @@
 """What members say, and do next, when a change of primary goes wrong or a group's name is taken."""
 
+import os
 import shutil
 import signal
 
@@ -15,6 +16,7 @@ def test_the_primary_takes_its_place_back_from_a_successor_that_is_lost(lab):
     primary, lost = group.primary(), group.standbys()[0]
     # Answers that are on their way make it seem to be there.
     lost.process.send_signal(signal.SIGSTOP)
+    os.waitpid(lost.process.pid, os.WUNTRACED)
     with pytest.raises(redis.RedisError):
         primary.call("GROUP", "SWITCHOVER", lost.name)
     lost.kill()
