@@ -372,8 +372,7 @@ Frame decode_frame(Bytes bytes) {
 size_t kind_of(const Message& message) { return static_cast<uint8_t>(message->front()) & kKindMask; }
 
 Message frame_for(PeerRelease release, const Message& message) try {
-  if (message->empty() || layout_of(message->front()) <= release || kind_of(message) > kSqueezed)
-    return message;
+  if (message->empty() || layout_of(message->front()) <= release) return message;
   const Frame frame = decode_frame(*message);
   return first_with_kind(frame.index()) > release ? nullptr : put_frame(frame, release);
 } catch (const Error&) {

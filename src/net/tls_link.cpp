@@ -21,7 +21,8 @@ class MainEnd final : public TlsConnection::Owner {
     if (!spreader_) main.write();
   }
   void add(Message message) {
-    if (release_ == PeerRelease::k0_3 || release_ == PeerRelease::k0_4) {
+    note_protocol(message);
+    if (has_frames_ && (release_ == PeerRelease::k0_3 || release_ == PeerRelease::k0_4)) {
       const size_t queued = message->size();
       message = frame_for(release_, message);
       mailbox_->count_sent(queued - (message ? message->size() : 0));
@@ -44,7 +45,10 @@ class MainEnd final : public TlsConnection::Owner {
     mailbox_->set_began(main.began());
     mailbox_->open(main.peer(), main.peer_address(), main.dialled(), release_);
   }
-  bool received(Message message) override { return mailbox_->receive(std::move(message)); }
+  bool received(Message message) override {
+    note_protocol(message);
+    return mailbox_->receive(std::move(message));
+  }
   bool noted(TlsConnection& main, const Note& note) override {
     if (!main.dialled()) fail(Code::kCorrupt, "the peer sent a note that is out of place");
     if (!gatherer_) gatherer_ = std::make_shared<Gatherer>(main, mailbox_, meter_);
@@ -67,6 +71,8 @@ class MainEnd final : public TlsConnection::Owner {
   }
 
  private:
+  void note_protocol(const Message& message) { has_frames_ = has_frames_ && !message->starts_with(kNoFrame); }
+
   // A tunnel can move from a port's network to a satellite while the connection lasts.
   void spread_if_needed(TlsConnection& main) {
     if (!may_spread_ || spreader_) return;
@@ -94,6 +100,7 @@ class MainEnd final : public TlsConnection::Owner {
   PeerRelease release_ = PeerRelease::kCurrent;
   Instant next_reading_;
   uint32_t packets_resent_ = 0;
+  bool has_frames_ = true;
   bool may_spread_ = false;
   BbrWatch bbr_watch_;
   FrameWriter writer_;
