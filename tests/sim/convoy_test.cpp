@@ -61,6 +61,12 @@ TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
     ships.push_back(&cluster.follower(i));
     cluster.stop(*ships.back(), Stop::kClean);
   }
+  // Relays take the places that ships had at the primary. A ship there would first wait for a survey of its
+  // large values, which reads as much of so small a tree as the body does.
+  for (size_t i = 0; i < settings.relays; ++i) {
+    cluster.run_for(5s);
+    if (cluster.follower(i).status().depth > 1) restart_cleanly(cluster.follower(i));
+  }
   cluster.writer.load(0.5);
   cluster.run_for(10min);
   cluster.writer.load(0.001);
