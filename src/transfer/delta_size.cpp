@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "transfer/changed_values.h"
+#include "transfer/encoder.h"
 #include "transfer/instruction.h"
 #include "transfer/pack/streams.h"
 
@@ -151,8 +152,64 @@ class Sampler {
   double tree_pages_ = 0;
 };
 
-// A short value packs only among others.
-size_t packed_size_of(Bytes value) { return value.size() < 128 ? value.size() : estimate_compressed(value); }
+using VersionBytes = std::map<Version, double, std::greater<>>;
+
+// Sampled cells, by the version that puts each into a delta. Keys and short values pack only among others,
+// and loads differ, so those of nearby versions are packed together as a delta would pack them.
+class SampledCells {
+ public:
+  void add(const Cell& cell, double weight, Version floor) {
+    const Version written = cell.value_version();
+    const std::string key = cell.key.str();
+    if (written > floor)
+      by_version_[written].push_back(
+          {Op::kLiteral, key, std::string(cell.large() ? Bytes() : cell.value), weight});
+    if (cell.stamp != written) by_version_[cell.stamp].push_back({Op::kRestamp, key, {}, weight});
+  }
+
+  [[nodiscard]] VersionBytes packed() const {
+    constexpr size_t kLeastGroupBytes = 16 << 10;
+    VersionBytes packed;
+    std::vector<Member> group;
+    size_t bytes = 0;
+    for (const auto& [version, items] : by_version_) {
+      for (const Item& item : items) {
+        group.emplace_back(version, &item);
+        bytes += item.bytes();
+      }
+      if (bytes < kLeastGroupBytes && version != by_version_.rbegin()->first) continue;
+      const double ratio =
+          static_cast<double>(packed_bytes(group)) / static_cast<double>(std::exchange(bytes, 0));
+      for (const auto& [of, item] : std::exchange(group, {}))
+        packed[of] += ratio * item->weight * static_cast<double>(item->bytes());
+    }
+    return packed;
+  }
+
+ private:
+  struct Item {
+    Op op;
+    std::string key;
+    std::string value;
+    double weight;
+
+    [[nodiscard]] size_t bytes() const { return 1 + key.size() + value.size(); }
+  };
+  using Member = std::pair<Version, const Item*>;
+
+  static size_t packed_bytes(std::vector<Member>& group) {
+    std::ranges::stable_sort(group, {}, [](const Member& member) { return Bytes(member.second->key); });
+    InstructionWriter out;
+    size_t bytes = 0;
+    for (const auto& [version, item] : group) {
+      if (out.bytes() >= ChunkLimits().bytes) bytes += pack(out.take({})).size();
+      out.add({.op = item->op, .record = {version, item->key, item->value}});
+    }
+    return bytes + pack(out.take({})).size();
+  }
+
+  std::map<Version, std::vector<Item>> by_version_;
+};
 
 // How well some of the values pack, by their versions.
 std::map<Version, double> packing_of(const ChangedValues& values, const TargetTree& target) {
@@ -206,26 +263,21 @@ DeltaSize estimate_delta(const TargetTree& target, Version floor) {
 }
 
 DeltaProfile::DeltaProfile(const TargetTree& target, Version floor) {
-  constexpr double kBytesPerCell = 8;
   if (target.root.birth <= floor) return;
-  using BytesByVersion = std::map<Version, double, std::greater<>>;
-  BytesByVersion packed;
-  BytesByVersion large;
+  SampledCells cells;
+  VersionBytes large;
   // A few leaves can hold most of the bytes in large values, so a sample of leaves is only the second best.
   ValueFinder finder(Floors(floor), ValueFinder::Aim::kEstimate, [&](const Cell& cell, uint64_t bytes) {
     large[cell.value_version()] += static_cast<double>(bytes);
   });
   finder.advance(target);
   Sampler(*target.pages, floor, [&](const Cell& cell, double weight) {
-    packed[cell.stamp] += weight * kBytesPerCell;
+    cells.add(cell, weight, floor);
     const Version written = cell.value_version();
-    if (written <= floor) return;
-    if (!cell.large()) {
-      packed[written] += weight * static_cast<double>(packed_size_of(cell.value));
-    } else if (!finder.has_passed(cell.key.str())) {
+    if (written > floor && cell.large() && !finder.has_passed(cell.key.str()))
       large[written] += weight * cell.large_size;
-    }
   }).run(target.root);
+  VersionBytes packed = cells.packed();
   const std::map<Version, double> ratios = packing_of(finder.found(), target);
   for (const auto& [version, bytes] : large) packed[version] += bytes * nearest(ratios, version);
 

@@ -77,5 +77,33 @@ TEST_F(Surveys, TellWhichVersionsHaveTheBytes) {
   EXPECT_LT(profile.bytes_after(records), 10e3);
 }
 
+TEST(DeltaProfile, CountsKeysAndShortValuesAsTheyPack) {
+  TestStore store;
+  SeededRandom random(1);
+  const auto write = [&](int count, const auto& record) {
+    Commit commit;
+    for (int i = 0; i < count; ++i) {
+      const auto [key, value] = record(i);
+      commit.put(key, value);
+    }
+    return store.commit(commit);
+  };
+  const auto index = [&](int) { return std::pair("index/" + random.bytes(100), std::string()); };
+  const auto alike = [](int i) { return std::pair(fmt::format("record/{:06}", i), std::string(100, 'x')); };
+  const auto unlike = [&](int i) { return std::pair(fmt::format("bulk/{:06}", i), random.bytes(100)); };
+  std::vector<Version> bases;
+  bases.push_back(write(1, unlike)->version());
+  bases.push_back(write(4000, index)->version());
+  bases.push_back(write(2000, unlike)->version());
+  const SnapshotPtr target = write(20'000, alike);
+  const DeltaProfile profile(TargetTree::of(target), bases.front());
+  for (const Version base : bases) {
+    double bytes = 0;
+    for (Encoder encoder(target, Floors(base)); !encoder.done();)
+      bytes += static_cast<double>(pack(encoder.next().raw).size());
+    EXPECT_NEAR(profile.bytes_after(base), bytes, bytes / 5 + 10e3) << base;
+  }
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -3,7 +3,6 @@ has also missed 5 MB of records and 2,000 small commits. A depot has the index, 
 A follower joins another's delta only if that adds a fifth to its bytes, so the depot must get about 5 MB.
 CONTROL=1 has the same bytes in the values, under short keys.
 """
-# Known issue: needless-sharing
 import os
 import time
 

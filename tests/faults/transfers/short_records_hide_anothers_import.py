@@ -3,7 +3,6 @@ misses only what follows: 300,000 short records that pack well, and 2,000 small 
 a fifth to a follower's bytes, so the depot must not be sent the import again.
 CONTROL=1 has the ship leave after the import.
 """
-# Known issue: needless-sharing
 import os
 import time
 
