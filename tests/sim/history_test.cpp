@@ -180,6 +180,7 @@ TEST_F(Histories, AWellFormedStepThatLeavesOutPagesIsNeverShown) {
   settings.replica.seal_interval = 1s;
   Cluster& cluster = begin();
   const Version base = cluster.version(cluster.follower());
+  cluster.excuses_refusals = true;
   size_t forged = 0;
   cluster.network.set_tamper([&](const auto&, const auto&, const Message& message) -> std::vector<Message> {
     Frame frame = decode_frame(*message);

@@ -82,6 +82,7 @@ TEST_P(Resuming, BadChunksCostNoneOfThoseBeforeThem) {
   const uint64_t before = received(cluster, ship);
   unsigned spoilt = 0;
   bool at_start = true;
+  cluster.excuses_refusals = true;
   cluster.network.set_tamper([&](const std::string&, const std::string& to, Message message) {
     Frame frame = decode_frame(*message);
     auto* piece = std::get_if<Piece>(&frame);

@@ -75,6 +75,8 @@ void Cluster::after_step() {
   while (!ran_.empty()) {
     Machine& machine = *ran_.back();
     ran_.pop_back();
+    // A delta file can overtake what the source has sent.
+    excuses_refusals |= machine.failing || machine.full || machine.damaged || machine.upload;
     notice_crash(machine);
     if (machine.node() == nullptr) continue;
     observe(machine);
@@ -89,6 +91,12 @@ void Cluster::notice_crash(Machine& machine) {
           std::chrono::milliseconds(random.skewed(1, 2000)));
 }
 
+// A follower gets over a bad body by asking again, so nothing else would show that one was made.
+void Cluster::expect_no_refusal(const Machine& machine, const NodeStatus& status) const {
+  expect(excuses_refusals || status.transfers_refused == 0, "{} refused a transfer from a sound node",
+         machine.name);
+}
+
 std::optional<StateId> Cluster::identify(const Snapshot& snapshot) const {
   return slice_in(snapshot.label()) ? auditor.state_at(snapshot.version()) : history.identify(snapshot);
 }
@@ -100,6 +108,7 @@ void Cluster::observe(Machine& machine) {
   const Seen now{machine.life(), label.version, label.restore_id};
   const Seen before = std::exchange(seen_[&machine], now);
   if (before == now) return;
+  if (before.life != now.life) excuses_refusals |= lineage_in(label) && lineage_in(label)->latest_jump() != 0;
   std::optional<StateId> state;
   excusing(machine, [&] { state = identify(*snapshot); });
   if (spdlog::should_log(spdlog::level::debug)) {
@@ -195,6 +204,7 @@ void Cluster::stop(Machine& machine, Stop how) {
   if (how != Stop::kClean) machine.disk.halt();
   if (machine.node() != nullptr) {
     const NodeStatus status = machine.node()->status(true);
+    expect_no_refusal(machine, status);
     tally["deltas applied"] += status.deltas_applied;
     tally["blind steps"] += status.blind_steps;
     tally["snapshots applied"] += status.snapshots_applied;
@@ -231,6 +241,9 @@ bool Cluster::converge(Duration limit) {
         std::ranges::all_of(
             machines, [&](Machine& each) { return each.held || version(each) == version(primary()); }) &&
         std::ranges::all_of(machines, in_step)) {
+      for (const Machine& machine : machines) {
+        if (machine.node() != nullptr) expect_no_refusal(machine, machine.status());
+      }
       return true;
     }
   }

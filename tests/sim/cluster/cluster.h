@@ -63,6 +63,9 @@ class Cluster {
   Tally tally;
   Writer writer{*this};
   std::deque<Machine> machines;  // the first primary, then the followers
+  // Until then a refused transfer is a Violation. Faults of disks and jumps set it, and so must whoever
+  // forges frames or puts old data back.
+  bool excuses_refusals = false;
 
  private:
   struct Seen {
@@ -83,6 +86,7 @@ class Cluster {
   bool each_gained_since(Furthest& furthest);
   void after_step();
   void notice_crash(Machine& machine);
+  void expect_no_refusal(const Machine& machine, const NodeStatus& status) const;
   // A slice may lack the key that tells, so it is known only from a whole copy of its version.
   std::optional<StateId> identify(const Snapshot& snapshot) const;
   void observe(Machine& machine);

@@ -79,6 +79,7 @@ void Nemesis::slow_link(Machine& machine) {
 }
 
 void Nemesis::garble(Machine& machine) {
+  cluster_.excuses_refusals = true;
   const bool corrupts = random_.chance(0.6);
   if (corrupts) lag_check_.give_up();
   cluster_.note(corrupts ? "senders that corrupt" : "senders that repeat", machine.name);
