@@ -283,6 +283,31 @@ TEST_F(Slices, AShipCannotResumeAnotherFollowersBody) {
   }
 }
 
+// With and without a relay that is in step above the late one.
+class LateRelay : public Slices, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Depth, LateRelay, testing::Bool());
+
+TEST_P(LateRelay, FeedsAShipWithMostOfItsOwnDeltas) {
+  load(2000);
+  define("a", {keys(100, 200)});
+  const Host& source = GetParam() ? join(add_relay("upper")) : first;
+  Host& relay = tie(add_relay("relay"), source);
+  relay.options.max_bytes_per_second = 40'000;
+  join(relay);
+  Host& ship = join(tie(add_ship("ship", "a"), relay));
+  churn(30);
+  run_for(20s);
+  std::set<Version> of_relay;
+  std::set<Version> of_ship;
+  for (int look = 0; look < 900; ++look, run_for(100ms)) {
+    of_relay.insert(relay.version());
+    of_ship.insert(ship.version());
+  }
+  EXPECT_LT(of_relay.size(), 40) << "it should go from delta to delta";
+  EXPECT_GE(of_ship.size(), of_relay.size() * 3 / 4);
+  expect_exact(ship);
+}
+
 TEST_F(Slices, ARelayPassesOnNoForgedSignature) {
   define("a", {keys(100, 900)});
   Host& relay = join(add_relay("relay"));

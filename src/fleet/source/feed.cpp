@@ -85,8 +85,11 @@ void Feed::take(const Ack& ack) {
   for (auto sent = std::ranges::upper_bound(unapplied_, settled, {}, &SentChunk::end);
        sent != unapplied_.end() && sent->end <= flow_.settled(); ++sent)
     sent->reader->pass(sent->chunk);
-  if (!unapplied_.empty()) last_in_body_ = context_.now();
+  const bool in_body = !unapplied_.empty();
+  if (in_body) last_in_body_ = context_.now();
   while (!unapplied_.empty() && unapplied_.front().end <= flow_.applied()) unapplied_.pop_front();
+  if (in_body && unapplied_.empty() && !sending_ && goes_by_bodies_) picker_->speed().restart();
+  picker_->speed().note_applied(flow_.applied());
   pump();
 }
 
@@ -136,10 +139,29 @@ void Feed::set_silent(bool silent) {
   }
 }
 
+void Feed::offer_signed(const SealedPtr& version) {
+  if (!goes_by_bodies_) return;
+  signed_ = version;
+  signed_until_ = context_.now() + context_.tuning.ring_reach;
+}
+
+SealedPtr Feed::signed_target() const {
+  const bool leads_on = signed_ && position_ && head() && !want_ && !loading_ && !full_at_ &&
+                        signed_->position.version() > held_ &&
+                        relate(*position_, signed_->position) == Relation::kAncestor &&
+                        head()->position.includes(signed_->position.point());
+  return leads_on ? signed_ : nullptr;
+}
+
 void Feed::pump() {
   review_patches();
+  if (!goes_by_bodies_ || context_.now() >= signed_until_) signed_.reset();
   if (silent_) return;
-  if (active_ && position_) chain_->kept().keep_from(position_->version());
+  if (active_ && position_) {
+    chain_->kept().keep_from(position_->version());
+    if (sending_ || !unapplied_.empty() || picker_->goes_by_old_steps())
+      chain_->kept().keep_bridges_from(position_->version());
+  }
   while (active_) {
     if (!link_takes_more()) return;
     if (const Instant allowed = link_.next_send(); allowed > context_.now()) return wake_at(allowed);
@@ -172,13 +194,18 @@ bool Feed::send_next() {
                                        : unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
   review_patches();
   const bool blind = patches_.covers();
+  const bool late = !flow_.keeps_up(context_.now()) || picker_->goes_by_old_steps();
+  // Steps that it can keep up with wait behind its body, where they cannot lose their patches.
+  const bool measured = late && (unapplied_.empty() || picker_->speed().loses_ground());
+  if (measured && picker_->reads_its_disk() && picker_->speed().has_enough()) return false;
   if ((busy && !blind && picker_->reads_its_disk()) || patches_.awaits_them() || !has_its_turn())
     return false;
   if (position_ && !want_ && !query_) {
     if (!loading_ && live_.head() && position_->version() <= live_.head()->position.version())
       chain_->hurry_to(position_->version());
-    const auto [step, pending] = picker_->next(position_->point(), gate_.pace(), blind);
+    const auto [step, bridge, pending] = picker_->next(position_->point(), gate_.pace(), blind);
     if (pending) return false;
+    if (bridge && send_bridge(bridge)) return true;
     if (step != nullptr && can_take(*step)) return send_step(*step);
   }
   if (!flow_.keeps_up(context_.now()) || (head() && is_redefined(head()->position))) return false;
@@ -309,8 +336,19 @@ bool Feed::send_step(const LiveStep& step) {
     link_.send(encode_frame(NewLineage{*step.target.lineage}));
   if (Message patches = patches_.before(step)) send_data(std::move(patches));
   send_data(step.frame);
+  picker_->speed().note_sent(step, flow_.sent());
   advance_to(step.target);
+  goes_by_bodies_ = false;
   steps_sent_ = std::max(steps_sent_, position_->version());
+  return true;
+}
+
+bool Feed::send_bridge(std::shared_ptr<Body> body) {
+  const Offer offer{body->target(), position_->point(), body->id()};
+  if (relate(*position_, offer.target) != Relation::kAncestor || offer.target.version() <= held_ ||
+      is_redefined(offer.target) || full_at_)
+    return false;
+  start_body(std::move(body), {.offer = offer});
   return true;
 }
 
@@ -319,7 +357,9 @@ bool Feed::send_body(const std::optional<Floors>& floors) {
       context_.now() < *last_body_ + std::min(gate_.pace(), context_.tuning.heartbeat))
     return false;
   const bool repair = want_ && want_->damaged();
-  Need need = need_of(context_.tuning, head(), position_, held_);
+  const SealedPtr signed_end = signed_target();
+  Need need = need_of(context_.tuning, signed_end ? signed_end : head(), position_, held_);
+  need.only_head = signed_end != nullptr;
   const Relation relation =
       need.head && position_ ? relate(*position_, need.head->position) : Relation::kAhead;
   const bool level = repair && relation == Relation::kSame;
@@ -348,6 +388,7 @@ bool Feed::send_body(const std::optional<Floors>& floors) {
   const Offer offer{body->target(), delta ? position_->point() : Point{}, body->id()};
   start_body(std::move(body), {.offer = offer, .repair = repair && delta});
   last_body_ = context_.now();
+  goes_by_bodies_ = true;
   return true;
 }
 
@@ -380,7 +421,8 @@ bool Feed::compare_values(Need& need) {
         !ValueQuery::may_help(need) || !spools_.queries().admits(follower_))
       return true;
     query_ = std::make_shared<ValueQuery>(
-        context_, link_, spools_.queries(), [this] { return head(); }, [this] { wake_(context_.now()); });
+        context_, link_, spools_.queries(), [this] { return signed_target() ? signed_ : head(); },
+        [this] { wake_(context_.now()); });
     query_->start(need, position_->point());
   }
   if (query_->target()) chain_->kept().keep_from(query_->target()->position.version());

@@ -38,6 +38,10 @@ class Feed {
   std::shared_ptr<StepChain> set_pace(Duration pace, std::shared_ptr<StepChain> chain);
   // Its next turn is due now.
   void lift_pace() { gate_.lift(); }
+  // The follower has been told that its slices are signed at that version. If it goes from body to body, it
+  // reaches no such version unless one ends there.
+  void offer_signed(const SealedPtr& version);
+  [[nodiscard]] bool goes_by_bodies() const { return goes_by_bodies_; }
   // Sends what can be sent now. Call it when the link has drained, or the chain or a body has changed.
   void pump();
 
@@ -83,12 +87,15 @@ class Feed {
   bool send_step(const LiveStep& step);
   // `floors` are those of a body that must be made for this follower alone.
   bool send_body(const std::optional<Floors>& floors);
+  bool send_bridge(std::shared_ptr<Body> body);
   bool send_piece();
 
   // Where a body ends. A pace holds back only a follower that is sound and serves.
   [[nodiscard]] const SealedPtr& head() const {
     return loading_ || want_ || asked_again_ ? live_.head() : chain_->head();
   }
+  // Null unless the next body should end there instead.
+  [[nodiscard]] SealedPtr signed_target() const;
   void review_patches();
   void pass_steps();
   // If not, pump() is called once it does.
@@ -138,6 +145,9 @@ class Feed {
   Version held_ = 0;
   Version steps_sent_ = 0;  // to take or to pass on
   std::optional<Position> position_;
+  bool goes_by_bodies_ = false;  // it has been sent no step since its last
+  SealedPtr signed_;
+  Instant signed_until_;
   Digest lineage_sent_{};
   Instant asked_;
   Instant last_in_body_;               // when the follower last had chunks to apply

@@ -1,5 +1,6 @@
 #include "fleet/source/kept_steps.h"
 
+#include "fleet/source/spools.h"
 #include "transfer/delta_size.h"
 
 namespace tidemark {
@@ -25,9 +26,13 @@ LiveStep LiveStep::of(const Step& step, LineagePtr lineage, Message frame, Slice
   return live;
 }
 
-KeptSteps::KeptSteps(const FleetContext& context, StepRoom& room, Surveyor& surveyor, const SealedPtr& head,
-                     Duration pace)
-    : context_(context), room_(room), surveyor_(surveyor), head_(head), pace_(pace) {
+KeptSteps::KeptSteps(const FleetContext& context, Spools& spools, const SealedPtr& head, Duration pace)
+    : context_(context),
+      spools_(spools),
+      room_(spools.step_room()),
+      surveyor_(spools.surveyor()),
+      head_(head),
+      pace_(pace) {
   room_.count(1, 0);
 }
 
@@ -69,10 +74,13 @@ std::optional<Backlog> KeptSteps::backlog(Version from, Version to) const {
       span = entry->second.span();
     } else if (const auto bundle = bundle_with(at); bundle != filed_.end()) {
       span = static_cast<const Span&>(*bundle);
+    } else if (const auto body = head_ ? spools_.bridge_from(at, head_->position) : nullptr) {
+      span = {at, body->target().version(), context_.now(), body->estimated_bytes().value_or(0)};
+      backlog.bridged = true;
     }
     if (span.target <= at) return std::nullopt;
     const double part = static_cast<double>(span.target - at) / static_cast<double>(span.target - span.base);
-    if (at == from) backlog.age = context_.now() - span.added;
+    if (backlog.age == Duration()) backlog.age = context_.now() - span.added;
     backlog.bytes += static_cast<uint64_t>(part * static_cast<double>(span.bytes));
     backlog.pages += static_cast<uint64_t>(part * static_cast<double>(span.pages));
     at = span.target;
@@ -113,14 +121,46 @@ void KeptSteps::erase(Entries::iterator entry) {
 
 void KeptSteps::keep_from(Version base) { awaited_[base] = context_.now() + context_.tuning.ring_reach; }
 
-void KeptSteps::note_gap() {
-  unpromising_until_ = std::max(unpromising_until_, context_.now());
-  useless_until_ = std::max(useless_until_, context_.now());
+void KeptSteps::keep_bridges_from(Version base) { late_[base] = context_.now() + context_.tuning.ring_reach; }
+
+void KeptSteps::note_gap(Version from, Version to) {
+  const Instant now = context_.now();
+  unpromising_until_ = std::max(unpromising_until_, now);
+  if (late_.empty() || late_.begin()->first > from) {
+    useless_until_ = std::max(useless_until_, now);
+    return;
+  }
+  const auto before = gaps_.extract(from);
+  gaps_[to] = before ? before.mapped() : from;
+  gap_new_until_ = now + context_.tuning.ring_reach;
+}
+
+// Followers that were in step have mostly had one made already.
+void KeptSteps::bridge_gap_to(const SealedPtr& end) {
+  const auto gap = gaps_.find(end->position.version());
+  if (gap == gaps_.end()) return;
+  Version at = gap->second;
+  while (const auto body = at < gap->first ? spools_.bridge_from(at, end->position) : nullptr)
+    at = body->target().version();
+  if (at < gap->first) {
+    spools_.begin(
+        {.head = end, .floors = Floors(at), .recent = true, .slice = slice_id_of(end->position.slice)});
+  }
+  keep_bridges();
+}
+
+void KeptSteps::keep_bridges() {
+  std::erase_if(late_, [&](const auto& each) { return each.second <= context_.now(); });
+  gaps_.erase(gaps_.begin(), late_.empty() || !head_ ? gaps_.end() : gaps_.upper_bound(late_.begin()->first));
+  for (const auto& [end, start] : gaps_)
+    spools_.keep_bridges(std::max(start, late_.begin()->first), end, head_->position);
 }
 
 void KeptSteps::clear() {
   ++clearings_;
-  note_gap();
+  unpromising_until_ = std::max(unpromising_until_, context_.now());
+  useless_until_ = std::max(useless_until_, context_.now());
+  gaps_.clear();
   while (!filed_.empty() || !steps_.empty()) drop_oldest();
 }
 
@@ -152,6 +192,7 @@ void KeptSteps::drop_oldest() {
 }
 
 void KeptSteps::trim() {
+  keep_bridges();
   std::erase_if(awaited_, [&](const auto& each) { return each.second <= context_.now(); });
   for (; !filed_.empty() || !steps_.empty(); drop_oldest()) {
     const bool lost = !filed_.empty() && filed_.front().extent.dropped();
@@ -170,6 +211,7 @@ void KeptSteps::weigh() {
   const Span first = oldest();
   if (weighing_ || head_->position.version() <= first.base) return;
   const std::optional<Backlog> steps = backlog(first.base, head_->position.version());
+  if (!steps && gap_is_new()) return;
   if (!steps) return judge(first, INFINITY);
   const auto delta = std::make_shared<DeltaSurvey>(Floors(first.base));
   const auto done = [this, first, delta, before = *steps](const SealedPtr& last) {

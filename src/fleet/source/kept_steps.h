@@ -11,6 +11,8 @@
 
 namespace tidemark {
 
+class Spools;
+
 struct LiveStep {
   // `frame` is that step, encoded.
   static LiveStep of(const Step& step, LineagePtr lineage, Message frame, SlicePtr slice = {});
@@ -28,13 +30,13 @@ struct Backlog {
   Duration age{};  // of the first
   uint64_t bytes = 0;
   uint64_t pages = 0;
+  bool bridged = false;  // stored bodies lead over gaps in it, and count by their bytes alone
 };
 
 class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
  public:
   // `head` is the chain's.
-  KeptSteps(const FleetContext& context, StepRoom& room, Surveyor& surveyor, const SealedPtr& head,
-            Duration pace);
+  KeptSteps(const FleetContext& context, Spools& spools, const SealedPtr& head, Duration pace);
   KeptSteps(const KeptSteps&) = delete;
   ~KeptSteps();
 
@@ -46,7 +48,7 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   [[nodiscard]] const LiveStep* step_after(Version version) const;
   // Of the first in memory that begins at that version or later, or 0.
   [[nodiscard]] Duration age_after(Version version) const;
-  // Nothing if a step on the way is missing, or `to` is not later.
+  // Nothing if neither a step nor a body leads on from some version on the way, or `to` is not later.
   [[nodiscard]] std::optional<Backlog> backlog(Version from, Version to) const;
   // Calls `done` later, with the filed steps around that version, or with none if they cannot be read.
   // False, and it does not, if none are filed.
@@ -57,8 +59,14 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   void add(LiveStep step);
   // A follower will go on from there. That lasts for the ring's reach.
   void keep_from(Version base);
-  // No step that is here leads to the head any more.
-  void note_gap();
+  // The same for one that is late, and so needs the bodies that lead over later gaps too.
+  void keep_bridges_from(Version base);
+  // No step leads from the one version to the other.
+  void note_gap(Version from, Version to);
+  // Whether a body may yet come that leads over the latest gap.
+  [[nodiscard]] bool gap_is_new() const { return context_.now() < gap_new_until_; }
+  // Steps go on from there. Has a body made that leads over the gap before, if a late follower will need it.
+  void bridge_gap_to(const SealedPtr& end);
   void clear();
   // Drops what is not worth keeping, and files what is.
   void trim();
@@ -95,6 +103,7 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   // For the oldest: whether it stays at any price, and whether it may stay because it saves bytes.
   [[nodiscard]] bool stays_anyway(const Span& span) const;
   [[nodiscard]] bool may_stay(const Span& span) const;
+  void keep_bridges();
   void drop_oldest();
   void erase(Entries::iterator entry);
   void weigh();
@@ -103,6 +112,7 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   void file_oldest(uint64_t left);
 
   const FleetContext& context_;
+  Spools& spools_;
   StepRoom& room_;
   Surveyor& surveyor_;
   const SealedPtr& head_;
@@ -112,6 +122,9 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   uint64_t filed_bytes_ = 0;
   uint64_t memory_bytes_ = 0;
   std::map<Version, Instant> awaited_;  // until then
+  std::map<Version, Instant> late_;     // likewise
+  std::map<Version, Version> gaps_;  // the starts of those that lie ahead of a late follower, by their ends
+  Instant gap_new_until_;
   // Steps that were added by then are not kept for followers that are away...
   Instant unpromising_until_ = Instant::min();
   Instant useless_until_ = Instant::min();  // ...nor for those that await them

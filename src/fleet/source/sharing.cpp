@@ -83,6 +83,7 @@ Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> 
 
 std::optional<double> extra_cost(const Need& need, Version floor, const Position& target, double churn) {
   if (!need.shareable || target.version() <= need.held || !has_the_keys(need, target)) return std::nullopt;
+  if (need.only_head && target.point() != need.head->position.point()) return std::nullopt;
   const Relation from_base = need.base ? relate(*need.base, target) : Relation::kAbandoned;
   if (floor == 0 ? from_base != Relation::kAbandoned
                  : from_base != Relation::kAncestor || floor > need.base->version()) {

@@ -30,6 +30,7 @@ struct Need {
   bool joins_crowds = true;        // its bytes are not so dear that it must keep to the lower extra cost
   bool shareable = true;           // the floors are just the base, or 0, and any stored body will do
   bool recent = false;             // the base is so new that the body is short
+  bool only_head = false;          // no other target will do
   bool narrow = false;             // as in Flow
   bool lost_a_part = false;        // its contact ended early in a body, and that is gone
   uint64_t round_trip_ms = 0;      // of the follower's link

@@ -36,7 +36,11 @@ void Signings::take(const SigningStart& start, const SealedPtr& whole) {
   // The primary ends one before it begins the next.
   std::erase_if(open_, [](const auto& each) { return !each.second.signatures; });
   if (!slices_.awaits_any()) return;
-  if (open_.size() == kMostOpen) open_.erase(std::prev(open_.end()));
+  // Steps will reach the oldest, and the next body will end at one of the newest.
+  if (open_.size() == kMostOpen) {
+    const auto middle = std::next(open_.begin(), kMostOpen / 2);
+    open_.erase(middle->first == body_target_ ? std::next(middle) : middle);
+  }
   open_.emplace(start.point.version, Signing());
   if (whole) reach(whole);
 }
@@ -49,6 +53,10 @@ void Signings::take(const SliceSignatures& signatures) {
   }
   found->second.signatures = signatures;
   if (found->second.whole) check(std::move(open_.extract(found).mapped()));
+}
+
+void Signings::forget() {
+  std::erase_if(open_, [](const auto& each) { return each.second.whole != nullptr; });
 }
 
 void Signings::reach(const SealedPtr& whole) {

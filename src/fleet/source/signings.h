@@ -17,8 +17,10 @@ class Signings {
   void reach(const SealedPtr& whole);
   // Whether the node must not pass over that version.
   [[nodiscard]] bool awaits(const Point& point) const { return open_.contains(point.version); }
-  // No more will come of those that have begun.
-  void forget() { open_.clear(); }
+  // The node is being sent a body that ends there.
+  void head_for(Version target) { body_target_ = target; }
+  // No slice awaits one now. Those that hold no version stay, for a node that is late.
+  void forget();
 
  private:
   struct Signing {
@@ -31,6 +33,7 @@ class Signings {
   const FleetContext& context_;
   SliceChains& slices_;
   std::multimap<Version, Signing> open_;
+  Version body_target_ = 0;
 };
 
 }  // namespace tidemark

@@ -120,7 +120,8 @@ bool SliceChains::review(Entry& entry, const SlicePtr& slice, const SealedPtr& w
   }
   if (followed) entry.used = now;
   if (!slice || !whole) return false;
-  return !entry.latest() ||
+  // The body after this one can end only at a version that is signed meanwhile.
+  return !entry.latest() || (due && coming_ > whole->position.version()) ||
          (entry.latest()->snapshot != whole->snapshot && (due || (!followed && now >= entry.stale)));
 }
 

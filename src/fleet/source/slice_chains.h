@@ -29,6 +29,8 @@ class SliceChains {
   // A newer version of it is wanted, whatever its paces.
   void hurry(SliceId id);
   void lift_paces();
+  // This relay is being sent a body that ends there, or with 0 none.
+  void expect(Version target) { coming_ = target; }
 
   // Call it often, with the node's own version.
   void review(const SealedPtr& whole);
@@ -76,6 +78,7 @@ class SliceChains {
   std::map<SliceId, Entry> entries_;
   std::map<Version, std::shared_ptr<void>> holds_;
   int64_t unpaced_ = 0;  // slices that are followed without a pace
+  Version coming_ = 0;
 };
 
 }  // namespace tidemark

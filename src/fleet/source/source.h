@@ -99,8 +99,8 @@ class Source {
   void deliver(const SigningStart& start);
   void deliver(const SliceSignatures& signatures);
   // With each version that a relay shows, since slices may be signed at it.
-  void reach(const SealedPtr& version) { signings_.reach(version); }
-  [[nodiscard]] bool awaits(const Point& point) const { return signings_.awaits(point); }
+  void reach(const SealedPtr& version);
+  [[nodiscard]] bool awaits(const Point& point) const;
   // From the authentic base of a follower, which may alone know that its slice has lost a range.
   void learn_slice_from(const Position& base);
   // Ends with that slice at this node's version or a later one. A relay without the primary ends with the
@@ -167,6 +167,7 @@ class Source {
     std::set<SliceId> slices_requested;
     Instant last_sign_request;
     bool in_signing = false;
+    Point signed_at;  // of the last signing that it was told of
     bool awaits_a_relay = false;
 
     [[nodiscard]] SliceId slice() const { return link->peer().slice; }
@@ -253,7 +254,7 @@ class Source {
   Reporters reporters_{context_};
   OutdatedCallers outdated_{context_};
   Spools spools_;
-  ChainHome chain_home_{context_, spools_.step_room(), spools_.surveyor()};
+  ChainHome chain_home_{context_, spools_, spools_.surveyor()};
   std::shared_ptr<StepChain> live_;
   std::map<Duration, std::shared_ptr<StepChain>> paced_;
   SliceChains slices_{chain_home_,

@@ -69,14 +69,31 @@ void Source::spread_definitions() {
 }
 
 void Source::deliver(const SigningStart& start) {
-  signings_.take(start, context_.id == 0 ? head() : context_.replica.newest());
+  const SealedPtr whole = context_.id == 0 ? head() : context_.replica.newest();
+  signings_.take(start, whole);
   const Message message = encode_frame(start);
   for (auto& [serial, child] : children_) {
     // One that still needs them would have asked again.
     if (context_.now() - child.last_sign_request > context_.tuning.drop_limit) child.slices_requested.clear();
     child.in_signing = child.feed && !child.slices_requested.empty();
-    if (child.in_signing) send_unless_stalled(*child.link, message);
+    if (!child.in_signing) continue;
+    send_unless_stalled(*child.link, message);
+    child.signed_at = start.point;
+    if (whole && whole->position.point() == start.point) child.feed->offer_signed(whole);
   }
+}
+
+void Source::reach(const SealedPtr& version) {
+  signings_.reach(version);
+  for (auto& [serial, child] : children_) {
+    if (child.feed && child.signed_at == version->position.point()) child.feed->offer_signed(version);
+  }
+}
+
+bool Source::awaits(const Point& point) const {
+  return signings_.awaits(point) || std::ranges::any_of(children_, [&](const auto& each) {
+           return each.second.feed && each.second.signed_at == point && each.second.feed->goes_by_bodies();
+         });
 }
 
 void Source::deliver(const SliceSignatures& signatures) {

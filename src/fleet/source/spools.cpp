@@ -116,13 +116,14 @@ std::shared_ptr<Body> Spools::obtain(const Need& need, CopyWait& wait) {
   const bool copy = need.rest
                         ? !is_cheap(need)
                         : need.shareable && need.slice == kWholeDatabase && !(need.recent && is_cheap(need));
-  if (copy && copier_.awaits({.base = need.base,
-                              .held = need.held,
-                              .narrow = need.narrow,
-                              .round_trip_ms = need.round_trip_ms,
-                              .rest = widened(need.rest),
-                              .joins_crowds = need.joins_crowds},
-                             wait, !need.recent))
+  if (copy && !need.only_head &&
+      copier_.awaits({.base = need.base,
+                      .held = need.held,
+                      .narrow = need.narrow,
+                      .round_trip_ms = need.round_trip_ms,
+                      .rest = widened(need.rest),
+                      .joins_crowds = need.joins_crowds},
+                     wait, !need.recent))
     return nullptr;
   return begin(need);
 }
@@ -230,9 +231,33 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   entry.encoder->borrow_from(need.lender);
   entry.shareable = need.shareable || starts_over;
   entry.recent = need.recent;
+  if (gave_back_at_) set_budget();
   room_for_spills_ = room_for_spills();
   ++bodies_begun_;
   return entry.body;
+}
+
+// A relay may not yet have applied the body that it is receiving.
+bool Spools::Entry::leads_toward(const Position& head) const {
+  if (!shareable || !takes_readers() || body->builds_on() || body->floors().lowest() == 0) return false;
+  const Position& end = body->target();
+  return end.header.slice_hash == head.header.slice_hash &&
+         (head.includes(end.point()) || end.includes(head.point()));
+}
+
+std::shared_ptr<Body> Spools::bridge_from(Version base, const Position& head) const {
+  const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.body->floors().lowest() == base && entry.leads_toward(head);
+  });
+  return found == entries_.end() ? nullptr : found->body;
+}
+
+void Spools::keep_bridges(Version start, Version end, const Position& head) {
+  for (Entry& entry : entries_) {
+    const Version floor = entry.body->floors().lowest();
+    if (start <= floor && floor < end && entry.leads_toward(head))
+      entry.bridges_until = context_.now() + context_.tuning.ring_reach;
+  }
 }
 
 std::shared_ptr<Body> Spools::body_of(const LiveStep& step) {
@@ -550,6 +575,23 @@ void Spools::fit_steps() {
   step_room_.fit_into(std::min(most, context_.replica.measure_room().spools / 2));
 }
 
+// The disk's share shrinks as pages wait for a checkpoint, and as a body's own target keeps old ones. A body
+// that must then give chunks back is cut short. So bodies take all of it only if that lets their targets go.
+// Once one has been cut all the same, long ones hold their targets and take none.
+uint64_t Spools::room_to_run_ahead(uint64_t spare) const {
+  uint64_t whole = 0;
+  for (const Entry& entry : entries_) {
+    // The rest of a body that was cut begins with what is held, so its first chunks say nothing of its size.
+    const uint64_t size =
+        gave_back_at_ && !entry.shareable ? tree_bytes_ : entry.body->estimated_bytes().value_or(0);
+    whole += entry.body->open() ? size : entry.body->stored_bytes();
+  }
+  if (gave_back_at_ == space_.outworn && whole > spare / 4) return 0;
+  if (whole <= spare) return spare;
+  const uint64_t yet_unsaved = context_.replica.status().store.room_for_unsaved_bytes;
+  return (spare - std::min(spare, yet_unsaved) / 2) / 4 * 3;
+}
+
 uint64_t Spools::set_budget() {
   const uint64_t steps = step_room_.disk_bytes();
   context_.replica.room().note_spools(space_.disk_bytes() + steps);
@@ -557,7 +599,8 @@ uint64_t Spools::set_budget() {
   const uint64_t chosen = context_.tuning.spool_budget_bytes;
   // Spills go before chunks, since commits may wait for them.
   const uint64_t left = chosen - std::min(chosen, steps + spilled_bytes() + next_spill_bytes_);
-  space_.budget = std::min(spare, chosen != 0 ? left : std::max(kLeastBudget, tree_bytes_));
+  space_.budget =
+      std::min(room_to_run_ahead(spare), chosen != 0 ? left : std::max(kLeastBudget, tree_bytes_));
   space_.most_on_disk = chosen != 0 ? space_.budget : spare;
   return spare;
 }
@@ -565,7 +608,9 @@ uint64_t Spools::set_budget() {
 void Spools::drop_unused() {
   const Instant now = context_.now();
   const bool pressed = space_.spent() || entries_.size() > kManyBodies;
+  const bool ample = !space_.spent(space_.budget / 8) && entries_.size() <= kManyBodies / 2;
   std::erase_if(entries_, [&](const Entry& entry) {
+    if (ample && now < entry.bridges_until && !entry.retired) return false;
     const auto since = entry.body->unused_since();
     const Duration linger = entry.recent ? context_.tuning.ring_reach : context_.tuning.spool_linger;
     // Followers may yet come for what this node receives anyway, for what is all there, and for as much of a
@@ -584,6 +629,7 @@ void Spools::fit_into(uint64_t spare) {
   for (const Entry& entry : entries_) unreturned += entry.body->unreturned_bytes();
   // With some slack, since the free disk varies with each checkpoint.
   if (stored + unreturned <= spare + spare / 4) return;
+  gave_back_at_ = space_.outworn;
   if (unreturned <= spare / 4) return give_back(stored - std::min(stored, spare - unreturned));
   const auto worst = std::ranges::max_element(
       entries_, {}, [](const Entry& entry) { return entry.body->unreturned_bytes(); });

@@ -34,6 +34,10 @@ class Spools {
   [[nodiscard]] bool has_unpatchable(const Need& need) const;
   // Needs floors. Null if every turn is taken.
   std::shared_ptr<Body> begin(const Need& need);
+  // A stored delta from just that version toward the head, which leads over a gap in a chain of steps.
+  [[nodiscard]] std::shared_ptr<Body> bridge_from(Version base, const Position& head) const;
+  // Those that begin in that gap stay for the ring's reach, if there is ample room.
+  void keep_bridges(Version start, Version end, const Position& head);
   // The step as a body, which goes in pieces and can be resumed.
   std::shared_ptr<Body> body_of(const LiveStep& step);
   // The primary has the cores and the cache for it. A relay helps out only when it is idle.
@@ -79,9 +83,11 @@ class Spools {
     Instant front_since;              // ...and since when the link has had it to carry
     std::optional<Instant> admitted;  // to the memory of its lane
     Instant readers_due;              // if it was begun before any had asked
+    Instant bridges_until;
 
     // In the fast lane, its own reader would have to wait for a slower one.
     [[nodiscard]] bool takes_readers() const { return !overtaking && !retired && body->whole(); }
+    [[nodiscard]] bool leads_toward(const Position& head) const;
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
     [[nodiscard]] bool making() const { return body->packing() > 0 || (encoder && encoder->walking()); }
@@ -127,6 +133,7 @@ class Spools {
   void relieve_hunger();
   void choose_overtakers();
   void clear_fast_lane();
+  [[nodiscard]] uint64_t room_to_run_ahead(uint64_t spare) const;
   // Returns the most that the disk can spare for bodies.
   uint64_t set_budget();
   void fit_steps();
@@ -151,6 +158,8 @@ class Spools {
   std::vector<std::weak_ptr<const uint64_t>> spills_;  // their sizes
   uint64_t next_spill_bytes_ = 0;                      // of one that waits for chunks to leave the disk
   uint64_t room_for_spills_ = 0;
+  // SpoolSpace::outworn when the disk last took chunks back. Caution ends once it has cost a body its target.
+  std::optional<Version> gave_back_at_;
   uint64_t turns_ = 0;
   bool yielding_ = false;
   bool reads_the_disk_ = false;

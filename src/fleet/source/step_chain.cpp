@@ -115,6 +115,7 @@ void StepChain::encode_step() {
         const auto chain = weak.lock();
         if (!chain) return;
         chain->encoding_ = false;
+        if (step && *step) chain->kept_->bridge_gap_to(chain->head_);
         chain->move_head(target);
         chain->head_since_ = began;
         if (step) chain->fit_interval(*raw_bytes);
@@ -145,8 +146,7 @@ void StepChain::fit_interval(size_t raw_bytes) {
 void StepChain::count_gap(Version to) {
   if (to <= counted_) return;
   churn_bytes_ += uint64_t{1} << 44;
-  counted_ = to;
-  kept_->note_gap();
+  kept_->note_gap(std::exchange(counted_, to), to);
 }
 
 void StepChain::forget_steps() {

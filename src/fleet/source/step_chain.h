@@ -1,5 +1,6 @@
 // A chain of recent steps, each encoded once against the version before it and sent to many followers as the
-// same bytes. A body always ends at the chain's head, so that its receiver can join the chain there.
+// same bytes. A body ends at a version that was the chain's head, so that its receiver can join the chain
+// there.
 #pragma once
 
 #include <functional>
@@ -12,7 +13,7 @@ namespace tidemark {
 // What all of a source's chains share.
 struct ChainHome {
   const FleetContext& context;
-  StepRoom& room;
+  Spools& spools;
   Surveyor& surveyor;
   bool feeds_0_3 = false;           // somewhere below, so steps must not borrow
   const PrimaryKey* key = nullptr;  // on the primary
@@ -30,6 +31,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   // Between steps: the pace, or less while that would make them too large.
   [[nodiscard]] Duration interval() const { return interval_; }
   [[nodiscard]] Surveyor& surveyor() const { return home_.surveyor; }
+  [[nodiscard]] Spools& spools() const { return home_.spools; }
   [[nodiscard]] KeptSteps& kept() { return *kept_; }
   [[nodiscard]] const KeptSteps& kept() const { return *kept_; }
   [[nodiscard]] const std::shared_ptr<KeptPatches>& patches() const { return patches_; }
@@ -80,8 +82,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   Instant due_;
   Version hurried_to_ = 0;
   std::optional<Instant> last_followed_;
-  const std::shared_ptr<KeptSteps> kept_ =
-      std::make_shared<KeptSteps>(context_, home_.room, home_.surveyor, head_, pace_);
+  const std::shared_ptr<KeptSteps> kept_ = std::make_shared<KeptSteps>(context_, home_.spools, head_, pace_);
   const std::shared_ptr<KeptPatches> patches_ = std::make_shared<KeptPatches>(context_);
   uint64_t churn_bytes_ = 0;
   Version counted_ = 0;  // in churn_bytes_

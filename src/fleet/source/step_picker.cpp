@@ -1,5 +1,7 @@
 #include "fleet/source/step_picker.h"
 
+#include "fleet/source/spools.h"
+
 namespace tidemark {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr unsigned kGainFromDisk = 2;
 // Such a follower reads nothing for blind steps, but its link carries their patches.
 constexpr unsigned kGainWhenBlind = 12;
 constexpr double kSecondsPerDeltaPage = 50e-6;
+// On a disk of 3,000 operations a second, with a cache that holds next to nothing.
+constexpr double kSecondsPerColdDeltaPage = 1e-3;
 // In bytes a second, until a link has shown its speed. A pace is a sign of a thin one.
 constexpr double kUsualLink = 6e6;
 constexpr double kUsualPacedLink = 100e3;
@@ -26,11 +30,17 @@ StepPicker::Pick StepPicker::next(const Point& at, Duration pace, bool blind) {
   if (step != nullptr &&
       (kept.in_reach(*step) || chain_.stuck_before(at.version) || (blind && blind_steps_do(at.version)))) {
     loaded_.clear();
+    goes_by_old_steps_ = !kept.in_reach(*step);
     return {step};
   }
   const std::optional<bool> preferred = prefers_steps(at.version, pace);
+  goes_by_old_steps_ = preferred.value_or(goes_by_old_steps_);
   if (preferred != true) return {.pending = !preferred.has_value()};
-  return step != nullptr ? Pick{step} : from_file(at);
+  if (step != nullptr) return {step};
+  Pick pick = from_file(at);
+  if (pick.step == nullptr && !pick.pending && chain_.head())
+    pick.bridge = chain_.spools().bridge_from(at.version, chain_.head()->position);
+  return pick;
 }
 
 std::optional<bool> StepPicker::prefers_steps(Version from, Duration pace) {
@@ -40,8 +50,10 @@ std::optional<bool> StepPicker::prefers_steps(Version from, Duration pace) {
   // A relay that has not got beyond it may yet be sent a body that its followers can share.
   const Version head = chain_.head() ? chain_.head()->position.version() : 0;
   const std::optional<Backlog> steps = chain_.kept().backlog(from, head);
-  if (!steps) return false;
-  if (pace == Duration() && steps_plainly_do(from, *steps)) {
+  if (!steps) return goes_by_old_steps_ && chain_.kept().gap_is_new();
+  // One that has only just come to a gap needs no old step, and may get a smaller body of its own.
+  if (steps->bridged && steps->age <= context_.tuning.ring_reach + pace) return false;
+  if (pace == Duration() && !steps->bridged && steps_plainly_do(from, *steps)) {
     preferred_until_ = now + context_.tuning.report_interval;
     return true;
   }
@@ -67,11 +79,11 @@ bool StepPicker::blind_steps_do(Version from) {
   if (context_.now() < preferred_until_) return true;
   const SealedPtr& head = chain_.head();
   const std::optional<Backlog> steps = chain_.kept().backlog(from, head->position.version());
-  if (!steps) return false;
+  if (!steps || steps->bridged) return false;
   // The estimate is rough for a short delta, and a cold follower takes many times as long for one.
-  const auto pages =
-      steps->age > context_.tuning.ring_keep ? estimate_delta_pages(*head->snapshot, from) : std::nullopt;
-  if (pages && *pages * kGainWhenBlind < steps->pages) return false;
+  const bool is_long = steps->age > context_.tuning.ring_keep || speed_.loses_ground();
+  const auto pages = is_long ? estimate_delta_pages(*head->snapshot, from) : std::nullopt;
+  if (pages && *pages * gain_from_disk(kGainWhenBlind) < steps->pages) return false;
   preferred_until_ = context_.now() + context_.tuning.report_interval;
   return true;
 }
@@ -99,7 +111,13 @@ bool StepPicker::steps_are_quicker(const Backlog& steps, const DeltaSize& delta,
 }
 
 unsigned StepPicker::step_pages_per_delta_page() const {
-  return reads_its_disk() ? kGainFromDisk : context_.tuning.step_pages_per_delta_page;
+  return reads_its_disk() ? gain_from_disk(kGainFromDisk) : context_.tuning.step_pages_per_delta_page;
+}
+
+unsigned StepPicker::gain_from_disk(unsigned usual) const {
+  if (!speed_.loses_ground()) return usual;
+  return static_cast<unsigned>(
+      std::clamp<double>(speed_.pages_per_second() * kSecondsPerColdDeltaPage, 1, usual));
 }
 
 bool StepPicker::reads_its_disk() const { return cache_bytes_ != 0 && context_.data_outgrows(cache_bytes_); }

@@ -4,14 +4,18 @@
 
 #include "fleet/source/flow.h"
 #include "fleet/source/step_chain.h"
+#include "fleet/source/step_speed.h"
 #include "transfer/delta_size.h"
 
 namespace tidemark {
 
+class Body;
+
 class StepPicker : public std::enable_shared_from_this<StepPicker> {
  public:
   struct Pick {
-    const LiveStep* step = nullptr;  // valid until the next call. Without one, a body must go...
+    const LiveStep* step = nullptr;  // valid until the next call
+    std::shared_ptr<Body> bridge;    // over a gap between steps. With neither, a body must go...
     bool pending = false;            // ...unless it is too early to say
   };
 
@@ -23,6 +27,9 @@ class StepPicker : public std::enable_shared_from_this<StepPicker> {
   // `blind` says that the steps would go with their leaf patches.
   Pick next(const Point& at, Duration pace, bool blind);
   [[nodiscard]] bool reads_its_disk() const;
+  [[nodiscard]] StepSpeed& speed() { return speed_; }
+  // Whether the last pick was of a step that is out of the ring's reach, or of a bridge.
+  [[nodiscard]] bool goes_by_old_steps() const { return goes_by_old_steps_; }
 
  private:
   // Of the ways from one version to the head.
@@ -39,6 +46,8 @@ class StepPicker : public std::enable_shared_from_this<StepPicker> {
   [[nodiscard]] bool steps_plainly_do(Version from, const Backlog& steps) const;
   [[nodiscard]] bool steps_are_quicker(const Backlog& steps, const DeltaSize& delta, Duration pace) const;
   [[nodiscard]] unsigned step_pages_per_delta_page() const;
+  // For a follower that reads its disk: the usual, or less if it has shown that its steps are slow.
+  [[nodiscard]] unsigned gain_from_disk(unsigned usual) const;
   void weigh(Weights weights);
   Pick from_file(const Point& at);
 
@@ -47,7 +56,9 @@ class StepPicker : public std::enable_shared_from_this<StepPicker> {
   const Flow& flow_;
   const uint64_t cache_bytes_;
   const std::function<void()> ready_;
+  StepSpeed speed_{context_};
   bool busy_ = false;
+  bool goes_by_old_steps_ = false;
   Surveyor::Ticket weighing_;
   std::optional<Weights> weights_;
   // Steps are preferred until both of these have passed.

@@ -4,7 +4,6 @@ load lasts, the ship must move on as the other two do.
 
 CONTROL=1 leaves out the relay's rate.
 """
-# Known issue: transfers
 import os
 import random
 import threading

@@ -3,7 +3,6 @@ A follower is in step, on under a tenth of its link of 1 MB a second. That link 
 The follower must be in step again within 100 s.
 CONTROL=1 leaves the outage out, and TABLE=3000 makes the table smaller.
 """
-# Known issue: transfers
 import base64
 import hashlib
 import random

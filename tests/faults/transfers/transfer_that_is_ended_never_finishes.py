@@ -3,7 +3,6 @@ records, and the steps for that fill a fiftieth of a link of 1 MB a second. An e
 link, which carries a snapshot in 50 s. It must get a version within 150 s.
 CONTROL=1 gives the primary a large disk.
 """
-# Known issue: transfers
 from faults import CONTROL, Disk, own_mounts
 
 own_mounts()

@@ -1,0 +1,9 @@
+# A slow follower ground through old steps
+
+Found by the tester of failures at scale. 100 s after a burst, a follower with a cache of 2 MB and a slow disk still lacked a third of it, and applied 24 commits a second.
+
+**Cause.** Steps were chosen by counts of pages whatever the follower's speed, and the whole backlog could be sent at once, without its patches. Sent steps are never replaced.
+
+**Fix, in part.** A late follower that reads its disk is sent about 4 s of work ahead, by its measured speed. If it loses ground for eight samples in a row, that speed is weighed against a delta. See [gaps-in-the-steps.md](../gaps-in-the-steps.md#a-follower-that-loses-ground).
+
+**Test.** `Fleet.AFollowerThatLosesGroundOnStepsGetsADeltaInsteadOfTheRest`, and `tests/faults/transfers/slow_follower_grinds_through_old_steps.py`.
