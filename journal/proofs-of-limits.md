@@ -34,9 +34,14 @@ The exact promise is that no history that *goes on from the answering node's* co
 
 Both can have booked the last slot under `IFABSENT`. No serial history has both commits.
 
-### A follower whose memory is rolled back goes back unreported
+### A follower whose memory is rolled back goes back unreported while it has no link
 
 In the first run it is paused at t, and resumed with no link. P5 makes it serve, and P3 keeps its id. In the second, it is snapshotted at t, shows more, and is resumed from that snapshot.
+
+### A volume that ran elsewhere returns to its earlier restore id
+
+In the first run a follower is stopped, and started with no link on the same machine. P5 makes it serve, and P3 keeps its id. In the second, a snapshot of its volume runs on another machine meanwhile, under a new id.
+No version goes back under either id.
 
 ### A follower that is frozen with its clocks understates its lag
 
@@ -50,9 +55,7 @@ In the first run the primary is only out of reach, and relays must feed what the
 
 | Case | What would remove it |
 |---|---|
-| A follower that is resumed with its memory keeps its id even once it has a link. | A new voucher on each link, and a new id if the primary's note is ahead. That would still miss the last second. |
-| A follower's volume runs elsewhere, and returns as it left to a machine that has not rebooted. | A new id at [every restart](rollbacks-and-reboots.md) without a link |
-| A follower is rolled back and rebooted, and a primary that was rolled back or replaced too vouches for it. | A new id after every reboot |
+| A follower that is resumed with its memory keeps its id even with a link, if no report of its forgotten life reached the primary. | [Several things](rollbacks-and-reboots.md#a-follower-that-is-resumed-with-its-memory), each dearer than the fault |
+| A follower's own relay can misstate it, and make it understate its lag. | [More signatures](what-a-source-sends.md#what-is-left) |
 | A restored primary that has no commit yet is fenced by a late ship. | Fetching the ship's commits by itself |
 | A primary's old files pass for a power loss where no count or attribute could be left. | Refusing such a state directory |
-| A former primary's unsealed commit fences nobody. | A signature for each version, which needs its hash before the acknowledgement |

@@ -3,16 +3,16 @@
 **Problem.** A follower whose volume is rolled back with its witness has the same bytes as after a power loss. It went by the primary's note, which trails, and which no file
 or cut-off relay moves. In a tester's records, 24 of 66 steps back were never reported. With no link, none was until the link came.
 
-The only upper bound on what a follower showed is the primary's current version. Any rule without another source of truth must therefore give a new restore id to every follower that starts
-and serves below that.
+**Rule.** A follower keeps its restore id across a start only if its machine's memory knows the witness to be the latest.
 
 | Option | Verdict |
 |---|---|
 | Report before showing | No. A ship with no link must show what a file brings. |
 | Always catch up before serving | No. A long delta would stop reads for hours. |
 | Serve, and take a new id on finding itself behind the voucher | It leaves the time without a link. And a busy primary is always ahead, so it costs about as many ids as the next. |
-| A new id at every start, unless caught up first | Sound, but every restart of a process at sea would cost its clients their copies. |
+| A new id at every start | Sound, but every restart of a process would cost its clients their copies. |
 | The same, unless the machine's memory knows the witness to be the latest | **Chosen.** No snapshot of a volume brings `/dev/shm` back. |
+| Also keep the id on catching up with a voucher within 1 s | Built first, and deleted: see below. |
 | A boot id or a mount id in the witness | No. ZFS rolls back with neither changing. |
 | A counter in a TPM | It would spare reboots too, but few ships and no containers have one, and it takes few writes. |
 
@@ -20,13 +20,39 @@ The note names both the old and the new record while the witness is written, so 
 
 A new id used to be a record in the log, which dropped a half-received transfer and needed room. After every reboot that would have been a bug of its own. Now only the witness makes it durable.
 
+## The wrong guess: a voucher as a bound
+
+I took the primary's current version for an upper bound on all that a follower had shown. That of a rolled-back or replaced primary is none, so it needed an exception for a note in memory that contradicts it, and a
+reboot erased the note. It also let a follower return to an id that it had left. And it seldom paid: a follower of a busy primary that was down for a reboot is not in step a second later.
+
+Without it, each restore id belongs to one boot of one machine. So a volume that runs elsewhere does so under another id, and its return as it left is no step back under the first.
+
+It also spared the id at an upgrade, since 0.4.0 leaves no note. Keeping it for that alone would have left the hole open for every image from before the upgrade, which is just when operators take one.
+
+## A follower that is resumed with its memory
+
+Its note in memory goes back with it, so only the primary can tell. But its TLS links cannot survive, so it asks for a voucher between any two links. Until the answer, its reports do not move the primary's note, which it compares
+with how far it had got as it asked. A further note is of a life that it has forgotten. A later voucher must not replace the first as "current", or a follower would lose its id at each promotion.
+
+| Would catch a life that no report told of | Verdict |
+|---|---|
+| Show a step only once the primary has noted it | No. It adds a round trip and a sync to all lag, and stops files and cut-off relays. |
+| A new id whenever a heartbeat shows that its clocks stood still | Not built. It misses a hypervisor that moves the clocks on, and a primary that has restarted. Every pause of a machine would cost an id. |
+| A new id at every link | No. Ships lose theirs all day. |
+
+## Members
+
+A member shows nothing until it has caught up with a primary that has a majority, which is a true bound. Only a full disk makes it show what it has. It then follows the followers' rule, so members keep the note too.
+Waiting until it had applied all that its seat had synced would have stopped reads on most full disks after a restart.
+
 ## What it costs
 
-- A follower that reboots, or starts in a new container, takes a new id unless it is in step within 1 s. Its clients of `CHANGES` then start from 0. It takes no snapshot.
-- After a reboot it can wait out that second, where it served at its voucher.
-- Each write of a follower's witness makes four more system calls on a tmpfs. I have not timed them.
+- A follower takes a new id at each reboot, in each new container, and at its upgrade to 0.5.0. Its clients of `CHANGES` then start from 0. It takes no snapshot.
+- So does a member that reboots and is kept from catching up by a full disk.
+- Each write of a follower's or member's witness makes four more system calls on a tmpfs. I have not timed them.
+- Each link costs a challenge and a voucher, about 150 bytes and one signature. A follower's own relay, which could falsify the note before, can now make it read that at any time.
 
 ## What is left
 
-- A machine that is resumed with its memory. No follower that serves without a link can do better: its state is that of one that was paused, and it hears nothing, so it acts the same.
-- A volume that ran on another machine, and returns to the first just as it left, with no reboot between. The primary's note still catches what was reported. This one is a choice, the price of keeping ids across restarts.
+- A node that is resumed with its memory, until it has a link, and for good if no report of its forgotten life reached the primary. A standby that is resumed so has no voucher at all.
+- An id can come again, though no version goes back under it: on a volume that ran elsewhere and returned with no reboot between, and on a member that is rolled back to before an id that a full disk gave it.

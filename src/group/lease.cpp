@@ -66,7 +66,7 @@ void Lease::show_without() {
   if (const auto index = core_.log.index_of(shown.version);
       index && *index > core_.log.base().index && core_.log.at(*index)->epoch == shown.epoch)
     core_.commit(*index);
-  if (core_.engine.serve_as_standby()) current_before_ = std::min(current_before_, core_.stored_at());
+  if (core_.engine.serve_what_it_has()) current_before_ = std::min(current_before_, core_.stored_at());
 }
 
 void Lease::end() {

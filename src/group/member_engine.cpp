@@ -39,6 +39,7 @@ MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, Replic
   if (files_->settled()) become_member();
   if (held()) note_data();
   in_group_ = files_->state().base.index != 0;
+  recall_shown();
   // Before any checkpoint, which would hide the loss from the next start.
   if (MemberState state = files_->state(); opened_without_ids_ && state.base.index != 0) {
     state.refilling = true;
@@ -110,14 +111,24 @@ void MemberEngine::serve_as_primary(Instant lease) {
   withhold(Error(Code::kLoading,
                  "this primary has lost touch with a majority of its group, so its data may be stale"));
   leads_ = true;
+  account_for_shown(/*sure=*/true);
   show();
 }
 
 bool MemberEngine::serve_as_standby() {
   if (decide_as_member().action != Start::kServe) return false;
+  account_for_shown(/*sure=*/true);
   show_until(Instant::max());
   show();
   return true;
+}
+
+bool MemberEngine::serve_what_it_has() {
+  if (decide_as_member().action != Start::kServe) return false;
+  account_for_shown(/*sure=*/false);
+  const Standing standing = witness().standing();
+  return standing.knows_all_shown() &&
+         store().current()->label().restore_id >= standing.record().restore_id && serve_as_standby();
 }
 
 void MemberEngine::serve_nothing(const std::string& why) {

@@ -40,12 +40,14 @@ class MemberEngine final : public Primary {
   // As Lineage::next_id().
   [[nodiscard]] uint64_t next_epoch();
 
-  // These three are for the fleet's loop. A primary answers reads and feeds followers until its lease ends.
+  // These are for the fleet's loop. A primary answers reads and feeds followers until its lease ends.
   void serve_as_primary(Instant lease);
   // No other member can take over before then.
   void be_sure_until(Instant time) { sure_until_ = time; }
   // Returns false if it has no data, or lacks a version that it has shown.
   bool serve_as_standby();
+  // The same for one that cannot catch up. It may first need a moment, to take a new restore id.
+  bool serve_what_it_has();
   void serve_nothing(const std::string& why);
 
   // These are for the fleet's loop too, and in member_engine_fence.cpp.
@@ -88,6 +90,8 @@ class MemberEngine final : public Primary {
   [[nodiscard]] bool judge_founder();
   [[nodiscard]] StartDecision decide_as_primary();
   void become_member();
+  void recall_shown();
+  void account_for_shown(bool sure);
 
   [[nodiscard]] StartDecision decide_as_member();
   // Judges what followers have shown it. For a member that leads, and has applied all that was committed.
@@ -121,6 +125,7 @@ class MemberEngine final : public Primary {
   std::vector<SignedHeader> unjudged_;
   std::atomic<bool> takes_repairs_ = false;
   std::atomic<bool> full_ = false;
+  std::atomic<bool> accounted_ = false;  // account_for_shown() has done its work, or is at it
 };
 
 }  // namespace tidemark::group

@@ -34,8 +34,7 @@ bool MemberEngine::confront(const SignedHeader& header) {
   if (!stands_by()) return fence_by(header);
   const auto same = std::ranges::find(unjudged_, header.point.epoch,
                                       [](const SignedHeader& each) { return each.point.epoch; });
-  if ((same != unjudged_.end() && same->point.version >= header.point.version) ||
-      !header.signed_by(database_key()))
+  if ((same != unjudged_.end() && same->point.version >= header.point.version) || !proves_a_version(header))
     return false;
   if (same != unjudged_.end()) unjudged_.erase(same);
   unjudged_.push_back(header);

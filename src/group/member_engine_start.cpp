@@ -3,6 +3,7 @@
 
 #include "group/leave.h"
 #include "group/member_engine.h"
+#include "history/shown_in_memory.h"
 #include "replica/follower/abandoned_records.h"
 #include "replica/follower/follower_store.h"
 #include "replica/node_files.h"
@@ -158,6 +159,36 @@ void MemberEngine::become_member() {
     }
   }
   replace_file(disk, key_file, key().text());
+}
+
+void MemberEngine::recall_shown() {
+  if (!in_group_) return;
+  const WitnessRecord record = witness().standing().record();
+  if (remembers_shown(environment().disk, record)) witness().apply(event::MemberShows{.sure = true});
+  // An id that was taken on a full disk is only in the witness.
+  if (store().current()->label().restore_id < record.restore_id) store().assume_restore_id(record.restore_id);
+}
+
+// Its volume may have been rolled back. Only its machine's memory, or catching up, makes it sure that it
+// shows nothing older than before.
+void MemberEngine::account_for_shown(bool sure) {
+  if (accounted_.exchange(true)) return;
+  applier_->writer().post([this, sure] {
+    try {
+      const uint64_t was = witness().standing().record().restore_id;
+      const uint64_t id =
+          witness().apply(event::MemberShows{sure, Draw::from(environment())}).record().restore_id;
+      if (id == was) return;
+      spdlog::warn(
+          "this member cannot catch up, nor rule out a rollback of its disk; after restore {} it reports {}",
+          was, id);
+      store().assume_restore_id(id);
+      note_publish();
+    } catch (const Error& error) {
+      spdlog::debug("cannot write the witness: {}", error.what());
+      accounted_ = false;
+    }
+  });
 }
 
 void MemberEngine::join_group() {

@@ -189,7 +189,7 @@ void Standby::review_reads() {
   // Its volume may have been rolled back, and have shown later versions.
   const Member* own = core_.log.config().find(core_.self.id);
   if (core_.log.synced() < reached_ && (own == nullptr || own->run != core_.self.run)) return;
-  if (!core_.engine.serve_as_standby()) return;
+  if (!core_.engine.serve_what_it_has()) return;
   current_at_ = std::min(current_at_, core_.stored_at());
 }
 

@@ -40,6 +40,8 @@ bool can_follow(const std::vector<Epoch>& earlier, const Epoch& epoch) {
 
 }  // namespace
 
+bool is_a_jump(const Point& point) { return name_in(point, kJumpTag).has_value(); }
+
 void KnownJumps::add(const Lineage& lineage, Version last_commit) {
   for (const Epoch& epoch : lineage.epochs()) {
     if (!epoch.jumps()) continue;

@@ -32,6 +32,9 @@ struct Epoch {
   bool operator==(const Epoch&) const = default;
 };
 
+// Whether a restore or promotion made it, as far as the point alone tells.
+bool is_a_jump(const Point& point);
+
 class Lineage;
 
 // The restores and promotions that a new one knows of. It abandons no commit that followed any other.

@@ -1,4 +1,4 @@
-// What a follower's witness says that it has shown, noted again in the machine's memory. A volume that was
+// What a node's witness says that it has shown, noted again in the machine's memory. A volume that was
 // rolled back with its witness looks just as after a crash, but no snapshot of it brings that note back.
 #pragma once
 
@@ -11,7 +11,5 @@ namespace tidemark {
 void remember_shown(Disk& disk, const WitnessRecord& record, const WitnessRecord& or_else);
 // Whether this machine knows that record to be the node's latest. After a reboot it does not.
 bool remembers_shown(Disk& disk, const WitnessRecord& record);
-// The restore id and the point that this machine knows that node to have got to, or zeros.
-std::pair<uint64_t, Point> recall_shown(Disk& disk, const WitnessRecord& record);
 
 }  // namespace tidemark

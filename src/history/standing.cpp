@@ -102,12 +102,13 @@ void Standing::take(const event::Restored& restored) {
       .shown = restored.point,
       .restore_id = restored.restore_id,
       .header = restored.header,
+      .epoch_key = restored.epoch_key,
       .primary = restored.primary,
       .just_restored = true,
       // What a follower gives up stays known, for a promotion to pass it.
       .spent = restored.primary ? restored.spent : highest_version(),
       .spent_answers = restored.spent != 0};
-  run_.first_sure_id = restored.restore_id;
+  if (!restored.primary) run_.first_sure_id = restored.restore_id;
 }
 
 void Standing::take(const event::FollowerStarted& started) {
@@ -125,6 +126,7 @@ void Standing::take(const event::FollowerStarted& started) {
                .shown = record_.shown,
                .restore_id = record_.restore_id,
                .header = record_.header,
+               .epoch_key = record_.epoch_key,
                .fenced_by = record_.fenced_by,
                .fenced_by_epoch = record_.fenced_by_epoch};
   }
@@ -163,11 +165,14 @@ void Standing::take(const event::FollowerPublished& published) {
   record_.shown = position.point();
   record_.restore_id = restore_id;
   // The data of a primary that was killed has no signature.
-  if (position.header.signature != Signature()) record_.header = position.header;
+  if (position.header.signature != Signature()) {
+    record_.header = position.header;
+    record_.epoch_key = {};
+  }
   record_.just_restored = false;
 }
 
-// The primary's note of this follower is all that can tell a machine that was rolled back, witness included.
+// The primary's note of this follower is all that can tell a machine that was rolled back with its memory.
 void Standing::take(const event::Vouched& vouched) {
   const auto& [voucher, tip, draw] = vouched;
   run_.vouched = voucher.current;
@@ -192,17 +197,22 @@ void Standing::take(const event::Vouched& vouched) {
   record_.restore_id = std::max(record_.restore_id, run_.restore_id);
 }
 
+// A note that this run did not cause is of a life that it has forgotten, as when it was resumed from an
+// image.
+void Standing::take(const event::VouchedAgain& vouched) {
+  const auto& [voucher, reported, draw] = vouched;
+  if (voucher.noted_id == record_.node_id &&
+      std::tie(voucher.noted_restore_id, voucher.noted.version) > std::tie(run_.restore_id, reported))
+    run_.restore_id = next_restore_id(voucher.noted_restore_id, draw);
+}
+
 void Standing::take(const event::Settled& settled) {
   const auto& [current, asking, has_readers] = settled;
   if (!serves() && !run_.vouched) record_.unvouched_start = run_.started_at;
   if (!current) return;
   if (!serves()) {
     if (as_follower({.data = current, .asking = asking}).action != Start::kServe) return;
-    if (!may_have_shown_more(*current)) {
-      run_.first_sure_id = run_.restore_id;
-    } else if (has_readers) {
-      return;
-    }
+    if (has_readers && may_have_shown_more()) return;
     run_.opened_at = run_.promised.version;
     if (has_readers && !voucher_covers(*current) && record_.unvouched_served == 0)
       record_.unvouched_served = current->version();
@@ -223,6 +233,9 @@ void Standing::take(const event::Published& published) {
       end.files_id != record_.entries_end.files_id || end.offset > record_.entries_end.offset)
     record_.entries_end = end;
   if (published.point.version > record_.spent) record_.spent_answers = false;
+  if (published.point.version > record_.shown.version ||
+      (published.point == record_.shown && published.epoch_key != EpochKey()))
+    record_.epoch_key = published.epoch_key;
   if (published.point.version <= record_.shown.version) return;
   record_.shown = published.point;
   record_.just_restored = false;
@@ -266,6 +279,12 @@ void Standing::take(const event::FoundedGroup& /*founded*/) {
   record_.log_end = 0;
 }
 
+void Standing::take(const event::MemberShows& shows) {
+  if (knows_all_shown()) return;
+  if (!shows.sure) record_.restore_id = next_restore_id(record_.restore_id, shows.draw);
+  run_.first_sure_id = record_.restore_id;
+}
+
 void Standing::take(const event::TakingRefill& refill) {
   const bool has_shown = !record_.shown.none();
   // A first refill has all that the group has shown, so what else this node has shown is not the group's.
@@ -277,6 +296,7 @@ void Standing::take(const event::TakingRefill& refill) {
   if (takes_back) {
     record_.restore_id = next_restore_id(record_.restore_id, refill.draw);
     record_.shown = refill.target.point();
+    record_.epoch_key = {};
   }
   record_.doubt = Doubt::kNone;
   if (!refill.first) return;

@@ -111,6 +111,8 @@ class Standing {
   [[nodiscard]] const WitnessRecord& record() const { return record_; }
   // That it knows to have been given out, or that may have been.
   [[nodiscard]] Version highest_version() const;
+  // Whether the record of a follower or member includes all that was ever shown under its restore id.
+  [[nodiscard]] bool knows_all_shown() const;
 
   // A node asks again whenever a fact changes, and does what it is told.
   [[nodiscard]] StartDecision as_follower(const FollowerFacts& facts) const;
@@ -137,8 +139,6 @@ class Standing {
   // Whether it is to begin serving that data, which may be older than what it showed before a rollback, and
   // so needs a new restore id.
   [[nodiscard]] bool may_step_back(const Position& data, bool asking) const;
-  // Whether the record includes all that was ever shown under its restore id.
-  [[nodiscard]] bool knows_all_shown() const;
 
   bool operator==(const Standing&) const = default;
 
@@ -158,7 +158,7 @@ class Standing {
   };
 
   [[nodiscard]] Doubt doubt_with(const std::optional<Position>& data) const;
-  [[nodiscard]] bool may_have_shown_more(const Position& data) const;
+  [[nodiscard]] bool may_have_shown_more() const;
   [[nodiscard]] bool voucher_covers(const Position& data) const;
 
   void take(const event::Created& created);
@@ -169,6 +169,7 @@ class Standing {
   void take(const event::Advanced& advanced);
   void take(const event::FollowerPublished& published);
   void take(const event::Vouched& vouched);
+  void take(const event::VouchedAgain& vouched);
   void take(const event::Settled& settled);
   void take(const event::TookNewId& took);
   void take(const event::Published& published);
@@ -178,6 +179,7 @@ class Standing {
   void take(const event::GroupContradicted& contradicted);
   void take(const event::BecameMember& became);
   void take(const event::FoundedGroup& founded);
+  void take(const event::MemberShows& shows);
   void take(const event::TakingRefill& copy);
   void take(const event::LibraryOpened& opened);
 

@@ -51,19 +51,16 @@ bool Standing::may_leave_history(const Position& target) const {
          target.lineage->latest_jump(run_.vouched->version) > run_.promised.version;
 }
 
-// Whatever a run that was rolled back has shown, by whatever way it came, the primary had made it by the time
-// of this run's voucher. The primary's note of the follower is no such bound, since it trails.
-bool Standing::may_have_shown_more(const Position& data) const {
-  return run_.restore_id < run_.first_sure_id.value_or(0) && !(run_.vouched && data.includes(*run_.vouched));
-}
+// No voucher bounds what a run that was rolled back has shown, since its primary may be a stale one too.
+bool Standing::may_have_shown_more() const { return run_.restore_id < run_.first_sure_id.value_or(0); }
 
 bool Standing::may_step_back(const Position& data, bool asking) const {
-  return !serves() && may_have_shown_more(data) &&
+  return !serves() && may_have_shown_more() &&
          as_follower({.data = data, .asking = asking}).action == Start::kServe;
 }
 
 bool Standing::knows_all_shown() const {
-  return was_follower() && run_.first_sure_id && record_.restore_id >= *run_.first_sure_id;
+  return run_.first_sure_id && record_.restore_id >= *run_.first_sure_id;
 }
 
 StartDecision Standing::as_follower(const FollowerFacts& facts) const {
@@ -87,7 +84,7 @@ StartDecision Standing::as_follower(const FollowerFacts& facts) const {
             "this follower cannot tell whether its data is old, and is waiting to hear from the primary; "
             "with no link, accept the data with `tidemark restore`"};
   }
-  if (facts.asking && (!voucher_covers(*facts.data) || may_have_shown_more(*facts.data)))
+  if (facts.asking && !voucher_covers(*facts.data))
     return {Start::kAsk, "this follower has just started, and is asking the primary how far it had got"};
   return {};
 }

@@ -39,6 +39,7 @@ struct Restored {
   std::optional<SignedHeader> header;
   Version spent = 0;    // a primary skips the versions up to here, and forgets its commit ids
   uint64_t new_id = 0;  // for a node that has none
+  EpochKey epoch_key{};
 };
 
 // A follower's
@@ -66,6 +67,12 @@ struct Vouched {
   std::optional<Position> tip;
   Draw draw;
 };
+// The same, to the challenge of a later link.
+struct VouchedAgain {
+  Voucher voucher;
+  Version reported = 0;  // the furthest that this run had let the primary note
+  Draw draw;
+};
 // After any of these, or once it stops asking. It begins to serve if it may, and then goes on.
 struct Settled {
   std::optional<Position> current;
@@ -84,6 +91,7 @@ struct Published {
   std::optional<uint64_t> log_end;
   std::optional<SignedHeader> header;
   EntriesEnd entries_end;
+  EpochKey epoch_key{};
 };
 struct PrimaryStarted {
   Version version = 0;
@@ -107,6 +115,11 @@ struct BecameMember {
   uint64_t new_id = 0;
 };
 struct FoundedGroup {};
+// Once in a run. Unless it is sure to have all that it has shown, it takes a new restore id.
+struct MemberShows {
+  bool sure = false;
+  Draw draw;
+};
 // A member is about to replace its data with the primary's.
 struct TakingRefill {
   std::optional<Position> data;
@@ -122,10 +135,10 @@ struct LibraryOpened {
   uint64_t log_end = 0;
 };
 
-using Any =
-    std::variant<Created, FoundCopied, GivingUpData, Restored, FollowerStarted, Advanced, FollowerPublished,
-                 Vouched, Settled, TookNewId, Published, PrimaryStarted, VersionsSpent, Contradicted,
-                 GroupContradicted, BecameMember, FoundedGroup, TakingRefill, LibraryOpened>;
+using Any = std::variant<Created, FoundCopied, GivingUpData, Restored, FollowerStarted, Advanced,
+                         FollowerPublished, Vouched, VouchedAgain, Settled, TookNewId, Published,
+                         PrimaryStarted, VersionsSpent, Contradicted, GroupContradicted, BecameMember,
+                         FoundedGroup, MemberShows, TakingRefill, LibraryOpened>;
 
 }  // namespace event
 }  // namespace tidemark

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "history/signed_header.h"
+#include "history/epoch_key.h"
 
 namespace tidemark {
 
@@ -36,6 +36,7 @@ struct WitnessRecord {
   uint64_t restore_id = 0;
   // The newest that a follower has shown, a recent one of a lone primary, or the one that fenced a member.
   std::optional<SignedHeader> header;
+  EpochKey epoch_key{};  // of `shown`, if it made that as a lone primary
   bool primary = false;  // or a member
   Doubt doubt = Doubt::kNone;
   bool copied = false;         // this file is not the one that the node wrote, so all of it may be old

@@ -54,7 +54,7 @@ def tls_for(token, side):
     return tls
 
 
-def faulty_relay(primary, change):
+def faulty_relay(primary, change, change_upward=lambda frame: [frame]):
     """Returns an address that passes frames on. `change` maps each of the primary's to a list of frames."""
     token, port = primary.call("TOKEN", "ISSUE", "depot").decode(), free_port()
     server, client = tls_for(token, ssl.PROTOCOL_TLS_SERVER), tls_for(token, ssl.PROTOCOL_TLS_CLIENT)
@@ -71,7 +71,7 @@ def faulty_relay(primary, change):
 
     async def link(reader, writer):
         above = await asyncio.open_connection("127.0.0.1", primary.fleet, ssl=client)
-        await asyncio.gather(pump(reader, above[1], lambda frame: [frame]), pump(above[0], writer, change))
+        await asyncio.gather(pump(reader, above[1], change_upward), pump(above[0], writer, change))
 
     async def serve():
         await (await asyncio.start_server(link, "127.0.0.1", port, ssl=server)).serve_forever()

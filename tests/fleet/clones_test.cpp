@@ -43,13 +43,15 @@ TEST_F(Cloned, EachGetsItsOwnRowAndKeepsIt) {
   const std::set<uint64_t> ids = ids_present();
   EXPECT_EQ(ids.size(), clones.size());
   for (Host* host : clones) {
+    EXPECT_EQ(host->status().snapshots_applied, 0);
     lose_power(*host);
     start(*host);
   }
   run_for(15s);
   EXPECT_EQ(ids_present(), ids);
   expect_all_exact();
-  for (const Host* host : clones) EXPECT_EQ(host->status().label.restore_id, host->first_restore_id);
+  std::set<uint64_t> restore_ids{image.first_restore_id};
+  for (const Host* host : clones) EXPECT_TRUE(restore_ids.insert(host->status().label.restore_id).second);
 }
 
 TEST_F(Cloned, AFollowerThatRestartsAgainAndAgainIsNoClone) {

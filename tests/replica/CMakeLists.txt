@@ -1,2 +1,2 @@
-tidemark_test(replica tidemark_replica tidemark_fleet tidemark_test_support)
+tidemark_test(replica tidemark_replica tidemark_fleet tidemark_local_store tidemark_test_support)
 target_compile_definitions(replica_test PRIVATE TIDEMARK_GOLDEN="${PROJECT_SOURCE_DIR}/tests/golden")

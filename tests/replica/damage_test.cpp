@@ -94,7 +94,7 @@ TEST_F(DamageTest, AFollowerThatLostPartOfItsLogLoadsUntilItHasAllThatItHadShown
     write(3);
     ship(head, ship_a);
   }
-  ship_a.lose_power();
+  ship_a.kill();
   for (const Path& file : ship_a.disk.files("/m/db")) {
     if (file.stem() == "log") ship_a.disk.ruin(file, 100);
   }

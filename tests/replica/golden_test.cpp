@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "fleet/uplink/inbox_file.h"
+#include "library/departures.h"
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
 #include "replica/rig.h"
@@ -356,6 +357,27 @@ TEST_F(Golden, EveryWitnessKeepsItsMeaning) {
     EXPECT_EQ(open(release / "../member.witness").state(), Standing::State::kLeading);
   }
   EXPECT_TRUE(open(Path(TIDEMARK_GOLDEN) / "0.3.0/told.witness").was_follower());
+}
+
+TEST_F(Golden, APrimarysWitnessProvesItsLastVersion) {
+  Disk& real = system_environment().disk;
+  const Path files = TIDEMARK_GOLDEN;
+  SimDisk disk;
+  const Path path = WitnessFile(disk, "/state", "/db").path();
+  replace_file(disk, path, read_file(real, files / "0.5.0/keyed.witness"));
+  const WitnessRecord record = WitnessFile(disk, "/state", "/db").read().value();
+  EXPECT_TRUE(is_attested(attest(record.epoch_key, record.database, record.shown),
+                          read_primary_key(real, files / "0.4.0/primary" / kKeyFile)));
+}
+
+TEST_F(Golden, ALibraryKnowsAtWhichVersionItLeftEachWitness) {
+  SimDisk disk;
+  disk.make_directory("/db");
+  replace_file(disk, "/db/departures",
+               read_file(system_environment().disk, Path(TIDEMARK_GOLDEN) / "0.5.0/departures"));
+  EXPECT_EQ(made_here(disk, "/db", 11, 400), 300);
+  EXPECT_EQ(made_here(disk, "/db", 22, 400), 400);
+  EXPECT_EQ(made_here(disk, "/db", 33, 400), 7);
 }
 
 TEST_F(Golden, ASkipInTheLogIsReplayed) {

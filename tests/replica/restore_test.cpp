@@ -58,15 +58,15 @@ TEST_F(Restore, AnAbandonedFollowerReportsItEvenIfItWasWipedOrLosesPowerAtAnyWri
     if (changes % 2 == 1) ship_b.disk.remove_tree("/m/db");
     start_follower(ship_b);
     world.scheduler.run_for(2s);
+    const uint64_t abandoned_id = ship_b.refusal() ? ship_b.first_restore_id : ship_b.shown().restore_id;
     ship_b.disk.fault_after(changes, DiskFault::kHalt);
     ship(head, ship_b);
     const bool struck = ship_b.disk.halted();
     const Label shown = ship_b.refusal() ? Label() : ship_b.shown();
     ship_b.lose_power();
     join(ship_b);
-    ASSERT_NE(ship_b.shown().restore_id, ship_b.first_restore_id) << changes;
-    ASSERT_EQ(shown.version == head.shown().version, shown.restore_id == ship_b.shown().restore_id)
-        << changes;
+    ASSERT_GT(ship_b.shown().restore_id, std::max(abandoned_id, shown.restore_id)) << changes;
+    ASSERT_EQ(shown.version == head.shown().version, shown.restore_id > abandoned_id) << changes;
     ship_b.kill();
     if (!struck) break;
   }

@@ -128,7 +128,7 @@ TEST_F(StartUp, AWholeMachineRolledBackIsCaughtWhenStepsOvertakeItsVoucher) {
   EXPECT_EQ(ship_a.refusal(), Code::kLoading);
   ship(head, ship_a);
   EXPECT_EQ(ship_a.data(), head.data());
-  EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
+  EXPECT_NE(ship_a.shown().restore_id, ship_a.first_restore_id);
 }
 
 TEST_F(StartUp, AWholeMachineRolledBackReportsARestoreIfItServedPastTheNoteBeforeItsVoucher) {
@@ -163,17 +163,73 @@ TEST_F(StartUp, AWholeMachineRolledBackReportsOneRestoreThoughItCaughtUpAndResta
   EXPECT_EQ(ship_a.shown().restore_id, restore_id);
 }
 
-TEST_F(StartUp, ARebootedFollowerKeepsItsRestoreIdOnlyIfItCatchesUpFirst) {
-  for (const bool in_time : {true, false}) {
+TEST_F(StartUp, ARebootedFollowerNeverHasARestoreIdTwiceThoughItsVolumeGoesBack) {
+  std::set<uint64_t> ids{ship_a.first_restore_id};
+  for (const bool in_touch : {false, true, true, false}) {
     ship_a.lose_power();
-    write();
-    start_follower(ship_a);
-    vouch(head, ship_a);
-    EXPECT_EQ(ship_a.refusal(), Code::kLoading);
-    if (in_time) ship(head, ship_a);
-    world.scheduler.run_for(2s);
-    EXPECT_EQ(ship_a.shown().restore_id == ship_a.first_restore_id, in_time);
+    ship_a.copy("/old", "/m");
+    in_touch ? join(ship_a) : start_offline();
+    EXPECT_TRUE(ids.insert(ship_a.shown().restore_id).second);
   }
+}
+
+TEST_F(StartUp, APrimaryThatWasRolledBackTooHidesNoRollbackAfterAReboot) {
+  for (Machine* machine : {&head, &ship_a}) {
+    machine->lose_power();
+    machine->copy("/old", "/m");
+  }
+  start_primary(head);
+  start_follower(ship_a);
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.shown().version, old_version);
+  EXPECT_NE(ship_a.shown().restore_id, ship_a.first_restore_id);
+}
+
+TEST_F(StartUp, AVolumeThatRunsElsewhereAndReturnsAsItLeftGoesBackUnderNoRestoreId) {
+  ship_b.disk.copy_tree(ship_a.disk, "/m", "/m");
+  write();
+  join(ship_b);
+  const Label elsewhere = ship_b.shown();
+  EXPECT_NE(elsewhere.restore_id, ship_a.first_restore_id);
+  ship_b.kill();
+  start_offline();
+  EXPECT_LT(ship_a.shown().version, elsewhere.version);
+  EXPECT_NE(ship_a.shown().restore_id, elsewhere.restore_id);
+  vouch(head, ship_a);
+  EXPECT_GT(ship_a.shown().restore_id, elsewhere.restore_id);
+}
+
+TEST_F(StartUp, ALaterLinkTellsAFollowerOfALifeThatItHasForgotten) {
+  join(ship_a);
+  for (const bool resumed : {false, false, true, false}) {
+    const uint64_t restore_id = ship_a.shown().restore_id;
+    FollowerProgress forgotten = ship_a.follower->progress();
+    forgotten.held.version = write();
+    if (resumed) head.primary->hear("a", forgotten);
+    ship_a.follower->ask_again();
+    // Steps overtake the voucher, and pass the note.
+    write();
+    ship(head, ship_a);
+    head.primary->hear("a", ship_a.follower->progress());
+    EXPECT_FALSE(ship_a.node().status().unvouched);
+    vouch(head, ship_a);
+    EXPECT_EQ(ship_a.shown().restore_id != restore_id, resumed);
+  }
+}
+
+TEST_F(StartUp, AKilledPrimaryProvesAVersionThatItNeverSealed) {
+  ship_b.disk.copy_tree(head.disk, "/m", "/m");
+  const Version last = write();
+  head.kill();
+  head.disk.remove("/m/db/primary.key");
+  start_follower(head);
+  start_primary(ship_b);
+  const SignedHeader attested = head.follower->attested().value();
+  EXPECT_EQ(attested.point.version, last);
+  SignedHeader forged = attested;
+  ++forged.point.version;
+  EXPECT_FALSE(ship_b.primary->confront(forged));
+  EXPECT_TRUE(ship_b.primary->confront(attested));
 }
 
 TEST_F(StartUp, AKillBeforeItsFirstReadDoesNotHideARollback) {
@@ -224,7 +280,7 @@ TEST_F(StartUp, AWholeMachineRolledBackWhileCutOffReportsARestoreOnReconnection)
   vouch(head, ship_a);
   const uint64_t restore_id = ship_a.shown().restore_id;
   EXPECT_NE(restore_id, ship_a.first_restore_id);
-  ship_a.lose_power();
+  ship_a.kill();
   start_follower(ship_a);
   vouch(head, ship_a);
   EXPECT_EQ(ship_a.shown().restore_id, restore_id);

@@ -262,6 +262,44 @@ TEST_F(Quorum, AStandbyNeedsNoRoomForAnEntryThatItsRefillHasPassed) {
   EXPECT_FALSE(commit_on(primary).error) << region.describe();
 }
 
+TEST_F(Quorum, AFullStandbyWhoseImageHasEntriesThatItNeverAppliedReportsItsRollback) {
+  Region& region = begin();
+  region.converge();
+  Machine& standby = *region.standbys().front();
+  const auto fill_all_but_entries = [&] {
+    standby.disk.set_fault_hook([](const DiskOperation& operation) {
+      const bool of_store = operation.path.contains("/log.") || operation.path.ends_with("/data");
+      return operation.kind == DiskOperation::Kind::kWrite && of_store ? DiskFault::kFull : DiskFault::kNone;
+    });
+  };
+  const auto restart_full = [&] {
+    region.start(standby);
+    fill_all_but_entries();
+    EXPECT_TRUE(region.run_until([&] { return standby.status().ready; })) << region.describe();
+    return standby.status().label;
+  };
+  fill_all_but_entries();
+  region.resume_clients();
+  region.run_for(3s);
+  region.stop_clients();
+  region.run_for(1s);
+  SimDisk image;
+  image.copy_tree(standby.disk, "/", "/");
+  standby.disk.set_fault_hook({});
+  region.converge();
+  const Label before = standby.status().label;
+
+  region.put_back(standby, image);
+  const Label after = restart_full();
+  EXPECT_LT(after.version, before.version);
+  EXPECT_NE(after.restore_id, before.restore_id);
+  region.stop(standby, Stop::kKill);
+  EXPECT_EQ(restart_full().restore_id, after.restore_id);
+  standby.disk.set_fault_hook({});
+  standby.first_restore_id = after.restore_id;
+  goes_on();
+}
+
 TEST_F(Quorum, IfEveryMemberLacksIdsOneGoesOnAndSaysWhatItCannotTell) {
   for (const size_t members : {2, 3}) {
     settings.members = members;

@@ -143,7 +143,7 @@ void Survey::greet(const CallPtr& call, const Hello& hello) {
   if (hello.ask.want && hello.ask.want->base) take(node, *hello.ask.want->base);
   node.other_shown.emplace_back(row.name, hello.follower.progress.held);
   for (const SignedHeader& header : hello.question.evidence) {
-    if (!header.signed_by(errand_.plan.key)) fail(Code::kCorrupt, "its evidence is not signed");
+    if (!header.signed_by(errand_.plan.key)) continue;  // a former member may keep one that was only attested
     node.other_shown.emplace_back(row.name, header.point);
     node.highest_signed = std::max(node.highest_signed, header.point.version);
   }

@@ -96,6 +96,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   paused_ = false;
   above_ = {};
   reporter_.begin_link();
+  if (!hello.question.challenge) follower_.ask_again();
   history_.begin_link();
   watch_.begin_link();
   chatter_.begin_link();
@@ -249,6 +250,7 @@ void Uplink::drop_source(const std::string& why, bool at_fault) {
   const CallPtr lost = std::exchange(call_, nullptr);
   requests_.end_link();
   status_.end_link(lost->address, why);
+  follower_.ask_again();
   paused_ = false;
   asker_.cancel();
   receiver_.stop_taking();

@@ -97,6 +97,15 @@ class FollowerEngine final : public Follower, private Applier::Work {
     });
   }
 
+  void ask_again() override {
+    applier_.run_settled([this] {
+      gate_->ask_again();
+      const std::lock_guard lock(mutex_);
+      nonce_ = gate_->nonce();
+      progress_.vouched &= gate_->note_may_move();
+    });
+  }
+
   void give_up_asking() override {
     applier_.executor().post([this] {
       gate_->stop_asking();
@@ -120,6 +129,12 @@ class FollowerEngine final : public Follower, private Applier::Work {
     const auto header = witness().standing().record().header;
     const SealedPtr held = newest();
     return header && held && held->position.includes(header->point) ? std::nullopt : header;
+  }
+
+  std::optional<SignedHeader> attested() override {
+    const WitnessRecord record = witness().standing().record();
+    if (record.epoch_key == EpochKey()) return std::nullopt;
+    return attest(record.epoch_key, record.database, record.shown);
   }
 
   Proofs& proofs() override { return proofs_; }
@@ -396,7 +411,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
       const std::lock_guard lock(mutex_);
       nonce_ = gate_->nonce();
       progress_ = {gate_->node_id(), tip ? tip->point() : Point(), assembler_->restore_id(),
-                   gate_->vouched()};
+                   gate_->note_may_move()};
+      vouched_ = gate_->vouched();
     }
     if (tip && assembler_->tip_signed()) set_newest(std::make_shared<const Sealed>(std::move(current), *tip));
     if (!changed) return;
@@ -415,7 +431,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
   void add_role_status(NodeStatus& status) override {
-    status.unvouched = status.ready && !progress().vouched;
+    status.unvouched = status.ready && !vouched_;
     status.deltas_applied = deltas_applied_;
     status.blind_steps = blind_steps_;
     status.snapshots_applied = snapshots_applied_;
@@ -436,6 +452,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   Alarm retry_alarm_;
   Stall stall_;
   Coldness coldness_{environment().clock, tuning().step_patience};
+  std::atomic<bool> vouched_ = false;
   std::atomic<uint64_t> blind_steps_ = 0;
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<uint64_t> snapshots_applied_ = 0;

@@ -73,6 +73,8 @@ class Follower : public Replica {
   virtual std::optional<Challenge> challenge() = 0;
   // Ignores one that is not authentic or not for its challenge.
   virtual void take_voucher(const Voucher& voucher) = 0;
+  // Between two links, which is when it may have been resumed from an image. It then has a challenge again.
+  virtual void ask_again() = 0;
   // Ends the patience early, when no source can be reached.
   virtual void give_up_asking() = 0;
 
@@ -81,6 +83,8 @@ class Follower : public Replica {
 
   // The newest header that this node ever showed, if its data lacks that version. For Primary::confront.
   virtual std::optional<SignedHeader> evidence() = 0;
+  // The last version that it made as a primary, until it has a signed one. Also for Primary::confront.
+  virtual std::optional<SignedHeader> attested() = 0;
   // It takes no version that the jump among them abandons.
   virtual Proofs& proofs() = 0;
   // Takes the position among the proofs, durably. Returns whether it tells of a new jump.

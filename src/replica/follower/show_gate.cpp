@@ -31,19 +31,12 @@ uint64_t ShowGate::restore_id_for(const Position& target) {
 
 uint64_t ShowGate::restore_id_to_show(const Position& tip) {
   const Standing standing = witness_.standing();
-  if (!has_readers_ || standing.serves()) return restore_id_for(tip);
-  // A voucher is no bound if its primary was rolled back or replaced too.
-  const auto [last_id, shown] = recall_shown(environment_.disk, standing.record());
-  const bool steps_back = !shown.none() && standing.promised_restore_id() <= last_id &&
-                          !tip.includes(shown) &&
-                          standing.as_follower({.data = tip, .asking = asking_}).action == Start::kServe;
-  if (!steps_back && !standing.may_step_back(tip, asking_)) return restore_id_for(tip);
-  const uint64_t id =
-      next_restore_id(std::max(standing.promised_restore_id(), last_id), Draw::from(environment_));
-  spdlog::warn(
-      "this follower serves version {} before it has caught up, and as after any reboot cannot rule out "
-      "a rollback of its disk; after restore {} it reports {}",
-      tip.version(), standing.promised_restore_id(), id);
+  if (!has_readers_ || !standing.may_step_back(tip, asking_)) return restore_id_for(tip);
+  const uint64_t id = next_restore_id(standing.promised_restore_id(), Draw::from(environment_));
+  spdlog::info(
+      "as after any reboot, this follower cannot rule out a rollback of its disk; after restore {} it "
+      "reports {}",
+      standing.promised_restore_id(), id);
   return id;
 }
 
@@ -69,13 +62,22 @@ void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position
   // A primary that was replaced knows nothing of what is current.
   if (voucher.nonce != nonce_ || (tip && tip->lineage->abandons(voucher.current))) return;
   const Standing before = witness_.standing();
-  const Standing after = witness_.apply(event::Vouched{voucher, tip, Draw::from(environment_)});
+  const Draw draw = Draw::from(environment_);
+  const Standing after = reported_ ? witness_.apply(event::VouchedAgain{voucher, *reported_, draw})
+                                   : witness_.apply(event::Vouched{voucher, tip, draw});
   nonce_.reset();
+  reported_.reset();
   const bool reports = after.promised_restore_id() != before.promised_restore_id();
   if (voucher.noted_id != node_id() || (!reports && after.record() == before.record())) return;
   spdlog::warn("this machine was rolled back: it had shown version {}; {}", voucher.noted.version,
                reports ? fmt::format("reporting that as restore {}", after.promised_restore_id())
                        : "catching up before answering");
+}
+
+void ShowGate::ask_again() {
+  if (!note_may_move()) return;
+  nonce_ = environment_.random.next();
+  reported_ = witness_.standing().promised().version;
 }
 
 void ShowGate::take_new_id() {

@@ -23,14 +23,18 @@ class ShowGate {
 
   // For a voucher with the nonce. The caller has checked its signature.
   void take_voucher(const Voucher& voucher, const std::optional<Position>& tip);
+  // The primary's note stands still until it has answered.
+  void ask_again();
   // Durably. It asks for a voucher again, so that the primary's note is of the new id.
   void take_new_id();
   void stop_asking() { asking_ = false; }
 
   [[nodiscard]] std::optional<uint64_t> nonce() const { return nonce_; }
   [[nodiscard]] uint64_t node_id() const { return witness_.standing().record().node_id; }
-  // Whether it serves and has had its voucher, so that the primary's note of it may move.
-  [[nodiscard]] bool vouched() const { return !nonce_ && witness_.standing().serves(); }
+  // Whether it serves, and has had a voucher in this run.
+  [[nodiscard]] bool vouched() const { return (!nonce_ || reported_) && witness_.standing().serves(); }
+  // Whether the primary may note its reports, which would hide what a voucher is yet to tell.
+  [[nodiscard]] bool note_may_move() const { return !nonce_ && vouched(); }
 
  private:
   Environment environment_;
@@ -38,6 +42,7 @@ class ShowGate {
   const bool has_readers_;
   bool asking_ = true;
   std::optional<uint64_t> nonce_;
+  std::optional<Version> reported_;  // as it asked again
 };
 
 }  // namespace tidemark

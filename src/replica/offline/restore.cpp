@@ -234,8 +234,10 @@ class StoppedNode {
     // They would keep it from founding a group, even if its directory was emptied.
     for (const Path& mark : marks_beside(witness_file_.path())) environment_.disk.remove(mark);
     environment_.disk.sync_directory(witness_file_.path().parent_path());
-    witness_->apply(event::Restored{primary, history.lineage->point_at(label.version), label.restore_id,
-                                    history.header, skip_to_, environment_.random.next()});
+    const Point point = history.lineage->point_at(label.version);
+    witness_->apply(event::Restored{primary, point, label.restore_id, history.header, skip_to_,
+                                    environment_.random.next(),
+                                    key ? epoch_key_of(*key, point.epoch) : EpochKey()});
     return {primary, from, label.version, label.restore_id,
             key && label.version != from ? std::optional(sign(*key)) : std::nullopt};
   }

@@ -217,8 +217,12 @@ class LonePrimary final : public Primary {
 
   void bear_witness(const Snapshot& snapshot) {
     left_header_ = header_to_leave(snapshot);
-    if (const auto place = place_at(snapshot.label()))
-      witness().apply(event::Published{place->point(), store().log_end(), left_header_});
+    const auto place = place_at(snapshot.label());
+    if (!place) return;
+    const Point point = place->point();
+    if (std::exchange(keyed_epoch_, point.epoch) != point.epoch)
+      epoch_key_ = epoch_key_of(key(), point.epoch);
+    witness().apply(event::Published{point, store().log_end(), left_header_, {}, epoch_key_});
   }
 
   // An idle primary's last seal has no later commit to take it to the witness.
@@ -318,7 +322,11 @@ class LonePrimary final : public Primary {
   Version began_at_ = 0;
   std::atomic<bool> has_committed_ = false;
   std::atomic<bool> moves_witness_ = false;
-  std::optional<SignedHeader> left_header_;  // for bear_witness() alone
+  // These three are for bear_witness() alone.
+  std::optional<SignedHeader> left_header_;
+  uint64_t keyed_epoch_ = 0;
+  EpochKey epoch_key_{};
+
   std::unique_ptr<Mending> mending_;
   std::atomic<bool> begun_ = false;
   SpareHeader spare_header_{environment().disk, options().directory, witness().file().path()};

@@ -109,8 +109,13 @@ bool Primary::explains(const Point& point) {
   return current && current->explains(point);
 }
 
+// A jump that no primary has signed was never served or announced, so it may have been a trial.
+bool Primary::proves_a_version(const SignedHeader& header) const {
+  return header.signed_by(database_key()) || (!is_a_jump(header.point) && is_attested(header, key_));
+}
+
 bool Primary::contradicted_by(const SignedHeader& header) {
-  return !explains(header.point) && header.signed_by(database_key());
+  return !explains(header.point) && proves_a_version(header);
 }
 
 Version Primary::skip_called_for(const SignedHeader& header) {
@@ -118,7 +123,8 @@ Version Primary::skip_called_for(const SignedHeader& header) {
   constexpr Version kUnsigned = Version{1} << 24;
   const auto current = current_place();
   const bool beyond = current && header.point.version >= current->version() &&
-                      current->lineage->abandons(header.point) && header.signed_by(database_key());
+                      current->lineage->abandons(header.point) &&
+                      (header.signed_by(database_key()) || is_attested(header, key_));
   return beyond ? header.point.version + kUnsigned : 0;
 }
 

@@ -78,6 +78,8 @@ class Primary : public Replica {
 
   // Whether it has that state, or dropped it on purpose.
   bool explains(const Point& point);
+  // Whether some primary of this database has made that version.
+  [[nodiscard]] bool proves_a_version(const SignedHeader& header) const;
   // Whether the header proves that this history has lost commits or was replaced.
   bool contradicted_by(const SignedHeader& header);
   // How far this history must skip, if a replaced primary has skipped beyond it to that version. Or else 0.

@@ -197,15 +197,16 @@ std::optional<size_t> TreeReader::value_size(Bytes key) const {
 
 // A stamp covers the gap on its cell's left, and only the leaf's birth the gap after its last cell.
 std::pair<bool, Version> TreeReader::last_write(Bytes key) const {
-  Ref ref = root_;
-  PageHandle page = load(ref, {key, {}});
+  Version birth = kVersionLimit;  // No hash covers the root's, so a promoted node's source may have lied.
+  PageHandle page = load(root_, {key, {}});
   while (!page->is_leaf()) {
-    ref = page->ref(page->child_for(key));
+    const Ref ref = page->ref(page->child_for(key));
+    birth = ref.birth;
     page = load(ref, {key, {}});
   }
   const size_t index = page->lower_bound(key);
   if (page->holds(index, key)) return {true, page->cell(index).value_version()};
-  return {false, index < page->count() ? page->stamp(index) : ref.birth};
+  return {false, index < page->count() ? page->stamp(index) : birth};
 }
 
 bool TreeReader::walk(const Ref& ref, const Key& low, const KeyRange& range, Direction direction,

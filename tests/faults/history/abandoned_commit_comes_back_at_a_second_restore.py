@@ -1,22 +1,29 @@
 """An operator restores the primary from a backup, finds it too old, and restores a later one. In between, a
-client asks about its commit, which only the later backup has, and is told ABANDONED: "repeat any commit that
-is missing".
+client asks about its commit, which only the later backup has.
 
-WAITVERSION says ABANDONED "only of a version that no later history contains". So either it must not say so,
-or the second restore must be refused, or the version must stay out.
+ABANDONED holds for every history that goes on from the node's: across commits, a restart and a restore in
+place. The restore that chooses another history must say what it brings back, and no other may.
 CONTROL=1 restores the first backup twice.
 """
-# Known issue: second-restore
 from faults import CONTROL, put, read
 from pair_rig import back_up
 from rig import Node, finish
 
 
-def restore(backup):
+def restore(*source):
+    """Whether it tells of commits that come back, and whether the commit is then there."""
     primary.stop()
-    code, _ = primary.tool("restore", "--from", backup, "--force", "--patience", "1s")
-    read(primary.start(), "booked")
-    return code
+    code, said = primary.tool("restore", *source, "--force", "--patience", "1s")
+    assert code == 0, said
+    read(primary.start(), "booked", 60)
+    put(primary, "other", "v")
+    told = "brings back" in said
+    assert told == (f"brings back the commits after version {version - 1}," in said), said
+    fate = primary.call("WAITVERSION", version, 0)
+    there = isinstance(fate, list)
+    assert there or fate.startswith("ABANDONED"), fate
+    assert read(primary, "booked")[2] == [b"1" if there else b"0"]
+    return told, there
 
 
 primary = Node("primary").init().primary()
@@ -25,11 +32,11 @@ older = back_up(primary)
 version = primary.call("COMMIT", "ADD", "booked", 1)
 later = back_up(primary)
 
-assert restore(older) == 0
-first = primary.call("WAITVERSION", version, 0)
-restore(older if CONTROL else later)
-second = primary.call("WAITVERSION", version, 0)
-finish(
-    not (str(first).startswith("ABANDONED") and isinstance(second, list)),
-    f"WAITVERSION {version} got {str(first)[:9]}, and after the second restore {str(second)[:60]}",
-)
+seen = [
+    restore("--from", older),
+    restore(),
+    restore("--from", older if CONTROL else later),
+    restore("--from", older),
+]
+gone, back = (False, False), (not CONTROL, not CONTROL)
+finish(seen == [gone, gone, back, gone], f"each restore told of it, and brought it back: {seen}")

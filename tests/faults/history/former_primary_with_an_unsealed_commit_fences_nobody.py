@@ -3,7 +3,6 @@ sealed that, for which `--seal-interval` makes room. The snapshot is started in 
 volume comes back as a follower. The first follower that has a lost commit must fence the primary.
 CONTROL=1 waits for the seal.
 """
-# Known issue: unsealed-commit
 import os
 import time
 

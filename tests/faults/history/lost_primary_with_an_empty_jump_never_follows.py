@@ -2,7 +2,6 @@
 takes a commit. The lost machine is then brought back as the manual says: without its key, as a follower. It
 has no commit that the successor lacks, so it must follow. CONTROL=1 leaves the clock right.
 """
-# Known issue: stays-diverged
 import os
 
 from faults import CONTROL, put

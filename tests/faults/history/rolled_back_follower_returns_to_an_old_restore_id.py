@@ -1,7 +1,6 @@
 """A ship reboots at sea, and so takes a new restore id. Its volume is then rolled back to before that, and it
 starts with a link. Its id may change only to a value that it never had. CONTROL=1 leaves out the rollback.
 """
-# Known issue: restore-id-returns
 from faults import CONTROL, Disk, Link, own_mounts, put, read, sh
 
 own_mounts()

@@ -113,6 +113,7 @@ class GroupNemesis {
     region_.note("full majorities");
     for (Machine* machine : region_.standbys()) {
       machine->full = true;
+      machine->first_short_life = std::min(machine->first_short_life, machine->life());
       machine->disk.set_capacity(machine->disk.bytes_in_use());
     }
     region_.run_for(span());
@@ -249,6 +250,7 @@ class GroupNemesis {
     Machine& machine = victim();
     region_.note("full disks", machine.name);
     machine.full = true;
+    machine.first_short_life = std::min(machine.first_short_life, machine.life());
     machine.disk.set_capacity(machine.disk.bytes_in_use());
     later([&machine] { machine.disk.set_capacity(UINT64_MAX); });
   }

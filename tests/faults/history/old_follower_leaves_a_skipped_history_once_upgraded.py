@@ -2,11 +2,11 @@
 starts again with no node of the new history in reach, takes a commit, and a ship that still runs 0.3.0
 follows it there. The ship then moves to the successor, which calls that version abandoned.
 
-The ship must leave the abandoned history and get in step, as one of this release does. TIDEMARK_0_3 names
-that release.
-CONTROL=1 runs this release on the ship.
+That release cannot leave such a history. The ship must keep what it has, and the successor must list it as
+`diverged`. Once upgraded, it must get in step under a new restore id. TIDEMARK_0_3 names that release.
+CONTROL=1 runs this release on the ship throughout.
 """
-# Known issue: stays-diverged
+import json
 import os
 import time
 
@@ -35,15 +35,25 @@ abandoned = put(old.start(), "k", "abandoned")
 ship = Node("ship")
 ship.program = [] if CONTROL else [os.environ["TIDEMARK_0_3"]]
 assert ship.follower(old.addr).reaches(abandoned, 20)
+before = read(ship, "k")
 ship.stop()
 old.stop()
 
+
+def listed():
+    return [
+        row["state"] for row in json.loads(heir.call("STATUS", "FLEET"))["fleet"] if row["name"] == "ship"
+    ]
+
+
 ship.follower(heir.addr)
-left = until(lambda: put(heir, "tick", "v") and read(ship, "k")[2] == [b"current"], 45, 0.5)
-status = ship.status()
+if not CONTROL:
+    assert until(lambda: listed() == ["diverged"], 60) and read(ship, "k") == before
+    ship.stop()
+    ship.program = []
+    ship.start()
+left = until(lambda: put(heir, "tick", "v") and read(ship, "k")[2] == [b"current"], 90, 0.5)
+after = read(ship, "k")
 finish(
-    left,
-    f"the ship is {status['state']}, reads {read(ship, 'k')[2]}, and has refused"
-    f" {status['transfers_refused']} transfers;"
-    f" the successor says {heir.call('WAITVERSION', abandoned, 0)[:9]}",
+    left and after[1] != before[1], f"the ship read {before}, then {after}, and is {ship.status()['state']}"
 )
