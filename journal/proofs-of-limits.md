@@ -1,7 +1,7 @@
 # Which limits of history no design removes
 
 Each proof has one form. Two runs leave a node with the same disk, memory, clock and messages, so it acts the same in both. A promise forces its hand in the first, and that act is the limit in the second.
-All assume what a single primary is sold with: no third party, and no storage that a snapshot leaves out. The developer of these fixes wrote them, and nobody else has checked them yet.
+All assume what a single primary is sold with: no third party, and no storage that a snapshot leaves out. The developer of these fixes wrote them. A second reader checked them, and what that found to be choices is now in the table at the end.
 
 ## Proved
 
@@ -18,7 +18,8 @@ In the first run it loses power at time t, and boots at u with every follower aw
 Take that second run, with the clock put back too, so that both boots begin alike. Each draws its next version from the same distribution over fewer than 2^53 numbers, so they can agree.
 
 For a successor, take any number n that it can give out, far past all that it knows. The lost primary may itself have been restored or promoted from the same knowledge, under the same reading of its clock, and been
-heard by no survivor. It could then give out n too. Randomness lowers the odds, but not to zero. Only a third party could set numbers aside.
+heard by no survivor. It could then give out n too. Randomness lowers the odds, but not to zero. That holds for two restores from one backup, and for copies of one follower.
+Two followers could have numbers set aside for them, and the high odds under a slow clock are [a choice](a-jump-below-lost-versions.md#a-random-jump-built).
 
 So `WAITVERSION n` has one input for two questions. It must confirm the successor's own commit, and thereby confirms the lost one. With an epoch the input differs, except one time in 2^20 within one history.
 
@@ -34,9 +35,9 @@ The exact promise is that no history that *goes on from the answering node's* co
 
 Both can have booked the last slot under `IFABSENT`. No serial history has both commits.
 
-### A follower whose memory is rolled back goes back unreported while it has no link
+### A follower whose memory and clocks are rolled back goes back unreported while it has no link
 
-In the first run it is paused at t, and resumed with no link. P5 makes it serve, and P3 keeps its id. In the second, it is snapshotted at t, shows more, and is resumed from that snapshot.
+In the first run it loses its link at t, and simply runs on. P5 makes it serve, and P3 keeps its id. In the second, it is snapshotted at t, shows more, and is resumed from that snapshot with its clocks at t.
 
 ### A volume that ran elsewhere returns to its earlier restore id
 
@@ -45,7 +46,7 @@ No version goes back under either id.
 
 ### A follower that is frozen with its clocks understates its lag
 
-Its state after the freeze is that of a run without one, in which it must be able to say `in_step`.
+Its state after the freeze is that of a run without one, so it gives the same lag.
 
 ### A relay that has not heard of a jump leads its followers into abandoned versions
 
@@ -57,5 +58,7 @@ In the first run the primary is only out of reach, and relays must feed what the
 |---|---|
 | A follower that is resumed with its memory keeps its id even with a link, if no report of its forgotten life reached the primary. | [Several things](rollbacks-and-reboots.md#a-follower-that-is-resumed-with-its-memory), each dearer than the fault |
 | A follower's own relay can misstate it, and make it understate its lag. | [More signatures](what-a-source-sends.md#what-is-left) |
+| A replaced primary that restarts can skip onto numbers that its successor comes to use. | A random skip would lower the odds, [at a price](a-jump-below-lost-versions.md#a-random-jump-built). |
+| A follower that was frozen with its clocks says `in_step` for a moment. | [A round trip](bugs/follower_whose_clocks_stopped_understates_its_lag.md) for each such answer |
 | A restored primary that has no commit yet is fenced by a late ship. | Fetching the ship's commits by itself |
 | A primary's old files pass for a power loss where no count or attribute could be left. | Refusing such a state directory |

@@ -1,5 +1,6 @@
 """Two jumps that know nothing of each other, of which a wrong clock makes the earlier the higher."""
 import glob
+import time
 
 from faults import promote, put, read
 from group_rig import command
@@ -7,6 +8,13 @@ from rig import BIN, TMP, Node
 
 (FAKETIME,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 REST_IS_REAL = ["FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
+
+
+def stopped_at(microseconds):
+    """The program, with its wall clock stopped at that Unix time."""
+    seconds, rest = divmod(microseconds, 10**6)
+    clock = time.strftime(f"FAKETIME=%F %T.{rest:06}", time.gmtime(seconds))
+    return ["env", f"LD_PRELOAD={FAKETIME}", "TZ=UTC", clock, *REST_IS_REAL, BIN]
 
 
 def rivals(meanwhile=lambda old: None, offset="+1h", restores=1):

@@ -30,7 +30,10 @@ void Inquiry::received(Call& /*call*/, Frame& frame, const Message& /*message*/)
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
     // A primary that is mending its log will serve soon, and must be shown the evidence again by then.
     if (refusal->code == Code::kLoading) fail(refusal->code, "it is not ready");
-    return end(std::nullopt);
+    // A rival that this call has fenced shows its version no other way. No follower is to move there.
+    const bool rival = context_.id == 0 && refusal->code == Code::kFenced && refusal->position &&
+                       refusal->position->authentic(context_.replica.database_key());
+    return end(rival ? refusal->position : std::nullopt);
   }
   if (const auto* revoked = std::get_if<Revoked>(&frame)) context_.take_revocations(revoked->list);
   auto* answer = std::get_if<Answer>(&frame);

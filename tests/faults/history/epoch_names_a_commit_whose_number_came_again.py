@@ -2,19 +2,12 @@
 a clock from just before that commit, and comes to use its number. Asked with the commit's epoch, it must say
 ABANDONED, and must still confirm the commits that it has. CONTROL=1 leaves the clock right.
 """
-import time
 import urllib.error
 import urllib.request
 
 from faults import CONTROL, promote, read
-from rig import BIN, Client, Node, finish
-from rival_rig import FAKETIME, REST_IS_REAL
-
-
-def stopped_at(microseconds):
-    seconds, rest = divmod(microseconds, 10**6)
-    clock = time.strftime(f"FAKETIME=%F %T.{rest:06}", time.gmtime(seconds))
-    return [] if CONTROL else ["env", f"LD_PRELOAD={FAKETIME}", "TZ=UTC", clock, *REST_IS_REAL, BIN]
+from rig import Client, Node, finish
+from rival_rig import stopped_at
 
 
 def commit(node, count=1):
@@ -52,9 +45,9 @@ read(old.start(), "k", 20)
 lost = commit(old)
 old.kill()
 
-heir.program, web = stopped_at(lost[0] - 2000), f"127.0.0.1:{old.port}"
+heir.program, web = [] if CONTROL else stopped_at(lost[0] - 2000), f"127.0.0.1:{old.port}"
 assert promote(heir)[0] == 0
-heir.program = stopped_at(lost[0] - 1000)
+heir.program = [] if CONTROL else stopped_at(lost[0] - 1000)
 read(heir.primary("--http", web), "k", 20)
 while_below = fate(*lost)
 last = commit(heir, 3000)

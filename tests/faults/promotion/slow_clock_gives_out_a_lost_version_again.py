@@ -3,23 +3,12 @@ a clock from just before that commit. It must not give its version to another co
 it. A ship that has the commit must not change history under its restore id. CONTROL=1 leaves the clock right.
 """
 # Known issue: version-given-twice
-import glob
-import time
-
 from faults import CONTROL, promote, put, read
-from rig import BIN, Client, Node, finish, until
+from rig import Client, Node, finish, until
+from rival_rig import stopped_at
 
-(FAKETIME,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 # The heir's clock stops this many microseconds short, so that as many commits reach the lost version.
 SHORT = 1000
-
-
-def stopped_at(microseconds):
-    seconds, rest = divmod(microseconds, 10**6)
-    clock = time.strftime(f"FAKETIME=%F %T.{rest:06}", time.gmtime(seconds))
-    rest_is_real = ["FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
-    return ["env", f"LD_PRELOAD={FAKETIME}", "TZ=UTC", clock, *rest_is_real, BIN]
-
 
 old = Node("old").init().primary()
 heir, ship = Node("heir").follower(old.addr), Node("ship").follower(old.addr)
