@@ -51,5 +51,27 @@ A takeover in a pair or a group is safe, since it does not jump, and a survivor 
 | No jump abandons the commits of [one that it never heard of](rival-jumps.md) | Built. A ship with such a lost commit keeps it, whichever jump is higher. |
 | Refuse a clock that is behind what the command can see | Not built. The script's clock is behind nothing that the heir can see, and `one_fast_clock_bars_every_later_promotion` demands the opposite. |
 
-The shared number, and so `WAITVERSION` with no epoch, [cannot be mended](proofs-of-limits.md#a-number-can-be-given-out-twice). The seeds 510008811, 510012218, 10152, 9601154 and 777003459 passed
-on one build of these fixes, but that drew other random numbers, so it shows nothing.
+The shared number, and so `WAITVERSION` with no epoch, [cannot be mended](proofs-of-limits.md#a-number-can-be-given-out-twice).
+
+## A random jump, built
+
+Each promotion and `restore --force` went a random distance of up to 2^40 past the time. Since no jump abandons a rival's commits any more, the old objection about which jump wins was gone.
+
+| | By the clock | With the random distance |
+|---|---|---|
+| `slow_clock_gives_out_a_lost_version_again` | Fails | Passes, 3 of 3 |
+| Right clocks: 13 followers of one primary are promoted in turn, each unheard, and each takes a commit. Versions below the one acknowledged before | 0 of 12 | 6 of 12 |
+| In that run, `WAITVERSION` of the one before times out, where it should say `ABANDONED` | 0 of 12 | 6 of 12 |
+| `cluster` seeds 5000 to 5599 with a jump that is not ahead of all versions | 1 | 4 |
+
+So it mends the wrong clock by breaking the promise of order with right ones, and I took it out.
+
+No spread avoids that. With right clocks, a node that knows nothing must start above all that any other gave out a moment ago, and below where the next will start a moment later. So the starts at one reading of the clock lie in a window
+no wider than the least time between two jumps: some millions of numbers. A slow clock picks an earlier window, and 15,000 commits a second cross one in minutes. A spread of a second would pass the script, whose clock is 1 ms short, and mend nothing.
+
+| Also weighed | Verdict |
+|---|---|
+| Each follower gets a residue class of its own | It keeps order, and parts two promoted followers. But each commit would take the next number of its class, where the log and the entries count commits by versions, and 16,384 classes would use up 2^53 in a year under full load. A primary that is restored from a backup has no class. |
+| Skip at random while running | The odds fall only to the share of numbers in use, 1.5% under full load, and each skip lengthens the lineage. |
+
+The seeds 510008811, 510012218, 10152, 9601154 and 777003459 pass, as do five of the six earlier ones. But each change draws other random numbers, so that shows nothing. 481002965 and 5568 failed on the same build.
