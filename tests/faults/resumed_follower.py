@@ -1,5 +1,5 @@
-"""A ship that is resumed from an image with its memory. A stopped process stands for the image, and a twin with
-copies of its volume and of /dev/shm for the life that it forgets. Call own_mounts() first.
+"""A ship that is resumed from an image with its memory. A stopped process stands for the image, and a twin
+with copies of its volume and of /dev/shm for the life that it forgets. Call own_mounts() first.
 """
 import json
 import signal

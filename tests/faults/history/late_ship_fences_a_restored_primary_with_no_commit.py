@@ -1,5 +1,5 @@
-"""A primary is put back and restored while the only ship with its later commits is at sea. It starts, and takes
-no commit. The ship returns. Nothing conflicts, so at the latest a second plain `restore` must fetch its
+"""A primary is put back and restored while the only ship with its later commits is at sea. It starts, and
+takes no commit. The ship returns. Nothing conflicts, so at the latest a second plain `restore` must fetch its
 commits. CONTROL=1 leaves out the start.
 """
 # Known issue: late-ship

@@ -1,5 +1,6 @@
-"""A primary's directories are renamed aside, and it takes a commit on copies of them, in a folder that it cannot
-write. The originals are renamed back. It must not serve without that commit. CONTROL=1 lets it write there.
+"""A primary's directories are renamed aside, and it takes a commit on copies of them, in a folder that it
+cannot write. The originals are renamed back. It must not serve without that commit. CONTROL=1 lets it write
+there.
 """
 # Known issue: originals-back
 import os

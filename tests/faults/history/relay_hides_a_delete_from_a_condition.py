@@ -1,5 +1,5 @@
-"""A faulty relay gives a tree of one leaf an earlier birth, in the step that deletes its last key. The follower
-is then promoted. IFUNWRITTEN from before that delete must not pass. CONTROL=1 sends the true birth.
+"""A faulty relay gives a tree of one leaf an earlier birth, in the step that deletes its last key. The
+follower is then promoted. IFUNWRITTEN from before that delete must not pass. CONTROL=1 sends the true birth.
 """
 from faults import CONTROL, promote, put, read
 from faulty_peer import STEP, faulty_relay, join_step, packed_body, split_step

@@ -1,5 +1,6 @@
-"""A faulty relay holds all back for 8 s, but answers each ping at once, with a heartbeat of that age. The ship
-must not say `in_step` while it lacks a commit that is older than its lag. CONTROL=1 delays the answers too.
+"""A faulty relay holds all back for 8 s, but answers each ping at once, with a heartbeat of that age. The
+ship must not say `in_step` while it lacks a commit that is older than its lag. CONTROL=1 delays the answers
+too.
 """
 # Known issue: lying-relay
 import collections

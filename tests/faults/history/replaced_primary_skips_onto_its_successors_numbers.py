@@ -1,6 +1,6 @@
-"""A promoted primary is replaced in its turn, and starts again out of reach. Its clock is right, but is stopped at
-a moment at which it skips to just ahead of its successor. The successor must not take that commit for its own.
-CONTROL=1 stops the clock a minute later.
+"""A promoted primary is replaced in its turn, and starts again out of reach. Its clock is right, but is
+stopped at a moment at which it skips to just ahead of its successor. The successor must not take that commit
+for its own. CONTROL=1 stops the clock a minute later.
 """
 # Known issue: version-given-twice
 from faults import CONTROL, promote, put, read
