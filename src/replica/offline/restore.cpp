@@ -97,6 +97,14 @@ class StoppedNode {
     return plan;
   }
 
+  // Whether its data is sound, and is the backup and commits that it logged but never showed. A primary that
+  // stops writing leaves those, and only its witness says that nobody was told of them.
+  [[nodiscard]] bool only_adds_unshown_commits(const Position& backup) const {
+    return !backup.slice && standing().record().shown == backup.point() && led_to(Kept::all_of(backup)) &&
+           held_.version > backup.version() && lineage_->contains(backup.point()) &&
+           lineage_->latest_jump() <= backup.version() && verify_store(*store_, {}).problems.empty();
+  }
+
   // For going on from the data.
   [[nodiscard]] JumpPlan plan() const {
     if (store_) require_whole(slice_in(label()), options_.directory.string());
@@ -219,10 +227,14 @@ class StoppedNode {
     environment_.disk.make_directory(options_.directory);
     store_ = make_empty_store(environment_, options_.directory, with_step_replay(options_.store),
                               {backup.position().header.page_size});
-    // Before the data, so that no interruption leaves a node that serves revoked tokens.
+    take_lists(backup);
+    store_->stager().finish({backup.stage_into(*store_), label});
+  }
+
+  // Before the data, so that no interruption leaves a node that serves revoked tokens.
+  void take_lists(const BackupFile& backup) {
     SavedRevocations(environment_.disk, options_, key_).add(backup.revocations(), backup.lists_in_doubt());
     SavedSlices(environment_.disk, options_, key_).add(backup.slices());
-    store_->stager().finish({backup.stage_into(*store_), label});
   }
 
   Restored tell_witness(const std::optional<PrimaryKey>& key, Version from) {
@@ -390,6 +402,25 @@ void require_room(Disk& disk, const Path& directory, uint64_t needed) {
       needed / 1'000'000 + 1, room / 1'000'000, directory.string());
 }
 
+// Filling would give those commits up, which takes --force.
+Restored keep_data_beyond(const BackupFile& backup, StoppedNode& stopped, const PrimaryKey& key,
+                          const RestoreChecks& checks) {
+  const Version from = stopped.version();
+  Label label = stopped.label();
+  label.restore_id = stopped.new_restore_id();
+  const Approval approval = checks.approve(stopped.plan());
+  label = stopped.go_on_from(label, approval, /*jump=*/false);
+  spdlog::info(
+      "keeping the data, which is sound, and is the backup and the commits up to version {} that were logged "
+      "but not confirmed",
+      from);
+  stopped.save_revocations(approval, label, key);
+  stopped.take_lists(backup);
+  stopped.end_replay();
+  stopped.relabel(label);
+  return stopped.tell_witness(key, from);
+}
+
 Restored restore_from(Environment environment, const ReplicaOptions& options, BackupFile& backup,
                       const RestoreChecks& checks) {
   const Position& position = backup.position();
@@ -399,6 +430,8 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   stopped.identify(backup.key());
   // Even without its key, a primary's directory may have the only copy of the other keys.
   if (stopped.standing().record().primary && stopped.has_store()) require_whole(position.slice, "the backup");
+  if (key && !checks.abandon && stopped.only_adds_unshown_commits(position))
+    return keep_data_beyond(backup, stopped, *key, checks);
   Label label = label_for(backup.key(), position, stopped.new_restore_id(), stopped.label());
   const Approval approval = key ? checks.approve(stopped.plan(position)) : Approval();
   if (key) label = stopped.go_on_from(label, approval, checks.abandon);

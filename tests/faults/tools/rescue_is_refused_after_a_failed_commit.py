@@ -4,7 +4,6 @@ The data file is replaced by an older copy. The commit that notices it fails. As
 taken, the node is stopped, and the backup is restored without --force. That must exit 0, with every
 acknowledged commit. CONTROL=1 stops the client before the file is replaced.
 """
-# Known issue: needless-refusals
 import os
 import shutil
 import threading
