@@ -11,6 +11,14 @@ uint64_t LeafEncoder::encode(const Page& leaf, const KeyRange& range, size_t& ne
     // A clipped tree's first leaf begins before its slice, where the receiver may hold cells of another.
     return index == 0 && range.low.empty() ? std::min(floor, floors_.at({})) : floor;
   };
+  // A receiver seeks a copy from its cursor on, and may be unable to read a range with floor 0 on the way.
+  // Such a cell goes by its key.
+  const auto can_be_copied = [&](size_t index) {
+    if (!is_held(leaf.stamp(index), floor_at(index))) return false;
+    if (floors_.uniform()) return true;
+    const std::string from = index == 0 ? range.low : leaf.key(index - 1).str() + '\0';
+    return floors_.lowest(from, leaf.key(index).str()) != 0;
+  };
   uint64_t value_pages = 0;
   while (next < leaf.count() && value_pages == 0) {
     const size_t first = next;
@@ -18,7 +26,7 @@ uint64_t LeafEncoder::encode(const Page& leaf, const KeyRange& range, size_t& ne
       cursor_ = range.low;
     else
       move_past(cursor_, leaf.key(first - 1));
-    while (next < leaf.count() && is_held(leaf.stamp(next), floor_at(next))) ++next;
+    while (next < leaf.count() && can_be_copied(next)) ++next;
     if (next > first) {
       add_copies(next - first, next == leaf.count());
     } else {
