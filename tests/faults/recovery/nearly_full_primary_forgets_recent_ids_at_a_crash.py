@@ -19,15 +19,15 @@ if not CONTROL:
     sh("fallocate", "-l", room.f_bavail * room.f_bsize - (20 << 20), f"{disk.root}/other")
 since = commit(primary.primary(), "PUT", "k", 0)
 payment = ["COMMIT", "ID", "payment", "SINCE", since, "ADD", "balance", 100]
-first, client, refused = primary.call(*payment), Client(primary.port, 60), 0
+first, client = primary.call(*payment), Client(primary.port, 60)
 for start in range(0, 400_000, 2000):
     client.sock.sendall(
         b"".join(
             encode(["COMMIT", "ID", n, "SINCE", since, "PUT", "k", n]) for n in range(start, start + 2000)
         )
     )
-    if refused := sum(client.file.readline().startswith(b"-") for _ in range(2000)):
-        break
+    for _ in range(2000):
+        client.file.readline()
 assert primary.call(*payment) == first
 primary.kill()
 read(primary.start(), "k", 20)
