@@ -137,6 +137,13 @@ class Group:
 
         return until(test, seconds)
 
+    def lead_from(self, member):
+        """After a restart of all, any of them may have been elected."""
+        assert self.whole()
+        if self.primary() is not member:
+            code, said = command("switchover", f"127.0.0.1:{member.port}", "--to", member.name)
+            assert code == 0 and self.whole(), said
+
     def describe(self):
         for member in self.members:
             s = member.status()

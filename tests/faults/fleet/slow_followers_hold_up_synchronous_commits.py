@@ -25,7 +25,7 @@ assert until(lambda: all(s.status().get("fleet_bytes_received", 0) > VALUE + 1e6
 if not CONTROL:
     standby.stop(), primary.stop()
     primary.start(), standby.start()
-    assert pair.whole() and pair.primary() is primary
+    pair.lead_from(primary)
 time.sleep(4)
 took = []
 while len(took) < 4 and sum(took) < 20:

@@ -27,7 +27,7 @@ for attempt in range(1, 5):
     code, said = promote(heir)
     assert code == 0, said
     second.start()
-    assert group.primary(among=[old.start()]) and group.whole()
+    group.lead_from(old.start())
     second.kill()  # Or it would keep the fence too.
     time.sleep(1 + random.random())
     heir.args = ["primary"]
