@@ -189,7 +189,10 @@ bool RespConnection::reads_little(Arguments request) try {
   size_t bytes = 0;
   for (const Bytes key : request.subspan(1, many ? request.size() - 1 : 1))
     bytes += std::max(current->value_size(key, Access::kOfferIfPrompt).value_or(0), largest_pending_);
-  return bytes <= kLittle;
+  // A commit is counted with one allowance for its reply, so larger replies may have an eighth of the
+  // buffers.
+  return bytes <= kAllowanceBytes ||
+         (bytes <= kLittle && pending_.size() * kLittle < context().budget.limit() / 8);
 } catch (const NotCached&) {
   return false;
 } catch (const Error&) {
