@@ -49,13 +49,11 @@ void GroupMember::start() {
   root_.source().slice_file().on_change([this] { slices_.review(); });
   root_.source().fleet_list().stand_by();
   const auto answering = [this] { return leader_ ? leader_->roster().answering() : std::vector<Contact>(); };
-  root_.mender().ask_first(
-      {.count = [=, this] { return answering().size() + (appeal_.has_helper() ? 1 : 0); },
-       .ask =
-           [=, this](const RepairRequest& request, size_t which) {
-             const std::vector<Contact> members = answering();
-             which < members.size() ? pages_.ask(members[which], request) : appeal_.ask(request);
-           }});
+  root_.mender().ask_first({.count = [=] { return answering().size(); },
+                            .ask =
+                                [=, this](const RepairRequest& request, size_t which) {
+                                  if (leader_) pages_.ask(answering().at(which), request);
+                                }});
   port_.open(
       {.take_member = [this](std::unique_ptr<Link> link,
                              const Message& greeting) { core_.peers.accept(std::move(link), greeting); },

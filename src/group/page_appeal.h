@@ -1,5 +1,6 @@
 // A primary whose term cannot open, because an entry changes a damaged page, serves no follower. It still
-// takes the call of one at a time, only to ask it for that page.
+// takes the call of one at a time, only to ask it for that page. It asks at once, so one that lacks the
+// page soon makes way.
 #pragma once
 
 #include "fleet/source/root.h"
@@ -13,19 +14,20 @@ class PageAppeal {
 
   // Takes the link, which has not been started, if that follower may be of use.
   void offer(std::unique_ptr<Link>& link);
-  [[nodiscard]] bool has_helper() const { return link_ != nullptr; }
-  // The replies go to the mender.
-  void ask(const RepairRequest& request);
   void tick(bool leads);
 
  private:
+  void ask_next();
+  void graft();
   void receive(const Message& message);
 
   Core& core_;
   Root& root_;
   bool wanted_ = false;
   std::unique_ptr<Link> link_;
-  size_t answers_left_ = 0;
+  std::vector<Damage> pages_;  // that it has yet to answer for, the last first
+  std::vector<std::string> chunks_;
+  size_t bytes_ = 0;
   Instant answered_;
   Instant next_pulse_;
 };
