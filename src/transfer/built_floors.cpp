@@ -45,6 +45,13 @@ Floors built_floors(const Floors& base, std::span<const Damage> damage, const Pa
     }
     floors.set({tree.end(), tree.end() + '\0'}, std::min(floor, floors.at(tree.end())));
   }
+  // For a change of slice, the source counts on the base throughout the last range with floor 0. A gap must
+  // not be part of that, since its tree hides the base. So a range that no key can lie in parts the two.
+  if (base == Floors() && !trees.empty() && !trees.back().gaps.empty() && !trees.back().end().empty()) {
+    std::string too_long = trees.back().end();
+    too_long.resize(kMaxKeyBytes + 1);
+    floors.set({too_long, too_long + '\0'}, 1);
+  }
   return floors;
 }
 

@@ -213,7 +213,7 @@ TEST(ClippedTree, AChangeOfSliceIsOneBodyWhichResumesTowardLaterVersions) {
 }
 
 TEST(ClippedTree, WhatWasBuiltCountsTowardOtherDefinitions) {
-  for (uint64_t seed = 0; seed < 3 * histories() && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < std::max<uint64_t>(250, histories()) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     History history(seed);
     SnapshotPtr whole = history.advance(100);
