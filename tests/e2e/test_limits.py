@@ -50,7 +50,7 @@ def test_a_ship_in_port_drops_its_pace_and_a_bad_file_changes_nothing(lab):
 
 
 def test_the_primary_shows_a_spent_budget(lab):
-    primary = lab.primary()
+    primary = lab.primary(http=True)
     ship = start(lab, primary, 'pace = "2s"\nmonthly-budget = "50GB"')
     ship.wait_version(fill(primary, 2))
     used = wait_until(lambda: (count := ship.status()["month_bytes"]) > 2e6 and count)
