@@ -50,7 +50,7 @@ FollowerReport LinkReporter::describe(const NodeStatus& status) const {
                   .pace_ms = spent ? to_millis(parts_.allowance.limits().pace) : status.pace_ms,
                   .release = std::string(release_name()),
                   .free_disk_bytes = status.free_disk_bytes,
-                  .month_bytes = parts_.allowance.meter().bytes(),
+                  .month_bytes = parts_.allowance.meter().shown_bytes(),
                   .budget_spent = spent},
           .progress = progress,
           .capacity = offers ? context_.tuning.max_children : 0,

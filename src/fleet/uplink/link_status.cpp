@@ -89,7 +89,7 @@ void LinkStatus::share() {
   view_.pace = limits.pace;
   view_.ration = allowance_.ration();
   view_.month = allowance_.meter().month();
-  view_.month_bytes = allowance_.meter().bytes();
+  view_.month_bytes = allowance_.meter().shown_bytes();
   view_.monthly_budget = limits.monthly_bytes;
   view_.transfer = receiver_.transfer();
   view_.divergence = history_.divergence();

@@ -65,7 +65,7 @@ void MonthMeter::advance() {
 }
 
 void MonthMeter::set_date(uint64_t unix_ms) {
-  if (month_of(unix_ms) > month_of(count_.unix_ms)) count_.bytes = 0;
+  if (month_of(unix_ms) > month_of(count_.unix_ms)) count_.bytes = shown_unsaved_ = 0;
   count_.unix_ms = unix_ms;
 }
 
@@ -96,6 +96,7 @@ Duration MonthMeter::time_left() const {
 void MonthMeter::tick(uint64_t budget) {
   const uint64_t before = count_.bytes;
   advance();
+  if (budget == 0 || save_failed_) shown_unsaved_ = count_.bytes;
   const uint64_t growth = count_.bytes - std::min(count_.bytes, before);
   recent_bytes_ = kKeptEachTick * recent_bytes_ + static_cast<double>(growth);
   const uint64_t lead = std::min(budget / kSavesPerBudget, kLeastLead + static_cast<uint64_t>(recent_bytes_));

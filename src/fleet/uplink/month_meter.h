@@ -23,6 +23,10 @@ class MonthMeter {
   void note_loss(uint32_t permille) { loss_permille_ = std::min(permille, 500U); }
 
   [[nodiscard]] uint64_t bytes() const { return count_.bytes; }
+  // For status. With a budget it waits for the file, which a sudden burst can outrun for a moment.
+  [[nodiscard]] uint64_t shown_bytes() const {
+    return std::min(count_.bytes, std::max(saved_.bytes, shown_unsaved_));
+  }
   [[nodiscard]] uint64_t month() const;
   [[nodiscard]] Duration time_left() const;
 
@@ -45,6 +49,7 @@ class MonthMeter {
   PacketBytes counted_;
   uint32_t loss_permille_ = 0;
   double recent_bytes_ = 0;  // of about the last ten ticks
+  uint64_t shown_unsaved_ = 0;
   Instant saved_at_ = counted_at_;
   bool saving_ = false;
   bool save_failed_ = false;
