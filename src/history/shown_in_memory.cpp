@@ -1,5 +1,7 @@
 #include "history/shown_in_memory.h"
 
+#include <sstream>
+
 namespace tidemark {
 namespace {
 
@@ -25,6 +27,13 @@ bool remembers_shown(Disk& disk, const WitnessRecord& record) {
   // One that this user cannot replace may have stayed behind.
   return disk.recall(name_for(record)).contains(word_for(record)) &&
          disk.remember(name_for(record), word_for(record));
+}
+
+uint64_t recall_restore_id(Disk& disk, const WitnessRecord& record) {
+  std::istringstream words(disk.recall(name_for(record)));
+  uint64_t restore_id = 0;
+  words.ignore() >> restore_id;
+  return restore_id;
 }
 
 }  // namespace tidemark

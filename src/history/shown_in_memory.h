@@ -11,5 +11,7 @@ namespace tidemark {
 void remember_shown(Disk& disk, const WitnessRecord& record, const WitnessRecord& or_else);
 // Whether this machine knows that record to be the node's latest. After a reboot it does not.
 bool remembers_shown(Disk& disk, const WitnessRecord& record);
+// The restore id that this machine knows that node to have got to, or 0.
+uint64_t recall_restore_id(Disk& disk, const WitnessRecord& record);
 
 }  // namespace tidemark

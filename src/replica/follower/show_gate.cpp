@@ -32,7 +32,10 @@ uint64_t ShowGate::restore_id_for(const Position& target) {
 uint64_t ShowGate::restore_id_to_show(const Position& tip) {
   const Standing standing = witness_.standing();
   if (!has_readers_ || !standing.may_step_back(tip, asking_)) return restore_id_for(tip);
-  const uint64_t id = next_restore_id(standing.promised_restore_id(), Draw::from(environment_));
+  // Below one that it has forgotten, the primary's note would cost it a second.
+  const uint64_t last =
+      std::max(standing.promised_restore_id(), recall_restore_id(environment_.disk, standing.record()));
+  const uint64_t id = next_restore_id(last, Draw::from(environment_));
   spdlog::info(
       "as after any reboot, this follower cannot rule out a rollback of its disk; after restore {} it "
       "reports {}",
