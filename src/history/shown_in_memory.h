@@ -9,6 +9,10 @@ namespace tidemark {
 
 // The witness has one of the two, as while it is being written.
 void remember_shown(Disk& disk, const WitnessRecord& record, const WitnessRecord& or_else);
+// Before the witness moves on unnoted, as in another role. The note would vouch for a state that it has left.
+void forget_shown(Disk& disk, const WitnessRecord& record, const WitnessRecord& next);
+// Likewise for any other node that last had that witness file, as before it was emptied.
+void forget_predecessor(Disk& disk, const Path& witness, const WitnessRecord& record);
 // Whether this machine knows that record to be the node's latest. After a reboot it does not.
 bool remembers_shown(Disk& disk, const WitnessRecord& record);
 // The restore id that this machine knows that node to have got to, or 0.

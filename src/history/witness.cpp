@@ -16,7 +16,9 @@ Standing Witness::apply(const event::Any& event) {
   const bool changes = next.record() != standing_.record();
   const bool was_exact = standing_.knows_all_shown();
   if (changes && was_exact) remember_shown(file_.disk(), next.record(), standing_.record());
+  if (changes && !was_exact) forget_shown(file_.disk(), standing_.record(), next.record());
   if (changes) save(next);
+  if (next.knows_all_shown() && !was_exact) forget_predecessor(file_.disk(), file_.path(), next.record());
   if (next.knows_all_shown() && (changes || !was_exact))
     remember_shown(file_.disk(), next.record(), next.record());
   adopt(next);

@@ -173,6 +173,16 @@ TEST_F(StartUp, ARebootedFollowerNeverHasARestoreIdTwiceThoughItsVolumeGoesBack)
   }
 }
 
+TEST_F(StartUp, AFollowerThatIsEmptiedAndThenRolledBackDoesNotReturnToItsRestoreId) {
+  ship_a.copy("/m", "/image");
+  ship_a.disk.remove_tree("/m");
+  join(ship_a);
+  ship_a.kill();
+  ship_a.copy("/image", "/m");
+  start_offline();
+  EXPECT_NE(ship_a.shown().restore_id, ship_a.first_restore_id);
+}
+
 TEST_F(StartUp, APrimaryThatWasRolledBackTooHidesNoRollbackAfterAReboot) {
   for (Machine* machine : {&head, &ship_a}) {
     machine->lose_power();
