@@ -79,7 +79,8 @@ class PrimaryNode final : public RootNode {
     const uint64_t last = names.last_number(forgotten.name());
     const auto history = StoredHistory::of(replica().status().label);
     const Version jump = history ? history->lineage->latest_jump() : 0;
-    if (forgotten.number() < last || last % kFirstTimedNumber <= jump) return false;
+    const uint64_t at_jump = last < kFirstTimedNumber ? jump : kFirstTimedNumber + jump + jump / 1000;
+    if (forgotten.number() < last || last <= at_jump) return false;
     return names.widens(forgotten) || set_in_this_run_.contains(forgotten.name());
   }
 

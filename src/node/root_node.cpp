@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/stored_history.h"
+
 namespace tidemark {
 
 void RootNode::issue_slice_token(const std::string& name, const std::string& slice, Done<std::string> done) {
@@ -76,10 +78,14 @@ void RootNode::revoke_all(std::vector<std::string> names, Done<void> done) {
 // The version puts it after those that a restore or a promotion has forgotten, and the time after those that
 // a rollback has. The term puts it after one that a primary of release 0.4.0 made, and no quorum saved.
 uint64_t RootNode::next_number(const std::string& name, uint64_t term) {
-  const uint64_t now_ms = context().environment.clock.unix_micros() / 1000;
-  return std::max(root().slice_names().last_number(name),
-                  kFirstTimedNumber + replica().status().label.version + now_ms) +
-         term;
+  const Label label = replica().status().label;
+  const auto history = StoredHistory::of(label);
+  // No earlier than the last jump, which is in microseconds, so that a number shows which side of it it is
+  // on.
+  const uint64_t now_ms =
+      std::max(context().environment.clock.unix_micros(), history ? history->lineage->latest_jump() : 0) /
+      1000;
+  return std::max(root().slice_names().last_number(name), kFirstTimedNumber + label.version + now_ms) + term;
 }
 
 SignedSlice RootNode::next_definition(const std::string& name, const SliceRanges& ranges, uint64_t term) {
