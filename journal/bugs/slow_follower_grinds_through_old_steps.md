@@ -6,4 +6,4 @@ Found by the tester of failures at scale. 100 s after a burst, a follower with a
 
 **Fix, in part.** A late follower that reads its disk is sent about 4 s of work ahead, by its measured speed. If it loses ground for eight samples in a row, that speed is weighed against a delta. See [gaps-in-the-steps.md](../gaps-in-the-steps.md#a-follower-that-loses-ground).
 
-**Test.** `Fleet.AFollowerThatLosesGroundOnStepsGetsADeltaInsteadOfTheRest`, and `tests/faults/transfers/slow_follower_grinds_through_old_steps.py`.
+**Test.** `WaitingSteps.AreFewForAFollowerThatReadsItsDiskThoughTheyComeWithPatches` for the queue. The choice by speed has only `tests/faults/transfers/slow_follower_grinds_through_old_steps.py`.

@@ -108,24 +108,5 @@ TEST_F(Counters, ASnapshotIsCutOnlyOnceThoughTheRoomForItsSpoolKeepsShrinking) {
   expect_all_exact();
 }
 
-TEST_F(Fleet, AFollowerThatLosesGroundOnStepsGetsADeltaInsteadOfTheRest) {
-  load(12'000);
-  Host& ship = add("ship");
-  ship.options.store.cache_bytes = 256 << 10;
-  ship.options.fleet.window_bytes = first.options.fleet.window_bytes = FleetTuning().window_bytes;
-  stop(first);
-  start_primary(first);
-  join(ship);
-  ship.disk.set_fault_hook([&](const DiskOperation& operation) {
-    if (operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("log"))
-      world.scheduler.sleep(400ms);
-    return DiskFault::kNone;
-  });
-  for (int i = 0; i < 400; ++i, run_for(50ms)) write(60, 12'000);
-  EXPECT_TRUE(in_step(ship, 20s)) << ship.version() << " of " << first.version();
-  ship.disk.set_fault_hook({});
-  expect_all_exact();
-}
-
 }  // namespace
 }  // namespace tidemark::fleet_test

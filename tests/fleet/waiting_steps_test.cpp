@@ -123,6 +123,30 @@ TEST_F(WaitingSteps, StopComingIfTheirFileCannotBeWritten) {
   expect_recovery();
 }
 
+TEST_F(WaitingSteps, AreFewForAFollowerThatReadsItsDiskThoughTheyComeWithPatches) {
+  stop(first);
+  first.options.fleet.window_bytes = ship.options.fleet.window_bytes = 1 << 30;
+  first.options.fleet.step_bytes = 1 << 20;
+  start_primary(first);
+  load(12'000);
+  run_for(30s);
+  ship.options.store.cache_bytes = 256 << 10;
+  start_ship();
+  ASSERT_TRUE(in_step(ship));
+  churn(2);
+  run_for(3s);
+  brake->hold();
+  Version sent = 0;
+  tamper<Step>([&](const auto&, const auto&, Step& step) { sent = step.target.point.version; });
+  churn(200);
+  run_for(5s);
+  const Version soon = first.version();
+  run_for(5s);
+  EXPECT_GT(sent, ship.version());
+  EXPECT_LT(sent, soon);
+  expect_recovery();
+}
+
 TEST_F(WaitingSteps, GiveWayToADeltaThoughTheWindowHasRoomForThemAll) {
   stop(first);
   first.options.fleet.window_bytes = ship.options.fleet.window_bytes = FleetTuning().window_bytes;
