@@ -55,4 +55,4 @@ Waiting until it had applied all that its seat had synced would have stopped rea
 ## What is left
 
 - A node that is resumed with its memory, until it has a link, and for good if no report of its forgotten life reached the primary. A standby that is resumed so has no voucher at all.
-- An id can come again, though no version goes back under it: on a volume that ran elsewhere and returned with no reboot between, and on a member that is rolled back to before an id that a full disk gave it.
+- An id can come again, though no version goes back under it: on a volume that ran elsewhere and returned with no reboot between, and on a member that is rebooted and rolled back to before an id that a full disk gave it.

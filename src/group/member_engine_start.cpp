@@ -163,8 +163,12 @@ void MemberEngine::become_member() {
 
 void MemberEngine::recall_shown() {
   if (!in_group_) return;
-  const WitnessRecord record = witness().standing().record();
-  if (remembers_shown(environment().disk, record)) witness().apply(event::MemberShows{.sure = true});
+  Disk& disk = environment().disk;
+  WitnessRecord record = witness().standing().record();
+  // One that was rolled back past a restore id must not return to the one before.
+  if (const bool sure = remembers_shown(disk, record);
+      sure || recall_restore_id(disk, record) > record.restore_id)
+    record = witness().apply(event::MemberShows{sure, sure ? Draw() : Draw::from(environment())}).record();
   // An id that was taken on a full disk is only in the witness.
   if (store().current()->label().restore_id < record.restore_id) store().assume_restore_id(record.restore_id);
 }
