@@ -275,10 +275,14 @@ void Connection::close() {
 
 void Connection::commit(Commit commit, size_t reply_bytes) {
   if (phase_ == Phase::kClosed) return;
-  // A procedure has a limit of its own, beside that on watched keys.
-  if (commit.size() > kMaxOperations && commit.procedure() == nullptr)
-    fail(Code::kInvalid, "a commit may have {} operations, since all others wait for it; split it",
-         kMaxOperations);
+  // A blind write takes far less time than one that reads. A procedure has a limit of its own.
+  const size_t blind = commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
+  if (2 * commit.size() - blind > 2 * kMaxOperations && commit.procedure() == nullptr) {
+    fail(Code::kInvalid,
+         "a commit may have {} operations, or {} that only put and delete, since all others wait for it; "
+         "split it",
+         kMaxOperations, 2 * kMaxOperations);
+  }
   user()->require_operations(commit.encoded());
   log_erased_ranges(commit);
   if (!commit_line_) commit_line_ = std::make_shared<CommitLine>(this);

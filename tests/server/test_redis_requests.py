@@ -288,7 +288,9 @@ def test_a_commit_of_too_many_operations_is_refused(lab):
     node = lab.primary()
     wire, keys = Wire(node.address), [f"k{number}" for number in range(250_000)]
     assert wire.call("SET", "k0", "1") == "OK"
-    assert "250000 operations" in wire.call("DEL", *keys, "one more")
+    assert "250000 operations" in wire.call("DEL", *keys, *keys, "one more")
+    conditions = [word for key in keys for word in ("IFABSENT", key)]
+    assert "250000 operations" in wire.call("COMMIT", *conditions, "DEL", "one more")
     replies = pipeline(wire, "MULTI", ["DEL", *keys], "SET a 1", "EXEC")
     assert "250000 keys" in replies[2] and replies[3].startswith("EXECABORT")
     assert wire.call("DEL", *keys) == 1

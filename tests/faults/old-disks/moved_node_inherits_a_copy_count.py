@@ -25,6 +25,7 @@ for place, path in ((p.dir, heir.dir), (p.state, heir.state)):
     shutil.rmtree(place)
     os.rename(path, place)
 read(p.start(), "k")
+assert p.call("TOKEN", "CONFIRM") == b"OK"
 assert ship.reaches(put(p, "k", "3"), 20)
 ship.stop(), p.stop()
 reply = read(p.start(), "k", 8)
