@@ -190,6 +190,13 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 
 ## The fixes of 0.5.0
 
+- [What a source sends, and what covers it](what-a-source-sends.md)
+- [Short contacts and one meter](short-contacts.md)
+- [Rehearsals meet damage](rehearsals-meet-damage.md)
+- [IDs on a tight disk](ids-on-a-tight-disk.md)
+- [Gaps in the steps, and followers that lose ground](gaps-in-the-steps.md)
+- [Attesting a version](attesting-a-version.md)
+- [A member's copy](a-members-copy.md)
 - [A second reading of the limits, promises and changed tests](second-reading-of-0.5.0.md)
 - [Where the manual contradicted itself](contradictions-of-0.4.0.md)
 - [A seat belongs to a directory](a-seat-belongs-to-a-directory.md)

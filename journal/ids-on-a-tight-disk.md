@@ -1,7 +1,7 @@
 # IDs on a tight disk
 
 Two promises meet here: a primary remembers up to 13,600,000 IDs, and overwrites do not fill a disk with 16 MB and a tenth to spare. Those IDs take 218 MB, and no
-encoding of random IDs puts them into 16 MB. So on such a disk one promise must give way.
+encoding of random IDs puts them into 16 MB. So on such a disk one promise must give way. This proves the limit only for IDs that do not fit. Forgetting those that would is a choice, and a known issue.
 
 | Option | Outcome |
 |---|---|

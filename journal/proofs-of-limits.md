@@ -39,11 +39,6 @@ Both can have booked the last slot under `IFABSENT`. No serial history has both 
 
 In the first run it loses its link at t, and simply runs on. P5 makes it serve, and P3 keeps its id. In the second, it is snapshotted at t, shows more, and is resumed from that snapshot with its clocks at t.
 
-### A volume that ran elsewhere returns to its earlier restore id
-
-In the first run a follower is stopped, and started with no link on the same machine. P5 makes it serve, and P3 keeps its id. In the second, a snapshot of its volume runs on another machine meanwhile, under a new id.
-No version goes back under either id.
-
 ### A follower that is frozen with its clocks understates its lag
 
 Its state after the freeze is that of a run without one, so it gives the same lag.
@@ -57,6 +52,7 @@ In the first run the primary is only out of reach, and relays must feed what the
 | Case | What would remove it |
 |---|---|
 | A follower that is resumed with its memory keeps its id even with a link, if no report of its forgotten life reached the primary. | [Several things](rollbacks-and-reboots.md#a-follower-that-is-resumed-with-its-memory), each dearer than the fault |
+| A volume that ran on another machine, and is put back on the first, has its earlier restore id again until it has a link. | A new id at [every restart](rollbacks-and-reboots.md) without a link |
 | A follower's own relay can misstate it, and make it understate its lag. | [More signatures](what-a-source-sends.md#what-is-left) |
 | A replaced primary that restarts can skip onto numbers that its successor comes to use. | A random skip would lower the odds, [at a price](a-jump-below-lost-versions.md#a-random-jump-built). |
 | A follower that was frozen with its clocks says `in_step` for a moment. | [A round trip](bugs/follower_whose_clocks_stopped_understates_its_lag.md) for each such answer |

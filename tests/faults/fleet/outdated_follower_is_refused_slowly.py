@@ -41,7 +41,9 @@ for variable in "TIDEMARK_OLD", "TIDEMARK_PREVIOUS":
     ship.stop()
     rig.BIN = BIN
     assert ship.start().reaches(last, 30)
-    if ship.status()["snapshots_applied"] or read(ship, "k")[1:] != [before[1], [b"after"]]:
+    _, restore_id, values = read(ship, "k")
+    # An upgrade costs one restore id, as a reboot does.
+    if ship.status()["snapshots_applied"] or values != [b"after"] or restore_id <= before[1]:
         wrong.append(f"{variable} did not go on by delta")
     for node in primary, relay, ship:
         node.kill()

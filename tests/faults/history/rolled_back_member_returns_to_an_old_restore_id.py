@@ -32,6 +32,7 @@ def sync_on_the_primary_alone():
     )
     client.sock.sendall(large[:-1])
     standby.proc.send_signal(signal.SIGSTOP)
+    os.waitpid(standby.proc.pid, os.WUNTRACED)
     client.sock.sendall(large[-1:])
     return until(lambda: member.status()["group"]["synced_version"] > version, 10)
 

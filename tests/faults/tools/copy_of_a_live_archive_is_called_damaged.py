@@ -13,7 +13,7 @@ import time
 from archive_rig import start_archiver
 from command_rig import add_scans, run
 from faults import CONTROL
-from rig import TMP, Node, finish
+from rig import TMP, Node, finish, until
 
 ARCHIVE, COPY = f"{TMP}/archive", f"{TMP}/copy"
 
@@ -31,10 +31,12 @@ threading.Thread(target=commit_for_good, daemon=True).start()
 time.sleep(16)
 if CONTROL:
     archiver.proc.send_signal(signal.SIGSTOP)
-rsync = ["rsync", "-a", "--delete-after", "--exclude", "*.partial", "--bwlimit", "1200"]
-copied = subprocess.run([*rsync, f"{ARCHIVE}/", f"{COPY}/"], capture_output=True).returncode
+rsync = ["rsync", "-a", "--delete-after", "--exclude", "*.partial"]
+rsync += [f"{ARCHIVE}/", f"{COPY}/"]
+copied = subprocess.run([*rsync, "--bwlimit", "1200"], capture_output=True).returncode
 assert copied in (0, 24)
-subprocess.run([*rsync, f"{ARCHIVE}/", f"{COPY}/"], check=True)
+# On a busy machine a pass can outlast so short a --keep, as one of a day would not.
+assert until(lambda: subprocess.run(rsync).returncode == 0, 60)
 code, said = run("verify", COPY)
 last = next(line for line in said.splitlines() if " is sound" in line or " is damaged" in line)
 finish(code == 0, f"rsync exits {copied}, and verify of the copy exits {code}: {last}")

@@ -5,6 +5,8 @@ out. The standby comes back, and the commit is made. Meanwhile the file has grow
 has grown." So the resume must import the new line. CONTROL=1 adds that line after a first resume.
 """
 import json
+import os
+import shutil
 import signal
 
 from command_rig import at, run, value
@@ -28,10 +30,20 @@ def load(*options):
 pair = Pair()
 primary, (standby,) = pair.primary(), pair.standbys()
 add(range(10))
-standby.proc.send_signal(signal.SIGSTOP)
-assert load("--timeout", "500ms")[0] != 0
-standby.proc.send_signal(signal.SIGCONT)
-assert pair.whole() and until(lambda: value(primary, "booking/0") == b"paid", 10)
+
+
+def time_out_and_be_made():
+    """A primary that has missed its standby for a moment takes no commit, so this can take several tries."""
+    shutil.rmtree(f"{TMP}/notes", ignore_errors=True)
+    standby.proc.send_signal(signal.SIGSTOP)
+    os.waitpid(standby.proc.pid, os.WUNTRACED)
+    assert load("--timeout", "500ms")[0] != 0
+    standby.proc.send_signal(signal.SIGCONT)
+    assert pair.whole()
+    return until(lambda: value(primary, "booking/0") == b"paid", 10)
+
+
+assert until(time_out_and_be_made, 200)
 if CONTROL:
     assert load("--resume")[0] == 0
 add([10])
