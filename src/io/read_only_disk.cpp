@@ -21,6 +21,7 @@ class ReadOnlyFile final : public File {
     if (file_) file_->prefetch(offset, size);
   }
   uint64_t size() override { return file_ ? file_->size() : 0; }
+  std::optional<FileTally> tally() override { return file_ ? file_->tally() : std::nullopt; }
   bool try_lock() override { return !file_ || file_->try_lock(); }
 
   void write(uint64_t /*offset*/, Bytes /*bytes*/) override {}

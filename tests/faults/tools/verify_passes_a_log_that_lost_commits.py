@@ -21,5 +21,6 @@ code, said = primary.tool("verify")
 answer = read(primary.start(), "cargo/00199", 4)
 assert not isinstance(answer, list), answer
 finish(
-    code == 3, f"version {last} was acknowledged, and verify exits {code}: {said.splitlines()[-1]}; {answer}"
+    code == 3 and ("once had" not in said or f"once had {last}:" in said),
+    f"version {last} was acknowledged, and verify exits {code}: {said.splitlines()[-1]}; {answer}",
 )
