@@ -75,3 +75,7 @@ no wider than the least time between two jumps: some millions of numbers. A slow
 | Skip at random while running | The odds fall only to the share of numbers in use, 1.5% under full load, and each skip lengthens the lineage. |
 
 The seeds 510008811, 510012218, 10152, 9601154 and 777003459 pass, as do five of the six earlier ones. But each change draws other random numbers, so that shows nothing. 481002965 and 5568 failed on the same build.
+
+## Another seed
+
+`simulate slices --seed 1094` failed near 171a6beb for the same reason. The primary was restored, and skipped to its clock. The successor had heard none of that, its clock was 395 days slow, and it was promoted without asking any peer.

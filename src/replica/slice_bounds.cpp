@@ -26,7 +26,7 @@ void require_inside(const Label& label, const KeyRange& range) {
 }
 
 void require_held_since(const Label& label, const KeyRange& range, Version since) {
-  const auto history = since != 0 && slice_in(label) ? StoredHistory::of(label) : std::nullopt;
+  const auto history = since != 0 ? StoredHistory::of(label) : std::nullopt;
   // To refuse the newest version would leave a reader that has started again nothing to go on from.
   if (const Version added = history ? std::min(history->added.latest_in(range), label.version) : 0;
       since < added)

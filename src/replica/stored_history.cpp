@@ -8,11 +8,24 @@ namespace {
 constexpr uint8_t kHistoryFormat = 1;
 // Begins with the slice, so a release that knows none refuses the store.
 constexpr uint8_t kSliceHistoryFormat = 2;
+// The whole database, on a node that once had only a slice.
+constexpr uint8_t kWidenedHistoryFormat = 3;
+
+bool lists_added_ranges(Bytes history) {
+  return history.starts_with(static_cast<char>(kSliceHistoryFormat)) ||
+         history.starts_with(static_cast<char>(kWidenedHistoryFormat));
+}
+
+const Slice& or_all_keys(const SlicePtr& slice) {
+  static const Slice all(kWholeDatabase, 0, "", SliceRanges({KeyRange()}));
+  return slice ? *slice : all;
+}
 
 SlicePtr read_format_and_slice(ByteReader& reader) {
-  const bool sliced = reader.rest().starts_with(static_cast<char>(kSliceHistoryFormat));
-  expect_format(reader, sliced ? kSliceHistoryFormat : kHistoryFormat, "the store's history");
-  if (!sliced) return nullptr;
+  const Bytes history = reader.rest();
+  const uint8_t format = lists_added_ranges(history) ? static_cast<uint8_t>(history[0]) : kHistoryFormat;
+  expect_format(reader, format, "the store's history");
+  if (format != kSliceHistoryFormat) return nullptr;
   const auto hash = reader.fixed<Digest>();
   ByteReader encoded(reader.sized());
   thread_local SlicePtr last;
@@ -23,7 +36,7 @@ SlicePtr read_format_and_slice(ByteReader& reader) {
 StoredHistory decode(const Label& label) {
   ByteReader reader(*label.history);
   StoredHistory history{.slice = read_format_and_slice(reader)};
-  if (history.slice) history.added = AddedRanges::decode(reader);
+  if (lists_added_ranges(*label.history)) history.added = AddedRanges::decode(reader);
   history.key.bytes = reader.fixed<decltype(history.key.bytes)>();
   history.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
   if (!reader.done()) history.header = SignedHeader::decode(reader);
@@ -34,14 +47,15 @@ StoredHistory decode(const Label& label) {
 
 std::shared_ptr<const std::string> StoredHistory::encode() const {
   std::string out;
-  put_fixed(out, slice ? kSliceHistoryFormat : kHistoryFormat);
+  const bool widened = !slice && added.latest_in(KeyRange()) != 0;
+  put_fixed(out, slice ? kSliceHistoryFormat : widened ? kWidenedHistoryFormat : kHistoryFormat);
   if (slice) {
     std::string encoded;
     slice->encode(encoded);
     put_fixed(out, slice->hash());
     put_sized(out, encoded);
-    added.encode(out);
   }
+  if (slice || widened) added.encode(out);
   put_fixed(out, key.bytes);
   lineage->encode(out);
   if (header) header->encode(out);
@@ -67,12 +81,13 @@ void require_on_history(const Label& label, Version version) {
 
 Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id, const Label& before) {
   StoredHistory history{key, position.lineage, position.header, position.slice};
-  if (StoredHistory last = position.slice && !before.history->empty() ? decode(before) : StoredHistory();
-      last.slice) {
+  if (lists_added_ranges(*before.history)) {
+    StoredHistory last = decode(before);
     history.added = std::move(last.added);
     // At an idle primary the version stays the same, and a reader may have it from before the change.
     const Version held = last.header ? last.header->point.version : before.version;
-    history.added.note_change(*last.slice, *position.slice, std::max(position.version(), held + 1));
+    history.added.note_change(or_all_keys(last.slice), or_all_keys(position.slice),
+                              std::max(position.version(), held + 1));
   } else if (position.slice && before.history->empty()) {
     // The directory may have been emptied, and have had any other ranges.
     history.added.note_all(position.version());

@@ -213,7 +213,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     if (std::exchange(position.header, *header).root_hash != header->root_hash ||
         !position.authentic(database_key()))
       return;
-    store().relabel(label_for(database_key(), position, current->label().restore_id));
+    store().relabel(label_for(database_key(), position, current->label().restore_id, current->label()));
     store().sync();
   } catch (const Error& error) {
     if (error.code() != Code::kNoSpace) throw;

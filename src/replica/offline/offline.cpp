@@ -64,7 +64,7 @@ void sign_directory(Environment environment, const ReplicaOptions& options, cons
   store.replay().end();
   Position position = position_of(*current, history->key, *history->lineage);
   position.header.sign(key);
-  store.relabel(label_for(history->key, position, current->label().restore_id));
+  store.relabel(label_for(history->key, position, current->label().restore_id, current->label()));
   store.sync();
 }
 

@@ -9,6 +9,7 @@
 #include "replica/follower/abandoned_records.h"
 #include "replica/follower/follower_store.h"
 #include "replica/follower/proofs.h"
+#include "replica/follower/slice_directory.h"
 #include "replica/known_fleet.h"
 #include "replica/logged_step.h"
 #include "replica/offline/backup_file.h"
@@ -160,7 +161,10 @@ class StoppedNode {
     return {.version = lineage.latest_jump(),
             .commit_time_ms = environment_.clock.unix_micros() / 1000,
             .restore_id = label.restore_id,
-            .history = StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode()};
+            .history = StoredHistory{.key = key_,
+                                     .lineage = std::make_shared<const Lineage>(lineage),
+                                     .added = StoredHistory::of(label).value_or(StoredHistory()).added}
+                           .encode()};
   }
 
   // Before the data gets that label, so that no interruption leaves a node that serves revoked tokens.
@@ -432,7 +436,9 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   if (stopped.standing().record().primary && stopped.has_store()) require_whole(position.slice, "the backup");
   if (key && !checks.abandon && stopped.only_adds_unshown_commits(position))
     return keep_data_beyond(backup, stopped, *key, checks);
-  Label label = label_for(backup.key(), position, stopped.new_restore_id(), stopped.label());
+  Label label = label_for(
+      backup.key(), position, stopped.new_restore_id(),
+      label_before(slice_id_of(position.slice), stopped.label(), backup.key(), stopped.standing().record()));
   const Approval approval = key ? checks.approve(stopped.plan(position)) : Approval();
   if (key) label = stopped.go_on_from(label, approval, checks.abandon);
   // Pages without their headers may yet be put right.

@@ -287,7 +287,7 @@ class LonePrimary final : public Primary {
     const SnapshotPtr last = store().sync();
     moves_witness_ = false;  // to what follows, which no client is told of
     keep_unshipped_log(store(), follower_notes().furthest(), tuning(), true);
-    store().relabel(label_for(database_key(), sign(*last), last->label().restore_id));
+    store().relabel(label_for(database_key(), sign(*last), last->label().restore_id, last->label()));
     store().sync();
   }
 

@@ -119,7 +119,7 @@ bool Mending::take_chunk(Bytes chunk) {
   require_signed_root(root, target_->header);
   const Label before = store_.current()->label();
   lost_its_end_ |= !store_.replay().gap();
-  store_.stager().finish({root, label_for(key_, *target_, before.restore_id)});
+  store_.stager().finish({root, label_for(key_, *target_, before.restore_id, before)});
   took_versions_ = true;
   stuck_ = false;
   spdlog::info("took versions {} to {} from a follower", before.version + 1, target_->version());

@@ -47,7 +47,10 @@ Version Primary::open_epoch(Label label, const Skip& skip) {
   const auto lineage = std::make_shared<const Lineage>(
       place->lineage->with_run(environment().random.next(), last, skip.up_to));
   const Version first = lineage->epochs().back().first;
-  label.history = StoredHistory{database_key(), lineage}.encode();
+  label.history =
+      StoredHistory{
+          .key = database_key(), .lineage = lineage, .added = StoredHistory::of(label).value().added}
+          .encode();
   if (skip.up_to > last) {
     label.version = first;
     // Or the next skip would count the same time again.
