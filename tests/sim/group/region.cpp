@@ -185,6 +185,7 @@ void Region::stop(Machine& machine, Stop how) {
     tally["copies by snapshot"] += status.snapshots_applied;
     tally["copies by delta"] += status.deltas_applied;
   }
+  if (how == Stop::kPowerLoss) rebooted_.insert(&machine);
   machine.stop(how);
 }
 
@@ -291,7 +292,7 @@ void Region::converge(Duration limit) {
   };
   for (const Instant end = clock.now() + limit; !level(); run_for(100ms))
     expect(clock.now() < end, "the region did not converge:{}", clock.now() < end ? "" : describe());
-  // A member that has restarted, and that a full disk keeps from catching up, cannot rule out a rollback.
+  // A member that has rebooted, and that a full disk keeps from catching up, cannot rule out a rollback.
   const bool was_short =
       std::ranges::any_of(members, [](const Machine& each) { return each.first_short_life != UINT64_MAX; });
   for (std::deque<Machine>* machines : {&members, &followers}) {
@@ -299,7 +300,7 @@ void Region::converge(Duration limit) {
       const SnapshotPtr snapshot = view(machine);
       if (!snapshot) continue;
       check_content(*snapshot);
-      const bool excused = machines == &members && machine.life() > 0 && was_short;
+      const bool excused = machines == &members && rebooted_.contains(&machine) && was_short;
       expect(excused || snapshot->label().restore_id == machine.first_restore_id, "{} reports a restore",
              machine.name);
     }

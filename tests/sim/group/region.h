@@ -120,6 +120,7 @@ class Region {
   std::set<std::string> conflicted_;
   std::map<Version, Digest> roots_;
   std::map<const Machine*, Version> shown_;
+  std::set<const Machine*> rebooted_;  // by a power loss, as in each rollback
   Instant next_read_;
 };
 
