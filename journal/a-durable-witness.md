@@ -64,7 +64,14 @@ headers do once they meet.
 
 Original directories that are renamed back were put in the same class, wrongly. They cannot tell, but the run on their copies knew that it was one, and can say
 so where the rename does not reach: in the parents of both directories. It does so only when it goes on, since putting the originals back is the remedy for a primary that a copy has fenced.
-That needs one of the parents to be writable, and to stay.
+That needs one of the parents to be writable, and to stay. For the other cases:
+
+| Option | Verdict |
+|---|---|
+| Look for the originals under each other name of a folder on the path, and leave the count in them | Chosen. It outlasts a reboot. The file is named after the path, so a neighbour with the same witness name ignores it. A backup has no live canary, and is not written. It lists each folder above the state directory, once for each copy that goes on. |
+| Keep the count in the machine's memory if no parent takes it | Chosen too. It holds wherever the originals are, until a reboot or a new container. |
+| Refuse to go on from a copy where no parent takes the count | No. A move into a container with a read-only parent would need `--force`. |
+| Take a directory's new time of change for a rename | No. In a container, a rename aside and back leaves just what `chmod 700 DIR` does, which entry points run at each start. Every restart would fence. And a `chown -R` would hide it. |
 
 ## A primary that was put back
 

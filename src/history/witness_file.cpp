@@ -1,6 +1,7 @@
 #include "history/witness_file.h"
 
 #include <algorithm>
+#include <sstream>
 
 #include "history/copy_count.h"
 #include "history/last_path.h"
@@ -38,6 +39,14 @@ std::string words_for(const WitnessSlot& slot) {
   return fmt::format("{}.{}", slot.canary.stamp, slot.sequence);
 }
 
+bool recalls_a_later_write(Disk& disk, const Path& file, const WitnessSlot& slot) {
+  std::istringstream words(disk.recall(name_in_memory(file)));
+  uint64_t stamp = 0;
+  uint64_t sequence = 0;
+  (words >> stamp).ignore() >> sequence;
+  return stamp == slot.canary.stamp && sequence > slot.sequence;
+}
+
 // `tally` is nothing where the file system keeps none.
 bool is_a_copy(Disk& disk, const Path& file, const WitnessSlot& slot, const std::optional<FileTally>& tally) {
   // An old witness that was written or renamed over this very file, under the last canary before a crash.
@@ -48,11 +57,23 @@ bool is_a_copy(Disk& disk, const Path& file, const WitnessSlot& slot, const std:
   // with the older release, which leaves the canary and jumps to the time in microseconds.
   if (slot.before_canaries) return has_canary_since(disk, file, slot.record.shown.version);
   if (slot.canary.none()) return false;
+  if (recalls_a_later_write(disk, file, slot)) return true;
   const CanaryFate fate = fate_of(disk, file, slot.canary);
   // A copy over the same files touches the canary as a chown does, so something else must rule that out.
   const bool is_the_last_write =
       slot.closed || (tally && slot.tallied) || disk.recall(name_in_memory(file)) == words_for(slot);
   return fate == CanaryFate::kGone || (fate == CanaryFate::kTouched && !is_the_last_write);
+}
+
+// A copy, such as a backup, is told by its canary, and is left as it is.
+bool has_its_canary(Disk& disk, const Path& file) {
+  std::string blocks(kBlocks * kBlockBytes, '\0');
+  read_blocks(*disk.open(file, Open::kRead), blocks);
+  for (size_t index = 0; index < kBlocks; ++index) {
+    const auto slot = WitnessSlot::decode(Bytes(blocks).substr(index * kBlockBytes), file);
+    if (slot && !slot->canary.none() && fate_of(disk, file, slot->canary) != CanaryFate::kGone) return true;
+  }
+  return false;
 }
 
 // Of a directory's canonical path.
@@ -226,6 +247,11 @@ void WitnessFile::save(const WitnessRecord& record) {
   if (record_ && record_->copied && !record.copied) {
     ++last_.copies;
     write_count();
+    const auto is_original = [this](const Path& other) { return has_its_canary(disk_, other); };
+    leave_count_with_originals(disk_, path_, last_.copies, is_original);
+    if (!moved_from_.empty())
+      leave_count_with_originals(disk_, path_.parent_path() / witness_name(moved_from_), last_.copies,
+                                 is_original);
   }
   if (renewed_) {
     changed_under_canary_ = true;

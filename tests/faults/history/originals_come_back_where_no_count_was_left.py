@@ -2,7 +2,6 @@
 cannot write. The originals are renamed back. It must not serve without that commit. CONTROL=1 lets it write
 there.
 """
-# Known issue: originals-back
 import os
 import shutil
 
