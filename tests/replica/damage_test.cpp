@@ -89,12 +89,15 @@ TEST_P(WideDamage, CostsOneMoreTryAndNotOneForEachPage) {
 
 INSTANTIATE_TEST_SUITE_P(Keys, WideDamage, testing::Values(5'000, 60'000));
 
-TEST_F(DamageTest, AFollowerThatLostPartOfItsLogLoadsUntilItHasAllThatItHadShown) {
+struct KilledOrRebooted : DamageTest, testing::WithParamInterface<bool> {};
+
+TEST_P(KilledOrRebooted, AFollowerThatLostPartOfItsLogLoadsUntilItHasAllThatItHadShown) {
   for (int i = 0; i < 5; ++i) {
     write(3);
     ship(head, ship_a);
   }
-  ship_a.kill();
+  const bool reboots = GetParam();
+  reboots ? ship_a.lose_power() : ship_a.kill();
   for (const Path& file : ship_a.disk.files("/m/db")) {
     if (file.stem() == "log") ship_a.disk.ruin(file, 100);
   }
@@ -104,8 +107,15 @@ TEST_F(DamageTest, AFollowerThatLostPartOfItsLogLoadsUntilItHasAllThatItHadShown
   vouch(head, ship_a);
   ship(head, ship_a);
   EXPECT_EQ(ship_a.data(), head.data());
-  EXPECT_EQ(ship_a.shown().restore_id, ship_a.first_restore_id);
+  const uint64_t restore_id = ship_a.shown().restore_id;
+  EXPECT_EQ(restore_id != ship_a.first_restore_id, reboots);
+  ship_a.kill();
+  start_follower(ship_a);
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.shown().restore_id, restore_id);
 }
+
+INSTANTIATE_TEST_SUITE_P(Reboots, KilledOrRebooted, testing::Bool());
 
 TEST_F(DamageTest, AFollowerWhoseDataFileIsGoneStartsAgain) {
   ship_a.stop();

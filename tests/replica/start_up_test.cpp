@@ -294,6 +294,18 @@ TEST_F(StartUp, AWholeMachineRolledBackWhileCutOffReportsARestoreOnReconnection)
   start_follower(ship_a);
   vouch(head, ship_a);
   EXPECT_EQ(ship_a.shown().restore_id, restore_id);
+
+  // A reboot costs one more id, which a kill then keeps.
+  ship_a.lose_power();
+  start_follower(ship_a);
+  vouch(head, ship_a);
+  const uint64_t after_reboot = ship_a.shown().restore_id;
+  EXPECT_GT(after_reboot, restore_id);
+  EXPECT_EQ(ship_a.data(), head.data());
+  ship_a.kill();
+  start_follower(ship_a);
+  vouch(head, ship_a);
+  EXPECT_EQ(ship_a.shown().restore_id, after_reboot);
 }
 
 TEST_F(StartUp, AFollowerLeavesAnotherDatabaseAlone) {
