@@ -33,7 +33,8 @@ void send_entries(Link& link, std::span<const Bytes> entries) {
   while (!entries.empty()) {
     size_t count = 1;
     for (size_t bytes = entries.front().size(); count < entries.size(); ++count) {
-      if ((bytes += entries[count].size()) > kFrameBytes) break;
+      bytes += entries[count].size();
+      if (bytes > kFrameBytes) break;
     }
     link.send(encode_frame(Revoked{Revocations::encode(entries.first(count))}));
     entries = entries.subspan(count);
