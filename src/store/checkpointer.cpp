@@ -166,6 +166,8 @@ bool Checkpointer::clean() {
     cleaner_.rest();
     return false;
   }
+  // Settling gives memory back and needs no disk, whereas each step of cleaning waits for one.
+  if (settling_ && fill() >= kFillWhenDue && !cleaner_.urgent()) return false;
   if (changes_have_the_turn() && (running() || !review_due_)) return false;
   if (recount_ && !recount_->done()) go_on_counting(kPagesPerCleaning);
   return stop_if_interrupted(parts_.health, [&] { return move_pages(); }) || (recount_ && !recount_->done());

@@ -61,6 +61,8 @@ class Reader:
 
     def read_everything(self, link: Connection) -> None:
         """Pages through all keys. The checker knows these scans by the request name FINAL."""
+        if self._setup.in_group(self._node):
+            link.call("ROLE")  # or a member that has just stepped down would close it within 2 s
         start = 0
         while read := self._scan(link, Span(start, self._keyspace.size, 1000, False, False), "FINAL"):
             if read.span is None or not read.span.more or not read.keys or read.keys[-1] < start:
