@@ -68,8 +68,8 @@ That needs one of the parents to be writable, and to stay. For the other cases:
 
 | Option | Verdict |
 |---|---|
-| Look for the originals under each other name of a folder on the path, and leave the count in them | Chosen. It outlasts a reboot. The file is named after the path, so a neighbour with the same witness name ignores it. A backup has no live canary, and is not written. It lists each folder above the state directory, once for each copy that goes on. |
-| Keep the count in the machine's memory if no parent takes it | Chosen too. It holds wherever the originals are, until a reboot or a new container. |
+| Look for the originals under each other name of a folder on the path, and leave the count in them | Built, and taken out. It outlasts a reboot. But the tester of the late fixes showed that it hangs on any dead mount in a folder above, and that it can fence a neighbour that sees its own folders at the same path. Those need no mistake by the operator, and the bug needs one. |
+| Keep the count in the machine's memory if no parent takes it | Chosen. It holds wherever the originals are, until a reboot or a new container. It is named by the database too: by the path alone, it fenced another container's primary. |
 | Refuse to go on from a copy where no parent takes the count | No. A move into a container with a read-only parent would need `--force`. |
 | Take a directory's new time of change for a rename | No. In a container, a rename aside and back leaves just what `chmod 700 DIR` does, which entry points run at each start. Every restart would fence. And a `chown -R` would hide it. |
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <set>
-#include <sstream>
 
 #include "base/hash.h"
 
@@ -11,36 +10,19 @@ namespace {
 
 constexpr Envelope kEnvelope{"TIDECOPY"};
 
-std::string name(std::string_view hash) { return fmt::format(".tidemark-{}.copies", hash); }
-
-// Of the whole path, since containers can have one path for their data, and state directories side by side.
-std::string hash_of(const Path& witness) {
-  return to_hex(bytes_of(sha256({witness.string()})).substr(0, 16));
-}
-
-std::string name_for(const Path& witness) { return name(hash_of(witness)); }
-
-std::string name_in_memory(const Path& witness) { return "/tidemark-copies-" + hash_of(witness); }
-
 std::set<Path> places(Disk& disk, const Path& witness, const Path& directory) {
-  return {witness.parent_path().parent_path() / name_for(witness),
+  const auto name = [](std::string_view hash) { return fmt::format(".tidemark-{}.copies", hash); };
+  // Containers can have one path for their data, and state directories side by side.
+  const std::string own = to_hex(bytes_of(sha256({witness.string()})).substr(0, 16));
+  return {witness.parent_path().parent_path() / name(own),
           disk.canonical(directory).parent_path() / name(witness.stem().string())};
-}
-
-std::vector<std::string> names_if_readable(Disk& disk, const Path& folder) try {
-  return disk.list(folder);
-} catch (const Error&) {
-  return {};
 }
 
 }  // namespace
 
 uint64_t read_copy_count(Disk& disk, const Path& witness, const Path& directory) {
   uint64_t count = 0;
-  std::istringstream(disk.recall(name_in_memory(witness))) >> count;
-  std::set<Path> all = places(disk, witness, directory);
-  all.insert(witness.parent_path() / name_for(witness));
-  for (const Path& place : all) {
+  for (const Path& place : places(disk, witness, directory)) {
     try {
       if (const auto content = read_wrapped(disk, place, kEnvelope))
         count = std::max(count, ByteReader(*content).fixed<uint64_t>());
@@ -73,26 +55,7 @@ void write_copy_count(Disk& disk, const Path& witness, const Path& directory, ui
       failure = error;
     }
   }
-  if (!failure || written) return;
-  disk.remember(name_in_memory(witness), std::to_string(count));
-  throw Error(*failure);
-}
-
-void leave_count_with_originals(Disk& disk, const Path& witness, uint64_t count,
-                                const std::function<bool(const Path&)>& is_original) {
-  for (Path renamed = witness.parent_path(); renamed.has_relative_path(); renamed = renamed.parent_path()) {
-    for (const std::string& each : names_if_readable(disk, renamed.parent_path())) {
-      const Path other = renamed.parent_path() / each / witness.lexically_relative(renamed);
-      try {
-        if (!disk.exists(other) || disk.canonical(other) == witness || !is_original(other)) continue;
-        const Path place = other.parent_path() / name_for(witness);
-        replace_file(disk, place, kEnvelope.wrap(bytes_of(count)));
-        disk.let_all_read(place);
-      } catch (const Error&) {
-        continue;  // most of what lies there is not this user's
-      }
-    }
-  }
+  if (failure && !written) throw Error(*failure);
 }
 
 }  // namespace tidemark

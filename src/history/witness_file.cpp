@@ -65,15 +65,10 @@ bool is_a_copy(Disk& disk, const Path& file, const WitnessSlot& slot, const std:
   return fate == CanaryFate::kGone || (fate == CanaryFate::kTouched && !is_the_last_write);
 }
 
-// A copy, such as a backup, is told by its canary, and is left as it is.
-bool has_its_canary(Disk& disk, const Path& file) {
-  std::string blocks(kBlocks * kBlockBytes, '\0');
-  read_blocks(*disk.open(file, Open::kRead), blocks);
-  for (size_t index = 0; index < kBlocks; ++index) {
-    const auto slot = WitnessSlot::decode(Bytes(blocks).substr(index * kBlockBytes), file);
-    if (slot && !slot->canary.none() && fate_of(disk, file, slot->canary) != CanaryFate::kGone) return true;
-  }
-  return false;
+// For a count of copies that no folder takes. Containers can share the memory, and have the same paths.
+std::string count_in_memory(const Path& file, const WitnessRecord& record) {
+  return "/tidemark-copies-" +
+         to_hex(bytes_of(sha256({bytes_of(record.database), file.string()})).substr(0, 16));
 }
 
 // Of a directory's canonical path.
@@ -187,7 +182,9 @@ void WitnessFile::load(const Path& file) {
     newest = found;
     newest_index = index;
   }
-  const uint64_t copies_run = read_copy_count(disk_, file, directory_);
+  uint64_t recalled = 0;
+  if (newest) std::istringstream(disk_.recall(count_in_memory(file, newest->record))) >> recalled;
+  const uint64_t copies_run = std::max(recalled, read_copy_count(disk_, file, directory_));
   const uint64_t most_copies = std::max({last_.copies, copies_run, newest ? newest->copies : 0});
   const std::optional<FileTally> tally = file_->tally();
   const FileTally reached = tally.value_or(FileTally());
@@ -247,11 +244,6 @@ void WitnessFile::save(const WitnessRecord& record) {
   if (record_ && record_->copied && !record.copied) {
     ++last_.copies;
     write_count();
-    const auto is_original = [this](const Path& other) { return has_its_canary(disk_, other); };
-    leave_count_with_originals(disk_, path_, last_.copies, is_original);
-    if (!moved_from_.empty())
-      leave_count_with_originals(disk_, path_.parent_path() / witness_name(moved_from_), last_.copies,
-                                 is_original);
   }
   if (renewed_) {
     changed_under_canary_ = true;
@@ -295,6 +287,7 @@ void WitnessFile::write_count() try {
     write_copy_count(disk_, path_.parent_path() / witness_name(moved_from_), moved_from_, last_.copies);
   last_.count_owed = false;
 } catch (const Error& error) {
+  if (record_) disk_.remember(count_in_memory(path_, *record_), std::to_string(last_.copies));
   if (std::exchange(last_.count_owed, true)) return;
   log_->warn("if the originals of this node's directories were kept, do not rename them back: {}",
              error.what());

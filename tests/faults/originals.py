@@ -8,7 +8,7 @@ from pathlib import Path
 from faults import CONTROL, put, read, sh
 
 
-def comes_back(primary, kept, read_only=None, reboots=True):
+def comes_back(primary, kept, read_only=None):
     """`kept` says where each original waits. Returns the primary's last reply, if that is wrong."""
     put(primary, "k", "old")
     primary.stop()
@@ -31,8 +31,7 @@ def comes_back(primary, kept, read_only=None, reboots=True):
         assert not list(Path(f"{path}.backup").rglob("*.copies"))
         shutil.rmtree(path, ignore_errors=CONTROL)
         os.rename(aside, path)
-    if reboots:
-        sh("mount", "-t", "tmpfs", "none", "/dev/shm")
+    sh("mount", "-t", "tmpfs", "none", "/dev/shm")  # all that it can see of a reboot
     reply = read(primary.start(), "k", 60 if CONTROL else 3)
     primary.stop()
     return None if isinstance(reply, list) == bool(CONTROL) else reply
