@@ -57,6 +57,7 @@ All in the commit "Keep a restore id only on the machine's word, and attest unse
 - three new scripts had races in their set-ups, which the second reader named; they wait for SIGSTOP, or try again. test_a_commit_of_too_many_operations_is_refused has the weights of puts and deletes.
 - the history checker's last read of a member first sends ROLE. It failed once by chance: a member that has just stepped down closes other connections within 2 s, as documented.
 - history/originals_come_back_with_their_folder lost two of its three cases, and is an expected failure, since the search that made it pass was taken out.
+- limits/abandoned_commits_fill_the_buffers_and_reads_fail reads once more after `LOADING`. On a fast machine its read came within 4 s of the standby's death, and a pair's primary ends such reads, as documented. The `NOSPACE` that it looks for still fails it. Nobody else has checked that.
 
 ## Verdicts of the tester of the fixes to tools
 

@@ -68,7 +68,8 @@ bool is_a_copy(Disk& disk, const Path& file, const WitnessSlot& slot, const std:
 // For a count of copies that no folder takes. Containers can share the memory, and have the same paths.
 std::string count_in_memory(const Path& file, const WitnessRecord& record) {
   return "/tidemark-copies-" +
-         to_hex(bytes_of(sha256({bytes_of(record.database), file.string()})).substr(0, 16));
+         to_hex(bytes_of(sha256({bytes_of(record.database), bytes_of(record.node_id), file.string()}))
+                    .substr(0, 16));
 }
 
 // Of a directory's canonical path.
@@ -287,7 +288,12 @@ void WitnessFile::write_count() try {
     write_copy_count(disk_, path_.parent_path() / witness_name(moved_from_), moved_from_, last_.copies);
   last_.count_owed = false;
 } catch (const Error& error) {
-  if (record_) disk_.remember(count_in_memory(path_, *record_), std::to_string(last_.copies));
+  if (record_) {
+    const std::string count = std::to_string(last_.copies);
+    disk_.remember(count_in_memory(path_, *record_), count);
+    if (!moved_from_.empty())
+      disk_.remember(count_in_memory(path_.parent_path() / witness_name(moved_from_), *record_), count);
+  }
   if (std::exchange(last_.count_owed, true)) return;
   log_->warn("if the originals of this node's directories were kept, do not rename them back: {}",
              error.what());

@@ -11,8 +11,8 @@ const KeyRange kFirst{"a", "b"};
 const KeyRange kSecond{"c", "d"};
 const KeyRange kRest{"x", "y"};
 
-SlicePtr slice_of(uint64_t number, std::vector<KeyRange> ranges) {
-  return std::make_shared<const Slice>(7, number, "ship", SliceRanges(std::move(ranges)));
+SlicePtr slice_of(uint64_t number, const std::vector<KeyRange>& ranges) {
+  return std::make_shared<const Slice>(7, number, "ship", SliceRanges(ranges));
 }
 
 Label next(const Label& before, Version version, const SlicePtr& slice = nullptr) {
