@@ -153,3 +153,10 @@ The reader wrote none of this. All verdicts are by reading, at ae1df883. Nothing
 - The first four entries of "Fixed in 0.5.0" stand above their heading, "Pairs and groups:", which runs into the last of them.
 - In the limits of `group.md`, "In five cases" runs into the entry above it.
 - I found no step for users that the changelog lacks, and no outdated caveat. That is from the manual's changes and some searches, and not from every change of the code.
+
+## Verdicts of a third reader, not yet acted on
+
+- `abandoned_commits_fill_the_buffers_and_reads_fail`: nearly as strict. Its second read follows the primary's standing back, which might free leaked buffers. It should be shown to fail with the bug put back.
+- `follower_that_is_behind_never_asks_for_a_repair`: marked openly and unchanged, but its failure is untraced, and the mark would hide the first bug's return.
+- Of the four scripts that moved to idle cores, three moved fairly. `primary_mends_one_page_in_seconds` must be traced or moved back.
+- `old_follower_leaves_a_skipped_history_once_upgraded`: the replacement is allowed, but its deadline went from 45 to 90 s, and must go back.

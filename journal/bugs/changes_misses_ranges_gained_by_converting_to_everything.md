@@ -7,3 +7,5 @@
 - **Cost:** A conversion syncs once more. A former ship decodes its last label at each step, as a ship does, and `CHANGES` decodes the label twice on every node.
 - **Open:** The list is in the directory, so it goes if that is lost after the move. Noting all keys in every empty follower would give `OUTSIDE` to clients of databases that have no slices. A member's labels drop it too, as does a primary's search for an epoch beyond a gap in its log. That is `gained-range-forgotten`.
 - **Test:** `tests/faults/history/changes_misses_ranges_*.py` and `tests/replica/gained_ranges_test.cpp`. `changes_forgets_what_a_former_ship_gained.py` shows what is open.
+
+The variants of an emptied and a seeded ship are `changes_misses_ranges_that_an_emptied_ship_gained` and `changes_misses_ranges_that_a_seeded_ship_gained`.
