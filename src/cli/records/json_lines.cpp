@@ -73,7 +73,7 @@ class LineParser {
     size_t position = 0;
     bool deleted = false;
     bool gap = false;
-    bool if_absent = false;
+    std::optional<bool> if_absent;
     std::optional<Version> unwritten_since;
     for (const auto [name, value] : object) {
       const bool is_true = value.is_bool() && value.get_bool().value_unsafe();
@@ -86,9 +86,11 @@ class LineParser {
         else if (*field >= kIfValue)
           throw BadRecord(R"(if_value cannot be null: write "if_absent":true)");
       } else if (same_name(name, kIfAbsentField)) {
+        if (if_absent) throw BadRecord("if_absent is given twice");
         if (!value.is_bool()) throw BadRecord("if_absent must be true or false");
         if_absent = is_true;
       } else if (same_name(name, kIfUnwrittenField)) {
+        if (unwritten_since) throw BadRecord("if_unwritten_since is given twice");
         if (!value.is_int64() || value.get(unwritten_since.emplace()) != simdjson::SUCCESS)
           throw BadRecord("if_unwritten_since must be a version, as a whole number");
       } else if (same_name(name, kDeletedField) && is_true) {
@@ -104,7 +106,7 @@ class LineParser {
     const bool has_value = fields[kValue] || fields[kValueBase64];
     if (gap && !has_value) return;
     if (deleted && has_value) ignored_.add(kDeletedField);
-    decoder_.deliver(fields, deleted && !has_value, if_absent, unwritten_since);
+    decoder_.deliver(fields, deleted && !has_value, if_absent.value_or(false), unwritten_since);
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cli/records/condition_names.h"
 #include "cli/shell/text.h"
 
 namespace tidemark::cli {
@@ -89,7 +90,14 @@ void RecordDecoder::deliver(const Fields& fields, bool deleted, bool if_absent,
 }
 
 bool IgnoredFields::add(Bytes name) {
-  if (names_.size() >= kMaxIgnoredNames || std::ranges::find(names_, name) != names_.end()) return false;
+  if (std::ranges::find(names_, name) != names_.end()) return false;
+  if (looks_like_condition(name)) {
+    throw BadRecord(fmt::format(
+        "the field '{}' looks like a condition, but only JSON Lines has those, and they are if_value, "
+        "if_value_base64, if_absent and if_unwritten_since: correct it, or rename it",
+        without_controls(name.substr(0, 80))));
+  }
+  if (names_.size() >= kMaxIgnoredNames) return false;
   names_.emplace_back(name);
   return true;
 }

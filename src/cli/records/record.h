@@ -85,7 +85,7 @@ class RecordDecoder {
 // The first few names of fields that are not stored.
 class IgnoredFields {
  public:
-  // Returns whether the name is new, and was kept.
+  // Returns whether the name is new, and was kept. Throws BadRecord if it may be meant as a condition.
   bool add(Bytes name);
   // Tells the user, once for each name.
   void report(Bytes name);
