@@ -25,3 +25,10 @@ Four things keep the line short:
 
 An IPv6 /64 counts as one address. So does all of 127/8 but 127.0.0.1, since a local program can use any of them.
 A guesser with many addresses gets the rate for each, so a password should still be random.
+
+## Why a guesser behind a proxy must delay the others
+
+The node promises to check at most 10 wrong passwords a second from one address. Take two new connections from a proxy, one with the right password and one with a guess. Until it has checked them, the node sees no difference.
+Suppose that it answered every right password within a time *t*, however many guesses wait. A guesser then sends any number of guesses, waits *t*, and knows that all the unanswered ones are wrong. That is no bound at all.
+So a bound on guesses makes some right passwords from that address wait. A line for each user name would only move the guesser to the names that matter, and HTTP tries each password for `default` too.
+What removes the delay is a fact that the node lacks, the client's own address. A proxy has that, and can limit by it.

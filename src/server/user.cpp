@@ -61,6 +61,12 @@ void User::require_readable(const KeyRange& range) const {
   if (!readable.covers(range)) refuse(*this, "read", "all of that range", readable);
 }
 
+void User::require_sight_of_fleet() const {
+  if (sees_fleet()) return;
+  fail(Code::kNoPerm, "user {} has no permissions to see the fleet, which takes ~* with +@read or +@admin",
+       name);
+}
+
 void User::require_operations(Bytes operations) const {
   if (rights == kAllRights) return;  // only a user with all keys can operate
   for (ByteReader reader(operations); !reader.done();) {

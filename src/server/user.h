@@ -30,10 +30,16 @@ struct User {
   static User with_read_password();
 
   [[nodiscard]] bool has(Right right) const { return (rights & rights_of(right)) != 0; }
+  [[nodiscard]] bool may_read(Bytes key) const { return has(Right::kRead) && readable.contains(key); }
+  // The followers' names, tokens, slices and links are no business of one application among several.
+  [[nodiscard]] bool sees_fleet() const {
+    return has(Right::kOperate) || (has(Right::kRead) && readable.covers(KeyRange{}));
+  }
   // Each throws Error(kNoPerm).
   void require(Right right) const;
   void require_readable(Bytes key) const;
   void require_readable(const KeyRange& range) const;
+  void require_sight_of_fleet() const;
   // Takes a part of Commit::encoded().
   void require_operations(Bytes operations) const;
 

@@ -26,6 +26,7 @@ AT {version} RANGE a z, CHANGES 0 app/ b, CHANGES {version} s t BLOCK 99999, AT 
 SET secret 2, SET rates/1 2, SET audit/1 2 GET, MSET app/1 2 secret 2, MSETNX app/2 2 new 2, SETNX new 2,
 APPEND rates/1 2, APPEND audit/1 2, COMMIT IFUNWRITTEN audit/1 1,
 INCR rates/1, INCR audit/1, GETSET audit/1 2, GETDEL audit/1, GETDEL rates/1,
+DEL audit/1, UNLINK audit/2, SETNX audit/1 2, MSETNX app/2 2 audit/2 2, SET audit/1 2 NX, SET audit/2 2 XX,
 DEL app/1 secret, UNLINK secret, COMMIT IF secret 1 PUT app/1 2, COMMIT IFABSENT audit/2,
 COMMIT ADD secret 1, COMMIT DELRANGE app/ app0, BACKUP, TOKEN ISSUE x, DELTA BEGIN, GIVEUP x,
 GROUP TAKEOVER
@@ -76,6 +77,27 @@ def test_no_request_reaches_beyond_a_users_keys(node):
     assert list(client.scan_iter(count=1)) == wire.call("KEYS", "*")
     for request in "INCR app/1", "GET rates/1", "SET audit/1 x", "RANGE app/ app0", "CHANGES 0 app/ app0":
         assert not isinstance(wire.call(*request.split()), Refusal), request
+
+
+def test_a_user_that_may_only_write_gets_the_same_replies_whether_or_not_a_key_is_there(node):
+    def replies(key):
+        wire = log_in(node, "app")
+        wire.send(b"".join(encode(*each) for each in (["MULTI"], ["COMMIT", "DEL", key], ["EXEC"])))
+        version = [wire.reply() for _ in range(3)][-1][0]
+        return wire.call("COMMIT", "DEL", key) - version, wire.call("SET", key, "2", "KEEPTTL")
+
+    assert replies("audit/1") == replies("audit/2") == (1, "OK")
+
+
+def test_only_a_user_of_all_keys_sees_the_fleet(node):
+    for user, allowed in {"app": False, "cleaner": False, "viewer": True, "ops": True}.items():
+        headers = {"Authorization": "Basic " + base64.b64encode(f"{user}:{user}-pw".encode()).decode()}
+        for path in "/", "/metrics", "/v1/lag", "/v1/status?fleet=true":
+            assert fetch(node, path, headers=headers).status == (200 if allowed else 403), (user, path)
+        assert (b'"fleet":' in fetch(node, "/v1/status", headers=headers).body) == allowed
+        wire = log_in(node, user)
+        assert isinstance(wire.call("STATUS", "FLEET"), Refusal) != allowed
+        assert b'"role":"primary"' in wire.call("STATUS")
 
 
 def test_each_right_is_apart_and_the_grave_ones_are_logged(node):

@@ -113,14 +113,17 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
       fail(Code::kInvalid, "this path takes no body; write /v1/pin?ttl_ms=N");
     post_pin(head);
   } else if (path == "/v1/status") {
-    respond_from_pool(ReadTier::kShort,
-                      [&shared, with_fleet = HttpQuery(head.target, {"fleet"}).flag("fleet", true)](Reader&) {
-                        return HttpResponse{.body = status_json(shared, with_fleet) + "\n"};
-                      });
+    const bool with_fleet = HttpQuery(head.target, {"fleet"}).flag("fleet", user()->sees_fleet());
+    if (with_fleet) user()->require_sight_of_fleet();
+    respond_from_pool(ReadTier::kShort, [&shared, with_fleet](Reader&) {
+      return HttpResponse{.body = status_json(shared, with_fleet) + "\n"};
+    });
   } else if (path == "/v1/lag") {
     refuse_parameters(head.target);
+    user()->require_sight_of_fleet();
     respond({.body = shared.lag_history.to_json() + "\n"});
   } else if (path == "/metrics") {
+    user()->require_sight_of_fleet();
     respond_from_pool(ReadTier::kShort, [&shared](Reader&) {
       return HttpResponse{.content_type = kMetricsType, .body = metrics(shared)};
     });
@@ -133,6 +136,7 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
     refuse_parameters(head.target);
     get_primacy();
   } else if (const auto file = fleet_page_file(path)) {
+    user()->require_sight_of_fleet();
     respond(*file);
   } else {
     throw HttpError(

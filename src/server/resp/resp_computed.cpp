@@ -117,14 +117,17 @@ bool write_gives_value(Arguments request) {
   return std::ranges::any_of(request.subspan(3), [](Bytes word) { return is_word(word, "GET"); });
 }
 
-WriteReply add_computed_write(Commit& commit, Arguments request) {
+WriteReply add_computed_write(Commit& commit, Arguments request, const User& user) {
   const ComputedWrite& write = find_write(request[0]);
   const Arguments words = request.subspan(1);
-  if (write.run == set) parse_set(words);
+  const SetOptions options = write.run == set ? parse_set(words) : SetOptions();
+  const bool conditional = options.if_absent || options.if_there || write.run == set_if_all_absent;
   const bool gives_value = write_gives_value(request);
   if (gives_value) commit.require_absent(words[0]);
-  for (size_t i = 0; i < (write.run == set_if_all_absent ? words.size() : 1); i += 2)
+  for (size_t i = 0; i < (write.run == set_if_all_absent ? words.size() : 1); i += 2) {
     commit.add({write.kind, words[i], "0"});
+    if (conditional) user.require_readable(words[i]);
+  }
   return {gives_value ? WriteReply::Kind::kValue : WriteReply::Kind::kComputed};
 }
 

@@ -217,7 +217,7 @@ void RespConnection::plain_read(Arguments request) {
 
 void RespConnection::write(Arguments request) {
   Commit commit;
-  const WriteReply reply = add_write(commit, request);
+  const WriteReply reply = add_write(commit, request, *user());
   if (!reply.computed()) return submit(std::move(commit), reply, nullptr);
   auto transaction = std::make_shared<Transaction>(Transaction::Form::kOneRequest, session());
   transaction->queue_write(request);

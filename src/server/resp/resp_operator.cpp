@@ -58,6 +58,7 @@ void RespConnection::status(Arguments request) {
     return;
   }
   if (!is_word(request[1], "FLEET")) fail(Code::kInvalid, "syntax error; write STATUS [FLEET|MEMORY]");
+  user()->require_sight_of_fleet();
   reply_from_pool(ReadTier::kShort,
                   [&context = context()](Reader&) { return as_bulk(status_json(context, true)); });
 }

@@ -34,7 +34,7 @@ void Transaction::queue_write(Arguments request) {
   const size_t first = commit_.encoded().size();
   WriteReply reply;
   std::string refusal;
-  or_request_error(refusal, [&] { reply = add_write(commit_, request); });
+  or_request_error(refusal, [&] { reply = add_write(commit_, request, *session_->user); });
   if (!refusal.empty()) return queue_reply(std::move(refusal));
   writes_end_ = queued_.size() + 1;
   if (reply.computed()) {

@@ -1,5 +1,6 @@
 #include "server/resp/resp_writes.h"
 
+#include "base/printable.h"
 #include "resp/writer.h"
 #include "server/numbers.h"
 #include "server/operation_syntax.h"
@@ -44,11 +45,18 @@ WriteReply add_operations(Commit& commit, Arguments words) {
 
 }  // namespace
 
-WriteReply add_write(Commit& commit, Arguments request) {
+WriteReply add_write(Commit& commit, Arguments request, const User& user) {
   const Arguments words = request.subspan(1);
   if (is_word(request[0], "COMMIT")) return add_operations(commit, words);
   if (is_word(request[0], "DEL") || is_word(request[0], "UNLINK")) {
-    for (const Bytes key : words) commit.erase(key);
+    for (const Bytes key : words) {
+      commit.erase(key);
+      if (!user.writable.contains(key) || user.may_read(key)) continue;
+      fail(Code::kNoPerm,
+           "user {} has no permissions to read key {}, and the reply would tell whether it was there; send "
+           "COMMIT DEL key",
+           user.name, printable_start(key));
+    }
     return {WriteReply::Kind::kErasedCount, static_cast<uint32_t>(words.size())};
   }
   const bool sets_all = is_word(request[0], "MSET");
@@ -56,7 +64,7 @@ WriteReply add_write(Commit& commit, Arguments request) {
     fail(Code::kInvalid, "wrong number of arguments for '{}' command; give a value for each key",
          sets_all ? "mset" : "msetnx");
   if (!sets_all && !(is_word(request[0], "SET") && words.size() == 2))
-    return add_computed_write(commit, request);
+    return add_computed_write(commit, request, user);
   for (size_t i = 0; i < words.size(); i += 2) commit.put(words[i], words[i + 1]);
   return {WriteReply::Kind::kOk};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/resp/answering.h"
+#include "server/user.h"
 
 namespace tidemark::server {
 
@@ -22,15 +23,15 @@ struct WriteReply {
 };
 
 // Adds the request's operations, or for a computed one those that name what it may do. If it throws, some may
-// have been added.
-WriteReply add_write(Commit& commit, Arguments request);
+// have been added. Of the user's rights it checks only those that the reply takes beyond the operations.
+WriteReply add_write(Commit& commit, Arguments request, const User& user);
 
 // `erased` is what is left of CommitResult::erased; the request's part is taken from it.
 void put_write_reply(std::string& out, WriteReply reply, Version version, Bytes& erased);
 
 // Both are in resp_computed.cpp. The second makes the edits and appends the reply; `to` reads from
 // `decision`.
-WriteReply add_computed_write(Commit& commit, Arguments request);
+WriteReply add_computed_write(Commit& commit, Arguments request, const User& user);
 void compute_write(Decision& decision, const Answering& to, Arguments request);
 // Whether its reply holds its key's value.
 bool write_gives_value(Arguments request);
