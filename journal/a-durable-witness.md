@@ -73,6 +73,32 @@ That needs one of the parents to be writable, and to stay. For the other cases:
 | Refuse to go on from a copy where no parent takes the count | No. A move into a container with a read-only parent would need `--force`. |
 | Take a directory's new time of change for a rename | No. In a container, a rename aside and back leaves just what `chmod 700 DIR` does, which entry points run at each start. Every restart would fence. And a `chown -R` would hide it. |
 
+## A count further up
+
+The originals see the same in two runs: they are renamed aside and back, or a copy runs in between. Times of change, handles and mounts tell at most of the rename, and a `chmod` beside a new file leaves the same times.
+So only the copy can make the difference, by writing where the originals will look. The search had looked for them. They can as well look for it, in places that both know without any search.
+
+| Place | Verdict |
+|---|---|
+| Every folder above either directory | Chosen. They are on the node's own path, so none is a dead mount. One of them stays where it is, unless the whole volume is swapped. `/` is left out, to keep it tidy. |
+| Only the highest that takes it | No. In a container that is the one that does not last. |
+| `/var/tmp` | Chosen, for a user who may write none of those. It outlasts a reboot. |
+| `/var/lib/tidemark-copies` | Chosen. The package's units have a private `/var/tmp`, and its user can write nothing above its two folders. |
+| The originals wait for their followers before they commit | No. The roll call asks them already, and P7 forbids more. |
+| The copy refuses if no place takes the count | No. It cannot tell whether a place lasts, and `restore` is already the operator's word that the originals are gone. |
+
+The file is named by the database and the data's path. So a neighbour at the same path is fenced only if it is a primary of the same database, which is then rightly so. Followers and members leave none: clones of a follower share both names,
+and neither has commits that it alone confirmed. A witness that is new or has moved takes over the count that it finds, or it would fence itself.
+
+It costs a few small files that nothing removes, two syncs for each as a copy goes on, and two `stat`s for each folder at a start. A trial restore of the same database at the same path, in a sandbox that shares one of these folders,
+fences the true primary at its next start, until a plain `restore`.
+
+### What is left is the rolled-back volume
+
+Let the copy be able to write no place that the originals later see. In the first run the primary stops at t, its volume is unmounted, and it is mounted and started at u with every follower away. P1 and P7 make it serve.
+In the second a copy of that volume commits between t and u, on another machine or in a container of its own. The originals have the same bytes, times, handles and messages in both. That is
+[the proof for a rollback](proofs-of-limits.md#a-rolled-back-single-primary-serves-without-its-later-commits), with the original as the snapshot.
+
 ## A primary that was put back
 
 | Option | Verdict |

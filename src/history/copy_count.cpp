@@ -4,25 +4,49 @@
 #include <set>
 
 #include "base/hash.h"
+#include "history/shown_in_memory.h"
 
 namespace tidemark {
 namespace {
 
 constexpr Envelope kEnvelope{"TIDECOPY"};
 
+std::string name(std::string_view hash) { return fmt::format(".tidemark-{}.copies", hash); }
+
 std::set<Path> places(Disk& disk, const Path& witness, const Path& directory) {
-  const auto name = [](std::string_view hash) { return fmt::format(".tidemark-{}.copies", hash); };
   // Containers can have one path for their data, and state directories side by side.
   const std::string own = to_hex(bytes_of(sha256({witness.string()})).substr(0, 16));
   return {witness.parent_path().parent_path() / name(own),
           disk.canonical(directory).parent_path() / name(witness.stem().string())};
 }
 
-}  // namespace
+bool may_enter(Disk& disk, const Path& folder) try {
+  return disk.exists(folder / ".");
+} catch (const Error&) {
+  return false;
+}
 
-uint64_t read_copy_count(Disk& disk, const Path& witness, const Path& directory) {
+// It looks into no folder but these, since any other can be a dead mount or a neighbour's.
+std::set<Path> places(const FarCount& far) {
+  if (!commits_alone(far.record)) return {};
+  const Path directory = far.disk.canonical(far.directory);
+  // The package makes the second, since its units have a /var/tmp of their own.
+  std::set<Path> folders{"/var/tmp", "/var/lib/tidemark-copies"};
+  for (const Path& own : {directory, far.witness.parent_path()}) {
+    for (Path above = own.parent_path(); above.has_relative_path(); above = above.parent_path())
+      folders.insert(above);
+  }
+  const Digest hash = sha256({bytes_of(far.record.database), directory.string()});
+  std::set<Path> found;
+  for (const Path& folder : folders) {
+    if (may_enter(far.disk, folder)) found.insert(folder / name(to_hex(bytes_of(hash).substr(0, 16))));
+  }
+  return found;
+}
+
+uint64_t read_highest(Disk& disk, const std::set<Path>& places) {
   uint64_t count = 0;
-  for (const Path& place : places(disk, witness, directory)) {
+  for (const Path& place : places) {
     try {
       if (const auto content = read_wrapped(disk, place, kEnvelope))
         count = std::max(count, ByteReader(*content).fixed<uint64_t>());
@@ -36,16 +60,11 @@ uint64_t read_copy_count(Disk& disk, const Path& witness, const Path& directory)
   return count;
 }
 
-bool has_copy_count_since(Disk& disk, const Path& witness, const Path& directory, uint64_t unix_micros) {
-  return std::ranges::any_of(places(disk, witness, directory), [&](const Path& place) {
-    return disk.exists(place) && disk.times(place).changed / 1000 >= unix_micros;
-  });
-}
-
-void write_copy_count(Disk& disk, const Path& witness, const Path& directory, uint64_t count) {
+// Returns a failure if no place took it.
+std::optional<Error> write_each(Disk& disk, const std::set<Path>& places, uint64_t count) {
   std::optional<Error> failure;
   bool written = false;
-  for (const Path& place : places(disk, witness, directory)) {
+  for (const Path& place : places) {
     try {
       replace_file(disk, place, kEnvelope.wrap(bytes_of(count)));
       written = true;
@@ -55,7 +74,27 @@ void write_copy_count(Disk& disk, const Path& witness, const Path& directory, ui
       failure = error;
     }
   }
-  if (failure && !written) throw Error(*failure);
+  return written ? std::nullopt : failure;
 }
+
+}  // namespace
+
+uint64_t read_copy_count(Disk& disk, const Path& witness, const Path& directory) {
+  return read_highest(disk, places(disk, witness, directory));
+}
+
+bool has_copy_count_since(Disk& disk, const Path& witness, const Path& directory, uint64_t unix_micros) {
+  return std::ranges::any_of(places(disk, witness, directory), [&](const Path& place) {
+    return disk.exists(place) && disk.times(place).changed / 1000 >= unix_micros;
+  });
+}
+
+void write_copy_count(Disk& disk, const Path& witness, const Path& directory, uint64_t count) {
+  if (const auto failure = write_each(disk, places(disk, witness, directory), count)) throw Error(*failure);
+}
+
+uint64_t FarCount::read() const { return read_highest(disk, places(*this)); }
+
+void FarCount::write(uint64_t count) const { write_each(disk, places(*this), count); }
 
 }  // namespace tidemark

@@ -3,6 +3,7 @@
 // the state directory and next to the data directory. A witness with a lower count has been superseded.
 #pragma once
 
+#include "history/witness_record.h"
 #include "io/disk.h"
 
 namespace tidemark {
@@ -13,5 +14,20 @@ uint64_t read_copy_count(Disk& disk, const Path& witness, const Path& directory)
 bool has_copy_count_since(Disk& disk, const Path& witness, const Path& directory, uint64_t unix_micros);
 // Durably. Throws if neither place takes it.
 void write_copy_count(Disk& disk, const Path& witness, const Path& directory, uint64_t count);
+
+// Those two places can be renamed along, or be read-only. So a node that alone confirms commits also leaves
+// the count in every folder further up, and in two that belong to the machine. Others share those, so the
+// file is named by the database too.
+struct FarCount {
+  Disk& disk;
+  Path witness;
+  Path directory;
+  const WitnessRecord& record;
+
+  // 0 for any other node. Throws if a file that is there cannot be read.
+  [[nodiscard]] uint64_t read() const;
+  // Durably, wherever it can.
+  void write(uint64_t count) const;
+};
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 
 #include "history/copy_count.h"
 #include "history/last_path.h"
+#include "history/shown_in_memory.h"
 #include "history/standing.h"
 
 namespace tidemark {
@@ -115,7 +116,7 @@ WitnessFile::WitnessFile(Disk& disk, const Path& state_directory, const Path& di
                  former->string());
     }
   }
-  if (const auto noted = record_ && record_->copied ? former_path(disk, directory) : std::nullopt;
+  if (const auto noted = !record_ || record_->copied ? former_path(disk, directory) : std::nullopt;
       noted && !left_behind(disk, *noted, directory))
     moved_from_ = *noted;
   disk.sync_directory(state_directory);
@@ -185,8 +186,11 @@ void WitnessFile::load(const Path& file) {
   }
   uint64_t recalled = 0;
   if (newest) std::istringstream(disk_.recall(count_in_memory(file, newest->record))) >> recalled;
-  const uint64_t copies_run = std::max(recalled, read_copy_count(disk_, file, directory_));
-  const uint64_t most_copies = std::max({last_.copies, copies_run, newest ? newest->copies : 0});
+  const uint64_t far = newest ? FarCount{disk_, path_, directory_, newest->record}.read() : 0;
+  // A witness that moves here was not here when that count was left.
+  const uint64_t copies_run =
+      std::max({recalled, read_copy_count(disk_, file, directory_), file == path_ ? far : 0});
+  const uint64_t most_copies = std::max({last_.copies, copies_run, far, newest ? newest->copies : 0});
   const std::optional<FileTally> tally = file_->tally();
   const FileTally reached = tally.value_or(FileTally());
   // An older release knows no count, and as with a canary its restore may have come after one.
@@ -241,11 +245,7 @@ std::optional<WitnessRecord> WitnessFile::read() const {
 
 void WitnessFile::save(const WitnessRecord& record) {
   const std::lock_guard lock(writing_);
-  // Not before it goes on, so that the originals can still be put back after a copy was only refused.
-  if (record_ && record_->copied && !record.copied) {
-    ++last_.copies;
-    write_count();
-  }
+  count_copies(record);
   if (renewed_) {
     changed_under_canary_ = true;
     if (!move_on(record)) write(record, last_.canary);
@@ -263,6 +263,23 @@ void WitnessFile::save(const WitnessRecord& record) {
     // A full disk must not stop the change. look_after() tries again.
     if (error.code() != Code::kNoSpace) throw;
   }
+}
+
+// Not before it goes on, so that the originals can still be put back after a copy was only refused.
+void WitnessFile::count_copies(const WitnessRecord& next) {
+  const bool known = record_ && record_->database == next.database;
+  const bool was_copy = record_ && record_->copied && !next.copied;
+  // A restore that skips has taken data without its witness, which may be aside with the originals.
+  const bool counts = was_copy || (!known && next.primary && next.spent != 0);
+  const FarCount far{disk_, path_, directory_, next};
+  // Its start could not look for this count.
+  if (!known || !commits_alone(*record_)) last_.copies = std::max(last_.copies, far.read());
+  if (!counts) return;
+  const FarCount former{disk_, path_, moved_from_.empty() ? directory_ : moved_from_, next};
+  last_.copies = std::max(last_.copies, former.read()) + 1;
+  far.write(last_.copies);
+  if (!moved_from_.empty()) former.write(last_.copies);
+  if (was_copy) write_count();
 }
 
 // Only where a start would take the tally's loss for the sign of a copy. A new header needs a slot as well.

@@ -67,6 +67,7 @@ class WitnessFile {
   Canary durable_canary(const Canary& kept = {});
   void renew_canary();
   // These need `writing_`.
+  void count_copies(const WitnessRecord& next);
   void write_count();
   bool move_on(const WitnessRecord& record);
   void write(const WitnessRecord& record, Canary canary, bool closes = false);

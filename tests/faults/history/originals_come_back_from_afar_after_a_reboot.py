@@ -2,7 +2,6 @@
 renamed back from another folder, after a reboot. It must not serve without that commit. CONTROL=1 makes no
 copies, and it must serve.
 """
-# Known issue: originals-back
 from faults import Disk, own_mounts
 
 own_mounts()

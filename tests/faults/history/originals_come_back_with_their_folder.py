@@ -1,7 +1,6 @@
 """A primary takes a commit on a copy of the folder that holds its directories, and the original is renamed
 back. It must not serve without that commit. CONTROL=1 makes no copy, and it must serve.
 """
-# Known issue: originals-back
 import os
 
 from faults import own_mounts
