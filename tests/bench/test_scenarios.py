@@ -150,10 +150,20 @@ def test_a_crowd_returns_through_relays_after_a_hurried_shift(lab):
     assert figures["steady.depth"] == "2" and "let all ships back in 1 s" in output
 
 
-def seconds_to_write_beside_the_node(group, count):
+def directory_of_the_node(group):
     pid = (group / "cgroup.procs").read_text().split()[0]
-    directory = Path(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2])
-    write = f"dd if=/dev/zero of=/proc/{pid}/root{directory}/probe bs=4k count={count} oflag=direct"
+    return Path(f"/proc/{pid}/root" + Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2])
+
+
+def has_a_limit_on_its_device(group):
+    device = directory_of_the_node(group).stat().st_dev
+    files = [*group.glob("io.max"), *Path("/sys/fs/cgroup").glob("blkio/blkio.throttle.*_device")]
+    lines = [line for file in files for line in file.read_text().splitlines()]
+    return any(line.startswith(f"{os.major(device)}:{os.minor(device)} ") for line in lines)
+
+
+def seconds_to_write_beside_the_node(group, count):
+    write = f"dd if=/dev/zero of={directory_of_the_node(group)}/probe bs=4k count={count} oflag=direct"
     began = time.monotonic()
     subprocess.run(["sh", "-c", f"echo $$ > {group}/cgroup.procs && exec {write}"], check=True)
     return time.monotonic() - began
@@ -169,6 +179,7 @@ def test_the_field_case_limits_the_ships_device_and_leaves_nothing_behind_if_kil
         try:
             (ship,) = (group for group in groups if "primary" not in group.name)
             assert 750 / seconds_to_write_beside_the_node(ship, 750) < 250
+            assert [group for group in groups if has_a_limit_on_its_device(group)] == [ship]
         finally:
             run.kill()
     assert len(groups) == 2
