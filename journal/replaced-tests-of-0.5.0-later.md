@@ -154,9 +154,21 @@ The reader wrote none of this. All verdicts are by reading, at ae1df883. Nothing
 - In the limits of `group.md`, "In five cases" runs into the entry above it.
 - I found no step for users that the changelog lacks, and no outdated caveat. That is from the manual's changes and some searches, and not from every change of the code.
 
-## Verdicts of a third reader, not yet acted on
+## Verdicts of a third reader
 
 - `abandoned_commits_fill_the_buffers_and_reads_fail`: nearly as strict. Its second read follows the primary's standing back, which might free leaked buffers. It should be shown to fail with the bug put back.
 - `follower_that_is_behind_never_asks_for_a_repair`: marked openly and unchanged, but its failure is untraced, and the mark would hide the first bug's return.
 - Of the four scripts that moved to idle cores, three moved fairly. `primary_mends_one_page_in_seconds` must be traced or moved back.
 - `old_follower_leaves_a_skipped_history_once_upgraded`: the replacement is allowed, but its deadline went from 45 to 90 s, and must go back.
+
+### What the lead did about them
+
+- `old_follower_never_leaves_a_skipped_history` has its name and its 45 s again.
+- `abandoned_commits_fill_the_buffers_and_reads_fail` passes with the commit's receipt taken out, and so does its text of 0.4.0. So the second read did not weaken it. A waiting primary now ends each
+  commit's wait, which frees the claim as well: the buffers stayed at 0 to 1 MB throughout. The script still guards the outcome, but no test shows the receipt alone.
+- `primary_mends_one_page_in_seconds` judges the disk's syncs. Its 1,017 pages are mended in turn, with 2,862 syncs. With 50 ms added to each sync, 266 were mended in 92 s, at a steady pace.
+  Nothing stands still, so it stays among the timed scripts.
+- `large_values_never_mended` judges the disk's reads: the primary reads 890 MB past the kernel's cache for one sector under 320 MB of values. It stays there too.
+- `Site.mend` helps a member past a lost vote only in scripts that say `spoiled=True`. Of 112 scripts, 18 used that help.
+- The field case's test again shows that only the ship's device has a limit.
+- The lossy link's skip stays. It applies only to a run that has missed the limit, in a process that stood still.

@@ -45,7 +45,7 @@ def twins_take_turns(suffix, before_the_cut=(), after_the_cut=(), clone_confirms
     True for the clone. With CONTROL=1 the same twin starts again.
     """
     for size in 2, 3:
-        site = Site(size, on_disks=[size])
+        site = Site(size, on_disks=[size], spoiled=True)
         boot, name = take_clone(site.last), site.last.name
         assert site.whole()
 

@@ -134,11 +134,12 @@ class Site(Pair, Ledger):
     """`first` begins as the primary. With `size` 3, `last` can confirm commits that `standby` lacks.
 
     The members whose numbers are in `on_disks` each have a `disk` of their own. `nodes` and `ledger` take up
-    what was there before the pair.
+    what was there before the pair. `spoiled` says that the script loses or puts back a member's files, after
+    which alone `mend` may need an operator.
     """
 
-    def __init__(self, size=2, on_disks=(), disk_mb=100, options=(), nodes=(), ledger=None):
-        ledger = ledger or Ledger()
+    def __init__(self, size=2, on_disks=(), disk_mb=100, options=(), nodes=(), ledger=None, spoiled=False):
+        ledger, self.spoiled = ledger or Ledger(), spoiled
         self.acknowledged, self.numbers = ledger.acknowledged, ledger.numbers
         self.root, self.followers, self.links = tempfile.mkdtemp(dir=TMP), [], []
         if not nodes:
@@ -205,7 +206,8 @@ class Site(Pair, Ledger):
             link.cut, link.delay = False, 0
         for member in self.members:
             member.proc.send_signal(signal.SIGCONT) if is_up(member) else member.start()
-        self.help_past_a_stranger()
+        if self.spoiled:
+            self.help_past_a_stranger()
         if not self.whole():
             self.describe()
             finish(False, "with every member back, not all count")

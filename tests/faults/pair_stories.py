@@ -21,7 +21,7 @@ def standby_goes_back(prepare, meets_primary=False):
     catch up over a slow link before the primary is lost. CONTROL=1 only restarts it.
     """
     for size in 2, 3:
-        site = Site(size)
+        site = Site(size, spoiled=True)
         go_back = prepare(site, site.last)
         if size == 3:
             site.wiring.cut(site.standby)

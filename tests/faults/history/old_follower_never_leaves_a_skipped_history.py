@@ -52,7 +52,7 @@ if not CONTROL:
     ship.stop()
     ship.program = []
     ship.start()
-left = until(lambda: put(heir, "tick", "v") and read(ship, "k")[2] == [b"current"], 90, 0.5)
+left = until(lambda: put(heir, "tick", "v") and read(ship, "k")[2] == [b"current"], 45, 0.5)
 after = read(ship, "k")
 finish(
     left and after[1] != before[1], f"the ship read {before}, then {after}, and is {ship.status()['state']}"

@@ -9,7 +9,7 @@ from faults import CONTROL
 from pair_rig import Site
 from rig import finish
 
-site = Site()
+site = Site(spoiled=True)
 site.follower("ship").stop()
 site.standby.stop()
 copy = copy_beside(site, site.standby, "copy")

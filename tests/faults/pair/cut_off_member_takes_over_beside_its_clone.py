@@ -12,7 +12,7 @@ from pair_rig import Site, must
 from rig import BIN, finish, until
 
 for hears_first in True, False:
-    site = Site(on_disks=[2])
+    site = Site(on_disks=[2], spoiled=True)
     take_clone(site.standby)
     clone, disk = site.node("clone"), site.standby.disk
     mount = f'mount -o loop {disk.image}.clone {disk.root} && exec "$@"'

@@ -11,7 +11,7 @@ from pair_stories import lose_the_primary
 from rig import finish, until
 
 for file in "fleet", "member":
-    site = Site()
+    site = Site(spoiled=True)
     ship = site.follower("ship")
     assert until(lambda: os.path.exists(f"{site.first.dir}/fleet"), 20)
     site.commit(site.first, 200, 50_000)

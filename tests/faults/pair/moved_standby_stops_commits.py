@@ -6,7 +6,7 @@ from faults import CONTROL, copy_out
 from pair_rig import Site
 from rig import free_port
 
-site = Site()
+site = Site(spoiled=True)
 site.follower("ship").stop()
 for address in site.standby.addr, f"127.0.0.1:{free_port()}":
     site.standby.stop()

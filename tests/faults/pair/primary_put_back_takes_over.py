@@ -4,7 +4,7 @@ standby down it must not take over, even by --force. CONTROL=1 leaves the direct
 from faults import CONTROL, copy_out
 from pair_rig import Site
 
-site = Site()
+site = Site(spoiled=True)
 site.first.kill()
 put_back = copy_out(site.first.dir)
 site.mend()

@@ -7,7 +7,7 @@ from faults import CONTROL
 from pair_rig import Site, damage, wipe
 from rig import until
 
-site = Site()
+site = Site(spoiled=True)
 site.follower("depot")
 assert until(lambda: os.path.exists(f"{site.first.dir}/fleet"), 20)
 site.first.kill(), site.standby.kill()

@@ -7,7 +7,7 @@ import os
 from faults import CONTROL, promote
 from pair_rig import Site, must
 
-site = Site()
+site = Site(spoiled=True)
 site.commit(site.first, 200, 500)
 site.first.kill(), site.standby.kill()
 if not CONTROL:

@@ -9,7 +9,7 @@ from pair_rig import Site, must
 from rig import finish
 
 for size in 2, 5:
-    site = Site(size)
+    site = Site(size, spoiled=True)
     link = site.link(site.first)
     relay = site.follower("relay", link)
     left = [*site.members[1 : size // 2], site.follower("ship", relay, site.first)]

@@ -9,7 +9,7 @@ from faults import CONTROL
 from pair_rig import Site, back_up, must, refuses_restore
 from rig import TMP
 
-site = Site()
+site = Site(spoiled=True)
 depot = site.follower("depot", relays=False)
 site.first.kill()
 site.take_over(site.standby)

@@ -7,7 +7,7 @@ import os
 from faults import CONTROL, copy_out
 from pair_rig import Site
 
-site = Site()
+site = Site(spoiled=True)
 nodes = [site.follower("depot"), site.standby, site.first]
 for node in nodes:
     node.stop()

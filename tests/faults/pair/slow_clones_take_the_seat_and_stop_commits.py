@@ -8,7 +8,7 @@ from faults import CONTROL
 from pair_rig import Site
 from rig import finish
 
-site = Site()
+site = Site(spoiled=True)
 site.standby.stop()
 clones = [copy_beside(site, site.standby, f"clone{number}") for number in range(4)]
 site.mend()

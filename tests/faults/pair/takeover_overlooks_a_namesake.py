@@ -5,7 +5,7 @@ lost. CONTROL=1 gives each a name of its own.
 from faults import CONTROL
 from pair_rig import Site, follow
 
-site = Site()
+site = Site(spoiled=True)
 ashore = site.link(site.first)
 site.follower("ship", ashore, relays=False, options=("--source", ashore.addr))
 second = site.follower("other-ship", site.first, relays=False, options=("--source", site.first.addr))

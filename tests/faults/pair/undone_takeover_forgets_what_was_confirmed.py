@@ -10,7 +10,7 @@ from group_rig import takeover
 from pair_rig import Site, back_up, restore_member
 from pair_stories import lose_the_primary
 
-site = Site()
+site = Site(spoiled=True)
 backup = back_up(site.first)
 site.commit(site.first, 50, 100_000)
 site.first.kill()

@@ -17,7 +17,7 @@ from seat_rig import book, finish_by_what_it_holds, seat_becomes
 from faults import CONTROL
 from pair_rig import Site, wipe
 
-site = Site(size=3)
+site = Site(size=3, spoiled=True)
 m1, m2, m3 = site.members
 m3.kill()
 seat_becomes(m1, m3, "away")
