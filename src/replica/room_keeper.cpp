@@ -67,7 +67,7 @@ void RoomKeeper::review(Store& store, const StoreStats& stats) {
   if (ended) next_ending_ = clock_.now() + kBetweenEndings;
   if (ended || (lacks && clock_.now() >= next_hurry_)) {
     next_hurry_ = clock_.now() + kBetweenHurries;
-    store.upkeep().hurry_for_room();
+    store.upkeep().hurry_for_room(wanted);
   }
 }
 

@@ -16,6 +16,7 @@ constexpr uint64_t kMostStepBytes = 2 << 20;
 // Of pages that old snapshots keep, so much may lie outside the cache: journal/beyond-the-cache.md.
 constexpr uint64_t kMostExcusedBytes = uint64_t{64} << 20;
 constexpr size_t kStepsAfterLongWait = 16;
+constexpr uint64_t kIdFiles = 8;
 constexpr size_t kPagesPerCleaning = 256;
 // After a checkpoint that stacked one in so many, the next does not wait to be pressed.
 constexpr uint64_t kPagesPerStacked = 32;
@@ -65,7 +66,9 @@ bool Checkpointer::disk_is_short() const {
 void Checkpointer::measure_room() {
   parts_.room.measure();
   parts_.log.set_segment_bytes(log_file_bytes());
-  parts_.ids.set_file_bytes(log_file_bytes());
+  // Ids that leave the disk free their room a file at a time too.
+  const uint64_t id_file = std::max(parts_.ids.saved_bytes() / kIdFiles, parts_.options.least_id_bytes / 2);
+  parts_.ids.set_file_bytes(std::min(log_file_bytes(), id_file));
 }
 
 // Further pages in memory that old snapshots keep come out of the same cache. Some room always stays, so that
@@ -201,6 +204,7 @@ bool Checkpointer::cleaning_is_due() {
 }
 
 void Checkpointer::hurry_for_room(uint64_t bytes) {
+  ask_ids_for_room(bytes);
   wanted_bytes_ = bytes;
   wanted_at_change_ = parts_.tip.changes();
   wanted_until_ = parts_.environment.clock.now() + kWantedFor;
@@ -274,7 +278,8 @@ void Checkpointer::begin() {
               .fill = std::clamp(fill(), kFillWhenDue, 1.0),
               .after_a_pass = !cleaner_.walking(),
               .hurried = hurried_.exchange(false),
-              .keeps_all_ids = std::exchange(keeps_all_ids_, false)});
+              .keeps_all_ids = std::exchange(keeps_all_ids_, false),
+              .wanted_of_ids = std::exchange(ids_due_, std::nullopt).value_or(0)});
   stacked_ = false;
   pace();
 }
@@ -314,9 +319,8 @@ void Checkpointer::finish() {
   next.root = saved_ref(tree.snapshot->root());
   next.log_start = run_->log_end;
   next.erases = tree.erases.encode();
-  const uint64_t allowance =
-      parts_.room.now().id_allowance(parts_.ids.saved_bytes(), manifest_.used.segments().size());
-  next.commit_ids = parts_.ids.save(run_->ids, run_->keeps_all_ids ? UINT64_MAX : allowance);
+  next.commit_ids =
+      parts_.ids.save(run_->ids, run_->keeps_all_ids ? UINT64_MAX : id_allowance(run_->wanted_of_ids));
   const uint64_t written = parts_.file.records().bytes_written();
   last_segments_written_ =
       (written - std::exchange(written_before_, written)) / parts_.file.layout().segment_bytes();
@@ -415,6 +419,31 @@ void Checkpointer::adopt_staged(const Target& target, const SegmentUse& added, c
   last_begun_ = parts_.environment.clock.now();
 }
 
+uint64_t Checkpointer::id_allowance(uint64_t wanted) const {
+  return std::max(
+      parts_.room.now().id_allowance(parts_.ids.saved_bytes(), manifest_.used.segments().size(), wanted),
+      parts_.options.least_id_bytes);
+}
+
+void Checkpointer::review_ids() {
+  const uint64_t wanted = asked_of_ids_.exchange(0);
+  if (running() || ids_due_) return;
+  const StoreRoom room = parts_.room.now();
+  // They leave only with a new header, which needs some room itself.
+  const bool would_help = wanted > room.bytes && wanted <= room.bytes + parts_.ids.saved_bytes() &&
+                          room.admits(StoreRoom::Use::kFreesMuch, 0, 0);
+  if (would_help && !has_work() && parts_.ids.exceed(id_allowance(wanted))) {
+    ids_due_ = wanted;
+  } else if (parts_.ids.some_left_the_disk() && wanted == 0 &&
+             std::min(room.bytes / 2, room.beyond_margin(0, manifest_.used.segments().size())) >=
+                 parts_.ids.bytes()) {
+    const auto lock = parts_.tip.lock();
+    parts_.ids.save_again();
+    ids_due_ = 0;
+  }
+  if (ids_due_) hurry();
+}
+
 bool Checkpointer::may_keep_all_ids() {
   uint64_t bytes = 0;
   {
@@ -426,7 +455,10 @@ bool Checkpointer::may_keep_all_ids() {
   return keeps_all_ids_ = parts_.room.now().admits(StoreRoom::Use::kAdds, bytes, 0);
 }
 
-void Checkpointer::drop_spare_log() { parts_.log.trim(manifest_.log_start); }
+void Checkpointer::drop_spare_log() {
+  parts_.log.trim(manifest_.log_start);
+  parts_.ids.trim(manifest_.commit_ids);
+}
 
 void Checkpointer::shrink_files() {
   const bool idle = parts_.environment.clock.now() - last_begun_ >= 2 * parts_.options.checkpoint_interval;

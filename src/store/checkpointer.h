@@ -31,7 +31,7 @@ class Checkpointer {
   [[nodiscard]] bool running() const { return run_ || settling_; }
   [[nodiscard]] bool has_work() const {
     return running() || parts_.tip.changes() != saved_changes_ || parts_.tip.unsaved_pages() != 0 ||
-           cleaner_.copied().use.pages() != 0 || cleaner_.copied().segments.size() != 0;
+           cleaner_.copied().use.pages() != 0 || cleaner_.copied().segments.size() != 0 || ids_due_;
   }
   [[nodiscard]] bool due() const;
   // Begins a checkpoint, or goes on with one. Can be repeated after kNoSpace.
@@ -47,6 +47,9 @@ class Checkpointer {
                     std::optional<Version> lost_ids);
   // Whether ids that left a tight disk would fit beside its reserve. If so, the next checkpoint lets none go.
   bool may_keep_all_ids();
+  // Makes a checkpoint due if the saved ids must give way to a change that waits, or if those that did fit
+  // again. There may be no staged tree.
+  void review_ids();
   // Gives back the free space that the next checkpoint is unlikely to need.
   void shrink_files();
   // Gives back all of it, if the disk is short or a commit lacks room. The log, the headers and open
@@ -72,6 +75,8 @@ class Checkpointer {
   void hurry_for_room() { hurried_ = room_wanted_ = spare_wanted_ = true; }
   // The same for one that needs so much room, and is tried again and again.
   void hurry_for_room(uint64_t bytes);
+  // Once nothing else is left to free, the oldest ids leave the disk for a change that needs so much room.
+  void ask_ids_for_room(uint64_t bytes) { asked_of_ids_ = bytes; }
   void note_behind();
   [[nodiscard]] bool behind() const { return parts_.environment.clock.now() < behind_until_.load(); }
   [[nodiscard]] bool overdue() const;
@@ -99,6 +104,7 @@ class Checkpointer {
     bool after_a_pass;  // of the cleaner
     bool hurried;
     bool keeps_all_ids;
+    uint64_t wanted_of_ids;
   };
 
   [[nodiscard]] uint64_t memory_for_unsaved() const;
@@ -107,6 +113,7 @@ class Checkpointer {
   // How much log makes a checkpoint due.
   [[nodiscard]] uint64_t log_limit() const;
   [[nodiscard]] uint64_t log_file_bytes() const;
+  [[nodiscard]] uint64_t id_allowance(uint64_t wanted) const;
   [[nodiscard]] bool disk_is_short() const;
   [[nodiscard]] bool nearly_full() const;
   // Commits wait for what a checkpoint can free before any is refused.
@@ -134,6 +141,7 @@ class Checkpointer {
   Cleaner cleaner_;
   std::unique_ptr<Run> run_;
   bool keeps_all_ids_ = false;
+  std::optional<uint64_t> ids_due_;  // with the room that they must leave
   bool settling_ = false;
   bool stacked_ = false;       // by the latest checkpoint, so far
   bool stacked_many_ = false;  // by the last one that ended
@@ -154,6 +162,7 @@ class Checkpointer {
   std::atomic<bool> hurried_ = false;
   std::atomic<bool> room_wanted_ = false;
   std::atomic<bool> spare_wanted_ = false;
+  std::atomic<uint64_t> asked_of_ids_ = 0;
   std::atomic<uint64_t> wanted_bytes_ = 0;
   std::atomic<uint64_t> wanted_at_change_ = 0;
   std::atomic<Instant> wanted_until_{};

@@ -90,6 +90,7 @@ CommitIds::CommitIds(Log& log, const Manifest& manifest, size_t window,
   }
   if (after_hole) skip_to(manifest.label.version + 1);
   if (any_hole && !failed_reads.any()) save_again();
+  bytes_ = window_.bytes();
   log_.resume();
 }
 
@@ -269,10 +270,11 @@ SavedIds CommitIds::save(Capture& capture, uint64_t most_bytes) {
   for (; !records_.empty() && saved_slots_ - records_.front().slots >= window_slots_; records_.pop_front()) {
     saved_slots_ -= records_.front().slots;
   }
-  for (; records_.size() > 1 && saved_bytes() > most_bytes; records_.pop_front()) {
+  for (; exceed(most_bytes); records_.pop_front()) {
     saved_slots_ -= records_.front().slots;
     saved_since_ = records_.front().newest + 1;
   }
+  some_left_the_disk_ = saved_since_ > capture.complete_since;
   return {records_.empty() ? log_.end() : records_.front().start, log_.end(),
           std::max(capture.complete_since, saved_since_)};
 }

@@ -67,9 +67,14 @@ class CommitIds {
   [[nodiscard]] size_t bytes() const { return bytes_; }
   Capture capture();
   // Returns what the next header must name. Can be repeated after kNoSpace. The oldest ids beyond
-  // `most_bytes` leave the disk, and are then remembered only until a restart.
+  // `most_bytes` leave the disk, and are then in memory alone until save_again().
   SavedIds save(Capture& capture, uint64_t most_bytes);
   [[nodiscard]] uint64_t saved_bytes() const { return saved_slots_ * IdWindow::kSlotBytes; }
+  // As save(), these are for the checkpoint alone. Whether that would let any go, and whether it has.
+  [[nodiscard]] bool exceed(uint64_t most_bytes) const {
+    return records_.size() > 1 && saved_bytes() > most_bytes;
+  }
+  [[nodiscard]] bool some_left_the_disk() const { return some_left_the_disk_; }
   // What save_again() would write.
   [[nodiscard]] uint64_t bytes_of_all() const { return window_.stored_bytes(); }
   void set_file_bytes(uint64_t bytes) { log_.set_segment_bytes(bytes); }
@@ -103,7 +108,8 @@ class CommitIds {
 
   std::deque<SavedRecord> records_;
   size_t saved_slots_ = 0;
-  Version saved_since_ = 0;  // the disk lacks earlier ids, for want of room
+  Version saved_since_ = 0;          // the disk lacks earlier ids, for want of room
+  bool some_left_the_disk_ = false;  // that are still in memory
 };
 
 }  // namespace tidemark

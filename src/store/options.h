@@ -40,7 +40,8 @@ struct StoreOptions {
   // Of a checkpoint that runs beside changes. A sync of the log waits for the pages that are ahead of it.
   uint64_t page_bytes_per_sync = 256 << 10;
   size_t pages_per_checkpoint_step = 1024;
-  size_t commit_id_window = 13'600'000;  // 15 minutes at 15,000 commits a second; below 2^24
+  size_t commit_id_window = 13'600'000;         // 15 minutes at 15,000 commits a second; below 2^24
+  uint64_t least_id_bytes = uint64_t{2} << 20;  // that stay on the disk, however short it is
   // One commit may make this many bytes of pages, or a cache full if that is more. Ascending new keys,
   // however small, and values of any size need less than eight times their own bytes.
   size_t commit_page_bytes = 8 * kMaxCommitBytes;

@@ -30,7 +30,8 @@ constexpr uint64_t kTreeBytesPerSlack = 25;
 
 // The margin that overwrites need, which the ids give way to: a tenth of the pages, and these segments.
 constexpr uint64_t kMarginSegments = 16;
-constexpr uint64_t kLeastIdSegments = 2;
+// They begin to do so this far from the reserve, so that no small commit has to wait for that.
+constexpr uint64_t kSegmentsLeftByIds = 4;
 
 // A group's put leaves this much more, since its record cannot be refused when a log's file fails to grow.
 constexpr uint64_t kLeftForLogs = uint64_t{1} << 20;
@@ -97,10 +98,17 @@ uint64_t StoreRoom::log_allowance(uint64_t log_bytes) const {
   return std::max((bytes + log_bytes) / kLogAllowances, segment_bytes / 4);
 }
 
-uint64_t StoreRoom::id_allowance(uint64_t id_bytes, uint64_t segments) const {
+uint64_t StoreRoom::beyond_margin(uint64_t id_bytes, uint64_t segments) const {
   const uint64_t all_waste = less(segments * segment_bytes, saved_bytes);
   const uint64_t margin = saved_bytes / 10 + kMarginSegments * segment_bytes;
-  return std::max(less(bytes + all_waste + id_bytes, margin), kLeastIdSegments * segment_bytes);
+  return less(bytes + all_waste + id_bytes, margin);
+}
+
+uint64_t StoreRoom::id_allowance(uint64_t id_bytes, uint64_t segments, uint64_t wanted) const {
+  const uint64_t most = bytes + id_bytes;
+  const uint64_t left =
+      std::max(reserve(Use::kAdds) + kSegmentsLeftByIds * segment_bytes, wanted <= most ? wanted : 0);
+  return std::max(beyond_margin(id_bytes, segments), less(most, left));
 }
 
 StoreRoom::Use StoreRoom::use_of(bool puts, bool deletes_a_range, uint64_t dropped_pages) const {

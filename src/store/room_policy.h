@@ -41,8 +41,12 @@ struct StoreRoom {
 
   // How much log makes a checkpoint due, where it has `log_bytes` now.
   [[nodiscard]] uint64_t log_allowance(uint64_t log_bytes) const;
-  // What the commit ids may take, where they have `id_bytes` now and the tree lies in so many segments.
-  [[nodiscard]] uint64_t id_allowance(uint64_t id_bytes, uint64_t segments) const;
+  // What the commit ids can take and leave overwrites their whole margin, where they have `id_bytes` now and
+  // the tree lies in so many segments.
+  [[nodiscard]] uint64_t beyond_margin(uint64_t id_bytes, uint64_t segments) const;
+  // What they may take. They give the margin back only as far as commits need it, one of which may be waiting
+  // for `wanted` bytes of room.
+  [[nodiscard]] uint64_t id_allowance(uint64_t id_bytes, uint64_t segments, uint64_t wanted) const;
   // What emptying one segment may take for the parents of its pages.
   [[nodiscard]] uint64_t for_parents() const;
   // How many more pages the cleaner may write or make, and be sure of the checkpoint that saves them.

@@ -22,6 +22,7 @@ bool Upkeep::take_step() {
   if (step_open_) return false;
   const bool shrinking = !tree_staged_ && !core_.health.failed() && core_.checkpointer.give_back_spare();
   const bool cleaned = !tree_staged_ && core_.checkpointer.clean();
+  if (!tree_staged_ && !core_.health.failed() && !cleaned && !shrinking) core_.checkpointer.review_ids();
   if (!core_.checkpointer.due() || (cleaned && core_.checkpointer.cleaning_goes_first()))
     return cleaned || shrinking;
   core_.checkpointer.step();
@@ -74,7 +75,10 @@ bool Upkeep::free_disk() {
   return core_.room.measure() > before || core_.tip.unsaved_pages() < unsaved;
 }
 
-void Upkeep::hurry_for_room() { core_.checkpointer.hurry_for_room(); }
+void Upkeep::hurry_for_room(uint64_t bytes) {
+  core_.checkpointer.ask_ids_for_room(bytes);
+  core_.checkpointer.hurry_for_room();
+}
 
 void Upkeep::note_behind() { core_.checkpointer.note_behind(); }
 

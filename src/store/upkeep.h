@@ -22,7 +22,7 @@ class Upkeep {
   // Frees what it can of the disk for a commit that did not fit. Returns whether there is more room.
   bool free_disk();
   // Has maintain() do so.
-  void hurry_for_room();
+  void hurry_for_room(uint64_t bytes = 0);
   // Says that changes are queueing up. For a moment, work that can wait leaves the disk to them.
   void note_behind();
   // Then, or while there is a staged tree or an open step.

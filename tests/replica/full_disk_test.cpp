@@ -176,31 +176,83 @@ TEST(FullDiskHoles, AreNotTakenForRoom) {
   EXPECT_LT(disk.store->space().room_bytes(), 4'000'000);
 }
 
-TEST(FullDiskIds, AreLetGoEarlyAndTheirResendsThenGetUnknown) {
-  TestStore store;
-  const auto numbered = [](int number) {
+// Small commits with ids, on a disk that may be too small for them all.
+class FullDiskIds : public testing::Test {
+ protected:
+  static constexpr int kCommits = 20'000;
+  static constexpr uint64_t kBytesOfIds = uint64_t{16} * kCommits;
+
+  static Commit numbered(int number) {
     Commit commit;
     commit.put("key", std::to_string(number));
     commit.set_id(std::to_string(number));
     commit.set_since(1 + number);
     return commit;
-  };
-  store.world.disk.set_capacity(100'000);
-  constexpr int kCommits = 20'000;
-  for (int number = 0; number < kCommits; ++number) {
-    store->upkeep().make_room();
-    ASSERT_EQ(store.commit(numbered(number)).version, 2 + number);
-    store->upkeep().maintain();
   }
-  store.crash();
-  int remembered = 0;
-  for (int number = 0; number < kCommits; ++number) {
-    const CommitResult again = store.commit(numbered(number));
-    ASSERT_TRUE(again.error ? again.error->code() == Code::kUnknown : again.version == Version(2 + number))
-        << number;
-    remembered += again.error ? 0 : 1;
+
+  void fill(uint64_t capacity) {
+    store_.options.least_id_bytes = 4096;
+    store_.open();
+    store_.world.disk.set_capacity(capacity);
+    for (int number = 0; number < kCommits; ++number) {
+      store_->upkeep().make_room();
+      ASSERT_EQ(store_.commit(numbered(number)).version, 2 + number);
+      store_->upkeep().maintain();
+    }
   }
-  EXPECT_THAT(remembered, testing::AllOf(testing::Gt(1000), testing::Lt(kCommits)));
+
+  bool is_taken_after_a_wait(const Commit& commit) {
+    for (int tries = 0; tries < 20; ++tries) {
+      try {
+        return !store_.commit(commit).error;
+      } catch (const Error&) {
+        store_->upkeep().free_disk();
+      }
+    }
+    return false;
+  }
+
+  int remembered_after_a_crash() {
+    store_.crash();
+    int remembered = 0;
+    for (int number = 0; number < kCommits; ++number) {
+      const CommitResult again = store_.commit(numbered(number));
+      EXPECT_TRUE(again.error ? again.error->code() == Code::kUnknown : again.version == Version(2 + number))
+          << number;
+      remembered += again.error ? 0 : 1;
+    }
+    return remembered;
+  }
+
+  TestStore store_;
+};
+
+TEST_F(FullDiskIds, AreLetGoEarlyAndTheirResendsThenGetUnknown) {
+  fill(100'000);
+  EXPECT_THAT(remembered_after_a_crash(), testing::AllOf(testing::Gt(1000), testing::Lt(kCommits)));
+}
+
+TEST_F(FullDiskIds, ReturnToTheDiskOnceItHasRoom) {
+  fill(100'000);
+  store_.world.disk.set_capacity(1'000'000'000);
+  store_->upkeep().free_disk();
+  EXPECT_EQ(remembered_after_a_crash(), kCommits);
+}
+
+TEST_F(FullDiskIds, GiveWayOnlyToACommitThatThenFits) {
+  fill(1'000'000'000);
+  store_->checkpoint();
+  store_->upkeep().free_disk();
+  const uint64_t full = store_.world.disk.bytes_in_use() + 24'000;
+  store_.world.disk.set_capacity(full);
+  EXPECT_FALSE(is_taken_after_a_wait(put("large", store_.world.random.bytes(kBytesOfIds))));
+  EXPECT_EQ(remembered_after_a_crash(), kCommits);
+
+  store_->upkeep().hurry_for_room();
+  store_->upkeep().free_disk();
+  store_.world.disk.set_capacity(store_.world.disk.bytes_in_use() + 24'000);
+  EXPECT_TRUE(is_taken_after_a_wait(put("fits", store_.world.random.bytes(40'000))));
+  EXPECT_THAT(remembered_after_a_crash(), testing::AllOf(testing::Gt(kCommits / 2), testing::Lt(kCommits)));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 """A primary with 20 MB free takes 400,000 commits with IDs, which take 6.4 MB, and is killed. The resend of
 the first must get its first answer. CONTROL=1 has room.
 """
-# Known issue: ids-forgotten
 import os
 
 from faults import CONTROL, Disk, own_mounts, read, sh

@@ -1,8 +1,6 @@
 #include "sim/cluster/writer.h"
 
 #include "sim/cluster/cluster.h"
-#include "store/disk/file_layout.h"
-#include "store/id_window.h"
 
 namespace tidemark::sim {
 
@@ -120,12 +118,7 @@ void Writer::excuse(const Error& error, bool disk_was_failing) {
 
 void Writer::take_resent(StateId id, const Error& error, bool disk_was_failing) {
   if (error.code() == Code::kUnknown) {
-    // A short disk keeps only two segments of IDs, which shows after a restart.
-    const uint64_t kept = 2 * FileLayout(cluster_.settings.geometry).segment_bytes() / IdWindow::kSlotBytes;
-    const Machine& primary = cluster_.primary();
-    const bool let_go = primary.life() > primary.first_short_life && id + kept < cluster_.history.size();
-    expect(cluster_.auditor.may_lack_ids() || let_go, "the id of commit {} was forgotten: {}", id,
-           error.what());
+    expect(cluster_.auditor.may_lack_ids(), "the id of commit {} was forgotten: {}", id, error.what());
     ++cluster_.tally["resends of unknown outcome"];
   } else if (error.code() == Code::kConflict) {
     expect(conflicted_.contains(id), "a resent commit was run again");
