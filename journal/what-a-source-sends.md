@@ -12,20 +12,11 @@ A follower trusts only the database's key. This lists each field from a source o
 | An offer's base, floors and chunks | None | The rebuilt root must have the signed hash. |
 | Leaf patches | Reads | Their own signature, and the hashes when the leaf is read |
 | A heartbeat's version, run, uptime and time | Lag, `in_step`, the budget's month | Its signature |
-| **That a `Proof`'s heartbeat is later than the ping, and `waited_ms`** | Lag, `in_step` | **Nothing.** `waited_ms` is cut to the time since the ping, but an old heartbeat passes for a new one. |
+| That a `Proof`'s heartbeat is later than the ping, and `waited_ms` | Lag, `in_step` | An anchor, which the primary signs with the follower's nonce |
 | A voucher | When it serves, and its restore id | Its signature and the nonce |
-| **The note in a voucher** | Its restore id | **Only the secret** in the reports that it came from, which the follower's relays see |
+| The note in a voucher | Its restore id | The follower's own tag |
 | Revocations and slices' definitions | Who is fed | Their signatures. A source can withhold them. |
 | A pulse's path, state and trouble; link figures; redirects; the list of followers | Status, and whom it calls | Nothing. Each callee must show a token. A promotion inherits the list's versions as notes, which can cost a restore id. |
 | A pulse's clones | Its own id, but not its restore id | Nothing |
 
-So no source can make a read wrong. A hostile relay can still mislead the followers below it about their lag, and cost them restore ids. Revoking its token ends both.
-
-## What is left
-
-| Script in `tests/faults/history`, expected to fail | What would mend it | Why it is not built |
-|---|---|---|
-| `relay_understates_a_followers_lag` | Each relay sends up a hash of its followers' pings, the primary signs that with a heartbeat, and each follower gets its path. | It is a new protocol, and no follower below a relay of 0.4.0 could say `in_step`. |
-| | A voucher each second, which every release passes on | 1,200 signatures a second, and 150 more bytes a second on links of 9.6 kbit/s |
-| | Never date a heartbeat later than an earlier proof did | A relay that delays from the first proof on passes, and a primary whose clock stood still would leave the fleet out of step. |
-| `own_relay_changes_a_followers_restore_id` | The follower tags its progress with a secret that it never sends, and heeds only notes with that tag. | It changes reports, vouchers, `followers` and the list, and relays of 0.4.0 drop the tag. Rows of status would still need [a signature](who-speaks-for-a-follower.md). |
+So no source can make a read wrong. [Anchors and tags](anchors-and-tags.md) cover the two rows that it could once falsify.

@@ -15,7 +15,7 @@ mismatch is answered as a clone is, and the sender takes a new id.
 
 ## What is left
 
-This is a password, not a signature.
+This is a password, not a signature. It guards rows of status, and [a tag](anchors-and-tags.md) guards restore ids.
 
 - A relay that the follower has called or reported through knows it. A thief who offers to relay learns those of the followers that come to him.
 - Pulses name the runs of suspected clones, and so show their secrets.

@@ -57,9 +57,10 @@ auto fields(Is<FollowerRow> auto& v) {
                   v.bytes_received, v.bytes_sent, v.transfer);
 }
 auto fields(Is<FollowerReport> auto& v) {
+  // The tag is in a field that earlier releases pass on, and do not read.
   // A node of 0.3.0 sends and expects these.
   using Unused = std::tuple<ListRevision, bool, std::optional<Point>, std::optional<Version>>;
-  return std::tuple_cat(std::tie(v.row, v.progress, v.parent, v.capacity, v.children, v.bodies,
+  return std::tuple_cat(std::tie(v.row, v.progress, v.parent, v.capacity, v.children, v.progress.tag,
                                  v.round_trip_ms, v.quiet_ms, v.run, v.row.link, v.anchored),
                         Unused());
 }

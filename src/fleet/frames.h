@@ -36,7 +36,6 @@ struct FollowerReport {
   uint64_t parent = 0;    // its source's id
   uint32_t capacity = 0;  // how many followers it offers to feed
   uint32_t children = 0;
-  uint32_t bodies = 0;         // that it is encoding
   uint64_t round_trip_ms = 0;  // summed over the links from the primary
   uint64_t quiet_ms = 0;  // if set, it may report and ping only this often, and gets one pulse for each ping
   uint64_t run = 0;       // as in Hello

@@ -38,7 +38,9 @@ void FleetShare::tell(const Roster& roster) {
       // Release 0.4.0 does not say what has come, so it is sent each copy again and again.
       if (now < to.next_copy) continue;
       to.next_copy = now + tuning.fleet_interval;
-      core_.send(other.member.fleet_address, decoded<FleetNotes>(newest_->text));
+      auto copy = decoded<FleetNotes>(newest_->text);
+      copy.notes = core_.engine.follower_notes().encode(/*with_tags=*/false);
+      core_.send(other.member.fleet_address, std::move(copy));
     } else if (to.under_way()) {
       if (now - to.sent < tuning.patience) continue;
       to.part_bytes = kPartBytes;

@@ -1,5 +1,6 @@
 #include "history/voucher.h"
 
+#include "base/hash.h"
 #include "history/format.h"
 
 namespace tidemark {
@@ -59,6 +60,15 @@ Challenge Challenge::decode(ByteReader& reader) {
           .name = std::string(reader.sized())};
 }
 
+Voucher Voucher::of(uint64_t nonce, const Heartbeat& beat) {
+  return {.nonce = nonce, .current = beat.newest, .noted_id = beat.run, .noted_restore_id = beat.uptime_ms};
+}
+
+std::optional<Heartbeat> Voucher::heartbeat() const {
+  if (!noted.none() || noted_id == 0) return std::nullopt;
+  return Heartbeat{.newest = current, .run = noted_id, .uptime_ms = noted_restore_id};
+}
+
 void Voucher::sign(const PrimaryKey& key) { signature = key.sign(kVoucherPurpose, signed_bytes(*this)); }
 
 bool Voucher::signed_by(const PublicKey& key) const {
@@ -75,6 +85,11 @@ Voucher Voucher::decode(ByteReader& reader) {
           .noted = reader.fixed<Point>(),
           .noted_restore_id = reader.fixed<uint64_t>(),
           .signature = reader.fixed<Signature>()};
+}
+
+uint32_t FollowerProgress::tag_under(uint64_t secret) const {
+  const Digest digest = sha256({message_of(secret, follower_id, held, restore_id, vouched)});
+  return ByteReader(bytes_of(digest)).fixed<uint32_t>();
 }
 
 void FollowerProgress::encode(std::string& out) const {

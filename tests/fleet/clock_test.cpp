@@ -73,6 +73,29 @@ TEST_F(Clocks, ARelayWhoseClocksAllStoodStillMisleadsNobody) {
   expect_in_step_soon();
 }
 
+TEST_F(Clocks, ARelayThatLiesInItsProofsHidesNoLag) {
+  tamper<Proof>([](const auto& from, const auto&, Proof& proof) {
+    if (from == "relay") proof.waited_ms = 3'600'000;
+  });
+  network.set_conditions("primary", {.delay = 600ms});
+  slack_ms = 0;
+  watch(10s);
+  stop(ship);
+  start(ship);
+  watch(10s);
+  network.set_conditions("primary", {});
+  expect_in_step_soon();
+}
+
+TEST_F(Clocks, AFollowerBelowARelayAsksThePrimaryOnlyNowAndThen) {
+  churn(0);
+  auto challenges = std::make_shared<int>();
+  tamper<Question>([=](const auto& from, const auto&, Question&) { *challenges += from == "ship"; });
+  for (const Instant end = world.clock.now() + 700s; world.clock.now() < end; run_for(100ms))
+    ASSERT_EQ(ship.state(), NodeState::kInStep);
+  EXPECT_LE(*challenges, 20);
+}
+
 TEST_F(Clocks, FollowersAreInStepSoonAfterThePrimarySlept) {
   for (const bool wall_too : {false, true}) {
     freeze(first, 15s, wall_too);

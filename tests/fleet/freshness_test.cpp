@@ -20,7 +20,7 @@ TEST(Freshness, WhatAnOldPrimarySaidDoesNotCountAfterAJump) {
     Freshness freshness;
     Heartbeat beat{.newest = old.point_at(50), .run = 1, .uptime_ms = 100'000, .unix_ms = kNowMs};
     freshness.reach(position(old, 50, kNowMs - 60'000), now);
-    freshness.take({freshness.stamp(now), beat}, now);
+    freshness.take({freshness.stamp(now), beat}, true, now);
     ASSERT_EQ(freshness.current_at().value().steady, now.steady);
 
     freshness.reach(position(old.with({2, fork, 1000}), 1000, kNowMs - 6000), now);
@@ -47,6 +47,52 @@ TEST(Freshness, AnOldPrimarysClockDoesNotDateAVersionAfterAJump) {
   freshness.take({.newest = jumped.point_at(2000), .run = 2, .uptime_ms = 6000, .unix_ms = kNowMs}, now);
   EXPECT_FALSE(freshness.current_at());
   EXPECT_EQ(freshness.committed_at().value().age_at(now) / 1ms, 6000);
+}
+
+class RelayedProofs : public testing::Test {
+ protected:
+  RelayedProofs() {
+    freshness.reach({{.point = beat.newest}, std::make_shared<const Lineage>(lineage)}, now);
+    prove();
+  }
+  Instant prove() { return freshness.take({freshness.stamp(now), beat}, false, now).value(); }
+  void pass(Duration time, Duration on_the_primary) {
+    now = now.after(time);
+    beat.uptime_ms += on_the_primary / 1ms;
+  }
+  Duration lag() { return freshness.current_at().value().age_at(now); }
+
+  const Lineage lineage = Lineage().with({1, 0, 1});
+  Heartbeat beat{.newest = lineage.point_at(50), .run = 1, .uptime_ms = 100'000};
+  Moment now{Instant() + 1h};
+  Freshness freshness;
+};
+
+TEST_F(RelayedProofs, CountOnlyAsFarAsAVoucherBearsThemOut) {
+  EXPECT_FALSE(freshness.current_at());
+  ASSERT_TRUE(freshness.needs_anchor(now.steady, {}, now));
+  freshness.take(Voucher::of(freshness.challenge(7, now).nonce, beat), now);
+  pass(1s, 1s);
+  EXPECT_FALSE(freshness.needs_anchor(prove(), {}, now));
+  EXPECT_LE(lag(), 1ms);
+  pass(9s, 1s);
+  EXPECT_TRUE(freshness.needs_anchor(prove(), {}, now));
+  EXPECT_GE(lag(), 8s);
+  pass(1h, 1h);
+  prove();
+  EXPECT_GE(lag(), 1h);
+}
+
+TEST_F(RelayedProofs, AreBelievedIfThePrimarySignsAsAnOlderRelease) {
+  freshness.take(Voucher{.nonce = freshness.challenge(7, now).nonce, .current = beat.newest}, now);
+  pass(1s, 1s);
+  prove();
+  EXPECT_LE(lag(), 1ms);
+  // It is upgraded.
+  pass(5s, 5s);
+  ++beat.run;
+  prove();
+  EXPECT_FALSE(freshness.current_at());
 }
 
 }  // namespace

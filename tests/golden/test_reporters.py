@@ -23,3 +23,12 @@ def test_only_the_follower_with_the_saved_secret_keeps_its_id(lab, has_the_secre
         return [int(row["id"], 16) for row in primary.status()["fleet"] if row["state"] == "in_step"]
 
     assert (wait_until(in_step) == [saved_id]) == has_the_secret
+
+
+def test_notes_with_tags_name_the_absent_followers(lab):
+    primary = lay_out(lab.primary(start=False), FILES / "0.4.0")
+    shutil.copy(FILES / "0.5.0" / "followers", primary.directory)
+    (primary.directory / "fleet").unlink()
+    primary.start()
+    versions = {row["name"]: row["version"] for row in wait_until(lambda: primary.status()["fleet"])}
+    assert versions == {"behind": 7, "follower": 0x338394}

@@ -215,6 +215,7 @@ TEST_F(StartUp, ALaterLinkTellsAFollowerOfALifeThatItHasForgotten) {
     const uint64_t restore_id = ship_a.shown().restore_id;
     FollowerProgress forgotten = ship_a.follower->progress();
     forgotten.held.version = write();
+    forgotten.tag = forgotten.tag_under(ship_a.follower->secret());
     if (resumed) head.primary->hear("a", forgotten);
     ship_a.follower->ask_again();
     // Steps overtake the voucher, and pass the note.
@@ -225,6 +226,31 @@ TEST_F(StartUp, ALaterLinkTellsAFollowerOfALifeThatItHasForgotten) {
     vouch(head, ship_a);
     EXPECT_EQ(ship_a.shown().restore_id != restore_id, resumed);
   }
+}
+
+TEST_F(StartUp, AForgedNoteCostsNoRestoreIdAndHidesNoLaterOne) {
+  join(ship_a);
+  const uint64_t restore_id = ship_a.shown().restore_id;
+  for (const uint64_t raised_by : {0, 1'000'000'000}) {
+    FollowerProgress forged = ship_a.follower->progress();
+    forged.held.version = write();
+    forged.restore_id += raised_by;
+    head.primary->hear("a", forged);
+    ship_a.follower->ask_again();
+    want(ship_a);
+    ASSERT_TRUE(ship_a.follower->challenge());
+    vouch(head, ship_a);
+    EXPECT_EQ(ship_a.shown().restore_id, restore_id);
+    ship(head, ship_a);
+  }
+  FollowerProgress forgotten = ship_a.follower->progress();
+  forgotten.held.version = write();
+  forgotten.tag = forgotten.tag_under(ship_a.follower->secret());
+  head.primary->hear("a", forgotten);
+  ship_a.follower->ask_again();
+  want(ship_a);
+  vouch(head, ship_a);
+  EXPECT_NE(ship_a.shown().restore_id, restore_id);
 }
 
 TEST_F(StartUp, AKilledPrimaryProvesAVersionThatItNeverSealed) {

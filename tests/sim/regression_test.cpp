@@ -204,13 +204,12 @@ TEST_F(LongStalls, AreNoExcuseForAFollowerThatHangsWhileItWaitsForATurn) {
   settings.followers = 2;
   settings.fleet.max_encoders = 1;
   Cluster& cluster = fall_behind();
-  Machine& hung = cluster.follower();
-  const auto is_queued = [&] {
-    const NodeStatus status = hung.status();
+  const auto is_queued = [&](size_t i) {
+    const NodeStatus status = cluster.follower(i).status();
     return !status.source.empty() && status.transfer.kind == TransferKind::kNone;
   };
-  ASSERT_TRUE(cluster.run_until(is_queued));
-  hung.pause_for(70s);
+  ASSERT_TRUE(cluster.run_until([&] { return is_queued(0) || is_queued(1); }));
+  cluster.follower(is_queued(0) ? 0 : 1).pause_for(70s);
   cluster.converge_under_stalls(2min);
   EXPECT_EQ(cluster.tally[kEnded], 0);
 }

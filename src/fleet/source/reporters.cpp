@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
+
 namespace tidemark {
 namespace {
 
@@ -16,7 +18,9 @@ bool has_a_secret(const FollowerRow& row) { return !row.release.empty() && !row.
 }  // namespace
 
 uint64_t run_of(uint64_t secret, uint64_t random) {
-  return secret << kRandomBits | random >> (64 - kRandomBits);
+  // The secret itself makes the tags of its reports, so no other node may see it.
+  const auto password = ByteReader(bytes_of(sha256({bytes_of(secret)}))).fixed<uint64_t>();
+  return password << kRandomBits | random >> (64 - kRandomBits);
 }
 
 Reporters::Reporters(const FleetContext& context) : context_(context) {

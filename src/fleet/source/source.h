@@ -115,7 +115,6 @@ class Source {
 
   // The followers that it feeds and has heard from lately.
   [[nodiscard]] unsigned load() const;
-  [[nodiscard]] unsigned bodies() const { return spools_.encoding(); }
   [[nodiscard]] Copier& copier() { return spools_.copier(); }
   [[nodiscard]] FleetList& fleet_list() { return fleet_list_; }
   [[nodiscard]] const FleetList& fleet_list() const { return fleet_list_; }

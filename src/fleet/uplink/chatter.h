@@ -13,7 +13,6 @@ class Chatter {
   struct Summary {
     NodeState state = NodeState::kLoading;
     unsigned children = 0;
-    unsigned bodies = 0;
     Version version = 0;
     Duration quiet{};
 

@@ -9,6 +9,11 @@ constexpr size_t kMaxPings = 256;
 constexpr size_t kMaxSightings = 64;
 // The most that a clock is believed when nothing bears it out.
 constexpr Duration kTolerance = std::chrono::milliseconds(250);
+// Of the primary's uptime after an anchor, which is taken to run this much too fast.
+constexpr Duration kAnchorReach = std::chrono::minutes(10);
+constexpr int kDriftOneIn = 1000;
+// What an anchor may add to the lag before it is renewed, and a hundredth of the time between quiet pings.
+constexpr Duration kAnchorSlack = std::chrono::milliseconds(50);
 
 uint64_t stamp_of(const Moment& moment) { return to_millis(moment.steady.time_since_epoch()); }
 
@@ -20,7 +25,7 @@ uint64_t Freshness::stamp(Moment now) {
   return stamp_of(now);
 }
 
-std::optional<Instant> Freshness::take(const Proof& proof, Moment now) {
+std::optional<Instant> Freshness::take(const Proof& proof, bool from_primary, Moment now) {
   check_clocks(proof.heartbeat, now);
   const auto ping = std::ranges::find(pings_, proof.stamp, stamp_of);
   if (ping == pings_.end()) return std::nullopt;
@@ -30,8 +35,50 @@ std::optional<Instant> Freshness::take(const Proof& proof, Moment now) {
   if (proof_ && proof_->heartbeat.run != proof.heartbeat.run) forget_dates();
   proof_before_ = proof_;
   proof_ = {proof.heartbeat, sent.after(std::min(from_millis(proof.waited_ms), now.steady - sent.steady))};
-  sight(proof.heartbeat, proof_->at, now);
+  if (from_primary) anchor(*proof_);
+  if (const auto date = anchored(proof.heartbeat, proof_->at, now)) sight(proof.heartbeat, *date, now);
   return sent.steady;
+}
+
+bool Freshness::needs_anchor(Instant asked, Duration quiet, Moment now) const {
+  if (!proof_ || last_challenge_ >= asked) return false;
+  const auto date = anchored(proof_->heartbeat, proof_->at, now);
+  return !date || !anchor_ || anchor_->at.age_at(now) > kAnchorReach / 2 ||
+         date->age_at(now) - proof_->at.age_at(now) > kAnchorSlack + quiet / 100;
+}
+
+Challenge Freshness::challenge(uint64_t random, Moment now) {
+  if (challenges_.size() == kMaxPings) challenges_.pop_front();
+  last_challenge_ = now.steady;
+  return {.nonce = challenges_.emplace_back(nonce_that(Asks::kUptime, random), now, proof_).nonce};
+}
+
+bool Freshness::awaits(const Voucher& voucher) const {
+  return std::ranges::count(challenges_, voucher.nonce, &Asked::nonce) != 0;
+}
+
+void Freshness::take(const Voucher& voucher, Moment now) {
+  const std::optional<Heartbeat> heartbeat = voucher.heartbeat();
+  if (heartbeat) check_clocks(*heartbeat, now);
+  const auto found = std::ranges::find(challenges_, voucher.nonce, &Asked::nonce);
+  if (found == challenges_.end()) return;
+  const Asked asked = *found;
+  challenges_.erase(challenges_.begin(), found + 1);
+  // A primary of 0.4.0 tells no uptime. Its signature shows that it is one, and relays are then believed.
+  const auto sighting = heartbeat ? Sighting{*heartbeat, asked.at} : asked.proof;
+  if (!sighting) return;
+  anchor(*sighting);
+  sight(sighting->heartbeat, sighting->at, now);
+}
+
+std::optional<Moment> Freshness::anchored(const Heartbeat& heartbeat, Moment at, Moment now) const {
+  const std::optional<Sighting>& anchor = date_of(heartbeat, anchor_) ? anchor_ : anchor_before_;
+  const auto date = date_of(heartbeat, anchor);
+  if (!anchor || !date) return std::nullopt;
+  const Duration since = date->steady - anchor->at.steady;
+  if (since > kAnchorReach) return std::nullopt;
+  const Moment latest = date->after(-since / kDriftOneIn);
+  return latest.age_at(now) > at.age_at(now) ? latest : at;
 }
 
 bool Freshness::take(const Heartbeat& heartbeat, Moment now) {
@@ -39,13 +86,17 @@ bool Freshness::take(const Heartbeat& heartbeat, Moment now) {
     return false;
   last_ = {heartbeat, now};
   check_clocks(heartbeat, now);
-  if (const auto date = date_of(heartbeat, proof_)) sight(heartbeat, *date, now);
+  const auto date =
+      date_of(heartbeat, proof_).and_then([&](Moment at) { return anchored(heartbeat, at, now); });
+  if (date) sight(heartbeat, *date, now);
   return true;
 }
 
 void Freshness::take_earlier(const Heartbeat& heartbeat, Moment now) {
   check_clocks(heartbeat, now);
-  const auto date = date_of(heartbeat, proof_).or_else([&] { return date_of(heartbeat, proof_before_); });
+  const auto date = date_of(heartbeat, proof_)
+                        .or_else([&] { return date_of(heartbeat, proof_before_); })
+                        .and_then([&](Moment at) { return anchored(heartbeat, at, now); });
   if (!date || ahead_.size() == kMaxSightings) return;
   const auto later = std::ranges::find_if(
       ahead_, [&](const Sighting& each) { return each.heartbeat.uptime_ms > heartbeat.uptime_ms; });
@@ -66,11 +117,14 @@ void Freshness::check_clocks(const Heartbeat& heartbeat, Moment now) {
   if (!date || date->age_at(now) >= -kTolerance) return;
   forget_dates();
   pings_.clear();
+  challenges_.clear();
 }
 
 void Freshness::forget_dates() {
   proof_.reset();
   proof_before_.reset();
+  anchor_.reset();
+  anchor_before_.reset();
   ahead_.clear();
   current_at_.reset();
 }

@@ -55,7 +55,6 @@ FollowerReport LinkReporter::describe(const NodeStatus& status) const {
           .progress = progress,
           .capacity = offers ? context_.tuning.max_children : 0,
           .children = parts_.source.load(),
-          .bodies = parts_.source.bodies(),
           .round_trip_ms = parts_.call ? to_millis(parts_.call->round_trip) : 0,
           .quiet_ms = to_millis(parts_.chatter.quiet()),
           .run = run_,
@@ -96,7 +95,7 @@ void LinkReporter::report(const NodeStatus& status) {
   const Duration quiet = parts_.chatter.quiet();
   const bool challenges = parts_.follower.challenge().has_value();
   const Chatter::Due due =
-      parts_.chatter.take_due({status.state, parts_.source.load(), parts_.source.bodies(),
+      parts_.chatter.take_due({status.state, parts_.source.load(),
                                quiet > Duration() || parts_.above.hurry != 0 ? view.held : 0, quiet},
                               view.last_contact, challenges || !parts_.above.heartbeat);
   Report report{.date = date_};

@@ -61,10 +61,22 @@ void LinkStatus::take(const Dating& dating) {
   share();
 }
 
-std::optional<Instant> LinkStatus::take(const Proof& proof) {
+std::optional<Instant> LinkStatus::take(const Proof& proof, bool from_primary) {
   check_signature(proof.heartbeat);
   view_.figures = proof.link;
-  return freshness_.take(proof, moment());
+  return freshness_.take(proof, from_primary, moment());
+}
+
+std::optional<Challenge> LinkStatus::seek_anchor(Instant asked) {
+  if (!freshness_.needs_anchor(asked, chatter_.quiet(), moment())) return std::nullopt;
+  return freshness_.challenge(context_.environment.random.next(), moment());
+}
+
+bool LinkStatus::take(const Voucher& voucher) {
+  if (!freshness_.awaits(voucher) || !voucher.signed_by(follower_.database_key())) return false;
+  freshness_.take(voucher, moment());
+  share();
+  return true;
 }
 
 void LinkStatus::check_signature(const Heartbeat& heartbeat) const {

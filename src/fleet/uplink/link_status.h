@@ -33,7 +33,11 @@ class LinkStatus {
   void take(Pulse& pulse, Duration round_trip);
   void take(const Dating& dating);
   // Returns when its ping was sent, unless that is forgotten.
-  std::optional<Instant> take(const Proof& proof);
+  std::optional<Instant> take(const Proof& proof, bool from_primary);
+  // The question to ask, if that answer calls for an anchor.
+  std::optional<Challenge> seek_anchor(Instant asked);
+  // Returns false if it is no answer to such a question.
+  bool take(const Voucher& voucher);
   void reach(const Position& held);
   // Call it when the pace may have changed: a source falls quiet as soon as it hears of a longer one.
   void allow_for_quiet();

@@ -112,8 +112,10 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
 }
 
 void Uplink::vouched(const Voucher& voucher) {
-  follower_.take_voucher(voucher);
+  if (status_.take(voucher)) return;
   source_.deliver(voucher);
+  if (nonce_asks(voucher.nonce, Asks::kUptime)) return;
+  follower_.take_voucher(voucher);
   if (voucher.signed_by(follower_.database_key())) asker_.vouched(voucher.current.version);
 }
 
@@ -233,11 +235,12 @@ void Uplink::handle(const Ping& echo) {
 }
 
 void Uplink::handle(const Proof& proof) {
-  const std::optional<Instant> asked = status_.take(proof);
+  const std::optional<Instant> asked = status_.take(proof, call_->link->peer().is_primary);
   allowance_.meter().note_loss(proof.link.loss_permille);
   if (asked) {
     allowance_.meter().hear_date(proof.heartbeat.unix_ms);
     source_.prove(proof.heartbeat, *asked, from_millis(proof.waited_ms));
+    if (const auto challenge = status_.seek_anchor(*asked)) call_->send(Question{.challenge = challenge});
   }
   status_.share();
 }

@@ -410,8 +410,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     {
       const std::lock_guard lock(mutex_);
       nonce_ = gate_->nonce();
-      progress_ = {gate_->node_id(), tip ? tip->point() : Point(), assembler_->restore_id(),
-                   gate_->note_may_move()};
+      progress_ = gate_->progress(tip ? tip->point() : Point(), assembler_->restore_id());
       vouched_ = gate_->vouched();
     }
     if (tip && assembler_->tip_signed()) set_newest(std::make_shared<const Sealed>(std::move(current), *tip));

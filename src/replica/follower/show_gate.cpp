@@ -8,15 +8,11 @@ namespace tidemark {
 
 ShowGate::ShowGate(Environment environment, Witness& witness, const std::optional<Position>& data,
                    uint64_t data_restore_id, bool has_readers)
-    : environment_(environment),
-      witness_(witness),
-      has_readers_(has_readers),
-      nonce_(environment.random.next()) {
+    : environment_(environment), witness_(witness), has_readers_(has_readers), nonce_(draw_nonce()) {
   const bool copied = witness.standing().state() == Standing::State::kCopied;
   const bool remembered = remembers_shown(environment.disk, witness.standing().record());
-  // Only the nodes that see the secret see a nonce.
   const Standing started = witness.apply(event::FollowerStarted{
-      data, data_restore_id, Draw::from(environment), !remembered, nonce_.value_or(0)});
+      data, data_restore_id, Draw::from(environment), !remembered, environment.random.next()});
   asking_ = !started.record().just_restored;
   if (!copied) return;
   spdlog::warn("this machine may have been put back to an earlier state; reporting that as restore {}",
@@ -52,7 +48,7 @@ void ShowGate::advance(const Position& tip, uint64_t restore_id) {
         before.promised().version, tip.version(), restore_id);
   }
   const Standing advanced = witness_.apply(event::Advanced{tip, restore_id});
-  if (!nonce_ && !advanced.has_voucher()) nonce_ = environment_.random.next();
+  if (!nonce_ && !advanced.has_voucher()) nonce_ = draw_nonce();
 }
 
 std::optional<std::string> ShowGate::review(const std::optional<Position>& current) {
@@ -61,10 +57,21 @@ std::optional<std::string> ShowGate::review(const std::optional<Position>& curre
   return standing.as_follower({.data = current, .asking = asking_}).reason;
 }
 
-void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position>& tip) {
+FollowerProgress ShowGate::progress(const Point& held, uint64_t restore_id) const {
+  const WitnessRecord record = witness_.standing().record();
+  FollowerProgress progress{record.node_id, held, restore_id, note_may_move()};
+  progress.tag = progress.tag_under(record.secret);
+  return progress;
+}
+
+void ShowGate::take_voucher(Voucher voucher, const std::optional<Position>& tip) {
   // A primary that was replaced knows nothing of what is current.
   if (voucher.nonce != nonce_ || (tip && tip->lineage->abandons(voucher.current))) return;
   const Standing before = witness_.standing();
+  // With any other tag, the note is a namesake's or a relay's invention.
+  const FollowerProgress noted{node_id(), voucher.noted, voucher.noted_restore_id, /*vouched=*/true};
+  if (voucher.noted_id == Voucher::id_for_tag(noted.tag_under(before.record().secret)))
+    voucher.noted_id = node_id();
   const Draw draw = Draw::from(environment_);
   const Standing after = reported_ ? witness_.apply(event::VouchedAgain{voucher, *reported_, draw})
                                    : witness_.apply(event::Vouched{voucher, tip, draw});
@@ -79,13 +86,13 @@ void ShowGate::take_voucher(const Voucher& voucher, const std::optional<Position
 
 void ShowGate::ask_again() {
   if (!note_may_move()) return;
-  nonce_ = environment_.random.next();
+  nonce_ = draw_nonce();
   reported_ = witness_.standing().promised().version;
 }
 
 void ShowGate::take_new_id() {
   witness_.apply(event::TookNewId{environment_.random.next()});
-  nonce_ = environment_.random.next();
+  nonce_ = draw_nonce();
 }
 
 }  // namespace tidemark

@@ -22,7 +22,7 @@ class ShowGate {
   std::optional<std::string> review(const std::optional<Position>& current);
 
   // For a voucher with the nonce. The caller has checked its signature.
-  void take_voucher(const Voucher& voucher, const std::optional<Position>& tip);
+  void take_voucher(Voucher voucher, const std::optional<Position>& tip);
   // The primary's note stands still until it has answered.
   void ask_again();
   // Durably. It asks for a voucher again, so that the primary's note is of the new id.
@@ -33,10 +33,14 @@ class ShowGate {
   [[nodiscard]] uint64_t node_id() const { return witness_.standing().record().node_id; }
   // Whether it serves, and has had a voucher in this run.
   [[nodiscard]] bool vouched() const { return (!nonce_ || reported_) && witness_.standing().serves(); }
+  // With its tag.
+  [[nodiscard]] FollowerProgress progress(const Point& held, uint64_t restore_id) const;
   // Whether the primary may note its reports, which would hide what a voucher is yet to tell.
   [[nodiscard]] bool note_may_move() const { return !nonce_ && vouched(); }
 
  private:
+  uint64_t draw_nonce() { return nonce_that(Asks::kTaggedNote, environment_.random.next()); }
+
   Environment environment_;
   Witness& witness_;
   const bool has_readers_;

@@ -9,7 +9,9 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDEFOLL"};
+constexpr Envelope kEnvelope{"TIDEFOLL", 2, 1};
+// In place of a first id, which is never 0. Each note then ends with its tag.
+constexpr uint64_t kHasTags = 0;
 constexpr size_t kLongestName = 256;
 
 }  // namespace
@@ -34,9 +36,12 @@ void FollowerNotes::note(std::string_view name, const FollowerProgress& progress
   note.follower_id = progress.follower_id;
   note.name = name.substr(0, kLongestName);
   note.unix_ms = environment_.clock.unix_micros() / 1000;
-  if (std::tie(progress.restore_id, progress.held.version) <= std::tie(note.restore_id, note.shown.version)) {
-    return;
-  }
+  // A follower that has seen its note goes on below that restore id only if the note is forged.
+  const bool disowned = std::exchange(note.shown_to_it, false) && progress.restore_id < note.restore_id;
+  const auto order =
+      std::tie(progress.restore_id, progress.held.version) <=> std::tie(note.restore_id, note.shown.version);
+  if (!disowned && (order < 0 || (order == 0 && note.tag == progress.tag))) return;
+  note.tag = progress.tag;
   note.shown = progress.held;
   note.restore_id = progress.restore_id;
   changed_ = true;
@@ -50,7 +55,10 @@ void FollowerNotes::inherit(FollowerNote note) {
 
 std::optional<FollowerNote> FollowerNotes::find(const Challenge& challenge) {
   const std::lock_guard lock(mutex_);
-  if (const auto own = notes_.find(challenge.follower_id); own != notes_.end()) return own->second;
+  if (const auto own = notes_.find(challenge.follower_id); own != notes_.end()) {
+    own->second.shown_to_it = true;
+    return own->second;
+  }
   if (const auto own = inherited_.find(challenge.follower_id); own != inherited_.end()) return own->second;
   std::optional<FollowerNote> furthest;
   for (const auto& [id, note] : notes_) {
@@ -76,14 +84,16 @@ Version FollowerNotes::furthest() {
   return furthest;
 }
 
-std::string FollowerNotes::encode() {
+std::string FollowerNotes::encode(bool with_tags) {
   std::string out;
+  if (with_tags) put_fixed(out, kHasTags);
   for (const FollowerNote& note : all()) {
     put_fixed(out, note.follower_id);
     put_sized(out, note.name);
     put_fixed(out, note.shown);
     put_varint(out, note.restore_id);
     put_varint(out, note.unix_ms);
+    if (with_tags) put_varint(out, note.tag ? uint64_t{*note.tag} + 1 : 0);
   }
   return out;
 }
@@ -108,9 +118,11 @@ void FollowerNotes::load() {
 
 void FollowerNotes::merge(Bytes encoded) {
   const std::lock_guard lock(mutex_);
-  for (ByteReader reader(encoded); !reader.done();) {
+  const bool has_tags = encoded.starts_with(bytes_of(kHasTags));
+  for (ByteReader reader(encoded.substr(has_tags ? sizeof(kHasTags) : 0)); !reader.done();) {
     FollowerNote note{reader.fixed<uint64_t>(), std::string(reader.sized()), reader.fixed<Point>(),
                       reader.varint(), reader.varint()};
+    if (const uint64_t tag = has_tags ? reader.varint() : 0; tag != 0) note.tag = tag - 1;
     if (notes_.size() >= kMostKnownFollowers && !notes_.contains(note.follower_id)) continue;
     FollowerNote& held = notes_[note.follower_id];
     if (std::tie(note.restore_id, note.shown.version) <= std::tie(held.restore_id, held.shown.version))

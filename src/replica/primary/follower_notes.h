@@ -17,6 +17,9 @@ struct FollowerNote {
   Point shown;
   uint64_t restore_id = 0;
   uint64_t unix_ms = 0;  // when it last reported
+  // As in FollowerProgress. A note that an earlier release made, or an inherited one, has none.
+  std::optional<uint32_t> tag{};
+  bool shown_to_it = false;  // since its last report
 };
 
 class FollowerNotes {
@@ -36,7 +39,8 @@ class FollowerNotes {
   std::vector<FollowerNote> all();
   // The newest version that any has shown, or 0.
   Version furthest();
-  std::string encode();
+  // A member of 0.4.0 reads them only without tags.
+  std::string encode(bool with_tags = true);
   // Takes those of another's encode() that are further. Throws Error(kCorrupt).
   void merge(Bytes encoded);
   // If anything has changed. One call at a time.

@@ -67,7 +67,7 @@ void Primary::begin_run() {
   run_began_ = environment().clock.now();
 }
 
-std::optional<Heartbeat> Primary::heartbeat() {
+std::optional<Heartbeat> Primary::unsigned_heartbeat() {
   Clock& clock = environment().clock;
   Heartbeat beat{
       .run = run_,
@@ -77,11 +77,23 @@ std::optional<Heartbeat> Primary::heartbeat() {
   const auto current = speaks() ? current_place() : std::nullopt;
   if (!current || may_be_replaced()) return std::nullopt;
   beat.newest = current->point();
-  beat.sign(key_);
+  return beat;
+}
+
+std::optional<Heartbeat> Primary::heartbeat() {
+  auto beat = unsigned_heartbeat();
+  if (beat) beat->sign(key_);
   return beat;
 }
 
 std::optional<Voucher> Primary::vouch(const Challenge& challenge) {
+  if (nonce_asks(challenge.nonce, Asks::kUptime)) {
+    return unsigned_heartbeat().transform([&](const Heartbeat& beat) {
+      Voucher voucher = Voucher::of(challenge.nonce, beat);
+      voucher.sign(key_);
+      return voucher;
+    });
+  }
   const auto current = speaks() ? current_place() : std::nullopt;
   if (!current) return std::nullopt;
   Voucher voucher{.nonce = challenge.nonce, .current = current->point()};
@@ -90,7 +102,8 @@ std::optional<Voucher> Primary::vouch(const Challenge& challenge) {
   if (note && note->shown.epoch == Epoch::kSkipped)
     note->shown.epoch = current->lineage->point_at(note->shown.version).epoch;
   if (note && current->explains(note->shown)) {
-    voucher.noted_id = note->follower_id;
+    const bool by_tag = note->tag && nonce_asks(challenge.nonce, Asks::kTaggedNote);
+    voucher.noted_id = by_tag ? Voucher::id_for_tag(*note->tag) : note->follower_id;
     voucher.noted = note->shown;
     voucher.noted_restore_id = note->restore_id;
   }

@@ -100,6 +100,7 @@ class Primary : public Replica {
 
  private:
   bool speaks() { return showing() && !stands_by(); }
+  std::optional<Heartbeat> unsigned_heartbeat();
 
   const PrimaryKey key_;
   FollowerNotes notes_;

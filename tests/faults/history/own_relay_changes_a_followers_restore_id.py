@@ -1,7 +1,6 @@
 """A ship's own faulty relay raises the restore id in the ship's reports. Nothing was restored or rolled back,
 so the ship must keep its id across a restart. CONTROL=1 passes the reports on as they are.
 """
-# Known issue: lying-relay
 import json
 import struct
 

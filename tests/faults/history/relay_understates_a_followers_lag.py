@@ -2,7 +2,6 @@
 ship must not say `in_step` while it lacks a commit that is older than its lag. CONTROL=1 delays the answers
 too.
 """
-# Known issue: lying-relay
 import collections
 import time
 

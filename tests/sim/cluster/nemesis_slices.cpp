@@ -35,15 +35,19 @@ void Nemesis::change_a_slice(Machine& /*machine*/) {
   define_slice(std::next(slices_.begin(), static_cast<ptrdiff_t>(random_.below(slices_.size())))->first);
 }
 
-void Nemesis::move_on_board(Machine& machine) {
-  for (const Machine& first : cluster_.machines) {
-    if (&first == &machine || !machine.slice_token) return;
-    if (!first.slice_token || first.options.fleet_listen.empty() ||
-        first.slice_token->identity().slice != machine.slice_token->identity().slice)
-      continue;
-    cluster_.note("ships fed by another", machine.name);
-    machine.options.source = first.address();
-    return stop(machine);
+// Few machines have a mate, so it takes the first that does.
+void Nemesis::move_on_board(Machine& /*machine*/) {
+  for (Machine& machine : cluster_.machines) {
+    if (!machine.slice_token || !machine.options.source.empty()) continue;
+    for (const Machine& first : cluster_.machines) {
+      if (&first == &machine) break;
+      if (!first.slice_token || first.options.fleet_listen.empty() ||
+          first.slice_token->identity().slice != machine.slice_token->identity().slice)
+        continue;
+      cluster_.note("ships fed by another", machine.name);
+      machine.options.source = first.address();
+      return stop(machine);
+    }
   }
 }
 
