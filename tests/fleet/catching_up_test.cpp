@@ -1,5 +1,6 @@
 // A follower whose link and disk can carry the live steps gets in step again, whatever lies in its way.
 #include "fleet/fleet_rig.h"
+#include "store/spoil.h"
 
 namespace tidemark::fleet_test {
 namespace {
@@ -105,6 +106,26 @@ TEST_F(Counters, ASnapshotIsCutOnlyOnceThoughTheRoomForItsSpoolKeepsShrinking) {
   }
   EXPECT_NE(ship.version(), 0);
   EXPECT_EQ(first.status().bodies_encoded, 2);
+  expect_all_exact();
+}
+
+// The link's buffers hold seconds, so each delta is applied before the next begins, a round trip later.
+TEST_F(Fleet, AFollowerThatGoesFromDeltaToDeltaAsksForItsRepairAfterTheNext) {
+  load(3000);
+  Host& ship = join(add("ship"));
+  stop(ship);
+  start(ship);
+  network.set_conditions(ship.name, {.bytes_per_second = 15'000, .delay = 1ms});
+  churn(30);
+  run_for(60s);
+  for (const int number : {2300, 2500, 2700, 2900}) {
+    const NodeStatus before = ship.status();
+    ASSERT_EQ(before.state, NodeState::kCatchingUp);
+    spoil_page(ship.disk, "/db", *ship.node->replica().view(), TestStore::key(number));
+    ship.node->replica().suspect(TestStore::key(number));
+    ASSERT_TRUE(within(5min, [&] { return ship.status().repairs_applied > before.repairs_applied; }));
+    EXPECT_LE(ship.status().deltas_applied - before.deltas_applied, 3);
+  }
   expect_all_exact();
 }
 

@@ -51,9 +51,12 @@ void Asker::review(const NodeStatus& status, Version held) {
   if (!in_transfer && urgent) ask_urgently();
 }
 
-// A follower that is behind is always in a transfer, and an Ask in the middle of one would only resume it.
+// A follower that is behind is nearly always in a transfer, and an Ask in the middle of one would only resume
+// it. Only the first after an Ask can mend anything, and whether that did is known once it is applied.
 void Asker::body_begins() {
-  if (damaged_ && receiver_.transfer().kind == TransferKind::kDelta) ask_urgently();
+  const TransferKind last = receiver_.transfer().kind;
+  const bool may_be_mending = last == TransferKind::kRepair || last == TransferKind::kSnapshot;
+  if (damaged_ && receiver_.has_had_data() && !may_be_mending) ask_urgently();
 }
 
 void Asker::ask_urgently() {

@@ -66,6 +66,8 @@ class FeedReceiver {
   Ack take_acknowledgement() { return acknowledged_ = counts_; }
 
   [[nodiscard]] bool taking() const { return taking_; }
+  // For the last Ask.
+  [[nodiscard]] bool has_had_data() const { return counts_.received > 0; }
   // The last Ask had no want, because the follower cannot write or cannot use what it would get.
   [[nodiscard]] bool holding() const { return holding_; }
   // A body has shown that the source's history forks from this one. With no base to judge by, the source

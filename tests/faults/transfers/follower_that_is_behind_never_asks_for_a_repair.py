@@ -6,7 +6,6 @@ The ship must mend itself from the primary, which has the page and is feeding it
 kB.
 CONTROL=1 has the same load on a link that carries it.
 """
-# Known issue: transfers
 import os
 import threading
 import time
