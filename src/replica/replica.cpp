@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/attempt.h"
 #include "io/descriptor_reserve.h"
 #include "replica/follower/abandoned_records.h"
 #include "replica/repair_body.h"
@@ -189,6 +190,15 @@ void Replica::suspect(std::string key) {
     if (!store_) return;
     store_->damage().suspect(key);
     review_damage();
+  });
+}
+
+void Replica::list_damage(Done<void> done) {
+  upkeep_->post([this, done = std::move(done)]() mutable {
+    done(attempt([this] {
+      const std::shared_lock lock(store_mutex_);
+      if (store_) review_damage();
+    }));
   });
 }
 

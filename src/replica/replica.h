@@ -80,6 +80,8 @@ class Replica {
   void suspect(std::string key);
   // As last looked at. A follower's is also in its Want.
   std::vector<Damage> damage();
+  // Calls `done`, on another thread, once damage() has all that has been found so far.
+  void list_damage(Done<void> done);
   // The names of a group's other members that may still have that page, or nothing.
   virtual std::string other_holders(const Damage& /*page*/) { return {}; }
   // Mends one damaged page as graft_repair() does, or ends with an Error.

@@ -7,26 +7,14 @@ namespace tidemark {
 
 DamageFinder::DamageFinder(StoreCore& core)
     : core_(core), note_(read_scrub_note(core.environment.disk, core.directory)) {
-  for (const std::string& key : note_.damaged) suspect(key);
+  pages_.insert(note_.damaged.begin(), note_.damaged.end());
   if (!note_.damaged.empty()) note_known();
 }
 
 bool DamageFinder::scrub(size_t pages) {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   const Inspection found = inspect(core_.file, *core_.tip.current(), note_.resume_at, pages);
-  // Reads can have noted several keys of one page. Those must make room, or a short list would pass for
-  // whole.
-  constexpr int kMostRounds = 8;
-  for (int round = 0; round < kMostRounds && !found.damage.empty(); ++round) {
-    for (const Damage& damage : found.damage) suspect(damage.range.low);
-    if (known_.size() >= kMostDamage) break;
-    const auto suspects = core_.file.take_suspects();
-    for (const std::string& key : suspects) suspect(key);
-    if (suspects.size() < kMostDamage) break;
-    lock.unlock();
-    list();
-    lock.lock();
-  }
+  for (const Damage& damage : found.damage) note_page(damage);
   update_note({found.resume_at.value_or(""), note_.damaged});
   return !found.resume_at;
 }
@@ -34,7 +22,6 @@ bool DamageFinder::scrub(size_t pages) {
 void DamageFinder::suspect(Bytes key) { core_.file.suspect(key); }
 
 void DamageFinder::look_from(Bytes from, size_t pages) {
-  static_assert(kMostDamage == PageFile::kMaxSuspects);
   const std::lock_guard lock(mutex_);
   const SnapshotPtr snapshot = core_.tip.current();
   size_t count = 0;
@@ -43,11 +30,16 @@ void DamageFinder::look_from(Bytes from, size_t pages) {
     const size_t before = count;
     for (const Damage& damage : found.damage) {
       if (damage.range.contains(from)) continue;
-      suspect(damage.range.low);
+      note_page(damage);
       ++count;
     }
     next = count > before ? found.resume_at : std::nullopt;
   }
+}
+
+// A page can be there twice: by the key that it was listed with, and by its first.
+void DamageFinder::note_page(const Damage& damage) {
+  if (pages_.size() < 2 * kMostDamage) pages_.insert(damage.range.low);
 }
 
 std::vector<Damage> DamageFinder::list() {
@@ -60,16 +52,18 @@ std::vector<Damage> DamageFinder::list() {
   constexpr size_t kMostReread = 64;
   const size_t turns = 1 + known_.size() / kMostReread;
   size_t turn = reviews_++;
-  for (const std::string& key : core_.file.take_suspects()) {
+  pages_.merge(core_.file.take_suspects());
+  for (const std::string& key : pages_) {
+    if (found.size() >= kMostDamage) break;
     if (!found.empty() && found.back().range.contains(key)) continue;
     const Damage* known = turn++ % turns == 0 ? nullptr : known_at(*snapshot, key);
     for (Damage& damage :
          known != nullptr ? std::vector{*known} : inspect(core_.file, *snapshot, key, 0).damage) {
-      suspect(key);
       note.damaged.push_back(key);
       found.push_back(std::move(damage));
     }
   }
+  pages_ = {note.damaged.begin(), note.damaged.end()};
   update_note(std::move(note));
   known_ = found;
   if (!found.empty()) note_known();

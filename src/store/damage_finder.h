@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <set>
 
 #include "io/environment.h"
 #include "store/damage.h"
@@ -31,7 +32,8 @@ class DamageFinder {
 
  private:
   void note_known();
-  // The caller of these two holds the mutex.
+  // The caller of these three holds the mutex.
+  void note_page(const Damage& damage);
   void update_note(ScrubNote note);
   // Null unless the page was found damaged before, and is still in the tree.
   [[nodiscard]] const Damage* known_at(const Snapshot& snapshot, Bytes key) const;
@@ -40,6 +42,9 @@ class DamageFinder {
   std::atomic<Instant> known_until_ = Instant::min();
   std::mutex mutex_;
   std::vector<Damage> known_;
+  // A key of each page that was listed, or found since. Reads note any number of keys of one page, so among
+  // those these could be crowded out, and a short list would pass for whole.
+  std::set<std::string> pages_;
   size_t reviews_ = 0;
   ScrubNote note_;
 };

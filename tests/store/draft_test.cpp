@@ -285,6 +285,25 @@ TEST_F(Drafts, TheScrubFindsDamageThatNoReadHasMet) {
   EXPECT_EQ(copy->damage().list().size(), 1);
 }
 
+TEST_F(Drafts, KeysThatReadsHaveNotedCrowdNoFoundPageOutOfTheList) {
+  damage_copy_at_level(0);
+  const auto note_sound_keys = [&] {
+    for (size_t i = 0; i < DamageFinder::kMostDamage; ++i)
+      copy->damage().suspect(TestStore::key(2999) + std::to_string(i));
+  };
+  note_sound_keys();
+  while (!copy->damage().scrub(10)) {
+  }
+  // As reads do while the list is being made.
+  copy.world.disk.set_fault_hook([&, once = true](const DiskOperation&) mutable {
+    if (std::exchange(once, false)) note_sound_keys();
+    return DiskFault::kNone;
+  });
+  EXPECT_EQ(copy->damage().list().size(), 1);
+  copy.world.disk.set_fault_hook({});
+  EXPECT_EQ(copy->damage().list().size(), 1);
+}
+
 TEST_F(Drafts, AnUpperPageIsReadFromItsTwinAndMendedByTheScrub) {
   damage_copy_at_level(2);
   EXPECT_EQ(copy->current()->get(TestStore::key(0)), "value");

@@ -1,4 +1,5 @@
 // The RESP commands behind the operator's tools: status, backups, delta files and damage.
+#include "base/attempt.h"
 #include "base/printable.h"
 #include "replica/primary/lost_page.h"
 #include "server/resp/resp_connection.h"
@@ -104,7 +105,15 @@ void RespConnection::next(Arguments /*request*/) {
   }));
 }
 
-void RespConnection::ticket(Arguments /*request*/) { resp::put_bulk(out(), context().node.ticket()); }
+// Damage that a ticket leaves out costs a whole trip, and listing much of it takes seconds.
+void RespConnection::ticket(Arguments /*request*/) {
+  context().node.replica().list_damage(resume_with<void>([this](const std::expected<void, Error>& listed) {
+    if (!listed) return reply_with_error(listed.error());
+    const auto made = attempt([&] { return context().node.ticket(); });
+    if (!made) return reply_with_error(made.error());
+    resp::put_bulk(out(), *made);
+  }));
+}
 
 void RespConnection::delta(Arguments request) {
   if (const auto terms = terms_of_delta(request)) {
