@@ -308,6 +308,30 @@ TEST_P(LateRelay, FeedsAShipWithMostOfItsOwnDeltas) {
   expect_exact(ship);
 }
 
+TEST_P(LateRelay, FeedsEverySliceBelowItWithMostOfItsOwnDeltas) {
+  load(2000);
+  define("a", {keys(100, 200)});
+  define("b", {keys(300, 400)});
+  define("c", {keys(500, 600)});
+  const Host& source = GetParam() ? join(add_relay("upper")) : first;
+  Host& relay = tie(add_relay("relay"), source);
+  relay.options.max_bytes_per_second = 40'000;
+  join(relay);
+  Host& lower = join(tie(add_relay("lower"), relay));
+  std::map<Host*, std::set<Version>> seen{{&relay, {}}};
+  seen[&join(tie(add_ship("near", "a"), relay))];
+  seen[&join(tie(add_ship("far", "b"), lower))];
+  seen[&join(tie(add_ship("paced", "c", 2s), relay))];
+  churn(30);
+  run_for(20s);
+  for (int look = 0; look < 900; ++look, run_for(100ms)) {
+    for (auto& [host, versions] : seen) versions.insert(host->version());
+  }
+  EXPECT_LT(seen[&relay].size(), 40) << "it should go from delta to delta";
+  for (const auto& [host, versions] : seen)
+    EXPECT_GE(versions.size(), seen[&relay].size() * 3 / 4) << host->name;
+}
+
 TEST_F(Slices, ARelayPassesOnNoForgedSignature) {
   define("a", {keys(100, 900)});
   Host& relay = join(add_relay("relay"));

@@ -35,7 +35,7 @@ std::vector<SealedPtr> authentic_slices(Replica& replica, const Sealed& whole, c
 void Signings::take(const SigningStart& start, const SealedPtr& whole) {
   // The primary ends one before it begins the next.
   std::erase_if(open_, [](const auto& each) { return !each.second.signatures; });
-  if (!slices_.awaits_any()) return;
+  if (!slices_.awaits_any() && !slices_.late()) return;
   // Steps will reach the oldest, and the next body will end at one of the newest.
   if (open_.size() == kMostOpen) {
     const auto middle = std::next(open_.begin(), kMostOpen / 2);

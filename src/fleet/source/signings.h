@@ -17,8 +17,9 @@ class Signings {
   void reach(const SealedPtr& whole);
   // Whether the node must not pass over that version.
   [[nodiscard]] bool awaits(const Point& point) const { return open_.contains(point.version); }
-  // The node is being sent a body that ends there.
+  // The node is being sent a body that ends there, or with 0 none.
   void head_for(Version target) { body_target_ = target; }
+  [[nodiscard]] Version body_target() const { return body_target_; }
   // No slice awaits one now. Those that hold no version stay, for a node that is late.
   void forget();
 

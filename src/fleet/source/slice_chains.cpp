@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "fleet/source/sign_requests.h"
+
 namespace tidemark {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr int kReportsUntilStale = 10;
 constexpr Duration kRelayKeepsUnused = std::chrono::hours(24);
 // Followers that arrive one by one each begin at a version of their own.
 constexpr size_t kMostHeldVersions = 16;
-// Steps without a pace come a heartbeat further apart for each so many slices, up to a report interval.
-constexpr int64_t kUnpacedPerHeartbeat = 50;
 
 Instant next_multiple(Instant now, Duration interval) {
   return now + interval - now.time_since_epoch() % interval;
@@ -120,15 +120,13 @@ bool SliceChains::review(Entry& entry, const SlicePtr& slice, const SealedPtr& w
   }
   if (followed) entry.used = now;
   if (!slice || !whole) return false;
-  // The body after this one can end only at a version that is signed meanwhile.
-  return !entry.latest() || (due && coming_ > whole->position.version()) ||
+  // A late relay's next body can end only at a version that is signed before it begins.
+  return !entry.latest() || (due && late_) ||
          (entry.latest()->snapshot != whole->snapshot && (due || (!followed && now >= entry.stale)));
 }
 
 void SliceChains::aim(Lane& lane, SealedPtr target) {
-  const FleetTuning& tuning = context_.tuning;
-  const Duration least =
-      std::min(tuning.heartbeat * (1 + unpaced_ / kUnpacedPerHeartbeat), tuning.report_interval);
+  const Duration least = signing_interval(context_.tuning, unpaced_);
   lane.target = std::move(target);
   lane.due = next_multiple(context_.now(), std::max(lane.chain->interval(), least));
   lane.chain->lift_pace();

@@ -29,8 +29,9 @@ class SliceChains {
   // A newer version of it is wanted, whatever its paces.
   void hurry(SliceId id);
   void lift_paces();
-  // This relay is being sent a body that ends there, or with 0 none.
-  void expect(Version target) { coming_ = target; }
+  // Whether this relay is behind the primary, or is being sent a body.
+  void set_late(bool late) { late_ = late; }
+  [[nodiscard]] bool late() const { return late_; }
 
   // Call it often, with the node's own version.
   void review(const SealedPtr& whole);
@@ -77,8 +78,8 @@ class SliceChains {
   const Events events_;
   std::map<SliceId, Entry> entries_;
   std::map<Version, std::shared_ptr<void>> holds_;
-  int64_t unpaced_ = 0;  // slices that are followed without a pace
-  Version coming_ = 0;
+  size_t unpaced_ = 0;  // slices that are followed without a pace
+  bool late_ = false;
 };
 
 }  // namespace tidemark

@@ -372,8 +372,7 @@ void Source::forward(const StepPatches& patches) {
 }
 
 void Source::forward(const BodyStart* start) {
-  if (start != nullptr) signings_.head_for(start->offer.target.version());
-  slices_.expect(start != nullptr ? start->offer.target.version() : 0);
+  signings_.head_for(start != nullptr ? start->offer.target.version() : 0);
   // These fit only what this node holds, has staged or has lost.
   if (!listening_ || (start != nullptr && (start->own || start->repair || start->offer.builds_on_partial)))
     start = nullptr;

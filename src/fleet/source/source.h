@@ -15,6 +15,7 @@
 #include "fleet/source/report_clock.h"
 #include "fleet/source/reporters.h"
 #include "fleet/source/roster.h"
+#include "fleet/source/sign_requests.h"
 #include "fleet/source/signings.h"
 #include "fleet/source/slice_file.h"
 #include "fleet/source/step_bridge.h"
@@ -256,9 +257,10 @@ class Source {
   ChainHome chain_home_{context_, spools_, spools_.surveyor()};
   std::shared_ptr<StepChain> live_;
   std::map<Duration, std::shared_ptr<StepChain>> paced_;
+  SignRequests sign_requests_{context_, [this](const SignRequest& request) { upstream_.take(request); }};
   SliceChains slices_{chain_home_,
                       {.changed = [this](SliceId id) { pump_slice(id); },
-                       .request = [this](const SignRequest& request) { upstream_.take(request); }}};
+                       .request = [this](const SignRequest& request) { sign_requests_.take(request); }}};
   Signings signings_{context_, slices_};
   StepBridge bridge_{context_.tuning};
   Point withheld_;

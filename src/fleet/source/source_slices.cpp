@@ -44,7 +44,7 @@ void Source::handle(Child& child, SignRequest& request) {
   std::erase_if(request.slices, [&](SliceId id) { return !context_.slices.find(id); });
   child.slices_requested.insert(request.slices.begin(), request.slices.end());
   child.last_sign_request = context_.now();
-  if (!request.slices.empty()) upstream_.take(request);
+  if (!request.slices.empty()) sign_requests_.take(request);
 }
 
 void Source::handle(Child& child, SliceNews& news) { slice_file_.take(child.definitions, std::move(news)); }
@@ -108,10 +108,13 @@ void Source::deliver(const SliceSignatures& signatures) {
       again.slices.push_back(each.slice);
     }
     if (std::exchange(child.in_signing, false)) {
-      for (const SliceId id : again.slices) child.slices_requested.erase(id);
+      // Any signing may be the one that a late relay reaches, so the requests to it stand.
+      if (!slices_.late()) {
+        for (const SliceId id : again.slices) child.slices_requested.erase(id);
+      }
       send_unless_stalled(*child.link, encode_frame(std::move(own)));
     } else if (!again.slices.empty()) {
-      upstream_.take(again);
+      sign_requests_.take(again);
     }
   }
 }
@@ -119,6 +122,8 @@ void Source::deliver(const SliceSignatures& signatures) {
 void Source::review_slices() {
   slice_file_.tick();
   spread_definitions();
+  slices_.set_late(signings_.body_target() > version() || pulse_.follow_state == FollowState::kCatchingUp);
+  sign_requests_.review(slices_.late());
   for (auto& [serial, child] : children_) {
     if (!child.feed || !clips_for(child)) continue;
     if (child.feed->needs_the_newest()) slices_.hurry(child.slice());
