@@ -111,6 +111,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
          "WATCH, {}",
          shown(request[0]), fmt::join(names, ", "));
   }
+  if (command->kind == kWrite) last_write_submitted_ = false;
   if (command->needs == kReader) user()->require(Right::kRead);
   if (command->needs == kWriter) user()->require(Right::kWrite);
   if (command->needs == kOperator) user()->require(Right::kOperate);

@@ -68,6 +68,7 @@ size_t RespConnection::parse(Bytes input) {
   } catch (const Error& error) {
     if (!parser_.skipping() || !logged_in()) throw;
     reply_with_error(error);
+    last_write_submitted_ = false;
     if (transaction_) transaction_->spoil();
     return parser_.parse(input, kLimits);
   }
@@ -138,6 +139,7 @@ void RespConnection::reply_with_error(const Error& error) {
 }
 
 void RespConnection::reply_with_refusal(const Error& error, Count /*reason*/) {
+  last_write_submitted_ = false;
   const bool may_have_id = transaction_ || may_begin_commit_with_id(unread_input());
   reply_with_error(may_have_id ? refusal_of_unread_commit(error) : error);
 }
@@ -232,6 +234,7 @@ void RespConnection::submit(std::shared_ptr<Transaction> transaction) {
 void RespConnection::submit(Commit commit, WriteReply reply, std::shared_ptr<Transaction> transaction) {
   largest_pending_ = std::max(pending_.empty() ? 0 : largest_pending_, commit.encoded().size());
   Connection::commit(std::move(commit), transaction ? transaction->uncounted_bytes() : 0);
+  last_write_submitted_ |= !transaction || transaction->writes();
   pending_.push_back({reply, std::move(transaction), deferred_.size()});
   reads_in_line_ = 0;
 }
@@ -327,7 +330,7 @@ void RespConnection::wait_version(Arguments request) {
 
 void RespConnection::last_commit(Arguments /*request*/) {
   const uint64_t epoch = epoch_at(context().node.replica().view()->label(), last_commit_);
-  if (epoch == 0) return resp::put_nil(out(), protocol_);
+  if (epoch == 0 || !last_write_submitted_) return resp::put_nil(out(), protocol_);
   resp::put_array(out(), 2);
   resp::put_integer(out(), last_commit_);
   resp::put_bulk(out(), epoch_text(epoch));

@@ -163,7 +163,8 @@ class RespConnection final : public Connection {
   resp::Protocol protocol_ = resp::Protocol::kResp2;
   SessionPtr session_;
   LastRead last_read_;
-  Version last_commit_ = 0;  // 0 if it failed
+  Version last_commit_ = 0;            // 0 if it failed
+  bool last_write_submitted_ = false;  // otherwise it was refused or discarded, and last_commit_ is another's
   const uint64_t id_ = ++context().last_client_id;
   std::string name_;
   std::string library_;
