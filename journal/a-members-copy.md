@@ -17,5 +17,7 @@ I first kept a fixed twice the usual entries. Then a scaled-down simulation neve
 - Among three, a member whose link or disk is slower than a load that leaves no queue never catches up, as before. A burst that 1 GiB of entries would have covered now takes more refills.
 - If a new pair's primary is lost before the IDs have come, a resend of a commit from before the founding gets `UNKNOWN`.
 
-**What is left.** The IDs, 218 MB at most, begin again after a restart, a change of primary, or a stall of ten minutes. A copy that mends a damaged page of a member that is in step
+**The IDs** [go on too](bugs/copy_of_commit_ids_starts_again.md).
+
+**What is left.** A copy that mends a damaged page of a member that is in step
 begins again after a silence, since that member must stay able to take over.

@@ -29,7 +29,7 @@ The model has no versions or hashes, so rules 4 and 5 rest on the simulator and 
 
 | Question | Choice | Why |
 |---|---|---|
-| `--etcd` without `--members` | Found with the first caller. | Such command lines must keep working, and two seats satisfy rule 2. An image from before the founding then needs only one empty partner to found again. |
+| `--etcd` without `--members` | Found with the first callers, which [the model now checks](bugs/founder_without_a_list_races_a_live_member.md). | Such command lines must keep working, and two seats satisfy rule 2. An image from before the founding then needs only one empty partner to found again. |
 | Which member of a pair may be dissolved | One that has gone on alone | Any other may have been passed over without knowing it. |
 | The id of a member with no log | Saved in `member-id` | A restart during the first copy would otherwise make it a stranger. |
 | The hash | CRC-64 of the content, made by the primary alone | Members trust each other. A random number would repeat in a resumed machine. |
@@ -58,6 +58,5 @@ Each entry and each message between members is 10 to 15 bytes longer. No speed w
 
 ## What no rule closes
 
-The [five limits](../docs/group.md#limits) remain. `Limits.*` in the simulator tests four of them: both sides stop at first contact, each keeps
-its commits, and no version is given out twice. For resumed memory only `large/primary_resumed_with_its_memory_loses_commits` exists, in which the
-standby knows more. Two copies of one memory share an epoch, so if both commit they can use the same versions.
+The [five limits](../docs/group.md#limits) remain. `Limits.*` in the simulator tests each: both sides stop at first contact, each keeps
+its commits, and no version is given out twice. The tests of resumed memory [found a bug](bugs/resumed_primary_goes_on_beside_its_rival.md). Two copies of one memory share an epoch, so if both commit they can use the same versions.

@@ -1,5 +1,8 @@
 #include "group/core.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/printable.h"
 #include "group/disk_watch.h"
 
 namespace tidemark::group {
@@ -178,6 +181,15 @@ void Core::tick() {
   if (std::exchange(reads_so_far_, reads) != reads) progressed_ = context.now();
 }
 
+void Core::fence_by_rival(const std::string& name) {
+  if (!rivals_fence_.empty()) return;
+  rivals_fence_ = fmt::format(
+      "{} holds commits that this member lacks, as after a machine was resumed with its memory; see 'Two "
+      "histories' in the manual",
+      printable(name));
+  spdlog::error("this member serves nothing: {}", rivals_fence_);
+}
+
 std::optional<Error> Core::cannot_sync() const {
   if (!log.trouble().empty()) return Error(log.failed() ? Code::kIo : Code::kNoSpace, log.trouble());
   if (starved_) return Error(Code::kNoSpace, "its disk has no room for the next commit");
@@ -191,7 +203,7 @@ std::optional<Error> Core::unfit() const {
   if (auto why = cannot_sync()) return why;
   if (log.last() == 0 || log.state().refilling)
     return Error(Code::kLoading, "it has yet to copy the group's data");
-  if (std::string fence = engine.fence(); !fence.empty()) return Error(Code::kFenced, std::move(fence));
+  if (std::string why = fence(); !why.empty()) return Error(Code::kFenced, std::move(why));
   if (auto trouble = engine.applier().trouble()) return trouble;
   if (applied_ < committed_ && context.now() - progressed_ > 2 * context.tuning.patience)
     return Error(Code::kTimeout, "its disk does not answer");

@@ -113,6 +113,16 @@ class Core {
   [[nodiscard]] bool starved() const { return starved_; }
   // Whether it has yet to apply what was committed seconds ago.
   [[nodiscard]] bool applies_late() const { return context.now() - due_.second > 2 * context.tuning.silence; }
+  // That member's log and this one's differ within one term.
+  void note_rival(const std::string& name) { rival_ = {name, context.now()}; }
+  // Of late, or nothing.
+  [[nodiscard]] std::string rival() const {
+    return context.now() - rival_.second < context.tuning.patience ? rival_.first : "";
+  }
+  // A rival's entries are committed. They share this log's epoch, so no signed version may show it.
+  void fence_by_rival(const std::string& name);
+  // Why it must serve nothing, or nothing.
+  [[nodiscard]] std::string fence() const { return rivals_fence_.empty() ? engine.fence() : rivals_fence_; }
   // Why it can make no entry durable, or nothing.
   [[nodiscard]] std::optional<Error> cannot_sync() const;
   // Why it should not be the primary, or nothing.
@@ -131,6 +141,8 @@ class Core {
   std::optional<uint64_t> reads_so_far_;             // at the last tick, if the applier was at work
   std::optional<Index> hung_at_;
   bool starved_ = false;
+  std::pair<std::string, Instant> rival_;
+  std::string rivals_fence_;
   Index synced_before_ = 0;
   Duration unsynced_for_{};  // in ticks, so that a frozen process does not blame its disk
 };

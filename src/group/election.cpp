@@ -81,7 +81,7 @@ bool Election::may_stand() const {
   // The others may lack the entry that marks it away or removes it, and so still need its vote.
   const bool leaving = log.config_index() > core_.committed() && config.has_removed(core_.self.id);
   return (config.has(core_.self.id) || leaving) && context_.now() >= caretaker_from_ &&
-         !core_.cannot_sync() && core_.engine.fence().empty();
+         !core_.cannot_sync() && core_.fence().empty();
 }
 
 void Election::tick(bool leads) {
@@ -101,7 +101,8 @@ void Election::tick(bool leads) {
 }
 
 void Election::ask(uint64_t poll, Term released) {
-  core_.send_to_seats(VoteRequest{poll, core_.log_end(), core_.logged_version(), released, is_forced()});
+  core_.send_to_seats(VoteRequest{poll, core_.log_end(), core_.logged_version(), released, is_forced(),
+                                  core_.log.end().chain});
 }
 
 void Election::claim_if_polled() {
@@ -188,8 +189,8 @@ void Election::take(const Process& from, const VoteRequest& request) {
   const bool complete = request.end >= core_.log_end() && core_.is_complete(request.end, request.version);
   if (request.poll != 0 && complete && !request.forced && !core_.unaccounted(request.end).empty()) return;
   if (request.poll != 0)
-    return core_.send(from.fleet_address,
-                      Vote{from.run, request.poll, complete, core_.stored_version(), log.end()});
+    return core_.send(from.fleet_address, Vote{from.run, request.poll, complete, core_.stored_version(),
+                                               log.end(), log.rivals({request.end, request.chain})});
   if (!complete || (log.state().voted_for != 0 && log.state().voted_for != from.run)) return;
   log.promise([&](MemberState& state) { state.voted_for = from.run; });
   vote_to_send_ = {from, log.term()};
@@ -212,6 +213,7 @@ void Election::take_answer_to_poll(const Process& from, const Vote& vote) {
 void Election::take(const Process& from, Term term, Vote vote) {
   if (vote.candidate != core_.self.run) return;
   if (core_.log.misses_in_its_term(vote.end)) vote.granted = false;
+  if (vote.rival || core_.log.rivals(vote.end)) core_.note_rival(from.name);
   if (vote.poll != 0) {
     if (vote.poll == poll_) take_answer_to_poll(from, vote);
     return;

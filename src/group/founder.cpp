@@ -4,6 +4,11 @@
 #include <spdlog/spdlog.h>
 
 namespace tidemark::group {
+namespace {
+
+constexpr const char* kInAGroup = "is a member of a group already";
+
+}  // namespace
 
 void Founder::take_record(const GroupRecord& record) {
   if (record.group == 0 || founding_) return;
@@ -20,7 +25,7 @@ bool Founder::gathers() const {
 
 std::string Founder::objection_to(const Process& from, const Join& join) const {
   if (join.group_name != core_.context.name) return "has another --group";
-  if (from.memory != Memory::kNone) return "is a member of a group already";
+  if (from.memory != Memory::kNone) return kInAGroup;
   if (!std::ranges::is_permutation(join.members, core_.context.members)) return "has another --members list";
   if (join.may_found) return "has a primary's directory too; empty the one that is not the newest";
   if (join.stored > core_.stored_version())
@@ -48,8 +53,18 @@ void Founder::take(const Process& from, const Join& join) {
   if (listed.empty() ? join.group_name != core_.context.name
                      : std::ranges::count(listed, from.fleet_address) == 0)
     return;
-  callers_[from.fleet_address] = {from, objection_to(from, join), core_.context.now()};
+  const Instant now = core_.context.now();
+  callers_[from.fleet_address] = {from, objection_to(from, join), now};
+  // This directory may be an image from before a founding that etcd has forgotten.
+  first_called_ = first_called_.value_or(now);
+  if (listed.empty() && now - *first_called_ < core_.context.tuning.silence / 2) return;
   if (std::vector<Member> others = partners(); !founding_ && !others.empty()) found(std::move(others));
+}
+
+// A primary sends no Join. One with an earlier version is what a restore has left of the old group.
+void Founder::take(const Process& from, const Append& append) {
+  if (gathers() && core_.context.members.empty() && append.ids && append.ids->tip >= core_.stored_version())
+    callers_[from.fleet_address] = {from, kInAGroup, core_.context.now()};
 }
 
 std::vector<std::string> Founder::expected() const {

@@ -1,5 +1,6 @@
 // How a single primary's directory begins a group's log. Every listed member must say that it is in no
-// group yet, as must the coordinator, and gets a seat. With no list, the first that calls does.
+// group yet, as must the coordinator, and gets a seat. With no list, those that call do, once the members
+// of an existing group have had time to object.
 #pragma once
 
 #include "group/core.h"
@@ -13,6 +14,7 @@ class Founder {
   // These are for a member that has no log.
   void take_record(const GroupRecord& record);
   void take(const Process& from, const Join& join);
+  void take(const Process& from, const Append& append);
   // The addresses that have yet to agree.
   [[nodiscard]] std::vector<std::string> awaited() const;
   // Why it has not founded the group, if it is the one to do so.
@@ -37,6 +39,7 @@ class Founder {
 
   Core& core_;
   std::map<std::string, Caller> callers_;  // by address
+  std::optional<Instant> first_called_;
   bool founding_ = false;
   std::string failure_;
 };

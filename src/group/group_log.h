@@ -64,6 +64,9 @@ class GroupLog {
     return entry.place.term == term_at(last()) && !has(entry);
   }
 
+  // Whether it has another entry at that place, so that the term had two primaries.
+  [[nodiscard]] bool rivals(const EntryId& entry) const { return has({entry.place}) && !has(entry); }
+
   // For a primary, with an entry that it has made.
   void append(EntryPtr entry);
   // It replaces any entries from `index` on.

@@ -201,6 +201,7 @@ void GroupMember::receive(GroupMessage& message) {
   const bool same_group = message.group == core_.log.state().group && message.group != 0;
   const auto* append = std::get_if<Append>(&message.content);
   if (same_group) core_.note(from);
+  if (append != nullptr) founder_.take(from, *append);
   if (const auto* join = std::get_if<Join>(&message.content)) {
     core_.callers.note(from, message.group, *join);
     take(from, message.group, *join);
@@ -312,6 +313,10 @@ void GroupMember::take(const Process& from, Term term, const Appended& answer) {
         printable(from.name));
     enter_term(term + 1);
   }
+  if (leader_ && term == core_.log.term() && answer.forked && core_.log.rivals(answer.end)) {
+    core_.fence_by_rival(from.name);
+    step_down(context_.tuning.retry);
+  }
   if (leader_ && term == core_.log.term()) leader_->take(from, answer);
   advance();
 }
@@ -370,7 +375,7 @@ void GroupMember::settle_slices(Done<Term> done) {
 }
 
 Error GroupMember::standby_refusal() const {
-  if (const std::string fence = core_.engine.fence(); !fence.empty())
+  if (const std::string fence = core_.fence(); !fence.empty())
     return {Code::kFenced, "this member serves nothing: " + fence};
   const Contact* primary = heard_primary();
   if (primary == nullptr && successor_) primary = &successor_->member;

@@ -67,7 +67,8 @@ class MemberEngine final : public Primary {
   // For one that goes on with its own pages, and so may never have finished a refill.
   void join_group();
   // Makes a refill's staged tree the store's, and saves the records that this abandons.
-  void finish_refill(const Ref& root, const Position& target, uint64_t primary_restore_id, bool first);
+  void finish_refill(const Ref& root, const Position& target, uint64_t primary_restore_id, bool first,
+                     bool keeps_ids);
   void count_refill(bool whole) { ++(whole ? snapshots_applied_ : deltas_applied_); }
 
   void commit(std::vector<Commit> commits, CommitDone done) override;

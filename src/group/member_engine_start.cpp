@@ -201,7 +201,7 @@ void MemberEngine::join_group() {
 }
 
 void MemberEngine::finish_refill(const Ref& root, const Position& target, uint64_t primary_restore_id,
-                                 bool first) {
+                                 bool first, bool keeps_ids) {
   become_member();
   remove_stand_in(environment().disk, options().directory);
   store().replay().cut_for(label_for(database_key(), target, 0));
@@ -215,7 +215,8 @@ void MemberEngine::finish_refill(const Ref& root, const Position& target, uint64
                                           primary_restore_id, first, Draw::from(environment())});
   in_group_ = true;
   std::vector<Damage> damaged = store().damage().list();
-  store().stager().finish({root, label_for(database_key(), target, standing.record().restore_id)});
+  const Target finished{root, label_for(database_key(), target, standing.record().restore_id)};
+  keeps_ids ? store().stager().finish_keeping_ids(finished) : store().stager().finish(finished);
   note_data();
   note_repairs_among(std::move(damaged));
 }

@@ -53,9 +53,10 @@ struct VoteRequest {
   Version version = 0;  // there
   Term released = 0;    // the primary of this term has stopped answering reads
   bool forced = false;
+  Chain chain = 0;  // at `end`
 
   static auto fields(auto& v) { return std::tie(v.poll, v.end, v.version, v.released); }
-  static auto added_fields(auto& v) { return std::tie(v.forced); }
+  static auto added_fields(auto& v) { return std::tie(v.forced, v.chain); }
 };
 
 struct Vote {
@@ -64,9 +65,10 @@ struct Vote {
   bool granted = false;
   Version stored = 0;  // by the voter
   EntryId end;         // of its log, which it cannot compare with a longer one
+  bool rival = false;  // its log has another entry where the candidate's ends
 
   static auto fields(auto& v) { return std::tie(v.candidate, v.poll, v.granted, v.stored); }
-  static auto added_fields(auto& v) { return std::tie(v.end); }
+  static auto added_fields(auto& v) { return std::tie(v.end, v.rival); }
 };
 
 // The sender was told to take over, but the receiver holds more. It comes at each tick while the order lasts.
@@ -144,12 +146,13 @@ struct Appended {
   ParcelPlace parcel;  // the first byte that it lacks, if it has a part of one
   EntryId end;         // of its log
   bool takes_notes_in_parts = false;
+  bool forked = false;  // it keeps entries that the primary's log contradicts
 
   static auto fields(auto& v) {
     return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied, v.clock, v.could_claim,
                     v.trouble, v.no_space, v.room.free, v.room.spare, v.room.held, v.ids, v.parcel);
   }
-  static auto added_fields(auto& v) { return std::tie(v.end, v.takes_notes_in_parts); }
+  static auto added_fields(auto& v) { return std::tie(v.end, v.takes_notes_in_parts, v.forked); }
 };
 
 // A primary has stepped down.
@@ -181,11 +184,12 @@ struct RefillRequest {
   uint64_t refill = 0;
   uint64_t piece = 0;
   std::optional<Floors> floors;  // with piece 1
-  unsigned chunks = 1;           // of pages, that the piece may have
+  unsigned chunks = 1;           // of pages, that the piece may have, or their worth of ids
   uint64_t attempt = 0;
+  Version lacking = 0;  // it has the commit ids of earlier versions
 
   static auto fields(auto& v) { return std::tie(v.refill, v.piece, v.floors, v.chunks); }
-  static auto added_fields(auto& v) { return std::tie(v.attempt); }
+  static auto added_fields(auto& v) { return std::tie(v.attempt, v.lacking); }
 };
 
 struct RefillStart {

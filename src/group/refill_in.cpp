@@ -17,14 +17,17 @@ struct RefillIn::Work {
     bool has_pages = false;
     bool installed = false;
     bool done = false;
+    Version lacking = 0;  // as in RefillRequest
   };
 
   MemberEngine& engine;
   bool first = false;  // since it had no log
+  std::optional<IdReach> primarys_ids;
   RefillStart start;
   std::optional<StagedBody> body;
   std::optional<Ref> root;
   bool whole = false;
+  Version lacking = 0;
   bool may_wait = true;  // rather than give up the staged pages
   bool spoiled = false;  // by a failure of its own, so they may be wrong, or have filled the disk
 
@@ -105,26 +108,35 @@ struct RefillIn::Work {
     return {.has_pages = true};
   }
 
+  // Whether its own are the oldest of those that the primary would send.
+  [[nodiscard]] bool may_keep_ids() const {
+    const auto held = engine.held();
+    return !first && held && start.position.includes(held->point()) && primarys_ids &&
+           engine.store().ids().reach().since <= primarys_ids->since;
+  }
+
   Outcome take(const RefillIds& ids) {
     Store& store = engine.store();
     if (const auto tree = std::exchange(root, std::nullopt)) {
+      const bool keeps_ids = may_keep_ids();
       // A primary that has no quorum yet may not have applied all that this member once showed.
-      engine.finish_refill(*tree, start.position, start.restore_id,
-                           first && !start.logs(engine.last_shown()));
-      store.ids().forget();
+      engine.finish_refill(*tree, start.position, start.restore_id, first && !start.logs(engine.last_shown()),
+                           keeps_ids);
+      if (!keeps_ids) store.ids().forget();
+      lacking = store.ids().newest();
       engine.count_refill(whole);
     }
-    for (const std::string& record : ids.records) store.ids().adopt(record, ids.complete_since);
-    if (ids.last) store.checkpoint();
+    for (const std::string& record : ids.records) store.ids().adopt(record, ids.complete_since, lacking);
+    if (!ids.records.empty()) store.checkpoint();
     engine.applier().measure_ids();
-    return {.installed = true, .done = ids.last};
+    return {.installed = true, .done = ids.last, .lacking = lacking};
   }
 };
 
-RefillIn::RefillIn(Core& core, Process primary)
+RefillIn::RefillIn(Core& core, Process primary, std::optional<IdReach> primarys_ids)
     : core_(core),
       primary_(std::move(primary)),
-      work_(std::make_shared<Work>(core.engine, core.log.last() == 0)) {
+      work_(std::make_shared<Work>(core.engine, core.log.last() == 0, primarys_ids)) {
   // On the writer, so that it follows the end of any earlier refill.
   core.engine.applier().writer().post([&applier = core.engine.applier()] { applier.suspend(); });
   begin();
@@ -172,7 +184,7 @@ void RefillIn::take(RefillPiece piece) {
   const auto* failure = std::get_if<RefillFailure>(&piece.content);
   if (failure != nullptr && failure->reason == kRefillGivenUp && !state.has_pages) return begin();
   if (const auto* start = std::get_if<RefillStart>(&piece.content)) state.base = start->base;
-  if (std::holds_alternative<RefillPages>(piece.content)) size_next_piece();
+  if (state.request.piece != 0) size_next_piece();
   state.working = true;
   // Not for long, since a new primary may need this member before it can apply anything.
   const bool may_wait =
@@ -202,6 +214,7 @@ void RefillIn::take(RefillPiece piece) {
         state_->asked = {};
         state_->wanted = core_.context.now();
         ++state_->request.piece;
+        state_->request.lacking = outcome->lacking;
         state_->request.floors = std::move(outcome->floors);
         ask();
       });

@@ -1,6 +1,7 @@
 // A standby's side of one refill. The store keeps what it has until every page has come, and the member is
 // marked as `refilling` from just before then until it has the commit ids too. While those come it syncs
-// entries, but applies none. Pages stay staged on its disk, for any later refill to go on from.
+// entries, but applies none. Pages stay staged on its disk, for any later refill to go on from, and so do the
+// ids that have come.
 #pragma once
 
 #include "group/core.h"
@@ -9,7 +10,7 @@ namespace tidemark::group {
 
 class RefillIn {
  public:
-  RefillIn(Core& core, Process primary);
+  RefillIn(Core& core, Process primary, std::optional<IdReach> primarys_ids);
 
   void tick();
   void take(RefillPiece piece);

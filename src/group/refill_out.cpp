@@ -53,11 +53,13 @@ struct RefillOut::Work {
     // It saves every id up to the refill's version.
     if (!next_ids) engine.store().checkpoint();
     RefillIds ids;
-    for (size_t taken = 0; !ids.last && taken < bytes;) {
-      SavedIdRecord saved = engine.store().ids().saved(next_ids.value_or(0));
+    const size_t most = bytes / kRefillChunksInAPiece * std::clamp(request.chunks, 1U, kRefillChunksInAPiece);
+    for (size_t taken = 0; !ids.last && taken < most;) {
+      SavedIdRecord saved = engine.store().ids().saved(next_ids.value_or(0), request.lacking);
       next_ids = saved.next;
       ids.complete_since = saved.complete_since;
       ids.last = saved.last;
+      if (saved.record.empty() && !saved.last) continue;
       taken += ids.records.emplace_back(std::move(saved.record)).size();
     }
     return ids;

@@ -168,7 +168,8 @@ void Standby::answer() {
                       .ids = ids_.own(),
                       .parcel = parcel_.held(),
                       .end = log.end(),
-                      .takes_notes_in_parts = true});
+                      .takes_notes_in_parts = true,
+                      .forked = forked_});
 }
 
 void Standby::advance() {
@@ -261,7 +262,7 @@ void Standby::review_refill() {
     return refill_failure_.clear();
   next_repair_ = now + 4 * tuning.patience;
   room_before_refill_ = room;
-  refill_.emplace(core_, primary_);
+  refill_.emplace(core_, primary_, primarys_ids_);
 }
 
 void Standby::tick() {
@@ -294,6 +295,13 @@ std::string Standby::why_no_primary() const {
   if (const Config& config = core_.log.config(); config.members.size() == 1 && config.has(core_.self.id)) {
     return "this member's log is of a group of one, which cannot lead; if the group has had no other member "
            "since, stop it, run `tidemark group dissolve`, and start it without --group";
+  }
+  if (const std::string rival = core_.rival(); !rival.empty()) {
+    return fmt::format(
+        "this member hears no primary, and its log and that of {} differ within one term, as after a machine "
+        "was "
+        "resumed with its memory; if that lasts, see 'Two histories' in the manual",
+        plain_text(rival));
   }
   if (const std::string trouble = core_.coordinator_trouble(); !trouble.empty())
     return "this member hears no primary, and none can be chosen while etcd fails: " + trouble;

@@ -141,6 +141,21 @@ CommitIds::Pending CommitIds::read(Bytes record, Version up_to) {
   return found;
 }
 
+void CommitIds::adopt(Bytes record, Version from, Version up_to) {
+  Pending found = read(record, up_to);
+  std::erase_if(found.in_order_, [&](const auto& each) {
+    return each.second.version < from || (each.second.version == from && window_.find(each.first));
+  });
+  remember(found);
+}
+
+Version CommitIds::newest_in(Bytes record) {
+  Version newest = 0;
+  for (const auto& [id, outcome] : read(record, UINT64_MAX).in_order_)
+    newest = std::max(newest, outcome.version);
+  return newest;
+}
+
 std::optional<CommitResult> CommitIds::answer(const Commit& commit, Version tip,
                                               const Pending& pending) const {
   const CommitId& id = commit.id().value();  // NOLINT(bugprone-unchecked-optional-access)
@@ -196,15 +211,29 @@ void CommitIds::merge(const HeldIds& others, Version tip) {
     merged.add(id, outcome);
     newest = std::max(newest, outcome.version);
   };
-  for (const std::string& record : others.records) {
-    for (const auto& [id, outcome] : read(record, tip).in_order_) {
+  auto record = others.records.begin();
+  IdOutcomes theirs;
+  size_t next = 0;
+  const auto add_theirs_up_to = [&](Version version) {
+    while (next < theirs.size() ? theirs[next].second.version <= version : record != others.records.end()) {
+      if (next == theirs.size()) {
+        theirs = read(*record++, tip).in_order_;
+        next = 0;
+        continue;
+      }
+      const auto& [id, outcome] = theirs[next++];
       gained = gained || !window_.find(id);
       add(id, outcome);
     }
-  }
-  window_.store_again(
-      kMostUnsavedBytes / IdWindow::kSlotBytes,
-      [&](Version before, Bytes stored, Version /*newest*/) { IdWindow::read(before, stored, add); });
+  };
+  window_.store_again(kMostUnsavedBytes / IdWindow::kSlotBytes,
+                      [&](Version before, Bytes stored, Version /*newest*/) {
+                        IdWindow::read(before, stored, [&](const CommitId& id, const IdOutcome& outcome) {
+                          add_theirs_up_to(outcome.version);
+                          add(id, outcome);
+                        });
+                      });
+  add_theirs_up_to(UINT64_MAX);
   merged.return_to(newest, nullptr);
 
   const Version since = complete_since();

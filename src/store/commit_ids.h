@@ -45,6 +45,11 @@ class CommitIds {
   void remember(const Pending& pending);
   // The outcomes in a saved record, up to that version.
   static Pending read(Bytes record, Version up_to);
+  // Remembers those that it lacks of them, from the version `from` on.
+  void adopt(Bytes record, Version from, Version up_to);
+  // Of the newest id. They come in order, so none is missing between complete_since() and this.
+  [[nodiscard]] Version newest() const { return window_.newest(); }
+  static Version newest_in(Bytes record);
   // Every commit that was sent at this version or a later one is remembered, and no version since is missing
   // from the store's history.
   [[nodiscard]] Version complete_since() const { return std::max(complete_since_, window_.dropped_before()); }

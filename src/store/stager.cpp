@@ -47,7 +47,7 @@ Staging& Stager::stage() {
 
 bool Stager::has_tree() const { return upkeep_.tree_staged_; }
 
-SnapshotPtr Stager::finish(const Target& target, bool keeps_reserve) {
+SnapshotPtr Stager::finish(const Target& target, bool keeps_reserve, bool keeps_ids) {
   const std::lock_guard lock(core_.checkpoint_mutex);
   if (tree_) {
     require_forward(core_.tip.state().snapshot->label(), target.label);
@@ -64,6 +64,7 @@ SnapshotPtr Stager::finish(const Target& target, bool keeps_reserve) {
     core_.mover.cut_log_for(target.label);
     std::optional<Version> lost_ids;
     if (core_.recovery) lost_ids = core_.recovery->newest_unlogged(target.label.version);
+    if (keeps_ids) lost_ids = lost_ids.value_or(0);
     core_.checkpointer.adopt_staged(target, kept, dropped, lost_ids);
     core_.checkpointer.note_behind();
     const auto finished = std::move(tree_);

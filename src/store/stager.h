@@ -23,12 +23,18 @@ class Stager {
   // Makes the target durable and current. The caller has checked its root hash. Can be repeated after
   // kNoSpace. With `keeps_reserve` it must leave as much room as a commit would, since a smaller tree needs
   // some before it can free any.
-  SnapshotPtr finish(const Target& target, bool keeps_reserve = false);
+  SnapshotPtr finish(const Target& target, bool keeps_reserve = false) {
+    return finish(target, keeps_reserve, false);
+  }
+  // For a target on the store's own history. The commit ids stay, and the caller must know that those of the
+  // versions in between are missing, until it has added them.
+  SnapshotPtr finish_keeping_ids(const Target& target) { return finish(target, false, true); }
   void discard();
 
  private:
   friend class LogReplay;
 
+  SnapshotPtr finish(const Target& target, bool keeps_reserve, bool keeps_ids);
   // Takes up the tree that the last run left beside this tip.
   void resume();
   void set_tree(std::unique_ptr<StagedTree> tree);

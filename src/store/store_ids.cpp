@@ -6,7 +6,7 @@
 
 namespace tidemark {
 
-SavedIdRecord StoreIds::saved(uint64_t from) {
+SavedIdRecord StoreIds::saved(uint64_t from, Version lacking) {
   const std::lock_guard lock(core_.checkpoint_mutex);
   const Manifest& manifest = core_.checkpointer.manifest();
   const SavedIds& saved = manifest.commit_ids;
@@ -20,6 +20,7 @@ SavedIdRecord StoreIds::saved(uint64_t from) {
     save_again();
     fail(Code::kCorrupt, "saved commit IDs are damaged, and are being written again: {}", error.what());
   }
+  if (lacking != 0 && CommitIds::newest_in(found.record) < lacking) found.record.clear();
   found.next = log.end();
   found.last = found.next == saved.end;
   return found;
@@ -30,11 +31,16 @@ void StoreIds::forget() {
   core_.ids.clear(0);
 }
 
-void StoreIds::adopt(Bytes record, Version complete_since) {
+void StoreIds::adopt(Bytes record, Version complete_since, Version lacking) {
   const auto lock = core_.tip.lock();
-  core_.ids.remember(CommitIds::read(record, core_.tip.snapshot()->version()));
+  core_.ids.adopt(record, lacking, core_.tip.snapshot()->version());
   core_.ids.skip_to(complete_since);
   core_.mover.touch();
+}
+
+Version StoreIds::newest() const {
+  const auto lock = core_.tip.lock();
+  return core_.ids.newest();
 }
 
 void StoreIds::save_again() {

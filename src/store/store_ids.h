@@ -19,11 +19,14 @@ class StoreIds {
  public:
   explicit StoreIds(StoreCore& core) : core_(core) {}
 
-  // To copy commit ids: begin at 0, and give each record to a store that has first forgotten its own. That
-  // one takes those up to its tip's version, and has them durably after a checkpoint.
-  SavedIdRecord saved(uint64_t from);
+  // To copy commit ids: begin at 0, and give each record to a store that has first forgotten its own, or has
+  // all those before the version `lacking`. That one takes those up to its tip's version, and has them
+  // durably after a checkpoint. A record with only earlier ids is given as an empty one.
+  SavedIdRecord saved(uint64_t from, Version lacking = 0);
   void forget();
-  void adopt(Bytes record, Version complete_since);
+  void adopt(Bytes record, Version complete_since, Version lacking = 0);
+  // The version of its newest id. It has every one from reach().since up to just before that.
+  [[nodiscard]] Version newest() const;
   [[nodiscard]] IdReach reach() const;
   // The next record of those in memory, which is empty after the last. Nothing if it needs another call
   // first.

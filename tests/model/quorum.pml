@@ -17,6 +17,7 @@
  *   CHANGES, REMOVES             a primary confirms seats and marks them away; it removes them
  *   TAKEOVER, FORCE              what the operator does
  *   LEASES, FOUNDING, RECORD     add the part of that name
+ *   FOUNDS_AGAIN                 the founder's image may be from before it chose its partner
  * An image may be of any earlier moment, also of the founding or of a smaller group. Being passed over is no fault.
  * Each BUG_ plants one, and each LIMIT_ breaks something that the rules assume. */
 
@@ -617,11 +618,13 @@ inline check() {
 }
 
 /* FOUNDING: entry 1 is a lone primary's database, and the other disks are empty. The list of members makes every
- * seat pending, so it takes a full house to found the group. */
+ * seat pending, so it takes a full house to found the group. With etcd and no list, THIRD is REMOVED: seat 1 was
+ * the first to call, and seat 2 joins later. */
 inline begin() {
   next = 0;
   for (s : 0 .. SEATS - 1) {
-    next = with_seat(next, s, (FOUNDING -> PENDING : (s == 2 -> THIRD : CONFIRMED)), !FOUNDING)
+    chosen = (s == 2 -> THIRD : CONFIRMED);
+    next = with_seat(next, s, (FOUNDING && chosen != REMOVED -> PENDING : chosen), !FOUNDING)
   }
 #ifdef BUG_FOUNDS_ALONE
   next = with_seat(0, 0, PENDING, ENDED);
@@ -634,6 +637,19 @@ inline begin() {
 #if !FOUNDING
   m[0].role = PRIMARY; m[0].opened = 1; m[0].committed = 1
 #endif
+}
+
+/* FOUNDS_AGAIN: with no list, seat 2 may call first this time. Only etcd's record of a claim forbids that. With a
+ * list the same seats would be chosen, which is any image of entry 1. */
+#ifdef LIMIT_ETCD_FORGETS_THE_FOUNDING
+#define record_allows_founding true
+#else
+#define record_allows_founding (claimed == 1)
+#endif
+
+inline found_again(a) {
+  roll_back(a, 1);
+  next = with_seat(with_seat(0, 0, PENDING, ENDED), 2, PENDING, ENDED); m[a].config[0] = next; m[a].config[1] = next
 }
 
 #define me _pid
@@ -690,6 +706,7 @@ end:
   :: d_step { LEASES && m[me].role == PRIMARY -> switch_over(me) }
   :: d_step { RESTARTS && m[me].role != OFF -> restart(me) }
   back_to(0) back_to(1) back_to(2) back_to(3) back_to(4) back_to(5)
+  :: d_step { FOUNDS_AGAIN && me == 0 && may_fault(1) && record_allows_founding -> found_again(me) }
   :: d_step { HEALS && me == CLONE && cloned != NO_SEAT && !is_replaced -> end_clone() }
   :: d_step { REPLACES && cloned == NO_SEAT && may_fault(1) -> replace(me) }
   od

@@ -13,12 +13,14 @@ OFF = [
     "REPLACES",
     "LEASES",
     "FOUNDING",
+    "FOUNDS_AGAIN",
     "RECORD",
 ]
 THREE = dict(SEATS=3, THIRD="CONFIRMED", TERMS=2, LENGTH=3, CHANGES=1, CLONES=1, FAULTS=1) | dict.fromkeys(
     OFF, 0
 )
 ONE_AWAY = dict(THREE, THIRD="AWAY", TAKEOVER=1)
+NO_LIST = dict(THREE, FOUNDING=1, THIRD="REMOVED", ROLLBACKS=1, TERMS=3, LENGTH=4)
 PAIR = dict(THREE, SEATS=2, TERMS=3, TAKEOVER=1)
 
 BOUNDS = {
@@ -29,6 +31,9 @@ BOUNDS = {
     "three, one suspect after another, with changes": dict(THREE, HEALS=1, FAULTS=2, TERMS=1, LENGTH=4),
     "three, leases": dict(THREE, LEASES=1, LENGTH=2, TERMS=3),
     "three, founding": dict(THREE, FOUNDING=1, ROLLBACKS=1, TERMS=3, LENGTH=4),
+    "three, founding with no list": NO_LIST,
+    "three, founding with no list, and growing": dict(NO_LIST, TERMS=2, LENGTH=6, CLONES=0),
+    "three, founding with no list, twice": dict(NO_LIST, FOUNDS_AGAIN=1, RECORD=1, CLONES=0, FAULTS=2),
     "three, forced": dict(THREE, FORCE=1, TAKEOVER=1, RESTARTS=1, CLONES=0, TERMS=3),
     "one away": dict(ONE_AWAY, LENGTH=4),
     "one away, leases": dict(ONE_AWAY, LEASES=1, RESTARTS=1, LENGTH=2),
@@ -105,6 +110,7 @@ LIMITS = {
     "SOUND_WITHOUT_A_COMMIT": "three, one suspect after another, with changes",
     "BOTH_TAKE_OVER": "a pair",
     "SURVIVOR_HAD_A_CLONE": "a pair",
+    "ETCD_FORGETS_THE_FOUNDING": "three, founding with no list, twice",
 }
 
 

@@ -49,6 +49,65 @@ class Copy : public Group {
   }
 };
 
+class CopyOfIds : public Copy {
+ protected:
+  static constexpr uint64_t kIds = 240'000;
+
+  CopyOfIds() { settings.store.commit_id_window = 2 * kIds; }
+
+  // Every third is a conflict, so that many share a version. Returns each version, or 0 for a conflict.
+  std::vector<Version> send_all(Machine& primary, uint64_t first, uint64_t end) {
+    std::vector<Version> versions;
+    while (first < end) {
+      std::vector<Commit> commits(std::min<uint64_t>(1000, end - first));
+      for (Commit& commit : commits) {
+        commit.set_id(std::to_string(first));
+        commit.set_since(1);
+        if (first++ % 3 == 0) commit.require("absent", "");
+      }
+      const auto results = await<std::vector<CommitResult>>([&](auto done) {
+        primary.node()->commit(std::move(commits),
+                               [done = std::move(done)](auto given) mutable { done(std::move(given)); });
+      });
+      for (const CommitResult& result : results.value()) {
+        EXPECT_TRUE(!result.error || result.error->code() == Code::kConflict) << result.error->what();
+        versions.push_back(result.error ? 0 : result.version);
+      }
+    }
+    return versions;
+  }
+
+  // The copy takes 80 s, and `fault` comes every 25 s, after more commits. Each must keep its first answer.
+  double times_ids_are_sent(const std::function<void(Region&, Machine& joiner)>& fault) {
+    Region& region = begin();
+    region.converge();
+    Machine& joiner = *region.standbys().front();
+    std::vector<Version> versions = send_all(*region.primary(), 0, kIds);
+    region.stop(joiner, Stop::kClean);
+    joiner.disk.remove_tree(kDataDirectory);
+    region.forget_shown(joiner);
+    region.run_for(7s);
+    const uint64_t before = region.network.wire_bytes(joiner.name).received;
+    constexpr uint64_t kBytes = kIds * IdWindow::kSlotBytes;
+    region.network.set_conditions(joiner.name, {.bytes_per_second = kBytes / 80});
+    region.start(joiner);
+    int faults = 0;
+    for (region.run_for(25s); faults < 12 && !joiner.status().ready; ++faults, region.run_for(25s)) {
+      for (const Version version : send_all(*region.primary(), versions.size(), versions.size() + 10))
+        versions.push_back(version);
+      fault(region, joiner);
+    }
+    EXPECT_GT(faults, 1);
+    const uint64_t received = region.network.wire_bytes(joiner.name).received - before;
+    region.network.set_conditions(joiner.name, {});
+    become_whole();
+    EXPECT_TRUE(await<std::string>(
+        [&](auto done) { region.primary()->node()->switchover(joiner.name, std::move(done)); }));
+    EXPECT_TRUE(send_all(joiner, 0, versions.size()) == versions);
+    return static_cast<double>(received) / kBytes;
+  }
+};
+
 TEST_F(Copy, GoesOnAfterAStallOfAnyLength) {
   for (const Duration stall : {1s, 4s, 30s}) {
     const auto fault = [&](Region& region, Machine& joiner) {
@@ -80,6 +139,25 @@ TEST_F(Copy, GoesOnFromAnotherPrimary) {
       if (Machine* primary = region.primary()) region.restart(*primary, how, 2s);
     };
     EXPECT_LT(times_sent(fault), 1.5);
+  }
+}
+
+TEST_F(CopyOfIds, GoesOnAfterItsMemberRestarts) {
+  for (const Stop how : {Stop::kClean, Stop::kKill, Stop::kPowerLoss}) {
+    const auto fault = [&](Region& region, Machine& joiner) {
+      region.stop(joiner, how);
+      region.start(joiner);
+    };
+    EXPECT_LT(times_ids_are_sent(fault), 1.5);
+  }
+}
+
+TEST_F(CopyOfIds, GoesOnFromAnotherPrimary) {
+  for (const Stop how : {Stop::kClean, Stop::kPowerLoss}) {
+    const auto fault = [&](Region& region, Machine& /*joiner*/) {
+      if (Machine* primary = region.primary()) region.restart(*primary, how, 2s);
+    };
+    EXPECT_LT(times_ids_are_sent(fault), 1.5);
   }
 }
 

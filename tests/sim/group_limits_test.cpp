@@ -12,8 +12,8 @@ using testing::HasSubstr;
 // All of it runs past the region's checks, which expect one history.
 class Limits : public Group {
  protected:
-  Region& begin_with(size_t members) {
-    settings.etcd = false;
+  Region& begin_with(size_t members, bool etcd = false) {
+    settings.etcd = etcd;
     settings.followers = 0;
     settings.members = members;
     site_ = &begin();
@@ -42,10 +42,10 @@ class Limits : public Group {
       EXPECT_TRUE(versions_.insert(version).second) << version;
     }
   }
-  void expect_both_to_stop(Machine& real, Machine& stale) {
+  void expect_both_to_stop(Machine& real, Machine& stale, const std::string& sign = "fenced") {
     site_->network.heal();
     wait(8s);
-    EXPECT_THAT(site_->describe(), HasSubstr("fenced"));
+    EXPECT_THAT(site_->describe(), HasSubstr(sign));
     for (Machine& machine : site_->members) {
       EXPECT_EQ(put(machine, "late"), 0) << site_->describe();
       EXPECT_THAT(machine.status().state_reason, Not(HasSubstr("empty")));
@@ -59,6 +59,49 @@ class Limits : public Group {
   void boot(Machine& machine, const SimDisk& image) {
     site_->put_back(machine, image);
     site_->start(machine);
+  }
+
+  // A seed always leads to the same state, so running it twice takes the primary back with its memory. In
+  // the life that it forgets it commits "real", which only `holder` hears. The others lag, or are lost.
+  void resume_with_memory(size_t members, bool etcd, int stale_commits) {
+    Machine* primary = nullptr;
+    Machine* holder = nullptr;
+    const auto live_until_the_snapshot = [&] {
+      Region& region = begin_with(members, etcd);
+      primary = region.primary();
+      holder = region.standbys().front();
+      if (members > 2) return;
+      region.network.isolate(holder->name);
+      order_takeover(*primary);
+    };
+    live_until_the_snapshot();
+    std::vector<Message> forgotten;
+    site_->network.heal();
+    site_->network.set_tamper([&](const std::string& from, const std::string& to, Message message) {
+      if (from == primary->name && to == holder->name) forgotten.push_back(message);
+      return to == primary->name || to == holder->name ? std::vector{message} : std::vector<Message>();
+    });
+    make(*primary, "real");
+    site_->network.set_tamper({});
+
+    live_until_the_snapshot();
+    site_->network.heal();
+    site_->network.set_tamper([&](const std::string& from, const std::string& to, Message message) {
+      if (from == primary->name && to == holder->name) return std::exchange(forgotten, {});
+      return from == holder->name || to == holder->name ? std::vector<Message>() : std::vector{message};
+    });
+    wait(2s);
+    for (; stale_commits > 0; --stale_commits) EXPECT_NE(put(*primary, "stale"), 0) << site_->describe();
+    site_->network.set_tamper({});
+    site_->network.cut(holder->name);
+    wait(8s);
+    for (Machine* machine : {holder, primary}) {
+      EXPECT_THAT(machine->status().state_reason,
+                  AnyOf(HasSubstr("Two histories"), HasSubstr("which this group lacks")))
+          << site_->describe();
+    }
+    expect_both_to_stop(*holder, *primary, "Two histories");
+    versions_.clear();
   }
 
   std::array<SimDisk, 2> images;
@@ -152,6 +195,38 @@ TEST_F(Limits, AnImageFromBeforeTheFoundingMeetsAnEmptyPartner) {
   region.network.route(founder.name, real.name, real.name);
   region.network.cut(founder.name);
   expect_both_to_stop(real, founder);
+}
+
+TEST_F(Limits, WithNoListAnImageFromBeforeTheFoundingMeetsOneEmptyPartnerAndAnEmptyEtcd) {
+  Region& region = begin_with(3, true);
+  Machine& founder = region.members[0];
+  Machine& real = region.members[1];
+  make(founder, "real");
+  region.network.isolate(real.name);
+  region.put_back(founder, *Founding::of(settings.geometry).disk);
+  region.coordinator.forget();
+  boot(region.members[2], SimDisk());
+  region.start(founder);
+  wait(5s);
+  make(founder, "stale");
+  region.network.heal();
+  wait(8s);
+  for (Machine& machine : region.members) EXPECT_EQ(put(machine, "late"), 0) << region.describe();
+  EXPECT_EQ(founder.status().state, NodeState::kFenced);
+  EXPECT_TRUE(has_stored(real, "real"));
+  EXPECT_TRUE(has_stored(founder, "stale"));
+}
+
+TEST_F(Limits, APrimaryThatIsResumedWithItsMemoryMeetsOnlyAMemberThatLags) {
+  for (const bool etcd : {false, true}) {
+    for (const int stale_commits : {1, 3, 9}) resume_with_memory(3, etcd, stale_commits);
+  }
+}
+
+TEST_F(Limits, APrimaryThatIsResumedWithItsMemoryGoesOnAlone) {
+  for (const bool etcd : {false, true}) {
+    for (const int stale_commits : {1, 3, 9}) resume_with_memory(2, etcd, stale_commits);
+  }
 }
 
 TEST_F(Limits, ATakeoverIsRefusedWhileAMemberWithoutItsLogHoldsMore) {

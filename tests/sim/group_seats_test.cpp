@@ -379,6 +379,28 @@ TEST_F(Seats, AnImageFromAnyMomentOfTheFoundingLeadsNobody) {
   }
 }
 
+TEST_F(Seats, WithNoListAnImageFromBeforeTheFoundingFoundsNothingWhileAMemberReachesIt) {
+  settings.followers = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Region& region = begin(seed);
+    Machine& founder = region.members[0];
+    Machine& kept = region.members[1];
+    Machine& emptied = region.members[2];
+    if (seed % 2 == 0) {
+      ASSERT_TRUE(await<std::string>(
+          [&](auto done) { region.primary()->node()->switchover(kept.name, std::move(done)); }));
+    }
+    region.put_back(founder, *Founding::of(settings.geometry).disk);
+    region.put_back(emptied, SimDisk());
+    region.run_for(3s);
+    region.coordinator.forget();
+    region.start(emptied);
+    region.start(founder);
+    EXPECT_FALSE(region.commits_within(10s)) << seed << region.describe();
+    EXPECT_EQ(group_of(founder).synced.entry, 0) << seed << region.describe();
+  }
+}
+
 TEST_F(Seats, AReplacedMachineMakesNoFullHouseWithAnImage) {
   Region& region = begin();
   Machine& rolled = *region.standbys().front();
