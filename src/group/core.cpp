@@ -174,7 +174,8 @@ void Core::tick() {
       std::exchange(synced_before_, log.synced()) == log.synced() && log.synced() < log.last();
   unsynced_for_ = stands ? unsynced_for_ + context.tuning.tick : Duration();
 
-  if (applied_ >= due_.first) due_ = {committed_, context.now()};
+  committed_before_.note(context.now(), committed_);
+  applied_before_.note(context.now(), applied_);
 
   // One commit may take long, which is no sign of a bad disk as long as it reads pages.
   const std::optional<uint64_t> reads = engine.applier().reads();

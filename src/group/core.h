@@ -5,6 +5,7 @@
 #include <set>
 
 #include "group/callers.h"
+#include "group/lookback.h"
 #include "group/member_engine.h"
 #include "group/peers.h"
 #include "group/quorum.h"
@@ -112,7 +113,9 @@ class Core {
   void note_starved(bool starved) { starved_ = starved; }
   [[nodiscard]] bool starved() const { return starved_; }
   // Whether it has yet to apply what was committed seconds ago.
-  [[nodiscard]] bool applies_late() const { return context.now() - due_.second > 2 * context.tuning.silence; }
+  [[nodiscard]] bool applies_late() const { return applied_ < committed_before_.then(); }
+  // Seconds ago.
+  [[nodiscard]] Index applied_before() const { return applied_before_.then(); }
   // That member's log and this one's differ within one term.
   void note_rival(const std::string& name) { rival_ = {name, context.now()}; }
   // Of late, or nothing.
@@ -137,8 +140,9 @@ class Core {
   Index handed_;  // to the applier
   Index applied_;
   Instant progressed_;
-  std::pair<Index, Instant> due_{0, context.now()};  // what was committed at some tick, until that is applied
-  std::optional<uint64_t> reads_so_far_;             // at the last tick, if the applier was at work
+  Lookback committed_before_{2 * context.tuning.silence};
+  Lookback applied_before_{2 * context.tuning.silence};
+  std::optional<uint64_t> reads_so_far_;  // at the last tick, if the applier was at work
   std::optional<Index> hung_at_;
   bool starved_ = false;
   std::pair<std::string, Instant> rival_;

@@ -215,8 +215,15 @@ bool Roster::close_behind(const Progress& other) const {
 }
 
 bool Roster::could_succeed(const Progress& other) const {
-  return log_.config().is_present(other.member.id) && other.fit && close_behind(other) &&
-         !has_backlog(other.applied, core_.applied());
+  const auto is_able = [&](const Progress& one) {
+    return log_.config().is_present(one.member.id) && one.fit && close_behind(one) &&
+           !has_backlog(one.applied, core_.applied());
+  };
+  // Few bytes can be minutes of cold reads. The quickest is never far behind, since commits keep to its pace.
+  const auto is_prompt = [&](const Progress& one) { return one.applied + 1 >= core_.applied_before(); };
+  return is_able(other) && (is_prompt(other) || std::ranges::none_of(others_, [&](const auto& each) {
+                              return is_able(each.second) && is_prompt(each.second);
+                            }));
 }
 
 std::vector<Contact> Roster::answering() const {

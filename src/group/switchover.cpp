@@ -33,8 +33,8 @@ void Switchover::end(const Error& why) {
 
 const Process* Switchover::heir(const std::string& name) const {
   const auto merit = [&](const Progress& other) {
-    return std::tuple(roster_.confirmed(other.member.id), other.heard >= asked_at_, other.synced,
-                      other.heard);
+    return std::tuple(roster_.confirmed(other.member.id), other.applied, other.heard >= asked_at_,
+                      other.synced, other.heard);
   };
   const Progress* best = nullptr;
   for (const auto& [id, other] : roster_.others()) {
@@ -77,9 +77,21 @@ void Switchover::choose_successor() {
 void Switchover::pass_on_if_behind() {
   if (roster_.established() || core_.context.now() - roster_.began() < core_.context.tuning.retry) return;
   for (const auto& [id, other] : roster_.others()) {
-    if (roster_.could_succeed(other) && roster_.has_backlog(core_.applied(), other.applied))
+    if (roster_.could_succeed(other) &&
+        (roster_.has_backlog(core_.applied(), other.applied) || would_take_long(other.applied)))
       return begin(other.member.name);
   }
+}
+
+// To apply the entries up to that one, at its pace in this term.
+bool Switchover::would_take_long(Index index) const {
+  const GroupLog& log = core_.log;
+  const GroupTuning& tuning = core_.context.tuning;
+  const Duration passed = core_.context.now() - roster_.began();
+  if (passed < 2 * tuning.silence || core_.applied() >= core_.committed()) return false;
+  const auto left = static_cast<double>(log.bytes_between(core_.applied() + 1, index));
+  const auto done = static_cast<double>(log.bytes_between(applied_at_first_, core_.applied()));
+  return left * to_seconds(passed) > done * to_seconds(tuning.patience);
 }
 
 void Switchover::tick() {

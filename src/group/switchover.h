@@ -37,6 +37,7 @@ class Switchover {
   void try_until(Instant until, const std::string& name, Done<std::string> done);
   void choose_successor();
   void pass_on_if_behind();
+  [[nodiscard]] bool would_take_long(Index index) const;
 
   Core& core_;
   const Roster& roster_;
@@ -45,6 +46,7 @@ class Switchover {
   // Its id is 0 until it is chosen, and its term until that is claimed.
   std::shared_ptr<Successor> successor_;
   std::string name_;  // that was asked for
+  const Index applied_at_first_ = core_.applied();
   Instant asked_at_;
   Instant choose_by_;
   Instant hand_over_by_;

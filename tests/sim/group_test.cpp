@@ -305,6 +305,37 @@ TEST_F(Group, AJoinerCatchesUpAlthoughTheLogPassesItsFirstCopy) {
   region.converge();
 }
 
+TEST_F(Group, AStandbyWithFewBytesButMinutesLeftToApplyDoesNotHoldUpAChangeOfPrimary) {
+  settings.followers = 0;
+  settings.group.backlog_bytes = 1 << 20;
+  for (const bool planned : {true, false}) {
+    Region& region = begin();
+    region.converge();
+    Machine& old = *region.primary();
+    Machine& late = *region.standbys().front();
+    Machine& ready = *region.standbys().back();
+    late.disk.set_fault_hook([&](const DiskOperation& operation) {
+      if (operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("/log."))
+        region.scheduler.sleep(300ms);
+      return DiskFault::kNone;
+    });
+    for (int count = 0; count < 300; ++count, region.run_for(20ms)) commit_on(old);
+    EXPECT_FALSE(row_of(late, old).in_step);
+    EXPECT_TRUE(row_of(ready, old).in_step);
+    if (planned) {
+      old.node()->switchover("", [](const auto& successor) { EXPECT_TRUE(successor); });
+    } else {
+      region.network.block(old.name, ready.name);
+      EXPECT_FALSE(commit_on(old).error);
+      region.stop(old, Stop::kPowerLoss);
+    }
+    EXPECT_LT(time_to_resume(old), planned ? 1s : 4s) << region.describe();
+    EXPECT_EQ(region.primary(), &ready);
+    region.run_for(1s);
+    late.disk.set_fault_hook({});
+  }
+}
+
 TEST_F(Group, AMemberThatWinsWithMuchLeftToApplyPassesTheTermOn) {
   settings.store.cache_bytes = 1 << 20;
   settings.group.backlog_bytes = 100'000;
