@@ -42,6 +42,7 @@ Stays read_stays(Disk& disk, const Path& directory) {
 }  // namespace
 
 Version made_here(Disk& disk, const Path& directory, uint64_t witness, Version version) {
+  if (witness == kUnnotedWitness) return version;
   const auto stays = read_stays(disk, directory).by_witness;
   if (const auto own = stays.find(witness); witness != kEarlier && own != stays.end())
     return std::min(version, own->second.last);
@@ -50,7 +51,7 @@ Version made_here(Disk& disk, const Path& directory, uint64_t witness, Version v
   return here ? std::min(version, earlier->second.last) : 0;
 }
 
-void note_arrival(Disk& disk, const Path& directory, uint64_t witness, Version version,
+bool note_arrival(Disk& disk, const Path& directory, uint64_t witness, Version version,
                   bool loss_accepted) try {
   const Stays before = read_stays(disk, directory);
   const std::string path = disk.canonical(directory).string();
@@ -60,7 +61,7 @@ void note_arrival(Disk& disk, const Path& directory, uint64_t witness, Version v
   for (auto& [id, stay] : stays.by_witness) {
     if (loss_accepted && stay.path == path) stay.last = kVersionLimit;
   }
-  if (stays == before) return;
+  if (stays == before) return true;
   std::string content(bytes_of(witness));
   for (const auto& [id, stay] : stays.by_witness) {
     put_fixed(content, id);
@@ -68,8 +69,10 @@ void note_arrival(Disk& disk, const Path& directory, uint64_t witness, Version v
     put_varint(content, stay.last);
   }
   replace_file(disk, directory / kFile, kEnvelope.wrap(content));
+  return true;
 } catch (const Error& error) {
   if (error.code() != Code::kNoSpace) throw;
+  return false;
 }
 
 }  // namespace tidemark

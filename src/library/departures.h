@@ -7,10 +7,13 @@
 
 namespace tidemark {
 
+// The id of a witness whose arrival the directory had no room to note. All other ids are odd.
+constexpr uint64_t kUnnotedWitness = 2;
+
 // How much of a directory at that version can have been committed under the witness with that id.
 Version made_here(Disk& disk, const Path& directory, uint64_t witness, Version version);
 // A loss is accepted for every witness of this path, since an operator's state directory is seldom the
-// program's. On a full disk it goes without, which can raise a false alarm.
-void note_arrival(Disk& disk, const Path& directory, uint64_t witness, Version version, bool loss_accepted);
+// program's. Returns false if the disk is full.
+bool note_arrival(Disk& disk, const Path& directory, uint64_t witness, Version version, bool loss_accepted);
 
 }  // namespace tidemark

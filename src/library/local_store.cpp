@@ -177,8 +177,8 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
   if (lost || skip) store_->sync();
   if (!witness_) return;
   const uint64_t known_id = standing.record().node_id;
-  const uint64_t id = known_id != 0 ? known_id : system_environment().random.next() | 1U;
-  note_arrival(*disk_, directory_, id, held, lost);
+  uint64_t id = known_id % 2 == 1 ? known_id : system_environment().random.next() | 1U;
+  if (!note_arrival(*disk_, directory_, id, held, lost)) id = kUnnotedWitness;
   // The id comes before the version, since without it the directory could not tell whose that is.
   if (standing.state() == Standing::State::kUnknown) witness_->apply(event::LibraryOpened{});
   if (id != known_id) witness_->apply(event::TookNewId{id});
