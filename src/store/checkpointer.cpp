@@ -169,6 +169,7 @@ bool Checkpointer::clean() {
     cleaner_.rest();
     return false;
   }
+  cleaner_.limit_hold();
   // Settling gives memory back and needs no disk, whereas each step of cleaning waits for one.
   if (settling_ && fill() >= kFillWhenDue && !cleaner_.urgent()) return false;
   if (changes_have_the_turn() && (running() || !review_due_)) return false;
@@ -230,10 +231,13 @@ bool Checkpointer::move_pages() {
   if ((review_due_ || room_wanted_ || freed) && !running()) {
     held_at_review_ = held;
     const uint64_t room = parts_.room.measure();
+    const bool turn_of_changes = cleaner_.owes_changes_a_turn();
     cleaner_.review(manifest_.used, pass_saved_, room, room_wanted_.exchange(false),
                     waiting_commit_will_fit(room));
     parts_.room.set_waste(cleaner_.waste());
     review_due_ = false;
+    // The pages of a step could take all that they may leave unsaved.
+    if (turn_of_changes) return true;
   }
   if (!cleaning_is_due()) {
     if (!has_work()) cleaner_.rest();

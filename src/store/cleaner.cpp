@@ -44,6 +44,8 @@ constexpr uint64_t kMostVainPassesWhenWanted = 32;
 constexpr uint64_t kStackedPerLeaf = 2;
 // So that a pass also ends under a trickle of changes.
 constexpr Duration kLongestPause = std::chrono::milliseconds(500);
+// A pass over a small tree ends sooner. One over a large tree takes minutes, however little it frees.
+constexpr Duration kLongestHold = std::chrono::seconds(1);
 
 uint64_t share_of(uint64_t bytes, double share) {
   return static_cast<uint64_t>(share * static_cast<double>(bytes));
@@ -98,7 +100,8 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   // A pass gains only a part of the room, and the checkpoints between two passes must take less than that.
   const uint64_t page_size = file_.geometry().page_size;
   const double share = urgent_ ? std::min(2 * ratio(waste, needed), 1.0) / 16 : 0.5;
-  const bool last_room = starved && victims_.segments.size() != 0;
+  const bool last_room = !std::exchange(owes_turn_, false) && starved && victims_.segments.size() != 0;
+  if (last_room && !holds_changes()) hold_began_ = clock_.now();
   most_unsaved_bytes_ =
       last_room ? 0 : std::max(share_of(room_bytes, share), kFewestUnsavedPages * page_size);
   room_for_pages_ = room_bytes / 8 / page_size;
@@ -111,6 +114,12 @@ bool Cleaner::may_gain(uint64_t waste, bool room_wanted) {
     vain_passes_ = 0;
   }
   return vain_passes_ < (room_wanted ? kMostVainPassesWhenWanted : kMostVainPasses);
+}
+
+void Cleaner::limit_hold() {
+  if (!holds_changes() || clock_.now() - hold_began_ < kLongestHold) return;
+  owes_turn_ = true;
+  rest();
 }
 
 void Cleaner::rest() {

@@ -50,8 +50,11 @@ class Cleaner {
   [[nodiscard]] bool can_wait() const { return !urgent_ && !pressed_; }
   // Whether the disk is so short that patches, which make the tree larger, would take the room for cleaning.
   [[nodiscard]] bool cramped() const { return cramped_; }
-  // Whether changes must wait until the pass has freed its victims.
+  // Whether changes must wait, so that the pass has the last room to itself.
   [[nodiscard]] bool holds_changes() const { return most_unsaved_bytes_ == 0; }
+  // Ends that after a second, until the review after the next. The reserve alone then guards the room.
+  void limit_hold();
+  [[nodiscard]] bool owes_changes_a_turn() const { return owes_turn_; }
   // As of the last review, in segments that it could empty.
   [[nodiscard]] uint64_t waste() const { return waste_; }
   // Call when neither a step nor a checkpoint is coming, so that changes do not wait for them.
@@ -96,6 +99,8 @@ class Cleaner {
   bool tight_ = false;  // the disk allows less waste than usual
   bool urgent_ = false;
   bool cramped_ = false;
+  Instant hold_began_;
+  bool owes_turn_ = false;
   std::string from_;
 
   uint64_t stacked_ = 0;      // since the last pass began

@@ -220,6 +220,41 @@ TEST_F(Overwrites, OnAShortDiskGetACheckpointsMemoryBackInMidPass) {
   store.expect_sound();
 }
 
+// Each step of the cleaner takes as long as in a large tree on a slow disk, so a pass takes many seconds.
+TEST_F(Overwrites, GetTheirTurnsWithOnlyAFewSegmentsOfRoom) {
+  using namespace std::chrono_literals;
+  for (int round = 0; round < 1500; ++round) overwrite();
+  store->checkpoint();
+  store.options.pages_per_checkpoint_step = 16;
+  store.open();
+  // It gives back its free segments, and can clean nothing.
+  store.world.disk.set_capacity(1);
+  for (int turn = 0; turn < 100; ++turn) store->upkeep().maintain();
+  store.world.disk.set_capacity(store.world.disk.bytes_in_use() + 5'500'000);
+  store.open();
+  const auto step = [&] {
+    const uint64_t moved = store->stats().pages_moved;
+    store->upkeep().maintain();
+    store.world.clock.advance(store->stats().pages_moved == moved ? 1ms : 250ms);
+  };
+  Duration longest{};
+  int taken = 0;
+  for (int round = 0; round < 2000; ++round) {
+    step();
+    const Instant asked = store.world.clock.now();
+    while (store->upkeep().needs_checkpoint_first()) step();
+    longest = std::max(longest, store.world.clock.now() - asked);
+    const int key = static_cast<int>(store.world.random.below(kKeys));
+    const Commit one = put(TestStore::key(key), store.world.random.bytes(300));
+    taken += code_thrown_by([&] { store.commit(one); }) ? 0 : 1;
+    ASSERT_FALSE(store->stats().write_lacked_room) << round;
+  }
+  EXPECT_LT(longest / 1ms, 2000);
+  EXPECT_GT(taken, 1000);
+  EXPECT_GT(store->space().room_bytes(), 7'000'000) << "the cleaner still gains";
+  store.expect_sound();
+}
+
 // Each leaf that it moves has another parent, and those take more than the segment gives.
 TEST_F(Overwrites, LeaveTheCleanerNoWayToTakeTheLastBlock) {
   for (int round = 0; round < 1500; ++round) overwrite();
