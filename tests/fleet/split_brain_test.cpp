@@ -245,6 +245,34 @@ TEST_F(SplitBrain, AKilledPrimaryThatComesBackAsAFollowerFencesOneThatLacksItsCo
   EXPECT_TRUE(within(5s, [&] { return twin.state() == NodeState::kFenced; }));
 }
 
+// The heir skips past it only once it has called, so the first snapshot is too low.
+TEST_F(SplitBrain, AKilledPrimaryThatHadSkippedAheadAsksAgainAfterABodyOfAnotherLineageThanTheAnswer) {
+  expects_refusals = true;
+  Host& old = join(add("old"));
+  stop(first);
+  promote(old);
+  Host& heir = add("heir");
+  heir.options.primaries = {old.address()};
+  join(heir);
+  stop(old);
+  promote(heir);
+  const Position answered = heir.node->replica().newest()->position;
+  stop(heir);
+  run_for(1min);
+  start_primary(old);
+  write();
+  lose_power(old);
+  old.disk.remove(old.options.directory / kKeyFile);
+  old.options.primaries = {heir.address()};
+  start_primary(heir);
+  run_for(5s);
+  tamper<Answer>([&](const auto&, const auto&, Answer& answer) { answer.position = answered; });
+  start(old);
+  EXPECT_TRUE(within(20s, [&] { return old.status().snapshots_applied > 0; }));
+  EXPECT_GT(old.status().transfers_refused, 0);
+  network.set_tamper({});
+}
+
 TEST_F(SplitBrain, AnOrdinaryRestartWaitsOnlyForThoseWhoAreMissing) {
   EXPECT_LT(time_to_restart(), 50ms);
   join(add_relay("relay"));

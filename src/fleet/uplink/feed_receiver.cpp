@@ -128,6 +128,7 @@ void FeedReceiver::take(const Answer& answer) {
   expected_.reset();
   taking_ = true;
   if (answer.position) source_history_ = answer.position->header.lineage_hash;
+  offered_history_ = source_history_;
 }
 
 void FeedReceiver::take(NewLineage& lineage) {
@@ -182,6 +183,7 @@ void FeedReceiver::take(BodyStart& start) {
   if (!inbox_.begin(start))
     return finished({Verdict::kSkipped, "the body does not go on where it stopped"}, 0);
   in_body_ = true;
+  if (!has_had_data()) offered_history_ = target.header.lineage_hash;
   // This is the body that it asked for, so a later Ask is for its rest.
   if (std::exchange(asked_for_fresh_, false)) fresh_ = false;
   slice_ = start.offer.target.slice;
@@ -284,7 +286,9 @@ void FeedReceiver::finished(const Outcome& outcome, uint64_t mark) {
     fresh_ = fresh_ || verdict == Verdict::kBadBody;
     // One bad chunk, or one that cannot even be unpacked, says nothing about the base.
     if (verdict == Verdict::kBadBody && !outcome.garbled && !outcome.part_kept) ++bad_bodies_;
-    if (verdict == Verdict::kDiverged) forked_history_ = source_history_;
+    if (verdict == Verdict::kDiverged) forked_history_ = offered_history_;
+    // The body was older than the source's history, which may since have skipped past this version.
+    fresh_ = fresh_ || (verdict == Verdict::kDiverged && !forked());
     // A pause would let the source fill its window with chunks that are of no use now, in place of steps.
     failures_ = outcome.part_kept || verdict == Verdict::kNoSpace ? 1 : failures_ + 1;
     stop_taking();

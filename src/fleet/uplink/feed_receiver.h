@@ -129,7 +129,8 @@ class FeedReceiver {
   bool asked_for_fresh_ = false;
   unsigned failures_ = 0;
   unsigned bad_bodies_ = 0;
-  Digest source_history_{};  // its lineage's hash
+  Digest source_history_{};   // its lineage's hash
+  Digest offered_history_{};  // that of the first transfer since
   std::optional<Digest> forked_history_;
   Ack counts_;
   Ack acknowledged_;
