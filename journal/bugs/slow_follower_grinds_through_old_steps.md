@@ -4,6 +4,11 @@ Found by the tester of failures at scale. 100 s after a burst, a follower with a
 
 **Cause.** Steps were chosen by counts of pages whatever the follower's speed, and the whole backlog could be sent at once, without its patches. Sent steps are never replaced.
 
-**Fix, in part.** A late follower that reads its disk is sent about 4 s of work ahead, by its measured speed. If it loses ground for eight samples in a row, that speed is weighed against a delta. See [gaps-in-the-steps.md](../gaps-in-the-steps.md#a-follower-that-loses-ground).
+**First fix.** A late follower that reads its disk is sent about 4 s of work ahead, by its measured speed. If it loses ground for eight samples in a row, that speed is weighed against a delta. See [gaps-in-the-steps.md](../gaps-in-the-steps.md#a-follower-that-loses-ground).
+
+**Second cause.** It then took 65 to 86 s of its 100, all of them at the disk's limit. About half of the reads were of single patches that lay side by side: to read ahead for the delta, to count its
+pages at its end, and for the cleaner.
+
+**Second fix.** They are read together, as for [the returned follower](returned_follower_falls_behind_again.md). It then took 37 to 47 s in four runs.
 
 **Test.** `WaitingSteps.AreFewForAFollowerThatReadsItsDiskThoughTheyComeWithPatches` for the queue. The choice by speed has only `tests/faults/transfers/slow_follower_grinds_through_old_steps.py`.

@@ -6,6 +6,7 @@
 #include "io/descriptor_reserve.h"
 #include "replica/follower/abandoned_records.h"
 #include "replica/repair_body.h"
+#include "replica/version_gaps.h"
 
 namespace tidemark {
 namespace {
@@ -38,6 +39,11 @@ void report_witness(NodeStatus& status, const Error& trouble) {
       trouble.what(), full ? "free some room on" : "mend");
 }
 
+ReplicaOptions with_gaps(ReplicaOptions options) {
+  options.store.gaps_in = gaps_in;
+  return options;
+}
+
 void try_to_save(const std::function<void()>& save) {
   try {
     save();
@@ -50,7 +56,7 @@ void try_to_save(const std::function<void()>& save) {
 
 Replica::Replica(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key)
     : environment_(environment),
-      options_(std::move(options)),
+      options_(with_gaps(std::move(options))),
       database_key_(key),
       witness_file_(environment.disk, options_.state_directory, options_.directory),
       witness_(witness_file_, database_id_of(key)),

@@ -196,7 +196,8 @@ void Cleaner::step(size_t pages, const SpareThreads& threads) {
       file_, *sink_,
       {.victims = victims_.segments,
        .oldest_birth = victims_.oldest_birth,
-       .cold_until = tight_ ? 0 : version - std::min(version, kColdCommitsPerPage * file_.saved_pages()),
+       .cold_until =
+           tight_ ? 0 : file_.records().clock().before(version, kColdCommitsPerPage * file_.saved_pages()),
        .made = state.generation + 1,
        .from = from_},
       std::clamp<uint64_t>(most_step_pages(), 1,

@@ -13,7 +13,7 @@ struct DroppedRecords {
   void add(PageFile& file, uint64_t where, const auto& still_needed, const ChainPlaces* known = nullptr) {
     file.cache().erase(Ref{.where = where}.place());
     try {
-      const ChainPlaces chain = known != nullptr ? *known : file.records().trace(where);
+      const ChainPlaces chain = known != nullptr && !known->empty() ? *known : file.records().trace(where);
       file.count(chain, 0, use);
       for (const uint64_t record : chain) {
         if (!still_needed(record)) file.records().cache().erase(Ref{.where = record}.place());
@@ -26,7 +26,9 @@ struct DroppedRecords {
   void add_all(PageFile& file, const DroppedPages& pages, const auto& still_needed) {
     constexpr size_t kAtOnce = 4096;
     for (DroppedWalk walk(file, pages); !walk.done(); leaked |= walk.leaked()) {
-      for (const uint64_t where : walk.next(kAtOnce)) add(file, where, still_needed);
+      const std::vector<uint64_t> places = walk.next(kAtOnce);
+      const std::vector<ChainPlaces> chains = file.records().trace_all(places);
+      for (size_t i = 0; i < places.size(); ++i) add(file, places[i], still_needed, &chains[i]);
     }
   }
 

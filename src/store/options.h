@@ -6,6 +6,7 @@
 #include "io/spare_threads.h"
 #include "store/commit.h"
 #include "store/draft.h"
+#include "store/leap.h"
 
 namespace tidemark {
 
@@ -69,6 +70,8 @@ struct StoreOptions {
   // Throws kAbandoned for a version, not past the label's, that its history lacks. Conditions name such
   // versions.
   std::function<void(const Label&, Version)> require_on_history;
+  // Those of the label's history, in order.
+  std::function<std::vector<VersionGap>(const Label&)> gaps_in;
   // Called with each durable snapshot just before it becomes current, one call at a time. If it throws, the
   // snapshot does not become current until a later sync().
   std::function<void(const Snapshot&)> before_publish;

@@ -238,13 +238,28 @@ StagedTree::Completion StagedTree::complete(const Ref& root) {
     TreeChange change(home_.file, 0);
     Completion part{SegmentUse(geometry()), DroppedRecords(geometry())};
     boost::unordered_flat_set<uint64_t> built_on;
+    std::vector<uint64_t> places;
+    std::vector<Version> births;
+    const auto count_new = [&] {
+      std::vector<ChainPlaces> chains = home_.file.records().trace_all(places);
+      for (size_t i = 0; ChainPlaces & chain : chains) {
+        if (chain.empty()) chain = home_.file.records().trace(places[i]);
+        home_.file.count(chain, births[i++], part.kept);
+        built_on.insert(chain.begin() + 1, chain.end());
+      }
+      places.clear();
+      births.clear();
+    };
     walk(change, [&](const Ref& ref) {
+      constexpr size_t kCountedAtOnce = 4096;
       TIDEMARK_CHECK(ref.unsaved() == nullptr);
       if (!is_staged(ref)) return false;
-      const ChainPlaces chain = home_.file.count(ref, part.kept);
-      built_on.insert(chain.begin() + 1, chain.end());
+      places.push_back(ref.where);
+      births.push_back(ref.birth);
+      if (places.size() == kCountedAtOnce) count_new();
       return true;
     });
+    count_new();
     part.dropped.add_all(home_.file, change.dropped(),
                          [&](uint64_t record) { return built_on.contains(record); });
     const std::lock_guard lock(mutex);

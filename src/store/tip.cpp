@@ -7,6 +7,9 @@
 namespace tidemark {
 namespace {
 
+// Reading a label's history takes a moment, and a shorter gap does no harm.
+constexpr Version kLeastGap = 8192;
+
 void free_unsaved(const Ref& ref) {
   const Page* page = ref.unsaved();
   if (page == nullptr) return;
@@ -16,8 +19,11 @@ void free_unsaved(const Ref& ref) {
 
 }  // namespace
 
-Tip::Tip(PageFile& file, const Ref& root, const Label& label, EraseOutline erases)
-    : file_(file), lifetimes_(file.space(), file.geometry().page_size), erases_(std::move(erases)) {
+Tip::Tip(PageFile& file, const Ref& root, const Label& label, EraseOutline erases, GapsIn gaps_in)
+    : file_(file),
+      gaps_in_(std::move(gaps_in)),
+      lifetimes_(file.space(), file.geometry().page_size),
+      erases_(std::move(erases)) {
   file.note_large_value(label.version);  // nothing is known of earlier ones
   move_to(root, label);
   publish(state());
@@ -27,6 +33,8 @@ Tip::Tip(PageFile& file, const Ref& root, const Label& label, EraseOutline erase
 Tip::~Tip() { free_unsaved(snapshot_->root()); }
 
 void Tip::move_to(const Ref& root, const Label& label) {
+  if (gaps_in_ && label.version > (snapshot_ ? snapshot_->version() : 0) + kLeastGap)
+    file_.records().clock().set(gaps_in_(label));
   ++generation_;
   snapshot_ = std::make_shared<const Snapshot>(file_, root, label, file_.saved_pages() + unsaved_pages_,
                                                lifetimes_.lease(generation_, label.version));
@@ -78,9 +86,10 @@ void Tip::advance_only(TreeChange& change, const Ref& root, const Label& label) 
   const uint64_t replaced = dropped_.singles.size() + dropped_while_saving_.size() - before;
   replaced_pages_ += replaced - std::min(replaced, change.patched());
   replaced_pages_ += change.dropped_count() - change.dropped().singles.size();
-  file_.records().cache().pass_time(label.version - snapshot_->version());
+  const Version earlier = snapshot_->version();
   ++changes_;
   move_to(root, label);
+  file_.records().cache().pass_time(file_.records().clock().between(earlier, label.version));
 }
 
 void Tip::rearrange(TreeChange& change, const Ref& root) {

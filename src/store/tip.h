@@ -24,7 +24,8 @@ class Tip {
     EraseOutline erases;
   };
 
-  Tip(PageFile& file, const Ref& root, const Label& label, EraseOutline erases);
+  using GapsIn = std::function<std::vector<VersionGap>(const Label&)>;
+  Tip(PageFile& file, const Ref& root, const Label& label, EraseOutline erases, GapsIn gaps_in);
   ~Tip();
 
   [[nodiscard]] std::unique_lock<std::mutex> lock() {
@@ -88,6 +89,7 @@ class Tip {
   Ref settle_page(const Ref& ref);
 
   PageFile& file_;
+  const GapsIn gaps_in_;
   std::mutex turnstile_;
   std::mutex mutex_;
   Lifetimes lifetimes_;

@@ -21,9 +21,13 @@ WarmUp::WarmUp(PageFile& file, Clock& clock, SnapshotPtr saved)
       usual_bytes_(file.usual_record_bytes()),
       parents_{saved_->root()} {}
 
+Version WarmUp::age_of(const Ref& ref) const {
+  return file_.records().clock().between(ref.birth, saved_->version());
+}
+
 void WarmUp::read_all(std::span<const Ref> refs) {
   std::vector<Wanted> wanted;
-  for (const Ref& ref : refs) wanted.push_back({ref.where, saved_->version() - ref.birth});
+  for (const Ref& ref : refs) wanted.push_back({ref.where, age_of(ref)});
   for (OrderedReads reads(file_.records(), std::move(wanted)); reads.step();) {
   }
 }
@@ -97,7 +101,7 @@ void WarmUp::look_at_parents() {
   std::vector<Ref> batch;
   for (; !parents_.empty() && batch.size() < kParentsPerStep; parents_.pop_back()) {
     // No leaf is younger than its parent.
-    const auto least_cost = static_cast<double>((saved_->version() - parents_.back().birth) * usual_bytes_);
+    const auto least_cost = static_cast<double>(age_of(parents_.back()) * usual_bytes_);
     if (found_bytes_ > room_ / 8 * 7 && least_cost > cost(found_.front())) continue;
     batch.push_back(parents_.back());
   }
@@ -108,7 +112,7 @@ void WarmUp::look_at_parents() {
       const Ref child = page->ref(i);
       if (page->level() > 1) parents_.push_back(child);
       if (page->level() == 1 && file_.records().is_worth_caching(child.where))
-        consider({child.where, saved_->version() - child.birth});
+        consider({child.where, age_of(child)});
     }
   }
 }

@@ -22,6 +22,7 @@ class WarmUp {
  private:
   using Wanted = OrderedReads::Wanted;
 
+  [[nodiscard]] Version age_of(const Ref& ref) const;
   void read_all(std::span<const Ref> refs);
   [[nodiscard]] PageHandle load(const Ref& ref) const;
   [[nodiscard]] uint64_t bytes_of_leaf(uint64_t where) const;

@@ -252,6 +252,22 @@ TEST_F(Fleet, NoFollowerSharesALoadThatItHasWhoeverReturnsFirst) {
   }
 }
 
+TEST_F(Fleet, AStoreKnowsTheVersionsThatItsPrimarySkipped) {
+  const Host& ship = join(add("ship"));
+  const Version before = write();
+  stop(first);
+  run_for(1min);
+  start_primary(first);
+  ASSERT_TRUE(in_step(ship));
+  const Version after = write();
+  expect_all_exact();
+  const std::vector<VersionGap> gaps = gaps_in(ship.status().label);
+  ASSERT_FALSE(gaps.empty());
+  EXPECT_GE(gaps.back().after, before);
+  EXPECT_LT(gaps.back().last, after);
+  EXPECT_LE(after - before - (gaps.back().last - gaps.back().after), 4);
+}
+
 TEST(CommitsBetween, LeavesOutASkip) {
   const Lineage lineage = Lineage().with({1, 0, 1}).with_run(2, 100, 1'000'000);
   EXPECT_EQ(commits_between(lineage, 90, 100), 10);

@@ -1,6 +1,7 @@
 // The writer is one thread, so each read that it waits for holds up every commit.
 #include <set>
 
+#include "store/spoil.h"
 #include "store_fixture.h"
 
 namespace tidemark {
@@ -84,6 +85,26 @@ TEST_F(ColdCommit, PrefetchingManyPagesReachesTheRecordsBelowTheirPatches) {
   for (const Ref& leaf : patched) EXPECT_TRUE(pages.load(leaf, Access::kKeep)->is_leaf());
   EXPECT_GE(count.reads, 2 * patched.size());
   EXPECT_EQ(count.not_asked, 0);
+}
+
+// A file system may keep nothing of what it is asked to read ahead.
+TEST_F(ColdCommit, PatchesThatLieTogetherAreReadTogether) {
+  Commit commit;
+  for (int i = 0; i < kKeys; i += 100)
+    commit.add({Operation::Kind::kPut, TestStore::key(i), std::string(40, 'w')});
+  ASSERT_FALSE(store.commit(commit).error);
+  store->checkpoint();
+  store.open();
+  std::vector<Ref> patched;
+  for (int i = 0; i < kKeys; i += 100) {
+    if (const Ref leaf = page_of(*store->current(), TestStore::key(i)); leaf.patch()) patched.push_back(leaf);
+  }
+  ASSERT_GT(patched.size(), 50);
+  store.open();
+  const ReadCount count(store);
+  store->current()->pages().prefetch_all(patched);
+  EXPECT_GT(count.reads, 0);
+  EXPECT_LT(count.reads, patched.size() / 10);
 }
 
 TEST_F(ColdCommit, WarmingLoadsTheSiblingsOfALeafThatThinsOut) {

@@ -1,4 +1,5 @@
 #include "store/churn.h"
+#include "store/disk/commit_clock.h"
 
 namespace tidemark {
 namespace {
@@ -48,6 +49,30 @@ TEST_F(WarmingUp, CachesTheLeavesThatChangedLast) {
   store.crash();
   warm_up();
   EXPECT_LT(reads_for_hot_keys(), cold / 4);
+}
+
+TEST_F(WarmingUp, FindsThemAcrossASkip) {
+  store.crash();
+  const int cold = reads_for_hot_keys();
+  const VersionGap gap{store->current()->version(), Version{1} << 40};
+  store->relabel({.version = gap.last + 1}, Leap::kSkip);
+  store->checkpoint();
+  store.options.gaps_in = [gap](const Label&) { return std::vector{gap}; };
+  store.crash();
+  warm_up();
+  EXPECT_LT(reads_for_hot_keys(), cold / 4);
+}
+
+TEST(CommitClock, CountsNoVersionInAGap) {
+  CommitClock clock;
+  clock.set({{10, 999}, {1005, 4999}});
+  EXPECT_EQ(clock.between(8, 5002), 11);
+  EXPECT_EQ(clock.between(8, 500), 2);
+  EXPECT_EQ(clock.between(1001, 1003), 2);
+  EXPECT_EQ(clock.between(5002, 8), 0);
+  for (uint64_t commits = 0; commits < 19; ++commits)
+    EXPECT_EQ(clock.between(clock.before(5002, commits), 5002), commits);
+  EXPECT_EQ(clock.before(5002, 100), 0);
 }
 
 TEST_F(WarmingUp, RecordsLeaveRoomForLargeStepsAndOnlyForThose) {

@@ -40,24 +40,6 @@ bool leads_to_head(const Need& need, const Position& target) {
 
 }  // namespace
 
-uint64_t commits_between(const Lineage& lineage, Version from, Version to) {
-  if (to <= from) return 0;
-  uint64_t commits = to - from;
-  const auto leave_out = [&](Version after, Version last) {
-    const Version low = std::max(from, after);
-    const Version high = std::min(to, last);
-    if (high > low) commits -= std::min(commits, high - low);
-  };
-  const std::vector<Epoch>& epochs = lineage.epochs();
-  for (auto epoch = std::ranges::upper_bound(epochs, from, {}, &Epoch::first); epoch != epochs.end();
-       ++epoch) {
-    const bool skipped = epoch != epochs.begin() && std::prev(epoch)->id == Epoch::kSkipped;
-    leave_out(skipped ? std::prev(epoch)->first - 1 : epoch->after, epoch->first - 1);
-    if (epoch->first > to) break;
-  }
-  return commits;
-}
-
 bool is_recent(const FleetTuning& tuning, const Position& base, const Position& target) {
   const std::chrono::milliseconds span(target.header.commit_time_ms -
                                        std::min(target.header.commit_time_ms, base.header.commit_time_ms));

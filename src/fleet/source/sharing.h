@@ -7,6 +7,7 @@
 #include "fleet/tuning.h"
 #include "replica/offer.h"
 #include "replica/replica.h"
+#include "replica/version_gaps.h"
 #include "transfer/floors.h"
 #include "transfer/lender.h"
 
@@ -30,6 +31,7 @@ struct Need {
   bool joins_crowds = true;        // its bytes are not so dear that it must keep to the lower extra cost
   bool shareable = true;           // the floors are just the base, or 0, and any stored body will do
   bool recent = false;             // the base is so new that the body is short
+  bool fresh = false;              // its last body did not rebuild
   bool only_head = false;          // no other target will do
   bool narrow = false;             // as in Flow
   bool lost_a_part = false;        // its contact ended early in a body, and that is gone
@@ -43,9 +45,6 @@ struct Need {
 Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> base, Version held);
 // Whether a delta between the two is short.
 bool is_recent(const FleetTuning& tuning, const Position& base, const Position& target);
-
-// How many commits lie after `from` and up to `to` in that history. A jump or a skip counts for none.
-uint64_t commits_between(const Lineage& lineage, Version from, Version to);
 
 // What a body with that floor and target adds to the follower's bytes. Nothing if it does not serve it at
 // all. A delta's cost is guessed from numbers of commits, for FloorCosts to confirm. A snapshot's is the

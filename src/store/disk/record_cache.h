@@ -45,7 +45,7 @@ class RecordCache {
     RecordRing ring;
   };
 
-  // After a jump in versions, what was hot still is.
+  // After a long delta, what was hot still is.
   static constexpr Version kLongestPause = 1 << 20;
 
   std::unique_lock<std::mutex> enter(Shard& shard) const;

@@ -1,5 +1,6 @@
 #include "store/disk/record_file.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <ranges>
 
 #include "base/per_thread.h"
@@ -13,6 +14,9 @@ namespace {
 constexpr Version kAgePerInterval = 12;
 // Without its patch, the place of the record below cannot be read ahead, and dropping the page needs a read.
 constexpr Version kPatchWorth = 4;
+// No block of the disk fits into a smaller gap, so reading across one fetches nothing more.
+constexpr uint64_t kWidestGap = 4095;
+constexpr uint64_t kMostReadTogether = 128 << 10;
 
 }  // namespace
 
@@ -60,8 +64,45 @@ bool RecordFile::read(StoredRecord& record, const Reading& reading) {
   const Extent extent = layout_.extent(record.where, reading.copy);
   if (extent.size == 0) return false;
   record.bytes.resize(extent.size);
-  return fill(extent, reading, record.bytes) &&
-         (ref.bare() || is_sealed(record.bytes, ref.place(), salts_.of(layout_.segment_of(ref.where))));
+  return fill(extent, reading, record.bytes) && is_sound(record);
+}
+
+bool RecordFile::is_sound(const StoredRecord& record) {
+  const Ref ref{.where = record.where};
+  return ref.bare() || is_sealed(record.bytes, ref.place(), salts_.of(layout_.segment_of(ref.where)));
+}
+
+void RecordFile::read_together(std::vector<uint64_t> records,
+                               const std::function<void(const StoredRecord&)>& each) {
+  std::ranges::sort(records, {}, [&](uint64_t where) { return layout_.extent(where).offset; });
+  std::vector<std::pair<Extent, std::span<const uint64_t>>> groups;
+  for (size_t next = 0; next < records.size();) {
+    const size_t first = next;
+    Extent all = layout_.extent(records[next++]);
+    for (; next < records.size() && all.size < kMostReadTogether; ++next) {
+      const Extent extent = layout_.extent(records[next]);
+      if (extent.offset > all.end() + kWidestGap) break;
+      all.size = std::max(all.end(), extent.end()) - all.offset;
+    }
+    if (next - first > 1) file_.prefetch(all.offset, all.size);
+    groups.emplace_back(all, std::span(records).subspan(first, next - first));
+  }
+  std::string bytes;
+  for (const auto& [all, group] : groups) {
+    bytes.resize(group.size() > 1 ? all.size : 0);
+    try {
+      if (!bytes.empty()) bytes.resize(file_.read(all.offset, bytes));
+    } catch (const Error&) {
+      bytes.clear();  // The bad sector is only some records'.
+    }
+    for (const uint64_t where : group) {
+      const Extent extent = layout_.extent(where);
+      StoredRecord record{.where = where};
+      if (extent.end() <= all.offset + bytes.size())
+        record.bytes = bytes.substr(extent.offset - all.offset, extent.size);
+      if ((!record.bytes.empty() && is_sound(record)) || read(record, {Access::kOnce})) each(record);
+    }
+  }
 }
 
 bool RecordFile::read_chain(uint64_t where, const Reading& reading, Chain& chain) {
@@ -83,6 +124,35 @@ ChainPlaces RecordFile::trace(uint64_t where, Access access) {
     places.push_back(cached ? *cached : earlier_record(patch.bytes));
   }
   return places;
+}
+
+std::vector<ChainPlaces> RecordFile::trace_all(std::span<const uint64_t> chains) {
+  std::vector<ChainPlaces> traced;
+  for (const uint64_t where : chains) traced.push_back({where});
+  const auto goes_on = [](const ChainPlaces& chain) {
+    return !chain.empty() && Ref{.where = chain.back()}.patch();
+  };
+  while (std::ranges::any_of(traced, goes_on)) {
+    boost::unordered_flat_map<uint64_t, uint64_t> earlier;
+    std::vector<uint64_t> lacking;
+    for (const ChainPlaces& chain : traced | std::views::filter(goes_on)) {
+      if (const auto cached = cache_.earlier_of(Ref{.where = chain.back()}.place())) {
+        earlier.emplace(chain.back(), *cached);
+      } else {
+        lacking.push_back(chain.back());
+      }
+    }
+    read_together(std::move(lacking), [&](const StoredRecord& patch) {
+      earlier.emplace(patch.where, earlier_record(patch.bytes));
+    });
+    for (ChainPlaces& chain : traced) {
+      if (!goes_on(chain)) continue;
+      const auto found = earlier.find(chain.back());
+      found == earlier.end() || chain.size() == kLongestChain ? chain.clear()
+                                                              : chain.push_back(found->second);
+    }
+  }
+  return traced;
 }
 
 void RecordFile::expand(std::span<const StoredRecord> chain, std::string& flat) const {
@@ -134,12 +204,11 @@ void RecordFile::prefetch_chains(std::vector<uint64_t> chains, Links links) {
       if (patch || (lacking && links == Links::kAll)) ask_around(*lacking);
       if (patch) patches.push_back(*lacking);
     }
-    for (const uint64_t where : patches) {
-      StoredRecord patch{.where = where};
-      if (!read(patch, {Access::kOnce}) || patch.bytes.size() < kPatchHeaderBytes) continue;
+    read_together(std::move(patches), [&](const StoredRecord& patch) {
+      if (patch.bytes.size() < kPatchHeaderBytes) return;
       keep({&patch, 1});
       chains.push_back(earlier_record(patch.bytes));
-    }
+    });
   }
 }
 
@@ -153,7 +222,7 @@ Version RecordFile::age_of(const Page& page, Version last) {
     }
   }
   const Version newest = now(std::max(latest.front(), last));
-  return std::min<Version>(newest - latest.back(), kAgePerInterval * (newest - last));
+  return std::min(clock_.between(latest.back(), newest), kAgePerInterval * clock_.between(last, newest));
 }
 
 Version RecordFile::now(Version seen) {

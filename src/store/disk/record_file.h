@@ -3,6 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "store/disk/commit_clock.h"
 #include "store/disk/device_reader.h"
 #include "store/disk/health.h"
 #include "store/disk/page_codec.h"
@@ -50,8 +51,13 @@ class RecordFile {
   // Both are false if a record is damaged, or needs a wait that the access forbids.
   bool read(StoredRecord& record, const Reading& reading);
   bool read_chain(uint64_t where, const Reading& reading, Chain& chain);
+  // Shows those that are sound to `each`, in the order of the file. Neighbours share one read, whether or not
+  // the system keeps what it was asked to read ahead.
+  void read_together(std::vector<uint64_t> records, const std::function<void(const StoredRecord&)>& each);
   // The Ref::where of each record in a chain. Reads only its patches, and throws kCorrupt if it cannot.
   ChainPlaces trace(uint64_t where, Access access = Access::kOnce);
+  // The same for many. A chain that cannot be read is left empty.
+  std::vector<ChainPlaces> trace_all(std::span<const uint64_t> chains);
   // The flat form of the page that the chain's first record makes. Throws kCorrupt.
   void expand(std::span<const StoredRecord> chain, std::string& flat) const;
   // Starts reading the first record of the chain that is not cached.
@@ -68,11 +74,11 @@ class RecordFile {
   void renew(uint64_t where, Version age);
   // Makes the whole record of a page that is being replaced the first to leave the cache.
   void expire(uint64_t where);
-  // The span of versions that holds the page's last few changes. `last` is a version at which it changed,
+  // The span of commits that holds the page's last few changes. `last` is a version at which it changed,
   // before any change that is being saved now.
   [[nodiscard]] Version age_of(const Page& page, Version last);
   // The same from the start of that span, and the page's birth.
-  [[nodiscard]] Version age_since(Version start, Version birth) { return now(birth) - start; }
+  [[nodiscard]] Version age_since(Version start, Version birth) { return clock_.between(start, now(birth)); }
 
   void seal(std::span<char> record, Place place) const;
   void write(uint64_t offset, Bytes bytes);
@@ -83,6 +89,7 @@ class RecordFile {
   [[nodiscard]] const FileLayout& layout() const { return layout_; }
   PageCodec& codec() { return codec_; }
   SegmentSalts& salts() { return salts_; }
+  CommitClock& clock() { return clock_; }
   RecordCache& cache() { return cache_; }
   // Records get a share of the node's cache only once the stored data is well beyond that.
   [[nodiscard]] bool has_cache() const { return cache_.capacity() != 0; }
@@ -95,6 +102,7 @@ class RecordFile {
   Extent widen(Extent record) { return has_cache() ? read_ahead_.widen(record) : record; }
   std::optional<uint64_t> first_uncached(uint64_t where);
   void ask_around(uint64_t where);
+  bool is_sound(const StoredRecord& record);
   bool read_around(Extent record, Access access, std::span<char> into);
   bool fill(Extent extent, const Reading& reading, std::span<char> into);
 
@@ -105,6 +113,7 @@ class RecordFile {
   PageCodec codec_;
   SegmentSalts salts_;
   RecordCache cache_;
+  CommitClock clock_;
   ReadAhead read_ahead_;
   std::mutex sync_mutex_;            // an error is reported to only one of two syncs that overlap
   std::atomic<Version> newest_ = 0;  // birth

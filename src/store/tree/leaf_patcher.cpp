@@ -66,7 +66,9 @@ std::optional<Ref> LeafPatcher::add_pending(PatchedLeaf& leaf) {
     fields.stored = std::exchange(fields.earlier, nullptr)->saved_where;
   if (leaf.built && file_.is_rotten(fields.stored)) return std::nullopt;
   fields.blind = !leaf.built;
-  if (fields.blind) change_.note_blind(leaf.birth > leaf.held.birth + file_.most_cached_leaves());
+  if (fields.blind)
+    change_.note_blind(file_.records().clock().between(leaf.held.birth, leaf.birth) >
+                       file_.most_cached_leaves());
   fields.busy_since = busy_since(leaf);
   Page* page = file_.small_frames().take(PendingLeaf::image_bytes(patch));
   change_.take_pending(PendingLeaf::make(page, fields, patch, leaf.hash));
@@ -88,13 +90,14 @@ Version LeafPatcher::busy_since(const PatchedLeaf& leaf) const {
   constexpr Version kChanges = RecordFile::kChangesInAge;
   const Version last = std::min(leaf.held.birth, leaf.birth);
   const Page* held = leaf.held.unsaved();
+  const CommitClock& clock = file_.records().clock();
+  const uint64_t interval = clock.between(last, leaf.birth);
   // Without its stamps, each change is taken to push one of the usual interval out of the count.
   const Version age = leaf.built        ? file_.records().age_of(*leaf.built, last)
-                      : held != nullptr ? leaf.birth - last +
-                                              (last - std::min(last, PendingLeaf::of(*held).busy_since)) /
-                                                  kChanges * (kChanges - 1)
-                                        : kChanges * (leaf.birth - last);
-  return leaf.birth - std::min(leaf.birth, age);
+                      : held != nullptr ? interval + clock.between(PendingLeaf::of(*held).busy_since, last) /
+                                                         kChanges * (kChanges - 1)
+                                        : kChanges * interval;
+  return clock.before(leaf.birth, age);
 }
 
 void LeafPatcher::flush() {
