@@ -23,6 +23,8 @@ class RoomKeeper {
   // Also counts what the holds keep, and makes them obey. For one thread.
   void review(Store& store, const StoreStats& stats);
 
+  // Whether a change is waiting for room.
+  [[nodiscard]] bool is_wanted() const { return wish().bytes != 0; }
   // As last measured.
   [[nodiscard]] RoomShares shares() const;
   [[nodiscard]] std::optional<uint64_t> file_system_bytes() const;

@@ -61,6 +61,8 @@ class Encoder::Walk {
 
   void borrow_from(Lender lender) { lender_ = std::move(lender); }
 
+  void patch_with(EditSeries edits) { edits_ = std::move(edits); }
+
   void make_leaf_patches() {
     TIDEMARK_CHECK(base_.has_value());
     patches_.emplace(target_.version);
@@ -104,7 +106,8 @@ class Encoder::Walk {
   void begin() {
     if (!root_) root_ = whole_tree(*target_.pages, target_.root);
     if (base_) base_tree_.emplace(*base_->pages, std::vector{whole_tree(*base_->pages, base_->root)});
-    leaves_.emplace(*target_.pages, walk_.floors(), base_tree_ ? &*base_tree_ : nullptr, lender_, out_);
+    leaves_.emplace(*target_.pages, walk_.floors(), base_tree_ ? &*base_tree_ : nullptr, lender_, edits_,
+                    out_);
     out_.add({.op = Op::kBegin, .number = root_->level, .record = {0, root_->range.low, root_->range.high}});
     if (is_held(*root_, walk_.floors())) {
       out_.add({.op = Op::kCopyPages, .number = 1});
@@ -221,6 +224,7 @@ class Encoder::Walk {
   InstructionWriter out_;
   std::optional<HeldTree> base_tree_;
   Lender lender_;
+  EditSeries edits_;
   std::optional<LeafEncoder> leaves_;
   std::optional<LeafPatchWriter> patches_;
   SpareThreads threads_;
@@ -254,6 +258,8 @@ Encoder& Encoder::operator=(Encoder&& other) noexcept = default;
 Encoder::~Encoder() = default;
 
 void Encoder::borrow_from(Lender lender) { walk_->borrow_from(std::move(lender)); }
+
+void Encoder::patch_with(EditSeries edits) { walk_->patch_with(std::move(edits)); }
 
 void Encoder::make_leaf_patches() { walk_->make_leaf_patches(); }
 

@@ -11,6 +11,7 @@
 #include "transfer/chunk.h"
 #include "transfer/floors.h"
 #include "transfer/lender.h"
+#include "transfer/value_edits.h"
 
 namespace tidemark {
 
@@ -42,6 +43,9 @@ class Encoder {
 
   // Before the first chunk. The body then serves only the lender's base, and no follower of 0.3.0.
   void borrow_from(Lender lender);
+  // Likewise. The body then serves only a receiver that has exactly its floors, where those are not below
+  // the first of the series.
+  void patch_with(EditSeries edits);
   // Likewise, with an exact base. See transfer/leaf_patches.h.
   void make_leaf_patches();
   // Every body has at least one chunk. After an Error, such as LocalDamage, the encoder is spent.

@@ -69,7 +69,7 @@ uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
   }
   if (written != cell.stamp) out_.add({.op = Op::kWritten, .number = cell.stamp - written});
   record.value = value_on_path(*pages_, cell, value_);
-  Op op = old ? patch_against(*old, record.value) : Op::kLiteral;
+  Op op = old ? patch_against(*old, record.value) : patch_by_edits(floor, written, record.value);
   if ((op == Op::kReplace || op == Op::kLiteral) && cell.large() && borrow(record.value)) {
     op = Op::kBorrow;
     if (comes_next) record.key = key_;  // a borrow takes the place of no held cell
@@ -101,6 +101,16 @@ Op LeafEncoder::patch_against(const Cell& old, Bytes& value) {
   }
   if (op != Op::kReplace) value = patch_;
   return op;
+}
+
+Op LeafEncoder::patch_by_edits(Version floor, Version written, Bytes& value) {
+  // A floor for a single key is there to have a page opened, and may be below what the receiver has.
+  if (edits_.empty() || floor < edits_.front()->from() || floors_.at(key_ + '\0') != floor)
+    return Op::kLiteral;
+  std::optional<std::string> patch = patch_from(edits_, key_, floor, written);
+  if (!patch || patch->size() >= value.size()) return Op::kLiteral;
+  value = patch_ = std::move(*patch);
+  return Op::kPatchBytes;
 }
 
 bool LeafEncoder::borrow(Bytes& value) {

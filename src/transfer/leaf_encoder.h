@@ -6,15 +6,17 @@
 #include "transfer/instruction.h"
 #include "transfer/lender.h"
 #include "transfer/patch.h"
+#include "transfer/value_edits.h"
 
 namespace tidemark {
 
 class LeafEncoder {
  public:
-  // `base` is the receiver's tree, or null if the source does not have it. The lender may be empty too.
+  // `base` is the receiver's tree, or null if the source does not have it. The lender and the edits may be
+  // empty too.
   LeafEncoder(const PageSource& pages, const Floors& floors, HeldTree* base, const Lender& lender,
-              InstructionWriter& out)
-      : pages_(&pages), floors_(floors), base_(base), lender_(lender), out_(out) {}
+              const EditSeries& edits, InstructionWriter& out)
+      : pages_(&pages), floors_(floors), base_(base), lender_(lender), edits_(edits), out_(out) {}
 
   // Encodes cells from `next` on, and advances it. Stops after a large value, since a leaf's values together
   // can be far larger than a chunk. Returns the pages that the value counts for.
@@ -31,6 +33,7 @@ class LeafEncoder {
   Bytes without_known_prefix();
   // Each may put a patch in place of the value. This one says which, or kReplace.
   Op patch_against(const Cell& old, Bytes& value);
+  Op patch_by_edits(Version floor, Version written, Bytes& value);
   bool borrow(Bytes& value);
   // The base's leaf at the cursor, and the first cell there that the cursor has not passed.
   std::pair<const Page&, size_t> base_position();
@@ -39,6 +42,7 @@ class LeafEncoder {
   const Floors& floors_;
   HeldTree* base_;
   const Lender& lender_;
+  const EditSeries& edits_;
   InstructionWriter& out_;
   FieldPatcher field_patcher_;
   std::string cursor_;

@@ -109,6 +109,29 @@ TEST_F(Counters, ASnapshotIsCutOnlyOnceThoughTheRoomForItsSpoolKeepsShrinking) {
   expect_all_exact();
 }
 
+// Counters change faster than the link carries their records, and no version may be held for long.
+class ShortHolds : public Counters, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Relayed, ShortHolds, testing::Bool());
+
+TEST_P(ShortHolds, LeaveEachBodyOfASnapshotFurtherThanTheLast) {
+  first.options.fleet.spool_budget_bytes = 64 << 10;
+  first.options.replica.hold_budget_bytes = 1;
+  fill();
+  Host& source = GetParam() ? add_relay("relay") : first;
+  if (GetParam()) {
+    source.options.fleet.spool_budget_bytes = 64 << 10;
+    source.options.fleet.relay_delta_pages = 0;
+    join(source);
+  }
+  Host& ship = add("ship");
+  ship.options.source = source.address();
+  network.set_conditions(ship.name, {.bytes_per_second = 25'000, .delay = 10ms});
+  start(ship);
+  EXPECT_TRUE(count_until(5min, [&] { return ship.version() != 0; })) << ship.status().transfer.permille;
+  EXPECT_GT(first.status().bodies_encoded, 5);
+  expect_all_exact();
+}
+
 // The link's buffers hold seconds, so each delta is applied before the next begins, a round trip later.
 TEST_F(Fleet, AFollowerThatGoesFromDeltaToDeltaAsksForItsRepairAfterTheNext) {
   load(3000);

@@ -92,6 +92,7 @@ void Body::cut(std::string_view why) {
 
 void Body::let_go() {
   space_.outworn = std::max(space_.outworn, target().version());
+  let_go_ |= open_;
   cut("its version holds too many old pages");
 }
 

@@ -104,6 +104,7 @@ class Body : public std::enable_shared_from_this<Body> {
   void cut(std::string_view why);
   // Cuts it, because its target's old pages are needed back.
   void let_go();
+  [[nodiscard]] bool was_let_go() const { return let_go_; }
   [[nodiscard]] bool open() const { return open_; }
   // The index of the chunk that comes next.
   [[nodiscard]] uint64_t added() const { return added_; }
@@ -185,6 +186,7 @@ class Body : public std::enable_shared_from_this<Body> {
   uint64_t memory_bytes_ = 0;  // the part of those that is in no file
   uint64_t packing_bytes_ = 0;
   bool open_ = true;
+  bool let_go_ = false;
   bool complete_ = false;
   bool hurried_ = false;
   bool disk_full_ = false;

@@ -16,6 +16,7 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
 
   // As in Encoder.
   void borrow_from(Lender lender) { encoder_->borrow_from(std::move(lender)); }
+  void patch_with(EditSeries edits) { encoder_->patch_with(std::move(edits)); }
   // Walks the tree for one more chunk, with that many threads to help read it.
   void walk(unsigned helpers);
   // As Encoder::rest, unless it is walking.

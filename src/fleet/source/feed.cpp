@@ -266,7 +266,8 @@ bool Feed::send_first() {
                              .floors = std::move(floors),
                              .built = partial->offer.target,
                              .rest = fresh_ || partial->offer.body_id == kNoBodyId ? std::nullopt : partial,
-                             .shareable = false});
+                             .shareable = false,
+                             .fresh = fresh_});
       if (!body) return wait_for_body();
       spdlog::info("resuming the transfer to {} toward version {}", name_, body->target().version());
       const bool starts_over = body->builds_on() && body->floors().serve(Floors(partial->offer.base.version));
@@ -406,7 +407,8 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
   // An answer takes long, and other bodies may begin meanwhile.
   const bool weighing = spools_.weighs(need, next_copy_);
   if ((weighing && !query_) || !compare_values(need) || (weighing && need.shareable)) return nullptr;
-  if (full_at_ || need.narrow || need.lender || need.slice != kWholeDatabase) need.rest.reset();
+  if (full_at_ || need.narrow || need.lender || need.slice != kWholeDatabase || spools_.has_edits_for(need))
+    need.rest.reset();
   auto body = spools_.obtain(need, next_copy_);
   if (body && query_ && query_->disproved()) spools_.note_unpatchable(body);
   queued_at_ = body ? std::nullopt : std::optional(queued_at_.value_or(context_.now()));

@@ -48,6 +48,7 @@ Spools::Spools(const FleetContext& context, const Roster& roster, std::function<
     : context_(context),
       roster_(roster),
       floor_costs_(context, surveyor_, changed),
+      ended_(context, changed),
       space_{.directory = context.directory / kSpoolDirectory,
              .changed =
                  [this, changed] {
@@ -205,7 +206,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
     return entry.recent == need.recent && entry.hungry() &&
            !memory.is_held_by_links(entry.own_lane(), !entry.body->starved());
   });
-  if (rivals >= context_.tuning.max_encoders) return nullptr;
+  if (rivals >= context_.tuning.max_encoders || ended_.awaited_by(need)) return nullptr;
 
   const std::optional<Partial> builds_on = widened(need.rest);
   const std::optional<Version> crowd = join_crowd(need);
@@ -229,6 +230,9 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   entry.encoder = std::make_shared<BodyEncoder>(context_, entry.body, std::move(target),
                                                 chunk_limits(context_.tuning, need), [this] { encode(); });
   entry.encoder->borrow_from(need.lender);
+  // Others who share it may have come further in the parts of earlier targets.
+  if (ended_.serve(need))
+    entry.encoder->patch_with(ended_.edits(builds_on ? need.built->version() : 0, entry.body->target()));
   entry.shareable = need.shareable || starts_over;
   entry.recent = need.recent;
   if (gave_back_at_) set_budget();
@@ -282,6 +286,7 @@ std::shared_ptr<Body> Spools::body_of(const LiveStep& step) {
 
 // A long body holds its version for minutes, and there is room for only a few such versions.
 std::pair<Position, std::shared_ptr<BodyTarget>> Spools::target_for(const Need& need, bool long_delta) const {
+  if (auto next = ended_.next_target(need)) return {next->position(), next};
   const Position& head = need.head->position;
   const bool has_every_slice = context_.replica.options().slice == kWholeDatabase;
   for (const Entry& entry : std::views::reverse(entries_)) {
@@ -333,6 +338,8 @@ void Spools::encode(bool tick) {
   unsigned encoders = 0;
   unsigned walking = 0;
   for (Entry& entry : entries_) {
+    if (entry.encoder && entry.body->was_let_go() && !entry.body->unused_since())
+      ended_.add(*entry.encoder->target());
     if (!entry.body->open()) entry.encoder.reset();
     if (!entry.encoder) continue;
     ++encoders;
@@ -461,6 +468,7 @@ unsigned Spools::encoding() const { return std::ranges::count_if(entries_, &Entr
 
 void Spools::tick() {
   copier_.review();
+  ended_.tick();
   if (step_room_.in_use()) fit_steps();
   if (entries_.empty()) {
     next_spill_bytes_ = room_for_spills_ = 0;
@@ -472,6 +480,7 @@ void Spools::tick() {
   for (Entry& entry : entries_) {
     if (entry.encoder ? entry.running() : entry.body->open() && entry.body->has_room())
       entry.work += tuning.tick;
+    if (entry.body->was_let_go() && entry.body->wanted() > 0) ended_.keep(entry.body->target().version());
     const bool pressed = space_.spent() || entries_.size() > kManyBodies;
     entry.body->review(pressed ? std::min(tuning.drop_limit, tuning.spool_keep)
                                : entry.extended(tuning.spool_keep));

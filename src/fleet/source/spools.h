@@ -7,6 +7,7 @@
 #include "fleet/source/chunk_memory.h"
 #include "fleet/source/copier.h"
 #include "fleet/source/crowd.h"
+#include "fleet/source/ended_targets.h"
 #include "fleet/source/floor_costs.h"
 #include "fleet/source/kept_steps.h"
 #include "fleet/source/roster.h"
@@ -32,7 +33,9 @@ class Spools {
   // A ValueQuery has shown that patches would not improve on that body.
   void note_unpatchable(const std::shared_ptr<Body>& body);
   [[nodiscard]] bool has_unpatchable(const Need& need) const;
-  // Needs floors. Null if every turn is taken.
+  // As EndedTargets::serve.
+  [[nodiscard]] bool has_edits_for(const Need& need) const { return ended_.serve(need); }
+  // Needs floors. Null if every turn is taken, or its edits are not ready.
   std::shared_ptr<Body> begin(const Need& need);
   // A stored delta from just that version toward the head, which leads over a gap in a chain of steps.
   [[nodiscard]] std::shared_ptr<Body> bridge_from(Version base, const Position& head) const;
@@ -147,6 +150,7 @@ class Spools {
   Surveyor surveyor_{context_};
   QueryHome queries_{surveyor_};
   FloorCosts floor_costs_;
+  EndedTargets ended_;
   SpoolSpace space_;
   std::vector<Entry> entries_;  // oldest first
   Copier copier_;

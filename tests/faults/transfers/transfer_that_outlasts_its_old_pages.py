@@ -2,7 +2,6 @@
 pages of its version. The link carries the steps with ease, so the follower must get a version within 150 s.
 CONTROL=1 gives the primary a large disk.
 """
-# Known issue: transfers
 import os
 import runpy
 

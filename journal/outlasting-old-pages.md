@@ -1,0 +1,42 @@
+# A transfer that outlasts its old pages
+
+## The problem
+
+A source with a nearly full disk can neither spool a long body nor hold its version. The follower keeps its part, but the next body must first bring that part up to date. The source no longer has
+the old values, so it sent whole ones. Where those change faster than the link carries them, the front stops: 38 bodies and 145 MB in 150 s, for a snapshot of 50 MB.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Steps that apply to a partly built tree | Not built. Each follower needs its own steps, clipped to its front, and a new kind of staging. |
+| A cleaner that spares the segments of a held version | Not built. It helps while edits stay patches on the disk, and not once leaves are written again. |
+| Keep the old version until the next body has passed the part | Not built. That lasts as long as the link takes, and the room is needed now. |
+| Encode the next body at once, against both versions | Not built. It must guess where each reader will stop. |
+| **Note the edits as the version goes** | Built. They serve any reader, wherever it stops. They join across versions, and where they end the body falls back to whole values. No format changes. |
+
+An edit names the versions that wrote its two values, so whether it fits needs no record of which edits are missing. The next body must end where the edits do, or the commits of the
+two seconds that the link needs to drain would travel whole. So that version is held from then on, and gets its own edits if it has to go too.
+
+While its edits are noted, the old version stays charged to the holds. Otherwise their share would shrink by its pages, and a later pin would be ended.
+
+A body with edits serves only a follower that has exactly its floors. One that relays share therefore patches only the newest part, which all its readers have at one version.
+
+## Results
+
+The script has a disk that can spare 1 to 6 MB, so a version lasts one or two seconds. These are single runs on a machine with a load average of 80 to 130.
+
+| | In step after, s | MB |
+|---|---:|---:|
+| Before | Never | 145 in 150 s |
+| Noting stops after 2 s | 121, 100, 67, 84 | 70, 84, 51, 55 |
+| **After 10 s** | 61, 65, 67 | 54, 52, 51 |
+
+Noting took up to 1.2 s in the two good runs. I take the waste of the other two to be edits that were cut short, but had no log of those.
+
+## Costs and limits
+
+An ended version stays for up to 10 s more, though never while a change waits for room. The edits take at most 32 MiB, and twice a target's 16 while they are made. Each end reads the changed leaves of two versions.
+
+**16 MiB are about half a million small edits.** A version that outlasts more is patched only for its first keys, and a slice's body not at all, since its next version needs a signature. At 200 GB this
+therefore helps little. Ending each version sooner would cure that, but makes the follower stage every change as it comes, which a slow disk cannot do. I could not try that at size, and did not build it.

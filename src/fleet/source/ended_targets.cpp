@@ -1,0 +1,132 @@
+#include "fleet/source/ended_targets.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+namespace tidemark {
+namespace {
+
+// All edits may take this many times as much memory as those of one target.
+constexpr size_t kFullTargets = 2;
+constexpr size_t kMostTargets = 64;
+
+}  // namespace
+
+size_t EndedTargets::most_bytes_each() const { return context_.tuning.spool_memory_bytes / 8; }
+
+void EndedTargets::add(const BodyTarget& target) {
+  add(target, context_.now() + context_.tuning.spool_linger);
+}
+
+void EndedTargets::add(const BodyTarget& target, Instant until) {
+  const Version version = target.position().version();
+  for (Ended& earlier : ended_ | std::views::values) {
+    if (earlier.held.get() == &target) earlier.release();
+  }
+  if (const auto known = ended_.find(version); known != ended_.end()) {
+    known->second.until = std::max(known->second.until, until);
+    return;
+  }
+  const SealedPtr newest = context_.replica.newest();
+  if (!newest || relate(target.position(), newest->position) != Relation::kAncestor || !make_room()) return;
+  Ended& ended = ended_[version] = {
+      .next = newest->position, .held = std::make_shared<BodyTarget>(context_, *newest), .until = until};
+  ended.hold = context_.replica.hold(
+      ended.next.version(),
+      [this, version, &loop = context_.loop] { loop.post([this, version] { let_go(version); }); }, true);
+  charge(version);
+  context_.offload(
+      context_.workers,
+      [&context = context_, earlier = target.tree(), later = ended.held->tree(), most = most_bytes_each(),
+       deadline = context_.now() + context_.tuning.absent_after] {
+        return std::make_shared<const ValueEdits>(earlier, later, most, [&] {
+          return context.now() < deadline && !context.replica.room().is_wanted();
+        });
+      },
+      [this, version,
+       began = context_.now()](const std::expected<std::shared_ptr<const ValueEdits>, Error>& edits) {
+        Ended& done = ended_.at(version);
+        done.busy = false;
+        done.charge.reset();
+        done.edits = edits.value_or(nullptr);
+        if (edits)
+          spdlog::debug("noted {} bytes of edits from version {} to {} in {} ms", done.edits->bytes(),
+                        version, done.next.version(), to_millis(context_.now() - began));
+        changed_();
+      });
+}
+
+// Otherwise its pages would seem to be nobody's, and a later pin would be ended to make up for them.
+void EndedTargets::charge(Version ended) {
+  const auto found = ended_.find(ended);
+  if (found == ended_.end() || !found->second.busy) return;
+  found->second.charge = context_.replica.hold(
+      ended, [this, ended, &loop = context_.loop] { loop.post([this, ended] { charge(ended); }); }, true);
+}
+
+void EndedTargets::let_go(Version ended) {
+  const auto found = ended_.find(ended);
+  if (found == ended_.end() || !found->second.held) return;
+  const std::shared_ptr<BodyTarget> target = found->second.held;
+  add(*target, found->second.until);
+}
+
+// Those that an encoder is using take their memory in any case.
+bool EndedTargets::make_room() {
+  const auto has_room = [&] {
+    size_t bytes = most_bytes_each();
+    for (const Ended& each : ended_ | std::views::values)
+      bytes += each.busy ? most_bytes_each() : each.edits ? each.edits->bytes() : 0;
+    return bytes <= kFullTargets * most_bytes_each() && ended_.size() < kMostTargets;
+  };
+  for (auto each = ended_.begin(); each != ended_.end() && !has_room();)
+    each = each->second.busy || each->second.edits.use_count() > 1 ? std::next(each) : ended_.erase(each);
+  return has_room();
+}
+
+void EndedTargets::keep(Version ended) {
+  for (auto each = ended_.find(ended); each != ended_.end(); each = ended_.find(each->second.next.version()))
+    each->second.until = context_.now() + context_.tuning.spool_linger;
+}
+
+void EndedTargets::tick() {
+  for (auto next = ended_.begin(); next != ended_.end();) {
+    const auto each = next++;
+    Ended& ended = each->second;
+    if (ended.busy || context_.now() < ended.until) continue;
+    ended.release();
+    if (ended.edits.use_count() <= 1) ended_.erase(each);
+  }
+}
+
+const EndedTargets::Ended* EndedTargets::last_for(const Need& need) const {
+  if (!need.built || need.fresh) return nullptr;
+  const Ended* last = nullptr;
+  for (auto each = ended_.find(need.built->version()); each != ended_.end();
+       each = ended_.find(last->next.version()))
+    last = &each->second;
+  return last != nullptr && last->held && may_end_at(need, last->next) ? last : nullptr;
+}
+
+bool EndedTargets::awaited_by(const Need& need) const {
+  const Ended* last = last_for(need);
+  return last != nullptr &&
+         std::any_of(ended_.find(need.built->version()), ended_.lower_bound(last->next.version()),
+                     [](const auto& each) { return each.second.busy; });
+}
+
+std::shared_ptr<BodyTarget> EndedTargets::next_target(const Need& need) const {
+  const Ended* last = last_for(need);
+  return last == nullptr ? nullptr : last->held;
+}
+
+EditSeries EndedTargets::edits(Version from, const Position& target) const {
+  EditSeries series;
+  for (const auto& [version, ended] : ended_) {
+    if (version >= from && ended.edits && target.includes(ended.next.point())) series.push_back(ended.edits);
+  }
+  return series;
+}
+
+}  // namespace tidemark

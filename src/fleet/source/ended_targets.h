@@ -1,0 +1,66 @@
+// What a source keeps of the targets that it had to let go while their bodies were being read. A follower has
+// part of such a version, and the next body must first bring that part up to date. In whole values this can
+// take all the time that the next target lasts. So the edits are noted before a target goes, and the next
+// body ends where they do: journal/outlasting-old-pages.md.
+#pragma once
+
+#include <map>
+
+#include "fleet/source/body_target.h"
+#include "fleet/source/sharing.h"
+#include "transfer/value_edits.h"
+
+namespace tidemark {
+
+class EndedTargets {
+ public:
+  // `changed` is called when a follower that waits may go on.
+  EndedTargets(const FleetContext& context, std::function<void()> changed)
+      : context_(context), changed_(std::move(changed)) {}
+
+  // It keeps the target while it notes the edits: for some seconds at most, and never while a change lacks
+  // room.
+  void add(const BodyTarget& target);
+  // A follower is still reading a body that ends there.
+  void keep(Version ended);
+  void tick();
+
+  // Whether the need's part is of such a target.
+  [[nodiscard]] bool serve(const Need& need) const { return last_for(need) != nullptr; }
+  // Whether its edits are still being noted.
+  [[nodiscard]] bool awaited_by(const Need& need) const;
+  // Where they end. Null if there are none.
+  [[nodiscard]] std::shared_ptr<BodyTarget> next_target(const Need& need) const;
+  // Those from that version on.
+  [[nodiscard]] EditSeries edits(Version from, const Position& target) const;
+
+ private:
+  struct Ended {
+    Position next;
+    std::shared_ptr<BodyTarget> held;  // that version, until it has to go too
+    std::shared_ptr<void> hold;
+    std::shared_ptr<const ValueEdits> edits;
+    bool busy = true;
+    std::shared_ptr<void> charge;  // a hold on the ended version meanwhile
+    Instant until;
+
+    void release() {
+      held.reset();
+      hold.reset();
+    }
+  };
+
+  void add(const BodyTarget& target, Instant until);
+  void charge(Version ended);
+  void let_go(Version ended);
+  bool make_room();
+  [[nodiscard]] size_t most_bytes_each() const;
+  // Null unless the edits since its part lead to a version that is still held.
+  [[nodiscard]] const Ended* last_for(const Need& need) const;
+
+  const FleetContext& context_;
+  const std::function<void()> changed_;
+  std::map<Version, Ended> ended_;
+};
+
+}  // namespace tidemark
