@@ -12,6 +12,7 @@ import random
 import time
 
 from scale_rig import Load, fill, logged, setting, ship
+from ship_rig import follow, issue, new_ship, set_slice
 from thin_link import ThinLink
 from rig import TMP, Node, finish, until
 
@@ -33,7 +34,13 @@ load = Load(
     primary, lambda n: ("COMMIT", "PUT", *pair(random.randrange(KEYS), n)), setting("RATE", 4000), 200
 )
 link = ThinLink(primary, LINK, buffer=128 << 10)
-follower, began = ship("follower", link.addr, "--cache-mb", 256), time.time()
+if prefix := setting("SLICE", ""):
+    set_slice(primary, "part", prefix)
+    token = issue(primary, "follower", "part")
+    follower = follow(new_ship("follower"), link.addr, token, "--source", link.addr, "--cache-mb", 256)
+else:
+    follower = ship("follower", link.addr, "--cache-mb", 256)
+began = time.time()
 while not follower.reaches(1, 5) and time.time() - began < 150:
     transfer = follower.status()["transfer"]
     print(f"{link.carried / 1e6:.0f} MB: {transfer['permille'] / 10}% of version {transfer['target']}")
