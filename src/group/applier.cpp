@@ -123,10 +123,13 @@ void Applier::refuse_arrived(Lock& lock, Error why) {
 
 // Of a member's refusals only this one says that nothing changed. An earlier send may be waiting in the log.
 void Applier::refuse(Batch batch, Error why) {
-  if (why.code() != Code::kNoSpace || batch.empty()) return end(batch, why);
-  writer_->post([this, batch = std::move(batch), why = std::move(why)] {
-    for (const auto& [commit, call, place] : batch)
-      call->results[place] = hooks_.store().refuse(commit, why, InDoubt::kAllButShown);
+  const bool full = why.code() == Code::kNoSpace;
+  if (batch.empty() || !(full || answers_resends_)) return end(batch, why);
+  writer_->post([this, full, batch = std::move(batch), why = std::move(why)] {
+    for (const auto& [commit, call, place] : batch) {
+      CommitResult& result = call->results[place] = hooks_.store().refuse(commit, why, InDoubt::kAllButShown);
+      if (!full && result.error && result.error->code() == Code::kTimeout) result.error = why;
+    }
     end(batch);
   });
 }
@@ -149,6 +152,7 @@ void Applier::open(Term term, uint64_t epoch, Index opening, size_t window_bytes
   opening_ = opening;
   window_bytes_ = window_bytes;
   closed_.reset();
+  answers_resends_ = false;
   paused_ = held_ = false;
   summon();
 }
@@ -186,8 +190,9 @@ Applier::Queue Applier::queue() {
   return queue;
 }
 
-void Applier::close(const Error& why) {
+void Applier::close(const Error& why, bool answers_resends) {
   Lock lock(mutex_);
+  answers_resends_ = answers_resends;
   closed_ = why;
   Batch proposed;
   for (Proposal& proposal : proposed_)

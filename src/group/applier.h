@@ -58,8 +58,9 @@ class Applier {
   void admit(bool admitted);
   // Whether rehearsals make every edit, since a damaged page that they passed over might have no copy.
   void rehearse_fully(bool fully);
-  // Ends every commit that is not known to be committed, and refuses later ones.
-  void close(const Error& why);
+  // Ends every commit that is not known to be committed, and refuses later ones. With `answers_resends`,
+  // the resend of one that is shown gets its first answer instead.
+  void close(const Error& why, bool answers_resends = false);
   // What has arrived and is not yet applied.
   struct Queue {
     size_t commits = 0;
@@ -141,6 +142,7 @@ class Applier {
 
   std::mutex mutex_;
   std::optional<Error> closed_ = Error(Code::kReadOnly, "this member is starting");
+  std::atomic<bool> answers_resends_ = false;
   bool paused_ = false;
   bool held_ = false;
   bool admitted_ = true;

@@ -104,7 +104,8 @@ void Leader::send(Progress& to, bool even_if_empty) {
   const Index last = to.next - 1;
   if (to.thin && !append.entries.empty() && log_.bytes_between(append.previous, last) <= kMostParcelBytes) {
     to.parts =
-        parts_to_send(log_, append.previous, last, resumes && to.parcel.last == last ? to.parcel.offset : 0);
+        parts_to_send(log_, append.previous, last, resumes && to.parcel.last == last ? to.parcel.offset : 0,
+                      to.takes_notes_in_parts);
     return;
   }
   append.chains = chains_of(append.entries);
@@ -469,7 +470,8 @@ void Leader::review_refusal() {
   if (!why) return;
   if (!refusal_) spdlog::error("{}", why->what());
   refusal_ = why;
-  core_.engine.applier().close(*why);
+  // The only answer that needs no quorum. On a link that keeps dropping, the next may be far off.
+  core_.engine.applier().close(*why, /*answers_resends=*/!seeks_heir_ && !core_.engine.stands_by());
 }
 
 }  // namespace tidemark::group

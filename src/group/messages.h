@@ -94,6 +94,8 @@ struct ParcelPart {
   ParcelPlace place;
   std::string bytes;
   bool ends = false;
+  bool may_go_bare =
+      false;  // for the sender's link: the receiver can take the rest of its Append from the last
 
   static auto fields(auto& v) { return std::tie(v.place, v.bytes, v.ends); }
 };

@@ -12,6 +12,7 @@ constexpr std::string_view kGreeting = "\x7fgroup 2";
 // The last byte of each piece.
 constexpr char kMore = 0;
 constexpr char kLast = 1;
+constexpr char kBarePart = 2;  // a ParcelPart, in place of the one in the last message
 
 // Throws Error(kCorrupt).
 GroupMessage join(std::vector<Message> pieces, size_t size) {
@@ -23,6 +24,11 @@ GroupMessage join(std::vector<Message> pieces, size_t size) {
     piece.reset();
   }
   return decoded<GroupMessage>(bytes);
+}
+
+ParcelPart* part_in(GroupMessage& message) {
+  auto* append = std::get_if<Append>(&message.content);
+  return append != nullptr && append->part ? &*append->part : nullptr;
 }
 
 // Whether it is sent again and again, so that only the last of its kind matters.
@@ -69,6 +75,10 @@ void Peers::send(const std::string& address, GroupMessage message, Route route) 
   out.used = now;
   if (!out.link || out.queued_bytes + out.link->unsent_bytes() > 4 * tuning.window_bytes) return;
   if (!out.unanswered_since) out.unanswered_since = now;
+  const ParcelPart* part = part_in(message);
+  const bool after_part = std::exchange(out.after_part, part != nullptr);
+  if (after_part && part != nullptr && part->may_go_bare && out.open && out.queue.empty())
+    return out.link->send(std::make_shared<const std::string>(encoded(*part) += kBarePart));
   if (!out.open && is_repeated(message.content)) {
     out.queue.remove_if([&](const Unsent& earlier) {
       const Content& content = earlier.message.content;
@@ -120,6 +130,7 @@ void Peers::take(uint64_t serial, const Message& piece) {
   Incoming& in = incoming_.at(serial);
   in.heard = context_.now();
   if (!in.understood || piece->empty() || *piece == kGreeting) return;
+  if (piece->back() == kBarePart) return take_bare_part(in, *piece);
   in.pieces.push_back(piece);
   in.bytes += piece->size();
   if (piece->back() == kMore) return;
@@ -134,8 +145,10 @@ void Peers::take(uint64_t serial, const Message& piece) {
     }
   };
   if (size <= std::max(context_.tuning.window_bytes, context_.tuning.piece_bytes)) {
-    if (auto message = decode()) deliver(*message);
-    return;
+    auto message = decode();
+    if (!message) return;
+    if (part_in(*message) != nullptr) in.last_part = message;
+    return deliver(*message);
   }
   in.link->pause_reading();
   context_.fleet.offload(context_.fleet.workers, std::move(decode), [this, serial](auto message) {
@@ -143,6 +156,19 @@ void Peers::take(uint64_t serial, const Message& piece) {
       same->second.link->resume_reading();
     if (message && *message) deliver(**message);
   });
+}
+
+void Peers::take_bare_part(Incoming& in, Bytes bytes) {
+  if (!in.last_part) return;
+  GroupMessage message = *in.last_part;
+  ParcelPart& part = *part_in(message);
+  const ParcelPlace earlier = part.place;
+  try {
+    part = decoded<ParcelPart>(bytes);
+  } catch (const Error& error) {
+    return spdlog::warn("ignored a message from a member: {}", error.what());
+  }
+  if (part.place.previous == earlier.previous && part.place.last == earlier.last) deliver(message);
 }
 
 void Peers::deliver(GroupMessage& message) {

@@ -56,6 +56,7 @@ class Peers {
     bool blind = false;
     bool open = false;
     uint64_t handshake_bytes = 0;  // received so far
+    bool after_part = false;       // of a parcel, which is the last message so far
     std::list<Unsent> queue;
     size_t queued_bytes = 0;
   };
@@ -65,11 +66,13 @@ class Peers {
     std::vector<Message> pieces;
     size_t bytes = 0;
     bool understood = false;
+    std::optional<GroupMessage> last_part;  // the last message that had one
   };
 
   void dial(const std::string& address, Outgoing& out);
   void pump(Outgoing& out) const;
   void take(uint64_t serial, const Message& piece);
+  void take_bare_part(Incoming& in, Bytes bytes);
   void deliver(GroupMessage& message);
 
   const GroupContext& context_;

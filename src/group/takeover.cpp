@@ -124,6 +124,8 @@ std::string Takeover::why_not(const Order& order) const {
   if (core_.lacks_commits()) return "this member lacks commits that the group has made";
   if (const auto& ahead = election_.ahead())
     return fmt::format("{} holds more than this member; see `tidemark status` there", ahead->name);
+  if (!core_.log.config().has(core_.self.id))
+    return "this member has no seat; see `tidemark status` on the others";
   const std::vector<std::string> names = awaited(core_);
   if (names.empty()) return "too few members can sync; see `tidemark status` on each";
   return fmt::format("{}this member cannot tell that it has every commit without {}; {}",

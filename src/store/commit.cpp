@@ -82,7 +82,12 @@ KeyRange Operation::range() const {
   return {std::string(key), std::string(end.rest())};
 }
 
-void Commit::set_id(Bytes token) { id_ = load_fixed<CommitId>(bytes_of(sha256({token})).data()); }
+void Commit::set_id(Bytes token) {
+  CommitId id = load_fixed<CommitId>(bytes_of(sha256({token})).data());
+  // No more is remembered, and a group's links would have to carry the rest.
+  id[1] &= 0xff'ffff;
+  id_ = id;
+}
 
 Error may_have_happened(const Error& why) {
   return {

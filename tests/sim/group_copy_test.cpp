@@ -55,16 +55,23 @@ class CopyOfIds : public Copy {
 
   CopyOfIds() { settings.store.commit_id_window = 2 * kIds; }
 
-  // Every third is a conflict, so that many share a version. Returns each version, or 0 for a conflict.
+  // Every third is a conflict, so that many share a version.
+  static std::vector<Commit> numbered(uint64_t first, uint64_t end) {
+    std::vector<Commit> commits(end - first);
+    for (Commit& commit : commits) {
+      commit.set_id(std::to_string(first));
+      commit.set_since(1);
+      if (first++ % 3 == 0) commit.require("absent", "");
+    }
+    return commits;
+  }
+
+  // Returns each version, or 0 for a conflict.
   std::vector<Version> send_all(Machine& primary, uint64_t first, uint64_t end) {
     std::vector<Version> versions;
     while (first < end) {
-      std::vector<Commit> commits(std::min<uint64_t>(1000, end - first));
-      for (Commit& commit : commits) {
-        commit.set_id(std::to_string(first));
-        commit.set_since(1);
-        if (first++ % 3 == 0) commit.require("absent", "");
-      }
+      std::vector<Commit> commits = numbered(first, std::min(first + 1000, end));
+      first += commits.size();
       const auto results = await<std::vector<CommitResult>>([&](auto done) {
         primary.node()->commit(std::move(commits),
                                [done = std::move(done)](auto given) mutable { done(std::move(given)); });
@@ -159,6 +166,35 @@ TEST_F(CopyOfIds, GoesOnFromAnotherPrimary) {
     };
     EXPECT_LT(times_ids_are_sent(fault), 1.5);
   }
+}
+
+TEST_F(CopyOfIds, ThoseInParcelsCrossAThinLinkThatDrops) {
+  settings.members = 2;
+  settings.etcd = false;
+  Region& region = begin();
+  region.converge();
+  Machine& primary = *region.primary();
+  Machine& standby = *region.standbys().front();
+  std::vector<Commit> commits = numbered(0, 2000);
+  region.network.set_conditions(standby.name, {.bytes_per_second = 1200, .delay = 300ms});
+  primary.node()->commit(commits, [](const auto& /*results*/) {});
+  const Version last = primary.status().label.version + 1333;
+  for (int drops = 0; drops < 15 && primary.status().label.version < last; ++drops, region.run_for(7s))
+    region.network.cut(standby.name);
+  ASSERT_EQ(primary.status().label.version, last) << region.describe();
+
+  // It has no quorum now, and answers only resends.
+  region.network.isolate(standby.name);
+  region.run_for(10s);
+  const std::vector<Version> versions = send_all(primary, 0, 2000);
+  EXPECT_EQ(send(primary, numbered(2000, 2001).front()).error.value_or(Error(Code::kIo, "")).code(),
+            Code::kReadOnly);
+  region.network.set_conditions(standby.name, {});
+  region.network.heal();
+  become_whole();
+  ASSERT_TRUE(
+      await<std::string>([&](auto done) { primary.node()->switchover(standby.name, std::move(done)); }));
+  EXPECT_TRUE(send_all(standby, 0, 2000) == versions);
 }
 
 TEST_F(Copy, OfAPieceThatTakesSecondsIsSentOnce) {

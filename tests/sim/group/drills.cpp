@@ -257,7 +257,8 @@ void Drills::help_past_strangers() {
     Machine& best = *std::ranges::max_element(region_.members, {}, [](const Machine& machine) {
       const GroupStatus group = group_of(machine);
       // One that has copied the data and has no seat yet sends the operator to the others.
-      const bool seated = group.members.size() > 1 && !machine.status().state_reason.contains("has no seat");
+      const bool seated =
+          group.members.size() > 1 && !machine.status().state_reason.contains("and has no seat");
       return std::tuple(seated, group.synced.term, group.synced.entry);
     });
     if (!take_over(best, false)) std::ignore = take_over(best, true);
