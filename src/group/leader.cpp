@@ -353,7 +353,8 @@ void Leader::wait_for_those_behind() {
   // Batches that fill the window go no faster to one that is behind than they are made.
   const bool queued = queue.commits >= tuning_.queued_commits ||
                       queue.bytes >= std::min(tuning_.backlog_bytes, tuning_.window_bytes / 2);
-  const bool throttled = throttle_.holds({core_.context.now(), log_.bytes_to(log_.last()), queued, divisor});
+  const bool throttled = throttle_.holds(
+      {core_.context.now(), log_.bytes_to(log_.last()), queued, divisor, applier.room().lacks()});
   const bool outruns = outruns_every_heir();
   applier.hold(brakes() || throttled || outruns);
   if (throttle_.active() && !std::exchange(told_of_throttle_, true))

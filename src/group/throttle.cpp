@@ -13,7 +13,8 @@ void Throttle::begin(const Reading& reading, double allowed_bytes_per_second) {
 bool Throttle::holds(const Reading& reading) {
   const Duration passed = reading.now - first_.now;
   const auto bytes = static_cast<double>(reading.logged_bytes - first_.logged_bytes);
-  if (reading.divisor == 1 || first_.divisor == 1 || (active() && passed >= 2 * reading.divisor * probe_)) {
+  if (reading.lacks_room || reading.divisor == 1 || first_.divisor == 1 ||
+      (active() && passed >= 2 * reading.divisor * probe_)) {
     begin(reading, 0);
     return false;
   }

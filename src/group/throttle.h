@@ -13,6 +13,7 @@ class Throttle {
     uint64_t logged_bytes = 0;  // so far
     bool queued = false;        // many commits are waiting
     unsigned divisor = 1;       // of the rate; 1 while no member is behind
+    bool lacks_room = false;  // commits that queue for that are no load, and a part of their rate is nothing
   };
 
   explicit Throttle(Duration probe) : probe_(probe) {}

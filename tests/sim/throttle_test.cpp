@@ -26,6 +26,14 @@ double share_taken(double offered, unsigned divisor) {
   return static_cast<double>(reading.logged_bytes) / (kTicks * kBytesInATick);
 }
 
+TEST(Throttle, HoldsNoCommitsThatQueueOnlyForRoom) {
+  Throttle throttle(std::chrono::seconds(1));
+  for (int tick = 0; tick < 400; ++tick) {
+    const Instant now = Instant() + tick * std::chrono::milliseconds(25);
+    EXPECT_FALSE(throttle.holds({now, uint64_t{100} * tick, true, 8, /*lacks_room=*/true}));
+  }
+}
+
 TEST(Throttle, SlowsOnlyASaturatingLoadAndOnlyWhileAMemberIsBehind) {
   EXPECT_DOUBLE_EQ(share_taken(2, 1), 1);
   EXPECT_DOUBLE_EQ(share_taken(0.9, 8), 0.9);
