@@ -9,7 +9,9 @@ Nor does an image from before the founder chose its partner, while etcd keeps it
 **The bug.** The limit rests on the image seeing just what a first start sees. But it founded at the first call, although a member with the commits was running and about to call. And it
 ignored a primary's heartbeats.
 
-**Fix.** With no list it waits 375 ms after the first call, and a primary's heartbeat objects as a standby's call does. This can only forbid. A primary with an earlier version does not object, since a restore has replaced it.
+**Fix.** With no list it waits 2.25 s, and a primary's heartbeat objects as a standby's call does. This can only forbid. A primary with an earlier version does not object, since a restore has replaced it.
+
+I first waited 375 ms, and my test passed by mistake, since it had no etcd. With etcd it failed: a member needs up to 1.5 s to give up its dead link to the rebooted machine.
 
 **Not chosen.** Requiring `--members` would close the case with one empty partner, but would refuse the command lines of 0.4.0.
 

@@ -13,6 +13,7 @@ constexpr const char* kInAGroup = "is a member of a group already";
 void Founder::take_record(const GroupRecord& record) {
   if (record.group == 0 || founding_) return;
   core_.take_seat(record.group, core_.self.id);
+  if (gathers() && !gathering_since_) gathering_since_ = core_.context.now();
 }
 
 bool Founder::gathers() const {
@@ -55,9 +56,9 @@ void Founder::take(const Process& from, const Join& join) {
     return;
   const Instant now = core_.context.now();
   callers_[from.fleet_address] = {from, objection_to(from, join), now};
-  // This directory may be an image from before a founding that etcd has forgotten.
-  first_called_ = first_called_.value_or(now);
-  if (listed.empty() && now - *first_called_ < core_.context.tuning.silence / 2) return;
+  // This directory may be an image from before a founding that etcd has forgotten. A member that has lost
+  // its link to this machine dials again after two silences.
+  if (listed.empty() && now < gathering_since_.value_or(now) + 3 * core_.context.tuning.silence) return;
   if (std::vector<Member> others = partners(); !founding_ && !others.empty()) found(std::move(others));
 }
 

@@ -39,7 +39,7 @@ class Founder {
 
   Core& core_;
   std::map<std::string, Caller> callers_;  // by address
-  std::optional<Instant> first_called_;
+  std::optional<Instant> gathering_since_;
   bool founding_ = false;
   std::string failure_;
 };

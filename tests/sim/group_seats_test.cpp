@@ -380,6 +380,7 @@ TEST_F(Seats, AnImageFromAnyMomentOfTheFoundingLeadsNobody) {
 }
 
 TEST_F(Seats, WithNoListAnImageFromBeforeTheFoundingFoundsNothingWhileAMemberReachesIt) {
+  settings.etcd = true;
   settings.followers = 0;
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     Region& region = begin(seed);
