@@ -26,4 +26,4 @@ The first change says which history the node goes on with, and so whether the re
 
 **Not saved.** A follower's log has deltas, which mean nothing without the version before them. So beyond wrong bytes, only a primary's or a member's commits can be saved.
 
-A lack of memory in zstd passed for damage in three places, and now throws as any other lack of memory does. No test provokes that.
+A lack of memory in zstd passed for damage in three places, and now throws as any other lack of memory does. `LackOfMemory.*` provokes it for a chunk and for a dictionary.

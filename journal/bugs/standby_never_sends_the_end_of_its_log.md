@@ -4,4 +4,4 @@
 - **How it showed.** It did not. A primary steps down when an answer shows an entry of its term that it lacks, but it could tell that only from a longer log.
 - **Cause.** `Appended::end` was declared and checked, and never set.
 - **Fix.** The standby sets it.
-- **Test.** None shows this alone. The simulator's seeds and its forks of one term pass with it.
+- **Test.** `Group.APrimaryStepsDownAtAStandbysEntryOfItsOwnTermThatItLacks`.

@@ -6,6 +6,7 @@
 #include "replica/offline/offline.h"
 #include "replica/repair_body.h"
 #include "store/changes.h"
+#include "store/procedures.h"
 #include "store/spoil.h"
 #include "store/tree/tree_reader.h"
 
@@ -206,6 +207,27 @@ TEST_F(LostValue, IsMendedBesideABusyKeyFromAFollowerOrFromTheLog) {
   }
   start(ship);
   expect_whole();
+}
+
+TEST_F(LostValue, IsThereForTheReplayOfAnAppendThatFollowedItsRepair) {
+  start(relay);
+  ASSERT_TRUE(in_step(relay));
+  stop(relay);
+  spoil_value(1001);
+  stop(first);
+  const std::string key = TestStore::key(1001);
+  const Store sound(relay.environment, "/db", with_step_replay({}));
+  {
+    Store store(first.environment, "/db", {});
+    store.damage().suspect(key);
+    const Damage value = unreadable_parts(store.damage().list()).at(0);
+    graft_repair(store, value, {encode_value(*sound.current(), value).value()});
+    const Commit append = appending(key, "more");
+    ASSERT_FALSE(store.commit({&append, 1}).at(0).error);
+    store.sync();
+  }
+  first.disk.crash();
+  EXPECT_TRUE(Store(first.environment, "/db", {}).current()->get(key) == expected.at(key) + "more");
 }
 
 TEST_F(LostValue, IsGivenUpAloneUnlessItWasWrittenAgain) {

@@ -348,6 +348,33 @@ TEST_F(Mend, SoIsOneThatSkipped) {
   expect_whole();
 }
 
+// The log has three runs. Holes hide the starts of those whose bits are set, with or without their first
+// commits.
+class HiddenEpochs : public Mend, public testing::WithParamInterface<std::tuple<int, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Runs, HiddenEpochs, testing::Combine(testing::Values(1, 2, 3), testing::Bool()));
+
+TEST_P(HiddenEpochs, AreTakenFromAFollowerWithEveryLaterCommit) {
+  const auto [hidden, with_commit] = GetParam();
+  commit(0, 10);
+  for (const int run : {1, 2}) {
+    kill();
+    start_primary(first);
+    ASSERT_TRUE(serves());
+    commit(10 * run, 10 * run + 10);
+  }
+  ship_stops_here();
+  commit(30, 40);
+  kill();
+  for (const int run : {1, 2}) {
+    if ((hidden & run) == 0) continue;
+    const auto [file, at] = find_in_log(first.disk, "/db", mark(10 * run));
+    first.disk.ruin(file, at - 140);
+    if (with_commit) first.disk.ruin(file, at);
+  }
+  restart_both();
+  expect_whole();
+}
+
 TEST_F(Mend, AHoleJustBeforeASkipNeedsOnlyTheVersionBeforeThat) {
   commit(0, 11);
   ship_stops_here();

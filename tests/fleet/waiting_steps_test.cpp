@@ -111,6 +111,21 @@ TEST_F(WaitingSteps, TravelAgainIfTheirFileIsDamaged) {
   EXPECT_EQ(asks, 1);
 }
 
+TEST_F(WaitingSteps, TravelAgainIfTheirFileCannotBeRead) {
+  receive_a_body_and_apply_none();
+  run_for(8s);
+  ASSERT_GT(filed_bytes(), window);
+  int failed_reads = 0;
+  ship.disk.set_fault_hook([&](const DiskOperation& operation) {
+    const bool fails = operation.kind == DiskOperation::Kind::kRead && operation.path.contains("spool");
+    failed_reads += fails ? 1 : 0;
+    return fails ? DiskFault::kError : DiskFault::kNone;
+  });
+  expect_recovery();
+  ship.disk.set_fault_hook({});
+  EXPECT_GT(failed_reads, 0);
+}
+
 TEST_F(WaitingSteps, StopComingIfTheirFileCannotBeWritten) {
   ship.disk.set_fault_hook([](const DiskOperation& operation) {
     return operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("spool")

@@ -160,6 +160,19 @@ def write_unfinished(lab, release):
     primary.kill()
 
 
+def write_archive(lab, release):
+    """Of the database of 0.4.0, with a point for each of three new keys."""
+    primary = lay_out(lab.primary(name="archived", start=False), FILES / "0.4.0").start()
+    archiver = lab.archiver(primary)
+    versions = [archiver.reach(primary.put({f"archived/{number}": "1"})) for number in range(3)]
+    archiver.stop()
+    (release / "archive").mkdir()
+    for file in archiver.files():
+        shutil.copy(file, release / "archive")
+    (release / "archive.json").write_text(json.dumps(versions) + "\n")
+    primary.kill()
+
+
 def write_told(lab, release):
     """A follower that has heard of a promotion, and has not reached the new primary."""
     primary = lay_out(lab.primary(name="replaced", start=False), release).start()
@@ -237,6 +250,7 @@ if __name__ == "__main__":
             unseal(release)
             write_backup_with_revocations(lab, release)
             write_unfinished(lab, release)
+            write_archive(lab, release)
             write_member(lab, release)
             write_pair(lab, release / "pair")
             write_told(lab, release)

@@ -433,6 +433,28 @@ TEST_F(Group, AStandbyGoesOnAfterAnOldRequestToResendArrivesLate) {
   EXPECT_GE(standby.status().label.version, reached);
 }
 
+// Its log is no longer than the primary's, so only its last entry shows that the term had another primary.
+TEST_F(Group, APrimaryStepsDownAtAStandbysEntryOfItsOwnTermThatItLacks) {
+  Region& region = begin();
+  Machine& old = *region.primary();
+  Machine& standby = *region.standbys().front();
+  region.network.set_tamper([&](const std::string& from, const std::string& /*to*/, Message message) {
+    if (from != standby.name) return std::vector{message};
+    try {
+      auto forged = group::decoded<group::GroupMessage>(*message);
+      if (auto* const answer = std::get_if<group::Appended>(&forged.content)) {
+        ++answer->end.chain;
+        message = std::make_shared<const std::string>(group::encoded(forged) + '\0');
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
+    }
+    return std::vector{message};
+  });
+  for (int waited = 0; waited < 1000 && region.primary() == &old; ++waited) region.run_for(1ms);
+  region.network.set_tamper({});
+  EXPECT_NE(region.primary(), &old);
+}
+
 TEST_F(Group, AnEmptyMemberServesNothingWhateverItIsToldHasBeenShown) {
   Region& region = begin();
   Machine& joiner = *region.standbys().front();

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "store/churn.h"
 #include "store/disk/manifest.h"
 #include "store/disk/record.h"
@@ -368,6 +370,55 @@ TEST(Cleaner, LosesNothingWhereverThePowerFails) {
     store.expect_sound();
   }
   EXPECT_GT(changes, 40);
+}
+
+// As after a miscount, the header does not list a segment that the tree needs.
+TEST(Cleaner, TakesPagesThatLieInFreeSpaceForDamageAndLosesNoOthers) {
+  ChurnedStore store(1, 3000);
+  const FileLayout layout(store->geometry());
+  const Segment freed = layout.segment_of(page_of(*store->current(), TestStore::key(1500)).where);
+  SegmentUse forgotten(store->geometry());
+  std::set<uint64_t> leaves;
+  std::vector<std::string> lost;
+  for (const auto& [key, value] : store.model) {
+    const Ref leaf = page_of(*store->current(), key);
+    if (layout.segment_of(leaf.where) != freed) continue;
+    lost.push_back(key);
+    if (leaves.insert(leaf.where).second) forgotten.add_page({&leaf.where, 1}, leaf.birth);
+  }
+  store.release();
+  Manifest manifest = read_manifest(store.world.disk, "/db");
+  ASSERT_TRUE(manifest.used.remove(forgotten));
+  ASSERT_FALSE(manifest.used.segments().contains(freed));
+  ++manifest.sequence;
+  Health health;
+  write_manifest(store.world.disk, health, "/db", manifest);
+  store.open();
+  EXPECT_FALSE(store->verify().problems.empty());
+
+  // The segment is filled again, and the cleaner passes over it.
+  for (int round = 0; round < 300; ++round) {
+    store.touch(static_cast<int>(store.world.random.below(1000)));
+    store->checkpoint();
+  }
+  run_until_quiet(store);
+  store.crash();
+  for (const auto& [key, value] : store.model) {
+    const auto code = code_thrown_by([&] { EXPECT_EQ(store->current()->get(key), value); });
+    EXPECT_EQ(code, std::ranges::count(lost, key) != 0 ? std::optional(Code::kCorrupt) : std::nullopt) << key;
+  }
+
+  Commit purge;
+  purge.erase_range(TestStore::key(1000), "");
+  ASSERT_FALSE(store.commit(purge).error);
+  store.model.erase(store.model.find(TestStore::key(1000)), store.model.end());
+  for (int round = 0; round < 300; ++round) {
+    store.touch(static_cast<int>(store.world.random.below(1000)));
+    store->checkpoint();
+  }
+  run_until_quiet(store);
+  store.crash();
+  store.expect_whole();
 }
 
 TEST(Cleaner, GoesRoundADamagedPageAndReportsIt) {

@@ -1,4 +1,5 @@
 tidemark_test(transfer tidemark_transfer tidemark_test_support tidemark_workload)
+target_link_options(transfer_test PRIVATE LINKER:--wrap=ZSTD_decompress,--wrap=ZSTD_createDDict)
 target_compile_definitions(transfer_test PRIVATE TIDEMARK_GOLDEN="${PROJECT_SOURCE_DIR}/tests/golden")
 
 add_executable(transfer_measure EXCLUDE_FROM_ALL measure/main.cpp)

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "store/spoil.h"
+#include "support/code_thrown_by.h"
 #include "transfer/changed_pages.h"
 #include "transfer/fixture.h"
 #include "transfer/leaf_patches.h"
@@ -542,6 +543,55 @@ TEST_F(PressedFollower, ServesNothingFromAStackWithADamagedPatchAndIsRepaired) {
   floors.set(follower->damage().list().front().range, 0);
   follower.stage_to(drain(Encoder(newest, floors)), *newest);
   follower.expect_equal(*newest);
+}
+
+TEST_F(PressedFollower, StacksOnALeafWhoseDamageItHasNotSeenAndIsRepaired) {
+  const Ref whole = page_of(*follower->current(), key(1500));
+  save_rounds(2);
+  follower.rot(whole);
+  save_rounds(3);
+  {
+    const SnapshotPtr current = follower->current();
+    const PageHandle parent = current->pages().load(page_of(*current, key(1500), 1), Access::kKeep);
+    ASSERT_GE(FileLayout::stack_height(parent->where(parent->child_for(key(1500)))), 3);
+  }
+  ASSERT_TRUE(follower->damage().list().empty());
+  while (follower->upkeep().maintain()) {
+  }
+  for (int more = 0; more < 2; ++more) {
+    EXPECT_EQ(code_thrown_by([&] { static_cast<void>(follower->current()->get(key(1500))); }),
+              Code::kCorrupt);
+    EXPECT_EQ(follower->current()->get(key(100)), newest->get(key(100)));
+    save_rounds(FileLayout::kHighestStack);
+    follower.crash_and_reopen();
+  }
+  follower->damage().suspect(key(1500));
+  ASSERT_EQ(follower->damage().list().size(), 1);
+  Floors floors(newest->version());
+  floors.set(follower->damage().list().front().range, 0);
+  follower.stage_to(drain(Encoder(newest, floors)), *newest);
+  follower.expect_equal(*newest);
+}
+
+// The file is smaller than the waste that the cleaner ignores, so only the stacks can begin these passes.
+TEST_F(PressedFollower, LosesNothingWhereverThePowerFailsInAPassThatStacksAloneBegan) {
+  uint64_t changes = 0;
+  for (bool crashed = true; crashed && !HasFailure(); ++changes) {
+    SCOPED_TRACE(changes);
+    save_rounds(4);
+    ASSERT_LT(follower->stats().used_bytes, 8 << 20);
+    follower.disk().fault_after(changes, DiskFault::kHalt);
+    while (follower->upkeep().maintain()) {
+    }
+    crashed = follower.disk().halted();
+    const uint64_t moved = follower->stats().pages_moved;
+    follower.disk().set_fault_hook({});
+    follower.crash_and_reopen();
+    follower.expect_equal(*newest);
+    EXPECT_TRUE(crashed || moved > 50);
+  }
+  EXPECT_GT(changes, 5);
+  EXPECT_LE(height(highest_key()), 2);
 }
 
 TEST_F(PressedFollower, ScrubsPendingLeavesInAsFewReadsAsSavedOnes) {
