@@ -9,7 +9,7 @@ from faults import CONTROL
 from pair_rig import Ledger, Site, back_up, refuses_restore, restore
 from rig import TMP
 
-site = Site(spoiled=True)
+site = Site()
 trial, backup = site.node("trial"), back_up(site.first)
 os.mkdir(trial.dir)
 shutil.copy(f"{TMP}/primary.key", trial.dir)

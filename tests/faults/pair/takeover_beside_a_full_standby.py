@@ -10,7 +10,7 @@ own_mounts()
 from pair_rig import Site, must
 
 for options in [], ["--force"]:
-    site = Site(on_disks=[2], disk_mb=200, spoiled=True)
+    site = Site(on_disks=[2], disk_mb=200)
     ballast = f"{site.standby.disk.root}/ballast"
     sh("fallocate", "-l", "130M", ballast)
     while not CONTROL and isinstance(reply := site.send(site.first, 200_000), int):

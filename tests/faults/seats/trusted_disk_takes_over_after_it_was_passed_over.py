@@ -14,7 +14,7 @@ from faults import CONTROL
 from group_rig import takeover
 from pair_rig import Site
 
-site = Site(options=() if CONTROL else ("--trust-disk",), spoiled=True)
+site = Site(options=() if CONTROL else ("--trust-disk",))
 m1, m2 = site.members
 m1.kill()
 site.take_over(m2)
