@@ -105,6 +105,18 @@ TEST_F(DeltaInMemory, CountsTowardANewerTarget) {
   expect_level();
 }
 
+TEST_F(DeltaInMemory, CountsTowardANewerTargetThoughTheRestoreIdChangesAfterTheWant) {
+  ship_a.lose_power();
+  start_follower(ship_a);
+  ASSERT_EQ(send(ship_a, delta, 0, half), Verdict::kTaken);
+  write(10);
+  const Body rest = body_for(want(ship_a), head);
+  world.scheduler.run_for(10s);
+  ASSERT_NE(ship_a.shown().restore_id, ship_a.first_restore_id);
+  ASSERT_EQ(send(ship_a, rest), Verdict::kApplied);
+  expect_level();
+}
+
 TEST_F(DeltaInMemory, KeepsTheChunksBeforeABadOne) {
   Body bad = delta;
   bad.chunks[half] = delta.chunks[half + 1];

@@ -236,7 +236,8 @@ std::optional<Outcome> Assembler::begin(const OfferPtr& offer) {
         !offer->target.includes(body_->offer->target.point())) {
       return Outcome{Verdict::kWrongBase, "it builds on a part that this follower does not have"};
     }
-    if (body_->in_memory) stage(*body_);
+    // A new restore id may have taken it out of memory since the want.
+    if (body_->in_memory || (body_->must_stage && !staging())) stage(*body_);
     if (staging() && body_->staged->overgrown()) {
       drop_body();
       return Outcome{Verdict::kWrongBase, "it builds on parts that have outgrown the database"};
