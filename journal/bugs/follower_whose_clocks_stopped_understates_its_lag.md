@@ -27,6 +27,6 @@
 
   It was not kept. A paced ship that loses its link would not answer status for a time that grows with its pace, though `INFO` must work in every state. Each local poll would spend its monthly budget.
   A limit on the wait brings back the false `offline`. It also covered only `STATUS`: `INFO`, HTTP, metrics and members need the same wait, as a call of `Node`.
-  Left to try: that wait for followers without a pace only, which would narrow the issue to paced ones.
+- The third attempt [was kept](frozen_follower_says_in_step.md), for followers that do not spare their link.
 - The primary's row for that follower is right, since its own clock dates the reports.
 - Test: `tests/faults/fleet/follower_whose_clocks_stopped_understates_its_lag.py`, which checks what docs/guarantees.md still promises within this limit.

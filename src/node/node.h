@@ -114,6 +114,11 @@ class Node {
   // Whether it is a pair's primary that serves as a standby until it hears the other member again. Cheap.
   virtual bool stands_back() { return false; }
 
+  // Whether it is a follower that would say `in_step`, and can afford to check that with the primary first.
+  virtual bool doubts_step() { return false; }
+  // Ends once that is done, or it no longer says so. A disk that hangs can hold it up.
+  virtual void confirm_step(Task done) { done(); }
+
   // Always answers. The fleet's rows are left out unless asked for.
   virtual NodeStatus status(bool with_fleet) = 0;
 

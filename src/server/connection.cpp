@@ -299,6 +299,28 @@ void Connection::finish_commit(const CommitResult& result, size_t bytes) {
   });
 }
 
+struct Connection::StepWait {
+  // On any thread. Only the first call counts.
+  void end() {
+    if (!ended.test_and_set()) std::exchange(resume, nullptr)({});
+  }
+
+  Done<void> resume;
+  Instant until;
+  std::atomic_flag ended;
+};
+
+void Connection::once_step_is_confirmed(Task report) {
+  // By then a follower that has not got to its check says `offline`.
+  constexpr milliseconds kLongestWait(2500);
+  if (!context().node.doubts_step()) return report();
+  const auto wait = std::make_shared<StepWait>(
+      resume_with<void>([report = std::move(report)](const auto& /*result*/) mutable { report(); }),
+      loop_.now() + kLongestWait);
+  step_wait_ = wait;
+  context().node.confirm_step([wait] { wait->end(); });
+}
+
 void Connection::resume(const std::function<void()>& then) {
   --tasks_;
   guarded([&] {
@@ -378,6 +400,7 @@ void Connection::check_deaf_peer() {
 void Connection::check() {
   guarded([&] {
     if (tasks_ > 0 && login_.ended(loop_.now())) return close();  // a wait can last a week
+    if (const auto wait = step_wait_.lock(); wait && loop_.now() > wait->until) wait->end();
     if (phase_ == Phase::kOpen) leave_if_login_ended();
     if (phase_ == Phase::kOpen && (leave_if_demoted() || (leave_at_ && loop_.now() > *leave_at_))) {
       close_after_replies();

@@ -104,6 +104,9 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
     };
   }
 
+  // Runs `report`, which gives the node's status, as soon as a follower has checked that it is in step.
+  void once_step_is_confirmed(Task report);
+
   // `work` must own what it uses, apart from the context. It may be run again in the next tier.
   template <class T>
   void run_on_pool(ReadTier tier, std::move_only_function<T(Reader&)> work, Done<T> then) {
@@ -187,7 +190,9 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // then on, none would.
   std::optional<Instant> misled_from_;
   std::optional<Instant> leave_at_;  // unless a request comes first
-  const std::string peer_;           // a socket that was reset no longer tells
+  struct StepWait;
+  std::weak_ptr<StepWait> step_wait_;
+  const std::string peer_;  // a socket that was reset no longer tells
   Login login_ = loop_.context().passwords.without_password();
   std::optional<Digest> proven_password_;
   std::shared_ptr<GuessLimit::Waiter> place_in_line_;

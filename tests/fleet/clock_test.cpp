@@ -65,6 +65,40 @@ TEST_F(Clocks, AFollowerWhoseClocksAllStoodStillLearnsItFromTheFirstHeartbeats) 
   expect_in_step_soon();
 }
 
+class AskedForStatus : public Clocks {
+ protected:
+  // As a client gets it.
+  NodeState state_told() {
+    const auto told = std::make_shared<std::optional<NodeState>>();
+    if (!ship.node->doubts_step()) return ship.state();
+    ship.node->confirm_step([=, this] { *told = ship.state(); });
+    EXPECT_TRUE(within(2200ms, [&] { return told->has_value(); }));
+    return told->value_or(NodeState::kFailed);
+  }
+};
+
+TEST_F(AskedForStatus, AFollowerWhoseClocksAllStoodStillIsNotInStep) {
+  EXPECT_EQ(state_told(), NodeState::kInStep);
+  network.isolate("ship");
+  freeze(ship, 15s, true);
+  EXPECT_EQ(state_told(), NodeState::kOffline);
+}
+
+TEST_F(AskedForStatus, AFollowerIsInStepOverALongRoundTrip) {
+  churn(0);
+  network.set_conditions("ship", {.delay = 700ms});
+  watch(10s);
+  ASSERT_EQ(ship.state(), NodeState::kInStep) << ship.status().lag_ms;
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(state_told(), NodeState::kInStep);
+}
+
+TEST_F(AskedForStatus, AFollowerWhoseVouchersAreWithheldIsCatchingUpUntilOneComes) {
+  tamper<Voucher>([](const auto&, const auto& to, Voucher& voucher) { voucher.nonce += to == "ship"; });
+  EXPECT_EQ(state_told(), NodeState::kCatchingUp);
+  tamper<Voucher>([](const auto&, const auto&, Voucher&) {});
+  expect_in_step_soon();
+}
+
 TEST_F(Clocks, ARelayWhoseClocksAllStoodStillMisleadsNobody) {
   network.block("primary", "relay");
   freeze(relay, 15s, true);

@@ -57,18 +57,20 @@ bool Freshness::awaits(const Voucher& voucher) const {
   return std::ranges::count(challenges_, voucher.nonce, &Asked::nonce) != 0;
 }
 
-void Freshness::take(const Voucher& voucher, Moment now) {
+std::optional<Instant> Freshness::take(const Voucher& voucher, Moment now) {
   const std::optional<Heartbeat> heartbeat = voucher.heartbeat();
   if (heartbeat) check_clocks(*heartbeat, now);
   const auto found = std::ranges::find(challenges_, voucher.nonce, &Asked::nonce);
-  if (found == challenges_.end()) return;
+  if (found == challenges_.end()) return std::nullopt;
   const Asked asked = *found;
   challenges_.erase(challenges_.begin(), found + 1);
   // A primary of 0.4.0 tells no uptime. Its signature shows that it is one, and relays are then believed.
   const auto sighting = heartbeat ? Sighting{*heartbeat, asked.at} : asked.proof;
-  if (!sighting) return;
-  anchor(*sighting);
-  sight(sighting->heartbeat, sighting->at, now);
+  if (sighting) {
+    anchor(*sighting);
+    sight(sighting->heartbeat, sighting->at, now);
+  }
+  return asked.at.steady;
 }
 
 std::optional<Moment> Freshness::anchored(const Heartbeat& heartbeat, Moment at, Moment now) const {

@@ -24,8 +24,8 @@ class Freshness {
   // Asks for one.
   Challenge challenge(uint64_t random, Moment now);
   [[nodiscard]] bool awaits(const Voucher& voucher) const;
-  // For an authentic voucher that it awaits.
-  void take(const Voucher& voucher, Moment now);
+  // For an authentic voucher. Returns when its challenge was sent, unless that is forgotten.
+  std::optional<Instant> take(const Voucher& voucher, Moment now);
   // For an authentic heartbeat. Returns false if it is no later than one already taken.
   bool take(const Heartbeat& heartbeat, Moment now);
   // For an authentic one that may have been overtaken.

@@ -8,13 +8,15 @@
 namespace tidemark {
 
 LinkStatus::LinkStatus(const FleetContext& context, Follower& follower, const Allowance& allowance,
-                       const Chatter& chatter, const FeedReceiver& receiver, const HistoryWatch& history)
+                       const Chatter& chatter, const FeedReceiver& receiver, const HistoryWatch& history,
+                       StepCheck& step_check)
     : context_(context),
       follower_(follower),
       allowance_(allowance),
       chatter_(chatter),
       receiver_(receiver),
       history_(history),
+      step_check_(step_check),
       view_{.month_bytes = allowance.meter().bytes(),
             .started = context.now(),
             .last_contact = context.now(),
@@ -67,15 +69,14 @@ std::optional<Instant> LinkStatus::take(const Proof& proof, bool from_primary) {
   return freshness_.take(proof, from_primary, moment());
 }
 
-std::optional<Challenge> LinkStatus::seek_anchor(Instant asked) {
-  if (!freshness_.needs_anchor(asked, chatter_.quiet(), moment())) return std::nullopt;
-  return freshness_.challenge(context_.environment.random.next(), moment());
+bool LinkStatus::needs_voucher(Instant asked) const {
+  return step_check_.overdue() || freshness_.needs_anchor(asked, chatter_.quiet(), moment());
 }
 
 bool LinkStatus::take(const Voucher& voucher) {
   if (!freshness_.awaits(voucher) || !voucher.signed_by(follower_.database_key())) return false;
-  freshness_.take(voucher, moment());
-  share();
+  if (const auto asked = freshness_.take(voucher, moment())) step_check_.answered(*asked);
+  step_check_.review(publish().state == NodeState::kInStep);
   return true;
 }
 
@@ -100,6 +101,8 @@ void LinkStatus::share() {
   view_.committed_at = freshness_.committed_at();
   view_.pace = limits.pace;
   view_.ration = allowance_.ration();
+  view_.spares_link = limits.any();
+  view_.unconfirmed = step_check_.overdue();
   view_.month = allowance_.meter().month();
   view_.month_bytes = allowance_.meter().shown_bytes();
   view_.monthly_budget = limits.monthly_bytes;

@@ -5,6 +5,7 @@
 
 #include "fleet/uplink/freshness.h"
 #include "fleet/uplink/link_view.h"
+#include "fleet/uplink/step_check.h"
 #include "fleet/uplink/trouble_log.h"
 
 namespace tidemark {
@@ -18,7 +19,8 @@ class HistoryWatch;
 class LinkStatus {
  public:
   LinkStatus(const FleetContext& context, Follower& follower, const Allowance& allowance,
-             const Chatter& chatter, const FeedReceiver& receiver, const HistoryWatch& history);
+             const Chatter& chatter, const FeedReceiver& receiver, const HistoryWatch& history,
+             StepCheck& step_check);
 
   void begin_link(const std::string& address);
   void end_link(const std::string& address, const std::string& why);
@@ -34,9 +36,10 @@ class LinkStatus {
   void take(const Dating& dating);
   // Returns when its ping was sent, unless that is forgotten.
   std::optional<Instant> take(const Proof& proof, bool from_primary);
-  // The question to ask, if that answer calls for an anchor.
-  std::optional<Challenge> seek_anchor(Instant asked);
-  // Returns false if it is no answer to such a question.
+  // Whether that answer calls for a challenge.
+  [[nodiscard]] bool needs_voucher(Instant asked) const;
+  Challenge challenge() { return freshness_.challenge(context_.environment.random.next(), moment()); }
+  // Returns false if it is no answer to one of those.
   bool take(const Voucher& voucher);
   void reach(const Position& held);
   // Call it when the pace may have changed: a source falls quiet as soon as it hears of a longer one.
@@ -60,6 +63,7 @@ class LinkStatus {
   const Chatter& chatter_;
   const FeedReceiver& receiver_;
   const HistoryWatch& history_;
+  StepCheck& step_check_;
 
   Freshness freshness_;
   Instant heartbeat_due_;  // if this follower were not quiet

@@ -45,7 +45,8 @@ std::pair<NodeState, std::string> state_and_reason(const NodeStatus& status, con
                         : "has no word from the primary";
     return {NodeState::kOffline, fmt::format("its source, {}, {}", link.source, lack)};
   }
-  if (known && link.current_at && from_millis(status.lag_ms) < context.tuning.in_step_lag + link.pace)
+  if (known && link.current_at && !link.unconfirmed &&
+      from_millis(status.lag_ms) < context.tuning.in_step_lag + link.pace)
     return {NodeState::kInStep, own.empty() ? link.ration.reason() : own};
   return {NodeState::kCatchingUp, held_up(own)};
 }

@@ -240,9 +240,13 @@ void Uplink::handle(const Proof& proof) {
   if (asked) {
     allowance_.meter().hear_date(proof.heartbeat.unix_ms);
     source_.prove(proof.heartbeat, *asked, from_millis(proof.waited_ms));
-    if (const auto challenge = status_.seek_anchor(*asked)) call_->send(Question{.challenge = challenge});
+    if (status_.needs_voucher(*asked)) challenge_primary();
   }
   status_.share();
+}
+
+void Uplink::challenge_primary() {
+  if (call_) call_->send(Question{.challenge = status_.challenge()});
 }
 
 void Uplink::closed(Call& call, const Error& error) {
@@ -289,6 +293,7 @@ void Uplink::tick() {
   review_ration();
   if (call_) review_source();
   const NodeStatus status = status_.publish();
+  step_check_.review(status.state == NodeState::kInStep);
   if (call_) {
     reporter_.report(status);
     if (receiver_.owed_bytes() > 0 && chatter_.time_to_acknowledge()) receiver_.acknowledge();

@@ -33,6 +33,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   // Before a stop: asks for no more, and waits a bounded time for what has arrived of a body to be durable.
   void finish(Task done);
   void set_limits(const LinkLimits& limits);
+  // As in Node.
+  void confirm_step(Task done) { step_check_.await(std::move(done)); }
 
   // Both from any thread.
   [[nodiscard]] LinkView view() const { return status_.shared_view(); }
@@ -76,6 +78,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
 
   void drop_source(const std::string& why, bool at_fault);
   void transfer_failed(const Outcome& outcome);
+  void challenge_primary();
   void tick();
   void review_source();
   void review_ration();
@@ -109,7 +112,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   SourceRequests requests_{context_, call_, receiver_, allowance_.ration()};
   Asker asker_{context_, follower_, call_, receiver_, allowance_.ration(), source_.roster()};
   HistoryWatch history_;
-  LinkStatus status_{context_, follower_, allowance_, chatter_, receiver_, history_};
+  StepCheck step_check_{context_, [this] { challenge_primary(); }};
+  LinkStatus status_{context_, follower_, allowance_, chatter_, receiver_, history_, step_check_};
   LinkReporter reporter_{
       context_,
       run_,

@@ -99,6 +99,9 @@ void HttpConnection::authorize(const HttpHead& head) {
 void HttpConnection::route(const HttpHead& head, std::string body) {
   const Bytes path = head.path();
   Context& shared = context();
+  const auto report = [this](auto work) {
+    once_step_is_confirmed([this, work] { respond_from_pool(ReadTier::kShort, work); });
+  };
   if (path.starts_with(kKeysPath)) {
     get_key(head);
   } else if (path == "/v1/range") {
@@ -115,7 +118,7 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
   } else if (path == "/v1/status") {
     const bool with_fleet = HttpQuery(head.target, {"fleet"}).flag("fleet", user()->sees_fleet());
     if (with_fleet) user()->require_sight_of_fleet();
-    respond_from_pool(ReadTier::kShort, [&shared, with_fleet](Reader&) {
+    report([&shared, with_fleet](Reader&) {
       return HttpResponse{.body = status_json(shared, with_fleet) + "\n"};
     });
   } else if (path == "/v1/lag") {
@@ -124,9 +127,8 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
     respond({.body = shared.lag_history.to_json() + "\n"});
   } else if (path == "/metrics") {
     user()->require_sight_of_fleet();
-    respond_from_pool(ReadTier::kShort, [&shared](Reader&) {
-      return HttpResponse{.content_type = kMetricsType, .body = metrics(shared)};
-    });
+    report(
+        [&shared](Reader&) { return HttpResponse{.content_type = kMetricsType, .body = metrics(shared)}; });
   } else if (path == "/healthz") {
     respond({.content_type = kTextType, .body = "ok\n"});
   } else if (path == "/readyz") {

@@ -38,21 +38,21 @@ std::optional<TicketTerms> terms_of_delta(Arguments request) {
 }  // namespace
 
 void RespConnection::info(Arguments /*request*/) {
-  std::string lines = status_lines(context());
-  // In Sentinel mode, ioredis drops a connection unless the last role in its first INFO is Redis's word.
-  if (std::exchange(awaits_role_check_, false)) {
-    const NodeStatus node = context().node.status(false);
-    told_of_lead_ |= node.group && node.role == Role::kPrimary;
-    if (node.group) lines += node.role == Role::kPrimary ? "role:master\r\n" : "role:slave\r\n";
-  }
-  resp::put_bulk(out(), lines);
+  once_step_is_confirmed([this] {
+    std::string lines = status_lines(context());
+    // In Sentinel mode, ioredis drops a connection unless the last role in its first INFO is Redis's word.
+    if (std::exchange(awaits_role_check_, false)) {
+      const NodeStatus node = context().node.status(false);
+      told_of_lead_ |= node.group && node.role == Role::kPrimary;
+      if (node.group) lines += node.role == Role::kPrimary ? "role:master\r\n" : "role:slave\r\n";
+    }
+    resp::put_bulk(out(), lines);
+  });
 }
 
 void RespConnection::status(Arguments request) {
-  if (request.size() == 1) {
-    resp::put_bulk(out(), status_json(context(), false));
-    return;
-  }
+  if (request.size() == 1)
+    return once_step_is_confirmed([this] { resp::put_bulk(out(), status_json(context(), false)); });
   if (is_word(request[1], "MEMORY")) {
     reply_from_pool(ReadTier::kShort,
                     [&context = context()](Reader&) { return as_bulk(memory_json(context)); });
@@ -60,8 +60,10 @@ void RespConnection::status(Arguments request) {
   }
   if (!is_word(request[1], "FLEET")) fail(Code::kInvalid, "syntax error; write STATUS [FLEET|MEMORY]");
   user()->require_sight_of_fleet();
-  reply_from_pool(ReadTier::kShort,
-                  [&context = context()](Reader&) { return as_bulk(status_json(context, true)); });
+  once_step_is_confirmed([this] {
+    reply_from_pool(ReadTier::kShort,
+                    [&context = context()](Reader&) { return as_bulk(status_json(context, true)); });
+  });
 }
 
 void RespConnection::end_download() {
