@@ -101,12 +101,16 @@ struct Hello {
   ListRevision list_held;
   uint64_t cache_bytes = 0;  // 0 if it does not say
   RevokedSummary revoked;
+  std::optional<uint64_t> credit{};  // as in NewLimits
 };
 
 // Replaces those of the Hello.
 struct NewLimits {
   uint64_t pace_ms = 0;
   uint64_t max_bytes_per_second = 0;
+  // With a rate. Once the link's messages from the source have this many bytes in all, only pulses and
+  // revocations follow.
+  std::optional<uint64_t> credit{};
 };
 
 // Counts the bytes of Step, StepPatches and Piece frames since the Ask.

@@ -18,6 +18,11 @@ class ThinLink : public Fleet {
     first.options.fleet.chunk_bytes = bytes;
     start_primary(first);
   }
+  void use_real_sizes(Host& host) {
+    host.options.fleet.window_bytes = FleetTuning().window_bytes;
+    host.options.fleet.piece_bytes = FleetTuning().piece_bytes;
+    if (&host == &first) use_chunks_of(256 << 10);
+  }
   // Returns the bytes that it takes to get in step, if every contact ends so after 40 kB.
   uint64_t catch_up(Host& ship, const std::function<void()>& end_contact) {
     network.set_conditions(ship.name, {.bytes_per_second = 1000, .delay = 10ms});
@@ -207,6 +212,44 @@ TEST_F(ThinLink, ABudgetStopsATransferAndMoreLetsItGoOn) {
   ship.node->set_limits({});
   EXPECT_TRUE(in_step(ship));
   EXPECT_LT(bytes_of(ship), 800'000);
+}
+
+TEST_F(ThinLink, APowerLossAtAnyMomentOfABurstForgetsNoBytes) {
+  use_real_sizes(first);
+  Host& ship = add("ship");
+  use_real_sizes(ship);
+  ship.options.monthly_bytes = 50'000'000'000;
+  join(ship);
+  for (const uint64_t arrived : {100'000, 300'000, 600'000}) {
+    run_for(10s);
+    const uint64_t counted = ship.status().month_bytes;
+    const uint64_t before = received(ship);
+    write(12'000, 12'000);
+    ASSERT_TRUE(within(10s, [&] { return received(ship) > before + arrived; }));
+    const uint64_t carried = received(ship) - before;
+    lose_power(ship);
+    start(ship);
+    EXPECT_GE(ship.status().month_bytes, counted + carried);
+    EXPECT_LE(ship.status().month_bytes, counted + 6 * carried + 300'000);
+    ASSERT_TRUE(in_step(ship));
+  }
+}
+
+TEST_F(ThinLink, ABudgetLeavesALongLinkMostOfItsSpeed) {
+  use_real_sizes(first);
+  load(60'000);
+  std::vector<Duration> took;
+  for (const uint64_t budget : {0, 1'000'000'000}) {
+    Host& ship = add(fmt::format("ship{}", budget));
+    use_real_sizes(ship);
+    ship.options.monthly_bytes = budget;
+    network.set_conditions(ship.name, {.bytes_per_second = 1'000'000, .delay = 300ms});
+    const Instant began = world.clock.now();
+    start(ship);
+    ASSERT_TRUE(in_step(ship, 10min));
+    took.push_back(world.clock.now() - began);
+  }
+  EXPECT_LT(took[1], took[0] * 3 / 2);
 }
 
 TEST_F(ThinLink, ARevokedFollowerWithoutAPaceCallsLessAndLess) {

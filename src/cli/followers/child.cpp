@@ -24,22 +24,23 @@ void FollowerChild::take(std::optional<PlannedFollower> plan) {
   process_->signal(same ? SIGHUP : SIGTERM);
 }
 
-bool FollowerChild::listen(Instant now) {
-  if (!process_) return false;
+std::optional<ChildReport> FollowerChild::listen(Instant now) {
+  if (!process_) return std::nullopt;
+  const auto code = process_->poll();  // first, so that its last report is not missed
   const auto report = newest_on_channel<ChildReport>(channel_.get());
   if (report) {
     use_.note(*report, std::chrono::duration<double>(now - std::exchange(heard_, now)).count());
     tried_ = true;
     proven_options_ = started_options_;
   }
-  if (kill_at_ && now >= *kill_at_) {
+  if (!code && kill_at_ && now >= *kill_at_) {
     spdlog::warn("the follower in {} has not stopped in {} s, and is killed", directory_.string(),
                  kStopLimit.count());
     process_->signal(SIGKILL);
     kill_at_ = Instant::max();
   }
-  if (const auto code = process_->poll()) ended(*code, now);
-  return report && process_;
+  if (code) ended(*code, now);
+  return report;
 }
 
 void FollowerChild::ended(int code, Instant now) {

@@ -14,8 +14,8 @@ class FollowerChild {
 
   // It restarts if more than its share has changed, and otherwise reloads its files. With nothing, it stops.
   void take(std::optional<PlannedFollower> plan);
-  // Notices reports and the process's end. Returns whether there was a report.
-  bool listen(Instant now);
+  // Notices reports and the process's end. Returns the newest report, if any has come.
+  std::optional<ChildReport> listen(Instant now);
   // Starts the process with this share, if that is due, or tells it of a change. One that is stopping may
   // still have the address or the memory that this one is to get.
   void give(const Share& share, Instant now, bool some_are_stopping);

@@ -26,9 +26,11 @@ MonthCounts::MonthCounts(Path file) : file_(std::move(file)) {
   }
 }
 
-void MonthCounts::note(const Path& directory, uint64_t month, uint64_t bytes) {
+void MonthCounts::note(const Path& directory, uint64_t month, uint64_t bytes, bool restarted) {
   // Its directory was emptied or put back from a copy. What it has forgotten counts as a removed follower's.
-  if (const Count last = counts_[directory]; bytes < last.bytes && month <= last.month) {
+  // A month that goes back within a run is only a date that was put right.
+  const Count last = counts_[directory];
+  if ((bytes < last.bytes && month <= last.month) || (restarted && month < last.month)) {
     Count& forgotten = counts_[directory / kForgotten];
     if (forgotten.month != last.month) forgotten = {last.month};
     forgotten.bytes += last.bytes - (month == last.month ? bytes : 0);

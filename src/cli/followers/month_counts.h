@@ -15,7 +15,8 @@ class MonthCounts {
   MonthCounts(const MonthCounts&) = delete;
   ~MonthCounts() { save(); }
 
-  void note(const Path& directory, uint64_t month, uint64_t bytes);
+  // `restarted` says that this is the first word of a new process.
+  void note(const Path& directory, uint64_t month, uint64_t bytes, bool restarted = false);
   void set_month(uint64_t month) { month_ = month; }
   // Forgets each follower but these once all of these are in a later month.
   void keep_for(const std::set<Path>& directories);

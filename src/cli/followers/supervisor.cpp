@@ -84,7 +84,9 @@ class Supervisor {
     Shares shares;
     std::set<Path> directories;
     for (auto& [directory, child] : children_) {
-      if (child.listen(now)) counts_.note(directory, child.use().last.month, child.use().last.month_bytes);
+      const bool restarted = child.use().last.month == 0;
+      if (const auto report = child.listen(now))
+        counts_.note(directory, report->month, report->month_bytes, restarted);
       if (child.wanted()) {
         shares.emplace_back(&child, child.own());
         if (child.running()) directories.insert(directory);

@@ -85,6 +85,8 @@ void serve(ServerProcess& process, const Serving& serving, const Token& token, T
   node->hand_over(
       [promise = std::move(handed_over)](const auto& /*lacking*/) mutable { promise.set_value(); });
   ended.wait();
+  // Its last bytes still count against the budget if it has been removed.
+  if (duties.supervised) answer_supervisor(*node);
   require_ordinary_stop(signal);
 }
 

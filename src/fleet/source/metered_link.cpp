@@ -26,9 +26,10 @@ Duration MeteredLink::time_for(size_t bytes) const {
 }
 
 // What was sent ahead of the old rate is paid for at the higher of the two.
-void MeteredLink::set_rate(uint64_t bytes_per_second) {
+void MeteredLink::set_limits(uint64_t bytes_per_second, std::optional<uint64_t> credit) {
   const double before = seconds_per_byte();
   rate_ = bytes_per_second;
+  credit_ = rate_ != 0 && credit ? *credit : UINT64_MAX;
   if (const Instant now = context_.now(); next_send_ > now) {
     next_send_ = now + std::chrono::duration_cast<Duration>((next_send_ - now) *
                                                             std::min(seconds_per_byte() / before, 1.0));
@@ -40,11 +41,16 @@ void MeteredLink::give_up_waiting() {
   revocations_.clear();
   waiting_.clear();
   offset_ = waiting_bytes_ = 0;
-  set_rate(0);
+  set_limits(0, std::nullopt);
+}
+
+void MeteredLink::pass_on(Message message) {
+  sent_ += message->size();
+  link_->send(std::move(message));
 }
 
 void MeteredLink::send(Message message) {
-  if (rate_ == 0 || is_routine(message)) return link_->send(std::move(message));
+  if (rate_ == 0 || is_routine(message)) return pass_on(std::move(message));
   // At the size that it will have on the wire.
   message = frame_for(release(), message);
   if (!message) return;
@@ -56,9 +62,10 @@ void MeteredLink::send(Message message) {
 }
 
 void MeteredLink::send_together(std::vector<Message> messages) {
-  if (rate_ == 0 || std::ranges::all_of(messages, is_routine))
-    return link_->send_together(std::move(messages));
-  Link::send_together(std::move(messages));
+  if (rate_ != 0 && !std::ranges::all_of(messages, is_routine))
+    return Link::send_together(std::move(messages));
+  for (const Message& message : messages) sent_ += message->size();
+  link_->send_together(std::move(messages));
 }
 
 void MeteredLink::notify_when_drained(size_t bytes) {
@@ -69,7 +76,8 @@ void MeteredLink::notify_when_drained(size_t bytes) {
 Message MeteredLink::take_next() {
   std::deque<Message>& queue = revocations_.empty() ? waiting_ : revocations_;
   Message message = queue.front();
-  const uint64_t most = rate_ == 0 ? kMaxMessageBytes / 2 : std::max(kLeastPart, rate_ / kPartsPerSecond);
+  const uint64_t most = rate_ == 0 ? kMaxMessageBytes / 2
+                                   : std::max(kLeastPart, std::min(rate_ / kPartsPerSecond, credit_left()));
   if (&queue == &revocations_ || speaks_0_4() || (offset_ == 0 && message->size() <= most)) {
     queue.pop_front();
     waiting_bytes_ -= message->size();
@@ -89,10 +97,10 @@ Message MeteredLink::take_next() {
 void MeteredLink::send_what_is_due() {
   const Instant now = context_.now();
   timer_.reset();
-  while (waiting_bytes_ > 0 && next_send_ <= now) {
+  while (waiting_bytes_ > 0 && next_send_ <= now && has_credit()) {
     Message message = take_next();
     next_send_ = std::max(next_send_, now - context_.tuning.tick) + time_for(message->size());
-    link_->send(std::move(message));
+    pass_on(std::move(message));
   }
   if (waiting_bytes_ == 0) {
     if (const auto bytes = std::exchange(drain_at_, {})) link_->notify_when_drained(*bytes);
@@ -101,10 +109,11 @@ void MeteredLink::send_what_is_due() {
   // Or the follower would leave a source that has newer versions and sends none.
   if (now >= next_excuse_) {
     next_excuse_ = now + context_.tuning.report_interval;
-    send_unless_stalled(*link_, encode_frame(Waiting{}));
+    if (!is_stalled(*link_)) pass_on(encode_frame(Waiting{}));
   }
   timer_ = std::make_shared<bool>();
-  context_.loop.post_after(std::min(next_send_, next_excuse_) - now, [this, timer = std::weak_ptr(timer_)] {
+  const Instant next = has_credit() ? std::min(next_send_, next_excuse_) : next_excuse_;
+  context_.loop.post_after(next - now, [this, timer = std::weak_ptr(timer_)] {
     if (!timer.expired()) send_what_is_due();
   });
 }

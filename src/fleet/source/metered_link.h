@@ -1,6 +1,6 @@
-// A source's link to one follower, which holds whatever is sent on it to that follower's rate. Frames wait
-// here for their turn, and long ones go in parts. Pulses and the like have a share of their own, and never
-// wait.
+// A source's link to one follower, which holds whatever is sent on it to that follower's rate and credit.
+// Frames wait here for their turn, and long ones go in parts. Pulses and the like have a share of their own,
+// and never wait.
 #pragma once
 
 #include <deque>
@@ -15,8 +15,8 @@ class MeteredLink final : public Link {
   MeteredLink(const FleetContext& context, std::unique_ptr<Link> link)
       : context_(context), link_(std::move(link)) {}
 
-  // 0 is no limit. Not before the Welcome.
-  void set_rate(uint64_t bytes_per_second);
+  // As in NewLimits. Not before the Welcome.
+  void set_limits(uint64_t bytes_per_second, std::optional<uint64_t> credit);
   [[nodiscard]] uint64_t rate() const { return rate_; }
   // From when a frame would not have to wait.
   [[nodiscard]] Instant next_send() const { return next_send_ + time_for(waiting_bytes_); }
@@ -42,12 +42,17 @@ class MeteredLink final : public Link {
  private:
   [[nodiscard]] double seconds_per_byte() const;
   [[nodiscard]] Duration time_for(size_t bytes) const;
+  [[nodiscard]] uint64_t credit_left() const { return credit_ - std::min(credit_, sent_); }
+  [[nodiscard]] bool has_credit() const { return credit_left() > 0 || !revocations_.empty(); }
+  void pass_on(Message message);
   void send_what_is_due();
   Message take_next();
 
   const FleetContext& context_;
   const std::unique_ptr<Link> link_;
   uint64_t rate_ = 0;
+  uint64_t credit_ = UINT64_MAX;
+  uint64_t sent_ = 0;
   Instant next_send_;
   std::deque<Message> revocations_;  // they go first
   std::deque<Message> waiting_;

@@ -27,7 +27,7 @@ void Source::handle(Child& child, Ping& ping) {
 }
 
 void Source::handle(Child& child, NewLimits& limits) {
-  child.link->set_rate(limits.max_bytes_per_second);
+  child.link->set_limits(limits.max_bytes_per_second, limits.credit);
   child.feed->set_cap(limits.max_bytes_per_second);
   set_pace(child, from_millis(limits.pace_ms));
   child.feed->pump();

@@ -18,11 +18,26 @@ bool Allowance::forbids_a_link(Duration uptime) const {
   return ration_.spending == Spending::kOverdrawn && uptime % kCallEvery > kCallLength;
 }
 
-bool Allowance::tell(Link& link) {
-  const NewLimits limits{to_millis(ration_.pace), ration_.max_bytes_per_second};
+// A quarter is left for the packets' own bytes, and for those that go the other way.
+std::optional<uint64_t> Allowance::credit(uint64_t received) const {
+  return meter_.headroom().transform([&](uint64_t bytes) { return received + bytes / 4 * 3; });
+}
+
+// Each telling costs a quiet link a packet.
+bool Allowance::told_credit_will_do(uint64_t received) const {
+  const std::optional<uint64_t> headroom = meter_.headroom();
+  if (!headroom || !told_.credit) return !headroom && !told_.credit;
+  const uint64_t left = *told_.credit - std::min(*told_.credit, received);
+  return left >= *headroom / 8 * 5 && left <= *headroom / 8 * 7;
+}
+
+bool Allowance::tell(const Call& call) {
+  Link& link = *call.link;
+  const NewLimits limits{to_millis(ration_.pace), ration_.max_bytes_per_second, credit(call.received_bytes)};
   const auto [low, high] = std::minmax(limits.max_bytes_per_second, told_.max_bytes_per_second);
   const bool same_pace = limits.pace_ms == told_.pace_ms;
-  if (same_pace && low == high) return true;
+  if (same_pace && low == high && (link.speaks_0_4() || told_credit_will_do(call.received_bytes)))
+    return true;
   // Such a source reads them only in a hello, which a slightly different rate is not worth.
   if (link.speaks_0_3()) return same_pace && high - low <= high / 4;
   link.send(encode_frame(told_ = limits));

@@ -1,7 +1,7 @@
 // What a follower may take over its link: its limits, what it has used this month, and what they come to.
 #pragma once
 
-#include "fleet/frames.h"
+#include "fleet/uplink/call.h"
 #include "fleet/uplink/month_meter.h"
 #include "fleet/uplink/ration.h"
 
@@ -15,9 +15,11 @@ class Allowance {
   void set_limits(const LinkLimits& limits) { limits_ = limits; }
   void review();
 
-  void begin_link(const Hello& hello) { told_ = {hello.pace_ms, hello.max_bytes_per_second}; }
-  // Tells the source of a new pace or rate. False if that takes a new link.
-  [[nodiscard]] bool tell(Link& link);
+  void begin_link(const Hello& hello) { told_ = {hello.pace_ms, hello.max_bytes_per_second, hello.credit}; }
+  // Tells the source of a new pace, rate or credit. False if that takes a new link.
+  [[nodiscard]] bool tell(const Call& call);
+  // For a link on which that much has come: what the saved count covers, so that a crash forgets nothing.
+  [[nodiscard]] std::optional<uint64_t> credit(uint64_t received) const;
 
   [[nodiscard]] const LinkLimits& limits() const { return limits_; }
   [[nodiscard]] const Ration& ration() const { return ration_; }
@@ -27,6 +29,8 @@ class Allowance {
   [[nodiscard]] const MonthMeter& meter() const { return meter_; }
 
  private:
+  [[nodiscard]] bool told_credit_will_do(uint64_t received) const;
+
   const FleetContext& context_;
   LinkLimits limits_;
   MonthMeter meter_{context_};

@@ -4,6 +4,7 @@ namespace tidemark {
 namespace {
 
 void receive(Call& call, Message message) {
+  call.received_bytes += message->size();
   Frame frame = decode_frame(*message);
   if (const auto* part = std::get_if<Part>(&frame); part != nullptr && !call.address.empty()) {
     if (call.parts.size() + part->bytes.size() > kMaxMessageBytes)

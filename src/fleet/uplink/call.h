@@ -34,8 +34,9 @@ struct Call {
   Approach approach = Approach::kConfigured;
   Instant dialled;
   bool open = false;
-  std::string parts;      // of a frame
-  Duration round_trip{};  // the least seen, once open
+  uint64_t received_bytes = 0;  // of its messages
+  std::string parts;            // of a frame
+  Duration round_trip{};        // the least seen, once open
 };
 
 using CallPtr = std::shared_ptr<Call>;

@@ -22,7 +22,8 @@ Hello LinkReporter::hello(Ask ask) const {
           .question = question,
           .list_held = parts_.source.fleet_list().known().list.revision,
           .cache_bytes = context_.replica.options().store.cache_bytes,
-          .revoked = summarize(context_.revoked)};
+          .revoked = summarize(context_.revoked),
+          .credit = parts_.allowance.credit(0)};
 }
 
 // With a pace it passes over the versions at which they are signed.

@@ -13,6 +13,8 @@ constexpr Duration kSaveInterval = minutes(5);
 constexpr uint64_t kSavesPerBudget = 500;
 // What a crash adds to the count of a link that is nearly idle.
 constexpr uint64_t kLeastLead = 256 << 10;
+// With a small budget, it must still be worth a source's while to be told of it.
+constexpr uint64_t kLeastLeadOfAll = 32 << 10;
 constexpr double kKeptEachTick = 0.9;
 // Without a budget, a crash may forget this much.
 constexpr uint64_t kSavesPerDoubling = 100;
@@ -65,7 +67,7 @@ void MonthMeter::advance() {
 }
 
 void MonthMeter::set_date(uint64_t unix_ms) {
-  if (month_of(unix_ms) > month_of(count_.unix_ms)) count_.bytes = shown_unsaved_ = 0;
+  if (month_of(unix_ms) > month_of(count_.unix_ms)) count_.bytes = shown_unsaved_ = covered_ = 0;
   count_.unix_ms = unix_ms;
 }
 
@@ -89,6 +91,11 @@ uint64_t MonthMeter::month() const {
   return static_cast<uint64_t>((month_of(count_.unix_ms) - month_of(0)).count());
 }
 
+std::optional<uint64_t> MonthMeter::headroom() const {
+  if (!has_budget_ || save_failed_) return std::nullopt;
+  return covered_ - std::min(covered_, count_.bytes);
+}
+
 Duration MonthMeter::time_left() const {
   return sys_days((month_of(count_.unix_ms) + months(1)) / 1) - time_of(count_.unix_ms);
 }
@@ -96,14 +103,18 @@ Duration MonthMeter::time_left() const {
 void MonthMeter::tick(uint64_t budget) {
   const uint64_t before = count_.bytes;
   advance();
+  has_budget_ = budget != 0;
   if (budget == 0 || save_failed_) shown_unsaved_ = count_.bytes;
   const uint64_t growth = count_.bytes - std::min(count_.bytes, before);
   recent_bytes_ = kKeptEachTick * recent_bytes_ + static_cast<double>(growth);
-  const uint64_t lead = std::min(budget / kSavesPerBudget, kLeastLead + static_cast<uint64_t>(recent_bytes_));
+  // Twice over, since the source hears of each save a round trip later.
+  const auto recent = static_cast<uint64_t>(2 * recent_bytes_);
+  const uint64_t lead =
+      budget == 0 ? 0 : std::clamp(budget / kSavesPerBudget, kLeastLeadOfAll, kLeastLead) + recent;
   const uint64_t most_ahead = lead + 2 * growth;
   const Duration waited = context_.now() - saved_at_;
   const bool pressing = month_of(saved_.unix_ms) != month_of(count_.unix_ms) ||
-                        (budget != 0 && count_.bytes + lead / 2 > saved_.bytes) ||
+                        (budget != 0 && count_.bytes + lead / 2 + recent / 4 > covered_) ||
                         saved_.bytes > count_.bytes + 2 * most_ahead + kLeastLead;
   const bool grown = count_.bytes > saved_.bytes + std::max(saved_.bytes / kSavesPerDoubling, kLeastGrowth);
   const bool due = (pressing && !save_failed_) ||
@@ -111,12 +122,14 @@ void MonthMeter::tick(uint64_t budget) {
   if (!due || std::exchange(saving_, true)) return;
   Count ahead = count_;
   if (budget != 0) ahead.bytes += most_ahead;
+  covered_ = std::min(covered_, ahead.bytes);
   context_.offload(
       context_.saves, [&context = context_, ahead] { save(context, ahead); },
       [this, ahead](const std::expected<void, Error>& saved) {
         saving_ = false;
         saved_at_ = context_.now();
         if (saved) saved_ = ahead;
+        if (saved && month_of(ahead.unix_ms) >= month_of(count_.unix_ms)) covered_ = ahead.bytes;
         if (!std::exchange(save_failed_, !saved) && !saved)
           spdlog::warn("cannot save this month's count of bytes yet: {}", saved.error().what());
       });

@@ -23,10 +23,12 @@ class MonthMeter {
   void note_loss(uint32_t permille) { loss_permille_ = std::min(permille, 500U); }
 
   [[nodiscard]] uint64_t bytes() const { return count_.bytes; }
-  // For status. With a budget it waits for the file, which a sudden burst can outrun for a moment.
+  // For status. With a budget it waits for the file, which a source of 0.4.0 can outrun for a moment.
   [[nodiscard]] uint64_t shown_bytes() const {
     return std::min(count_.bytes, std::max(saved_.bytes, shown_unsaved_));
   }
+  // How far the file is ahead of the count. Nothing without a budget, or while it cannot be saved.
+  [[nodiscard]] std::optional<uint64_t> headroom() const;
   [[nodiscard]] uint64_t month() const;
   [[nodiscard]] Duration time_left() const;
 
@@ -50,6 +52,8 @@ class MonthMeter {
   uint32_t loss_permille_ = 0;
   double recent_bytes_ = 0;  // of about the last ten ticks
   uint64_t shown_unsaved_ = 0;
+  uint64_t covered_ = saved_.bytes;  // by the file, whether or not a save under way replaces it
+  bool has_budget_ = false;
   Instant saved_at_ = counted_at_;
   bool saving_ = false;
   bool save_failed_ = false;

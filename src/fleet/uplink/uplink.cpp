@@ -381,7 +381,7 @@ void Uplink::review_ration() {
   finder_.restrain(ration.pace, mute);
   if (call_ && mute) drop_source("nothing is left of its budget, so it calls only every six hours", false);
   // Such a source resumes only whole chunks, so the link is given up only where little of one is lost.
-  if (call_ && !allowance_.tell(*call_->link) && receiver_.time_in_chunk() <= context_.tuning.tick)
+  if (call_ && !allowance_.tell(*call_) && receiver_.time_in_chunk() <= context_.tuning.tick)
     drop_source("it takes new limits only on a new link", false);
 }
 

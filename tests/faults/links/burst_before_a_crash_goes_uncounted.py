@@ -3,7 +3,6 @@ of 80 Mbit/s. Its count must have all that the link carried, since a crash forge
 
 CONTROL=1 stops it in order.
 """
-# Known issue: burst-uncounted
 import os
 import time
 
