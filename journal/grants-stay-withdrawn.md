@@ -41,9 +41,8 @@ made afterwards under a clock that went back. The numbers do not say which.
 | The keys that both allow | It leaks nothing, but silently makes a slice that nobody asked for. |
 | **Hold the tokens** | Chosen. The primary has proof that it lost changes, and revocations may be among them. |
 
-It holds if the definition would widen the slice, or replace one made in this run. A narrowing that was rolled back still returns by itself, and so does anything
-from before a promotion, for which the operator has confirmed already. The cost is that a rollback over a widening now stops every follower until `token confirm`.
-After a restart, a forgotten narrower definition can still replace a newer, wider one. That sends nobody too much, and repeating the command mends it. `forgotten_narrower_slice_undoes_a_newer_one` shows it. Holding for every narrowing would close that, at the price of stopping the fleet after a plain rollback.
+It holds if the definition has other ranges than its own. Anything from before a promotion returns by itself, since the operator has confirmed for that already.
+The cost is that a rollback over any change of a slice stops every follower until `token confirm`. A narrowing was at first let through, which [undid newer changes](bugs/forgotten_narrower_slice_undoes_a_newer_one.md).
 
 ## One name, two ids
 

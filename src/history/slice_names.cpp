@@ -50,10 +50,10 @@ uint64_t SliceNames::last_number(std::string_view name) const {
   return last;
 }
 
-bool SliceNames::widens(const Slice& slice) const {
+bool SliceNames::changes(const Slice& slice) const {
   const uint64_t last = last_number(slice.name());
   return std::ranges::none_of(catalog_.named(slice.name()), [&](const SlicePtr& each) {
-    return each->number() == last && slice.ranges().without(each->ranges()).empty();
+    return each->number() == last && slice.ranges() == each->ranges();
   });
 }
 

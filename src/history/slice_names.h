@@ -24,8 +24,8 @@ class SliceNames {
   [[nodiscard]] std::vector<SliceId> ids_of(std::string_view name) const;
   // Of the last definition or removal that is known for it, or 0.
   [[nodiscard]] uint64_t last_number(std::string_view name) const;
-  // Whether it has keys that the last definition or removal of its name withholds.
-  [[nodiscard]] bool widens(const Slice& slice) const;
+  // Whether its keys differ from what the last definition or removal of its name allows.
+  [[nodiscard]] bool changes(const Slice& slice) const;
   // It removes every slice of a name whose number is lower than the one of its kind.
   struct Removal {
     uint64_t timed = 0;

@@ -68,12 +68,11 @@ class PrimaryNode final : public RootNode {
     once_serving(std::move(done), [](auto& done) { done(1); });
   }
   void enact(SignedSlice definition, Done<void> done) override {
-    set_in_this_run_.insert(definition.slice->name());
     root_.source().slice_file().define(std::move(definition), std::move(done));
   }
 
   // A definition that outranks what this history has said of its name shows a rollback. Only the clock has
-  // ranked it, and that may have gone back too. So it must neither widen a slice nor undo a new command.
+  // ranked it, and that may have gone back too. So only the operator can say which came last.
   bool is_contested(const Slice& forgotten) {
     const SliceNames& names = root_.slice_names();
     const uint64_t last = names.last_number(forgotten.name());
@@ -81,7 +80,7 @@ class PrimaryNode final : public RootNode {
     const Version jump = history ? history->lineage->latest_jump() : 0;
     const uint64_t at_jump = last < kFirstTimedNumber ? jump : kFirstTimedNumber + jump + jump / 1000;
     if (forgotten.number() < last || last <= at_jump) return false;
-    return names.widens(forgotten) || set_in_this_run_.contains(forgotten.name());
+    return names.changes(forgotten);
   }
 
   // Runs `work` on the fleet's loop. It ends `done`, or throws before it has taken that. No node would hear
@@ -104,7 +103,6 @@ class PrimaryNode final : public RootNode {
 
   Primary& primary_;
   Root root_;
-  std::set<std::string> set_in_this_run_;  // names of slices
 };
 
 }  // namespace

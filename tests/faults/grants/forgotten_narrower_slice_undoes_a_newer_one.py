@@ -3,7 +3,6 @@ widens the slice, and the primary restarts before the ship calls. The ship must 
 primary must say that it needs the operator.
 CONTROL=1 leaves the clock right.
 """
-# Known issue: slice-after-rollback
 import glob
 
 from faults import CONTROL, Disk, own_mounts, read
