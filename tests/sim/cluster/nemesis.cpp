@@ -154,6 +154,7 @@ void Nemesis::settle() {
     confirm_tokens(cluster_);
     settled = settles();
   }
+  if (!settled && replace_lost_tokens()) settled = settles();
   expect(settled, "the fleet did not settle:{}", settled ? "" : cluster_.describe());
   lag_check_.expect_all_in_step();
 }

@@ -74,6 +74,7 @@ class Nemesis {
   void move_on_board(Machine& machine);
   void restore_a_ship(Machine& ship);
   bool define_slice(const std::string& name);
+  bool replace_lost_tokens();
   void settle_slices();
 
   // Stops the machine and ends the faults of its disk, so that it can be worked on.

@@ -179,12 +179,25 @@ bool define_slice(Cluster& cluster, const std::string& name, const SliceRanges& 
       .has_value();
 }
 
-Machine& add_ship(Cluster& cluster, const std::string& slice) {
+Token issue_token(Cluster& cluster, const std::string& slice) {
   Machine& primary = cluster.primary();
   const auto token = await<std::string>(
       cluster, primary, [&](auto done) { primary.node()->issue_slice_token(slice, slice, std::move(done)); });
+  return Token::parse(token.value().value());
+}
+
+bool knows_slice_of(Cluster& cluster, const Machine& ship) {
+  Machine& primary = cluster.primary();
+  const auto slices = await<std::vector<SlicePtr>>(
+      cluster, primary, [&](auto done) { primary.node()->list_slices(std::move(done)); });
+  return std::ranges::count(slices.value().value(), ship.slice_token.value().identity().slice, &Slice::id) >
+         0;
+}
+
+Machine& add_ship(Cluster& cluster, const std::string& slice) {
+  Token token = issue_token(cluster, slice);
   Machine& ship = cluster.add_machine();
-  ship.slice_token = Token::parse(token.value().value());
+  ship.slice_token = std::move(token);
   return ship;
 }
 

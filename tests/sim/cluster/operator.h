@@ -23,6 +23,9 @@ bool confirm_tokens(Cluster& cluster);
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers);
 
 bool define_slice(Cluster& cluster, const std::string& name, const SliceRanges& ranges);
+Token issue_token(Cluster& cluster, const std::string& slice);
+// Whether the primary has heard of the slice of that ship's token.
+bool knows_slice_of(Cluster& cluster, const Machine& ship);
 // A new machine with a token for that slice, not started yet.
 Machine& add_ship(Cluster& cluster, const std::string& slice);
 
