@@ -141,11 +141,13 @@ void Root::take(const FollowerReport& follower) {
   if (follower.row.state == NodeState::kAbsent &&
       source_.fleet_list().known().list.forgotten.contains(follower.row.id))
     return source_.drop_row(follower.row.id);
-  source_.fleet_list().enrol(follower);
-  if (follower.row.state == NodeState::kAbsent) return;
-  if (roll_call_) roll_call_->hear(follower.row.id);
-  review_roll_call();
-  primary_.hear(follower.row.name, follower.progress);
+  const bool present = follower.row.state != NodeState::kAbsent;
+  if (present && roll_call_) roll_call_->hear(follower.row.id);
+  if (present) review_roll_call();
+  // Progress that the list has and the notes lack would be inherited at the next start, without its tag.
+  FollowerReport listed = follower;
+  listed.progress.vouched = present && primary_.hear(follower.row.name, follower.progress);
+  source_.fleet_list().enrol(listed);
 }
 
 std::optional<Refusal> Root::refusal() {

@@ -111,9 +111,11 @@ std::optional<Voucher> Primary::vouch(const Challenge& challenge) {
   return voucher;
 }
 
-void Primary::hear(std::string_view name, const FollowerProgress& progress) {
-  if (!speaks() || !progress.vouched || progress.held.none() || !explains(progress.held)) return;
-  if (progress.restore_id < FollowerNotes::kHighestRestoreId) notes_.note(name, progress);
+bool Primary::hear(std::string_view name, const FollowerProgress& progress) {
+  if (!speaks() || !progress.vouched || progress.held.none() || !explains(progress.held)) return false;
+  if (progress.restore_id >= FollowerNotes::kHighestRestoreId) return false;
+  notes_.note(name, progress);
+  return true;
 }
 
 void Primary::inherit_note(uint64_t follower_id, Version shown, uint64_t restore_id) {

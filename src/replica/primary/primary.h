@@ -51,8 +51,8 @@ class Primary : public Replica {
   virtual void note_mending(const MendingStatus& /*status*/) {}
   // As rebuild_lost_page(). It reads the log, so call it on a thread that may wait.
   virtual Commit rebuild(const Damage& page, Bytes proof) = 0;
-  // Moves the follower's note. Cheap.
-  void hear(std::string_view name, const FollowerProgress& progress);
+  // Moves the follower's note. Returns false for progress that no note may have. Cheap.
+  bool hear(std::string_view name, const FollowerProgress& progress);
   FollowerNotes& follower_notes() { return notes_; }
   // For a follower of which it has no note: how far the list of an earlier primary says that it got.
   void inherit_note(uint64_t follower_id, Version shown, uint64_t restore_id);
