@@ -1,5 +1,5 @@
-"""A follower with a pace is frozen for 9 s with all its clocks stopped, and misses a commit. Its link is down when it
-goes on. It must not say `in_step`. CONTROL=1 lets its clocks run meanwhile.
+"""A follower with a pace is frozen for 9 s with all its clocks stopped, and misses a commit. Its link is down
+when it goes on. It must not say `in_step`. CONTROL=1 lets its clocks run meanwhile.
 """
 # Known issue: frozen-in-step
 import os
