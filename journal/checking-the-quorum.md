@@ -52,7 +52,7 @@ with no loss in the run. The others were waits without end: [after etcd was put 
 [after a fence](bugs/lifted_fence_still_hides_a_members_version.md), and after two slips at once. A switchover and a takeover were also refused for no good reason.
 
 Most bugs planted in the code fall within 20 seeds. An unsynced mark took 242 and one of three going on alone 8 or 329, so those, and the rules against old answers, are left to
-scenarios. Counting a commit from an earlier term took 238, and still has none.
+scenarios. Counting a commit from an earlier term took 238, and after later changes over five minutes, so it has one too.
 
 ## Wrong guesses
 

@@ -127,6 +127,55 @@ TEST_F(Seats, AVoteCountsOnlyFromTheRunThatAnsweredThePoll) {
   goes_on();
 }
 
+TEST_F(Seats, AnEntryOfAnEarlierTermIsNotCommittedJustBecauseAMajorityHasIt) {
+  settings.etcd = true;
+  Region& region = begin();
+  region.converge();
+  Machine& old = *region.primary();
+  const Version before = old.status().label.version;
+  // No entry that opens a term arrives. The old term's entries do once there have been two more.
+  const group::Term first = group_of(old).term;
+  region.network.set_tamper([&](const auto& /*from*/, const auto& /*to*/, Message piece) {
+    try {
+      auto message = group::decoded<group::GroupMessage>(*piece);
+      if (auto* append = std::get_if<group::Append>(&message.content)) {
+        std::erase_if(append->entries,
+                      [&](const auto& entry) { return entry->term > first || message.term < first + 2; });
+        piece = std::make_shared<const std::string>(group::encoded(message) + '\1');
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
+    }
+    return std::vector{std::move(piece)};
+  });
+  const auto opener = [&](group::Term term) -> Machine* {
+    const auto found = std::ranges::find_if(
+        region.members, [&](const Machine& each) { return group_of(each).synced.term >= term; });
+    return found == region.members.end() ? nullptr : &*found;
+  };
+  old.node()->commit({Commit()}, [](const auto& /*results*/) {});
+  region.run_for(100ms);
+  region.network.isolate(old.name);
+  ASSERT_TRUE(region.run_until([&] { return opener(first + 1) != nullptr; }));
+  Machine& rival = *opener(first + 1);
+  region.network.isolate(rival.name);
+  region.network.rejoin(old.name);
+  ASSERT_TRUE(region.run_until([&] { return opener(first + 2) == &old; }));
+  region.run_for(2s);
+  EXPECT_EQ(std::ranges::count_if(
+                region.members, [&](const Machine& each) { return group_of(each).synced.version > before; }),
+            2)
+      << region.describe();
+  EXPECT_EQ(old.status().label.version, before);
+
+  // The rival's log ends in a later term than the third's, so it wins, and replaces that entry.
+  region.stop(old, Stop::kPowerLoss);
+  region.network.set_tamper({});
+  region.network.heal();
+  time_to_resume(old);
+  region.start(old);
+  goes_on();
+}
+
 TEST_F(Seats, WithoutEtcdAMajorityElectsOnlyForAnOperator) {
   Region& region = begin();
   Machine& heir = *region.standbys().front();

@@ -16,7 +16,6 @@ BUGS = {
         "log_->resume();",
         "log_->resume(); saved_.state.term = 1; saved_.state.voted_for = 0;",
     ),
-    "a commit is counted from an earlier term": ("leader.cpp", "if (held >= roster_.opening()) ", ""),
     "entries are not synced": ("member_files.cpp", "  sync_with_mark(std::move(records));", ""),
     "a short log gets votes": ("election.cpp", "const bool complete =", "const bool complete = true ||"),
     "the lease outlasts the promise": ("lease.cpp", "tuning.silence / 5 * 4", "tuning.silence * 2"),
@@ -43,6 +42,12 @@ RARE_BUGS = {
         "MemberFiles.*",
         "member_files.cpp",
         "health_.insist([&] { file.sync(); });",
+        "",
+    ),
+    "a commit is counted from an earlier term": (
+        "Seats.AnEntryOfAnEarlierTermIsNotCommittedJustBecauseAMajorityHasIt",
+        "leader.cpp",
+        "if (held >= roster_.opening()) ",
         "",
     ),
     "old answers make a full house": (
