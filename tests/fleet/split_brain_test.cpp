@@ -258,9 +258,9 @@ TEST_F(SplitBrain, AKilledPrimaryThatHadSkippedAheadAsksAgainAfterABodyOfAnother
   promote(heir);
   const Position answered = heir.node->replica().newest()->position;
   stop(heir);
-  run_for(1min);
+  old.clock.wall_error = 24h * 60;
   start_primary(old);
-  write();
+  for (int i = 0; i < 20; ++i) write();
   lose_power(old);
   old.disk.remove(old.options.directory / kKeyFile);
   old.options.primaries = {heir.address()};
@@ -268,6 +268,7 @@ TEST_F(SplitBrain, AKilledPrimaryThatHadSkippedAheadAsksAgainAfterABodyOfAnother
   run_for(5s);
   tamper<Answer>([&](const auto&, const auto&, Answer& answer) { answer.position = answered; });
   start(old);
+  ASSERT_EQ(old.node->replica().newest(), nullptr) << "its version should be unsigned";
   EXPECT_TRUE(within(20s, [&] { return old.status().snapshots_applied > 0; }));
   EXPECT_GT(old.status().transfers_refused, 0);
   network.set_tamper({});
