@@ -39,6 +39,21 @@ Both can have booked the last slot under `IFABSENT`. No serial history has both 
 
 In the first run it loses its link at t, and simply runs on. P5 makes it serve, and P3 keeps its id. In the second, it is snapshotted at t, shows more, and is resumed from that snapshot with its clocks at t.
 
+### Nor does a link tell it, if nobody has heard of what it forgot
+
+In the first run its machine is paused from t to u. In the second it is snapshotted at t, takes a delta file, shows that, and is resumed from the snapshot at u. No other node took part, so all messages after u are the same.
+The manual promises that a file is shown with no link, so the second run cannot be barred. Nor can it pay with a new id for each pause, since it cannot see each: let its clocks stand still, and the primary restart meanwhile with its clock set back by as much.
+That leaves a new id whenever it meets a new run of the primary, for every follower. P3 as released allows one only for a restore, a promotion or a rolled-back machine. A cut-off relay that is then lost does the same as the file.
+
+### A restore id can come again
+
+A follower's process stops on machine A at t, and starts there at u with no link. In the first run nothing happens in between, and P3 keeps its id. In the second, a copy of its volume runs on machine B meanwhile, and takes a new id there. A's disk and memory are the same in both.
+
+A member's volume is snapshotted at t, and it boots at u and catches up. In the first run it lost power at t, and P3 keeps its id. In the second it rebooted in between, took a new id since full disks let its group store nothing, and was rolled back. The others have restarted,
+so their disks and memory are the same in both. They could have been told durably first only by refusing reads on a full disk, which the manual promises.
+
+In both, no version goes back under either id, so a client that compares two replies is never misled.
+
 ### A follower that is frozen with its clocks understates its lag
 
 Its state after the freeze is that of a run without one, so it gives the same lag.
@@ -51,8 +66,7 @@ In the first run the primary is only out of reach, and relays must feed what the
 
 | Case | What would remove it |
 |---|---|
-| A follower that is resumed with its memory keeps its id even with a link, if no report of its forgotten life reached the primary. | [Several things](rollbacks-and-reboots.md#a-follower-that-is-resumed-with-its-memory), each dearer than the fault |
-| A volume that ran on another machine, and is put back on the first, has its earlier restore id again until it has a link. | A new id at [every restart](rollbacks-and-reboots.md) without a link |
+| A member that is resumed with its memory keeps its id if its group has had another primary since. | [A second round of syncs](rollbacks-and-reboots.md#a-members-forgotten-life) for each batch |
 | A follower's own relay can misstate it, and make it understate its lag. | [More signatures](what-a-source-sends.md#what-is-left) |
 | A replaced primary that restarts can skip onto numbers that its successor comes to use. | A random skip would lower the odds, [at a price](a-jump-below-lost-versions.md#a-random-jump-built). |
 | A follower that was frozen with its clocks says `in_step` for a moment. | [A round trip](bugs/follower_whose_clocks_stopped_understates_its_lag.md) for each such answer |

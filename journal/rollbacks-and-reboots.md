@@ -45,6 +45,19 @@ with how far it had got as it asked. A further note is of a life that it has for
 A member shows nothing until it has caught up with a primary that has a majority, which is a true bound. Only a full disk makes it show what it has. It then follows the followers' rule, so members keep the note too.
 Waiting until it had applied all that its seat had synced would have stopped reads on most full disks after a restart.
 
+## A member's forgotten life
+
+A member that catches up keeps its id, so a rollback with a reboot took it back to an id that it had left. And a standby that was resumed with its memory had nobody to tell it.
+
+| Option | Verdict |
+|---|---|
+| A new id at each reboot, as on a follower | No. Members begin with one id, so every client of `CHANGES` would start from 0 at each failover, for ever. |
+| A new id if the log confirms a run of its seat that it does not know | Written, and dropped. A power loss before that entry is synced looks the same. |
+| **The config notes each name's highest restore id** | Chosen. It is exact. It is in the list of removed members, which 0.4.0 passes on. It costs one entry for each new id, made only while all that are present are confirmed and close behind. |
+| **Each `Append` says how far that run has answered** | Chosen. A standby that does not recall that takes a new id. |
+| The same for any run of its seat | Built first. A clone then cost its sound original the id, in the simulator and in a scenario. |
+| The same, durably, so that a new primary knows it | Not built. A standby could show a version only after a quorum had noted that it may: a second round of syncs for each batch. |
+
 ## What it costs
 
 - A follower takes a new id at each reboot, in each new container, and at its upgrade to 0.5.0. Its clients of `CHANGES` then start from 0. It takes no snapshot.
@@ -54,5 +67,5 @@ Waiting until it had applied all that its seat had synced would have stopped rea
 
 ## What is left
 
-- A node that is resumed with its memory, until it has a link, and for good if no report of its forgotten life reached the primary. A standby that is resumed so has no voucher at all.
-- An id can come again, though no version goes back under it: on a volume that ran elsewhere and returned with no reboot between, and on a member that is rebooted and rolled back to before an id that a full disk gave it.
+- A node that is resumed with its memory, until it has a link. For good, if no report of a follower's forgotten life reached the primary, or a member's group has had another primary since.
+- An id can come again [where nobody that the node meets has heard of the later](proofs-of-limits.md#a-restore-id-can-come-again), though no version goes back under it.

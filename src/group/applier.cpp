@@ -60,12 +60,12 @@ void apply_entry(Store& store, const Entry& entry, uint64_t& epoch) {
       label.version = entry.version;
       // Or the next skip would count the same time again.
       label.commit_time_ms = std::max(label.commit_time_ms, LoggedCommits(entry.record).time_ms);
-      label.history = StoredHistory{history->key, std::make_shared<const Lineage>(lineage)}.encode();
+      label.history = history->going_on(lineage).encode();
       return store.relabel(label, Leap::kSkip);
     }
     if (history->lineage->epochs().back().id != entry.epoch) {
       const Lineage lineage = history->lineage->with({entry.epoch, label.version, label.version + 1});
-      label.history = StoredHistory{history->key, std::make_shared<const Lineage>(lineage)}.encode();
+      label.history = history->going_on(lineage).encode();
       store.relabel(label);
     }
     epoch = entry.epoch;

@@ -17,6 +17,13 @@ const Member* find_by(const std::vector<Member>& members, const Value& value, Fi
   return found == members.end() ? nullptr : &*found;
 }
 
+uint64_t mark_of_restore_id(const std::string& name) { return crc64("restore id of " + name); }
+
+// Or the end.
+auto find_restore_id(auto& removed, const std::string& name) {
+  return std::ranges::next(std::ranges::find(removed, mark_of_restore_id(name)), 1, removed.end());
+}
+
 }  // namespace
 
 void Config::encode(std::string& out) const {
@@ -71,6 +78,20 @@ bool Config::has_known(const std::string& address) const {
 void Config::remember_addresses_of(const Config& earlier) {
   for (const Member& member : earlier.members) {
     if (!has_known(member.fleet_address)) removed.push_back(crc64(member.fleet_address));
+  }
+}
+
+uint64_t Config::restore_id_of(const std::string& name) const {
+  const auto found = find_restore_id(removed, name);
+  return found == removed.end() ? 0 : *found;
+}
+
+void Config::note_restore_id(const std::string& name, uint64_t id) {
+  const auto found = find_restore_id(removed, name);
+  if (found != removed.end()) {
+    *found = id;
+  } else {
+    removed.insert(found, {mark_of_restore_id(name), id});
   }
 }
 

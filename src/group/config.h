@@ -60,8 +60,8 @@ struct Member : Contact {
 // It counts from the moment that it is in a log, committed or not.
 struct Config {
   std::vector<Member> members;
-  // Those that may not join again. Also a checksum of each address that a seat has left, which is kept here
-  // since release 0.4.0 passes this list on.
+  // Those that may not join again. More is kept here, since release 0.4.0 passes this list on: a checksum of
+  // each address that a seat has left, and one of each name that has a restore id, followed by that id.
   std::vector<MemberId> removed;
   std::vector<std::string> revoked;  // names of tokens
   // The last version before the latest election. Commits that the voters do not know of may have had later
@@ -87,6 +87,9 @@ struct Config {
   [[nodiscard]] bool has_known(const std::string& address) const;
   // After a change that may have taken addresses away.
   void remember_addresses_of(const Config& earlier);
+  // The highest that a member of that name is known to have had, or 0.
+  [[nodiscard]] uint64_t restore_id_of(const std::string& name) const;
+  void note_restore_id(const std::string& name, uint64_t id);
   // Whether it has that seat, and that is not away.
   [[nodiscard]] bool is_present(MemberId id) const;
   [[nodiscard]] size_t count(Seat seat) const;

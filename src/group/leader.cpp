@@ -151,7 +151,9 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .previous_chain = log_.chain_at(previous),
           .reached = to.most_synced != 0
                          ? to.most_synced
-                         : log_.index_of(log_.version_at(core_.committed_place().index)).value_or(0)};
+                         : log_.index_of(log_.version_at(core_.committed_place().index)).value_or(0),
+          .answered = to.synced,
+          .answered_by = to.member.run};
 }
 
 // Or a commit that takes long to send would pass for silence.
@@ -236,6 +238,7 @@ void Leader::take(const Process& from, const Appended& answer) {
     other.most_synced = std::max(other.most_synced, other.synced);
   other.fit = answer.fit && !answer.retry_at;
   other.version = answer.version;
+  other.restore_id = answer.restore_id;
   other.ids = answer.ids;
   other.applied = std::min(answer.applied, log_.last());
   const Index next =

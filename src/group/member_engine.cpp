@@ -116,7 +116,7 @@ void MemberEngine::serve_as_primary(Instant lease) {
 }
 
 bool MemberEngine::serve_as_standby() {
-  if (decide_as_member().action != Start::kServe) return false;
+  if (owes_restore_id_ || decide_as_member().action != Start::kServe) return false;
   account_for_shown(/*sure=*/true);
   show_until(Instant::max());
   show();

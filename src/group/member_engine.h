@@ -48,6 +48,9 @@ class MemberEngine final : public Primary {
   bool serve_as_standby();
   // The same for one that cannot catch up. It may first need a moment, to take a new restore id.
   bool serve_what_it_has();
+  // It takes a new restore id, above that one too, and begins to serve only after that.
+  void report_forgotten_life(uint64_t had = 0);
+  [[nodiscard]] uint64_t restore_id() { return witness().standing().record().restore_id; }
   void serve_nothing(const std::string& why);
 
   // These are for the fleet's loop too, and in member_engine_fence.cpp.
@@ -93,6 +96,7 @@ class MemberEngine final : public Primary {
   void become_member();
   void recall_shown();
   void account_for_shown(bool sure);
+  void take_owed_restore_id(uint64_t had);
 
   [[nodiscard]] StartDecision decide_as_member();
   // Judges what followers have shown it. For a member that leads, and has applied all that was committed.
@@ -126,6 +130,7 @@ class MemberEngine final : public Primary {
   std::vector<SignedHeader> unjudged_;
   std::atomic<bool> takes_repairs_ = false;
   std::atomic<bool> full_ = false;
+  std::atomic<bool> owes_restore_id_ = false;
   std::atomic<bool> accounted_ = false;  // account_for_shown() has done its work, or is at it
 };
 

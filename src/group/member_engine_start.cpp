@@ -195,6 +195,23 @@ void MemberEngine::account_for_shown(bool sure) {
   });
 }
 
+void MemberEngine::report_forgotten_life(uint64_t had) {
+  if (!in_group_ || owes_restore_id_.exchange(true)) return;
+  applier_->writer().post([this, had] { take_owed_restore_id(had); });
+}
+
+void MemberEngine::take_owed_restore_id(uint64_t had) try {
+  const uint64_t id =
+      witness().apply(event::MemberWentBack{had, Draw::from(environment())}).record().restore_id;
+  spdlog::warn("this member was rolled back; reporting that as restore {}", id);
+  store().assume_restore_id(id);
+  note_publish();
+  owes_restore_id_ = false;
+} catch (const Error& error) {
+  spdlog::debug("cannot write the witness: {}", error.what());
+  applier_->writer().post_after(tuning().retry_interval, [this, had] { take_owed_restore_id(had); });
+}
+
 void MemberEngine::join_group() {
   become_member();
   in_group_ = true;
@@ -215,7 +232,9 @@ void MemberEngine::finish_refill(const Ref& root, const Position& target, uint64
                                           primary_restore_id, first, Draw::from(environment())});
   in_group_ = true;
   std::vector<Damage> damaged = store().damage().list();
-  const Target finished{root, label_for(database_key(), target, standing.record().restore_id)};
+  const Label before =
+      label_before(kWholeDatabase, store().current()->label(), database_key(), standing.whole_from());
+  const Target finished{root, label_for(database_key(), target, standing.record().restore_id, before)};
   keeps_ids ? store().stager().finish_keeping_ids(finished) : store().stager().finish(finished);
   note_data();
   note_repairs_among(std::move(damaged));

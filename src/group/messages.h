@@ -123,13 +123,17 @@ struct Append {
   Chain previous_chain = 0;
   std::vector<Chain> chains;  // of the entries
   Index reached = 0;          // no run of the receiver's seat is known to have got further
+  Index answered = 0;         // as synced, by this run of it:
+  RunId answered_by = 0;
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
                     v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.everywhere, v.withholds,
                     v.wish.bytes, v.wish.last_resort, v.urgent, v.part);
   }
-  static auto added_fields(auto& v) { return std::tie(v.previous_chain, v.chains, v.reached); }
+  static auto added_fields(auto& v) {
+    return std::tie(v.previous_chain, v.chains, v.reached, v.answered, v.answered_by);
+  }
 };
 
 struct Appended {
@@ -149,12 +153,15 @@ struct Appended {
   EntryId end;         // of its log
   bool takes_notes_in_parts = false;
   bool forked = false;  // it keeps entries that the primary's log contradicts
+  uint64_t restore_id = 0;
 
   static auto fields(auto& v) {
     return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied, v.clock, v.could_claim,
                     v.trouble, v.no_space, v.room.free, v.room.spare, v.room.held, v.ids, v.parcel);
   }
-  static auto added_fields(auto& v) { return std::tie(v.end, v.takes_notes_in_parts, v.forked); }
+  static auto added_fields(auto& v) {
+    return std::tie(v.end, v.takes_notes_in_parts, v.forked, v.restore_id);
+  }
 };
 
 // A primary has stepped down.

@@ -28,6 +28,7 @@ struct Progress {
   RoomOffer room;
   uint64_t counted_room = UINT64_MAX;  // toward the quorum's
   Version version = 0;
+  uint64_t restore_id = 0;
   std::optional<IdReach> ids;
   Index told_shown = 0;
   Instant tracked_since;

@@ -40,6 +40,7 @@ void SeatKeeper::review(bool paused) {
   std::optional<Config> next = requested_step();
   const bool confirms = !next && (next = confirming_step());
   if (!next) next = away_step();
+  if (!next) next = noting_step();
   if (!next) return;
   aim_ = confirms ? Aim::kConfirm : Aim::kOther;
   if (next->count(Seat::kPending) > log_.config().count(Seat::kPending) && !passes_trial(*next)) return;
@@ -99,6 +100,24 @@ std::optional<Config> SeatKeeper::away_step() const {
       return next;
   }
   return std::nullopt;
+}
+
+// So that a member which is rolled back learns of the restore id that it has had. Only while all is well,
+// since an entry that cannot be committed would hold up every other step.
+std::optional<Config> SeatKeeper::noting_step() const {
+  const Config& config = log_.config();
+  std::optional<Config> next;
+  for (const Member& member : config.members) {
+    if (member.seat == Seat::kAway) continue;
+    const Progress* other = member.id == core_.self.id ? nullptr : &roster_.others().at(member.id);
+    if (!roster_.confirmed(member.id) || (other != nullptr && !roster_.close_behind(*other)))
+      return std::nullopt;
+    const uint64_t id = other != nullptr ? other->restore_id : core_.engine.restore_id();
+    if (id <= config.restore_id_of(member.name)) continue;
+    if (!next) next = config;
+    next->note_restore_id(member.name, id);
+  }
+  return next;
 }
 
 void SeatKeeper::announce(const Config& next) const {

@@ -42,6 +42,7 @@ class SeatKeeper {
   [[nodiscard]] std::optional<Config> requested_step();
   [[nodiscard]] std::optional<Config> confirming_step() const;
   [[nodiscard]] std::optional<Config> away_step() const;
+  [[nodiscard]] std::optional<Config> noting_step() const;
   [[nodiscard]] std::optional<Config> revoking_step(std::set<std::string, std::less<>> names) const;
   [[nodiscard]] bool passes_trial(const Config& next);
   void announce(const Config& next) const;

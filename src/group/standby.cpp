@@ -35,6 +35,11 @@ void Standby::take(const Process& from, const Append& append) {
   primary_seeks_heir_ = append.seeks_heir;
   primarys_ids_ = append.ids;
   reached_ = append.reached;
+  // It does not recall that answer, as when it was resumed from an image with its memory.
+  if (append.answered_by == core_.self.run && append.answered > most_answered_) {
+    most_answered_ = append.answered;
+    core_.engine.report_forgotten_life();
+  }
   // What it is applying counts against its room only until then. Trying again after a failed refill is not
   // that.
   const bool applying = core_.applied() < core_.committed() && !core_.engine.applier().trouble() &&
@@ -144,6 +149,7 @@ void Standby::answer() {
   const GroupLog& log = core_.log;
   if (!log.promised() || term_ != log.term() || primary_.id == 0) return;
   answered_ = std::min(matched_, log.synced());
+  most_answered_ = std::max(most_answered_, answered_);
   answered_at_ = core_.context.now();
   owes_answer_ = false;
   std::optional<Error> trouble = core_.cannot_sync();
@@ -169,11 +175,16 @@ void Standby::answer() {
                       .parcel = parcel_.held(),
                       .end = log.end(),
                       .takes_notes_in_parts = true,
-                      .forked = forked_});
+                      .forked = forked_,
+                      .restore_id = core_.engine.restore_id()});
 }
 
 void Standby::advance() {
   core_.commit(0);
+  // It was rolled back past that id, and must not return to the one before.
+  if (const uint64_t had = core_.log.config().restore_id_of(core_.self.name);
+      had != 0 && had > core_.engine.restore_id())
+    core_.engine.report_forgotten_life(had);
   if (owes_answer_ || std::min(matched_, core_.log.synced()) > answered_) answer();
   if (!goal_ || core_.applied() < goal_->first || core_.log.state().refilling) return;
   if (core_.engine.showing() || core_.engine.serve_as_standby())

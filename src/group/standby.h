@@ -72,6 +72,7 @@ class Standby {
   Index reached_ = 0;  // as in Append
   Index matched_ = 0;
   Index answered_ = 0;
+  Index most_answered_ = 0;  // in any term
   Instant answered_at_;
   bool owes_answer_ = false;
   std::optional<Index> retry_at_;

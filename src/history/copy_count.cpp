@@ -93,7 +93,12 @@ void write_copy_count(Disk& disk, const Path& witness, const Path& directory, ui
   if (const auto failure = write_each(disk, places(disk, witness, directory), count)) throw Error(*failure);
 }
 
-uint64_t FarCount::read() const { return read_highest(disk, places(*this)); }
+uint64_t FarCount::read(uint64_t since_ns) const {
+  std::set<Path> found = places(*this);
+  std::erase_if(
+      found, [&](const Path& place) { return !disk.exists(place) || disk.times(place).changed < since_ns; });
+  return read_highest(disk, found);
+}
 
 void FarCount::write(uint64_t count) const { write_each(disk, places(*this), count); }
 

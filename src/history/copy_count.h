@@ -24,8 +24,8 @@ struct FarCount {
   Path directory;
   const WitnessRecord& record;
 
-  // 0 for any other node. Throws if a file that is there cannot be read.
-  [[nodiscard]] uint64_t read() const;
+  // Of those left at or after that Unix time, and 0 for any other node. Throws if one cannot be read.
+  [[nodiscard]] uint64_t read(uint64_t since_ns = 0) const;
   // Durably, wherever it can.
   void write(uint64_t count) const;
 };

@@ -115,9 +115,16 @@ bool Lineage::abandons(const Point& point) const {
   if (contains(point)) return false;
   const Version jump = latest_jump();
   if (const auto follows = name_in(point, kRunTag)) {
-    if (point.version >= jump && *follows >= name_of(jump)) return false;
-    // Up to 0.4.0 a jump did not say what it knew of.
-    if (!name_in(point_at(jump), kJumpTag)) return true;
+    const auto is_passed_by = [&](Version first) {
+      return point.version < first || *follows < name_of(first);
+    };
+    if (!is_passed_by(jump)) return false;
+    // Up to 0.4.0 a jump did not say what it knew of, and abandoned all that it passed. No later one undoes
+    // that.
+    const auto abandoned_it = [&](const Epoch& epoch) {
+      return epoch.jumps() && !is_a_jump({epoch.id, epoch.first}) && is_passed_by(epoch.first);
+    };
+    if (std::ranges::any_of(epochs_, abandoned_it)) return true;
     KnownJumps known;
     known.add(*this);
     return known.names_.contains(*follows);

@@ -34,6 +34,8 @@ Standing Standing::after(const event::Any& event) const {
   Standing next = *this;
   std::visit([&](const auto& each) { next.take(each); }, event);
   next.known_ = true;
+  // It outlasts every change of role.
+  next.record_.whole_from = next.shows_a_slice() ? record_.whole_from : whole_from();
   if (const std::string broken(broken_by(event, next)); !broken.empty())
     abort_on_bug(broken.c_str(), __FILE__, __LINE__);
   return next;
@@ -282,6 +284,11 @@ void Standing::take(const event::FoundedGroup& /*founded*/) {
 void Standing::take(const event::MemberShows& shows) {
   if (knows_all_shown()) return;
   if (!shows.sure) record_.restore_id = next_restore_id(record_.restore_id, shows.draw);
+  run_.first_sure_id = record_.restore_id;
+}
+
+void Standing::take(const event::MemberWentBack& went_back) {
+  record_.restore_id = next_restore_id(std::max(record_.restore_id, went_back.had), went_back.draw);
   run_.first_sure_id = record_.restore_id;
 }
 

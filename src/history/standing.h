@@ -111,6 +111,8 @@ class Standing {
   [[nodiscard]] const WitnessRecord& record() const { return record_; }
   // That it knows to have been given out, or that may have been.
   [[nodiscard]] Version highest_version() const;
+  // The version after the last that it showed of a slice, or 0.
+  [[nodiscard]] Version whole_from() const;
   // Whether the record of a follower or member includes all that was ever shown under its restore id.
   [[nodiscard]] bool knows_all_shown() const;
 
@@ -158,6 +160,7 @@ class Standing {
   };
 
   [[nodiscard]] Doubt doubt_with(const std::optional<Position>& data) const;
+  [[nodiscard]] bool shows_a_slice() const { return record_.header && record_.header->slice_hash; }
   [[nodiscard]] bool may_have_shown_more() const;
   [[nodiscard]] bool voucher_covers(const Position& data) const;
 
@@ -180,6 +183,7 @@ class Standing {
   void take(const event::BecameMember& became);
   void take(const event::FoundedGroup& founded);
   void take(const event::MemberShows& shows);
+  void take(const event::MemberWentBack& went_back);
   void take(const event::TakingRefill& copy);
   void take(const event::LibraryOpened& opened);
 

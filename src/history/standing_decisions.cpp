@@ -36,6 +36,10 @@ Version Standing::highest_version() const {
   return std::max({record_.shown.version, record_.fenced_by, record_.spent});
 }
 
+Version Standing::whole_from() const {
+  return std::max(record_.whole_from, shows_a_slice() ? record_.shown.version + 1 : 0);
+}
+
 // In a later epoch the primary may be a successor, whose note of this follower is only the list's.
 bool Standing::voucher_covers(const Position& data) const {
   return run_.vouched && data.lineage->contains(*run_.vouched);

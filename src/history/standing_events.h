@@ -120,6 +120,11 @@ struct MemberShows {
   bool sure = false;
   Draw draw;
 };
+// It has learnt of a life that it has forgotten, and takes a new restore id.
+struct MemberWentBack {
+  uint64_t had = 0;  // the restore id of that life, if it is known
+  Draw draw;
+};
 // A member is about to replace its data with the primary's.
 struct TakingRefill {
   std::optional<Position> data;
@@ -138,7 +143,7 @@ struct LibraryOpened {
 using Any = std::variant<Created, FoundCopied, GivingUpData, Restored, FollowerStarted, Advanced,
                          FollowerPublished, Vouched, VouchedAgain, Settled, TookNewId, Published,
                          PrimaryStarted, VersionsSpent, Contradicted, GroupContradicted, BecameMember,
-                         FoundedGroup, MemberShows, TakingRefill, LibraryOpened>;
+                         FoundedGroup, MemberShows, MemberWentBack, TakingRefill, LibraryOpened>;
 
 }  // namespace event
 }  // namespace tidemark

@@ -116,7 +116,7 @@ WitnessFile::WitnessFile(Disk& disk, const Path& state_directory, const Path& di
                  former->string());
     }
   }
-  if (const auto noted = !record_ || record_->copied ? former_path(disk, directory) : std::nullopt;
+  if (const auto noted = record_ && record_->copied ? former_path(disk, directory) : std::nullopt;
       noted && !left_behind(disk, *noted, directory))
     moved_from_ = *noted;
   disk.sync_directory(state_directory);
@@ -186,11 +186,16 @@ void WitnessFile::load(const Path& file) {
   }
   uint64_t recalled = 0;
   if (newest) std::istringstream(disk_.recall(count_in_memory(file, newest->record))) >> recalled;
-  const uint64_t far = newest ? FarCount{disk_, path_, directory_, newest->record}.read() : 0;
-  // A witness that moves here was not here when that count was left.
-  const uint64_t copies_run =
-      std::max({recalled, read_copy_count(disk_, file, directory_), file == path_ ? far : 0});
-  const uint64_t most_copies = std::max({last_.copies, copies_run, far, newest ? newest->copies : 0});
+  const auto read_far = [&](uint64_t since) {
+    return newest ? FarCount{disk_, path_, directory_, newest->record}.read(since) : 0;
+  };
+  uint64_t copies_run = std::max(recalled, read_copy_count(disk_, file, directory_));
+  // A witness that moves here was not here when a far count was left. Nor does an older release, which leaves
+  // no key of its epoch, take over one that it finds.
+  if (newest && file == path_)
+    copies_run =
+        std::max(copies_run, read_far(newest->record.epoch_key == EpochKey() ? newest->canary.stamp : 0));
+  const uint64_t most_copies = std::max({last_.copies, copies_run, read_far(0), newest ? newest->copies : 0});
   const std::optional<FileTally> tally = file_->tally();
   const FileTally reached = tally.value_or(FileTally());
   // An older release knows no count, and as with a canary its restore may have come after one.
@@ -269,12 +274,12 @@ void WitnessFile::save(const WitnessRecord& record) {
 void WitnessFile::count_copies(const WitnessRecord& next) {
   const bool known = record_ && record_->database == next.database;
   const bool was_copy = record_ && record_->copied && !next.copied;
-  // A restore that skips has taken data without its witness, which may be aside with the originals.
-  const bool counts = was_copy || (!known && next.primary && next.spent != 0);
   const FarCount far{disk_, path_, directory_, next};
   // Its start could not look for this count.
-  if (!known || !commits_alone(*record_)) last_.copies = std::max(last_.copies, far.read());
-  if (!counts) return;
+  const bool is_new_here = !known || !commits_alone(*record_);
+  if (is_new_here) last_.copies = std::max(last_.copies, far.read());
+  // A restore or promotion may be in the place of a primary that is only aside.
+  if (!was_copy && !(is_new_here && next.primary && next.just_restored)) return;
   const FarCount former{disk_, path_, moved_from_.empty() ? directory_ : moved_from_, next};
   last_.copies = std::max(last_.copies, former.read()) + 1;
   far.write(last_.copies);

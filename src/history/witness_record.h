@@ -55,6 +55,8 @@ struct WitnessRecord {
   uint64_t key_stamp = 0;      // of a primary's key file at its last start, which a copy of it does not have
   EntriesEnd entries_end;
 
+  Version whole_from = 0;  // below this version it may have shown only a slice
+
   bool operator==(const WitnessRecord&) const = default;
 };
 

@@ -46,7 +46,7 @@ std::string WitnessSlot::encode() const {
   put(canary.stamp, record.log_end, record.key_stamp, record.copied, record.spent_answers, FirstUnused(),
       Point(), copies, SecondUnused(), tallied);
   put(canary.identity, closed, count_owed, record.entries_end);
-  put(record.fenced_by_epoch, record.secret, record.epoch_key);
+  put(record.fenced_by_epoch, record.secret, record.epoch_key, record.whole_from);
   TIDEMARK_CHECK(out.size() <= kBytes - kEnvelope.overhead());
   out.resize(kBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
@@ -73,7 +73,7 @@ std::optional<WitnessSlot> WitnessSlot::decode(Bytes bytes, const Path& file) {
   get(slot.canary.stamp, record.log_end, record.key_stamp, record.copied, record.spent_answers, FirstUnused(),
       given_up, slot.copies, SecondUnused(), slot.tallied);
   get(slot.canary.identity, slot.closed, slot.count_owed, record.entries_end);
-  get(record.fenced_by_epoch, record.secret, record.epoch_key);
+  get(record.fenced_by_epoch, record.secret, record.epoch_key, record.whole_from);
   // Up to 0.3.0, what a restored follower gave up had a field of its own.
   if (!record.primary) record.spent = std::max(record.spent, given_up.version);
   return slot;

@@ -98,6 +98,20 @@ Label label_for(const PublicKey& key, const Position& position, uint64_t restore
           .history = history.encode()};
 }
 
+Label label_before(SliceId next, Label label, const PublicKey& key, Version whole_from) {
+  if (next != kWholeDatabase || whole_from == 0) return label;
+  StoredHistory history =
+      label.history->empty()
+          ? StoredHistory{key, std::make_shared<const Lineage>(Lineage().with({Epoch::kSkipped, 0, 1}))}
+          : decode(label);
+  // A slice's label may be an old one too, but label_for() then dates what it lacks by the next version.
+  if (history.slice || history.added.latest_in(KeyRange()) >= whole_from) return label;
+  // The witness has no ranges, so every range counts as gained.
+  history.added.note_all(whole_from);
+  label.history = history.encode();
+  return label;
+}
+
 SlicePtr slice_in(const Label& label) {
   ByteReader reader(*label.history);
   return label.version == 0 || reader.done() ? nullptr : read_format_and_slice(reader);

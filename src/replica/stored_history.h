@@ -17,6 +17,10 @@ struct StoredHistory {
   SlicePtr slice;  // never without a header
   AddedRanges added;
 
+  // What a node that makes versions has after a new epoch.
+  [[nodiscard]] StoredHistory going_on(const Lineage& later) const {
+    return {.key = key, .lineage = std::make_shared<const Lineage>(later), .added = added};
+  }
   // Needs the header.
   [[nodiscard]] Position position() const { return {*header, lineage, slice}; }
   [[nodiscard]] std::shared_ptr<const std::string> encode() const;
@@ -31,6 +35,10 @@ void require_on_history(const Label& label, Version version);
 // history of what was erased.
 Label label_for(const PublicKey& key, const Position& position, uint64_t restore_id,
                 const Label& before = {});
+
+// The label to give label_for() as the one before. That is `label`, unless the whole database comes `next`
+// and the directory has forgotten that the node had a slice below that version.
+Label label_before(SliceId next, Label label, const PublicKey& key, Version whole_from);
 
 // The slice to which the label's tree is clipped. Quick enough for each read.
 SlicePtr slice_in(const Label& label);

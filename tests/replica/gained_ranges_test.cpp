@@ -48,6 +48,16 @@ TEST(GainedRanges, AreNoneOnAFollowerThatAlwaysHadEverything) {
   EXPECT_EQ(label.history->front(), 1);
 }
 
+TEST(GainedRanges, ComeFromTheWitnessWhereTheDirectoryHasForgottenThem) {
+  const auto after = [](const Label& found) {
+    return gained(next(label_before(kWholeDatabase, found, PublicKey(), 21), 50), kFirst);
+  };
+  EXPECT_EQ(after({}), 21);
+  EXPECT_EQ(after(next({}, 5)), 21);
+  EXPECT_EQ(after(widened()), 10);
+  EXPECT_EQ(label_before(kWholeDatabase, {}, PublicKey(), 0).history->size(), 0);
+}
+
 TEST(GainedRanges, KeepTheirFormat) {
   const auto saved = std::make_shared<const std::string>(
       read_file(system_environment().disk, Path(TIDEMARK_GOLDEN) / "0.5.0/widened.history"));

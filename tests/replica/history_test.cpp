@@ -79,6 +79,20 @@ TEST(Lineage, OfTwoCloseJumpsOnlyTheEarlierIsAbandonedAfterAnySkip) {
   }
 }
 
+TEST(Lineage, WhatAnEarlierReleasesJumpAbandonedStaysSoAfterALaterJump) {
+  constexpr Version kJump = 1'800'000'000'000'000;
+  constexpr Version kHour = 3'600'000'000;
+  const auto commit_after = [](Version jump) {
+    return kFirst.with({5, 50, jump}).with_run(11, jump, jump + 10).point_at(jump + 11);
+  };
+  const Lineage restored = kFirst.with({6, 50, kJump + kHour});
+  KnownJumps known;
+  known.add(restored);
+  const Lineage promoted = restored.with_jump(7, kJump + kHour, kJump + 3 * kHour, known);
+  EXPECT_TRUE(promoted.abandons(commit_after(kJump)));
+  EXPECT_FALSE(promoted.abandons(commit_after(kJump + 2 * kHour)));
+}
+
 TEST(Lineage, ForgetsEpochsThatMadeNoVersion) {
   EXPECT_EQ(kRestarted.with({9, 100, 101}).epochs().size(), 2);
   EXPECT_EQ(kRestarted.up_to(100).hash(), kFirst.hash());

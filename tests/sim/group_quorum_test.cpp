@@ -55,6 +55,30 @@ class Quorum : public Group {
   }
 };
 
+TEST_F(Quorum, AStandbyThatDoesNotRecallItsOwnAnswerTakesANewRestoreId) {
+  Region& region = begin();
+  region.converge();
+  Machine& standby = *region.standbys().front();
+  const uint64_t before = standby.status().label.restore_id;
+  // As the primary would say it to one that was resumed from an image with its memory.
+  region.network.set_tamper([&](const auto& /*from*/, const auto& to, Message piece) {
+    try {
+      auto message = group::decoded<group::GroupMessage>(*piece);
+      if (auto* append = std::get_if<group::Append>(&message.content); append && to == standby.name) {
+        EXPECT_EQ(append->answered, append->previous);
+        ++append->answered;
+        piece = std::make_shared<const std::string>(group::encoded(message));
+      }
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
+    }
+    return std::vector{std::move(piece)};
+  });
+  EXPECT_TRUE(region.run_until([&] { return standby.status().label.restore_id != before; }));
+  region.network.set_tamper({});
+  standby.first_restore_id = standby.status().label.restore_id;
+  goes_on();
+}
+
 TEST_F(Quorum, CommitsAreRefusedWhileNoMajorityCanSyncAndReadsGoOn) {
   for (const bool full : {true, false}) {
     Region& region = begin();

@@ -34,22 +34,13 @@ void mark(Disk& disk, const ReplicaOptions& node) try {
   if (error.code() != Code::kNoSpace) throw;
 }
 
-// So that the first version of an empty store tells which ranges were gained.
-void remember_erased(Store& store, std::shared_ptr<const std::string> history) {
-  store.relabel({.history = std::move(history)});
+// So that the next version tells which ranges were gained, even in an empty store.
+void set_label(Store& store, const Label& label) {
+  store.relabel(label);
   store.sync();
 }
 
 }  // namespace
-
-Label label_before(SliceId next, const Label& label, const PublicKey& key, const WitnessRecord& witnessed) {
-  const std::optional<SignedHeader>& shown = witnessed.header;
-  if (next != kWholeDatabase || !label.history->empty() || !shown || !shown->slice_hash) return label;
-  // The witness has no ranges, so every range counts as gained.
-  const auto unknown = std::make_shared<const Slice>(1, 0, "erased", SliceRanges());
-  const auto lineage = std::make_shared<const Lineage>(Lineage().with({shown->point.epoch, 0, 1}));
-  return {.history = StoredHistory{key, lineage, shown, unknown}.encode()};
-}
 
 std::unique_ptr<Store> open_store_for_token(Environment environment, const ReplicaOptions& node,
                                             const StoreOptions& options, const PublicKey& key,
@@ -57,8 +48,9 @@ std::unique_ptr<Store> open_store_for_token(Environment environment, const Repli
   Disk& disk = environment.disk;
   const Path& directory = node.directory;
   auto store = open_follower_store(environment, directory, options, key, witness);
-  const Label label = label_before(node.slice, store->current()->label(), key, witness.standing().record());
-  if (*label.history != *store->current()->label().history) remember_erased(*store, label.history);
+  const Label label =
+      label_before(node.slice, store->current()->label(), key, witness.standing().whole_from());
+  if (*label.history != *store->current()->label().history) set_label(*store, label);
   const SlicePtr held = slice_in(label);
   const std::optional<std::string> named = read_wrapped(disk, directory / kMarkFile, kMarkEnvelope);
   const bool marked = named.value_or(std::string(bytes_of(kWholeDatabase))) == bytes_of(node.slice);
@@ -94,7 +86,7 @@ std::unique_ptr<Store> open_store_for_token(Environment environment, const Repli
   if (foreign || label.version == 0) {
     store.reset();
     store = make_empty_store(environment, directory, options, {});
-    if (!label.history->empty()) remember_erased(*store, label.history);
+    if (!label.history->empty()) set_label(*store, {.history = label.history});
   }
   if (node.slice != kWholeDatabase) mark(disk, node);
   return store;

@@ -13,8 +13,4 @@ std::unique_ptr<Store> open_store_for_token(Environment environment, const Repli
                                             const StoreOptions& options, const PublicKey& key,
                                             Witness& witness);
 
-// The label to give label_for() as the one before. That is `label`, unless the whole database comes `next` to
-// an emptied directory in which the witness saw a slice.
-Label label_before(SliceId next, const Label& label, const PublicKey& key, const WitnessRecord& witnessed);
-
 }  // namespace tidemark

@@ -9,7 +9,6 @@
 #include "replica/follower/abandoned_records.h"
 #include "replica/follower/follower_store.h"
 #include "replica/follower/proofs.h"
-#include "replica/follower/slice_directory.h"
 #include "replica/known_fleet.h"
 #include "replica/logged_step.h"
 #include "replica/offline/backup_file.h"
@@ -436,9 +435,9 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   if (stopped.standing().record().primary && stopped.has_store()) require_whole(position.slice, "the backup");
   if (key && !checks.abandon && stopped.only_adds_unshown_commits(position))
     return keep_data_beyond(backup, stopped, *key, checks);
-  Label label = label_for(
-      backup.key(), position, stopped.new_restore_id(),
-      label_before(slice_id_of(position.slice), stopped.label(), backup.key(), stopped.standing().record()));
+  Label label = label_for(backup.key(), position, stopped.new_restore_id(),
+                          label_before(slice_id_of(position.slice), stopped.label(), backup.key(),
+                                       stopped.standing().whole_from()));
   const Approval approval = key ? checks.approve(stopped.plan(position)) : Approval();
   if (key) label = stopped.go_on_from(label, approval, checks.abandon);
   // Pages without their headers may yet be put right.

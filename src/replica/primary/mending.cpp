@@ -130,9 +130,9 @@ bool Mending::take_chunk(Bytes chunk) {
 bool Mending::find_epoch_beyond(const LogGap& gap) {
   const Position own = held();
   const Version last = own.version();
+  const StoredHistory history = StoredHistory::of(store_.current()->label()).value();
   const auto assume = [&](const Lineage& lineage) {
-    store_.replay().assume_history(StoredHistory{key_, std::make_shared<const Lineage>(lineage)}.encode(),
-                                   gap.resumes_after);
+    store_.replay().assume_history(history.going_on(lineage).encode(), gap.resumes_after);
   };
   const auto has_shown = [&](const Label& label) { return lineage_in(label)->contains(shown_); };
   if (const auto label = std::ranges::find_if(gap.later_labels, has_shown); label != gap.later_labels.end()) {

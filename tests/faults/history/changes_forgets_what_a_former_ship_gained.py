@@ -3,7 +3,6 @@ gained must answer OUTSIDE to a client's `since` from before both, or bring the 
 
 CONTROL=1 does not empty the directory.
 """
-# Known issue: gained-range-forgotten
 import shutil
 
 from command_rig import commit, set_all, value

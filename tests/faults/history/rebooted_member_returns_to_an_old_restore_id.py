@@ -1,5 +1,4 @@
 """As rolled_back_member_returns_to_an_old_restore_id, but the member reboots with its rollback."""
-# Known issue: restore-id-returns
 import os
 import runpy
 from pathlib import Path

@@ -38,7 +38,10 @@ void Auditor::shown(const std::string& node, const Label& label, std::optional<S
 }
 
 void Auditor::check_restore(const std::string& node, Reader& reader, const Label& label) const {
-  expect(std::exchange(reader.may_restore, false) || has_jumped(),
+  // An id that it took for a reboot or a restore can be below one that the primary has noted.
+  const bool passes_forgotten =
+      reader.last->restore_id < reader.forgotten_id && reader.forgotten_id < label.restore_id;
+  expect(std::exchange(reader.may_restore, false) || passes_forgotten || has_jumped(),
          "P3: {} reports a restore that nobody made", node);
   expect(!reader.restore_ids.contains(label.restore_id), "P3: {} has the restore id {} a second time", node,
          label.restore_id);
@@ -88,10 +91,15 @@ void Auditor::primary_serves(Version version, bool first) const {
          needed);
 }
 
-void Auditor::history_jumped(std::optional<Version> from, const Position& jump) {
+void Auditor::history_jumped(std::optional<Version> from, const Position& jump, Version knew,
+                             uint64_t clock) {
   const Version version = jump.version();
-  expect(states_.empty() || version > states_.rbegin()->first, "the jump to {} is not ahead of all versions",
-         version);
+  if (const Version highest = states_.empty() ? 0 : states_.rbegin()->first; version <= highest) {
+    expect(version > knew && version >= clock, "the jump to {} is not ahead of what it knew", version);
+    expect(highest > clock, "the jump to {} is not ahead of all versions", version);
+    throw JumpedBelowUnheard(
+        fmt::format("the jump to {} is below {}, of which it had not heard", version, highest));
+  }
   may_have_a_rival_ = false;
   for (const auto& [first, branch] : branches_) {
     if (first > version) passed_over_.insert(first);

@@ -8,6 +8,12 @@
 
 namespace tidemark::sim {
 
+// The known issue version-given-twice. No version names one state from there on, so the run must end.
+class JumpedBelowUnheard : public Violation {
+ public:
+  using Violation::Violation;
+};
+
 class Auditor {
  public:
   explicit Auditor(const History& history) : history_(history) {}
@@ -25,8 +31,9 @@ class Auditor {
 
   // What operators did.
 
-  // A restore or promotion made `jump` out of the content of `from`.
-  void history_jumped(std::optional<Version> from, const Position& jump);
+  // A restore or promotion made `jump` out of the content of `from`. `knew` is the highest version that the
+  // command could know of, and `clock` what its machine's clock read as it began.
+  void history_jumped(std::optional<Version> from, const Position& jump, Version knew, uint64_t clock);
   // The primary's whole machine went back to this version, so later numbers will be used again.
   void history_rolled_back(Version version);
   // The primary may take commits back from a follower, which has no ids.
@@ -40,7 +47,9 @@ class Auditor {
   // With its witness, so it may catch up under a restore id that it had then.
   void follower_rolled_back(const std::string& node) {
     node_restored(node);
-    nodes_[node].restore_ids.clear();
+    Reader& reader = nodes_[node];
+    for (const uint64_t id : std::exchange(reader.restore_ids, {}))
+      reader.forgotten_id = std::max(reader.forgotten_id, id);
   }
   // The node cannot know what it showed before, and must next show at least this version.
   void forget(const std::string& node, Version at_least) { nodes_[node] = {.at_least = at_least}; }
@@ -71,6 +80,7 @@ class Auditor {
     std::optional<Label> last;
     std::optional<StateId> state;
     std::set<uint64_t> restore_ids;
+    uint64_t forgotten_id = 0;  // the highest that it had before a rollback
     bool may_restore = false;
     Version at_least = 0;
   };

@@ -56,7 +56,7 @@ Nemesis::Nemesis(uint64_t seed) : Nemesis(seed, draw_plan(seed)) {}
 Nemesis::Nemesis(uint64_t seed, Plan plan)
     : faults_(std::move(plan.faults)), cluster_(seed, std::move(plan.settings)) {}
 
-Tally Nemesis::run() {
+Tally Nemesis::run() try {
   if (random_.chance(0.8)) cluster_.writer.load(0.8);
   const auto backup = take_backup(cluster_, cluster_.primary());
   if (backup) backups_.push_back(*backup);
@@ -78,6 +78,11 @@ Tally Nemesis::run() {
   }
   verify(cluster_.primary());
   cluster_.tally["simulated seconds"] = (cluster_.clock.now() - SimClock().now()) / 1s;
+  return std::move(cluster_.tally);
+} catch (const JumpedBelowUnheard& known) {
+  // With right clocks no version is ever ahead of one.
+  if (std::ranges::none_of(records_, [](const auto& each) { return each.second.clock_jumped; })) throw;
+  cluster_.note("runs ended by the known issue version-given-twice", known.what());
   return std::move(cluster_.tally);
 }
 

@@ -1,6 +1,8 @@
 #include "sim/cluster/operator.h"
 
+#include "history/standing.h"
 #include "replica/offline/offline.h"
+#include "support/witnessed.h"
 
 namespace tidemark::sim {
 namespace {
@@ -47,6 +49,12 @@ std::optional<std::string> download(Cluster& cluster, Machine& from,
   }
   from.download.reset();
   return file;
+}
+
+Version highest_witnessed(Cluster& cluster, Machine& machine) {
+  const PublicKey key = Founding::of(cluster.settings.geometry).key.public_key();
+  return Standing(database_id_of(key), witnessed_on(machine.disk, kStateDirectory, kDataDirectory, key))
+      .highest_version();
 }
 
 }  // namespace
@@ -96,6 +104,8 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
   cluster.auditor.node_restored(machine.name);
   const Path file = "/usb/backup";
   const bool done = cluster.excusing(machine, [&] {
+    const Version knew = machine.is_primary ? highest_witnessed(cluster, machine) : 0;
+    const uint64_t clock = machine.clock.unix_micros();
     if (backup) {
       machine.disk.make_directory(file.parent_path());
       replace_file(machine.disk, file, *backup);
@@ -105,7 +115,8 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
     // A copy of a running directory can hold commits that were never durable, under numbers since used again.
     const bool known = backup || !machine.may_hold_lost_commits;
     if (restored.jump)
-      cluster.auditor.history_jumped(known ? std::optional(restored.from) : std::nullopt, *restored.jump);
+      cluster.auditor.history_jumped(known ? std::optional(restored.from) : std::nullopt, *restored.jump,
+                                     knew, clock);
     machine.may_hold_lost_commits = false;
   });
   machine.disk.remove_tree(file.parent_path());
@@ -149,9 +160,19 @@ bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vect
     expect(cluster.run_until(condition, 10min), "a promotion never ended:{}", cluster.describe());
   };
   std::optional<Restored> promoted;
+  Version knew = 0;
+  cluster.excusing(successor, [&] { knew = highest_witnessed(cluster, successor); });
+  const uint64_t clock = successor.clock.unix_micros();
   try {
     if (peers) {
-      promoted = tidemark::promote(successor.start_command(wait_until), successor.options, key, {*peers});
+      const Succeeded done =
+          tidemark::promote(successor.start_command(wait_until), successor.options, key, {*peers});
+      promoted = done;
+      for (Machine& each : cluster.machines) {
+        const bool answered =
+            std::ranges::count(*peers, each.address()) != 0 && !done.unheard.contains(each.name);
+        if (answered && &each != &successor) knew = std::max(knew, cluster.version(each));
+      }
     } else {
       promoted = promote_directory(successor.environment(), successor.replica_options(), key);
     }
@@ -164,7 +185,7 @@ bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vect
   if (peers) cluster.stop(successor, Stop::kClean);
   if (!promoted) return false;
   cluster.note("promotions", successor.name);
-  cluster.auditor.history_jumped(promoted->from, promoted->jump.value());
+  cluster.auditor.history_jumped(promoted->from, promoted->jump.value(), knew, clock);
   successor.is_primary = true;
   cluster.set_primary(successor);
   return true;
