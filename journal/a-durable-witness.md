@@ -87,13 +87,17 @@ So only the copy can make the difference, by writing where the originals will lo
 | The originals wait for their followers before they commit | No. The roll call asks them already, and P7 forbids more. |
 | The copy refuses if no place takes the count | No. It cannot tell whether a place lasts, and `restore` is already the operator's word that the originals are gone. |
 
+The rule: whoever begins to confirm commits alone at a path, by an operator's word, raises that path's count, and a witness is compared with the count of the path at which it last ran. The first version also counted for the path that a copy had come from, which caused two bugs.
+
 The file is named by the database and the data's path. So a neighbour at the same path is fenced only if it is a primary of the same database, which is then rightly so. Followers and members leave none: clones of a follower share both names,
 and neither has commits that it alone confirmed. A witness that is new or has moved takes over the count that it finds, or it would fence itself.
 
 It costs a few small files that nothing removes, two syncs for each as a copy goes on, and two `stat`s for each folder at a start. A trial restore of the same database at the same path, in a sandbox that shares one of these folders,
 fences the true primary at its next start, until a plain `restore`.
 
-### What is left is the rolled-back volume
+### What is left
+
+Three choices are the known issue `originals-back`: a copy in a folder of another name, a library's copy without a witness, and a note that only `/var/tmp` took. The rest is the rolled-back volume. The tester of these fixes found this proof sound.
 
 Let the copy be able to write no place that the originals later see. In the first run the primary stops at t, its volume is unmounted, and it is mounted and started at u with every follower away. P1 and P7 make it serve.
 In the second a copy of that volume commits between t and u, on another machine or in a container of its own. The originals have the same bytes, times, handles and messages in both. That is

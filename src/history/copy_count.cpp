@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/hash.h"
-#include "history/shown_in_memory.h"
 
 namespace tidemark {
 namespace {
@@ -78,6 +77,11 @@ std::optional<Error> write_each(Disk& disk, const std::set<Path>& places, uint64
 }
 
 }  // namespace
+
+bool commits_alone(const WitnessRecord& record) {
+  const bool is_library = !record.primary && record.secret == 0 && record.shown.epoch == 0;
+  return is_library || (record.primary && record.entries_end.files_id == 0);
+}
 
 uint64_t read_copy_count(Disk& disk, const Path& witness, const Path& directory) {
   return read_highest(disk, places(disk, witness, directory));

@@ -15,6 +15,9 @@ bool has_copy_count_since(Disk& disk, const Path& witness, const Path& directory
 // Durably. Throws if neither place takes it.
 void write_copy_count(Disk& disk, const Path& witness, const Path& directory, uint64_t count);
 
+// A lone primary or the library.
+bool commits_alone(const WitnessRecord& record);
+
 // Those two places can be renamed along, or be read-only. So a node that alone confirms commits also leaves
 // the count in every folder further up, and in two that belong to the machine. Others share those, so the
 // file is named by the database too.

@@ -20,10 +20,6 @@ std::string word_for(const WitnessRecord& record) {
 
 }  // namespace
 
-bool commits_alone(const WitnessRecord& record) {
-  return id_of(record) == 0 || (record.primary && record.entries_end.files_id == 0);
-}
-
 void remember_shown(Disk& disk, const WitnessRecord& record, const WitnessRecord& or_else) {
   disk.remember(name_for(record), word_for(or_else) + word_for(record));
   // Under its former id, the note would go on vouching for a state that the node has left.
@@ -31,7 +27,8 @@ void remember_shown(Disk& disk, const WitnessRecord& record, const WitnessRecord
 }
 
 void forget_shown(Disk& disk, const WitnessRecord& record, const WitnessRecord& next) {
-  if (commits_alone(record)) return;
+  // A lone primary and the library have no note, and come here for each commit.
+  if (id_of(record) == 0 || (record.primary && record.entries_end.files_id == 0)) return;
   const bool moves_on = id_of(next) != id_of(record) || word_for(next) != word_for(record);
   if (moves_on && disk.recall(name_for(record)).contains(word_for(record)))
     disk.remember(name_for(record), "left");

@@ -7,8 +7,6 @@
 
 namespace tidemark {
 
-// A lone primary or the library. They have no such note.
-bool commits_alone(const WitnessRecord& record);
 // The witness has one of the two, as while it is being written.
 void remember_shown(Disk& disk, const WitnessRecord& record, const WitnessRecord& or_else);
 // Before the witness moves on unnoted, as in another role. The note would vouch for a state that it has left.

@@ -5,7 +5,6 @@
 
 #include "history/copy_count.h"
 #include "history/last_path.h"
-#include "history/shown_in_memory.h"
 #include "history/standing.h"
 
 namespace tidemark {
@@ -104,14 +103,14 @@ WitnessFile::WitnessFile(Disk& disk, const Path& state_directory, const Path& di
       directory_(directory),
       path_(witness_path(disk, state_directory, directory)) {
   disk.make_directory(state_directory);
-  load(path_);
+  load(path_, directory);
   const auto former = record_ ? std::nullopt : former_path(disk, directory);
   const Path former_file = former ? path_.parent_path() / witness_name(*former) : Path();
   if (former && disk.exists(former_file)) {
     if (left_behind(disk, *former, directory)) {
       original_ = *former;
     } else {
-      move_from(former_file);
+      move_from(former_file, *former);
       log_->info("{} was moved from {}, and keeps its witness", disk.canonical(directory).string(),
                  former->string());
     }
@@ -144,9 +143,9 @@ bool WitnessFile::was_used(Disk& disk, const Path& state_directory, const Path& 
   return has_canary_since(disk, witness_path(disk, state_directory, directory), 0);
 }
 
-void WitnessFile::move_from(const Path& former_file) {
+void WitnessFile::move_from(const Path& former_file, const Path& former) {
   const auto locked_meanwhile = std::move(file_);
-  load(former_file);
+  load(former_file, former);
   if (record_ && !last_.before_canaries) write(*record_, {});
   remove_canaries(disk_, former_file);
   // They go first, since nothing leads to them once the witness has gone.
@@ -161,7 +160,7 @@ void WitnessFile::move_from(const Path& former_file) {
   adopt_directory();
 }
 
-void WitnessFile::load(const Path& file) {
+void WitnessFile::load(const Path& file, const Path& last_ran_at) {
   file_ = disk_.open(file, Open::kCreate);
   if (!file_->try_lock()) {
     fail(Code::kInvalid, "{} is locked: another process is using it; stop that process first",
@@ -186,16 +185,16 @@ void WitnessFile::load(const Path& file) {
   }
   uint64_t recalled = 0;
   if (newest) std::istringstream(disk_.recall(count_in_memory(file, newest->record))) >> recalled;
-  const auto read_far = [&](uint64_t since) {
-    return newest ? FarCount{disk_, path_, directory_, newest->record}.read(since) : 0;
-  };
   uint64_t copies_run = std::max(recalled, read_copy_count(disk_, file, directory_));
-  // A witness that moves here was not here when a far count was left. Nor does an older release, which leaves
-  // no key of its epoch, take over one that it finds.
-  if (newest && file == path_)
-    copies_run =
-        std::max(copies_run, read_far(newest->record.epoch_key == EpochKey() ? newest->canary.stamp : 0));
-  const uint64_t most_copies = std::max({last_.copies, copies_run, read_far(0), newest ? newest->copies : 0});
+  uint64_t most_copies = std::max(last_.copies, copies_run);
+  if (newest) {
+    const WitnessRecord& record = newest->record;
+    // An older release, which leaves no key of its epoch, does not take over a far count that it finds.
+    const uint64_t since = record.epoch_key == EpochKey() ? newest->canary.stamp : 0;
+    copies_run = std::max(copies_run, FarCount{disk_, path_, last_ran_at, record}.read(since));
+    most_copies = std::max(
+        {most_copies, copies_run, newest->copies, FarCount{disk_, path_, directory_, record}.read()});
+  }
   const std::optional<FileTally> tally = file_->tally();
   const FileTally reached = tally.value_or(FileTally());
   // An older release knows no count, and as with a canary its restore may have come after one.
@@ -280,10 +279,7 @@ void WitnessFile::count_copies(const WitnessRecord& next) {
   if (is_new_here) last_.copies = std::max(last_.copies, far.read());
   // A restore or promotion may be in the place of a primary that is only aside.
   if (!was_copy && !(is_new_here && next.primary && next.just_restored)) return;
-  const FarCount former{disk_, path_, moved_from_.empty() ? directory_ : moved_from_, next};
-  last_.copies = std::max(last_.copies, former.read()) + 1;
-  far.write(last_.copies);
-  if (!moved_from_.empty()) former.write(last_.copies);
+  far.write(++last_.copies);
   if (was_copy) write_count();
 }
 

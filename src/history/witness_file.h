@@ -62,8 +62,8 @@ class WitnessFile {
   [[nodiscard]] const Path& original() const { return original_; }
 
  private:
-  void load(const Path& file);
-  void move_from(const Path& former_file);
+  void load(const Path& file, const Path& last_ran_at);
+  void move_from(const Path& former_file, const Path& former);
   Canary durable_canary(const Canary& kept = {});
   void renew_canary();
   // These need `writing_`.

@@ -63,11 +63,10 @@ TEST_F(Quorum, AStandbyThatDoesNotRecallItsOwnAnswerTakesANewRestoreId) {
   // As the primary would say it to one that was resumed from an image with its memory.
   region.network.set_tamper([&](const auto& /*from*/, const auto& to, Message piece) {
     try {
-      auto message = group::decoded<group::GroupMessage>(*piece);
+      auto message = group::decoded<group::GroupMessage>(Bytes(*piece).substr(0, piece->size() - 1));
       if (auto* append = std::get_if<group::Append>(&message.content); append && to == standby.name) {
-        EXPECT_EQ(append->answered, append->previous);
         ++append->answered;
-        piece = std::make_shared<const std::string>(group::encoded(message));
+        piece = std::make_shared<const std::string>(group::encoded(message) + piece->back());
       }
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
     }

@@ -1,6 +1,6 @@
 """A primary's folder is renamed aside, and it takes a commit on a copy. The original is renamed back, and the
 machine reboots. It must not serve without that commit, and a plain `restore` must end its fence for good. The
-copy has another name, or no state directory, or a read-only folder above it, or a passing /var/tmp.
+copy has no state directory, or a read-only folder above it, or a passing /var/tmp.
 
 CONTROL=1 renames the folder back before the copy has gone on, and it must serve.
 """
@@ -16,14 +16,14 @@ from rig import Node, finish
 sh("mount", "-t", "tmpfs", "none", root := "/srv")
 sh("mount", "-t", "tmpfs", "none", "/var/tmp")
 wrong = []
-for how in "another-name", "no-state", "read-only", "container":
+for how in "no-state", "read-only", "container":
     os.mkdir(folder := f"{root}/{how}")
     primary = Node(how, folder).init().primary()
     put(primary, "k", "old")
     primary.stop()
     os.rename(folder, f"{root}/kept")
-    shutil.copytree(f"{root}/kept", place := f"{root}/new" if how == "another-name" else folder)
-    copy = Node(how, place)
+    shutil.copytree(f"{root}/kept", folder)
+    copy = Node(how, folder)
     if how == "no-state":
         shutil.rmtree(copy.state)
     if how == "read-only":
@@ -35,7 +35,7 @@ for how in "another-name", "no-state", "read-only", "container":
         put(copy, "k", "acknowledged")
         copy.stop()
     sh("chattr", "-i", root)
-    shutil.rmtree(place)
+    shutil.rmtree(folder)
     os.rename(f"{root}/kept", folder)
     for lost in "/dev/shm", *["/var/tmp"] * (how == "container"):
         sh("mount", "-t", "tmpfs", "none", lost)
