@@ -9,6 +9,14 @@ namespace {
 
 Error read_only() { return {Code::kReadOnly, "this is a follower; send that to the primary"}; }
 
+// The steps, leaf patches and chunks that a relay holds for its followers grow with its cache. Beside all
+// else, a follower's allowance has room only for those of a small one: journal/a-relays-memory.md.
+size_t kept_for_followers(size_t cache_bytes) {
+  constexpr size_t kSmallCache = size_t{64} << 20;
+  constexpr size_t kMostBytes = size_t{96} << 20;
+  return std::min((cache_bytes - std::min(cache_bytes, kSmallCache)) / 3, kMostBytes);
+}
+
 // It is fed by an uplink, or by peers before its promotion.
 class FollowerNode final : public ReplicaNode {
  public:
@@ -102,6 +110,8 @@ std::unique_ptr<FollowerNode> open_node(Environment environment, Scheduler& sche
                                         const FollowerNodeOptions& options, Purpose purpose) {
   const Token token = Token::parse(options.token);
   ReplicaOptions replica = replica_options(options);
+  if (!options.fleet_listen.empty())
+    replica.store.cache_bytes -= kept_for_followers(replica.store.cache_bytes);
   replica.slice = token.identity().slice;
   replica.converts =
       options.convert_to == (replica.slice == kWholeDatabase ? "everything" : token.identity().slice_name);
