@@ -83,7 +83,8 @@ bool LeaderRoom::hurry_short_standbys(uint64_t wanted) {
   most_room_ = std::max(most_room_, room);
   for (const auto& [id, other] : roster_.others()) {
     if (roster_.hindrance(id) || other.room.free >= wanted) continue;
-    wishes_[id] = kBeyondAnyOffer;
+    // Its commit ids may make way for that much, and are in no offer. Nothing else should, in vain.
+    wishes_[id] = other.room.could_have(wanted) ? kBeyondAnyOffer : RoomWish{wanted};
     // Entries without commits keep coming, and free nothing.
     coming |=
         other.fit && (other.applied < log_.base().index || log_.version_at(other.applied) < other.version);

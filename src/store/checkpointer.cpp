@@ -26,6 +26,8 @@ constexpr std::chrono::milliseconds kLongWait(3);
 constexpr std::chrono::milliseconds kCleanersTurn(500);
 constexpr std::chrono::seconds kBehindFor(1);
 constexpr std::chrono::seconds kWantedFor(1);
+// So that the commit for which ids have left the disk gets that room.
+constexpr std::chrono::seconds kIdsStayAway(3);
 
 }  // namespace
 
@@ -59,6 +61,11 @@ uint64_t Checkpointer::log_file_bytes() const {
   return std::min(parts_.options.log_segment_bytes, parts_.room.now().log_allowance(log_bytes()));
 }
 
+uint64_t Checkpointer::id_file_bytes() const {
+  return std::min(log_file_bytes(),
+                  std::max(parts_.ids.saved_bytes() / kIdFiles, parts_.options.least_id_bytes / 2));
+}
+
 bool Checkpointer::disk_is_short() const {
   return parts_.health.out_of_space() || log_file_bytes() < parts_.options.log_segment_bytes;
 }
@@ -66,9 +73,7 @@ bool Checkpointer::disk_is_short() const {
 void Checkpointer::measure_room() {
   parts_.room.measure();
   parts_.log.set_segment_bytes(log_file_bytes());
-  // Ids that leave the disk free their room a file at a time too.
-  const uint64_t id_file = std::max(parts_.ids.saved_bytes() / kIdFiles, parts_.options.least_id_bytes / 2);
-  parts_.ids.set_file_bytes(std::min(log_file_bytes(), id_file));
+  parts_.ids.set_file_bytes(id_file_bytes());
 }
 
 // Further pages in memory that old snapshots keep come out of the same cache. Some room always stays, so that
@@ -429,21 +434,38 @@ uint64_t Checkpointer::id_allowance(uint64_t wanted) const {
       parts_.options.least_id_bytes);
 }
 
+// They give back no more than the margin, and only whole files. The new header needs some room itself.
+bool Checkpointer::ids_can_make_room(uint64_t wanted) const {
+  const StoreRoom room = parts_.room.now();
+  const uint64_t saved = parts_.ids.saved_bytes();
+  const uint64_t kept =
+      id_file_bytes() +
+      std::max(room.beyond_margin(saved, manifest_.used.segments().size()), parts_.options.least_id_bytes);
+  return wanted > room.bytes && saved > kept && wanted - room.bytes <= saved - kept &&
+         room.admits(StoreRoom::Use::kFreesMuch, 0, 0) && parts_.ids.exceed(id_allowance(wanted));
+}
+
+// The saved ones stay until a header names the new copy.
+bool Checkpointer::save_ids_again_if_they_fit() {
+  const Instant now = parts_.environment.clock.now();
+  if (!parts_.ids.some_left_the_disk() || now < ids_may_return_at_) return false;
+  ids_may_return_at_ = now + kWantedFor;
+  const auto lock = parts_.tip.lock();
+  if (parts_.room.now().id_allowance(0, 0, 0) < parts_.ids.bytes_of_all() + unsaved_bytes()) return false;
+  parts_.ids.save_again();
+  return true;
+}
+
 void Checkpointer::review_ids() {
   const uint64_t wanted = asked_of_ids_.exchange(0);
   if (running() || ids_due_) return;
-  const StoreRoom room = parts_.room.now();
-  // They leave only with a new header, which needs some room itself.
-  const bool would_help = wanted > room.bytes && wanted <= room.bytes + parts_.ids.saved_bytes() &&
-                          room.admits(StoreRoom::Use::kFreesMuch, 0, 0);
-  if (would_help && !has_work() && parts_.ids.exceed(id_allowance(wanted))) {
+  if (wanted != 0 && !has_work() && ids_can_make_room(wanted)) {
     ids_due_ = wanted;
-  } else if (parts_.ids.some_left_the_disk() && wanted == 0 &&
-             std::min(room.bytes / 2, room.beyond_margin(0, manifest_.used.segments().size())) >=
-                 parts_.ids.bytes()) {
-    const auto lock = parts_.tip.lock();
-    parts_.ids.save_again();
+    ids_may_return_at_ = parts_.environment.clock.now() + kIdsStayAway;
+  } else if (wanted == 0 && save_ids_again_if_they_fit()) {
     ids_due_ = 0;
+    // The old copy's room comes back only afterwards.
+    keeps_all_ids_ = true;
   }
   if (ids_due_) hurry();
 }

@@ -114,6 +114,9 @@ class Checkpointer {
   [[nodiscard]] uint64_t log_limit() const;
   [[nodiscard]] uint64_t log_file_bytes() const;
   [[nodiscard]] uint64_t id_allowance(uint64_t wanted) const;
+  [[nodiscard]] uint64_t id_file_bytes() const;
+  [[nodiscard]] bool ids_can_make_room(uint64_t wanted) const;
+  bool save_ids_again_if_they_fit();
   [[nodiscard]] bool disk_is_short() const;
   [[nodiscard]] bool nearly_full() const;
   // Commits wait for what a checkpoint can free before any is refused.
@@ -142,6 +145,7 @@ class Checkpointer {
   std::unique_ptr<Run> run_;
   bool keeps_all_ids_ = false;
   std::optional<uint64_t> ids_due_;  // with the room that they must leave
+  Instant ids_may_return_at_;
   bool settling_ = false;
   bool stacked_ = false;       // by the latest checkpoint, so far
   bool stacked_many_ = false;  // by the last one that ended

@@ -234,7 +234,8 @@ TEST_F(FullDiskIds, AreLetGoEarlyAndTheirResendsThenGetUnknown) {
 
 TEST_F(FullDiskIds, ReturnToTheDiskOnceItHasRoom) {
   fill(100'000);
-  store_.world.disk.set_capacity(1'000'000'000);
+  store_.world.disk.set_capacity(store_.world.disk.bytes_in_use() + kBytesOfIds + 30'000);
+  store_.world.clock.advance(5s);
   store_->upkeep().free_disk();
   EXPECT_EQ(remembered_after_a_crash(), kCommits);
 }
@@ -246,12 +247,16 @@ TEST_F(FullDiskIds, GiveWayOnlyToACommitThatThenFits) {
   const uint64_t full = store_.world.disk.bytes_in_use() + 24'000;
   store_.world.disk.set_capacity(full);
   EXPECT_FALSE(is_taken_after_a_wait(put("large", store_.world.random.bytes(kBytesOfIds))));
+  EXPECT_FALSE(is_taken_after_a_wait(put("beyond the margin", store_.world.random.bytes(40'000))));
   EXPECT_EQ(remembered_after_a_crash(), kCommits);
 
-  store_->upkeep().hurry_for_room();
-  store_->upkeep().free_disk();
-  store_.world.disk.set_capacity(store_.world.disk.bytes_in_use() + 24'000);
-  EXPECT_TRUE(is_taken_after_a_wait(put("fits", store_.world.random.bytes(40'000))));
+  for (int turn = 0; turn < 3; ++turn) {
+    store_->upkeep().hurry_for_room();
+    store_->upkeep().free_disk();
+    store_.world.disk.set_capacity(store_.world.disk.bytes_in_use() + 14'000);
+  }
+  store_->upkeep().maintain();
+  EXPECT_TRUE(is_taken_after_a_wait(put("fits", store_.world.random.bytes(9000))));
   EXPECT_THAT(remembered_after_a_crash(), testing::AllOf(testing::Gt(kCommits / 2), testing::Lt(kCommits)));
 }
 

@@ -97,6 +97,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
   const auto* command =
       std::ranges::find_if(kCommands, [&](const Command& c) { return is_word(request[0], c.name); });
   const bool known = command != kCommands.end();
+  if (!known || command->kind == kWrite) last_write_submitted_ = false;
   if (!logged_in() && (!known || command->needs != kAnyone)) {
     fail(Code::kNoAuth, "Authentication required; send AUTH with the password");
   }
@@ -111,7 +112,6 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
          "WATCH, {}",
          shown(request[0]), fmt::join(names, ", "));
   }
-  if (command->kind == kWrite) last_write_submitted_ = false;
   if (command->needs == kReader) user()->require(Right::kRead);
   if (command->needs == kWriter) user()->require(Right::kWrite);
   if (command->needs == kOperator) user()->require(Right::kOperate);

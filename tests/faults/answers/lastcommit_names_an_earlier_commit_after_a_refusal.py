@@ -16,6 +16,7 @@ assert client("AUTH", "bookings", "secret") == b"OK"
 for write in (
     f"COMMIT PUT slot/{'9' * 1024} x",
     "COMMIT PUT tariff/7 x",
+    "SETEX slot/2 60 x",
     "MULTI,SET slot/2 x,SET slot/3,EXEC",
 ):
     earlier = client("COMMIT", "PUT", "slot/1", "TW-1")
