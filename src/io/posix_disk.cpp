@@ -13,6 +13,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "io/allocating_file.h"
 #include "io/descriptor_reserve.h"
 #include "io/file_guard.h"
 #include "io/file_marks.h"
@@ -46,7 +47,7 @@ Path or_current(const Path& directory) { return directory.empty() ? "." : direct
 
 off_t to_offset(uint64_t value) { return static_cast<off_t>(value); }
 
-class PosixFile final : public File {
+class PosixFile final : public AllocatingFile {
  public:
   PosixFile(Path path, int flags, FileGuard* guard = nullptr)
       : path_(std::move(path)), guard_(guard), descriptor_(open(flags)) {}
@@ -169,6 +170,11 @@ class PosixFile final : public File {
     before_write();
     if (guarded_) guarded_->least_size = std::min<uint64_t>(guarded_->least_size, size);
     if (TEMP_FAILURE_RETRY(::ftruncate(fd_, to_offset(size))) != 0) fail_to("resize", path_);
+  }
+
+  void allocate(uint64_t bytes) override {
+    before_write();
+    std::ignore = TEMP_FAILURE_RETRY(::fallocate(fd_, FALLOC_FL_KEEP_SIZE, 0, to_offset(bytes)));
   }
 
   bool discard(uint64_t offset, uint64_t size) override {

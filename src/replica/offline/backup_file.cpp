@@ -12,6 +12,13 @@ namespace {
 // Checking a file is this many times quicker than rebuilding it, roughly.
 constexpr uint64_t kCheckShare = 16;
 
+void finish(Store& store, const Target& target, HeldRoom* room) try {
+  store.stager().finish(target);
+} catch (const Error& error) {
+  if (error.code() != Code::kNoSpace || room == nullptr || !room->give_to_header()) throw;
+  store.stager().finish(target);
+}
+
 }  // namespace
 
 BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads threads, RestoreProgress progress)
@@ -54,8 +61,8 @@ uint64_t BackupFile::verify_and_measure() {
   }
   // The deltas' pages need not compress as the backup's do, but they hold only what those have and what is
   // added. Later deltas reuse the room of the pages that earlier ones replaced, so two trees are the most.
-  return size.bytes() +
-         std::min(std::min(delta_pages_, 2 * most_pages) * header.page_size, size.bytes() + added);
+  return measured_bytes_ = size.bytes() + std::min(std::min(delta_pages_, 2 * most_pages) * header.page_size,
+                                                   size.bytes() + added);
 }
 
 DirectoryReport BackupFile::hash_backup(const Visitor& on_record, StoredSize* size) {
@@ -66,7 +73,7 @@ DirectoryReport BackupFile::hash_backup(const Visitor& on_record, StoredSize* si
   return {{draft.page_count(), draft.keys(), draft.key_value_bytes()}, position().version(), root.hash};
 }
 
-Ref BackupFile::stage_into(Store& store) {
+Ref BackupFile::stage_into(Store& store, HeldRoom* room) {
   // The versions between keep this label, so that no interruption leaves a node that serves one.
   const Label label = store.current()->label();
   Ref root = store.current()->root();
@@ -75,14 +82,22 @@ Ref BackupFile::stage_into(Store& store) {
   for (SignedFile& file : files_) {
     // A delta serves every version from its base up to its target.
     if (file.target().version() > reached) {
-      if (reached != label.version) store.stager().finish({root, label});
-      root = file.rebuild(store.stager().stage(), threads_, threads_, reporting_after(passed));
+      if (reached != label.version) finish(store, {root, label}, room);
+      Staging& staging = store.stager().stage();
+      if (room != nullptr) room->renew();
+      root = file.rebuild(staging, threads_, threads_, reporting_after(passed));
       reached = file.target().version();
     }
     passed += file.size();
   }
   require_signed_root(root, position().header);
   return root;
+}
+
+void BackupFile::fill(Store& store, const Label& label, Disk& disk, const Path& directory) {
+  HeldRoom room(disk, directory, measured_bytes_);
+  finish(store, {stage_into(store, &room), label}, &room);
+  room.release();
 }
 
 std::optional<Ref> BackupFile::stage_beside(Staging& staging) {

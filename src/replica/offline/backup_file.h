@@ -2,6 +2,7 @@
 #pragma once
 
 #include "replica/offline/backup_source.h"
+#include "replica/offline/held_room.h"
 #include "replica/offline/offline.h"
 #include "replica/offline/signed_file.h"
 
@@ -26,7 +27,9 @@ class BackupFile {
   uint64_t verify_and_measure();
   // Stages the tree in a store that is empty or holds an ancestor, and returns its root, checked against the
   // signed one.
-  Ref stage_into(Store& store);
+  Ref stage_into(Store& store, HeldRoom* room = nullptr);
+  // Makes it the version of the new store in that directory, within the room that was measured, if any.
+  void fill(Store& store, const Label& label, Disk& disk, const Path& directory);
   // The same beside any other tree, which stays. Nothing if there are deltas.
   std::optional<Ref> stage_beside(Staging& staging);
 
@@ -37,6 +40,7 @@ class BackupFile {
 
   std::vector<SignedFile> files_;
   uint64_t size_ = 0;
+  uint64_t measured_bytes_ = 0;
   uint64_t delta_pages_ = 0;
   SpareThreads threads_;
   RestoreProgress progress_;

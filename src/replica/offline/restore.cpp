@@ -231,7 +231,7 @@ class StoppedNode {
     store_ = make_empty_store(environment_, options_.directory, with_step_replay(options_.store),
                               {backup.position().header.page_size});
     take_lists(backup);
-    store_->stager().finish({backup.stage_into(*store_), label});
+    backup.fill(*store_, label, environment_.disk, options_.directory);
   }
 
   // Before the data, so that no interruption leaves a node that serves revoked tokens.
