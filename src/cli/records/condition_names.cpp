@@ -3,13 +3,20 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <ranges>
 #include <vector>
 
 namespace tidemark::cli {
 namespace {
 
-constexpr std::array<Bytes, 6> kConditions = {"ifvalue",     "ifvaluebase64",    "ifabsent",
-                                              "ifunwritten", "ifunwrittensince", "unwrittensince"};
+// How a condition may go on after "if".
+constexpr std::array<Bytes, 13> kStems = {"val", "abs",   "unw", "exist",   "not",     "none",     "ver",
+                                          "eq",  "match", "new", "missing", "present", "unchanged"};
+
+bool begins_condition(Bytes letters) {
+  return letters.starts_with("if") &&
+         std::ranges::any_of(kStems, [&](Bytes stem) { return letters.substr(2).starts_with(stem); });
+}
 
 // In lower case. A word ends at anything but a letter or a digit, and where a capital follows a small letter.
 std::vector<std::string> words_of(Bytes name) {
@@ -24,28 +31,17 @@ std::vector<std::string> words_of(Bytes name) {
   return words;
 }
 
-// At most one letter is wrong, missing or added, or two have changed places.
-bool within_a_slip(Bytes a, Bytes b) {
-  const auto drop_common = [&](auto first_of, auto drop) {
-    while (!a.empty() && !b.empty() && first_of(a) == first_of(b)) {
-      drop(a);
-      drop(b);
-    }
-  };
-  drop_common([](Bytes text) { return text.front(); }, [](Bytes& text) { text.remove_prefix(1); });
-  drop_common([](Bytes text) { return text.back(); }, [](Bytes& text) { text.remove_suffix(1); });
-  return (a.size() <= 1 && b.size() <= 1) || (a.size() == 2 && b.size() == 2 && a[0] == b[1] && a[1] == b[0]);
-}
-
 }  // namespace
 
 bool looks_like_condition(Bytes name) {
-  std::string letters;
-  for (const std::string& word : words_of(name)) {
-    if (word == "if") return true;
-    letters += word;
+  std::vector<std::string> words = words_of(name);
+  std::erase(words, "");
+  std::string rest;
+  for (const std::string& word : std::views::reverse(words)) {
+    rest.insert(0, word);
+    if (begins_condition(rest)) return true;
   }
-  return std::ranges::any_of(kConditions, [&](Bytes condition) { return within_a_slip(letters, condition); });
+  return rest == "unwrittensince" || (!words.empty() && words.front() == "if");
 }
 
 }  // namespace tidemark::cli

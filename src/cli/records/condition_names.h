@@ -6,7 +6,7 @@
 
 namespace tidemark::cli {
 
-// Whether it has the word "if", or is one slip away from a condition's name.
+// Whether its first word is "if", or a word in it begins a condition, as in ifnotexists or only_if_absent.
 bool looks_like_condition(Bytes name);
 
 }  // namespace tidemark::cli

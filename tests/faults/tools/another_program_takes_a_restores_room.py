@@ -1,6 +1,6 @@
-"""`restore --from` has erased a follower's data and begun to write the backup's, when another program fills the
-disk. The restore must finish all the same, from a backup and from an archive, and keep no more room than it uses.
-CONTROL=1 leaves the other program out.
+"""`restore --from` has erased a follower's data and begun to write the backup's, when another program fills
+the disk. The restore must finish all the same, from a backup and from an archive, and keep no more room than
+it uses. CONTROL=1 leaves the other program out.
 """
 import os
 import shutil

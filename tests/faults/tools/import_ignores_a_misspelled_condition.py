@@ -28,12 +28,12 @@ slips = [
     "if-absent",
     "ifabsent",
     "if_absnet",
-    "fi_absent",
+    "ifnotexists",
     "ifabsnet",
     "only_if_absent",
     "IF NEW",
 ]
-slips += ["if_valeu", "ifvalue", "if_value_b64", "if_unwritten", "unwritten_since", "if"]
+slips += ["ifversion", "if_valeu", "ifvalue", "if_value_b64", "if_unwritten", "unwritten_since", "if"]
 many = {f"note{n}": n for n in range(30)}
 files = [("in.jsonl", line(**{name: True})) for name in slips]
 files += [("in.jsonl", line(**many, if_absnet=True))]
@@ -43,7 +43,18 @@ files += [("in.csv", f"key,value,{name}\nslot,mine,free") for name in ("if_value
 if CONTROL:
     files = [("in.jsonl", line(if_absent=True)), ("in.jsonl", line(if_value="free"))]
 wrong = [text for name, text in files if outcome(name, text) != (0 if CONTROL else 2, b"booked")]
-own = line(iface="eth0", tariff=1, modified="today", old_value="x", absent=False, gift=True)
+own = line(
+    iface="eth0",
+    id_value=1,
+    cif_value=2,
+    is_absent=False,
+    fee_if_late=3,
+    tariff=1,
+    modified="today",
+    old_value="x",
+    absent=False,
+    gift=True,
+)
 if outcome("in.jsonl", own) != (0, b"mine"):
     wrong.append(own)
 finish(not wrong, f"handled wrongly: {wrong}")
