@@ -127,6 +127,9 @@ auto fields(Is<SliceSignature> auto& v) { return std::tie(v.slice, v.number, v.s
 auto fields(Is<SliceSignatures> auto& v) { return std::tie(v.whole, v.signatures); }
 auto fields(Is<RevokedRun> auto& v) { return std::tie(v.last, v.sum); }
 auto fields(Is<Part> auto& v) { return std::tie(v.last, v.bytes); }
+auto fields(Is<Manifest> auto& v) { return std::tie(v.names); }
+auto fields(Is<Lacking> auto& v) { return std::tie(v.places); }
+auto fields(Is<Scrap> auto& v) { return std::tie(v.squeezed, v.bytes); }
 
 // The fields that follow those, and that a node of 0.3.0 neither sends nor gets.
 auto added(Is<FollowerReport> auto& v) { return std::tie(v.feeds_slices, v.takes_patches); }
@@ -369,6 +372,11 @@ Frame decode_frame(Bytes bytes) {
   Frame frame = get_frame(reader, first & kKindMask);
   if (!reader.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
   return frame;
+}
+
+Message uncompressed(const Message& message) {
+  if (kind_of(message) != kSqueezed) return message;
+  return std::make_shared<const std::string>(unsqueeze(Bytes(*message).substr(1)));
 }
 
 size_t kind_of(const Message& message) { return static_cast<uint8_t>(message->front()) & kKindMask; }

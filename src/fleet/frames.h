@@ -395,6 +395,21 @@ struct Part {
   std::string bytes;
 };
 
+// A long frame on short contacts, from either end: see parcel.h.
+struct Manifest {
+  std::string names;
+};
+
+// Its answer, with the places of the scraps to send, in order.
+struct Lacking {
+  std::vector<uint32_t> places;
+};
+
+struct Scrap {
+  bool squeezed = false;
+  std::string bytes;
+};
+
 // Frames that only nodes of 0.3.0 have a use for. What they hold is ignored.
 template <int>
 struct Retired {
@@ -416,11 +431,13 @@ using Frame =
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits,
                  SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews, Dating,
-                 StepPatches, PatchesToPass, Part>;
+                 StepPatches, PatchesToPass, Part, Manifest, Lacking, Scrap>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
 Frame decode_frame(Bytes bytes);
+// The same frame, as it was before any compression.
+Message uncompressed(const Message& message);
 // An encoded frame's place in that list.
 size_t kind_of(const Message& message);
 template <class... Kinds>

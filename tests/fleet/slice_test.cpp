@@ -369,6 +369,64 @@ TEST_F(Slices, AShipIsNotToldTheKeysOfThePrimarysDamagedPage) {
   EXPECT_FALSE(told.empty() || told.contains("SECRET")) << told;
 }
 
+TEST_F(Slices, ADefinitionThatOutlastsEveryContactArrivesAndIsNotSentAgain) {
+  load(2000);
+  std::vector<KeyRange> ranges{keys(0, 50)};
+  while (ranges.size() < 200) {
+    std::string low = "z";
+    while (low.size() < 200) put_fixed(low, world.environment().random.next());
+    ranges.push_back({low, low + "z"});
+  }
+  define("long", ranges);
+  for (const uint64_t rate : {0, 10'000}) {
+    Host& ship = add_ship(fmt::format("ship{}", rate), "long");
+    ship.options.max_bytes_per_second = rate;
+    network.set_conditions(ship.name, {.bytes_per_second = 20'000, .delay = 50ms});
+    const auto carried = [&] { return received(ship) + network.wire_bytes(ship.name).sent; };
+    const auto contacts_needed = [&] {
+      int contacts = 0;
+      for (; contacts < 30 && ship.version() != first.version(); ++contacts) {
+        const uint64_t limit = carried() + 16'000;
+        EXPECT_TRUE(within(1min, [&] { return carried() > limit || ship.version() == first.version(); }));
+        network.cut(ship.name);
+      }
+      return contacts;
+    };
+    start(ship);
+    EXPECT_LE(contacts_needed(), 12);
+    for (const int most : {12, 5}) {
+      network.isolate(ship.name);
+      network.cut(ship.name);
+      write(50, 50);
+      network.heal();
+      EXPECT_LE(contacts_needed(), most);
+    }
+    network.set_conditions(ship.name, {});
+    expect_exact(ship);
+  }
+}
+
+TEST_F(Slices, ARelayWithAPaceBacksOneUpAndThenKeepsItsPace) {
+  load(2000);
+  define("a", {keys(0, 500)});
+  Host& depot = add("depot");
+  depot.options.pace = 1min;
+  join(depot);
+  churn(5);
+  for (int round = 0; round < 2; ++round) {
+    run_for(10s);
+    const auto backup = world.await<bool>([&](auto done) {
+      depot.node->back_up_slice("a", [done](const auto& download) { done(download.has_value()); });
+    });
+    EXPECT_TRUE(backup);
+    run_for(3s);
+    EXPECT_EQ(depot.status().pace_ms, 60'000);
+  }
+  const uint64_t sent = network.wire_bytes(depot.name).sent;
+  run_for(5min);
+  EXPECT_LT(network.wire_bytes(depot.name).sent - sent, 6000);
+}
+
 TEST_F(Slices, ARelayWithAPaceSaysThatItFeedsNone) {
   define("a", {keys(100, 900)});
   Host& relay = add_relay("relay");

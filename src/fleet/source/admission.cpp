@@ -124,6 +124,7 @@ void Source::admit(Child& child, Hello& hello) {
 
   child.link->send(encode_frame(Welcome{.name = context_.name, .revoked = summarize(context_.revoked)}));
   child.link->set_limits(hello.max_bytes_per_second, hello.credit);
+  if (child.short_contact) child.link->send_parcels();
   Pulse pulse = full_pulse();
   if (context_.now() - pulsed_ > 2 * context_.tuning.heartbeat) pulse.heartbeat.reset();
   child.link->send(pulse_for(child, encode_frame(pulse)));

@@ -41,6 +41,8 @@ void MeteredLink::give_up_waiting() {
   revocations_.clear();
   waiting_.clear();
   offset_ = waiting_bytes_ = 0;
+  sends_parcels_ = false;
+  parcel_.reset();
   set_limits(0, std::nullopt);
 }
 
@@ -50,7 +52,7 @@ void MeteredLink::pass_on(Message message) {
 }
 
 void MeteredLink::send(Message message) {
-  if (rate_ == 0 || is_routine(message)) return pass_on(std::move(message));
+  if (!queues() || is_routine(message)) return pass_on(std::move(message));
   // At the size that it will have on the wire.
   message = frame_for(release(), message);
   if (!message) return;
@@ -62,8 +64,7 @@ void MeteredLink::send(Message message) {
 }
 
 void MeteredLink::send_together(std::vector<Message> messages) {
-  if (rate_ != 0 && !std::ranges::all_of(messages, is_routine))
-    return Link::send_together(std::move(messages));
+  if (queues() && !std::ranges::all_of(messages, is_routine)) return Link::send_together(std::move(messages));
   for (const Message& message : messages) sent_ += message->size();
   link_->send_together(std::move(messages));
 }
@@ -73,9 +74,26 @@ void MeteredLink::notify_when_drained(size_t bytes) {
   drain_at_ = bytes;
 }
 
+void MeteredLink::take(const Lacking& lacking) {
+  if (!parcel_) fail(Code::kCorrupt, "a follower answered a manifest that it was not sent");
+  const std::vector<Message> scraps = parcel_->scraps_for(lacking);
+  parcel_.reset();
+  waiting_.insert(waiting_.begin(), scraps.begin(), scraps.end());
+  for (const Message& scrap : scraps) waiting_bytes_ += scrap->size();
+  send_what_is_due();
+}
+
 Message MeteredLink::take_next() {
   std::deque<Message>& queue = revocations_.empty() ? waiting_ : revocations_;
   Message message = queue.front();
+  if (sends_parcels_ && &queue == &waiting_ && offset_ == 0) {
+    parcel_ = Parcel::of(message);
+    if (parcel_) {
+      queue.pop_front();
+      waiting_bytes_ -= message->size();
+      return parcel_->manifest();
+    }
+  }
   const uint64_t most = rate_ == 0 ? kMaxMessageBytes / 2
                                    : std::max(kLeastPart, std::min(rate_ / kPartsPerSecond, credit_left()));
   if (&queue == &revocations_ || speaks_0_4() || (offset_ == 0 && message->size() <= most)) {
@@ -97,7 +115,7 @@ Message MeteredLink::take_next() {
 void MeteredLink::send_what_is_due() {
   const Instant now = context_.now();
   timer_.reset();
-  while (waiting_bytes_ > 0 && next_send_ <= now && has_credit()) {
+  while (waiting_bytes_ > 0 && next_send_ <= now && may_go_on()) {
     Message message = take_next();
     next_send_ = std::max(next_send_, now - context_.tuning.tick) + time_for(message->size());
     pass_on(std::move(message));
@@ -112,7 +130,7 @@ void MeteredLink::send_what_is_due() {
     if (!is_stalled(*link_)) pass_on(encode_frame(Waiting{}));
   }
   timer_ = std::make_shared<bool>();
-  const Instant next = has_credit() ? std::min(next_send_, next_excuse_) : next_excuse_;
+  const Instant next = may_go_on() ? std::min(next_send_, next_excuse_) : next_excuse_;
   context_.loop.post_after(next - now, [this, timer = std::weak_ptr(timer_)] {
     if (!timer.expired()) send_what_is_due();
   });

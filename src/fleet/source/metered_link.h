@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "fleet/context.h"
-#include "fleet/frames.h"
+#include "fleet/parcel.h"
 
 namespace tidemark {
 
@@ -20,6 +20,10 @@ class MeteredLink final : public Link {
   [[nodiscard]] uint64_t rate() const { return rate_; }
   // From when a frame would not have to wait.
   [[nodiscard]] Instant next_send() const { return next_send_ + time_for(waiting_bytes_); }
+  // From now on a long frame goes as a parcel, and those behind it wait for the follower's answer.
+  void send_parcels() { sends_parcels_ = !speaks_0_4(); }
+  // Throws Error(kCorrupt) if it is out of place.
+  void take(const Lacking& lacking);
   // Drops what is waiting, so that a last frame leaves at once.
   void give_up_waiting();
 
@@ -43,7 +47,8 @@ class MeteredLink final : public Link {
   [[nodiscard]] double seconds_per_byte() const;
   [[nodiscard]] Duration time_for(size_t bytes) const;
   [[nodiscard]] uint64_t credit_left() const { return credit_ - std::min(credit_, sent_); }
-  [[nodiscard]] bool has_credit() const { return credit_left() > 0 || !revocations_.empty(); }
+  [[nodiscard]] bool may_go_on() const { return (credit_left() > 0 && !parcel_) || !revocations_.empty(); }
+  [[nodiscard]] bool queues() const { return rate_ != 0 || sends_parcels_; }
   void pass_on(Message message);
   void send_what_is_due();
   Message take_next();
@@ -58,6 +63,8 @@ class MeteredLink final : public Link {
   std::deque<Message> waiting_;
   size_t offset_ = 0;  // into the first of those
   size_t waiting_bytes_ = 0;
+  bool sends_parcels_ = false;
+  std::optional<Parcel> parcel_;  // until its manifest is answered
   Instant next_excuse_;
   std::optional<size_t> drain_at_;
   std::shared_ptr<bool> timer_;  // only the newest counts, and none outlives the link

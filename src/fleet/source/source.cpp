@@ -40,9 +40,11 @@ void Source::accept(std::unique_ptr<Link> link) {
   }
   if (taker_) return taker_(std::move(link));
   const uint64_t serial = next_serial_++;
-  Child& child = children_[serial] = {.serial = serial,
-                                      .link = std::make_unique<MeteredLink>(context_, std::move(link)),
-                                      .heard = context_.now()};
+  Child& child = children_[serial];
+  child.serial = serial;
+  child.parcels.emplace(scraps_, link->peer().name + "/" + link->peer().slice_name);
+  child.link = std::make_unique<MeteredLink>(context_, std::move(link));
+  child.heard = context_.now();
   child.link->start({
       .received =
           [this, serial](const Message& message) {
@@ -72,11 +74,13 @@ Source::Child* Source::find(uint64_t serial) {
   return found == children_.end() || found->second.closing ? nullptr : &found->second;
 }
 
-void Source::receive(Child& child, const Message& message) try {
+void Source::receive(Child& child, const Message& arrived) try {
   child.heard = context_.now();
+  if (const auto revoked = token_gate_.revocation(child.link->peer())) return close(child, *revoked);
+  const Message message = child.feed ? arrived : child.parcels->take(arrived, *child.link);
+  if (!message) return;
   child.bytes_heard = child.link->wire_bytes().received;
   child.next_sign_of_life.reset();
-  if (const auto revoked = token_gate_.revocation(child.link->peer())) return close(child, *revoked);
   Frame frame = decode_frame(*message);
   if (child.refusal) {
     if (const auto* known = std::get_if<Revoked>(&frame)) return revocations_.merge(known->list);

@@ -35,6 +35,9 @@ class Upstream {
   virtual void take(const Question& question) = 0;
   // So do the frames of a signing.
   virtual void take(const SignRequest& request) = 0;
+  // An operator waits for a slice at this node's version. Whether a relay with a pace can do without for a
+  // moment.
+  virtual bool lift_pace() { return false; }
   // A follower has sent a ping. The answer comes through Source::prove.
   virtual void seek_proof() = 0;
   // After the roster has taken it.
@@ -140,6 +143,7 @@ class Source {
   struct Child {
     uint64_t serial = 0;
     std::unique_ptr<MeteredLink> link;
+    std::optional<ParcelReceiver> parcels;
     Instant heard;
     uint64_t bytes_heard = 0;
     std::optional<Instant> next_sign_of_life;  // set while a frame from it is arriving
@@ -179,13 +183,14 @@ class Source {
 
   void accept(std::unique_ptr<Link> link);
   Child* find(uint64_t serial);
-  void receive(Child& child, const Message& message);
+  void receive(Child& child, const Message& arrived);
   void handle(Child& child, Hello& hello);
   void handle(Child& child, Ask& ask);
   void handle(Child& child, Report& report);
   void handle(Child& child, Ping& ping);
   void handle(Child& child, NewLimits& limits);
   void handle(Child& child, Question& question);
+  static void handle(Child& child, Lacking& lacking) { child.link->take(lacking); }
   template <int Kind>
   static void handle(Child& /*child*/, Retired<Kind>& /*frame*/) {}
   [[nodiscard]] Answer answer(const Ask& ask) const;
@@ -253,6 +258,7 @@ class Source {
   Clones clones_{context_};
   Reporters reporters_{context_};
   OutdatedCallers outdated_{context_};
+  ScrapStore scraps_{size_t{16} << 20};  // of hellos, by token
   Spools spools_;
   ChainHome chain_home_{context_, spools_, spools_.surveyor()};
   std::shared_ptr<StepChain> live_;

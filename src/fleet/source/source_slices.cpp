@@ -146,12 +146,13 @@ void Source::seal_slice(SliceId id, Done<SealedPtr> done) {
 }
 
 void Source::await_slice(SliceId id, Version least, Instant deadline, Done<SealedPtr> done) {
+  const bool signs = pulse_.signs_slices || upstream_.lift_pace();
   slices_.hurry(id);
   slices_.review(head());
   SealedPtr latest = slices_.latest(id);
   const bool relays = context_.id != 0;
-  const bool cut_off = relays ? !pulse_.signs_slices || pulse_.follow_state == FollowState::kCutOff
-                              : upstream_.refusal().has_value();
+  const bool cut_off =
+      relays ? !signs || pulse_.follow_state == FollowState::kCutOff : upstream_.refusal().has_value();
   const bool may_come = !cut_off && context_.now() < deadline;
   // What a standby has is from its time as the primary.
   if (latest && (cut_off ? relays : latest->position.version() >= least)) return done(std::move(latest));

@@ -12,6 +12,7 @@ constexpr Duration kCallLength = std::chrono::minutes(1);
 void Allowance::review() {
   meter_.tick(limits_.monthly_bytes);
   ration_ = rationer_.decide(limits_, meter_.bytes(), meter_.time_left(), context_.now());
+  if (context_.now() < unpaced_until_ && ration_.spending == Spending::kWithin) ration_.pace = {};
 }
 
 bool Allowance::forbids_a_link(Duration uptime) const {

@@ -13,6 +13,8 @@ class Allowance {
 
   // The ration follows at the next review().
   void set_limits(const LinkLimits& limits) { limits_ = limits; }
+  // For a second, unless the budget has lengthened it.
+  void lift_pace() { unpaced_until_ = context_.now() + context_.tuning.report_interval; }
   void review();
 
   void begin_link(const Hello& hello) { told_ = {hello.pace_ms, hello.max_bytes_per_second, hello.credit}; }
@@ -36,6 +38,7 @@ class Allowance {
   MonthMeter meter_{context_};
   Rationer rationer_;
   Ration ration_;
+  Instant unpaced_until_;
   NewLimits told_;  // to the source
 };
 

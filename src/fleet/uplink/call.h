@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fleet/context.h"
-#include "fleet/frames.h"
+#include "fleet/parcel.h"
 
 namespace tidemark {
 
@@ -34,9 +34,10 @@ struct Call {
   Approach approach = Approach::kConfigured;
   Instant dialled;
   bool open = false;
-  uint64_t received_bytes = 0;  // of its messages
-  std::string parts;            // of a frame
-  Duration round_trip{};        // the least seen, once open
+  uint64_t received_bytes = 0;            // of its messages
+  std::optional<ParcelReceiver> parcels;  // on a follower's link to a source
+  std::string parts;                      // of a frame
+  Duration round_trip{};                  // the least seen, once open
 };
 
 using CallPtr = std::shared_ptr<Call>;

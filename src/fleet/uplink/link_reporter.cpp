@@ -29,6 +29,7 @@ Hello LinkReporter::hello(Ask ask) const {
 // With a pace it passes over the versions at which they are signed.
 bool LinkReporter::gets_slices_signed() const {
   return parts_.above.signs_slices && parts_.allowance.ration().pace == Duration::zero() &&
+         parts_.allowance.limits().pace == Duration::zero() &&
          parts_.follower.options().slice == kWholeDatabase;
 }
 

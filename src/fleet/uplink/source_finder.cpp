@@ -259,7 +259,11 @@ void SourceFinder::greet(Hello hello) {
   const bool just_lost = is_young_search(context_.now() - began_, context_.tuning);
   if (!last_.empty() && just_lost && !hello.ask.resumed()) hello.avoid.push_back(last_);
   const Message frame = frame_for(greeting_->link->release(), encode_frame(hello));
-  greeting_->link->send(frame);
+  greeting_->parcels.emplace(scraps_, "");
+  parcel_ = greeting_->link->speaks_0_4() ? std::nullopt : Parcel::of(frame);
+  if (parcel_) parcel_->keep_in(scraps_, "");
+  if (!std::exchange(sends_parcel_, parcel_ && !sends_parcel_)) parcel_.reset();
+  greeting_->link->send(parcel_ ? parcel_->manifest() : frame);
   hello_ = std::move(hello);
   greeted_ = context_.now();
   // A dial that has waited for the link to come back makes the round trip look far longer than it is.
@@ -284,6 +288,7 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
   if (const auto* revoked = std::get_if<Revoked>(&frame)) return context_.take_revocations(revoked->list);
   note_frame(call, frame);
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
+    sends_parcel_ = false;
     client_.refused(call, *refusal);
     shun(call.address);
     return end_greeting(
@@ -292,6 +297,11 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
   }
   if (!hello_) fail(Code::kCorrupt, "it spoke before it was asked");
   if (std::holds_alternative<Waiting>(frame)) return;
+  if (const auto* lacking = std::get_if<Lacking>(&frame); lacking != nullptr && parcel_ && !sends_parcel_) {
+    sends_parcel_ = true;
+    return call.link->send_together(parcel_->scraps_for(*lacking));
+  }
+  if (!parcel_) sends_parcel_ = false;
   if (const auto* voucher = std::get_if<Voucher>(&frame)) return client_.vouched(*voucher);
   if (const auto* redirect = std::get_if<Redirect>(&frame)) return redirected(*redirect);
   const auto* welcome = std::get_if<Welcome>(&frame);

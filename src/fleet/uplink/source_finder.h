@@ -111,6 +111,7 @@ class SourceFinder final : private Call::Owner {
   const KnownFleet& fleet_;
 
   Thrift thrift_{context_};
+  ScrapStore scraps_{size_t{4} << 20};
   bool mute_ = false;
   Mode mode_ = Mode::kIdle;
   bool patient_ = false;
@@ -138,7 +139,11 @@ class SourceFinder final : private Call::Owner {
   // long link a second handshake would take seconds.
   std::vector<CallPtr> spares_;
   CallPtr greeting_;
-  std::optional<Hello> hello_;  // as sent on greeting_
+  std::optional<Hello> hello_;    // as sent on greeting_
+  std::optional<Parcel> parcel_;  // if it was sent so
+  // A long hello goes as a parcel after one that was cut short. A source that is mending its log, or a member
+  // that turns followers away, takes no parcel and gets the next one whole.
+  bool sends_parcel_ = false;
   Instant greeted_;
   Duration round_trip_{};
   Duration answered_in_ = Duration::max();  // the last greeting, if it was

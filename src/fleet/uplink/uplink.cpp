@@ -409,7 +409,16 @@ void Uplink::take(const Question& question) {
   if (call_) call_->send(question);
 }
 
+bool Uplink::lift_pace() {
+  if (!call_ || !above_.signs_slices || allowance_.ration().spending != Spending::kWithin) return false;
+  allowance_.lift_pace();
+  review_ration();
+  return true;
+}
+
 void Uplink::take(const SignRequest& request) {
+  // It would pass over the version that is signed, and ask again each second.
+  if (allowance_.limits().pace != Duration() && allowance_.ration().pace != Duration()) return;
   if (call_) send_unless_stalled(*call_->link, encode_frame(request));
 }
 

@@ -66,6 +66,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
 
   void take(const Question& question) override;
   void take(const SignRequest& request) override;
+  bool lift_pace() override;
   void seek_proof() override { chatter_.want_proof(); }
   void hear_of(const Position& position) override { history_.hear_of(position); }
   void hear_of_slice(const Position& position) override { slice_messenger_.hear_of(position); }

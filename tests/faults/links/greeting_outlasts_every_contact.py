@@ -2,7 +2,6 @@
 than that definition. It must get a commit of 100 kB within ten contacts.
 CONTROL=1 has long contacts.
 """
-# Known issue: long-greeting
 import os
 
 from ship_rig import follow, issue, new_ship, set_slice

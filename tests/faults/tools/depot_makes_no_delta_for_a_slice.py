@@ -3,7 +3,6 @@
 "Any newer node can make the delta", so the ship must get to the depot's version. CONTROL=1 gives the depot no
 pace.
 """
-# Known issue: needless-refusals
 import time
 
 from faults import CONTROL, put, read, sh
