@@ -20,3 +20,6 @@ The follower has read the same clocks, disk and bytes in both, so it cannot say 
 3. Never say `in_step` between exchanges. It then says `catching_up`, which means that it lags by more than its pace, while it does not.
 
 Each breaks a promise that such a follower has, in plain use, to mend one that takes a hypervisor and a failed link. `history/frozen_ship_with_a_pace_says_in_step.py` shows what is left.
+
+The second reader found this sound only for a quiet follower, with a pace of 2 s or more. One with just a rate or an unspent budget pings each second anyway. A challenge with each such ping would serve all who wait, for a
+wait of about a second. That is not built, so for those followers the issue is a choice.

@@ -83,6 +83,14 @@ TEST_F(RelayedProofs, CountOnlyAsFarAsAVoucherBearsThemOut) {
   EXPECT_GE(lag(), 1h);
 }
 
+TEST_F(RelayedProofs, CountNoLongerOnceAVoucherIsOfAnotherRun) {
+  freshness.take(Voucher::of(freshness.challenge(7, now).nonce, beat), now);
+  ASSERT_TRUE(freshness.current_at());
+  const Heartbeat restarted{.newest = lineage.point_at(60), .run = 2, .uptime_ms = 4000};
+  EXPECT_TRUE(freshness.take(Voucher::of(freshness.challenge(8, now).nonce, restarted), now));
+  EXPECT_FALSE(freshness.current_at());
+}
+
 TEST_F(RelayedProofs, AreBelievedIfThePrimarySignsAsAnOlderRelease) {
   freshness.take(Voucher{.nonce = freshness.challenge(7, now).nonce, .current = beat.newest}, now);
   pass(1s, 1s);

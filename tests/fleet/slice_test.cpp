@@ -374,7 +374,7 @@ TEST_F(Slices, ADefinitionThatOutlastsEveryContactArrivesAndIsNotSentAgain) {
   std::vector<KeyRange> ranges{keys(0, 50)};
   while (ranges.size() < 200) {
     std::string low = "z";
-    while (low.size() < 200) put_fixed(low, world.environment().random.next());
+    while (low.size() < 200) put_fixed(low, first.environment.random.next());
     ranges.push_back({low, low + "z"});
   }
   define("long", ranges);
@@ -422,9 +422,10 @@ TEST_F(Slices, ARelayWithAPaceBacksOneUpAndThenKeepsItsPace) {
     run_for(3s);
     EXPECT_EQ(depot.status().pace_ms, 60'000);
   }
-  const uint64_t sent = network.wire_bytes(depot.name).sent;
-  run_for(5min);
-  EXPECT_LT(network.wire_bytes(depot.name).sent - sent, 6000);
+  const auto requests = std::make_shared<int>();
+  tamper<SignRequest>([=](const auto&, const auto&, SignRequest&) { ++*requests; });
+  run_for(1min);
+  EXPECT_EQ(*requests, 0);
 }
 
 TEST_F(Slices, ARelayWithAPaceSaysThatItFeedsNone) {

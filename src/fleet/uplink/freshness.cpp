@@ -60,6 +60,10 @@ bool Freshness::awaits(const Voucher& voucher) const {
 std::optional<Instant> Freshness::take(const Voucher& voucher, Moment now) {
   const std::optional<Heartbeat> heartbeat = voucher.heartbeat();
   if (heartbeat) check_clocks(*heartbeat, now);
+  // As for a proof.
+  if (const auto& known = proof_ ? proof_ : anchor_;
+      heartbeat && known && known->heartbeat.run != heartbeat->run)
+    forget_dates();
   const auto found = std::ranges::find(challenges_, voucher.nonce, &Asked::nonce);
   if (found == challenges_.end()) return std::nullopt;
   const Asked asked = *found;

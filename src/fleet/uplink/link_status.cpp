@@ -54,6 +54,7 @@ void LinkStatus::take(Pulse& pulse, Duration round_trip) {
       view_.hears_primary_until = std::min(view_.hears_primary_until, now);
   }
   view_.trouble_above = pulse.trouble = plain_text(pulse.trouble);
+  spared_above_ = pulse.spares_link;
   view_.depth = pulse.path.size() + 1;
 }
 
@@ -101,7 +102,7 @@ void LinkStatus::share() {
   view_.committed_at = freshness_.committed_at();
   view_.pace = limits.pace;
   view_.ration = allowance_.ration();
-  view_.spares_link = limits.any();
+  view_.spares_link = limits.any() || spared_above_;
   view_.unconfirmed = step_check_.overdue();
   view_.month = allowance_.meter().month();
   view_.month_bytes = allowance_.meter().shown_bytes();

@@ -66,7 +66,8 @@ class LinkStatus {
   StepCheck& step_check_;
 
   Freshness freshness_;
-  Instant heartbeat_due_;  // if this follower were not quiet
+  Instant heartbeat_due_;      // if this follower were not quiet
+  bool spared_above_ = false;  // as in Pulse
   TroubleLog trouble_log_;
   LinkView view_;
   mutable std::mutex mutex_;

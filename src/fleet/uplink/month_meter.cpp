@@ -15,6 +15,7 @@ constexpr uint64_t kSavesPerBudget = 500;
 constexpr uint64_t kLeastLead = 256 << 10;
 // With a small budget, it must still be worth a source's while to be told of it.
 constexpr uint64_t kLeastLeadOfAll = 32 << 10;
+constexpr Duration kTimeToHear = seconds(1);
 constexpr double kKeptEachTick = 0.9;
 // Without a budget, a crash may forget this much.
 constexpr uint64_t kSavesPerDoubling = 100;
@@ -107,29 +108,38 @@ void MonthMeter::tick(uint64_t budget) {
   if (budget == 0 || save_failed_) shown_unsaved_ = count_.bytes;
   const uint64_t growth = count_.bytes - std::min(count_.bytes, before);
   recent_bytes_ = kKeptEachTick * recent_bytes_ + static_cast<double>(growth);
-  // Twice over, since the source hears of each save a round trip later.
-  const auto recent = static_cast<uint64_t>(2 * recent_bytes_);
-  const uint64_t lead =
-      budget == 0 ? 0 : std::clamp(budget / kSavesPerBudget, kLeastLeadOfAll, kLeastLead) + recent;
-  const uint64_t most_ahead = lead + 2 * growth;
+  const auto lead_now = [&]() -> uint64_t {
+    if (budget == 0) return 0;
+    // Twice over, since the source hears of each save a round trip later.
+    return std::clamp(budget / kSavesPerBudget, kLeastLeadOfAll, kLeastLead) +
+           static_cast<uint64_t>(2 * recent_bytes_);
+  };
+  // The source may use a credit until it hears of a lower one.
+  const bool may_lower = context_.now() - lowered_at_ >= kTimeToHear;
+  const bool surplus = may_lower && saved_.bytes > count_.bytes + 2 * (lead_now() + 2 * growth) + kLeastLead;
+  if (surplus) recent_bytes_ = std::min(recent_bytes_, static_cast<double>(growth) / (1 - kKeptEachTick));
+  const uint64_t lead = lead_now();
   const Duration waited = context_.now() - saved_at_;
-  const bool pressing = month_of(saved_.unix_ms) != month_of(count_.unix_ms) ||
-                        (budget != 0 && count_.bytes + lead / 2 + recent / 4 > covered_) ||
-                        saved_.bytes > count_.bytes + 2 * most_ahead + kLeastLead;
+  const bool same_month = month_of(saved_.unix_ms) == month_of(count_.unix_ms);
+  const bool pressing =
+      !same_month || surplus ||
+      (budget != 0 && count_.bytes + lead / 2 + static_cast<uint64_t>(recent_bytes_ / 2) > covered_);
   const bool grown = count_.bytes > saved_.bytes + std::max(saved_.bytes / kSavesPerDoubling, kLeastGrowth);
   const bool due = (pressing && !save_failed_) ||
                    waited >= (pressing || grown ? context_.tuning.drop_limit : kSaveInterval);
   if (!due || std::exchange(saving_, true)) return;
   Count ahead = count_;
-  if (budget != 0) ahead.bytes += most_ahead;
-  covered_ = std::min(covered_, ahead.bytes);
+  const uint64_t covers = count_.bytes + (budget != 0 ? lead + 2 * growth : 0);
+  if (budget != 0) ahead.bytes = std::max({covers, covered_, may_lower || !same_month ? 0 : saved_.bytes});
+  if (covers < covered_) lowered_at_ = context_.now();
+  covered_ = std::min(covered_, covers);
   context_.offload(
       context_.saves, [&context = context_, ahead] { save(context, ahead); },
-      [this, ahead](const std::expected<void, Error>& saved) {
+      [this, ahead, covers](const std::expected<void, Error>& saved) {
         saving_ = false;
         saved_at_ = context_.now();
         if (saved) saved_ = ahead;
-        if (saved && month_of(ahead.unix_ms) >= month_of(count_.unix_ms)) covered_ = ahead.bytes;
+        if (saved && month_of(ahead.unix_ms) >= month_of(count_.unix_ms)) covered_ = covers;
         if (!std::exchange(save_failed_, !saved) && !saved)
           spdlog::warn("cannot save this month's count of bytes yet: {}", saved.error().what());
       });

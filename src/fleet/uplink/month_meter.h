@@ -53,6 +53,7 @@ class MonthMeter {
   double recent_bytes_ = 0;  // of about the last ten ticks
   uint64_t shown_unsaved_ = 0;
   uint64_t covered_ = saved_.bytes;  // by the file, whether or not a save under way replaces it
+  Instant lowered_at_;               // that, last
   bool has_budget_ = false;
   Instant saved_at_ = counted_at_;
   bool saving_ = false;

@@ -197,6 +197,8 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.path.size() >= kLongestPath || std::ranges::find(pulse.path, context_.id) != pulse.path.end()) {
     return drop_source("it is fed by this node", true);
   }
+  // A relay of 0.4.0 does not say.
+  pulse.spares_link |= call_->link->speaks_0_4() && !call_->link->peer().is_primary;
   status_.take(pulse, call_->round_trip);
   if (pulse.heartbeat) asker_.primary_has(pulse.heartbeat->newest.version);
   asker_.slice_has(pulse.slice_number);
