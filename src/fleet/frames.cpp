@@ -127,7 +127,7 @@ auto fields(Is<SliceSignature> auto& v) { return std::tie(v.slice, v.number, v.s
 auto fields(Is<SliceSignatures> auto& v) { return std::tie(v.whole, v.signatures); }
 auto fields(Is<RevokedRun> auto& v) { return std::tie(v.last, v.sum); }
 auto fields(Is<Part> auto& v) { return std::tie(v.last, v.bytes); }
-auto fields(Is<Manifest> auto& v) { return std::tie(v.names); }
+auto fields(Is<ParcelManifest> auto& v) { return std::tie(v.names); }
 auto fields(Is<Lacking> auto& v) { return std::tie(v.places); }
 auto fields(Is<Scrap> auto& v) { return std::tie(v.squeezed, v.bytes); }
 

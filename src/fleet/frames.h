@@ -397,7 +397,7 @@ struct Part {
 };
 
 // A long frame on short contacts, from either end: see parcel.h.
-struct Manifest {
+struct ParcelManifest {
   std::string names;
 };
 
@@ -432,7 +432,7 @@ using Frame =
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits,
                  SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews, Dating,
-                 StepPatches, PatchesToPass, Part, Manifest, Lacking, Scrap>;
+                 StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

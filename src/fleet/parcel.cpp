@@ -66,7 +66,7 @@ std::optional<Parcel> Parcel::of(const Message& frame) {
   return parcel;
 }
 
-Message Parcel::manifest() const { return encode_frame(Manifest{names_}); }
+Message Parcel::manifest() const { return encode_frame(ParcelManifest{names_}); }
 
 std::vector<Message> Parcel::scraps_for(const Lacking& lacking) const {
   std::vector<Message> frames;
@@ -86,9 +86,9 @@ void Parcel::keep_in(ScrapStore& store, const std::string& owner) const {
 }
 
 Message ParcelReceiver::take(const Message& message, Link& link) {
-  if (message->empty() || !is_one_of<Manifest, Scrap>(message)) return message;
+  if (message->empty() || !is_one_of<ParcelManifest, Scrap>(message)) return message;
   const Frame frame = decode_frame(*message);
-  if (const auto* manifest = std::get_if<Manifest>(&frame)) {
+  if (const auto* manifest = std::get_if<ParcelManifest>(&frame)) {
     if (is_stalled(link)) fail(Code::kIo, "it sends parcels but does not read");
     link.send(encode_frame(begin(*manifest)));
   } else {
@@ -105,7 +105,7 @@ Message ParcelReceiver::take(const Message& message, Link& link) {
   return std::make_shared<const std::string>(std::move(whole));
 }
 
-Lacking ParcelReceiver::begin(const Manifest& manifest) {
+Lacking ParcelReceiver::begin(const ParcelManifest& manifest) {
   const size_t scraps = manifest.names.size() / kNameBytes;
   if (lacking_ > 0 || scraps == 0 || scraps > kMostScraps || manifest.names.size() % kNameBytes != 0)
     fail(Code::kCorrupt, "a parcel's manifest is malformed or out of place");

@@ -50,12 +50,12 @@ class ParcelReceiver {
  public:
   ParcelReceiver(ScrapStore& store, std::string owner) : store_(store), owner_(std::move(owner)) {}
 
-  // Returns the message itself unless it is a Manifest or a Scrap, and for those the frame that they make, or
-  // null until that is whole. Throws Error(kCorrupt).
+  // Returns the message itself unless it is a ParcelManifest or a Scrap, and for those the frame that they
+  // make, or null until that is whole. Throws Error(kCorrupt).
   Message take(const Message& message, Link& link);
 
  private:
-  Lacking begin(const Manifest& manifest);
+  Lacking begin(const ParcelManifest& manifest);
   void add(const Scrap& scrap);
   void count(const Message& scrap);
 

@@ -14,7 +14,7 @@ void receive(Call& call, Message message) {
     message = std::make_shared<const std::string>(std::exchange(call.parts, {}));
     frame = decode_frame(*message);
   }
-  if (call.parcels && is_one_of<Manifest, Scrap>(message)) {
+  if (call.parcels && is_one_of<ParcelManifest, Scrap>(message)) {
     message = call.parcels->take(message, *call.link);
     if (!message) return;
     frame = decode_frame(*message);
