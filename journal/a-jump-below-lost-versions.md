@@ -76,6 +76,17 @@ no wider than the least time between two jumps: some millions of numbers. A slow
 
 The seeds 510008811, 510012218, 10152, 9601154 and 777003459 pass, as do five of the six earlier ones. But each change draws other random numbers, so that shows nothing. 481002965 and 5568 failed on the same build.
 
+## Numbers set aside, on paper
+
+Neither was run, and no second reader has checked this.
+
+| Option | Verdict |
+|---|---|
+| Any disjoint sets, one for each follower | With right clocks a later jump must start above all that an unheard one has given out. So all sets must move on together, each with room for the full rate. At 15,000 commits a second, 1,200 sets use up 2^53 in 16 years, and 16,384 in 14 months. Two restores of one backup would still share a set. |
+| A range for each successor: the clock, plus as many times 2^45 as take it well past all that it knows | It would bear a clock that is months slow. But a replaced primary's skip grows with the time, and so only reaches its successor later. And with right clocks a jump would land below the second of two that it had not heard of. |
+
+The simulator now ends a run at this bug and counts it, as with `cluster` seed 701244. Seeds 481002965, 5568 and `slices` 1094 no longer meet it, only because they draw other numbers.
+
 ## Another seed
 
 `simulate slices --seed 1094` failed near 171a6beb for the same reason. The primary was restored, and skipped to its clock. The successor had heard none of that, its clock was 395 days slow, and it was promoted without asking any peer.
