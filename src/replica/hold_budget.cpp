@@ -5,13 +5,13 @@
 #include <set>
 
 #include "replica/alarm.h"
+#include "replica/held_memory.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
 namespace {
 
 constexpr uint64_t kLeastDiskBudget = uint64_t{256} << 20;
-constexpr uint64_t kLeastMemoryBudget = uint64_t{64} << 20;
 constexpr size_t kMostPins = 16384;
 constexpr size_t kMostHoldersOfAPin = 64;
 // Pins and backups keep only pages that existed when the last of them began. So refusing newcomers bounds
@@ -211,7 +211,10 @@ size_t HoldBudget::end_oldest(size_t count, bool promised_too, Ended& ended) {
     if (oldest_is_pin()) {
       pins_.erase(pins_.begin());
     } else {
-      end_hold(holds_.begin(), ended);
+      // Nothing is freed while another transfer holds that version.
+      const Version version = holds_.begin()->first;
+      do end_hold(holds_.begin(), ended);
+      while (!holds_.empty() && holds_.begin()->first == version && oldest_is_transfer());
     }
   }
   return done;
@@ -286,7 +289,7 @@ uint64_t HoldBudget::holders_part(const BytesByVersion& held_disk) const {
 double HoldBudget::spent(const StoreStats& stats, uint64_t disk_bytes) const {
   const uint64_t chosen = options_.tuning.hold_budget_bytes;
   const uint64_t disk = chosen != 0 ? chosen : std::max(kLeastDiskBudget, data_bytes(stats));
-  const uint64_t memory = std::max<uint64_t>(kLeastMemoryBudget, options_.store.cache_bytes);
+  const uint64_t memory = held_memory_budget(options_.store.cache_bytes);
   return std::max(part_of(disk_bytes, disk), part_of(stats.held_memory_bytes, memory));
 }
 

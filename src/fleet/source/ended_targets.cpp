@@ -4,12 +4,20 @@
 
 #include <ranges>
 
+#include "replica/held_memory.h"
+
 namespace tidemark {
 namespace {
 
 // All edits may take this many times as much memory as those of one target.
 constexpr size_t kFullTargets = 2;
 constexpr size_t kMostTargets = 64;
+
+// The edits only save bytes on a link, so they must not keep the old versions' memory from coming back.
+bool lacks_memory(const FleetContext& context) {
+  return context.replica.status().store.held_memory_bytes >
+         held_memory_budget(context.replica.options().store.cache_bytes) / 3;
+}
 
 }  // namespace
 
@@ -28,6 +36,7 @@ void EndedTargets::add(const BodyTarget& target, Instant until) {
     known->second.until = std::max(known->second.until, until);
     return;
   }
+  if (lacks_memory(context_)) return;
   const SealedPtr newest = context_.replica.newest();
   if (!newest || relate(target.position(), newest->position) != Relation::kAncestor || !make_room()) return;
   Ended& ended = ended_[version] = {
