@@ -8,6 +8,7 @@ sound standby happens to be chosen, the script tries again from there.
 With KILL=1 the primary is killed instead, before its last commit has reached the sound standby. With etcd "a
 standby takes over in about a second". With CONTROL=1 the standby's disk is not slowed.
 """
+# Needs idle cores
 import faults
 
 faults.own_mounts()

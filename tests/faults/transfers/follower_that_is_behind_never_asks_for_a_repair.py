@@ -34,7 +34,7 @@ threading.Thread(target=load, daemon=True).start()
 link.rate = 0 if CONTROL else 1_000_000
 time.sleep(10)
 key = "manifest/50000"
-assert spoil(ship, manifests[key][100:132])
+assert until(lambda: spoil(ship, manifests[key][100:132]), 60, 1)
 first, before, began = read(ship, key, 0), ship.status(), time.time()
 mended = until(
     lambda: isinstance(reply := ship.call("READ", key), list) and reply[2] == [manifests[key]], 75, 0.5
