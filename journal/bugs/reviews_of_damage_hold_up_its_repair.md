@@ -6,4 +6,6 @@
   again without a pause, on the thread that grafts the repair.
 - **Wrong guesses:** a log that had been let go, a lost request, and the size of the scrub's turns. With those capped, 23 of 32 were still slow.
 - **Fix:** A long review is followed by a rest, and a last leaf has no neighbours to look at. Other leaves of large values are still read up to four times before their damage is noted. Beside the CI, 2 of 16 now take over 9 s.
-- **Test:** That script, beside a busy disk. None fails reliably without the fix.
+- **The real cause** showed when that script failed in CI again. Each failed transfer, five a second, queued one more review, with no rest, and the repair waited behind them all.
+- **Its fix:** A value that is listed as damaged starts no review. With twelve runs at once, the repair came 1.3 to 16.5 s after the listing, and 2 of 36 failed. It now comes after 0.4 to 1.4 s, and 24 of 24 pass.
+- **Test:** `tests/faults/damage/failed_transfers_hold_up_a_repair.py`

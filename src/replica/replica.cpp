@@ -193,7 +193,9 @@ std::shared_ptr<void> Replica::hold(Version version, Task let_go, bool transfer)
 void Replica::suspect(std::string key) {
   upkeep_->post([this, key = std::move(key)] {
     const std::shared_lock lock(store_mutex_);
-    if (!store_) return;
+    // A transfer names it at each try. Each review reads all the values of its leaf, ahead of the repair.
+    const auto is_it = [&](const Damage& part) { return part.is_value && part.range.contains(key); };
+    if (!store_ || std::ranges::any_of(unreadable_parts(damage()), is_it)) return;
     store_->damage().suspect(key);
     review_damage();
   });
