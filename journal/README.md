@@ -214,3 +214,9 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [Surveys](surveys.md)
 - [Never destroying the only copy](the-only-copy.md)
 - [Who speaks for a follower](who-speaks-for-a-follower.md)
+- [A relay's memory](a-relays-memory.md)
+- [Anchors and tags](anchors-and-tags.md)
+- [Five shapes that no run had reached (K85)](five-shapes-that-no-run-reached.md)
+- [The large runs of 0.5.0](large-runs-of-0.5.0.md)
+- [A transfer that outlasts its old pages](outlasting-old-pages.md)
+- [Tests that the last fixes of 0.5.0 replaced, and second readings](replaced-tests-of-0.5.0-last.md)

@@ -4,7 +4,7 @@ lasts, each ship must move on about as often as the relays do.
 
 CONTROL=1 has the first relay feed both ships. SAME=1 gives both one slice, and PACE paces the first.
 """
-# Needs idle cores
+# Known issue: late-relay
 import os
 import random
 import threading
