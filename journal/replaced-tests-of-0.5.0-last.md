@@ -116,3 +116,4 @@ The other commits' src, the C++ and simulator tests, and most new Python scripts
 - Three scripts that judge a time were no longer expected to fail, or were new. They run on idle cores, with their limits unchanged: `returned_follower_falls_behind_again`, `slow_follower_grinds_through_old_steps` and
   `slow_standby_is_chosen_and_stops_a_group_of_three`. So does `commits_starve_on_a_link_of_9_kbit`.
 - `follower_that_is_behind_never_asks_for_a_repair` waits for its value to reach the data file before it spoils it.
+- `full_disk_stops_taking_deletes` runs on idle cores. It makes about 18,000 commits in turn on a loop device, and passed the runner's 400 s beside a saturated disk. There 61a13cab made 405 in 40 s, and the newest code 360.
