@@ -117,3 +117,17 @@ The other commits' src, the C++ and simulator tests, and most new Python scripts
   `slow_standby_is_chosen_and_stops_a_group_of_three`. So does `commits_starve_on_a_link_of_9_kbit`.
 - `follower_that_is_behind_never_asks_for_a_repair` waits for its value to reach the data file before it spoils it.
 - `full_disk_stops_taking_deletes` runs on idle cores. It makes about 18,000 commits in turn on a loop device, and passed the runner's 400 s beside a saturated disk. There 61a13cab made 405 in 40 s, and the newest code 360.
+
+## Verdicts of the tester of the late fixes
+
+### Second reading by fix-late (at 5ff26671; read, and none of these scripts was run)
+- FullDiskIds.AreLetGoEarlyAndTheirResendsThenGetUnknown (52a25370): as strict. Same disk, commits and bounds, with the floor set by the test. The simulator is stricter without its excuse.
+- recovery/standbys_ids_do_not_give_way_to_a_commit: fair, but looser than the tester's. It would pass IDs that give way only after 29 s, or 22% of set-up commits refused. At 500,000 IDs (8 MB) the trigger may be missing, and nothing asserts that it is there.
+- tools/import_ignores_a_misspelled_condition: weaker by one case, on purpose: `fi_absent` is now ignored, so that line overwrites. Stricter by two slips and four look-alikes.
+- ec0f5fe3, the marks change no verdict, and `make test` still runs those scripts, last:
+  - members/slow_standby_is_chosen_and_stops_a_group_of_three: fair (15 s of waiting, on a slowed disk).
+  - transfers/returned_follower_falls_behind_again: fair in kind (ten samples of lag, on FUSE). The CI logs that I read predate its fix, so I do not know whether it passes on a busy machine.
+  - transfers/slow_follower_grinds_through_old_steps: fair (100 s for about 60 s of work).
+  - transfers/ships_miss_the_deltas_of_a_late_relay: not fair, since it compares ships with their relay, under the same load. 0e692090 has already made it the known issue `late-relay`, which is right.
+- ec0f5fe3, `until(spoil)`: as strict. A try that finds nothing writes nothing, the load goes on, and the verdict's 75 s begin afterwards.
+- journal/password-guesses.md: sound for the bound by address. "Any number" is really as many connections as the node takes, which is still far above 10 a second. The promise as quoted leaves out the first 50. It shows that some right passwords must wait, not that this wait is the least.
