@@ -131,3 +131,4 @@ The other commits' src, the C++ and simulator tests, and most new Python scripts
   - transfers/ships_miss_the_deltas_of_a_late_relay: not fair, since it compares ships with their relay, under the same load. 0e692090 has already made it the known issue `late-relay`, which is right.
 - ec0f5fe3, `until(spoil)`: as strict. A try that finds nothing writes nothing, the load goes on, and the verdict's 75 s begin afterwards.
 - journal/password-guesses.md: sound for the bound by address. "Any number" is really as many connections as the node takes, which is still far above 10 a second. The promise as quoted leaves out the first 50. It shows that some right passwords must wait, not that this wait is the least.
+- `returning_follower_holds_up_commits` failed on idle cores too, with a p99 of 2.59 s against 2, in one run of two. That is untraced. It is unchanged, but listed as open.
