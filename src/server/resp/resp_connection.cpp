@@ -12,6 +12,7 @@ namespace {
 
 constexpr resp::RequestLimits kLimits{kMaxRequestBytes, kMaxArguments, kMaxValueBytes};
 constexpr resp::RequestLimits kLimitsBeforeLogin{kAllowanceBytes / 2, 16};
+constexpr size_t kLittleReplyBytes = 64 * kKiB;
 
 // By its first bytes, which is all that there may be of it. An inline command's words have many spellings.
 bool may_begin_commit_with_id(Bytes input) {
@@ -86,14 +87,16 @@ bool RespConnection::handle(Arguments request) {
     const bool queued = transaction_ && command.kind != Kind::kSession;
     const bool plain = command.run == &RespConnection::plain_read;
     if (plain) require_plain_reads(command.name);
-    const bool looks_at_node = command.run == &RespConnection::exec
-                                   ? transaction_ && transaction_->waits_for_commits()
-                                   : !queued &&
-                                         (command.kind == Kind::kRead || command.kind == Kind::kOther) &&
-                                         !(plain && reads_in_line(request));
+    const bool looks_at_node =
+        command.run == &RespConnection::exec
+            ? transaction_ &&
+                  (transaction_->waits_for_commits() || !is_little(transaction_->likely_reply_bytes()))
+            : !queued && (command.kind == Kind::kRead || command.kind == Kind::kOther) &&
+                  !(plain && reads_in_line(request));
     if (looks_at_node && (wait_for_commits() || wait_for_confirmation(command))) return false;
-    if (queued && may_pile_up(command, request)) transaction_->expect_large_reply();
-    if (!queued && command.kind == Kind::kWrite && may_pile_up(command, request) && wait_for_commits())
+    if (queued) transaction_->expect_in_reply(bytes_piled_up_by(command, request));
+    if (!queued && command.kind == Kind::kWrite && !is_little(bytes_piled_up_by(command, request)) &&
+        wait_for_commits())
       return false;
     // PIN and INFO may show a later version, and no read after them may go back.
     if (command.kind == Kind::kOther) view_.reset();
@@ -178,34 +181,37 @@ bool RespConnection::reads_in_line(Arguments request) {
   // A longer run of reads is worth the wait for one sync, and would keep the writer from commits.
   constexpr unsigned kMostInARow = 16;
   return !pending_.empty() && reads_in_line_ < kMostInARow && reach_of(request) != Reach::kRanges &&
-         user()->has(Right::kWrite) && on_primary() && reads_little(request);
+         user()->has(Right::kWrite) && on_primary() && is_little(likely_reply_bytes(request));
 }
 
-// The writer makes the replies of a whole pipeline before any is sent.
-bool RespConnection::reads_little(Arguments request) try {
-  constexpr size_t kLittle = 64 * kKiB;
+// The writer makes the replies of a whole pipeline before any is sent. A commit is counted with one allowance
+// for its reply, so larger replies may have an eighth of the buffers.
+bool RespConnection::is_little(size_t reply_bytes) {
+  return reply_bytes <= kAllowanceBytes ||
+         (reply_bytes <= kLittleReplyBytes &&
+          pending_.size() * kLittleReplyBytes < context().budget.limit() / 8);
+}
+
+size_t RespConnection::likely_reply_bytes(Arguments request) try {
   constexpr size_t kMostKeys = 16;
-  if (request.size() > 1 + kMostKeys) return false;
+  if (request.size() > 1 + kMostKeys) return kMaxReplyBytes;
   const SnapshotPtr current = context().node.replica().view();
   const bool many = is_word(request[0], "MGET") || is_word(request[0], "READ");
   size_t bytes = 0;
   for (const Bytes key : request.subspan(1, many ? request.size() - 1 : 1))
     bytes += std::max(current->value_size(key, Access::kOfferIfPrompt).value_or(0), largest_pending_);
-  // A commit is counted with one allowance for its reply, so larger replies may have an eighth of the
-  // buffers.
-  return bytes <= kAllowanceBytes ||
-         (bytes <= kLittle && pending_.size() * kLittle < context().budget.limit() / 8);
+  return bytes;
 } catch (const NotCached&) {
-  return false;
+  return kMaxReplyBytes;
 } catch (const Error&) {
-  return false;
+  return kMaxReplyBytes;
 }
 
-bool RespConnection::may_pile_up(const Command& command, Arguments request) {
-  if (pending_.empty() || request.size() < 2) return false;
+size_t RespConnection::bytes_piled_up_by(const Command& command, Arguments request) {
+  if (pending_.empty() || request.size() < 2) return 0;
   const bool gives_values = command.kind == Command::Kind::kRead ||
                             (command.kind == Command::Kind::kWrite && write_gives_value(request));
-  return gives_values && !reads_little(request);
+  return gives_values ? likely_reply_bytes(request) : 0;
 }
 
 void RespConnection::plain_read(Arguments request) {

@@ -82,9 +82,11 @@ class RespConnection final : public Connection {
   void require_plain_reads(Bytes command);
   // Whether the writer should answer this read in its turn, so that the commits after it need not wait.
   bool reads_in_line(Arguments request);
-  bool reads_little(Arguments request);
-  // Whether the writer may make a large reply to it while those to earlier commits are unsent.
-  bool may_pile_up(const Command& command, Arguments request);
+  bool is_little(size_t reply_bytes);
+  // The most that a reply may have, if that is not quickly known.
+  size_t likely_reply_bytes(Arguments request);
+  // Of the values that the writer may put into its reply while those to earlier commits are unsent.
+  size_t bytes_piled_up_by(const Command& command, Arguments request);
   void queue(const Command& command, Arguments request);
   void add_to_transaction(const Command& command, Arguments request);
   void submit(std::shared_ptr<Transaction> transaction);

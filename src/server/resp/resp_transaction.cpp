@@ -67,6 +67,7 @@ void Transaction::queue_request(Arguments request, bool writes) {
 void Transaction::queue_reply(std::string reply) {
   if (dropped()) return;
   make_room(reply.size());
+  expect_in_reply(reply.size());
   queued_.emplace_back(std::move(reply));
 }
 

@@ -60,10 +60,11 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   // Whether EXEC waits for the connection's earlier commits. One that scans in the writer does, or a pipeline
   // of them would keep all other clients waiting.
   [[nodiscard]] bool waits_for_commits() const {
-    return writes_end_ == 0 || asks_for_earlier_read_ || reads_ranges() || may_read_much_;
+    return writes_end_ == 0 || asks_for_earlier_read_ || reads_ranges();
   }
-  // So does one whose reply may be large, or a pipeline's replies would not fit the buffers together.
-  void expect_large_reply() { may_read_much_ = true; }
+  // It also waits if these are many, or a pipeline's replies would not fit the buffers together.
+  [[nodiscard]] size_t likely_reply_bytes() const { return likely_reply_bytes_; }
+  void expect_in_reply(size_t bytes) { likely_reply_bytes_ += bytes; }
   // For a LASTREAD that comes before any read of its own.
   void follow(LastRead earlier) {
     if (asks_for_earlier_read_) earlier_read_ = earlier;
@@ -113,11 +114,11 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   Commit commit_;
   boost::container::small_vector<Queued, 1> queued_;
   size_t queued_bytes_ = 0;
+  size_t likely_reply_bytes_ = 0;
   size_t writes_end_ = 0;          // in queued_, past the last write
   Reach reach_ = Reach::kNothing;  // the furthest of its reads
   bool reads_ = false;             // also as part of a write
   bool gives_values_ = false;
-  bool may_read_much_ = false;
   bool asks_for_earlier_read_ = false;
   bool spoiled_ = false;
   bool names_id_ = false;  // also in a request that was dropped
