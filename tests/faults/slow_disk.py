@@ -14,9 +14,12 @@ KEYS = 100_000
 
 
 def mount():
+    """Reads are slow while the file SLOW exists, and hang while it begins with "o"."""
     backing, disk = f"{rig.TMP}/backing", f"{rig.TMP}/disk"
     os.mkdir(backing), os.mkdir(disk)
     source = (Path(faults.__file__).parent / "hung-disks/hanging_fs.c").read_text()
+    # Hung hints would take all of the mount's threads, and so hang every other call too.
+    source = source.replace('strstr(name, "apply")', '!strstr(name, "read-ahead")')
     Path(rig.TMP, "fs.c").write_text(
         source.replace("hang('r');", "if (access(fault, F_OK) == 0) usleep(8000);")
     )

@@ -523,6 +523,15 @@ bool Feed::wait_for_body() {
   return false;
 }
 
+void Feed::excuse_slow_work(const StepChain& whole, Instant last_disk_read) {
+  if (!active_ || silent_ || sending_) return;
+  const Instant now = context_.now();
+  const Instant began = std::min({picker_->busy_since(), chain_->busy_since(), whole.busy_since()});
+  // The follower allows for its pace, and may pay for each byte.
+  if (began > now - context_.tuning.report_interval - gate_.pace()) return;
+  if (now - std::max(began, last_disk_read) < context_.tuning.absent_after) wait_for_body();
+}
+
 void Feed::leave_bodies() {
   unapplied_.clear();
   set_aside_.reset();

@@ -54,6 +54,9 @@ class Feed {
   }
   // Tells the follower now and then that its data is being made. Returns false.
   bool wait_for_body();
+  // Does so while this node has long been encoding its next step, or weighing steps against a delta, unless
+  // the disk has hung. A slice waits for the `whole` database's chain too.
+  void excuse_slow_work(const StepChain& whole, Instant last_disk_read);
 
   // Where the follower will stand once it has applied all that is on its way.
   [[nodiscard]] Version version_sent() const { return position_ ? position_->version() : 0; }

@@ -449,6 +449,16 @@ void Source::review_absentees() {
   });
 }
 
+// A follower leaves a source that has newer versions, and sends neither them nor a reason.
+void Source::excuse_slow_work() {
+  if (children_.empty()) return;
+  const uint64_t pages = context_.replica.status().store.pages_read;
+  if (std::exchange(pages_read_, pages) != pages) last_disk_read_ = context_.now();
+  for (auto& [serial, child] : children_) {
+    if (child.feed) child.feed->excuse_slow_work(*live_, last_disk_read_);
+  }
+}
+
 void Source::tick() {
   time_unread();
   fleet_list_.tick();
@@ -478,6 +488,7 @@ void Source::tick() {
   spools_.tick();
   sealed();
   pump_all();
+  excuse_slow_work();
   advise();
   shed_children_ahead();
 }

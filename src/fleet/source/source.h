@@ -231,6 +231,7 @@ class Source {
   [[nodiscard]] Version version() const;
   void advise();
   void shed_children_ahead();
+  void excuse_slow_work();
 
   // In source_slices.cpp.
   [[nodiscard]] bool clips_for(const Child& child) const;
@@ -278,6 +279,8 @@ class Source {
   Instant stalled_;  // the start and the end of this node's last long pause
   Instant resumed_;
   Instant next_advice_;
+  uint64_t pages_read_ = 0;
+  Instant last_disk_read_;                 // when that last rose
   Instant last_fed_;                       // when this node was last not cut off
   std::map<uint64_t, Child> children_;     // by serial
   std::map<uint64_t, Route> routes_;       // by nonce

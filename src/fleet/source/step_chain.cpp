@@ -82,7 +82,7 @@ void StepChain::move_head(SealedPtr to) {
 }
 
 void StepChain::encode_step() {
-  encoding_ = true;
+  encoding_ = context_.now();
   due_ = context_.now() + interval_;
   const auto raw_bytes = std::make_shared<uint64_t>();
   const auto patches = std::make_shared<Message>();
@@ -114,7 +114,7 @@ void StepChain::encode_step() {
        patches](std::expected<std::optional<LiveStep>, Error> step) {
         const auto chain = weak.lock();
         if (!chain) return;
-        chain->encoding_ = false;
+        chain->encoding_.reset();
         if (step && *step) chain->kept_->bridge_gap_to(chain->head_);
         chain->move_head(target);
         chain->head_since_ = began;

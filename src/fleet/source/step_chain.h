@@ -28,6 +28,8 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   [[nodiscard]] Duration pace() const { return pace_; }
   // When the head was the newest version.
   [[nodiscard]] Instant head_since() const { return head_since_; }
+  // Since when it has been encoding a step, or Instant::max().
+  [[nodiscard]] Instant busy_since() const { return encoding_.value_or(Instant::max()); }
   // Between steps: the pace, or less while that would make them too large.
   [[nodiscard]] Duration interval() const { return interval_; }
   [[nodiscard]] Surveyor& surveyor() const { return home_.surveyor; }
@@ -78,7 +80,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   Instant head_since_;
   std::shared_ptr<void> hold_;  // of a head that stays for a whole pace
   SealedPtr newest_;
-  bool encoding_ = false;
+  std::optional<Instant> encoding_;  // since
   Instant due_;
   Version hurried_to_ = 0;
   std::optional<Instant> last_followed_;

@@ -123,7 +123,7 @@ unsigned StepPicker::gain_from_disk(unsigned usual) const {
 bool StepPicker::reads_its_disk() const { return cache_bytes_ != 0 && context_.data_outgrows(cache_bytes_); }
 
 void StepPicker::weigh(Weights weights) {
-  busy_ = true;
+  busy_ = context_.now();
   const auto delta = std::make_shared<DeltaSurvey>(Floors(weights.from));
   const auto done = [this, delta, weights](const SealedPtr& last) {
     Weights& known = weights_.emplace(weights);
@@ -132,7 +132,7 @@ void StepPicker::weigh(Weights weights) {
       known.steps = chain_.kept().backlog(known.from, known.to).value_or(known.steps);
       known.delta.emplace(delta->size()).bytes += encode_frame(BodyStart{.offer = {last->position}})->size();
     }
-    busy_ = false;
+    busy_.reset();
     ready_();
   };
   weighing_ = chain_.surveyor().add(
@@ -147,20 +147,22 @@ StepPicker::Pick StepPicker::from_file(const Point& at) {
     return {&*found};
   if (busy_) return {.pending = true};
   if (std::exchange(loaded_for_, at.version) == at.version) return {};
-  busy_ = chain_.kept().load(at.version, [weak = weak_from_this(), at](std::vector<LiveStep> steps) {
-    const auto self = weak.lock();
-    if (!self) return;
-    // Each follower has its own copy, so it keeps no more than its link buffers.
-    self->loaded_.clear();
-    for (size_t bytes = 0; LiveStep & step : steps) {
-      if (step.base.version < at.version || bytes >= 4 * self->context_.tuning.piece_bytes) continue;
-      bytes += step.frame->size();
-      self->loaded_.push_back(std::move(step));
-    }
-    self->busy_ = false;
-    self->ready_();
-  });
-  return {.pending = busy_};
+  const bool loads =
+      chain_.kept().load(at.version, [weak = weak_from_this(), at](std::vector<LiveStep> steps) {
+        const auto self = weak.lock();
+        if (!self) return;
+        // Each follower has its own copy, so it keeps no more than its link buffers.
+        self->loaded_.clear();
+        for (size_t bytes = 0; LiveStep & step : steps) {
+          if (step.base.version < at.version || bytes >= 4 * self->context_.tuning.piece_bytes) continue;
+          bytes += step.frame->size();
+          self->loaded_.push_back(std::move(step));
+        }
+        self->busy_.reset();
+        self->ready_();
+      });
+  if (loads) busy_ = context_.now();
+  return {.pending = loads};
 }
 
 }  // namespace tidemark

@@ -26,6 +26,8 @@ class StepPicker : public std::enable_shared_from_this<StepPicker> {
 
   // `blind` says that the steps would go with their leaf patches.
   Pick next(const Point& at, Duration pace, bool blind);
+  // Since when it has been weighing or fetching, or Instant::max().
+  [[nodiscard]] Instant busy_since() const { return busy_.value_or(Instant::max()); }
   [[nodiscard]] bool reads_its_disk() const;
   [[nodiscard]] StepSpeed& speed() { return speed_; }
   // Whether the last pick was of a step that is out of the ring's reach, or of a bridge.
@@ -57,7 +59,7 @@ class StepPicker : public std::enable_shared_from_this<StepPicker> {
   const uint64_t cache_bytes_;
   const std::function<void()> ready_;
   StepSpeed speed_{context_};
-  bool busy_ = false;
+  std::optional<Instant> busy_;  // since
   bool goes_by_old_steps_ = false;
   Surveyor::Ticket weighing_;
   std::optional<Weights> weights_;
