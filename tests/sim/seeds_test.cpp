@@ -16,6 +16,8 @@ void run_and_reach_the_whole_store(Tally (*run)(uint64_t), uint64_t seeds) {
   }
   for (const char* event : {"patched pages at the end", "dictionaries at the end", "pages moved"})
     EXPECT_GT(all[event], 0) << event;
+  // Such a run checks nothing from there on.
+  EXPECT_LE(all["runs ended by the known issue version-given-twice"], 2);
 }
 
 TEST_F(Seeds, Store) { run_and_reach_the_whole_store(run_store_seed, 100); }

@@ -48,7 +48,10 @@ class Cluster {
   bool audit(Machine& machine, const Snapshot& snapshot, bool whole);
 
   Machine& primary() { return *primary_; }
-  void set_primary(Machine& machine) { primary_ = &machine; }
+  void set_primary(Machine& machine) {
+    primary_ = &machine;
+    machine.has_been_primary = true;
+  }
   Machine& follower(size_t index = 0) { return machines[index + 1]; }
 
   void note(const std::string& event, std::string_view subject = {});

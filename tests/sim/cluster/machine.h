@@ -65,6 +65,7 @@ class Machine {
   SimDisk disk;
   FaultyClock clock;
   bool is_primary = false;
+  bool has_been_primary = false;
   // With either, it is a member of a group, and has the primary's key.
   Coordinator* coordinator = nullptr;
   std::vector<std::string> members;

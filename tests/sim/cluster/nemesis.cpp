@@ -80,8 +80,11 @@ Tally Nemesis::run() try {
   cluster_.tally["simulated seconds"] = (cluster_.clock.now() - SimClock().now()) / 1s;
   return std::move(cluster_.tally);
 } catch (const JumpedBelowUnheard& known) {
-  // With right clocks no version is ever ahead of one.
-  if (std::ranges::none_of(records_, [](const auto& each) { return each.second.clock_jumped; })) throw;
+  // Only a primary's clock goes into versions, and while those are right no version is ahead of one.
+  const auto led_with_wrong_clock = [](const auto& each) {
+    return each.first->has_been_primary && each.second.clock_jumped;
+  };
+  if (std::ranges::none_of(records_, led_with_wrong_clock)) throw;
   cluster_.note("runs ended by the known issue version-given-twice", known.what());
   return std::move(cluster_.tally);
 }

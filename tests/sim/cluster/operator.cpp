@@ -116,7 +116,7 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
     const bool known = backup || !machine.may_hold_lost_commits;
     if (restored.jump)
       cluster.auditor.history_jumped(known ? std::optional(restored.from) : std::nullopt, *restored.jump,
-                                     knew, clock);
+                                     std::max(knew, restored.from), clock);
     machine.may_hold_lost_commits = false;
   });
   machine.disk.remove_tree(file.parent_path());
@@ -185,9 +185,10 @@ bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vect
   if (peers) cluster.stop(successor, Stop::kClean);
   if (!promoted) return false;
   cluster.note("promotions", successor.name);
-  cluster.auditor.history_jumped(promoted->from, promoted->jump.value(), knew, clock);
   successor.is_primary = true;
   cluster.set_primary(successor);
+  cluster.auditor.history_jumped(promoted->from, promoted->jump.value(), std::max(knew, promoted->from),
+                                 clock);
   return true;
 }
 
