@@ -276,12 +276,16 @@ Restored restore_member(Environment environment, const ReplicaOptions& options,
   return restored;
 }
 
-std::vector<std::string> addresses_of_seats(Environment environment, const ReplicaOptions& options) {
+std::optional<std::vector<std::string>> addresses_of_seats(Environment environment,
+                                                           const ReplicaOptions& options) {
+  Disk& disk = environment.disk;
+  const WitnessFile witness(disk, options.state_directory, options.directory);
   std::vector<std::string> addresses;
-  if (!environment.disk.exists(options.directory / kMemberFile)) return addresses;
-  const WitnessFile witness(environment.disk, options.state_directory, options.directory);
-  const MemberFiles files(environment, options.directory, witness.path(), options.store.log_segment_bytes);
-  for (const Member& member : files.config().members) addresses.push_back(member.fleet_address);
+  if (disk.exists(options.directory / kMemberFile)) {
+    const MemberFiles files(environment, options.directory, witness.path(), options.store.log_segment_bytes);
+    for (const Member& member : files.config().members) addresses.push_back(member.fleet_address);
+  }
+  if (addresses.empty() && !has_marks_beside(disk, witness.path())) return std::nullopt;
   return addresses;
 }
 

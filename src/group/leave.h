@@ -18,8 +18,9 @@ Restored restore_member(Environment environment, const ReplicaOptions& options,
                         const std::optional<BackupSource>& backup = {}, const RestoreProgress& progress = {},
                         const RestoreChecks& checks = {});
 
-// As a stopped member last knew them, with its own. None if the directory is no member's.
-std::vector<std::string> addresses_of_seats(Environment environment, const ReplicaOptions& options);
+// As a stopped member last knew them, with its own: empty if it has lost its files. Nothing for no member.
+std::optional<std::vector<std::string>> addresses_of_seats(Environment environment,
+                                                           const ReplicaOptions& options);
 
 // What a stopped member has, to compare with its followers.
 // Nothing if it has no version, or an earlier restore has gone too far to be taken back.

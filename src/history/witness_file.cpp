@@ -96,6 +96,10 @@ std::array<Path, 4> marks_beside(const Path& witness) {
           Path(witness) += ".member-room"};
 }
 
+bool has_marks_beside(Disk& disk, const Path& witness) {
+  return std::ranges::any_of(marks_beside(witness), [&](const Path& mark) { return disk.exists(mark); });
+}
+
 WitnessFile::WitnessFile(Disk& disk, const Path& state_directory, const Path& directory,
                          std::shared_ptr<spdlog::logger> log)
     : disk_(disk),

@@ -23,6 +23,7 @@ namespace tidemark {
 
 // What a group's member keeps beside its witness: its mark, its two live marks, and room for those.
 std::array<Path, 4> marks_beside(const Path& witness);
+bool has_marks_beside(Disk& disk, const Path& witness);
 
 class WitnessFile {
  public:

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <atomic>
+#include <set>
 
 #include "base/printable.h"
 #include "fleet/network.h"
@@ -10,10 +11,19 @@
 
 namespace tidemark {
 
-void refuse_while_members_run(const FleetAccess& fleet, const ReplicaOptions& options) {
+void refuse_while_members_run(const FleetAccess& fleet, const ReplicaOptions& options,
+ const std::vector<std::string>& peers) {
   constexpr Duration kTimeToAnswer = std::chrono::seconds(5);
-  const std::vector<std::string> addresses = group::addresses_of_seats(fleet.environment, options);
-  if (addresses.empty()) return;
+  const auto seats = group::addresses_of_seats(fleet.environment, options);
+  if (!seats) return;
+  std::set<std::string> addresses(seats->begin(), seats->end());
+  addresses.insert(peers.begin(), peers.end());
+  if (addresses.empty()) {
+    fail(Code::kReadOnly,
+         "it was a member, and no longer knows where the others are, whose commits would be abandoned. "
+         "Nothing was restored. To rejoin them, just start it. To restore the whole group, stop every "
+         "member, and give their fleet addresses in --peers");
+  }
   const auto loop = fleet.scheduler.make_executor("fleet", 1);
   std::map<std::string, std::unique_ptr<Link>> links;
   std::vector<std::string> running;

@@ -212,7 +212,7 @@ Succeeded promote(const FleetAccess& fleet, const NodeOptions& node, const Prima
 
 Succeeded restore_primary(const FleetAccess& fleet, const NodeOptions& node, const PrimaryKey& key,
                           const SuccessionOptions& options) {
-  if (options.abandon) refuse_while_members_run(fleet, replica_options(node));
+  if (options.abandon) refuse_while_members_run(fleet, replica_options(node), options.peers);
   return Succession(fleet, node, key, options).restore();
 }
 

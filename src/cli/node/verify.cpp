@@ -45,6 +45,8 @@ void require_nothing_lost(const ReplicaOptions& options, const DirectoryReport& 
     }
   } else if (is_library_directory(*disk, directory)) {
     shown = shown_by_library(*disk, options.state_directory, directory);
+  } else if (const auto record = WitnessFile(*disk, options.state_directory, directory).read()) {
+    shown = record->shown.version;  // an empty store names no database
   }
   if (held >= shown) return;
   fail(Code::kCorrupt,

@@ -51,6 +51,8 @@ Compacted compact_directory(Environment environment, const ReplicaOptions& optio
     const auto record = witness.emplace(disk, options.state_directory, directory).read();
     if (const auto history = StoredHistory::of(label))
       shown = Standing(database_id_of(history->key), record).record().shown.version;
+    else if (record)
+      shown = record->shown.version;  // an empty store names no database
     done.lacks_witness = !record;
   }
   const Version reach = witness && role.reach ? role.reach(witness->path(), label) : 0;

@@ -290,10 +290,7 @@ class StoppedNode {
   }
 
   // Its group may have gone on without it.
-  [[nodiscard]] bool was_member() const {
-    return std::ranges::any_of(marks_beside(witness_file_.path()),
-                               [&](const Path& mark) { return environment_.disk.exists(mark); });
-  }
+  [[nodiscard]] bool was_member() const { return has_marks_beside(environment_.disk, witness_file_.path()); }
 
   // Whether its witness is a lone primary's and sound, and knows of every jump that is kept.
   [[nodiscard]] bool led_to(const Kept& kept) const {
