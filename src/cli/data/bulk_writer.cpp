@@ -13,18 +13,41 @@ constexpr uint64_t kIdsReserved = 128;
 
 std::string commit_id(uint64_t run, uint64_t number) { return fmt::format("import-{:x}-{}", run, number); }
 
-}  // namespace
+std::string guarded_stem(const ImportNote& note) {
+  return commit_id(note.open.run, note.committed.records) + "-if";
+}
 
-void shut_out(LastingClient& primary, const OpenCommits& commits) {
+// Sends an empty commit under each ID from `first` up to `end`.
+void use_up(LastingClient& primary, uint64_t first, uint64_t end,
+            const std::function<std::string(uint64_t)>& id_of) {
+  if (first >= end) return;
   Client& client = primary.connection();
   // An ID that the primary has forgotten is taken again, to no effect, since the range is empty.
   const std::string since = fmt::to_string(client.call({"VERSION"}).elements.at(0).integer);
-  for (uint64_t number = commits.first; number < commits.end; ++number)
-    client.send({"COMMIT", "ID", commit_id(commits.run, number), "SINCE", since, "DELRANGE", "a", "a"});
-  for (uint64_t number = commits.first; number < commits.end; ++number) {
+  for (uint64_t number = first; number < end; ++number)
+    client.send({"COMMIT", "ID", id_of(number), "SINCE", since, "DELRANGE", "a", "a"});
+  for (uint64_t number = first; number < end; ++number) {
     if (const Reply reply = client.receive(); !reply.text.starts_with(code_name(Code::kIdReused)))
       reply.throw_if_error();
   }
+}
+
+void shut_out_plain(LastingClient& primary, const OpenCommits& commits) {
+  use_up(primary, commits.first, commits.end, [&](uint64_t number) { return commit_id(commits.run, number); });
+}
+
+// They were sent as one commit, and then perhaps each alone.
+void shut_out_guarded(LastingClient& primary, const ImportNote& note) {
+  if (note.guarded.records <= note.committed.records) return;
+  use_up(primary, 0, note.guarded.records - note.committed.records + 1,
+         [&](uint64_t number) { return fmt::format("{}{}", guarded_stem(note), number); });
+}
+
+}  // namespace
+
+void shut_out(LastingClient& primary, const ImportNote& note) {
+  shut_out_plain(primary, note.open);
+  shut_out_guarded(primary, note);
 }
 
 BulkWriter::BulkWriter(LastingClient& primary, Path note_path, ImportNote done)
@@ -55,6 +78,8 @@ void BulkWriter::send(const ImportNote& reached) {
   const std::lock_guard lock(pipeline_mutex_);
   take_replies(kBytesInFlight);
   if (sent_.empty()) require_kept();
+  // The input was edited, and has plain records where the earlier import sent ones with conditions.
+  if (just_resumed_ && sent_.empty()) shut_out_guarded(primary_, done_);
   if (next_id_ >= resent_end_ || !resend(reached)) {
     end_resending();
     reserve_id();
@@ -98,7 +123,7 @@ bool BulkWriter::resend(const ImportNote& reached) {
 
 void BulkWriter::end_resending() {
   if (next_id_ >= resent_end_) return;
-  shut_out(primary_, {run_, next_id_, resent_end_});
+  shut_out_plain(primary_, {run_, next_id_, resent_end_});
   next_id_ = resent_end_;
 }
 
@@ -123,7 +148,7 @@ void BulkWriter::commit_apart(
   };
   save();
   require_kept();
-  const Version made = commit(commit_id(run_, done_.committed.records) + "-if",
+  const Version made = commit(guarded_stem(done_),
                               just_resumed_ ? std::max(done_.version, done_.began) : seen_, seen_);
   advance_note(reached, std::max(done_.version, made));
   save();

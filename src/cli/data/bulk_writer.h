@@ -15,8 +15,8 @@ namespace tidemark::cli {
 
 constexpr auto kNoteAdvice = "cannot note the progress, so give another --state-dir";
 
-// Once it returns, each of them has taken effect or never will.
-void shut_out(LastingClient& primary, const OpenCommits& commits);
+// Once it returns, each commit that the note's import may have sent has taken effect or never will.
+void shut_out(LastingClient& primary, const ImportNote& note);
 
 class BulkWriter {
  public:
@@ -29,8 +29,9 @@ class BulkWriter {
   void send(const ImportNote& reached);
   // As send(), and waits for that.
   void finish(const ImportNote& reached);
-  // After finish(), for commits of the caller's own. It gets the start of their IDs and their SINCE, which
-  // hold for a resume too, and returns the last version that it made, or 0.
+  // After finish(), for commits of the caller's own, at most one more than its records. It gets their SINCE,
+  // and the start of their IDs, which it numbers from 0. Both hold for a resume too. It returns the last
+  // version that it made, or 0.
   void commit_apart(const ImportNote& reached,
                     const std::function<Version(Bytes id, Version since, Version present)>& commit);
   // The last call, after a failure too. Returns the note, saved.

@@ -89,8 +89,8 @@ class Importer {
            "the primary no longer shows version {} of the earlier import: run again without --resume",
            earlier_.version);
     }
-    for (const OpenCommits& commits : slot_->open_commits()) {
-      if (commits.run != earlier_.open.run) shut_out(*primary_, commits);
+    for (const ImportNote& note : slot_->ended()) {
+      if (note.open.run != earlier_.open.run) shut_out(*primary_, note);
     }
     writer_.emplace(*primary_, slot_->path(), earlier_);
     guarded_.emplace(*primary_);

@@ -85,7 +85,7 @@ void ImportSlot::lock(const Path& first, bool resume) {
       if (resume) fail(Code::kInvalid, "an import of this input is still running: stop it before --resume");
       continue;
     }
-    if (const auto note = load_if_sound(path)) open_commits_.push_back(note->open);
+    if (const auto note = load_if_sound(path)) ended_.push_back(*note);
     if (lock_) continue;
     lock_ = std::move(file);
     path_ = path;

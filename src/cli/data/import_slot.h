@@ -16,8 +16,8 @@ class ImportSlot {
   [[nodiscard]] const Path& path() const { return path_; }
   // What --resume goes on from, and else empty. Nothing if the earlier imports began with other records.
   [[nodiscard]] const std::optional<ImportNote>& earlier() const { return earlier_; }
-  // What the imports of this input that have ended may still have under way.
-  [[nodiscard]] const std::vector<OpenCommits>& open_commits() const { return open_commits_; }
+  // Of the imports of this input that have ended, which may still have commits under way.
+  [[nodiscard]] const std::vector<ImportNote>& ended() const { return ended_; }
 
  private:
   [[nodiscard]] bool starts_over(const std::vector<AttemptNote>& attempts, Bytes address,
@@ -27,7 +27,7 @@ class ImportSlot {
   Path path_;
   std::unique_ptr<File> lock_;
   std::optional<ImportNote> earlier_ = ImportNote{};
-  std::vector<OpenCommits> open_commits_;
+  std::vector<ImportNote> ended_;
 };
 
 }  // namespace tidemark::cli

@@ -31,4 +31,5 @@ for node in follower, standby:
         node.start().stop()
     codes[node.name], said = node.tool("verify")
     print(said)
+    codes[f"{node.name}, compact"] = node.tool("compact")[0]
 finish(set(codes.values()) == {3}, f"verify of nodes that lack version {version} exits with {codes}")
