@@ -12,7 +12,7 @@
 namespace tidemark {
 
 void refuse_while_members_run(const FleetAccess& fleet, const ReplicaOptions& options,
- const std::vector<std::string>& peers) {
+                              const std::vector<std::string>& peers) {
   constexpr Duration kTimeToAnswer = std::chrono::seconds(5);
   const auto seats = group::addresses_of_seats(fleet.environment, options);
   if (!seats) return;

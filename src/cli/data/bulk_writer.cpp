@@ -33,7 +33,8 @@ void use_up(LastingClient& primary, uint64_t first, uint64_t end,
 }
 
 void shut_out_plain(LastingClient& primary, const OpenCommits& commits) {
-  use_up(primary, commits.first, commits.end, [&](uint64_t number) { return commit_id(commits.run, number); });
+  use_up(primary, commits.first, commits.end,
+         [&](uint64_t number) { return commit_id(commits.run, number); });
 }
 
 // They were sent as one commit, and then perhaps each alone.
@@ -127,6 +128,13 @@ void BulkWriter::end_resending() {
   next_id_ = resent_end_;
 }
 
+void BulkWriter::note_input_end(const RecordPrefix& end) {
+  const std::lock_guard lock(note_mutex_);
+  done_.input_end = end;
+  is_saved_ = false;
+  save_note();
+}
+
 void BulkWriter::finish(const ImportNote& reached) {
   send(reached);
   const std::lock_guard lock(pipeline_mutex_);
@@ -148,8 +156,8 @@ void BulkWriter::commit_apart(
   };
   save();
   require_kept();
-  const Version made = commit(guarded_stem(done_),
-                              just_resumed_ ? std::max(done_.version, done_.began) : seen_, seen_);
+  const Version made =
+      commit(guarded_stem(done_), just_resumed_ ? std::max(done_.version, done_.began) : seen_, seen_);
   advance_note(reached, std::max(done_.version, made));
   save();
 }
@@ -197,10 +205,12 @@ void BulkWriter::advance_note(const ImportNote& reached, Version version) {
   const OpenCommits open{.run = run_, .first = next_id_ - sent_.size(), .end = done_.open.end};
   const Version began = done_.began;
   const RecordPrefix guarded = done_.guarded;
+  const RecordPrefix input_end = done_.input_end;
   just_resumed_ &= reached.committed.records == done_.committed.records;
   done_ = reached;
   done_.began = began;
   done_.guarded = guarded;
+  done_.input_end = input_end;
   done_.version = version;
   done_.open = open;
   is_saved_ = false;

@@ -27,6 +27,8 @@ class BulkWriter {
   bool put(Bytes key, std::optional<Bytes> value);
   // Commits the records so far. The note becomes `reached` once the primary has them.
   void send(const ImportNote& reached);
+  // Before the last commits, so that a resume can cut them alike although the input has grown.
+  void note_input_end(const RecordPrefix& end);
   // As send(), and waits for that.
   void finish(const ImportNote& reached);
   // After finish(), for commits of the caller's own, at most one more than its records. It gets their SINCE,

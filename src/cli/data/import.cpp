@@ -138,10 +138,15 @@ class Importer {
            file_.name());
     }
     // Everything before a bad line goes in, so that the outcome does not depend on where commits were cut.
+    writer_->note_input_end(read_);
+    commit_all(!bad_input);
+    if (bad_input) std::rethrow_exception(bad_input);
+  }
+
+  void commit_all(bool finished) {
     commit_guarded(read_);
     if (sorter_) commit_sorted(read_);
-    writer_->finish({.committed = read_, .finished = !bad_input});
-    if (bad_input) std::rethrow_exception(bad_input);
+    writer_->finish({.committed = read_, .finished = finished});
   }
 
   void take(Bytes key, RecordValue value, const Guard& guard) {
@@ -156,9 +161,9 @@ class Importer {
     }
     if (read_.records > earlier_.committed.records) {
       guard ? take_guarded(key, value, guard, before) : take_plain(key, value, before);
-    } else if (!guard) {
-      last_key_ = key;
+      if (read_.matches(earlier_.input_end)) commit_all(false);
     }
+    if (!guard) last_key_ = key;
     if (file_.bytes_read() != reported_bytes_)
       progress_.update(reported_bytes_ = file_.bytes_read(), file_.fraction());
     is_taking_ = false;
@@ -169,7 +174,6 @@ class Importer {
     const bool was_sorted = read_.records <= earlier_.sorted.records;
     if (!sorter_ && (was_sorted || (command_.sort && key < last_key_))) start_sorting(before);
     if (!sorter_) {
-      last_key_ = key;
       if (writer_->put(key, value)) writer_->send({.committed = read_});
     } else if (!was_sorted || key > earlier_.last_sorted_key) {
       with_advice(kSortAdvice, [&] { sorter_->add(key, value); });

@@ -69,6 +69,7 @@ std::optional<ImportNote> ImportNote::load(const Path& path) {
   for (uint64_t* number : {&note.committed.digest, &note.sorted.digest, &note.began})
     *number = reader.varint();
   note.guarded = reader.fixed<RecordPrefix>();
+  if (!reader.done()) note.input_end = reader.fixed<RecordPrefix>();
   return note;
 }
 
@@ -82,6 +83,7 @@ void ImportNote::save(const Path& path) const {
   put_varint(content, static_cast<uint64_t>(finished));
   for (const uint64_t number : {committed.digest, sorted.digest, began}) put_varint(content, number);
   put_fixed(content, guarded);
+  put_fixed(content, input_end);
   save_note(path, kImportEnvelope, content);
 }
 

@@ -40,6 +40,8 @@ struct ImportNote {
   Version began = 0;      // the primary's, before the first commit
   // Ends the records with conditions that may have been sent after `committed`.
   RecordPrefix guarded{};
+  // Where the input ended, and so cut the last commits short.
+  RecordPrefix input_end{};
 
   static std::optional<ImportNote> load(const Path& path);
   void save(const Path& path) const;

@@ -1,8 +1,8 @@
-"""An import's link stalls under a commit, and the import gives up. It is run again without --resume, which "shuts out
-the failed one's commits that are still on their way". A key's last record must win.
+"""An import's link stalls under a commit, and the import gives up. It is run again without --resume, which
+"shuts out the failed one's commits that are still on their way". A key's last record must win.
 
-The input books 100 slots if they are free, and cancels the bookings further down. The link delivers the first run's
-commit once the second run is done, as TCP does after an outage.
+The input books 100 slots if they are free, and cancels the bookings further down. The link delivers the first
+run's commit once the second run is done, as TCP does after an outage.
 
 CONTROL=1 books without the condition.
 """
@@ -51,6 +51,7 @@ time.sleep(2)
 later, _, after, _ = primary.call("RANGE", "", "")
 finish(
     later == version and not before and not after,
-    f"the second import exited 0 at version {version} with {len(before) // 2} slots booked; with no command running,"
+    f"the second import exited 0 at version {version} with {len(before) // 2} slots booked; with no command"
+    f" running,"
     f" the primary then went to version {later}, and {len(after) // 2} cancelled bookings are back",
 )

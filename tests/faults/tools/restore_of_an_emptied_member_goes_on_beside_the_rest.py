@@ -1,7 +1,7 @@
 """`restore --from --force` on a member whose DIR was emptied must not go on while the other members run.
 
-They would acknowledge commits that its jump abandons, and be fenced once it starts. It must work once they have
-stopped, and are named. CONTROL=1 leaves DIR as it is.
+They would acknowledge commits that its jump abandons, and be fenced once it starts. It must work once they
+have stopped, and are named. CONTROL=1 leaves DIR as it is.
 """
 import os
 import shutil
@@ -34,4 +34,7 @@ codes = [restore(), restore(*peers)]
 for each in others:
     each.kill()
 codes.append(restore(*peers))
-finish(codes == [6, 6, 0], f"restore exits with {codes}: beside the others, with --peers too, and once they have stopped")
+finish(
+    codes == [6, 6, 0],
+    f"restore exits with {codes}: beside the others, with --peers too, and once they have stopped",
+)

@@ -1,7 +1,8 @@
-"""`verify` calls a member and a follower sound that have lost all their data, though their witnesses name a version.
+"""`verify` calls a member and a follower sound that have lost all their data, though their witnesses name a
+version.
 
-Each was started once on its emptied DIR, as after a disk that did not mount, and reached nobody. CONTROL=1 puts an
-old copy of DIR back instead, for which `verify` exits with 3.
+Each was started once on its emptied DIR, as after a disk that did not mount, and reached nobody. CONTROL=1
+puts an old copy of DIR back instead, for which `verify` exits with 3.
 """
 import shutil
 
