@@ -47,7 +47,8 @@ CommitResult answer_again(const IdOutcome& first, const Commit& commit) {
   }
   if (same) {
     return refusal(Code::kConflict,
-                   "a condition of this commit did not hold at version {}; read again, and try with a new ID",
+                   "a condition of this commit did not hold at version {}, or could not be decided; read "
+                   "again, and try with a new ID",
                    first.version);
   }
   return refusal(Code::kIdReused,

@@ -23,6 +23,7 @@ bool GuardedWriter::put(Bytes key, RecordValue value, const Guard& guard) {
   if (guard.unwritten_since)
     words.insert(words.end(), {"IFUNWRITTEN", record.key, std::to_string(*guard.unwritten_since)});
   bytes_ += key.size() + value.value_or("").size();
+  record.may_be_undecided = guard.unwritten_since.has_value();
   for (const std::string& word : words) bytes_ += word.size();
   return bytes_ >= kCommitBytes || records_.size() >= kCommitRecords;
 }
@@ -52,15 +53,34 @@ Version GuardedWriter::commit(Bytes id, Version since, Version present) {
         refused.emplace_back(record, outcome);
     }
   }
+  find_reasons(refused);
   report(refused);
   return version;
+}
+
+// The primary keeps no reason with an ID, so the conditions are tried again, with nothing to write.
+void GuardedWriter::find_reasons(Refused& refused) {
+  for (auto& [record, outcome] : refused) {
+    if (outcome != Outcome::kRefusedEarlier) continue;
+    if (!record->may_be_undecided) {
+      outcome = Outcome::kChanged;
+      continue;
+    }
+    std::vector<Bytes> words{"COMMIT", "DELRANGE", "a", "a"};
+    words.insert(words.end(), record->conditions.begin(), record->conditions.end());
+    primary_.connection().send(words);
+  }
+  for (auto& [record, outcome] : refused) {
+    if (Version unused = 0; outcome == Outcome::kRefusedEarlier)
+      outcome = receive(unused) == Outcome::kChanged ? Outcome::kChanged : Outcome::kUndecided;
+  }
 }
 
 void GuardedWriter::send(std::span<const Record> records, Bytes id, Version since) {
   const std::string since_text = std::to_string(since);
   std::vector<Bytes> words{"COMMIT"};
   if (!id.empty()) words.insert(words.end(), {"ID", id, "SINCE", since_text});
-  for (const auto& [key, value, conditions] : records) {
+  for (const auto& [key, value, conditions, may_be_undecided] : records) {
     words.insert(words.end(), conditions.begin(), conditions.end());
     words.insert(words.end(), {value ? "PUT" : "DEL", Bytes(key)});
     if (value) words.emplace_back(*value);
@@ -71,9 +91,10 @@ void GuardedWriter::send(std::span<const Record> records, Bytes id, Version sinc
 GuardedWriter::Outcome GuardedWriter::receive(Version& version) {
   const Reply reply = primary_.connection().receive();
   if (reply.is_error() && reply.text.starts_with(code_name(Code::kConflict))) {
-    // The key comes before, in quotes.
-    const bool undecided = reply.text.find(kUndecided, reply.text.rfind('"')) != Bytes::npos;
-    return undecided ? Outcome::kUndecided : Outcome::kChanged;
+    // The key comes before, in quotes. The answer to a repeat has neither.
+    const size_t key_end = reply.text.rfind('"');
+    if (key_end == Bytes::npos) return Outcome::kRefusedEarlier;
+    return reply.text.find(kUndecided, key_end) != Bytes::npos ? Outcome::kUndecided : Outcome::kChanged;
   }
   if (reply.is_error() && reply.text.starts_with(code_name(Code::kIdReused))) {
     fail(Code::kInvalid,

@@ -25,13 +25,15 @@ class GuardedWriter {
     std::string key;
     std::optional<std::string> value;
     std::vector<std::string> conditions;  // as words of COMMIT
+    bool may_be_undecided = false;
   };
 
-  enum class Outcome : uint8_t { kMade, kChanged, kUndecided };
+  enum class Outcome : uint8_t { kMade, kChanged, kUndecided, kRefusedEarlier };
   using Refused = std::vector<std::pair<const Record*, Outcome>>;
 
   void send(std::span<const Record> records, Bytes id, Version since);
   Outcome receive(Version& version);
+  void find_reasons(Refused& refused);
   void report(const Refused& refused);
 
   LastingClient& primary_;
