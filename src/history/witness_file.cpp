@@ -151,6 +151,8 @@ void WitnessFile::move_from(const Path& former_file, const Path& former) {
   const auto locked_meanwhile = std::move(file_);
   load(former_file, former);
   if (record_ && !last_.before_canaries) write(*record_, {});
+  named_tally_.remove_folder();
+  named_tally_ = {disk_, path_};
   remove_canaries(disk_, former_file);
   // They go first, since nothing leads to them once the witness has gone.
   const auto former_marks = marks_beside(former_file);
@@ -200,12 +202,16 @@ void WitnessFile::load(const Path& file, const Path& last_ran_at) {
         {most_copies, copies_run, newest->copies, FarCount{disk_, path_, directory_, record}.read()});
   }
   const std::optional<FileTally> tally = file_->tally();
-  const FileTally reached = tally.value_or(FileTally());
+  named_tally_ = {disk_, file};
+  const bool names_a_file = newest && !newest->canary.none() && !newest->tally_file.none();
+  const std::optional<FileTally> named = names_a_file ? named_tally_.find(newest->tally_file) : FileTally();
+  const FileTally reached = std::max(tally, named).value_or(FileTally());
   // An older release knows no count, and as with a canary its restore may have come after one.
   const bool superseded = newest && newest->copies < copies_run &&
                           (!newest->before_canaries ||
                            has_copy_count_since(disk_, file, directory_, newest->record.shown.version));
-  const bool copied = superseded || (newest && is_a_copy(disk_, file, *newest, tally));
+  const bool copied = superseded || (newest && (!named || named->front() > newest->sequence ||
+                                                is_a_copy(disk_, file, *newest, tally)));
   if (newest) {
     last_ = *newest;
     record_ = newest->record_at(reached);
@@ -295,12 +301,20 @@ bool WitnessFile::move_on(const WitnessRecord& record) try {
   if (!tally || tally <= last_.tally_for(*record_)) return false;
   std::optional<WitnessSlot> slot;
   if (record.header != record_->header) slot = write_slot(record, last_.canary);
-  if (!file_->raise_tally(*tally)) return false;
+  if (!raise_tally(*tally)) return false;
   note_saved(record, slot);
   return true;
 } catch (const Error& error) {
   note_trouble(error);
   throw;
+}
+
+// Either may land first. A file system with a journal takes both in the first sync.
+bool WitnessFile::raise_tally(const FileTally& tally) {
+  named_tally_.raise(tally);
+  const bool raised = file_->raise_tally(tally);
+  named_tally_.sync();
+  return raised;
 }
 
 // Neither place need be the node's own, so it goes on without them, and keeps trying.
@@ -349,7 +363,7 @@ void WitnessFile::require_writable() {
 void WitnessFile::look_after(Sync sync) {
   const auto disown_unfit_canary = [this] {
     // A canary beside a witness of an older format would pass for the sign of a copy.
-    if (last_.before_canaries ||
+    if (last_.before_canaries || named_tally_.has_gone() ||
         (!last_.canary.none() && fate_of(disk_, path_, last_.canary) != CanaryFate::kUntouched))
       write(*record_, {});
   };
@@ -435,7 +449,7 @@ void WitnessFile::write(const WitnessRecord& record, Canary canary, bool closes)
   const bool only_renews = slot.tallied && !trouble_ && record == record_ && !canary.none() &&
                            !last_.canary.none() && canary.stamp != last_.canary.stamp;
   // Only now, or a power loss could leave the tally ahead.
-  if (!only_renews && !file_->raise_tally({slot.sequence}))
+  if (!only_renews && !raise_tally({slot.sequence}))
     disk_.remember(name_in_memory(path_), words_for(slot));
   note_saved(record, slot);
 } catch (const Error& error) {
@@ -445,9 +459,13 @@ void WitnessFile::write(const WitnessRecord& record, Canary canary, bool closes)
 
 // Until note_saved(), the same slot is written again, so the one before it stays as it is.
 WitnessSlot WitnessFile::write_slot(const WitnessRecord& record, Canary canary, bool closes) {
+  // Any other node allows for a rollback at each start, or has a group to tell it.
+  const bool names_a_file = !canary.none() && commits_alone(record);
+  const Canary tally_file = names_a_file ? named_tally_.file(canary.identity != 0) : Canary();
   const WitnessSlot slot{.sequence = ++last_.sequence,
                          .record = record,
                          .canary = canary,
+                         .tally_file = tally_file,
                          .copies = last_.copies,
                          .count_owed = last_.count_owed,
                          .tallied = file_->tally() > FileTally(),
@@ -464,6 +482,7 @@ void WitnessFile::note_saved(const WitnessRecord& record, const std::optional<Wi
   if (slot) {
     next_slot_ = (next_slot_ + 1) % kSlots;
     last_ = *slot;
+    if (slot->tally_file.none()) named_tally_.let_go();
   }
   const std::lock_guard lock(mutex_);
   record_ = record;

@@ -5,7 +5,7 @@
 // or tears leaves the one before it whole. Each slot is kept in two blocks, so that one bad sector cannot
 // bring back an old version or restore id, or lift a fence. A change that only moves on, as nearly all do,
 // takes one sync where any other takes two: it goes to the file's tally, and to a slot if it has a new
-// header.
+// header. A node that alone confirms commits also syncs a NamedTally.
 //
 // An error is no answer: where the disk cannot tell whether this is a copy, or where the witness is, opening
 // throws, and the next try finds what this one would have.
@@ -17,6 +17,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "history/named_tally.h"
 #include "history/witness_slot.h"
 
 namespace tidemark {
@@ -71,6 +72,7 @@ class WitnessFile {
   void count_copies(const WitnessRecord& next);
   void write_count();
   bool move_on(const WitnessRecord& record);
+  bool raise_tally(const FileTally& tally);
   void write(const WitnessRecord& record, Canary canary, bool closes = false);
   WitnessSlot write_slot(const WitnessRecord& record, Canary canary, bool closes = false);
   void note_saved(const WitnessRecord& record, const std::optional<WitnessSlot>& slot);
@@ -92,6 +94,7 @@ class WitnessFile {
 
   std::mutex writing_;
   WitnessSlot last_;      // with the counts for the next write
+  NamedTally named_tally_{disk_, path_};
   bool renewed_ = false;  // the canary, in this run
   bool changed_under_canary_ = false;
   size_t next_slot_ = 0;

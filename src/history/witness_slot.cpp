@@ -47,6 +47,7 @@ std::string WitnessSlot::encode() const {
       Point(), copies, SecondUnused(), tallied);
   put(canary.identity, closed, count_owed, record.entries_end);
   put(record.fenced_by_epoch, record.secret, record.epoch_key, record.whole_from);
+  put(tally_file.stamp, tally_file.identity);
   TIDEMARK_CHECK(out.size() <= kBytes - kEnvelope.overhead());
   out.resize(kBytes - kEnvelope.overhead());
   return kEnvelope.wrap(out);
@@ -74,6 +75,7 @@ std::optional<WitnessSlot> WitnessSlot::decode(Bytes bytes, const Path& file) {
       given_up, slot.copies, SecondUnused(), slot.tallied);
   get(slot.canary.identity, slot.closed, slot.count_owed, record.entries_end);
   get(record.fenced_by_epoch, record.secret, record.epoch_key, record.whole_from);
+  get(slot.tally_file.stamp, slot.tally_file.identity);
   // Up to 0.3.0, what a restored follower gave up had a field of its own.
   if (!record.primary) record.spent = std::max(record.spent, given_up.version);
   return slot;

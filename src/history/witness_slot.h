@@ -13,6 +13,7 @@ struct WitnessSlot {
   WitnessRecord record;
   // The rest tells a copy of the file.
   Canary canary;
+  Canary tally_file;             // of a NamedTally. It counts only along with a canary.
   uint64_t copies = 0;           // that have been run in its place
   bool count_owed = false;       // no place beside the directories has taken that count yet
   bool tallied = false;          // the file had a tally before this was written

@@ -168,6 +168,88 @@ TEST_P(WitnessOnAnyDisk, RaisesNoAlarmWhereverARenewalOfItsCanaryIsCutShort) {
   }
 }
 
+WitnessRecord of_lone_primary(Version version) { return {.shown = {1, version}, .primary = true}; }
+
+// As a tool leaves them that writes over the same files, and puts their attributes back too.
+void copy_over(SimDisk& disk, SimDisk& old, bool removes_newer_names) {
+  SimDisk newer;
+  newer.copy_tree(disk, "/state", "/state");
+  disk.copy_tree(old, "/state", "/state");
+  for (const Path& file : old.files("/state")) {
+    if (!newer.exists(file)) disk.touch_tree(file);
+  }
+  for (const Path& file : newer.files("/state")) {
+    if (removes_newer_names || old.exists(file)) continue;
+    SimDisk both;
+    both.copy_tree(newer, file.parent_path(), file.parent_path());
+    for (const Path& name : old.files(file.parent_path())) both.open(name, Open::kCreate);
+    disk.copy_tree(both, file.parent_path(), file.parent_path());
+  }
+}
+
+TEST_P(WitnessOnAnyDisk, ACopyOfALonePrimarysLastMomentTakesNoVersionBackUntold) {
+  for (const bool removes_newer_names : {false, true}) {
+    SimEnvironment world;
+    world.disk.set_keeps_tallies(GetParam());
+    SimDisk old;
+    {
+      WitnessFile witness(world.disk, "/state", "/db");
+      witness.save(of_lone_primary(5));
+      witness.save(of_lone_primary(6));
+      old.copy_tree(world.disk, "/state", "/state");
+      witness.save(of_lone_primary(7));
+      world.disk.halt();
+    }
+    world.disk.crash(0);
+    copy_over(world.disk, old, removes_newer_names);
+    const WitnessRecord found = WitnessFile(world.disk, "/state", "/db").read().value();
+    EXPECT_TRUE(found.copied || found.shown.version == 7) << removes_newer_names;
+  }
+}
+
+TEST_P(WitnessOnAnyDisk, NoCrashOrFailedCallMakesALonePrimarysWitnessPassForACopy) {
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    SimEnvironment world(seed);
+    world.disk.set_keeps_tallies(GetParam());
+    WitnessFile(world.disk, "/state", "/db").save(of_lone_primary(5));
+    Version next = 5;
+    Version saved = 5;
+    for (int run = 0; run < 4; ++run) {
+      world.disk.set_fault_hook([&](const DiskOperation& operation) {
+        if (operation.kind == DiskOperation::Kind::kRead || !world.random.chance(0.04)) return DiskFault::kNone;
+        return seed % 2 == 0 || world.random.chance(0.3) ? DiskFault::kHalt : DiskFault::kError;
+      });
+      code_thrown_by([&] {
+        WitnessFile witness(world.disk, "/state", "/db");
+        for (int step = 0; step < 8; ++step) {
+          if (!code_thrown_by([&] { witness.save(of_lone_primary(++next)); })) saved = next;
+          if (world.random.chance(0.3)) code_thrown_by([&] { witness.look_after(); });
+        }
+      });
+      world.disk.set_fault_hook({});
+      world.random.chance(0.5) ? world.disk.crash() : world.disk.restart();
+    }
+    const WitnessRecord found = WitnessFile(world.disk, "/state", "/db").read().value();
+    ASSERT_FALSE(found.copied) << seed;
+    ASSERT_GE(found.shown.version, saved) << seed;
+  }
+}
+
+TEST_P(WitnessOnAnyDisk, RaisesNoAlarmForANamedTallyThatWasDeletedWhileItsNodeRan) {
+  SimEnvironment world;
+  world.disk.set_keeps_tallies(GetParam());
+  {
+    WitnessFile witness(world.disk, "/state", "/db");
+    witness.save(of_lone_primary(5));
+    const Path folder = Path(witness.path()).replace_extension(".tally");
+    world.disk.remove_tree(folder);
+    witness.save(of_lone_primary(6));
+    witness.look_after();
+    EXPECT_EQ(world.disk.files(folder).size(), 1);
+  }
+  EXPECT_TRUE(WitnessFile(world.disk, "/state", "/db").read() == of_lone_primary(6));
+}
+
 TEST_P(WitnessOnAnyDisk, RaisesNoAlarmForACanaryThatWasTouchedWhileItsNodeRan) {
   SimEnvironment world;
   world.disk.set_keeps_tallies(GetParam());

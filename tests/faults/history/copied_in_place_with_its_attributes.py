@@ -2,7 +2,6 @@
 over the same files with their extended attributes, as by `rsync -aX --inplace`, and the machine reboots. It
 must not serve without that commit. CONTROL=1 leaves the attributes alone.
 """
-# Known issue: copied-in-place
 import os
 import signal
 from pathlib import Path
