@@ -10,7 +10,10 @@ namespace {
 
 constexpr Envelope kEnvelope{"TIDECOPY"};
 
-std::string name(std::string_view hash) { return fmt::format(".tidemark-{}.copies", hash); }
+std::string name(std::string_view hash, FarCount::Of of = FarCount::Of::kCopies) {
+  constexpr std::array kEndings{"copies", "vacant", "version"};
+  return fmt::format(".tidemark-{}.{}", hash, kEndings.at(static_cast<size_t>(of)));
+}
 
 std::set<Path> places(Disk& disk, const Path& witness, const Path& directory) {
   // Containers can have one path for their data, and state directories side by side.
@@ -38,7 +41,7 @@ std::set<Path> places(const FarCount& far) {
   const Digest hash = sha256({bytes_of(far.record.database), directory.string()});
   std::set<Path> found;
   for (const Path& folder : folders) {
-    if (may_enter(far.disk, folder)) found.insert(folder / name(to_hex(bytes_of(hash).substr(0, 16))));
+    if (may_enter(far.disk, folder)) found.insert(folder / name(to_hex(bytes_of(hash).substr(0, 16)), far.of));
   }
   return found;
 }
@@ -102,6 +105,12 @@ uint64_t FarCount::read(uint64_t since_ns) const {
   std::erase_if(
       found, [&](const Path& place) { return !disk.exists(place) || disk.times(place).changed < since_ns; });
   return read_highest(disk, found);
+}
+
+std::map<Path, uint64_t> FarCount::by_folder() const {
+  std::map<Path, uint64_t> found;
+  for (const Path& place : places(*this)) found[place.parent_path()] = read_highest(disk, {place});
+  return found;
 }
 
 void FarCount::write(uint64_t count) const { write_each(disk, places(*this), count); }

@@ -3,6 +3,8 @@
 // the state directory and next to the data directory. A witness with a lower count has been superseded.
 #pragma once
 
+#include <map>
+
 #include "history/witness_record.h"
 #include "io/disk.h"
 
@@ -22,13 +24,21 @@ bool commits_alone(const WitnessRecord& record);
 // the count in every folder further up, and in two that belong to the machine. Others share those, so the
 // file is named by the database too.
 struct FarCount {
+  enum class Of : uint8_t {
+    kCopies,
+    kVacancy,  // the Unix time, in ns, at which a copy went on elsewhere
+    kVersion,  // one that the library has had at that path
+  };
+
   Disk& disk;
   Path witness;
   Path directory;
   const WitnessRecord& record;
+  Of of = Of::kCopies;
 
   // Of those left at or after that Unix time, and 0 for any other node. Throws if one cannot be read.
   [[nodiscard]] uint64_t read(uint64_t since_ns = 0) const;
+  [[nodiscard]] std::map<Path, uint64_t> by_folder() const;
   // Durably, wherever it can.
   void write(uint64_t count) const;
 };

@@ -23,8 +23,10 @@ std::optional<Path> former_path(Disk& disk, const Path& directory) try {
        directory.string(), error.what(), (directory / kFile).string());
 }
 
+bool has_noted_a_path(Disk& disk, const Path& directory) { return disk.exists(directory / kFile); }
+
 bool left_behind(Disk& disk, const Path& former, const Path& directory) {
-  return disk.exists(former / kFile) && disk.canonical(former) != disk.canonical(directory);
+  return has_noted_a_path(disk, former) && disk.canonical(former) != disk.canonical(directory);
 }
 
 void note_path(Disk& disk, const Path& directory) {

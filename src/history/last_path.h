@@ -10,6 +10,7 @@ namespace tidemark {
 
 // The canonical path noted in `directory`, if that is not its own. Throws if the note cannot be read.
 std::optional<Path> former_path(Disk& disk, const Path& directory);
+bool has_noted_a_path(Disk& disk, const Path& directory);
 // Whether another directory is still there, so that this one is a copy and was not moved.
 bool left_behind(Disk& disk, const Path& former, const Path& directory);
 // Durably.

@@ -72,8 +72,9 @@ void NamedTally::raise(const FileTally& tally) try {
 
 void NamedTally::sync() try {
   if (std::exchange(unsynced_, false)) disk_->sync_directory(folder_);
-} catch (const Error&) {
-  if (!has_gone()) throw;
+} catch (const Error& error) {
+  // A commit that is in the log must not wait for a free descriptor.
+  if (error.code() != Code::kNoSpace && !has_gone()) throw;
 }
 
 void NamedTally::remove_folder() {

@@ -6,6 +6,7 @@
 #include "history/copy_count.h"
 #include "history/last_path.h"
 #include "history/standing.h"
+#include "history/vacancy.h"
 
 namespace tidemark {
 namespace {
@@ -210,8 +211,13 @@ void WitnessFile::load(const Path& file, const Path& last_ran_at) {
   const bool superseded = newest && newest->copies < copies_run &&
                           (!newest->before_canaries ||
                            has_copy_count_since(disk_, file, directory_, newest->record.shown.version));
-  const bool copied = superseded || (newest && (!named || named->front() > newest->sequence ||
-                                                is_a_copy(disk_, file, *newest, tally)));
+  const bool replaced =
+      newest && newest->record.primary &&
+      was_replaced_while_away(disk_, path_, directory_, last_ran_at, newest->record,
+                              newest->canary.none() ? disk_.times(file).changed : newest->canary.stamp);
+  const bool copied =
+      superseded || replaced ||
+      (newest && (!named || named->front() > newest->sequence || is_a_copy(disk_, file, *newest, tally)));
   if (newest) {
     last_ = *newest;
     record_ = newest->record_at(reached);
@@ -290,6 +296,7 @@ void WitnessFile::count_copies(const WitnessRecord& next) {
   // A restore or promotion may be in the place of a primary that is only aside.
   if (!was_copy && !(is_new_here && next.primary && next.just_restored)) return;
   far.write(++last_.copies);
+  if (next.primary && commits_alone(next)) note_vacancy(disk_, path_, directory_, next);
   if (was_copy) write_count();
 }
 

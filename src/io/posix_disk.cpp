@@ -291,6 +291,10 @@ class PosixDisk final : public Disk {
 
   void let_all_read(const Path& path) override {
     if (::chmod(path.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH) != 0) fail_to("set the mode of", path);
+    // Such a note may lie in /var/tmp, which is cleared of files that seem old.
+    constexpr time_t kYear2100 = 4'102'444'800;
+    const std::array<timespec, 2> times{{{.tv_sec = kYear2100}, {.tv_sec = kYear2100}}};
+    if (::utimensat(AT_FDCWD, path.c_str(), times.data(), 0) != 0) fail_to("set the times of", path);
   }
 
   std::vector<std::string> list(const Path& directory) override {

@@ -51,6 +51,13 @@ Version made_here(Disk& disk, const Path& directory, uint64_t witness, Version v
   return here ? std::min(version, earlier->second.last) : 0;
 }
 
+bool has_been_here(Disk& disk, const Path& directory) {
+  const std::string path = disk.canonical(directory).string();
+  return has_noted_a_path(disk, directory) &&
+         std::ranges::any_of(read_stays(disk, directory).by_witness,
+                             [&](const auto& stay) { return stay.second.path == path; });
+}
+
 bool note_arrival(Disk& disk, const Path& directory, uint64_t witness, Version version,
                   bool loss_accepted) try {
   const Stays before = read_stays(disk, directory);

@@ -12,6 +12,8 @@ constexpr uint64_t kUnnotedWitness = 2;
 
 // How much of a directory at that version can have been committed under the witness with that id.
 Version made_here(Disk& disk, const Path& directory, uint64_t witness, Version version);
+// Whether it has been used at its present path, under any witness.
+bool has_been_here(Disk& disk, const Path& directory);
 // A loss is accepted for every witness of this path, since an operator's state directory is seldom the
 // program's. Returns false if the disk is full.
 bool note_arrival(Disk& disk, const Path& directory, uint64_t witness, Version version, bool loss_accepted);

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "history/copy_count.h"
 #include "history/fresh_version.h"
 #include "io/posix_disk.h"
 #include "library/departures.h"
@@ -148,7 +149,12 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
       .torn = gap.torn,
       .versions_in_gap = gap.most_versions,
       .made_here = witness_ ? made_here(*disk_, directory_, standing.record().node_id, held) : held};
-  const auto [action, cause] = standing.as_library(facts);
+  const bool is_new_witness = standing.state() == Standing::State::kUnknown;
+  const Version noted = noted_version();
+  StartDecision decision = standing.as_library(facts);
+  if (decision.action == Start::kServe && !is_new_witness && held < noted)
+    decision = {Start::kFence, fmt::format("a copy in its place has had version {}", noted)};
+  const auto& [action, cause] = decision;
   const bool lost = action != Start::kServe || options.presume_loss;
   if (gap.read_failed && !options.accept_loss) {
     fail(Code::kIo,
@@ -170,20 +176,39 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
   const std::optional<Skip> skip = standing.skip_in_library(facts);
   if (lost) {
     // No witness may know how far it had got.
-    move_on({fresh_version(std::max(held, standing.highest_version()), system_environment().clock), true});
+    move_on({fresh_version(std::max({held, noted, standing.highest_version()}), system_environment().clock), true});
+  } else if (held < noted) {
+    // A new witness raises no alarm, and so its next opening must not.
+    skip_at_start({std::max(noted, skip.value_or(Skip()).up_to), true});
   } else if (skip) {
     skip_at_start(*skip);
   }
-  if (lost || skip) store_->sync();
+  if (lost || skip || held < noted) store_->sync();
   if (!witness_) return;
+  const bool is_second_witness = is_new_witness && has_been_here(*disk_, directory_);
+  if (is_second_witness && noted == 0) note_version(held);
+  owes_note_ = is_second_witness || noted != 0;
   const uint64_t known_id = standing.record().node_id;
   uint64_t id = known_id % 2 == 1 ? known_id : system_environment().random.next() | 1U;
   if (!note_arrival(*disk_, directory_, id, held, lost)) id = kUnnotedWitness;
   // The id comes before the version, since without it the directory could not tell whose that is.
-  if (standing.state() == Standing::State::kUnknown) witness_->apply(event::LibraryOpened{});
+  if (is_new_witness) witness_->apply(event::LibraryOpened{});
   if (id != known_id) witness_->apply(event::TookNewId{id});
   witness_->apply(event::LibraryOpened{store_->current()->version(), store_->log_end()});
   witness_->file().adopt_directory();
+}
+
+// Once a path has had two witnesses, either may be aside with a directory of its own, and learn nothing of
+// the other's commits. So each run that commits there leaves its first version where both will look.
+Version LocalStore::noted_version() const {
+  if (!witness_) return 0;
+  return FarCount{*disk_, witness_file_->path(), directory_, {.database = database_}, FarCount::Of::kVersion}
+      .read();
+}
+
+void LocalStore::note_version(Version version) const {
+  FarCount{*disk_, witness_file_->path(), directory_, {.database = database_}, FarCount::Of::kVersion}.write(
+      version);
 }
 
 void LocalStore::begin_commits() {
@@ -210,6 +235,8 @@ void LocalStore::move_on(const Skip& skip) {
 }
 
 void LocalStore::bear_witness(const Snapshot& snapshot) {
+  if (owes_note_) note_version(snapshot.version());
+  owes_note_ = false;
   if (witness_) witness_->apply(event::Published{{.version = snapshot.version()}, store_->log_end()});
 }
 

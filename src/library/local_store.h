@@ -44,6 +44,8 @@ class LocalStore {
   void open_witness(const Path& state_directory);
   void settle_start(const LocalStoreOptions& options);
   [[nodiscard]] Standing standing() const;
+  [[nodiscard]] Version noted_version() const;
+  void note_version(Version version) const;
   void skip_at_start(const Skip& least);
   void move_on(const Skip& skip);
   void bear_witness(const Snapshot& snapshot);
@@ -58,6 +60,7 @@ class LocalStore {
   Version lost_after_ = 0;
   std::mutex skip_mutex_;
   bool owes_skip_ = true;
+  std::atomic<bool> owes_note_ = false;
   std::unique_ptr<Store> store_;
 };
 

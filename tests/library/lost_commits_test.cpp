@@ -60,6 +60,74 @@ TEST_F(LostCommits, MovingCopyingAndStartingAnewRaiseNoAlarm) {
   EXPECT_EQ(put("e"), version);
 }
 
+// A folder with a database and its state directory, of which one is in place and the other aside.
+class TwoFolders : public LostCommits {
+ protected:
+  TwoFolders() {
+    directory_ = folder_ / "db";
+    commit("a");
+    fs::rename(folder_, old_);
+    fs::create_directory(folder_);
+    fs::copy(old_ / "db", directory_);
+  }
+  void swap() {
+    fs::rename(folder_, scratch_ / "swapping");
+    fs::rename(old_, folder_);
+    fs::rename(scratch_ / "swapping", old_);
+  }
+  uint64_t commit(const std::string& key, bool accept_loss = false) {
+    return put(key, {.state_directory = folder_ / "state", .accept_loss = accept_loss});
+  }
+  void only_open() { Database(directory_, {.state_directory = folder_ / "state"}); }
+
+  Path folder_ = scratch_ / "app";
+};
+
+TEST_F(TwoFolders, EachIsRefusedOnceTheOtherHasCommitted) {
+  only_open();
+  const uint64_t lost = commit("b");
+  swap();
+  for (int tries = 0; tries < 2; ++tries) EXPECT_THAT([&] { only_open(); }, fails_with(Kind::kCorrupt));
+  EXPECT_GT(commit("c", true), lost);
+  EXPECT_NO_THROW(commit("d"));
+  swap();
+  EXPECT_THAT([&] { only_open(); }, fails_with(Kind::kCorrupt));
+}
+
+TEST_F(TwoFolders, ACopyThatOnlyReadsStopsNothingAndIsRefusedLater) {
+  only_open();
+  swap();
+  EXPECT_NO_THROW(commit("b"));
+  swap();
+  EXPECT_THAT([&] { only_open(); }, fails_with(Kind::kCorrupt));
+}
+
+TEST_F(TwoFolders, AnOlderCopyWithANewWitnessOpensAgainAndHidesNoLoss) {
+  commit("b");
+  fs::remove_all(folder_);
+  fs::create_directory(folder_);
+  fs::copy(old_ / "db", directory_);
+  for (int tries = 0; tries < 2; ++tries) EXPECT_NO_THROW(only_open());
+  swap();
+  EXPECT_THAT([&] { only_open(); }, fails_with(Kind::kCorrupt));
+}
+
+TEST_F(LostCommits, TwoStateDirectoriesTakeTurnsAndOneLeavesNoNote) {
+  const auto has_note = [&] {
+    return std::ranges::any_of(fs::directory_iterator(directory_.parent_path()),
+                               [](const auto& entry) { return entry.path().extension() == ".version"; });
+  };
+  put("a");
+  put("b");
+  fs::rename(directory_, old_);
+  Database(old_).commit(Batch().put("c", "1"));
+  fs::rename(old_, directory_);
+  EXPECT_FALSE(has_note());
+  for (int turn = 0; turn < 6; ++turn)
+    EXPECT_NO_THROW(put("d", {.state_directory = scratch_ / (turn % 2 == 0 ? "second" : "state")}));
+  EXPECT_TRUE(has_note());
+}
+
 TEST_F(LostCommits, AProgramWithNoPlaceForAWitnessStillOpens) {
   std::ofstream(scratch_ / "state") << "not a directory";
   const uint64_t version = put("a");

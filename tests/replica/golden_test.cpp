@@ -370,6 +370,14 @@ TEST_F(Golden, APrimarysWitnessProvesItsLastVersion) {
                           read_primary_key(real, files / "0.4.0/primary" / kKeyFile)));
 }
 
+TEST_F(Golden, APrimarysWitnessNamesTheFileOfItsTally) {
+  const Path file = Path(TIDEMARK_GOLDEN) / "0.5.0/tallied.slot";
+  const std::string saved = read_file(system_environment().disk, file);
+  const WitnessSlot slot = WitnessSlot::decode(saved, file).value();
+  EXPECT_EQ(slot.tally_file.stamp, 1799550011835449827U);
+  EXPECT_EQ(slot.tally_file.identity, 8314957746561896546U);
+}
+
 TEST_F(Golden, ALibraryKnowsAtWhichVersionItLeftEachWitness) {
   SimDisk disk;
   disk.make_directory("/db");

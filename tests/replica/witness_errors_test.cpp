@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "history/witness_file.h"
+#include "io/read_only_disk.h"
 #include "support/code_thrown_by.h"
 #include "support/sim_disk.h"
 
@@ -248,6 +249,32 @@ TEST(WitnessErrors, AChownIsNoCopyAndACopyIsNoChownOnAnyFileSystem) {
     EXPECT_EQ(alarms([](FlakyDisk&) {}), !keeps_birth && traits.reuses_identities);
     EXPECT_EQ(alarms(kill_after_a_last_write), !keeps_birth && (traits.reuses_identities || !traits.tallies));
   }
+}
+
+// As `verify` looks at it.
+TEST(WitnessErrors, ALookThatChangesNothingTellsAChownFromACopyAsAStartDoes) {
+  const auto looks_copied = [](Disk& disk) { return is_copied(*make_read_only_disk(disk)); };
+  FlakyDisk copied_up;
+  run_to(copied_up, 5);
+  copied_up.touch(true);
+  EXPECT_FALSE(looks_copied(copied_up)) << "it takes the canary's identity";
+
+  SimDisk overwritten;
+  Path file;
+  std::string old;
+  {
+    WitnessFile witness = open(overwritten);
+    witness.save({.shown = {1, 5}});
+    old = read_file(overwritten, file = witness.path());
+    witness.save({.shown = {1, 6}});
+    overwritten.halt();
+  }
+  overwritten.restart();
+  EXPECT_FALSE(looks_copied(overwritten));
+  overwritten.open(file, Open::kExisting)->write(0, old);
+  const uint64_t changes = overwritten.changes();
+  EXPECT_TRUE(looks_copied(overwritten)) << "it takes the machine's memory";
+  EXPECT_EQ(overwritten.changes(), changes);
 }
 
 TEST(WitnessErrors, ACopyInPlaceTakesBackNoVersionAndNoPartOfALog) {

@@ -2,7 +2,6 @@
 a copy of the database alone, at the same path. The original is renamed back. It is older than what was last
 open at its path, so it must be refused. CONTROL=1 makes no copy, and it must open.
 """
-# Known issue: originals-back
 import os
 import shutil
 
