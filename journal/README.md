@@ -108,6 +108,8 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [The witness, and who decides the restore id](witness-and-restore-ids.md)
 - [A durable witness, and telling a copy of it](a-durable-witness.md)
 - [A tally that moves on](a-tally-that-moves-on.md)
+- [A tally in a name](a-tally-in-a-name.md)
+- [Three more ways for the originals to come back](originals-and-notes.md)
 - [A witness for the library](library-witness.md)
 - [One state machine for "may it serve?"](one-standing.md)
 - [Skipping ahead, without fencing the successor](skipping-ahead.md)

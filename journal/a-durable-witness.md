@@ -97,7 +97,7 @@ fences the true primary at its next start, until a plain `restore`.
 
 ### What is left
 
-Three choices are the known issue `originals-back`: a copy in a folder of another name, a library's copy without a witness, and a note that only `/var/tmp` took. The rest is the rolled-back volume. The tester of these fixes found this proof sound.
+Three choices, [taken up later](originals-and-notes.md), were the known issue `originals-back`: a copy in a folder of another name, a library's copy without a witness, and a note that only `/var/tmp` took. The rest is the rolled-back volume. The tester of these fixes found this proof sound.
 
 Let the copy be able to write no place that the originals later see. In the first run the primary stops at t, its volume is unmounted, and it is mounted and started at u with every follower away. P1 and P7 make it serve.
 In the second a copy of that volume commits between t and u, on another machine or in a container of its own. The originals have the same bytes, times, handles and messages in both. That is

@@ -71,4 +71,3 @@ In the first run the primary is only out of reach, and relays must feed what the
 | A replaced primary that restarts can skip onto numbers that its successor comes to use. | A random skip would lower the odds, [at a price](a-jump-below-lost-versions.md#a-random-jump-built). |
 | A follower that was frozen with its clocks says `in_step` for a moment. | [A round trip](bugs/follower_whose_clocks_stopped_understates_its_lag.md) for each such answer |
 | A restored primary that has no commit yet is fenced by a late ship. | Fetching the ship's commits by itself |
-| A copy of a primary's last half second passes for a power loss, if it is written back with its attributes. | A new canary for each commit |

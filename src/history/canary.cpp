@@ -37,6 +37,12 @@ CanaryFate fate_of(Disk& disk, const Path& witness, const Canary& canary) {
   return std::max(first, compare(disk, other, canary));
 }
 
+bool keeps_identity(Disk& disk, const Path& witness, const Canary& canary) {
+  return canary.identity != 0 && std::ranges::any_of(places(witness), [&](const Path& file) {
+           return disk.exists(file) && disk.identity(file) == canary.identity;
+         });
+}
+
 bool has_canary_since(Disk& disk, const Path& witness, uint64_t unix_micros) {
   return std::ranges::any_of(places(witness), [&](const Path& file) {
     return disk.exists(file) && stamp_in(disk.times(file)) / 1000 >= unix_micros;

@@ -21,6 +21,8 @@ enum class CanaryFate : uint8_t {
 };
 
 CanaryFate fate_of(Disk& disk, const Path& witness, const Canary& canary);
+// False if it has none, or the file system has given it another, as FUSE can at each mount.
+bool keeps_identity(Disk& disk, const Path& witness, const Canary& canary);
 // Whether it has any that was made at or after that Unix time.
 bool has_canary_since(Disk& disk, const Path& witness, uint64_t unix_micros);
 // In place of any but the one to keep. Neither change is durable before sync_canaries().

@@ -41,7 +41,8 @@ std::set<Path> places(const FarCount& far) {
   const Digest hash = sha256({bytes_of(far.record.database), directory.string()});
   std::set<Path> found;
   for (const Path& folder : folders) {
-    if (may_enter(far.disk, folder)) found.insert(folder / name(to_hex(bytes_of(hash).substr(0, 16)), far.of));
+    if (may_enter(far.disk, folder))
+      found.insert(folder / name(to_hex(bytes_of(hash).substr(0, 16)), far.of));
   }
   return found;
 }

@@ -1,7 +1,7 @@
 // A second copy of a witness's tally, as the name of an empty file in a folder beside it. A tool can put an
-// old attribute back, but an old name only on a new file, and the witness knows this file as it does a canary.
-// It has a folder to itself so that a rename needs no room, and seldom falls between a tool's listing and its
-// look at the file.
+// old attribute back, but an old name only on a new file, and the witness knows this file as it does a
+// canary. It has a folder to itself so that a rename needs no room, and seldom falls between a tool's listing
+// and its look at the file.
 #pragma once
 
 #include "history/canary.h"
@@ -10,11 +10,13 @@ namespace tidemark {
 
 class NamedTally {
  public:
-  NamedTally(Disk& disk, const Path& witness) : disk_(&disk), folder_(Path(witness).replace_extension(".tally")) {}
+  NamedTally(Disk& disk, const Path& witness)
+      : disk_(&disk), folder_(Path(witness).replace_extension(".tally")) {}
 
   // Takes up that file, and returns its tally. Nothing if it has gone.
   std::optional<FileTally> find(const Canary& file);
-  // The file in use. If there is none it makes one, durably and in place of any other, unless the disk is full.
+  // The file in use. If there is none it makes one, durably and in place of any other, unless the disk is
+  // full.
   Canary file(bool identities_last);
   // Once no slot that counts names the file.
   void let_go() { file_ = {}; }

@@ -66,6 +66,14 @@ bool is_a_copy(Disk& disk, const Path& file, const WitnessSlot& slot, const std:
   return fate == CanaryFate::kGone || (fate == CanaryFate::kTouched && !is_the_last_write);
 }
 
+// Nothing if the slot names a file that has gone.
+std::optional<FileTally> find_tally(Disk& disk, const Path& file, const WitnessSlot& slot,
+                                    NamedTally& named) {
+  if (slot.canary.none() || slot.tally_file.none()) return FileTally();
+  return named.find(
+      {slot.tally_file.stamp, keeps_identity(disk, file, slot.canary) ? slot.tally_file.identity : 0});
+}
+
 // For a count of copies that no folder takes. Containers can share the memory, and have the same paths.
 std::string count_in_memory(const Path& file, const WitnessRecord& record) {
   return "/tidemark-copies-" +
@@ -204,8 +212,8 @@ void WitnessFile::load(const Path& file, const Path& last_ran_at) {
   }
   const std::optional<FileTally> tally = file_->tally();
   named_tally_ = {disk_, file};
-  const bool names_a_file = newest && !newest->canary.none() && !newest->tally_file.none();
-  const std::optional<FileTally> named = names_a_file ? named_tally_.find(newest->tally_file) : FileTally();
+  const std::optional<FileTally> named =
+      newest ? find_tally(disk_, file, *newest, named_tally_) : FileTally();
   const FileTally reached = std::max(tally, named).value_or(FileTally());
   // An older release knows no count, and as with a canary its restore may have come after one.
   const bool superseded = newest && newest->copies < copies_run &&
@@ -456,8 +464,7 @@ void WitnessFile::write(const WitnessRecord& record, Canary canary, bool closes)
   const bool only_renews = slot.tallied && !trouble_ && record == record_ && !canary.none() &&
                            !last_.canary.none() && canary.stamp != last_.canary.stamp;
   // Only now, or a power loss could leave the tally ahead.
-  if (!only_renews && !raise_tally({slot.sequence}))
-    disk_.remember(name_in_memory(path_), words_for(slot));
+  if (!only_renews && !raise_tally({slot.sequence})) disk_.remember(name_in_memory(path_), words_for(slot));
   note_saved(record, slot);
 } catch (const Error& error) {
   note_trouble(error);

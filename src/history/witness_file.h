@@ -93,7 +93,7 @@ class WitnessFile {
   std::atomic<bool> renewal_unsynced_ = false;
 
   std::mutex writing_;
-  WitnessSlot last_;      // with the counts for the next write
+  WitnessSlot last_;  // with the counts for the next write
   NamedTally named_tally_{disk_, path_};
   bool renewed_ = false;  // the canary, in this run
   bool changed_under_canary_ = false;

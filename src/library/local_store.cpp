@@ -176,7 +176,8 @@ void LocalStore::settle_start(const LocalStoreOptions& options) {
   const std::optional<Skip> skip = standing.skip_in_library(facts);
   if (lost) {
     // No witness may know how far it had got.
-    move_on({fresh_version(std::max({held, noted, standing.highest_version()}), system_environment().clock), true});
+    move_on({fresh_version(std::max({held, noted, standing.highest_version()}), system_environment().clock),
+             true});
   } else if (held < noted) {
     // A new witness raises no alarm, and so its next opening must not.
     skip_at_start({std::max(noted, skip.value_or(Skip()).up_to), true});

@@ -33,7 +33,7 @@ class FlakyDisk final : public Disk {
   }
   uint64_t identity(const Path& path) override {
     const uint64_t made = call().times(path).born;
-    return traits.reuses_identities ? 1 : made;
+    return traits.reuses_identities ? 1 : made + (remounts << 40);
   }
   std::vector<std::string> list(const Path& directory) override { return call().list(directory); }
   void make_directory(const Path& directory) override { call().make_directory(directory); }
@@ -57,6 +57,7 @@ class FlakyDisk final : public Disk {
 
   SimDisk below;
   Traits traits;
+  uint64_t remounts = 0;  // each gives every file another identity, as FUSE does
 
  private:
   struct Facts {
@@ -260,6 +261,7 @@ TEST(WitnessErrors, ALookThatChangesNothingTellsAChownFromACopyAsAStartDoes) {
   EXPECT_FALSE(looks_copied(copied_up)) << "it takes the canary's identity";
 
   SimDisk overwritten;
+  overwritten.set_keeps_tallies(false);
   Path file;
   std::string old;
   {
@@ -298,6 +300,15 @@ TEST(WitnessErrors, ACopyInPlaceTakesBackNoVersionAndNoPartOfALog) {
     disk.below.crash();
     overwrite(disk, before);
     EXPECT_TRUE(open(disk).read() == record);
+  }
+}
+
+TEST(WitnessErrors, IdentitiesThatDoNotOutlastAMountAreNoCopy) {
+  for (const bool births : {false, true}) {
+    FlakyDisk disk({.births = births});
+    open(disk).save({.shown = {1, 5}, .primary = true});
+    ++disk.remounts;
+    EXPECT_FALSE(is_copied(disk)) << births;
   }
 }
 

@@ -216,7 +216,8 @@ TEST_P(WitnessOnAnyDisk, NoCrashOrFailedCallMakesALonePrimarysWitnessPassForACop
     Version saved = 5;
     for (int run = 0; run < 4; ++run) {
       world.disk.set_fault_hook([&](const DiskOperation& operation) {
-        if (operation.kind == DiskOperation::Kind::kRead || !world.random.chance(0.04)) return DiskFault::kNone;
+        if (operation.kind == DiskOperation::Kind::kRead || !world.random.chance(0.04))
+          return DiskFault::kNone;
         return seed % 2 == 0 || world.random.chance(0.3) ? DiskFault::kHalt : DiskFault::kError;
       });
       code_thrown_by([&] {

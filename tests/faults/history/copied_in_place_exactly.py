@@ -1,7 +1,7 @@
 """A running primary's directories are copied just before its last commit and a power loss. `rsync` writes
-them back over the same files, with their attributes, and with and without removing newer names. That is done
-on ext4, on one with no times of birth, and with no extended attributes. It must not serve without that commit.
-CONTROL=1 runs chown and touch instead, after which it must serve.
+them back over the same files, with their attributes, and with and without removing newer names. That is
+done on ext4, on one with no times of birth, and with no extended attributes. It must not serve without that
+commit. CONTROL=1 runs chown and touch instead, after which it must serve.
 """
 import os
 import signal

@@ -1,6 +1,7 @@
-"""A primary's folder is renamed aside, and it takes a commit on a copy in a folder of another name. The copy
-has the state directory or not. The original is renamed back, or started where it lies, after a reboot and with
-an empty /var/tmp. It must not serve without that commit, and a plain `restore` must end its fence for good.
+"""A primary's folder is renamed aside, and it takes a commit on a copy in a folder of another name. The
+copy has the state directory or not. The original is renamed back, or started where it lies, after a reboot
+and with an empty /var/tmp. It must not serve without that commit, and a plain `restore` must end its fence
+for good.
 
 CONTROL=1 leaves the original in place while the copy goes on, which is a trial, and it must serve.
 """

@@ -1,6 +1,6 @@
-"""A primary's folder is renamed aside, and it takes a commit on a copy in its place, where only /var/tmp takes
-its note. systemd-tmpfiles and `find` then clear that of old files, and the original is renamed back. It must
-not serve without that commit. CONTROL=1 cleans nothing.
+"""A primary's folder is renamed aside, and it takes a commit on a copy in its place, where only /var/tmp
+takes its note. systemd-tmpfiles and `find` then clear that of old files, and the original is renamed back.
+It must not serve without that commit. CONTROL=1 cleans nothing.
 """
 import os
 import shutil

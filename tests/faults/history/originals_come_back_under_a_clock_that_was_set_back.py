@@ -1,6 +1,7 @@
 """A primary's folder is renamed aside, and it takes a commit on a copy in a folder of another name. The
-machine's clock is set back by an hour, and the original is renamed back. It must not serve without that commit.
-No test may set the clock, so debugfs gives the folder the time that the rename would have. CONTROL=1 does not.
+machine's clock is set back by an hour, and the original is renamed back. It must not serve without that
+commit. No test may set the clock, so debugfs gives the folder the time that the rename would have.
+CONTROL=1 does not.
 """
 # Known issue: originals-back
 import os
