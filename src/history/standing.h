@@ -160,7 +160,10 @@ class Standing {
   };
 
   [[nodiscard]] Doubt doubt_with(const std::optional<Position>& data) const;
-  [[nodiscard]] bool shows_a_slice() const { return record_.header && record_.header->slice_hash; }
+  // A member's header is the one that fenced it, which may be a ship's.
+  [[nodiscard]] bool shows_a_slice() const {
+    return !record_.primary && record_.header && record_.header->slice_hash;
+  }
   [[nodiscard]] bool may_have_shown_more() const;
   [[nodiscard]] bool voucher_covers(const Position& data) const;
 

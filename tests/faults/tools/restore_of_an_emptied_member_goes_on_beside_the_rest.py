@@ -1,4 +1,5 @@
-"""`restore --from --force` on a member whose DIR was emptied must not go on while the other members run.
+"""`restore --from --force` on a member whose DIR was damaged or emptied must not go on while the other
+members run.
 
 They would acknowledge commits that its jump abandons, and be fenced once it starts. It must work once they
 have stopped, and are named. CONTROL=1 leaves DIR as it is.
@@ -8,7 +9,7 @@ import shutil
 
 from faults import CONTROL
 from group_rig import Pair
-from pair_rig import Ledger, back_up
+from pair_rig import Ledger, back_up, damage
 from rig import TMP, finish
 
 group, ledger = Pair(3), Ledger()
@@ -27,14 +28,17 @@ def restore(*options):
 
 
 if not CONTROL:
+    damage(f"{victim.dir}/member")
+codes = [restore()]
+if not CONTROL:
     shutil.rmtree(victim.dir)
     os.mkdir(victim.dir)
     shutil.copy(f"{TMP}/primary.key", victim.dir)
-codes = [restore(), restore(*peers)]
+codes += [restore(), restore(*peers)]
 for each in others:
     each.kill()
 codes.append(restore(*peers))
 finish(
-    codes == [6, 6, 0],
-    f"restore exits with {codes}: beside the others, with --peers too, and once they have stopped",
+    codes == [6, 6, 6, 0],
+    f"restore exits with {codes}: damaged, emptied, with --peers, and once the others have stopped",
 )
