@@ -48,13 +48,9 @@ void CheckpointRun::count_dropped(size_t most_pages, const SpareThreads& threads
   const auto still_needed = [&](uint64_t record) {
     return saver_.builds_on(record) || copied_.built_on.contains(record);
   };
-  const auto known = [&](uint64_t where) {
-    const auto found = copied_.folded.find(where);
-    return found != copied_.folded.end() ? &found->second : nullptr;
-  };
   std::vector<uint64_t> stacks;
   std::ranges::copy_if(places, std::back_inserter(stacks), [&](uint64_t where) {
-    return FileLayout::stack_height(where) != 0 && known(where) == nullptr;
+    return FileLayout::stack_height(where) != 0 && !copied_.folded.contains(where);
   });
   file_.records().prefetch_chains(std::move(stacks), Links::kPatches);
   std::vector parts(threads.count, DroppedRecords(file_.geometry()));
@@ -62,7 +58,7 @@ void CheckpointRun::count_dropped(size_t most_pages, const SpareThreads& threads
   threads.share(jobs, [&](size_t job) {
     DroppedRecords& part = job < parts.size() ? parts[job] : dropped_;
     for (size_t i = job * pages / jobs; i < (job + 1) * pages / jobs; ++i)
-      part.add(file_, places[i], still_needed, known(places[i]));
+      part.add(file_, places[i], still_needed, copied_.old_chain(places[i]));
   });
   for (const DroppedRecords& part : parts) dropped_.add(part);
   dropped_.leaked |= uncounted_.leaked() || saver_.met_damage();

@@ -10,10 +10,10 @@ struct DroppedRecords {
   explicit DroppedRecords(Geometry geometry) : use(geometry) {}
 
   // `still_needed` names the records that a newer page builds on. The chain is read unless it is given.
-  void add(PageFile& file, uint64_t where, const auto& still_needed, const ChainPlaces* known = nullptr) {
+  void add(PageFile& file, uint64_t where, const auto& still_needed, const ChainPlaces& known = {}) {
     file.cache().erase(Ref{.where = where}.place());
     try {
-      const ChainPlaces chain = known != nullptr && !known->empty() ? *known : file.records().trace(where);
+      const ChainPlaces chain = !known.empty() ? known : file.records().trace(where);
       file.count(chain, 0, use);
       for (const uint64_t record : chain) {
         if (!still_needed(record)) file.records().cache().erase(Ref{.where = record}.place());
@@ -28,7 +28,7 @@ struct DroppedRecords {
     for (DroppedWalk walk(file, pages); !walk.done(); leaked |= walk.leaked()) {
       const std::vector<uint64_t> places = walk.next(kAtOnce);
       const std::vector<ChainPlaces> chains = file.records().trace_all(places);
-      for (size_t i = 0; i < places.size(); ++i) add(file, places[i], still_needed, &chains[i]);
+      for (size_t i = 0; i < places.size(); ++i) add(file, places[i], still_needed, chains[i]);
     }
   }
 

@@ -17,8 +17,24 @@ constexpr size_t kLeavesPerJob = 32;
 constexpr unsigned kLowestFolded = 3;
 // That is up to its checkpoint, which must read it again.
 constexpr unsigned kLowestFoldedIfPending = 8;
+// These take under 5 MiB.
+constexpr size_t kMostSinglePatchesNoted = 200'000;
 
 }  // namespace
+
+void CopiedLeaves::note_old_chain(const ChainPlaces& chain) {
+  if (FileLayout::stack_height(chain.front()) != 0) {
+    folded[chain.front()] = chain;
+  } else if (chain.size() == 2 && below.size() < kMostSinglePatchesNoted) {
+    below[chain.front()] = chain.back();
+  }
+}
+
+ChainPlaces CopiedLeaves::old_chain(uint64_t where) const {
+  if (const auto found = below.find(where); found != below.end()) return {where, found->second};
+  const auto found = folded.find(where);
+  return found != folded.end() ? found->second : ChainPlaces();
+}
 
 void Sweep::look(const Ref& root, const SpareThreads& threads) {
   look_at(root, {});
@@ -186,7 +202,7 @@ bool Sweep::look_below(const Page& page, const Key& low) {
 Ref Sweep::move(TreeChange& change, const Ref& ref, CopiedLeaves& copied) const {
   if (const auto found = copies_.find(ref.where); found != copies_.end()) {
     const auto& [chain, count, old_chain] = found->second;
-    if (FileLayout::stack_height(ref.where) != 0) copied.folded[ref.where] = old_chain;
+    copied.note_old_chain(old_chain);
     copied.use.add_page({chain.data(), chain.size()}, ref.birth);
     copied.built_on.insert(chain.begin() + static_cast<ptrdiff_t>(count), chain.end());
     change.drop(ref);

@@ -15,10 +15,14 @@ namespace tidemark {
 struct CopiedLeaves {
   explicit CopiedLeaves(Geometry geometry) : use(geometry) {}
 
+  // The chains that they had, so that dropping those needs no second read. Empty if it is not known.
+  void note_old_chain(const ChainPlaces& chain);
+  [[nodiscard]] ChainPlaces old_chain(uint64_t where) const;
+
   SegmentUse use;
   boost::unordered_flat_set<uint64_t> built_on;  // the records that stayed
-  // The stacks that they had, so that dropping those needs no second read.
-  boost::unordered_flat_map<uint64_t, ChainPlaces> folded;
+  boost::unordered_flat_map<uint64_t, ChainPlaces> folded;  // old stacks, by their tops
+  boost::unordered_flat_map<uint64_t, uint64_t> below;      // the record under each single old patch
   // The chains that it could not move, since pending leaves build on them. Their checkpoint must do that.
   boost::unordered_flat_set<uint64_t> passed;
   SegmentSet segments;  // to which nothing more is written

@@ -68,5 +68,36 @@ TEST(ColdCheckpoint, StartsNoReadOfARecordThatItCanDoWithout) {
   }
 }
 
+// Commits wait for its end, and it once took a read for each patched leaf that the cleaner had moved.
+TEST(ColdCheckpoint, DropsWhatTheCleanerHasMovedWithoutReadingItAgain) {
+  constexpr int kKeys = 40'000;
+  ChurnedStore made(1, kKeys);
+  for (int round = 0; round < 12; ++round) {
+    Commit commit;
+    for (int i = 0; i < kKeys / 10; ++i) {
+      const std::string key = TestStore::key(static_cast<int>(made.world.random.below(kKeys)));
+      std::string& value = made.model.at(key);
+      value.front() = static_cast<char>(made.world.random.bits());
+      commit.put(key, value);
+    }
+    made.commit(commit);
+    made->checkpoint();
+  }
+  made.release().reset();
+  ColdDisk disk(made.world.disk);
+  {
+    Store store({disk, made.world.clock, made.world.random}, "/db", made.options);
+    while (store.stats().pages_moved < 200) ASSERT_TRUE(store.upkeep().maintain());
+    ASSERT_EQ(store.stats().checkpoints, 0);
+    // This drives the moved leaves' old patches out of the cache.
+    for (int i = kKeys / 2; i < kKeys; ++i) ASSERT_TRUE(store.current()->get(TestStore::key(i)));
+    disk.cold = true;
+    store.checkpoint();
+    EXPECT_LT(disk.device_reads, store.stats().pages_moved / 2);
+  }
+  made.crash();
+  made.expect_whole();
+}
+
 }  // namespace
 }  // namespace tidemark

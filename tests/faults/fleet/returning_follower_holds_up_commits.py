@@ -4,7 +4,6 @@ for seconds.
 CONTROL=1 leaves the follower away. Needs cc and libfuse3-dev.
 """
 # Needs idle cores
-# Known issue: return-holds-commits
 import os
 import subprocess
 import threading
