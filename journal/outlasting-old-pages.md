@@ -34,9 +34,24 @@ The script has a disk that can spare 1 to 6 MB, so a version lasts one or two se
 
 Noting took up to 1.2 s in the two good runs. I take the waste of the other two to be edits that were cut short, but had no log of those.
 
+## Slices
+
+A slice's body can end only at a version that the primary has signed for it, and the edits end at the source's newest.
+
+| Option | Verdict |
+|---|---|
+| End the edits at the slice's last signed version | Not built. With a pace that is often the very version that has to go, and a relay cannot get another in time. |
+| Edits for each slice, of its clipped tree | Not built. Memory allows two sets at once, and many ships share one target. |
+| Let the last commits travel whole | Not built. In the script a second of them is 2 MB, and a version lasts for 2 or 3 MB of the link. |
+| **Note the edits once more, on to the version that is signed when the ship asks** | Built. All slices and whole followers share the earlier edits. |
+
+The ship waits for that second noting, which took 0.1 to 0.8 s, and for a signature that is no older than the first. The version between them stays held, since another slice's body may be about to end there.
+At a load average of 130 to 200 the ship was in step after 73 and 81 s, with 51 and 52 MB. At over 300 it took 132 s and 75 MB, and a whole follower beside it 106 s and 52 MB. I had no log of that run.
+The edits are those of the whole database, so other keys count toward a slice's 16 MiB.
+
 ## Costs and limits
 
 An ended version stays for up to 10 s more, though never while a change waits for room. The edits take at most 32 MiB, and twice a target's 16 while they are made. Each end reads the changed leaves of two versions.
 
-**16 MiB are about half a million small edits.** A version that outlasts more is patched only for its first keys, and a slice's body not at all, since its next version needs a signature. At 200 GB this
+**16 MiB are about half a million small edits.** A version that outlasts more is patched only for its first keys. At 200 GB this
 therefore helps little. Ending each version sooner would cure that, but makes the follower stage every change as it comes, which a slow disk cannot do. I could not try that at size, and did not build it.

@@ -20,7 +20,7 @@ struct CopiedLeaves {
   [[nodiscard]] ChainPlaces old_chain(uint64_t where) const;
 
   SegmentUse use;
-  boost::unordered_flat_set<uint64_t> built_on;  // the records that stayed
+  boost::unordered_flat_set<uint64_t> built_on;             // the records that stayed
   boost::unordered_flat_map<uint64_t, ChainPlaces> folded;  // old stacks, by their tops
   boost::unordered_flat_map<uint64_t, uint64_t> below;      // the record under each single old patch
   // The chains that it could not move, since pending leaves build on them. Their checkpoint must do that.

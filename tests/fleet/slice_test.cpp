@@ -332,6 +332,34 @@ TEST_P(LateRelay, FeedsEverySliceBelowItWithMostOfItsOwnDeltas) {
     EXPECT_GE(versions.size(), seen[&relay].size() * 3 / 4) << host->name;
 }
 
+TEST_P(LateRelay, FeedsAShipWithDeltasThatFollowAFewSteps) {
+  load(2000);
+  define("a", {keys(100, 200)});
+  const Host& source = GetParam() ? join(add_relay("upper")) : first;
+  Host& relay = tie(add_relay("relay"), source);
+  relay.options.max_bytes_per_second = 60'000;
+  join(relay);
+  Host& ship = join(tie(add_ship("ship", "a"), relay));
+  churn(30);
+  run_for(20s);
+  std::set<Version> deltas;
+  tamper<BodyStart>([&](const auto&, const std::string& to, const BodyStart& start) {
+    if (to == "relay") deltas.insert(start.offer.target.version());
+  });
+  std::set<Version> of_relay;
+  std::set<Version> of_ship;
+  for (int look = 0; look < 10'000; ++look, run_for(10ms)) {
+    if (look == 9000) network.set_tamper({});
+    of_relay.insert(relay.version());
+    of_ship.insert(ship.version());
+  }
+  ASSERT_GE(deltas.size(), 10);
+  ASSERT_GE(of_relay.size(), 2 * deltas.size()) << "it should take steps between its deltas";
+  const size_t reached = std::ranges::count_if(deltas, [&](Version each) { return of_ship.contains(each); });
+  EXPECT_GE(reached, deltas.size() * 9 / 10);
+  expect_exact(ship);
+}
+
 TEST_F(Slices, ARelayPassesOnNoForgedSignature) {
   define("a", {keys(100, 900)});
   Host& relay = join(add_relay("relay"));

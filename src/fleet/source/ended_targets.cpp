@@ -36,18 +36,23 @@ void EndedTargets::add(const BodyTarget& target, Instant until) {
     known->second.until = std::max(known->second.until, until);
     return;
   }
-  if (lacks_memory(context_)) return;
-  const SealedPtr newest = context_.replica.newest();
-  if (!newest || relate(target.position(), newest->position) != Relation::kAncestor || !make_room()) return;
+  if (const SealedPtr newest = context_.replica.newest()) note_edits(target, *newest, until);
+}
+
+// A slice's target has all of this node's tree too, so one set of edits serves every slice.
+void EndedTargets::note_edits(const BodyTarget& from, const Sealed& to, Instant until) {
+  const Version version = from.position().version();
+  const bool leads_on = to.position.version() > version && to.position.includes(from.position().point());
+  if (!leads_on || lacks_memory(context_) || !make_room()) return;
   Ended& ended = ended_[version] = {
-      .next = newest->position, .held = std::make_shared<BodyTarget>(context_, *newest), .until = until};
+      .next = to.position, .held = std::make_shared<BodyTarget>(context_, to), .until = until};
   ended.hold = context_.replica.hold(
       ended.next.version(),
       [this, version, &loop = context_.loop] { loop.post([this, version] { let_go(version); }); }, true);
   charge(version);
   context_.offload(
       context_.workers,
-      [&context = context_, earlier = target.tree(), later = ended.held->tree(), most = most_bytes_each(),
+      [&context = context_, earlier = from.tree(), later = ended.held->tree(), most = most_bytes_each(),
        deadline = context_.now() + context_.tuning.absent_after] {
         return std::make_shared<const ValueEdits>(earlier, later, most, [&] {
           return context.now() < deadline && !context.replica.room().is_wanted();
@@ -115,19 +120,44 @@ const EndedTargets::Ended* EndedTargets::last_for(const Need& need) const {
   for (auto each = ended_.find(need.built->version()); each != ended_.end();
        each = ended_.find(last->next.version()))
     last = &each->second;
-  return last != nullptr && last->held && may_end_at(need, last->next) ? last : nullptr;
+  return last != nullptr && last->held ? last : nullptr;
 }
 
-bool EndedTargets::awaited_by(const Need& need) const {
+const EndedTargets::Ended* EndedTargets::end_for(const Need& need) const {
+  if (!serve(need)) return nullptr;
+  const Ended* end = nullptr;
+  for (auto each = ended_.find(need.built->version()); each != ended_.end();
+       each = ended_.find(each->second.next.version())) {
+    if (each->second.held && may_end_at(need, each->second.next)) end = &each->second;
+  }
+  return end;
+}
+
+bool EndedTargets::outrun(const Need& need) const {
   const Ended* last = last_for(need);
-  return last != nullptr &&
-         std::any_of(ended_.find(need.built->version()), ended_.lower_bound(last->next.version()),
-                     [](const auto& each) { return each.second.busy; });
+  return last != nullptr && end_for(need) == nullptr &&
+         last->next.version() > need.head->position.version() &&
+         last->next.includes(need.head->position.point());
+}
+
+bool EndedTargets::prepare(const Need& need) {
+  const Ended* last = last_for(need);
+  if (last == nullptr) return true;
+  const Ended* end = end_for(need);
+  const bool busy = std::any_of(ended_.find(need.built->version()),
+                                ended_.lower_bound((end != nullptr ? end : last)->next.version()),
+                                [](const auto& each) { return each.second.busy; });
+  if (busy || outrun(need)) return false;
+  if (end != nullptr) return true;
+  // It stays held, since another slice's body may be about to end there.
+  const std::shared_ptr<BodyTarget> from = last->held;
+  note_edits(*from, *need.head, last->until);
+  return !ended_.contains(from->position().version());
 }
 
 std::shared_ptr<BodyTarget> EndedTargets::next_target(const Need& need) const {
-  const Ended* last = last_for(need);
-  return last == nullptr ? nullptr : last->held;
+  const Ended* end = end_for(need);
+  return end == nullptr ? nullptr : end->held;
 }
 
 EditSeries EndedTargets::edits(Version from, const Position& target) const {

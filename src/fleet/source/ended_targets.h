@@ -1,7 +1,8 @@
 // What a source keeps of the targets that it had to let go while their bodies were being read. A follower has
 // part of such a version, and the next body must first bring that part up to date. In whole values this can
 // take all the time that the next target lasts. So the edits are noted before a target goes, and the next
-// body ends where they do: journal/outlasting-old-pages.md.
+// body ends where they do: journal/outlasting-old-pages.md. A slice's body can end only at a version that is
+// signed for it, so the edits are first noted on to one.
 #pragma once
 
 #include <map>
@@ -27,8 +28,10 @@ class EndedTargets {
 
   // Whether the need's part is of such a target.
   [[nodiscard]] bool serve(const Need& need) const { return last_for(need) != nullptr; }
-  // Whether its edits are still being noted.
-  [[nodiscard]] bool awaited_by(const Need& need) const;
+  // Has its edits noted up to a version at which its body can end. Returns false until they are.
+  bool prepare(const Need& need);
+  // Whether they already lead past the need's head, so that it must wait for a newer one.
+  [[nodiscard]] bool outrun(const Need& need) const;
   // Where they end. Null if there are none.
   [[nodiscard]] std::shared_ptr<BodyTarget> next_target(const Need& need) const;
   // Those from that version on.
@@ -51,12 +54,15 @@ class EndedTargets {
   };
 
   void add(const BodyTarget& target, Instant until);
+  void note_edits(const BodyTarget& from, const Sealed& to, Instant until);
   void charge(Version ended);
   void let_go(Version ended);
   bool make_room();
   [[nodiscard]] size_t most_bytes_each() const;
   // Null unless the edits since its part lead to a version that is still held.
   [[nodiscard]] const Ended* last_for(const Need& need) const;
+  // The latest held version on that way at which the need's body can end, or null.
+  [[nodiscard]] const Ended* end_for(const Need& need) const;
 
   const FleetContext& context_;
   const std::function<void()> changed_;

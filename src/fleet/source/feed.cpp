@@ -140,7 +140,7 @@ void Feed::set_silent(bool silent) {
 }
 
 void Feed::offer_signed(const SealedPtr& version) {
-  if (!goes_by_bodies_) return;
+  if (!late_since_body_) return;
   signed_ = version;
   signed_until_ = context_.now() + context_.tuning.ring_reach;
 }
@@ -155,7 +155,7 @@ SealedPtr Feed::signed_target() const {
 
 void Feed::pump() {
   review_patches();
-  if (!goes_by_bodies_ || context_.now() >= signed_until_) signed_.reset();
+  if (!late_since_body_ || context_.now() >= signed_until_) signed_.reset();
   if (silent_) return;
   if (active_ && position_) {
     chain_->kept().keep_from(position_->version());
@@ -340,6 +340,7 @@ bool Feed::send_step(const LiveStep& step) {
   picker_->speed().note_sent(step, flow_.sent());
   advance_to(step.target);
   goes_by_bodies_ = false;
+  if (!head() || position_->version() >= head()->position.version()) late_since_body_ = false;
   steps_sent_ = std::max(steps_sent_, position_->version());
   return true;
 }
@@ -389,7 +390,7 @@ bool Feed::send_body(const std::optional<Floors>& floors) {
   const Offer offer{body->target(), delta ? position_->point() : Point{}, body->id()};
   start_body(std::move(body), {.offer = offer, .repair = repair && delta});
   last_body_ = context_.now();
-  goes_by_bodies_ = true;
+  goes_by_bodies_ = late_since_body_ = true;
   return true;
 }
 
@@ -411,6 +412,7 @@ std::shared_ptr<Body> Feed::queue_for(Need need) {
     need.rest.reset();
   auto body = spools_.obtain(need, next_copy_);
   if (body && query_ && query_->disproved()) spools_.note_unpatchable(body);
+  outrun_ = !body && spools_.edits_outrun(need);
   queued_at_ = body ? std::nullopt : std::optional(queued_at_.value_or(context_.now()));
   return body;
 }

@@ -41,7 +41,7 @@ class Feed {
   // The follower has been told that its slices are signed at that version. If it goes from body to body, it
   // reaches no such version unless one ends there.
   void offer_signed(const SealedPtr& version);
-  [[nodiscard]] bool goes_by_bodies() const { return goes_by_bodies_; }
+  [[nodiscard]] bool may_need_a_body() const { return late_since_body_; }
   // Sends what can be sent now. Call it when the link has drained, or the chain or a body has changed.
   void pump();
 
@@ -50,7 +50,7 @@ class Feed {
 
   // Whether it waits for a version that its pace would hold back.
   [[nodiscard]] bool needs_the_newest() const {
-    return active_ && (loading_ || want_) && !sending_ && unapplied_.empty() && !queued_at_;
+    return active_ && (loading_ || want_) && !sending_ && unapplied_.empty() && (!queued_at_ || outrun_);
   }
   // Tells the follower now and then that its data is being made. Returns false.
   bool wait_for_body();
@@ -148,7 +148,8 @@ class Feed {
   Version held_ = 0;
   Version steps_sent_ = 0;  // to take or to pass on
   std::optional<Position> position_;
-  bool goes_by_bodies_ = false;  // it has been sent no step since its last
+  bool goes_by_bodies_ = false;   // it has been sent no step since its last
+  bool late_since_body_ = false;  // no step since then has led to the head, so another body may follow
   SealedPtr signed_;
   Instant signed_until_;
   Digest lineage_sent_{};
@@ -158,6 +159,7 @@ class Feed {
   std::shared_ptr<ValueQuery> query_;  // for the next body
   Instant next_query_;
   std::optional<Instant> queued_at_;
+  bool outrun_ = false;  // it is queued until its slice is signed at a newer version
   Instant next_yielded_chunk_;
   Instant next_excuse_;
   Instant slow_until_;  // its link has held up the fast lane

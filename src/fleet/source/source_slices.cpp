@@ -92,7 +92,7 @@ void Source::reach(const SealedPtr& version) {
 
 bool Source::awaits(const Point& point) const {
   return signings_.awaits(point) || std::ranges::any_of(children_, [&](const auto& each) {
-           return each.second.feed && each.second.signed_at == point && each.second.feed->goes_by_bodies();
+           return each.second.feed && each.second.signed_at == point && each.second.feed->may_need_a_body();
          });
 }
 

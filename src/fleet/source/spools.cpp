@@ -206,7 +206,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
     return entry.recent == need.recent && entry.hungry() &&
            !memory.is_held_by_links(entry.own_lane(), !entry.body->starved());
   });
-  if (rivals >= context_.tuning.max_encoders || ended_.awaited_by(need)) return nullptr;
+  if (rivals >= context_.tuning.max_encoders || !ended_.prepare(need)) return nullptr;
 
   const std::optional<Partial> builds_on = widened(need.rest);
   const std::optional<Version> crowd = join_crowd(need);

@@ -35,6 +35,8 @@ class Spools {
   [[nodiscard]] bool has_unpatchable(const Need& need) const;
   // As EndedTargets::serve.
   [[nodiscard]] bool has_edits_for(const Need& need) const { return ended_.serve(need); }
+  // As EndedTargets::outrun.
+  [[nodiscard]] bool edits_outrun(const Need& need) const { return ended_.outrun(need); }
   // Needs floors. Null if every turn is taken, or its edits are not ready.
   std::shared_ptr<Body> begin(const Need& need);
   // A stored delta from just that version toward the head, which leads over a gap in a chain of steps.

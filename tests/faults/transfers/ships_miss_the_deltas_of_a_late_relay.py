@@ -1,12 +1,14 @@
 """A relay's `--max-rate` is below the rate of the primary's steps, so it moves on by a delta every few
 seconds. It feeds a ship with one slice, and a second relay that feeds a ship with another. While the load
-lasts, each ship must move on about as often as the relays do.
+lasts, each ship must move on with most of those deltas. Where the load is slow the relay takes steps between
+them, more often than slices are signed, so those do not count.
 
-CONTROL=1 has the first relay feed both ships. SAME=1 gives both one slice, and PACE paces the first.
+CONTROL=1 has the first relay feed both ships. SAME=1 gives both one slice, PACE paces the first,
+and PAUSE=0.05 slows the load.
 """
-# Known issue: late-relay
 import os
 import random
+import re
 import threading
 import time
 
@@ -16,7 +18,7 @@ from rig import Client, Node, finish
 
 SAME = os.environ.get("SAME")
 PACE = ["--pace", os.environ["PACE"]] if "PACE" in os.environ else []
-p = Node("p").init().primary()
+p = Node("p").init().primary("--log-level", "debug")
 version = p.call("COMMIT", "PUT", "a/1", "cargo", "PUT", "b/1", "cargo")
 set_slice(p, "a", "a/"), set_slice(p, "b", "b/")
 relay = Node("relay").follower(p.addr, "--max-rate", "2Mbit")
@@ -31,7 +33,7 @@ def load():
     while True:
         hot = [w for _ in range(40) for w in ("PUT", f"other/{random.randrange(3000)}", os.urandom(500))]
         client("COMMIT", "PUT", "a/1", time.time(), "PUT", "b/1", time.time(), *hot)
-        time.sleep(0.02)
+        time.sleep(float(os.environ.get("PAUSE", 0.02)))
 
 
 threading.Thread(target=load, daemon=True).start()
@@ -43,9 +45,19 @@ while time.time() < end:
         versions.add(node.call("VERSION")[0])
     time.sleep(0.1)
 assert len(seen[relay]) > 5
+sent = map(int, re.findall(r'sending "relay" version (\d+) as a delta', open(p.log).read()))
+deltas = [version for version in sent if min(seen[relay]) <= version <= max(seen[relay])]
+
+
+def keeps_up(ship):
+    spans = zip(deltas, [*deltas[1:], float("inf")])
+    taken = sum(any(start <= version < end for version in seen[ship]) for start, end in spans)
+    return len(seen[ship]) > 20 or taken > max(len(deltas), 6) * 2 / 3
+
+
 finish(
-    min(len(seen[near]), len(seen[far])) > min(len(seen[relay]) * 2 / 3, 20),
-    "in 60 s "
+    keeps_up(near) and keeps_up(far),
+    f"in 60 s and {len(deltas)} deltas "
     + ", ".join(
         f"{n.name} moved {len(v) - 1} times and lags {n.status()['lag_ms']} ms" for n, v in seen.items()
     ),

@@ -1,7 +1,6 @@
 """As transfer_that_outlasts_its_old_pages, but the follower has a slice, which holds all of the keys.
 CONTROL=1 gives the primary a large disk.
 """
-# Known issue: long-transfer
 import os
 import runpy
 
