@@ -4,5 +4,5 @@
 - **Showed:** The primary ended 38 bodies in 150 s, and the follower never got a version.
 - **Cause:** Each body first sent again, as whole values, what had changed in the follower's part. That took all the time that its own version lasted.
 - **Fix:** The source notes the edits before it lets a version go, and sends them as patches. [outlasting-old-pages.md](../outlasting-old-pages.md) has the design, and what it does not cover.
-- **Still open** for a slice: `slice_that_outlasts_its_old_pages.py`, an expected failure.
+- **Slices** were [fixed later](slice_that_outlasts_its_old_pages.md).
 - **Test:** `ValueEdits.*`, `ShortHolds.LeaveEachBodyOfASnapshotFurtherThanTheLast`, and `tests/faults/transfers/transfer_that_outlasts_its_old_pages.py`.

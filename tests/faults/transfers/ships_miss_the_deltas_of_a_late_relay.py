@@ -52,7 +52,7 @@ deltas = [version for version in sent if min(seen[relay]) <= version <= max(seen
 def keeps_up(ship):
     spans = zip(deltas, [*deltas[1:], float("inf")])
     taken = sum(any(start <= version < end for version in seen[ship]) for start, end in spans)
-    return len(seen[ship]) > 20 or taken > max(len(deltas), 6) * 2 / 3
+    return len(seen[ship]) > 20 or taken > max(len(deltas), 5) * 2 / 3
 
 
 finish(
