@@ -19,3 +19,25 @@ that while they wait for a file, and leaf patches 16. Encoders' chunks, the rela
 A follower with `--fleet-listen` caches fewer pages, even if it feeds nobody: 192 MiB of 256, and 1,440 of 1,536. That was not timed.
 
 The sum is still not enforced, and **a relay with a cache of 64 MiB is still killed** in a burst of values that do not pack. [The runs](large-runs-of-0.5.0.md) say what was tried.
+
+## A second attempt
+
+These are single runs on a very busy machine, with a cache of 64 MiB, `--spool-mb 16`, twelve ships and no cap. The kernel kills at 110 to 122 MiB beside the cache. The last two rows are of a shorter script.
+
+| Build | Beside the cache while the ships are away, and as they return |
+|---|---|
+| Before | 263 under heaptrack, and not run further |
+| [TLS state only for callers that speak](bugs/silent_callers_fill_a_relay.md). **Kept.** | 72, 185 |
+| The same | 105, 178 |
+| Also [leaner packing](bugs/large_values_take_a_primary_close_to_its_bound.md), which is kept. And, **not kept:** a quarter of the chunks' memory, 32 MiB for old versions, half the look-ahead of the unpacker, and malloc mapping from 256 KiB. | 85, 152 |
+
+So the TLS state was what killed it while the ships were away, and the return kills it without that. Two things add up there:
+
+- **Pages, 50 to 70 MiB beyond the cache.** Each transfer's target keeps what was unsaved when it began, up to 46 MiB here. With 16 MiB for spools it cannot be spilled. A target counts as a holder only after 5 s,
+  and a lone holder is never ended, so old versions had 77 MiB under a budget of 32. The pool then keeps its peak for a minute.
+- **Heap, 128 MiB at its peak.** The relay's own late body had 43: the inbox, its copy for the file, and the chunks unpacked ahead, both packed and raw. Ships' chunks had 56, and steps about 15.
+
+I guessed that halving each part would do. It gained 26 MiB of the 60 that are needed, and each of those sizes guards against another bug, so none was landed.
+What is left to try is one budget for all of them, in which a relay begins no new target while the old ones hold their share.
+
+The script's control compared roots before the restarted primary had sealed a version. It now waits until every node shows one.

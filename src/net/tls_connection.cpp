@@ -52,15 +52,22 @@ auto TlsConnection::then(const char* action, Next next) {
 TlsConnection::TlsConnection(Tcp::socket socket, ConnectionContext& context,
                              std::shared_ptr<Patience> patience)
     : context_(context),
-      stream_(std::move(socket), make_tls_session(context.tls.native_handle()).release()),
-      deadline_(stream_.get_executor()),
+      tcp_(std::move(socket)),
+      deadline_(tcp_.get_executor()),
       patience_(std::move(patience)),
-      place_(stream_.next_layer().is_open() ? context.places : nullptr) {}
+      place_(tcp_.is_open() ? context.places : nullptr) {
+  if (dialled()) begin_tls();
+}
+
+void TlsConnection::begin_tls() {
+  stream_ = std::make_unique<asio::ssl::stream<Tcp::socket&>>(
+      tcp_, make_tls_session(context_.tls.native_handle()).release());
+}
 
 std::shared_ptr<TlsConnection> TlsConnection::dial_beside(std::shared_ptr<Owner> owner) {
-  auto side = std::make_shared<TlsConnection>(Tcp::socket(stream_.get_executor()), context_, patience_);
+  auto side = std::make_shared<TlsConnection>(Tcp::socket(tcp_.get_executor()), context_, patience_);
   side->set_owner(std::move(owner));
-  offer_as_side(side->stream_.native_handle());
+  offer_as_side(side->stream_->native_handle());
   side->dial(peer_address_, std::make_shared<AddressOrder>(), {});
   return side;
 }
@@ -117,19 +124,19 @@ void TlsConnection::expect_word() {
 
 void TlsConnection::keep_no_queue() {
   keeps_no_queue_ = true;
-  limit_unsent_bytes(stream_.next_layer().native_handle(), 1);
+  limit_unsent_bytes(tcp_.native_handle(), 1);
 }
 
 void TlsConnection::choose_congestion_control(const std::string& name) {
-  congestion_control_ = tidemark::choose_congestion_control(stream_.next_layer().native_handle(), name);
+  congestion_control_ = tidemark::choose_congestion_control(tcp_.native_handle(), name);
 }
 
 Identity TlsConnection::peer() {
-  return identity_of(SSL_get0_peer_certificate(stream_.native_handle()), context_.database_key);
+  return identity_of(SSL_get0_peer_certificate(stream_->native_handle()), context_.database_key);
 }
 
-PeerRelease TlsConnection::release() { return peer_release(stream_.native_handle()); }
-bool TlsConnection::is_side() { return agreed_on_side(stream_.native_handle()); }
+PeerRelease TlsConnection::release() { return peer_release(stream_->native_handle()); }
+bool TlsConnection::is_side() { return agreed_on_side(stream_->native_handle()); }
 
 void TlsConnection::close_after(Duration limit, Error reason) {
   deadline_.expires_after(limit);
@@ -168,7 +175,7 @@ void TlsConnection::connect(const Lookup& lookup, const std::shared_ptr<AddressO
         if (error) return close(explain("connect", error));
         ErrorCode already_reset;
         order->put_last(socket.remote_endpoint(already_reset));
-        stream_.next_layer() = std::move(socket);
+        tcp_ = std::move(socket);
         connected();
       },
       &context_.dialled);
@@ -178,7 +185,11 @@ void TlsConnection::connected() {
   connected_at_ = Instant::clock::now();
   close_after(patience_->limit(),
               Error(Code::kTimeout, dialled() ? "no answer in time" : "no handshake in time"));
-  dialled() && !context_.options.proxy.address.empty() ? open_tunnel() : shake_hands();
+  if (dialled()) return context_.options.proxy.address.empty() ? shake_hands() : open_tunnel();
+  tcp_.async_wait(Tcp::socket::wait_read, then("shake hands", [this] {
+                    begin_tls();
+                    shake_hands();
+                  }));
 }
 
 void TlsConnection::open_tunnel() {
@@ -187,25 +198,23 @@ void TlsConnection::open_tunnel() {
     shake_hands();
   };
   outgoing_ = context_.options.proxy.tunnel_request(Address::parse(peer_address_));
-  asio::async_write(
-      stream_.next_layer(), asio::buffer(outgoing_), then("write to the proxy", [=, this](size_t) {
-        asio::async_read_until(stream_.next_layer(), asio::dynamic_buffer(incoming_, kRecordBytes),
-                               "\r\n\r\n", then("read from the proxy", check_reply));
-      }));
+  asio::async_write(tcp_, asio::buffer(outgoing_), then("write to the proxy", [=, this](size_t) {
+                      asio::async_read_until(tcp_, asio::dynamic_buffer(incoming_, kRecordBytes), "\r\n\r\n",
+                                             then("read from the proxy", check_reply));
+                    }));
 }
 
 void TlsConnection::shake_hands() {
-  Tcp::socket& socket = stream_.next_layer();
   choose_congestion_control(context_.options.congestion_control);
-  limit_unsent_bytes(socket.native_handle(), kUnsentBytes);
+  limit_unsent_bytes(tcp_.native_handle(), kUnsentBytes);
   ErrorCode already_reset;
-  std::ignore = socket.set_option(Tcp::no_delay(true), already_reset);
-  if (peer_address_.empty()) peer_address_ = address_of(socket.remote_endpoint(already_reset));
-  stream_.async_handshake(dialled() ? asio::ssl::stream_base::client : asio::ssl::stream_base::server,
-                          then("shake hands", [this] { open(); }));
+  std::ignore = tcp_.set_option(Tcp::no_delay(true), already_reset);
+  if (peer_address_.empty()) peer_address_ = address_of(tcp_.remote_endpoint(already_reset));
+  stream_->async_handshake(dialled() ? asio::ssl::stream_base::client : asio::ssl::stream_base::server,
+                           then("shake hands", [this] { open(); }));
   // Its first words have left. A short queue would drop the hello if that came right behind its last ones.
   corked_ = dialled() && read_tcp().round_trip >= kLongRoundTrip;
-  if (corked_) cork(socket.native_handle(), true);
+  if (corked_) cork(tcp_.native_handle(), true);
 }
 
 void TlsConnection::open() {
@@ -229,22 +238,22 @@ void TlsConnection::open() {
 
 void TlsConnection::read() {
   if (closed() || std::exchange(reading_, true)) return;
-  stream_.async_read_some(asio::buffer(incoming_), then("read", [this](size_t size) {
-                            reading_ = false;
-                            bool room = true;
-                            try {
-                              // Nobody is left to take a caller's messages.
-                              const bool wanted = state_ != State::kLingering || dialled();
-                              Bytes bytes(incoming_.data(), wanted ? size : 0);
-                              while (Message message = reader_.take(bytes)) {
-                                room = reader_.took_note() ? owner_->noted(*this, Note::decode(*message))
-                                                           : owner_->received(std::move(message));
-                              }
-                            } catch (const Error& error) {
-                              close(error);
-                            }
-                            if (room || state_ == State::kLingering) read();
-                          }));
+  stream_->async_read_some(asio::buffer(incoming_), then("read", [this](size_t size) {
+                             reading_ = false;
+                             bool room = true;
+                             try {
+                               // Nobody is left to take a caller's messages.
+                               const bool wanted = state_ != State::kLingering || dialled();
+                               Bytes bytes(incoming_.data(), wanted ? size : 0);
+                               while (Message message = reader_.take(bytes)) {
+                                 room = reader_.took_note() ? owner_->noted(*this, Note::decode(*message))
+                                                            : owner_->received(std::move(message));
+                               }
+                             } catch (const Error& error) {
+                               close(error);
+                             }
+                             if (room || state_ == State::kLingering) read();
+                           }));
 }
 
 void TlsConnection::write() {
@@ -254,18 +263,18 @@ void TlsConnection::write() {
   if (outgoing_.empty()) {
     ErrorCode already_reset;
     if (state_ == State::kLingering && !keeps_no_queue_)
-      std::ignore = stream_.next_layer().shutdown(Tcp::socket::shutdown_send, already_reset);
+      std::ignore = tcp_.shutdown(Tcp::socket::shutdown_send, already_reset);
     return;
   }
   writing_ = true;
   update_key_if_due();
-  asio::async_write(stream_, asio::buffer(outgoing_), [self = shared_from_this()](ErrorCode error, size_t) {
+  asio::async_write(*stream_, asio::buffer(outgoing_), [self = shared_from_this()](ErrorCode error, size_t) {
     self->count_wire_bytes();
     // The read fails too, but only after the peer's last words.
     if (error || self->closed()) return;
     if (std::exchange(self->corked_, false)) cork(self->socket(), false);
     if (!self->keeps_no_queue_) return self->written();
-    self->stream_.next_layer().async_wait(Tcp::socket::wait_write, [self](ErrorCode failure) {
+    self->tcp_.async_wait(Tcp::socket::wait_write, [self](ErrorCode failure) {
       if (!failure && !self->closed()) self->written();
     });
   });
@@ -288,7 +297,7 @@ void TlsConnection::update_key_if_due() {
   const TlsOptions& options = context_.options;
   if (wire_bytes_.sent - sent_before_key_ < options.key_bytes && now - key_made_ < options.key_life) return;
   // It refuses while a message of the peer's is half read, and is then asked again.
-  if (SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return;
+  if (SSL_key_update(stream_->native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return;
   key_made_ = now;
   sent_before_key_ = wire_bytes_.sent;
 }
@@ -305,7 +314,7 @@ void TlsConnection::linger() {
 
 void TlsConnection::reset() {
   ErrorCode already_closed;
-  std::ignore = stream_.next_layer().set_option(Tcp::socket::linger(true, 0), already_closed);
+  std::ignore = tcp_.set_option(Tcp::socket::linger(true, 0), already_closed);
   close(Error(Code::kIo, "closed at this end"));
 }
 
@@ -319,14 +328,14 @@ void TlsConnection::close(const Error& reason) {
   reader_ = {};
   if (const auto owner = std::exchange(owner_, {})) owner->closed(*this, reason);
   ErrorCode ignored;
-  std::ignore = stream_.next_layer().close(ignored);
+  std::ignore = tcp_.close(ignored);
   if (const auto done = std::exchange(handshake_done_, {})) done(reason);
 }
 
 // A record can take a thin link seconds, so its bytes count whenever TLS has to wait for more of them.
 void TlsConnection::set_meter(std::shared_ptr<LinkMeter> meter) {
   meter_ = std::move(meter);
-  BIO* incoming = SSL_get_rbio(stream_.native_handle());
+  BIO* incoming = SSL_get_rbio(stream_->native_handle());
   BIO_set_callback_arg(incoming, reinterpret_cast<char*>(this));
   BIO_set_callback_ex(incoming,
                       [](BIO* bio, int operation, const char* /*data*/, size_t /*size*/, int /*number*/,
@@ -338,7 +347,8 @@ void TlsConnection::set_meter(std::shared_ptr<LinkMeter> meter) {
 }
 
 void TlsConnection::count_wire_bytes() {
-  SSL* tls = stream_.native_handle();
+  if (!stream_) return;
+  SSL* tls = stream_->native_handle();
   const WireBytes now{BIO_number_written(SSL_get_wbio(tls)), BIO_number_read(SSL_get_rbio(tls))};
   context_.bytes_sent += now.sent - wire_bytes_.sent;
   context_.bytes_received += now.received - wire_bytes_.received;
@@ -360,7 +370,7 @@ Error TlsConnection::explain(const char* action, const ErrorCode& error) {
     return {Code::kIo, fmt::format("cannot {}: {}", action, error.message())};
   }
   const auto code = static_cast<unsigned>(error.value());
-  const long verdict = SSL_get_verify_result(stream_.native_handle());
+  const long verdict = SSL_get_verify_result(stream_->native_handle());
   if (is_own_failure(code) || verdict == X509_V_ERR_OUT_OF_MEM || verdict == X509_V_ERR_UNSPECIFIED)
     return {Code::kIo, own_failure(openssl_reason(code))};
   if (ERR_GET_REASON(code) == SSL_R_TLSV1_ALERT_INTERNAL_ERROR)

@@ -114,7 +114,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   [[nodiscard]] size_t record_bytes() const { return affordable_to_lose(wire_bytes_.sent, kRecordBytes); }
   [[nodiscard]] const std::string& congestion_control() const { return congestion_control_; }
   // It stays open until the owner's closed() has returned.
-  [[nodiscard]] int socket() { return stream_.next_layer().native_handle(); }
+  [[nodiscard]] int socket() { return tcp_.native_handle(); }
   [[nodiscard]] TcpReading read_tcp() { return tidemark::read_tcp(socket()); }
 
  private:
@@ -129,6 +129,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void connect(const Lookup& lookup, const std::shared_ptr<AddressOrder>& order);
   void connected();
   void open_tunnel();
+  void begin_tls();
   void shake_hands();
   void open();
   void read();
@@ -139,7 +140,10 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   [[nodiscard]] Error explain(const char* action, const ErrorCode& error);
 
   ConnectionContext& context_;
-  asio::ssl::stream<Tcp::socket> stream_;
+  Tcp::socket tcp_;
+  // It takes some 130 kB, so a caller gets it only with its first bytes. A proxy may pass on every call of a
+  // follower whose link is silent, and none of its hang-ups.
+  std::unique_ptr<asio::ssl::stream<Tcp::socket&>> stream_;
   asio::steady_timer deadline_;
   const std::shared_ptr<Patience> patience_;
   std::optional<Instant> connected_at_;

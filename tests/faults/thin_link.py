@@ -16,10 +16,19 @@ class ThinLink:
 
     def __init__(self, node, rate=0, rate_back=0, buffer=1 << 15):
         self.node, self.rate, self.rate_back, self.buffer = node, rate, rate_back, buffer
+        self.carrying = threading.Event()
         self.down, self.silent, self.allowance = False, False, None
         self.carried, self.ends, self.free_at, port = 0, [], {True: 0, False: 0}, free_port()
         self.addr, self.server = f"127.0.0.1:{port}", socket.create_server(("127.0.0.1", port))
         threading.Thread(target=self.serve, daemon=True).start()
+
+    @property
+    def silent(self):
+        return not self.carrying.is_set()
+
+    @silent.setter
+    def silent(self, silent):
+        self.carrying.clear() if silent else self.carrying.set()
 
     def serve(self):
         while True:
@@ -56,8 +65,7 @@ class ThinLink:
         self.drop([source, sink])
 
     def wait_out_silence(self):
-        while self.silent:
-            time.sleep(0.05)
+        self.carrying.wait()
 
     def drop(self, ends=None):
         """Closes the connections that it has. New ones work."""

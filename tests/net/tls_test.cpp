@@ -1,6 +1,7 @@
 // What only real sockets can show. Every peer here is the test's own, on loopback.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <boost/asio/read.hpp>
@@ -48,6 +49,18 @@ TEST(Tls, IdleStrangersCannotUseUpTheDescriptorsThatTheStoreNeeds) {
     return ::recv(socket.native_handle(), &byte, 1, MSG_DONTWAIT) < 0 && errno == EAGAIN;
   };
   EXPECT_TRUE(rig.run_until([&] { return std::ranges::count_if(strangers, is_held) <= 16; }, 5s));
+}
+
+TEST(Tls, CallersThatSayNothingTakeLittleMemory) {
+  constexpr size_t kCallers = 100;
+  NetworkRig rig(true);
+  rig.connect();
+  asio::io_context io;
+  std::deque<Tcp::socket> silent;
+  const size_t before = mallinfo2().uordblks;
+  while (silent.size() < kCallers) silent.push_back(connect_to(io, rig.listener->address()));
+  rig.connect();  // behind them all
+  EXPECT_LE(mallinfo2().uordblks, before + kCallers * 16'000);
 }
 
 TEST(Tls, AnAddressThatIsSilentDoesNotHideTheNext) {

@@ -14,7 +14,7 @@ import subprocess
 import time
 
 from memory_cap import MemoryCap
-from rig import TMP, Node, finish
+from rig import TMP, Node, finish, until
 from scale_rig import Load, fill, setting
 from thin_link import ThinLink
 
@@ -82,6 +82,8 @@ while (behind := [node.name for node in caps if not node.reaches(last, 0)]) and 
 if folder := setting("RECORD", ""):
     subprocess.run(f"mkdir -p {folder} && cp {TMP}/*.log {folder}", shell=True)
 killed = [node.name for node, cap in caps.items() if cap.kills() or node.proc.poll() is not None]
+# A primary that has just started shows no root until its first seal.
+until(lambda: killed or all(node.status().get("root_hash") for node in caps), 30)
 roots = {node.status().get("root_hash") for node in caps}
 beside = [max(caps[node].peak_mb - node.cache for node in some) for some in ([primary], [relay], ships)]
 finish(
