@@ -106,6 +106,7 @@ bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::s
     put_piece(patch, {new_value.substr(sent, at - sent), from, size}, old_end);
     sent = at += size;
   }
+  if (patch.size() + (new_value.size() - sent) > most_bytes) return false;
   put_sized(patch, new_value.substr(sent));
   return patch.size() <= most_bytes;
 }

@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 #include <zstd.h>
 
+#include <fstream>
 #include <random>
 
+#include "base/byte_patch.h"
 #include "transfer/instruction.h"
 #include "transfer/pack/digits.h"
 #include "transfer/pack/series.h"
@@ -33,6 +35,40 @@ size_t round_trip(const Numbers& series, RelatedSeries related = {}) {
   RangeDecoder in(bytes);
   EXPECT_EQ(read_series(in, series.size(), related), series);
   return bytes.size();
+}
+
+std::string noise(size_t bytes, uint64_t seed) {
+  std::string made(bytes, '\0');
+  std::ranges::generate(made,
+                        [random = std::mt19937_64(seed)]() mutable { return static_cast<char>(random()); });
+  return made;
+}
+
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+size_t peak_kib() {
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "VmHWM:") continue;
+  status >> word;
+  return std::stoul(word);
+}
+
+TEST(Pack, ALargeValueTakesUnderSixTimesItsSizeAtTheBestEffort) {
+  constexpr size_t kValueBytes = 8 << 20;
+  const std::string raw = chunk_of(1, [](uint64_t) { return std::pair("key", noise(kValueBytes, 1)); });
+  std::ofstream("/proc/self/clear_refs") << "5";  // forgets the peak so far
+  const size_t before = peak_kib();
+  const std::string packed = pack(raw, Effort::kBest);
+  EXPECT_LT((peak_kib() - before) << 10, 6 * kValueBytes);
+  EXPECT_EQ(unpack(packed), raw);
+}
+#endif
+
+TEST(Pack, APatchThatFailsTakesNoCopyOfTheValue) {
+  constexpr size_t kValueBytes = 1 << 20;
+  std::string patch;
+  EXPECT_FALSE(make_byte_patch(noise(kValueBytes, 1), noise(kValueBytes, 2), kValueBytes / 2, patch));
+  EXPECT_LE(patch.capacity(), kValueBytes / 2);
 }
 
 TEST(Digits, AreThoseOfFormat) {

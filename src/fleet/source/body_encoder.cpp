@@ -84,7 +84,8 @@ void BodyEncoder::pack_chunk(Chunk chunk) {
   const Effort effort =
       best ? (hurried ? Effort::kNormal : Effort::kBest) : (hurried ? Effort::kFast : Effort::kNormal);
   const size_t raw_bytes = chunk.raw.size();
-  body_->add(chunk, raw_bytes, [raw = std::move(chunk.raw), effort] { return pack(raw, effort); });
+  body_->add(chunk, raw_bytes,
+             [raw = std::move(chunk.raw), effort]() mutable { return pack(std::exchange(raw, {}), effort); });
 }
 
 }  // namespace tidemark

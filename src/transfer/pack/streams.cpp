@@ -11,6 +11,10 @@ namespace {
 constexpr size_t kSmallestBlock = 1024;  // below this, a block's tables cost more than they save
 constexpr size_t kEstimateBytes = size_t{64} << 10;
 constexpr int kWindowLog = 21;  // bounds the compressor's memory, whatever the size of a value
+// From this level on, a text that fills the window would get 16 MiB of hashes. Each heads a tree, so fewer
+// do.
+constexpr int kLeastTreeLevel = 13;
+constexpr int kTreeHashLog = 19;
 
 size_t checked(size_t result) {
   if (ZSTD_getErrorCode(result) == ZSTD_error_memory_allocation) throw std::bad_alloc();
@@ -28,10 +32,12 @@ void PackedWriter::change_subject() {
 void PackedWriter::finish(std::string& out, int zstd_level) {
   put_sized(out, numbers.finish());
 
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
   if (!context) throw std::bad_alloc();
   checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, zstd_level));
   checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_windowLog, kWindowLog));
+  if (zstd_level >= kLeastTreeLevel && text_.size() > size_t{1} << kWindowLog)
+    checked(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, kTreeHashLog));
   checked(ZSTD_CCtx_setPledgedSrcSize(context.get(), text_.size()));
   const size_t start = out.size();
   out.resize(start + ZSTD_compressBound(text_.size()) + 8 * (breaks_.size() + 1));
@@ -44,6 +50,9 @@ void PackedWriter::finish(std::string& out, int zstd_level) {
   input.size = text_.size();
   TIDEMARK_CHECK(checked(ZSTD_compressStream2(context.get(), &output, &input, ZSTD_e_end)) == 0);
   out.resize(output.pos);
+  // Shrinking makes a copy, which must not come on top of these.
+  context.reset();
+  std::string().swap(text_);
   out.shrink_to_fit();
 }
 
