@@ -50,7 +50,12 @@ void Commit::encode(const Operation& operation) {
     // Doubling the largest commit holds up its thread for most of a second, and pages not yet used cost
     // nothing.
     constexpr size_t kManyOperations = size_t{1} << 21;
-    encoded_.reserve(size() > kManyOperations ? std::max(needed, 3 * kMaxCommitBytes + kFraming) : needed);
+    // It would also be in memory twice meanwhile.
+    constexpr size_t kManyBytes = kMaxCommitBytes / 8;
+    const size_t ample = size() > kManyOperations       ? 3 * kMaxCommitBytes + kFraming
+                         : encoded_.size() > kManyBytes ? kMaxCommitBytes + kManyBytes
+                                                        : 0;
+    encoded_.reserve(std::max(needed, ample));
   }
   put_fixed(encoded_, operation.kind);
   put_sized(encoded_, operation.key);

@@ -4,6 +4,7 @@
 #include "store/decision.h"
 #include "store/disk/read_count.h"
 #include "store/logged_commits.h"
+#include "store/spliced_record.h"
 #include "store/tip_mover.h"
 
 namespace tidemark {
@@ -257,8 +258,14 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   std::string& record = record_;
   shared_edits.clear();
   record.clear();
+  SplicedRecord whole(record);
+  // A rehearsal's record outlives its commits.
+  const auto is_spliced = [&](const Commit& commit) {
+    return rehearsal == nullptr && commit.encoded().size() >= SplicedRecord::kLeastSplicedBytes;
+  };
   size_t bytes = 0;
-  for (const Commit& commit : commits) bytes += commit.encoded().size() + sizeof(CommitId) + 8;
+  for (const Commit& commit : commits)
+    bytes += (is_spliced(commit) ? 0 : commit.encoded().size()) + sizeof(CommitId) + 8;
   record.reserve(bytes + 32);
   put_fixed(record, LogKind::kCommits);
   put_fixed(record, label.version + 1);
@@ -286,7 +293,7 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
     if (edits == nullptr) {
       if (!result.error || result.error->code() != Code::kConflict) continue;
       // Its id takes room for long, as a put does.
-      if (commit.id() && !fits(Use::kAdds, commit, record.size(), change, rehearsal)) {
+      if (commit.id() && !fits(Use::kAdds, commit, whole.size(), change, rehearsal)) {
         results.resize(i);
         return false;
       }
@@ -313,11 +320,16 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
       return room_.now().use_of(edits->count(Kind::kPut) != 0, edits->count(Kind::kEraseRange) != 0,
                                 change.dropped_count() - dropped);
     };
-    if (threads.count == 0 && !fits(use(), *edits, record.size(), change, rehearsal)) {
+    if (threads.count == 0 && !fits(use(), *edits, whole.size(), change, rehearsal)) {
       results.resize(i);
       return false;
     }
     note_commit(commit, *edits, label.version, record, new_ids);
+    if (edits == &commit && is_spliced(commit)) {
+      whole.splice(commit.encoded());
+    } else {
+      record += edits->encoded();
+    }
     if (edits == &computed) copied_bytes += (change.made().size() - made) * file_.geometry().page_size;
     if (copied_bytes >= kMostComputedBytes) results.resize(i + 1);
     label.commit_time_ms = time_ms;
@@ -327,6 +339,8 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   }
   if (rehearsal != nullptr) {
     require_forward(tip_.snapshot()->label(), label);
+    // A group keeps it for long, and its room was reserved for conditions and refused commits too.
+    if (record.capacity() > 2 * record.size()) record.shrink_to_fit();
     if (record.size() != empty_size) rehearsal->dry_run.record = std::move(record);
     rehearsal->dry_run.version = label.version;
     return true;
@@ -336,8 +350,8 @@ bool Committer::try_commit(std::span<const Commit> commits, uint64_t time_ms,
   if (shared && !edit_shared(file_, tip_, erases, change, editor, shared_edits, threads)) return false;
   require_forward(tip_.snapshot()->label(), label);
   // In case the disk has less than it says.
-  room_wanted_ = record.size() + change.made().size() * file_.geometry().page_size;
-  log_.append(record);
+  room_wanted_ = whole.size() + change.made().size() * file_.geometry().page_size;
+  log_.append_parts(whole.parts());
   room_wanted_ = 0;
   ids_.remember(new_ids);
   tip_.erases().add(erases);

@@ -33,7 +33,8 @@ struct LoggedComputation {
   uint64_t operations;
 };
 
-// Adds a commit that has made `edits` on `version`, to the log's next record and to the ids.
+// Adds a commit that has made `edits` on `version`, to the log's next record and to the ids. The record must
+// go on with edits.encoded().
 inline void note_commit(const Commit& commit, const Commit& edits, Version version, std::string& record,
                         CommitIds::Pending& ids) {
   if (const auto& id = commit.id()) {
@@ -43,7 +44,7 @@ inline void note_commit(const Commit& commit, const Commit& edits, Version versi
   } else {
     put_sized(record, {});
   }
-  put_sized(record, edits.encoded());
+  put_varint(record, edits.encoded().size());
 }
 
 inline void note_conflict(const Commit& commit, Version version, std::string& record,
