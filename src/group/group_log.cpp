@@ -12,6 +12,8 @@ namespace tidemark::group {
 namespace {
 
 constexpr uint64_t kEntryOverhead = 128;
+// What malloc adds to an entry and to its record, and the counts of its shared pointer.
+constexpr uint64_t kAllocationOverhead = 48;
 // The last file stays, unless it is much too large.
 constexpr uint64_t kLeftInFiles = 3 * kLeastEntryFile;
 
@@ -53,6 +55,10 @@ uint64_t GroupLog::bytes_to(Index index) const {
   return index <= base().index ? base_bytes_ : entries_.at(index - base().index - 1).bytes_so_far;
 }
 
+uint64_t GroupLog::memory_to(Index index) const {
+  return index <= base().index ? base_memory_ : entries_.at(index - base().index - 1).memory_so_far;
+}
+
 std::optional<Index> GroupLog::index_of(Version version) const {
   const Index index = *std::ranges::lower_bound(std::views::iota(base().index, last()), version, {},
                                                 [this](Index each) { return version_at(each); });
@@ -64,7 +70,9 @@ void GroupLog::add(EntryPtr entry) {
   if (entry->record.size() > context_.tuning.kept_bytes / 4) large_.insert(last() + 1);
   const size_t config_bytes = entry->config ? encoded(entry->config).size() : 0;
   const uint64_t bytes = bytes_to(last()) + entry->record.size() + config_bytes + kEntryOverhead;
-  entries_.push_back({std::move(entry), bytes});
+  const uint64_t memory = memory_to(last()) + entry->record.capacity() + config_bytes + sizeof(Entry) +
+                          sizeof(Held) + kAllocationOverhead;
+  entries_.push_back({std::move(entry), bytes, memory});
 }
 
 void GroupLog::append(EntryPtr entry) {
@@ -86,14 +94,16 @@ void GroupLog::put(Index index, EntryPtr entry) {
   write();
 }
 
-void GroupLog::trim(Index applied, uint64_t kept_bytes) {
+void GroupLog::trim(Index applied, uint64_t kept_bytes, uint64_t kept_memory) {
   applied = std::min(applied, synced_);
   while (!large_.empty() && *large_.begin() <= std::min(applied, everywhere_)) {
     if (const Index large = large_.extract(large_.begin()).value(); large > base().index) drop_up_to(large);
   }
-  if (bytes_between(0, applied) <= kept_bytes + kept_bytes / 4) return;
+  if (bytes_between(0, applied) <= kept_bytes + kept_bytes / 4 &&
+      memory_between(0, applied) <= kept_memory + kept_memory / 4)
+    return;
   Index index = base().index;
-  while (bytes_between(index, applied) > kept_bytes) ++index;
+  while (bytes_between(index, applied) > kept_bytes || memory_between(index, applied) > kept_memory) ++index;
   drop_up_to(index);
 }
 
@@ -113,6 +123,7 @@ uint64_t GroupLog::returnable_bytes(Index applied, uint64_t kept_bytes) const {
 void GroupLog::drop_up_to(Index index) {
   Base next = base_at(index);
   base_bytes_ = bytes_to(index);
+  base_memory_ = memory_to(index);
   entries_.erase(entries_.begin(), entries_.begin() + static_cast<ptrdiff_t>(index - base().index));
   while (!configs_.empty() && configs_.front() <= index) configs_.pop_front();
   state_.base = std::move(next);

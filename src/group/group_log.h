@@ -53,6 +53,10 @@ class GroupLog {
   [[nodiscard]] uint64_t bytes_between(Index after, Index up_to) const {
     return up_to <= after ? 0 : bytes_to(up_to) - bytes_to(after);
   }
+  // What those take of memory. A tiny one takes twice as much as it counts for on a disk or a link.
+  [[nodiscard]] uint64_t memory_between(Index after, Index up_to) const {
+    return up_to <= after ? 0 : memory_to(up_to) - memory_to(after);
+  }
   // The entry that made this version, or the base. Nothing if neither did.
   [[nodiscard]] std::optional<Index> index_of(Version version) const;
   // Whether it has every entry that this stands for, or its own base does.
@@ -71,8 +75,8 @@ class GroupLog {
   void append(EntryPtr entry);
   // It replaces any entries from `index` on.
   void put(Index index, EntryPtr entry);
-  // Lets go of the oldest entries up to `applied`, once there are clearly more than `kept_bytes` of those.
-  void trim(Index applied, uint64_t kept_bytes);
+  // Lets go of the oldest entries up to `applied`, once those are a quarter beyond either limit.
+  void trim(Index applied, uint64_t kept_bytes, uint64_t kept_memory);
   // It also lets go of a large one that every member has, since that takes memory beside the next.
   void note_everywhere(Index index) { everywhere_ = index; }
   // Entries give their room back only as whole files.
@@ -86,8 +90,10 @@ class GroupLog {
   struct Held {
     EntryPtr entry;
     uint64_t bytes_so_far = 0;
+    uint64_t memory_so_far = 0;
   };
 
+  [[nodiscard]] uint64_t memory_to(Index index) const;
   void add(EntryPtr entry);
   void drop_up_to(Index index);
   void write();
@@ -104,6 +110,7 @@ class GroupLog {
   std::set<Index> large_;
   Index everywhere_ = 0;
   uint64_t base_bytes_ = 0;
+  uint64_t base_memory_ = 0;
   uint64_t file_bytes_ = UINT64_MAX;
   bool squeezed_ = false;  // its files, and no entry has been written since
 

@@ -29,7 +29,7 @@ void trim_entries(Core& core, const Leader* leader, Index slices_saved) {
   const uint64_t usual = std::max({shares.entries, standby ? 0 : tuning.window_bytes, tuning.piece_bytes});
   const uint64_t most = standby ? tuning.kept_bytes : leader->kept_bytes();
   if (!standby) core.log.note_everywhere(leader->room().everywhere());
-  core.log.trim(applied, std::min(most, shares.entries == 0 ? least : usual));
+  core.log.trim(applied, std::min(most, shares.entries == 0 ? least : usual), most);
   room.note_entries(core.log.returnable_bytes(applied, least), standby);
 }
 

@@ -104,7 +104,7 @@ void Standby::take(const JoinRefusal& refusal) {
 bool Standby::overfull() const {
   const GroupLog& log = core_.log;
   // A primary that does not serve makes no commits, and may need this member before it can give it a refill.
-  return primary_serves_ && log.bytes_between(core_.applied(), std::min(core_.committed(), log.last())) >
+  return primary_serves_ && log.memory_between(core_.applied(), std::min(core_.committed(), log.last())) >
                                 4 * core_.context.tuning.kept_bytes;
 }
 
