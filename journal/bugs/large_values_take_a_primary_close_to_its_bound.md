@@ -5,7 +5,7 @@
   - A patch that could not succeed first copied the whole value, and then measured itself.
   - A packed chunk was shrunk, which copies it, while its text and the compressor were still there. Its raw form stayed while it was written to the spool.
   - The best effort gave a large text 16 MiB of hashes.
-- **Fix:** each of those three. Packing 8 MiB at the best effort took 68 MB, and now takes under 50. A copy of the script peaked at 312 MB before and 240 after, in one run each.
+- **Fix:** each of those three. Packing 8 MiB at the best effort took 68 MB, and now takes under 50. A copy of the script peaked at 312 MB before and 240 after, in one run each. The script itself then gave 261.
 - **Left:** the two searches still hold two values each, outside any budget: 64 MiB at most.
 - **Cost:** the `zstd` program made 1,846,099 bytes of 8 MB of this project's text with the fewer hashes, and 1,846,091 before. Texts of up to 2 MiB pack as they did.
 - **Tests:** `Pack.ALargeValueTakesUnderSixTimesItsSizeAtTheBestEffort` and `Pack.APatchThatFailsTakesNoCopyOfTheValue`.

@@ -1,5 +1,5 @@
-"""A commit of 63 MB must raise a primary's memory by less than two and a half times its size, and must be there
-after a kill. CONTROL=1 sends the same bytes as 63 commits.
+"""A commit of 63 MB must raise a primary's memory by less than two and a half times its size, and must be
+there after a kill. CONTROL=1 sends the same bytes as 63 commits.
 """
 import os
 
