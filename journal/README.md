@@ -114,6 +114,7 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [One state machine for "may it serve?"](one-standing.md)
 - [Skipping ahead, without fencing the successor](skipping-ahead.md)
 - [A jump below lost versions](a-jump-below-lost-versions.md)
+- [Numbers set aside, built](numbers-set-aside.md)
 
 ## Promotion, restore and the archive
 

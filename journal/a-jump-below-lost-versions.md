@@ -78,7 +78,7 @@ The seeds 510008811, 510012218, 10152, 9601154 and 777003459 pass, as do five of
 
 ## Numbers set aside, on paper
 
-Neither was run, and no second reader has checked this.
+Both were [built and run later](numbers-set-aside.md).
 
 | Option | Verdict |
 |---|---|
