@@ -7,5 +7,5 @@
 - **Cause** (by reading; paths are below `src/`)**:** `Source::await_slice` (fleet/source/source_slices.cpp) needs the primary's signature, which no paced node can get, and otherwise settles for the last signed version.
 - **Runs:** At 55fdac45. 3 of 3 fail; control 2 of 2 pass.
 - **Fix:** While an operator waits, the depot asks its source for no pace, and so reaches the version that the primary signs. That takes at most 10 s, and its status shows no pace meanwhile.
-  It still refuses if its budget holds it back, or a node above it has a pace. Without the primary it has only the last version that was signed for it.
+  It still refuses if its budget holds it back, and did if [a node above it had a pace](relay_below_a_pace_makes_no_delta_for_a_slice.md). Without the primary it has only the last version that was signed for it.
 - **Test:** `tests/faults/tools/depot_makes_no_delta_for_a_slice.py`, and `Slices.ARelayWithAPaceBacksOneUpAndThenKeepsItsPace`.

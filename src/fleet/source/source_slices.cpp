@@ -41,6 +41,7 @@ void Source::learn_slice_from(const Position& base) {
 
 void Source::handle(Child& child, SignRequest& request) {
   if (child.slice() != kWholeDatabase) fail(Code::kCorrupt, "the follower of a slice asked for signatures");
+  if (request.slices.empty() && !pulse_.signs_slices) upstream_.lift_pace();
   std::erase_if(request.slices, [&](SliceId id) { return !context_.slices.find(id); });
   child.slices_requested.insert(request.slices.begin(), request.slices.end());
   child.last_sign_request = context_.now();
@@ -146,7 +147,8 @@ void Source::seal_slice(SliceId id, Done<SealedPtr> done) {
 }
 
 void Source::await_slice(SliceId id, Version least, Instant deadline, Done<SealedPtr> done) {
-  const bool signs = pulse_.signs_slices || upstream_.lift_pace();
+  // A node above may not lift its pace, for its budget or its release, and only the deadline tells.
+  const bool signs = pulse_.signs_slices || (context_.now() < deadline && upstream_.lift_pace());
   slices_.hurry(id);
   slices_.review(head());
   SealedPtr latest = slices_.latest(id);

@@ -412,7 +412,9 @@ void Uplink::take(const Question& question) {
 }
 
 bool Uplink::lift_pace() {
-  if (!call_ || !above_.signs_slices || allowance_.ration().spending != Spending::kWithin) return false;
+  if (!call_ || allowance_.ration().spending != Spending::kWithin) return false;
+  // A request for no slice asks the same of the nodes above.
+  if (!above_.signs_slices) send_unless_stalled(*call_->link, encode_frame(SignRequest()));
   allowance_.lift_pace();
   review_ration();
   return true;
