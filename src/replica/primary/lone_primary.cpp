@@ -246,17 +246,19 @@ class LonePrimary final : public Primary {
     return stats.unsaved_bytes + stats.held_memory_bytes > options().store.cache_bytes;
   }
 
-  void take_an_empty_version() {
+  // With no commits it only opens its epoch.
+  void write_empty_commits(size_t count) {
     asking_ = false;
-    pipeline_->submit(std::vector<Commit>(1), [](const auto&) {}, CommitPipeline::Caller::kFree);
+    pipeline_->submit(std::vector<Commit>(count), [](const auto&) {}, CommitPipeline::Caller::kFree);
   }
 
   Start follow_decision() {
     const StartDecision decision = decide();
     if (decision.action == Start::kServe) {
-      // Clients need a version that their SINCE can name.
+      // Clients need a version that their SINCE can name. A restore can take back a skip's, but no commit's.
       const Skip skip = witness().standing().skip_after(store().current()->version()).value_or(Skip());
-      if (store().ids().refuses_every_since() || skip.forgets_ids) take_an_empty_version();
+      if (skip.forgets_ids) write_empty_commits(0);
+      if (store().ids().refuses_every_since()) write_empty_commits(1);
       show();
     } else if (decision.action == Start::kAsk) {
       withhold(Error(Code::kLoading, decision.reason));
