@@ -47,6 +47,7 @@ A slice's body can end only at a version that the primary has signed for it, and
 
 The ship waits for that second noting, which took 0.1 to 0.8 s, and for a signature that is no older than the first. The version between them stays held, since another slice's body may be about to end there.
 At a load average of 130 to 200 the ship was in step after 73 and 81 s, with 51 and 52 MB. At over 300 it took 132 s and 75 MB, and a whole follower beside it 106 s and 52 MB. I had no log of that run.
+With `--pace 10s` it had its first version after 59 s and 52 MB.
 The edits are those of the whole database, so other keys count toward a slice's 16 MiB.
 
 ## Costs and limits
@@ -55,3 +56,7 @@ An ended version stays for up to 10 s more, though never while a change waits fo
 
 **16 MiB are about half a million small edits.** A version that outlasts more is patched only for its first keys. At 200 GB this
 therefore helps little. Ending each version sooner would cure that, but makes the follower stage every change as it comes, which a slow disk cannot do. I could not try that at size, and did not build it.
+
+A later try at that proved nothing. A patched build had room for only 200 kB of edits, and once a version had been ended, it ended each later one after 1.5 s. On a disk of 100 MB the follower was still loading after 151 s and 122 MB.
+The edits still filled their room, since about 2 s pass while the link drains, so the scale was wrong. In the one run without the shorter life no version was ended at all. The patch was dropped.
+At the true 16 MiB, I estimate that a script needs a gigabyte of data and minutes, so this case has none. Nor is it proved that no fix exists.
