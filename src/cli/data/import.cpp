@@ -161,7 +161,11 @@ class Importer {
     }
     if (read_.records > earlier_.committed.records) {
       guard ? take_guarded(key, value, guard, before) : take_plain(key, value, before);
-      if (read_.matches(earlier_.input_end)) commit_all(false);
+      if (read_.matches(earlier_.input_end)) {
+        commit_all(false);
+        // Or the next resume would cut here again, and use up the IDs of the commits that follow.
+        writer_->note_input_end({});
+      }
     }
     if (!guard) last_key_ = key;
     if (file_.bytes_read() != reported_bytes_)

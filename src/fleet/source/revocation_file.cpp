@@ -11,6 +11,7 @@ RevocationFile::RevocationFile(const FleetContext& context)
   const SavedRevocations::Content found = saved_.read();
   list_ = found.list;
   in_doubt_ = found.in_doubt;
+  names_on_disk_ = list_.names().size();
   context.take_revocations = [this](Bytes list) { merge(list); };
   if (!list_.names().empty()) publish();
   // Not save(), whose work would outlive a node that fails to open.
@@ -41,8 +42,16 @@ void RevocationFile::trust_as_of(Version version) {
   if (in_doubt_ && version >= context_.replica.status().label.version) trust();
 }
 
+void RevocationFile::write(const SavedRevocations::Content& content) try {
+  saved_.write(content);
+  names_on_disk_ = content.list.names().size();
+} catch (const Error&) {
+  names_on_disk_ = saved_.read().list.names().size();
+  throw;
+}
+
 bool RevocationFile::write_now() try {
-  saved_.write({list_, in_doubt_});
+  write({list_, in_doubt_});
   return true;
 } catch (const Error& error) {
   spdlog::warn("a copy of the revoked tokens cannot be saved yet: {}", error.what());
@@ -90,8 +99,7 @@ std::string RevocationFile::encoded() const {
 void RevocationFile::save() {
   if (saved_changes_ == changes_ || std::exchange(saving_, true)) return;
   context_.offload(
-      context_.saves,
-      [this, content = SavedRevocations::Content{list_, in_doubt_}] { saved_.write(content); },
+      context_.saves, [this, content = SavedRevocations::Content{list_, in_doubt_}] { write(content); },
       [this, changes = changes_](const std::expected<void, Error>& saved) { finish_save(changes, saved); });
 }
 

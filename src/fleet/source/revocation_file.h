@@ -39,6 +39,8 @@ class RevocationFile {
   [[nodiscard]] std::string encoded() const;
   [[nodiscard]] bool in_doubt() const { return in_doubt_; }
 
+  // Whether at least one copy has every name.
+  [[nodiscard]] bool outlasts_a_restart() const { return names_on_disk_ >= list_.names().size(); }
   [[nodiscard]] const Revocations& list() const { return list_; }
   [[nodiscard]] bool covers(const Identity& identity) const { return list_.covers(identity); }
   // For a caller that will not be welcomed.
@@ -49,12 +51,14 @@ class RevocationFile {
   // Off the loop, since a disk may hang. It is tried again until it works.
   void save();
   void finish_save(size_t changes, const std::expected<void, Error>& result);
+  void write(const SavedRevocations::Content& content);
   bool write_now();
 
   const FleetContext& context_;
   const SavedRevocations saved_;
   Revocations& list_;
   std::atomic<bool> in_doubt_ = false;
+  std::atomic<size_t> names_on_disk_ = 0;
   size_t changes_ = 0;
   size_t saved_changes_ = 0;
   bool saving_ = false;

@@ -9,9 +9,10 @@ constexpr Duration kCallLength = std::chrono::minutes(1);
 
 }  // namespace
 
-void Allowance::review() {
+void Allowance::review(bool awaits_list) {
   meter_.tick(limits_.monthly_bytes);
   ration_ = rationer_.decide(limits_, meter_.bytes(), meter_.time_left(), context_.now());
+  ration_.awaits_list = awaits_list;
   if (context_.now() < unpaced_until_ && ration_.spending == Spending::kWithin) ration_.pace = {};
 }
 

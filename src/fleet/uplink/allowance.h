@@ -15,7 +15,7 @@ class Allowance {
   void set_limits(const LinkLimits& limits) { limits_ = limits; }
   // For a second, unless the budget has lengthened it.
   void lift_pace() { unpaced_until_ = context_.now() + context_.tuning.report_interval; }
-  void review();
+  void review(bool awaits_list);
 
   void begin_link(const Hello& hello) { told_ = {hello.pace_ms, hello.max_bytes_per_second, hello.credit}; }
   // Tells the source of a new pace, rate or credit. False if that takes a new link.

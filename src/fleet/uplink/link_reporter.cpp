@@ -40,7 +40,7 @@ FollowerReport LinkReporter::describe(const NodeStatus& status) const {
   const bool offers = !relay_address_.empty() && !parts_.allowance.limits().any();
   const FollowerProgress progress = parts_.follower.progress();
   // Its long pace then only keeps it quiet, and excuses no lag.
-  const bool spent = !parts_.allowance.ration().takes_data();
+  const bool spent = parts_.allowance.ration().spent();
   return {.row = {.name = context_.name,
                   .source = view.source,
                   .relay = relay_address_,

@@ -65,6 +65,7 @@ Duration Ration::between_data() const {
 }
 
 std::string Ration::reason() const {
+  if (awaits_list) return "it cannot save the revoked tokens, and takes no data until it has";
   if (spending == Spending::kWithin) return {};
   if (takes_data())
     return fmt::format("its monthly budget has lengthened its pace to {} s", to_millis(pace) / 1000);

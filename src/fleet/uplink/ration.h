@@ -18,12 +18,14 @@ struct Ration {
   Duration pace{};
   uint64_t max_bytes_per_second = 0;
   Spending spending = Spending::kWithin;
+  bool awaits_list = false;  // of revocations, which a relay cannot save
 
   bool operator==(const Ration&) const = default;
-  [[nodiscard]] bool takes_data() const { return spending < Spending::kSpent; }
+  [[nodiscard]] bool spent() const { return spending >= Spending::kSpent; }
+  [[nodiscard]] bool takes_data() const { return !spent() && !awaits_list; }
   // The pace, and the wait that a low rate puts between a source's smallest pieces.
   [[nodiscard]] Duration between_data() const;
-  // How the budget holds the follower back, if it does.
+  // What holds the follower back, if anything.
   [[nodiscard]] std::string reason() const;
 };
 

@@ -20,6 +20,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, const UplinkOpti
       follower_(follower),
       addresses_(options.addresses.size()),
       tied_(options.tied),
+      relays_(!options.listen.empty()),
       run_(run_of(follower.secret(), context.environment.random.next())),
       allowance_(context, options.limits),
       revocations_(context),
@@ -84,7 +85,9 @@ void Uplink::prepare_hello(std::move_only_function<void(Hello)> done) {
 }
 
 void Uplink::carry_on() {
-  if (std::exchange(paused_, false) && call_) call_->link->resume_reading();
+  if (!std::exchange(paused_, false) || !call_) return;
+  call_->link->resume_reading();
+  await_saved_list();
 }
 
 void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
@@ -109,6 +112,23 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   definitions_ = source_.slice_file().exchange_on(*call_->link, /*pushes=*/false);
   source_.slice_file().tell(definitions_, *call_->link);
   call_->send(status_.ping());
+  await_saved_list();
+}
+
+// A relay that restarted with later commits and without a revocation would feed them to that token. So it
+// reads on once the list is saved, or else takes no data.
+void Uplink::await_saved_list() {
+  if (!relays_ || list_overdue_ || revocations_.outlasts_a_restart()) return;
+  call_->link->pause_reading();
+  const auto read_on = [this, wait = ++list_waits_] {
+    if (wait != list_waits_) return;
+    ++list_waits_;
+    list_overdue_ = true;
+    review_ration();
+    if (call_ && !paused_) call_->link->resume_reading();
+  };
+  revocations_.when_saved([read_on](const auto& /*result*/) { read_on(); });
+  context_.loop.post_after(context_.tuning.report_interval, read_on);
 }
 
 void Uplink::vouched(const Voucher& voucher) {
@@ -165,6 +185,7 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
           source_.deliver(record);
         } else if constexpr (std::same_as<T, Revoked>) {
           revoked_.take([&] { revocations_.merge(record.list); });
+          await_saved_list();
         } else if constexpr (std::same_as<T, ListChanges>) {
           source_.fleet_list().take(std::move(record));
         } else {
@@ -364,7 +385,8 @@ void Uplink::attach_copier() {
 
 void Uplink::review_ration() {
   const Ration before = allowance_.ration();
-  allowance_.review();
+  list_overdue_ &= !revocations_.outlasts_a_restart();
+  allowance_.review(list_overdue_);
   const Ration& ration = allowance_.ration();
   if (ration.pace != before.pace || !ration.takes_data()) watch_.excuse();
   if (ration.takes_data() != before.takes_data()) {

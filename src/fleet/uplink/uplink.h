@@ -79,6 +79,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
 
   void drop_source(const std::string& why, bool at_fault);
   void transfer_failed(const Outcome& outcome);
+  void await_saved_list();
   void challenge_primary();
   void tick();
   void review_source();
@@ -91,6 +92,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   Follower& follower_;
   const size_t addresses_;  // how many it was given
   const bool tied_;
+  const bool relays_;
   const uint64_t run_;
   Allowance allowance_;
   RevocationFile revocations_;
@@ -108,6 +110,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   RevocationExchange revoked_{context_.revoked};
   std::optional<SliceExchange> definitions_;
   bool paused_ = false;
+  uint64_t list_waits_ = 0;
+  bool list_overdue_ = false;
   bool new_id_taken_ = false;
 
   SourceRequests requests_{context_, call_, receiver_, allowance_.ration()};
