@@ -199,7 +199,8 @@ size_t RespConnection::likely_reply_bytes(Arguments request) try {
   const bool many = is_word(request[0], "MGET") || is_word(request[0], "READ");
   size_t bytes = 0;
   for (const Bytes key : request.subspan(1, many ? request.size() - 1 : 1))
-    bytes += std::max(current->value_size(key, Access::kOfferIfPrompt).value_or(0), largest_pending_);
+    bytes += std::max(current->value_size(key, Access::kOfferIfPrompt).value_or(0), largest_pending_) +
+             computed_pending_;
   return bytes;
 } catch (const NotCached&) {
   return kMaxReplyBytes;
@@ -238,7 +239,9 @@ void RespConnection::submit(std::shared_ptr<Transaction> transaction) {
 }
 
 void RespConnection::submit(Commit commit, WriteReply reply, std::shared_ptr<Transaction> transaction) {
-  largest_pending_ = std::max(pending_.empty() ? 0 : largest_pending_, commit.encoded().size());
+  if (pending_.empty()) largest_pending_ = computed_pending_ = 0;
+  largest_pending_ = std::max(largest_pending_, commit.encoded().size());
+  if (transaction) computed_pending_ += transaction->computed_bytes();
   Connection::commit(std::move(commit), transaction ? transaction->uncounted_bytes() : 0);
   last_write_submitted_ |= !transaction || transaction->writes();
   pending_.push_back({reply, std::move(transaction), deferred_.size()});

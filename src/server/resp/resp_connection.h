@@ -186,8 +186,9 @@ class RespConnection final : public Connection {
   std::set<std::pair<bool, std::string>> subscriptions_;  // whether it is a pattern, and the channel
   SnapshotPtr view_;                                      // for one round of requests
   std::deque<PendingCommit> pending_;
-  size_t largest_pending_ = 0;  // in bytes, since there was none
-  std::string deferred_;        // replies that are ready but come after a pending commit's
+  size_t largest_pending_ = 0;   // in bytes, since there was none
+  size_t computed_pending_ = 0;  // likewise, but their sum, since appends add up
+  std::string deferred_;         // replies that are ready but come after a pending commit's
   Claim deferred_claim_;
   std::unique_ptr<Watches> watches_;  // until MULTI takes them
   std::shared_ptr<Transaction> transaction_;

@@ -39,6 +39,7 @@ void Transaction::queue_write(Arguments request) {
   writes_end_ = queued_.size() + 1;
   if (reply.computed()) {
     gives_values_ |= reply.kind == WriteReply::Kind::kValue;
+    for (const Bytes word : request.subspan(2)) computed_bytes_ += word.size();
     queue_request(request, true);
   } else {
     queued_.emplace_back(

@@ -65,6 +65,8 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   // It also waits if these are many, or a pipeline's replies would not fit the buffers together.
   [[nodiscard]] size_t likely_reply_bytes() const { return likely_reply_bytes_; }
   void expect_in_reply(size_t bytes) { likely_reply_bytes_ += bytes; }
+  // Of the values of its writes that also read, which its commit leaves out.
+  [[nodiscard]] size_t computed_bytes() const { return computed_bytes_; }
   // For a LASTREAD that comes before any read of its own.
   void follow(LastRead earlier) {
     if (asks_for_earlier_read_) earlier_read_ = earlier;
@@ -115,6 +117,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   boost::container::small_vector<Queued, 1> queued_;
   size_t queued_bytes_ = 0;
   size_t likely_reply_bytes_ = 0;
+  size_t computed_bytes_ = 0;
   size_t writes_end_ = 0;          // in queued_, past the last write
   Reach reach_ = Reach::kNothing;  // the furthest of its reads
   bool reads_ = false;             // also as part of a write
