@@ -284,8 +284,9 @@ std::optional<std::vector<std::string>> addresses_of_seats(Environment environme
   if (disk.exists(options.directory / kMemberFile)) {
     const MemberFiles files(environment, options.directory, witness.path(), options.store.log_segment_bytes);
     for (const Member& member : files.config().members) addresses.push_back(member.fleet_address);
+  } else if (!has_marks_beside(disk, witness.path())) {
+    return std::nullopt;
   }
-  if (addresses.empty() && !has_marks_beside(disk, witness.path())) return std::nullopt;
   return addresses;
 }
 
