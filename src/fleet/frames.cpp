@@ -148,6 +148,7 @@ auto added_in_0_5(Is<Hello> auto& v) { return std::tie(v.revoked, v.credit); }
 auto added_in_0_5(Is<NewLimits> auto& v) { return std::tie(v.credit); }
 auto added_in_0_5(Is<Welcome> auto& v) { return std::tie(v.revoked); }
 auto added_in_0_5(Is<Pulse> auto& v) { return std::tie(v.slice_number, v.spares_link); }
+auto added_in_0_5(Is<FollowerReport> auto& v) { return std::tie(v.slice_id); }
 auto added_in_0_5(Is<FollowerRow> auto& v) { return std::tie(v.budget_spent); }
 
 template <class T>
@@ -225,6 +226,9 @@ void put(Output& out, const T& value) {
     }
     if constexpr (HasAddedIn0_5<T>) {
       if (out.takes(PeerRelease::kCurrent)) std::apply(put_each, added_in_0_5(value));
+    }
+    if constexpr (Is<T, ListChanges>) {
+      if (out.takes(PeerRelease::kCurrent)) value.fleet.list.encode_slices(out.bytes);
     }
   }
 }
@@ -310,6 +314,9 @@ void get(Input& reader, T& value) {
     }
     if constexpr (HasAddedIn0_5<T>) {
       if (reader.layout == PeerRelease::kCurrent) std::apply(get_each, added_in_0_5(value));
+    }
+    if constexpr (Is<T, ListChanges>) {
+      if (reader.layout == PeerRelease::kCurrent) value.fleet.list.decode_slices(reader);
     }
     if constexpr (Is<T, FollowerReport>) complete(value);
     if constexpr (Is<T, LinkFigures>)

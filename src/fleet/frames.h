@@ -42,6 +42,7 @@ struct FollowerReport {
   bool anchored = false;  // its addresses lead to a relay, below which it must stay
   bool feeds_slices = false;
   bool takes_patches = false;  // its data outgrows its cache, and it does not spare its link
+  uint64_t slice_id = 0;       // of the row's slice
 };
 
 // From a follower.

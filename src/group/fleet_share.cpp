@@ -10,9 +10,11 @@ void FleetShare::review_copy() {
   if (core_.context.now() < next_) return;
   next_ = core_.context.now() + core_.context.tuning.fleet_interval;
   const KnownFleet& known = root_.source().fleet_list().known();
+  std::string slices;
+  known.list.encode_slices(slices);
   std::string text = encoded(FleetNotes{{.list = known.list},
                                         core_.engine.follower_notes().encode(),
-                                        {known.issued.begin(), known.issued.end()}});
+                                        {known.issued.begin(), known.issued.end()}, std::move(slices)});
   if (newest_ && newest_->text == text) return;
   std::string packed = compressed(text);
   newest_ = std::make_shared<const Copy>(core_.context.fleet.environment.random.next(), std::move(text),
@@ -100,6 +102,7 @@ void FleetShare::take(FleetNotes notes) try {
   // Before it can lead, the log and a quorum give it all that this primary knows.
   root_.source().revocations().trust();
   root_.source().fleet_list().note_issued(notes.issued);
+  if (ByteReader slices(notes.slices); !slices.done()) notes.fleet.list.decode_slices(slices);
   root_.source().fleet_list().take({.fleet = std::move(notes.fleet)});
   core_.engine.follower_notes().merge(notes.notes);
 } catch (const Error& error) {

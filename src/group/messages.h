@@ -256,8 +256,10 @@ struct FleetNotes {
   KnownFleet fleet;
   std::string notes;  // FollowerNotes::encode()
   std::vector<IssuedToken> issued;
+  std::string slices{};  // FollowerList::encode_slices()
 
   static auto fields(auto& v) { return std::tie(v.fleet, v.notes, v.issued); }
+  static auto added_fields(auto& v) { return std::tie(v.slices); }
 };
 
 // Of FleetNotes, encoded and compressed. The next is sent once NotesHeld has come back.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "history/credentials.h"
+#include "history/slice.h"
 
 namespace tidemark {
 namespace {
@@ -25,6 +26,23 @@ void FollowerList::forget(uint64_t id) {
   followers.erase(id);
   if (forgotten.size() >= kMostKnownFollowers) forgotten.erase(forgotten.begin());
   forgotten.insert(id);
+}
+
+void FollowerList::encode_slices(std::string& out) const {
+  for (const auto& [id, follower] : followers) {
+    const std::optional<TokenSlice>& slice = follower.last.slice;
+    put_varint(out, static_cast<uint64_t>(slice.has_value()));
+    if (!slice) continue;
+    put_sized(out, slice->name);
+    put_varint(out, slice->id);
+  }
+}
+
+void FollowerList::decode_slices(ByteReader& reader) {
+  for (auto& [id, follower] : followers) {
+    if (reader.varint() == 0) continue;
+    follower.last.slice = {std::string(reader.sized().substr(0, kLongestSliceName)), reader.varint()};
+  }
 }
 
 void IssuedToken::encode(std::string& out) const {
@@ -101,6 +119,7 @@ KnownFleet read_known_fleet(Disk& disk, const Path& directory) {
       known.addresses_lead = static_cast<AddressesLead>(std::min<uint64_t>(reader.varint(), 2));
     for (uint64_t left = reader.done() ? 0 : read_count(reader); left > 0; --left)
       known.issued.insert(IssuedToken::decode(reader));
+    if (!reader.done()) known.list.decode_slices(reader);
     return known;
   } catch (const Error& error) {
     spdlog::warn("the list of followers is lost, since {} cannot be read: {}", file.string(), error.what());
@@ -116,6 +135,7 @@ void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& know
   put_varint(content, static_cast<uint64_t>(known.addresses_lead));
   put_varint(content, known.issued.size());
   for (const IssuedToken& token : known.issued) token.encode(content);
+  known.list.encode_slices(content);
   replace_file(disk, directory / kKnownFleetFile, kEnvelope.wrap(content));
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -24,6 +25,14 @@ struct ListRevision {
   auto operator<=>(const ListRevision&) const = default;
 };
 
+// What a follower's token is for. The whole database has no name.
+struct TokenSlice {
+  std::string name;
+  uint64_t id = 0;  // also 0 if the report came through a relay of 0.4.0
+
+  bool operator==(const TokenSlice&) const = default;
+};
+
 // What the primary last heard from a follower. An older one can only overstate its lag.
 struct LastReport {
   uint64_t unix_ms = 0;
@@ -31,6 +40,7 @@ struct LastReport {
   Version version = 0;
   uint64_t restore_id = 0;
   std::string token;
+  std::optional<TokenSlice> slice{};  // nothing if the list has passed through an earlier release
 
   bool operator==(const LastReport&) const = default;
 };
@@ -53,6 +63,10 @@ struct FollowerList {
   std::set<uint64_t> forgotten;                 // by an operator or a promotion, before this edition
 
   void forget(uint64_t id);
+  // Each LastReport::slice, for which the layout of 0.3.0 has no place.
+  void encode_slices(std::string& out) const;
+  // For the same followers. Throws Error(kCorrupt).
+  void decode_slices(ByteReader& reader);
   bool operator==(const FollowerList&) const = default;
 };
 

@@ -6,11 +6,14 @@
 
 namespace tidemark {
 
+// Of what a token is for. Of several in one row, the highest counts.
+enum class SliceState : uint8_t { kRemoved, kUnknown, kInForce };
+
 struct TokenRow {
   std::string name;
-  std::string slice;  // empty for the whole database
+  std::string slice;  // empty for the whole database, or if it is unknown
   bool revoked = false;
-  bool slice_removed = false;
+  SliceState slice_state = SliceState::kRemoved;
   uint64_t followers = 0;  // that have joined with one
 };
 

@@ -148,6 +148,7 @@ void Root::take(const FollowerReport& follower) {
   FollowerReport listed = follower;
   listed.progress.vouched = present && primary_.hear(follower.row.name, follower.progress);
   source_.fleet_list().enrol(listed);
+  note_slice(follower);
 }
 
 std::optional<Refusal> Root::refusal() {

@@ -59,6 +59,10 @@ class Root final : private Upstream {
   void look_for_old_primary();
   // In root_grants.cpp.
   void note_revoked_tokens();
+  void note_slice(const FollowerReport& follower);
+  // Nothing if it cannot know.
+  std::optional<TokenSlice> slice_of(const KnownFollower& follower);
+  [[nodiscard]] SliceState state_of(const TokenSlice& slice) const;
 
   const FleetContext& context_;
   Primary& primary_;
@@ -78,6 +82,7 @@ class Root final : private Upstream {
   std::mutex revoked_mutex_;
   // Under that: each token's name, with its slice's if only that was removed.
   std::set<std::pair<std::string, std::string>> revoked_tokens_;
+  std::set<uint64_t> of_removed_slices_;  // likewise: followers, whose slice's name may be in use again
 };
 
 }  // namespace tidemark

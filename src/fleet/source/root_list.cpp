@@ -34,6 +34,7 @@ void Root::recall_followers() {
                 .restore_id = last.restore_id,
                 .lag_ms = last.lag_ms + age_of(last.unix_ms),
                 .last_contact_ms = age_of(last.unix_ms),
+                .slice = slice_of(follower).value_or(TokenSlice()).name,
                 .second_hand = true};
   }
   // The notes are saved more often, but have no lag. A directory from 0.1.0 has only them.
@@ -49,10 +50,7 @@ void Root::recall_followers() {
     row.restore_id = note.restore_id;
     row.last_contact_ms = age_ms;
   }
-  const std::set<IssuedToken>& issued = source_.fleet_list().known().issued;
   for (auto& [id, row] : rows) {
-    if (const auto token = issued.lower_bound({row.token}); token != issued.end() && token->name == row.token)
-      row.slice = token->slice_name;
     if (row.second_hand) primary_.inherit_note(id, row.version, row.restore_id);
     source_.drop_row(id);  // from a member's earlier term as the primary
     source_.absentees().add(std::move(row));

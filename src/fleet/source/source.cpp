@@ -207,6 +207,7 @@ void Source::handle(Child& child, Report& report) {
       // Those are the only whole followers whose ids it is told.
       if (std::ranges::count(pulse_.path, follower.row.id) != 0) continue;
       follower.row.slice = child.link->peer().slice_name;
+      follower.slice_id = child.slice();
     }
     follower.row.last_contact_ms = to_millis(from_millis(follower.row.last_contact_ms) + age);
     clones_.see(follower);
@@ -228,6 +229,7 @@ void Source::note(Child& child, FollowerReport follower, Duration age) {
   follower.round_trip_ms = to_millis(from_millis(follower.round_trip_ms)) + pulse_.round_trip_ms;
   follower.row.token = child.link->peer().name;
   follower.row.slice = child.link->peer().slice_name;
+  follower.slice_id = child.slice();
   follower.row.source = context_.name;
   follower.row.link = child.link->figures();
   follower.row.depth = pulse_.path.size() + 1;

@@ -4,7 +4,6 @@ the primary is lost, and a depot that has heard of all this is promoted.
 `token list` must not call that token valid, nor one for the whole database, and the ship's row must say
 `revoked`. CONTROL=1 restarts the primary instead.
 """
-# Known issue: token-list
 import json
 import time
 
