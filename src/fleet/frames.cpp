@@ -147,7 +147,7 @@ auto added(Is<FollowerRow> auto& v) {
 auto added_in_0_5(Is<Hello> auto& v) { return std::tie(v.revoked, v.credit); }
 auto added_in_0_5(Is<NewLimits> auto& v) { return std::tie(v.credit); }
 auto added_in_0_5(Is<Welcome> auto& v) { return std::tie(v.revoked); }
-auto added_in_0_5(Is<Pulse> auto& v) { return std::tie(v.slice_number, v.spares_link); }
+auto added_in_0_5(Is<Pulse> auto& v) { return std::tie(v.slice_number, v.check_gap_ms); }
 auto added_in_0_5(Is<FollowerReport> auto& v) { return std::tie(v.slice_id); }
 auto added_in_0_5(Is<FollowerRow> auto& v) { return std::tie(v.budget_spent); }
 

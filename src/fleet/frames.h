@@ -204,7 +204,9 @@ struct Pulse {
   std::optional<ListNews> list_news;
   bool signs_slices = false;  // a SignRequest to the sender is of use
   uint64_t slice_number = 0;  // of the latest definition of the receiver's slice
-  bool spares_link = false;   // the sender or a relay above it has a pace, a rate or a budget
+  // The least time between a follower's checks of `in_step`, for the limits of the relays above it. See
+  // StepCheck.
+  uint64_t check_gap_ms = 0;
 };
 
 // For the Step frames that follow.

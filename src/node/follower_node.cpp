@@ -63,7 +63,7 @@ class FollowerNode final : public ReplicaNode {
   }
 
   bool doubts_step() override {
-    return uplink_ && !uplink_->view().spares_link && status(false).state == NodeState::kInStep;
+    return uplink_ && uplink_->view().checks_step && status(false).state == NodeState::kInStep;
   }
   void confirm_step(Task done) override {
     context().loop.post([this, done = std::move(done)]() mutable { uplink_->confirm_step(std::move(done)); });

@@ -5,6 +5,7 @@ namespace tidemark {
 void Chatter::set_pace(Duration pace, bool trickling) {
   const FleetTuning& tuning = context_.tuning;
   if (pace / 2 < tuning.report_interval) pace = {};
+  quiet_by_pace_ = pace != Duration::zero();
   beat_ = std::clamp(pace / 2, trickling ? tuning.report_interval : Duration(), kLongestQuiet);
   quiet_ = std::clamp(pace, trickling ? tuning.absent_after / 2 : Duration(), kLongestQuiet);
   acknowledge_after_ = trickling ? tuning.absent_after / 2 : tuning.report_interval;

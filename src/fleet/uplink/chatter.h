@@ -40,6 +40,7 @@ class Chatter {
 
   // As in FollowerReport.
   [[nodiscard]] Duration quiet() const { return quiet_; }
+  [[nodiscard]] bool quiet_by_pace() const { return quiet_by_pace_; }
   // Of the source, beyond the usual.
   [[nodiscard]] Duration allowed_silence() const { return allowed_silence_; }
 
@@ -54,6 +55,7 @@ class Chatter {
   Instant last_round_;
   Instant roused_until_;
   std::optional<Instant> owed_since_;
+  bool quiet_by_pace_ = false;
   bool proof_wanted_ = false;
   bool was_lacking_ = false;
 };

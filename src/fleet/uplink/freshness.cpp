@@ -119,7 +119,7 @@ std::optional<Moment> Freshness::date_of(const Heartbeat& heartbeat, const std::
 
 // A heartbeat from the future means that this node's clocks stood still, or that the primary's ran ahead.
 void Freshness::check_clocks(const Heartbeat& heartbeat, Moment now) {
-  const auto date = date_of(heartbeat, proof_);
+  const auto date = date_of(heartbeat, proof_ ? proof_ : anchor_);
   if (!date || date->age_at(now) >= -kTolerance) return;
   forget_dates();
   pings_.clear();

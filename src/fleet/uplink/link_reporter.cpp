@@ -141,7 +141,7 @@ void LinkReporter::pulse_down(const std::optional<Heartbeat>& heartbeat) {
   const bool advancing = state == NodeState::kCatchingUp || state == NodeState::kLoading;
   Pulse pulse = parts_.above;
   pulse.heartbeat = heartbeat;
-  pulse.spares_link |= parts_.allowance.limits().any();
+  pulse.check_gap_ms = to_millis(parts_.status.check_gap());
   pulse.signs_slices = gets_slices_signed();
   // A relay without a source has no ancestors, so any node outside its subtree may become its follower.
   const Duration silence = last_pulse_down_ - view.last_contact - parts_.chatter.allowed_silence();

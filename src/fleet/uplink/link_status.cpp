@@ -54,7 +54,7 @@ void LinkStatus::take(Pulse& pulse, Duration round_trip) {
       view_.hears_primary_until = std::min(view_.hears_primary_until, now);
   }
   view_.trouble_above = pulse.trouble = plain_text(pulse.trouble);
-  spared_above_ = pulse.spares_link;
+  gap_above_ = from_millis(pulse.check_gap_ms);
   view_.depth = pulse.path.size() + 1;
 }
 
@@ -76,7 +76,9 @@ bool LinkStatus::needs_voucher(Instant asked) const {
 
 bool LinkStatus::take(const Voucher& voucher) {
   if (!freshness_.awaits(voucher) || !voucher.signed_by(follower_.database_key())) return false;
-  if (const auto asked = freshness_.take(voucher, moment())) step_check_.answered(*asked);
+  // A primary of 0.4.0 tells no uptime, so only having all that it had rules out a freeze.
+  if (const auto asked = freshness_.take(voucher, moment()))
+    step_check_.answered(*asked, voucher.heartbeat() ? 0 : voucher.current.version);
   step_check_.review(publish().state == NodeState::kInStep);
   return true;
 }
@@ -89,11 +91,16 @@ void LinkStatus::check_signature(const Heartbeat& heartbeat) const {
 void LinkStatus::reach(const Position& held) {
   freshness_.reach(held, moment());
   view_.held = held.version();
+  step_check_.reach(held.version());
 }
 
 void LinkStatus::allow_for_quiet() {
   if (Instant& until = view_.hears_primary_until; context_.now() <= until)
     until = std::max(until, heartbeat_due_ + chatter_.quiet());
+}
+
+Duration LinkStatus::check_gap() const {
+  return std::max(gap_above_, StepCheck::gap_for(allowance_.limits(), chatter_.quiet_by_pace(), context_.tuning));
 }
 
 void LinkStatus::share() {
@@ -102,7 +109,9 @@ void LinkStatus::share() {
   view_.committed_at = freshness_.committed_at();
   view_.pace = limits.pace;
   view_.ration = allowance_.ration();
-  view_.spares_link = limits.any() || spared_above_;
+  const Duration gap = check_gap();
+  step_check_.set_gap(gap);
+  view_.checks_step = gap < StepCheck::kNever;
   view_.unconfirmed = step_check_.overdue();
   view_.month = allowance_.meter().month();
   view_.month_bytes = allowance_.meter().shown_bytes();

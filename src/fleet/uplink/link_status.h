@@ -45,6 +45,9 @@ class LinkStatus {
   // Call it when the pace may have changed: a source falls quiet as soon as it hears of a longer one.
   void allow_for_quiet();
 
+  // As in Pulse, with this node's own limits.
+  [[nodiscard]] Duration check_gap() const;
+
   // Brings both views up to date.
   void share();
   // Likewise, and gives the follower's whole status.
@@ -67,7 +70,7 @@ class LinkStatus {
 
   Freshness freshness_;
   Instant heartbeat_due_;      // if this follower were not quiet
-  bool spared_above_ = false;  // as in Pulse
+  Duration gap_above_{};  // as in Pulse
   TroubleLog trouble_log_;
   LinkView view_;
   mutable std::mutex mutex_;

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "fleet/context.h"
+#include "fleet/link_limits.h"
 
 namespace tidemark {
 
@@ -14,18 +15,30 @@ class StepCheck {
   StepCheck(const FleetContext& context, std::function<void()> ask)
       : context_(context), ask_(std::move(ask)) {}
 
+  // A quiet link can afford no check.
+  static constexpr Duration kNever = std::chrono::hours(1);
+  // The least time between checks on a link with those limits, which bounds what polling can cost it.
+  static Duration gap_for(const LinkLimits& limits, bool quiet, const FleetTuning& tuning);
+  void set_gap(Duration gap) { gap_ = gap; }
+
   void await(Task done);
-  // A challenge that was sent then has its voucher.
-  void answered(Instant asked);
+  // A challenge that was sent then has its voucher. It counts once that version is held.
+  void answered(Instant asked, Version needed);
+  void reach(Version held);
   // Whether a client has waited too long, and no voucher has come since.
   [[nodiscard]] bool overdue() const;
   // At each tick and voucher, once the status is up to date. Without a claim, nobody has to wait.
   void review(bool claims_step);
 
  private:
+  void ask_if_due();
+
   const FleetContext& context_;
   const std::function<void()> ask_;
   std::deque<std::pair<Instant, Task>> waiting_;
+  std::deque<std::pair<Instant, Version>> unreached_;  // answers
+  Version held_ = 0;
+  Duration gap_{};
   Instant asked_;
   Instant answered_;
   bool overdue_ = false;

@@ -218,8 +218,9 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.path.size() >= kLongestPath || std::ranges::find(pulse.path, context_.id) != pulse.path.end()) {
     return drop_source("it is fed by this node", true);
   }
-  // A relay of 0.4.0 does not say.
-  pulse.spares_link |= call_->link->speaks_0_4() && !call_->link->peer().is_primary;
+  // A relay of 0.4.0 does not say what limits it has.
+  if (call_->link->speaks_0_4() && !call_->link->peer().is_primary)
+    pulse.check_gap_ms = to_millis(context_.tuning.report_interval);
   status_.take(pulse, call_->round_trip);
   if (pulse.heartbeat) asker_.primary_has(pulse.heartbeat->newest.version);
   asker_.slice_has(pulse.slice_number);

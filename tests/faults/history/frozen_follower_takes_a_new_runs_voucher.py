@@ -2,7 +2,6 @@
 crashes, starts again and makes a commit that takes the relay a while. Seconds later the follower goes on,
 and lacks that commit. It must not say `in_step`. CONTROL=1 leaves the primary running.
 """
-# Known issue: frozen-in-step
 import os
 import signal
 import time
