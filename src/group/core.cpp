@@ -168,6 +168,7 @@ void Core::move_to(const Base& base) {
 }
 
 void Core::tick() {
+  recollection.note_committed(committed_place().index);
   review_memory();
   self.name = log.config().name_for(self.id, asked_name);
   const bool stands =

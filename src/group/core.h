@@ -9,6 +9,7 @@
 #include "group/member_engine.h"
 #include "group/peers.h"
 #include "group/quorum.h"
+#include "group/recollection.h"
 #include "group/registry.h"
 
 namespace tidemark::group {
@@ -30,6 +31,7 @@ class Core {
   Peers peers;
   std::optional<Registry> registry;  // if there is a coordinator
   Process self;
+  Recollection recollection{log, self};
   // Whether that run has saved all the slices that this member has.
   std::function<bool(const Process&)> has_slices;
   const std::string asked_name = self.name;  // by its operator

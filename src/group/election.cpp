@@ -163,8 +163,10 @@ void Election::stand(Term term) {
 void Election::synced() {
   if (!core_.log.promised()) return;
   if (const auto vote = std::exchange(vote_to_send_, std::nullopt); vote && vote->second == core_.log.term())
-    core_.send(vote->first.fleet_address,
-               Vote{.candidate = vote->first.run, .granted = true, .end = core_.log.end()});
+    core_.send(vote->first.fleet_address, Vote{.candidate = vote->first.run,
+                                               .granted = true,
+                                               .end = core_.log.end(),
+                                               .others = core_.recollection.for_member(vote->first.run)});
   if (standing_in_ != core_.log.term() || standing_in_ == 0) return;
   if (!votes_.emplace(core_.self.id, core_.self).second) return;
   ask(0, released_);
@@ -212,6 +214,7 @@ void Election::take_answer_to_poll(const Process& from, const Vote& vote) {
 
 void Election::take(const Process& from, Term term, Vote vote) {
   if (vote.candidate != core_.self.run) return;
+  core_.recollection.take(vote.others);
   if (core_.log.misses_in_its_term(vote.end)) vote.granted = false;
   if (vote.rival || core_.log.rivals(vote.end)) core_.note_rival(from.name);
   if (vote.poll != 0) {

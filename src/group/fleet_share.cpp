@@ -14,7 +14,8 @@ void FleetShare::review_copy() {
   known.list.encode_slices(slices);
   std::string text = encoded(FleetNotes{{.list = known.list},
                                         core_.engine.follower_notes().encode(),
-                                        {known.issued.begin(), known.issued.end()}, std::move(slices)});
+                                        {known.issued.begin(), known.issued.end()},
+                                        std::move(slices)});
   if (newest_ && newest_->text == text) return;
   std::string packed = compressed(text);
   newest_ = std::make_shared<const Copy>(core_.context.fleet.environment.random.next(), std::move(text),

@@ -336,7 +336,7 @@ std::optional<Error> GroupMember::not_primary() const {
 
 void GroupMember::switchover(const std::string& to, Done<std::string> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));
-  if (leader_) leader_->switchover().begin(to, std::move(done));
+  if (leader_) leader_->switch_over(to, std::move(done));
 }
 
 void GroupMember::takeover(bool force, Done<void> done) { takeover_.begin(force, std::move(done)); }

@@ -18,6 +18,7 @@ Leader::Leader(Core& core, IdExchange& ids, Victory victory, const Voters& polle
       lease_(core, roster_, current_at),
       seats_(core, roster_, [this](Entry entry) { append(std::move(entry)); }),
       switchover_(core, roster_, seats_, [this] { take_commits(); }) {
+  core_.recollection.note_needed_for(core_.committed_place().index);
   core_.engine.applier().expect_ids(true);
   core_.engine.take_repairs(true);
   // What an unfinished refill has staged takes room.
@@ -152,8 +153,9 @@ Append Leader::append_after(const Progress& to, Index previous) {
           .reached = to.most_synced != 0
                          ? to.most_synced
                          : log_.index_of(log_.version_at(core_.committed_place().index)).value_or(0),
-          .answered = to.synced,
-          .answered_by = to.member.run};
+          .answered = core_.recollection.of(to.member.run),
+          .answered_by = to.member.run,
+          .others = core_.recollection.for_member(to.member.run)};
 }
 
 // Or a commit that takes long to send would pass for silence.
@@ -234,6 +236,7 @@ void Leader::take(const Process& from, const Appended& answer) {
     other.round_trip = std::clamp(other.heard - stamp, {}, other.round_trip.value_or(tuning_.silence));
   }
   other.synced = std::max(other.synced, answer.synced);
+  core_.recollection.note(from.run, answer.synced);
   if (other.most_synced != 0 || core_.is_confirmed(from))
     other.most_synced = std::max(other.most_synced, other.synced);
   other.fit = answer.fit && !answer.retry_at;
@@ -271,6 +274,12 @@ void Leader::take(const Process& from, RefillRequest request) {
 void Leader::confirm(Done<void> done) {
   lease_.confirm(std::move(done));
   if (lease_.review()) send_to_all(true);
+}
+
+void Leader::switch_over(const std::string& to, Done<std::string> done) {
+  switchover_.begin(to, std::move(done));
+  // It needs an answer from after the request, which an idle group would give only at the next heartbeat.
+  if (switchover_.under_way()) send_to_all(true);
 }
 
 void Leader::advance() {

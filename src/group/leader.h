@@ -34,6 +34,8 @@ class Leader {
   void admit(const Process& from);
   // As Node::confirm_lead().
   void confirm(Done<void> done);
+  // As Switchover::begin().
+  void switch_over(const std::string& to, Done<std::string> done);
 
   [[nodiscard]] const Roster& roster() const { return roster_; }
   [[nodiscard]] const Lease& lease() const { return lease_; }

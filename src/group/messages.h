@@ -59,16 +59,25 @@ struct VoteRequest {
   static auto added_fields(auto& v) { return std::tie(v.forced, v.chain); }
 };
 
+// That run has had the entries up to that one. See Recollection.
+struct Reach {
+  RunId run = 0;
+  Index index = 0;
+
+  static auto fields(auto& v) { return std::tie(v.run, v.index); }
+};
+
 struct Vote {
   RunId candidate = 0;
   uint64_t poll = 0;
   bool granted = false;
-  Version stored = 0;  // by the voter
-  EntryId end;         // of its log, which it cannot compare with a longer one
-  bool rival = false;  // its log has another entry where the candidate's ends
+  Version stored = 0;           // by the voter
+  EntryId end;                  // of its log, which it cannot compare with a longer one
+  bool rival = false;           // its log has another entry where the candidate's ends
+  std::vector<Reach> others{};  // with a vote that counts
 
   static auto fields(auto& v) { return std::tie(v.candidate, v.poll, v.granted, v.stored); }
-  static auto added_fields(auto& v) { return std::tie(v.end, v.rival); }
+  static auto added_fields(auto& v) { return std::tie(v.end, v.rival, v.others); }
 };
 
 // The sender was told to take over, but the receiver holds more. It comes at each tick while the order lasts.
@@ -125,6 +134,7 @@ struct Append {
   Index reached = 0;          // no run of the receiver's seat is known to have got further
   Index answered = 0;         // as synced, by this run of it:
   RunId answered_by = 0;
+  std::vector<Reach> others{};  // for whichever is the next primary
 
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
@@ -132,7 +142,7 @@ struct Append {
                     v.wish.bytes, v.wish.last_resort, v.urgent, v.part);
   }
   static auto added_fields(auto& v) {
-    return std::tie(v.previous_chain, v.chains, v.reached, v.answered, v.answered_by);
+    return std::tie(v.previous_chain, v.chains, v.reached, v.answered, v.answered_by, v.others);
   }
 };
 

@@ -35,9 +35,12 @@ void Standby::take(const Process& from, const Append& append) {
   primary_seeks_heir_ = append.seeks_heir;
   primarys_ids_ = append.ids;
   reached_ = append.reached;
+  Recollection& recollection = core_.recollection;
+  recollection.take(append.others);
+  recollection.note(from.run, append.committed.index);
   // It does not recall that answer, as when it was resumed from an image with its memory.
-  if (append.answered_by == core_.self.run && append.answered > most_answered_) {
-    most_answered_ = append.answered;
+  if (append.answered_by == core_.self.run && append.answered > recollection.of(core_.self.run)) {
+    recollection.note(core_.self.run, append.answered);
     core_.engine.report_forgotten_life();
   }
   // What it is applying counts against its room only until then. Trying again after a failed refill is not
@@ -138,7 +141,10 @@ std::optional<Index> Standby::put_entries(const Append& append, std::span<const 
   for (const EntryPtr& entry : entries) {
     // Its store is stuck, so it lets the primary go on without it.
     if (overfull()) return log.last();
-    if (!log.has({{entry->term, ++index}, entry->chain})) log.put(index, entry);
+    if (!log.has({{entry->term, ++index}, entry->chain})) {
+      log.put(index, entry);
+      if (entry->config) look_for_a_later_run();
+    }
     matched_ = std::max(matched_, index);
   }
   matched_ = std::max(matched_, index);
@@ -149,7 +155,7 @@ void Standby::answer() {
   const GroupLog& log = core_.log;
   if (!log.promised() || term_ != log.term() || primary_.id == 0) return;
   answered_ = std::min(matched_, log.synced());
-  most_answered_ = std::max(most_answered_, answered_);
+  core_.recollection.note(core_.self.run, answered_);
   answered_at_ = core_.context.now();
   owes_answer_ = false;
   std::optional<Error> trouble = core_.cannot_sync();
@@ -179,8 +185,14 @@ void Standby::answer() {
                       .restore_id = core_.engine.restore_id()});
 }
 
+void Standby::look_for_a_later_run() {
+  if (core_.recollection.shows_a_later_run(core_.log.config(), core_.log.config_index()))
+    core_.engine.report_forgotten_life();
+}
+
 void Standby::advance() {
   core_.commit(0);
+  look_for_a_later_run();  // a refill brings a config too
   // It was rolled back past that id, and must not return to the one before.
   if (const uint64_t had = core_.log.config().restore_id_of(core_.self.name);
       had != 0 && had > core_.engine.restore_id())

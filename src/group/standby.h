@@ -11,8 +11,10 @@ namespace tidemark::group {
 class Standby {
  public:
   // `current_at` is when its data was last known to be the newest.
-  Standby(Core& core, IdExchange& ids, Instant current_at)
-      : core_(core), ids_(ids), current_at_(current_at) {}
+  Standby(Core& core, IdExchange& ids, Instant current_at) : core_(core), ids_(ids), current_at_(current_at) {
+    // It may have been the primary.
+    core.recollection.note(core.self.run, core.log.last());
+  }
   // Before it is dropped.
   void stop_refill();
 
@@ -51,6 +53,7 @@ class Standby {
   [[nodiscard]] bool overfull() const;
   // A time by which the primary had not yet made it, or nothing if it does not tell.
   [[nodiscard]] std::optional<Instant> date_of(const Append& append) const;
+  void look_for_a_later_run();
   void try_coordinator();
   void answer();
   [[nodiscard]] std::string why_no_primary() const;
@@ -72,7 +75,6 @@ class Standby {
   Index reached_ = 0;  // as in Append
   Index matched_ = 0;
   Index answered_ = 0;
-  Index most_answered_ = 0;  // in any term
   Instant answered_at_;
   bool owes_answer_ = false;
   std::optional<Index> retry_at_;

@@ -78,6 +78,85 @@ TEST_F(Quorum, AStandbyThatDoesNotRecallItsOwnAnswerTakesANewRestoreId) {
   goes_on();
 }
 
+class ResumedStandby : public Quorum {
+ protected:
+  // For two seconds the network answers for entries that never reach the standby, as would the life that an
+  // image has forgotten. Then the standby is cut off.
+  void forget_a_life(Region& region, Machine& standby) {
+    region.converge();
+    region.run_for(1s);
+    std::optional<group::Append> idle;
+    uint64_t sent = 0;
+    region.network.set_tamper([&](const auto& from, const auto& to, Message piece) {
+      try {
+        auto message = group::decoded<group::GroupMessage>(Bytes(*piece).substr(0, piece->size() - 1));
+        if (auto* append = std::get_if<group::Append>(&message.content); append && to == standby.name) {
+          sent = std::max(sent, append->previous + append->entries.size());
+          if (!idle) idle = *append;
+          idle->stamp = append->stamp;
+          *append = *idle;
+        } else if (auto* answer = std::get_if<group::Appended>(&message.content);
+                   answer && from == standby.name) {
+          answer->synced = answer->applied = std::max(answer->synced, sent);
+        } else {
+          return std::vector{std::move(piece)};
+        }
+        piece = std::make_shared<const std::string>(group::encoded(message) + piece->back());
+      } catch (const Error&) {  // NOLINT(bugprone-empty-catch): not a member's message
+      }
+      return std::vector{std::move(piece)};
+    });
+    region.run_for(500ms);
+    const auto before = region.acknowledged();
+    region.resume_clients();
+    region.run_for(1500ms);
+    ASSERT_GT(region.acknowledged(), before);
+    region.network.isolate(standby.name);
+    region.run_for(50ms);
+    region.network.set_tamper({});
+  }
+
+  void expect_a_new_id(Region& region, Machine& standby) {
+    EXPECT_EQ(standby.status().label.restore_id, standby.first_restore_id);
+    region.network.heal();
+    EXPECT_TRUE(
+        region.run_until([&] { return standby.status().label.restore_id != standby.first_restore_id; }));
+    standby.first_restore_id = standby.status().label.restore_id;
+    goes_on();
+  }
+};
+
+TEST_F(ResumedStandby, HearsOfItFromARestartedPrimary) {
+  for (const size_t members : {2, 3}) {
+    settings.members = members;
+    Region& region = begin();
+    Machine& primary = *region.primary();
+    Machine& standby = *region.standbys().front();
+    forget_a_life(region, standby);
+    region.stop(primary, Stop::kPowerLoss);
+    region.start(primary);
+    expect_a_new_id(region, standby);
+  }
+}
+
+TEST_F(ResumedStandby, HearsOfItFromTheNextPrimary) {
+  for (const size_t members : {3, 5}) {
+    settings.members = members;
+    Region& region = begin();
+    Machine& primary = *region.primary();
+    Machine& standby = *region.standbys().front();
+    forget_a_life(region, standby);
+    region.stop(primary, Stop::kKill);
+    region.network.heal();
+    ASSERT_LT(time_to_resume(primary), 1min);
+    region.run_for(1s);
+    EXPECT_NE(standby.status().label.restore_id, standby.first_restore_id);
+    standby.first_restore_id = standby.status().label.restore_id;
+    region.start(primary);
+    goes_on();
+  }
+}
+
 TEST_F(Quorum, CommitsAreRefusedWhileNoMajorityCanSyncAndReadsGoOn) {
   for (const bool full : {true, false}) {
     Region& region = begin();

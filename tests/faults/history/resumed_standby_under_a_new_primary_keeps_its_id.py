@@ -2,7 +2,6 @@
 with its memory. It must take a new restore id. A stopped process stands for the image, and a twin with copies
 of its volume and of /dev/shm for the life that it forgets. CONTROL=1 has no twin, and it must keep its id.
 """
-# Known issue: resumed-unheard
 import os
 import signal
 

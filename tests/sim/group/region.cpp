@@ -120,8 +120,24 @@ SnapshotPtr Region::view(Machine& machine) {
   }
 }
 
+// An original cannot tell its clone's time in its seat from a life of its own that it has forgotten, so it
+// takes a new restore id. A member on an empty disk may then begin with that id.
+void Region::observe_stand_in(Machine& machine, const SnapshotPtr& snapshot) {
+  const std::string& name = machine.options.name;
+  const bool is_clone = name != machine.name && machine.is_primary;
+  if (is_clone && machine.node() != nullptr && !machine.disk.halted() && !stood_in_for_.contains(name)) {
+    const uint64_t synced = group_of(machine).synced.entry;
+    if (clones_began_at_.try_emplace(&machine, synced).first->second != synced) stood_in_for_.insert(name);
+  }
+  if (!snapshot || !machine.is_primary) return;
+  const uint64_t id = snapshot->label().restore_id;
+  if (ids_after_stand_ins_.contains(id)) stood_in_for_.insert(name);
+  if (stood_in_for_.contains(name) && id != machine.first_restore_id) ids_after_stand_ins_.insert(id);
+}
+
 void Region::observe(Machine& machine) {
   const SnapshotPtr snapshot = view(machine);
+  observe_stand_in(machine, snapshot);
   if (!snapshot) return;
   const Version version = snapshot->version();
   const Version before = std::exchange(shown_[&machine], version);
@@ -300,7 +316,8 @@ void Region::converge(Duration limit) {
       const SnapshotPtr snapshot = view(machine);
       if (!snapshot) continue;
       check_content(*snapshot);
-      const bool excused = machines == &members && rebooted_.contains(&machine) && was_short;
+      const bool excused = machines == &members && ((rebooted_.contains(&machine) && was_short) ||
+                                                    stood_in_for_.contains(machine.name));
       expect(excused || snapshot->label().restore_id == machine.first_restore_id, "{} reports a restore",
              machine.name);
     }

@@ -102,6 +102,7 @@ class Region {
   // With the clones that run.
   std::vector<Machine*> all_members();
   void observe(Machine& machine);
+  void observe_stand_in(Machine& machine, const SnapshotPtr& snapshot);
   void check_primary_reads();
   void check_read_after_role(Machine& machine, Version least);
   void check_content(const Snapshot& snapshot);
@@ -121,6 +122,10 @@ class Region {
   std::map<Version, Digest> roots_;
   std::map<const Machine*, Version> shown_;
   std::set<const Machine*> rebooted_;  // by a power loss, as in each rollback
+  std::map<const Machine*, uint64_t> clones_began_at_;
+  // The names whose clone a primary has fed in their place, and the restore ids that they have shown since.
+  std::set<std::string> stood_in_for_;
+  std::set<uint64_t> ids_after_stand_ins_;
   Instant next_read_;
 };
 
