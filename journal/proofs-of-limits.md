@@ -45,6 +45,20 @@ In the first run its machine is paused from t to u. In the second it is snapshot
 The manual promises that a file is shown with no link, so the second run cannot be barred. Nor can it pay with a new id for each pause, since it cannot see each: let its clocks stand still, and the primary restart meanwhile with its clock set back by as much.
 That leaves a new id whenever it meets a new run of the primary, for every follower. P3 as released allows one only for a restore, a promotion or a rolled-back machine. A cut-off relay that is then lost does the same as the file.
 
+In full, for a reader who is to check it:
+
+1. The ship shows version v. The primary makes a delta file from v to w for it. The ship's link is down from t to u.
+2. In run A nobody applies the file, and the machine is paused from t to u. In run B it is imaged at t, applies the file, answers a read with w, and is resumed from the image at u.
+3. At u the ship has the same memory, disk and clocks in both, and no other node has had a message from it since t. So all that follows is the same, and it has one id in both for ever.
+4. In B its next read has v after w, so P3 needs a new id. A design that has none of this issue therefore takes one in A too.
+5. B can be as short as one file and one read, and the hypervisor chooses what the clocks say. Let them stand still. The ship then cannot tell A from a run C with no pause, in which its link failed, and its clock
+   lost that much against the primary's. Every link that breaks may have been such a C, since clocks drift, and the primary's is stepped.
+6. So it takes a new id at each new link, or it misses some B. The first ends the id's use: ships lose their links all day, and each new id makes all clients of `CHANGES` start from 0.
+
+This does not show that nothing could catch more. A new id after each pause or shift of the clocks of over a few seconds would catch most real images, at the price of one for each suspend, live migration and step of a clock.
+The control of `resumed_follower_that_nobody_heard_keeps_its_id.py` is run A, and forbids that. A hypervisor's generation id would tell B from A, but it is storage that the image leaves out, which these proofs exclude.
+That script has a relay in place of the file. A relay could save whom it has fed and tell the primary later, which would pass the script and leave the file and the lost relay. None of the three is built.
+
 ### A restore id can come again
 
 A follower's process stops on machine A at t, and starts there at u with no link. In the first run nothing happens in between, and P3 keeps its id. In the second, a copy of its volume runs on machine B meanwhile, and takes a new id there. A's disk and memory are the same in both.
@@ -52,7 +66,7 @@ A follower's process stops on machine A at t, and starts there at u with no link
 A member's volume is snapshotted at t, and it boots at u and catches up. In the first run it lost power at t, and P3 keeps its id. In the second it rebooted in between, took a new id since full disks let its group store nothing, and was rolled back. The others have restarted,
 so their disks and memory are the same in both. They could have been told durably first only by refusing reads on a full disk, which the manual promises.
 
-In both, no version goes back under either id, so a client that compares two replies is never misled.
+In both, no version goes back under either id, so a client that compares two replies is never misled. `history/volume_back_from_another_machine_has_its_old_id.py` shows the follower's case, as the known issue `id-comes-again`.
 
 ### A follower that is frozen with its clocks understates its lag
 
@@ -66,8 +80,8 @@ In the first run the primary is only out of reach, and relays must feed what the
 
 | Case | What would remove it |
 |---|---|
-| A member that is resumed with its memory keeps its id if its group has had another primary since. | [A second round of syncs](rollbacks-and-reboots.md#a-members-forgotten-life) for each batch |
+| A member that is resumed with its memory keeps its id [in a few cases](rollbacks-and-reboots.md#under-another-primary). | [A second round of syncs](rollbacks-and-reboots.md#a-members-forgotten-life) for each batch |
 | A follower's own relay can misstate its row on the nodes above. | [More signatures](what-a-source-sends.md#what-is-left) |
 | A replaced primary that restarts can skip onto numbers that its successor comes to use. | A random skip would lower the odds, [at a price](a-jump-below-lost-versions.md#a-random-jump-built). |
-| A follower that was frozen with its clocks says `in_step` for a moment. | [A round trip](bugs/follower_whose_clocks_stopped_understates_its_lag.md) for each such answer |
+| A follower with a long pace that was frozen with its clocks says `in_step` for a moment. | [A round trip](bugs/follower_whose_clocks_stopped_understates_its_lag.md) for each such answer |
 | A restored primary that has no commit yet is fenced by a late ship. | Fetching the ship's commits by itself |

@@ -58,6 +58,33 @@ A member that catches up keeps its id, so a rollback with a reboot took it back 
 | The same for any run of its seat | Built first. A clone then cost its sound original the id, in the simulator and in a scenario. |
 | The same, durably, so that a new primary knows it | Not built. A standby could show a version only after a quorum had noted that it may: a second round of syncs for each batch. |
 
+### Under another primary
+
+The primary kept the answers in its roster, so they ended with its term. The script for that has a twin, which is another run. A real image has the same run id, unless the process was restarted in the forgotten life.
+A fix for the twin alone would have fitted only the script, so there are three parts.
+
+| Part | Covers |
+|---|---|
+| Each `Append` has the other runs' answers, and each vote passes them on | The same run, while any voter has kept its memory. Rolling restarts keep it. |
+| A new primary infers that a run had the last committed entry, if each config since needed it for every quorum | The same run in a pair, or beside a seat that is away, whoever has restarted |
+| A member takes a new id if the log seats another run after its own | A forgotten restart, as when an image is taken before an upgrade. That was missed under the same primary too. |
+
+The third was dropped before, since a clone costs its original the id. I now think that was wrong. An original that was silent while its clone held the seat has the same memory and gets the same messages as an image whose
+machine had restarted. So one of the two must be misjudged, and a needless id is the lesser harm. It is narrower than the first try: a clone that is refused costs nothing, nor does a run from before this one was seated.
+The simulator's rule that no member changes its id now excuses a member whose clone was fed by a primary, and one that began with such a member's id.
+
+| Not chosen | Why |
+|---|---|
+| The answers in each `Appended`, not in votes | The resumed standby can catch up before the new primary has heard the other. |
+| A new id for any standby that lacks a committed entry at a takeover | Under load most takeovers would cost one. |
+| The answers in a config, every second | Configs go one at a time, and would hold up changes of seats. |
+
+What is left needs the answers to be durable before a standby shows them, which is the second round of syncs above:
+
+- A quorum could do without the run, and all the others have restarted together, or were out of touch.
+- It synced no entry in the forgotten time, and only showed one that it had. Or that time was the primary's last moment, of which nobody else heard.
+- The image is from before its run was seated, and the forgotten life is another run's.
+
 ## What it costs
 
 - A follower takes a new id at each reboot, in each new container, and at its upgrade to 0.5.0. Its clients of `CHANGES` then start from 0. It takes no snapshot.
@@ -67,5 +94,5 @@ A member that catches up keeps its id, so a rollback with a reboot took it back 
 
 ## What is left
 
-- A node that is resumed with its memory, until it has a link. For good, if no report of a follower's forgotten life reached the primary, or a member's group has had another primary since.
+- A node that is resumed with its memory, until it has a link. For good, if no report of a follower's forgotten life reached the primary, or in [a member's few cases](#under-another-primary).
 - An id can come again [where nobody that the node meets has heard of the later](proofs-of-limits.md#a-restore-id-can-come-again), though no version goes back under it.

@@ -10,7 +10,27 @@
   The server now ends the wait by itself after 2.5 to 3.5 s, which it needs for a hung disk anyway.
 - **Test:** `tests/faults/history/frozen_follower_says_in_step.py`, and `AskedForStatus`.
 
-## With a pace, a rate or a budget
+## With a rate, a budget or a short pace
+
+These followers made no check at first, nor did any below such a relay or a relay of 0.4.0. The second reader found that to be a choice: they ping each second anyway, and idle at 2.2 kB/s.
+They now check, with a least time between two challenges. A relay passes the longest time above it down in its pulse. Those who ask meanwhile share the next challenge.
+
+| Option | Verdict |
+|---|---|
+| A challenge for each request | The first design. 50 polls a second [cost 15 kB/s](polls_below_a_relay_spend_its_budget.md). |
+| One with each ping | Not built. Even a scrape every 15 s would wait half a second, and a round trip of over a second would pass the 2 s after which it says `catching_up`. |
+| No `in_step` once a quota of checks is used | Not built. It is a wrong state in plain use. |
+| **At once, but 250 ms after the last; up to 1 s, so that checks take a tenth of a low rate** | Chosen. A client that polls without a pause takes the link from 2,222 to 3,276 bytes a second. |
+
+- **Cost:** Those bytes, for each follower that is polled. They are metered like all others. Once a budget has lengthened the pace, the checks stop. A client that asks again at once waits 250 ms to 1 s.
+  So `polls_below_a_relay_spend_its_budget.py`, whose code is unchanged, takes 165 s for its 500 polls. A relay of 0.4.0 does not say that it is quiet, so polls below it can cost it 300 bytes a second.
+- **The same mistake elsewhere:** A primary of 0.4.0 tells no uptime, so its voucher showed no freeze. It now counts only once the follower has the version that it names. And a follower that had only an anchor, and no proof,
+  did not compare heartbeats with its clock.
+- **Test:** `frozen_follower_takes_a_new_runs_voucher.py` and `frozen_follower_below_release_0_4_says_in_step.py` in `tests/faults/history`, which both fail on a7c2afe6, and three more of `AskedForStatus`.
+
+## With a long pace
+
+This is for a link that a pace of 2 s or more keeps quiet, whether the operator or a budget set it. A relay with followers is quiet only by its budget, and the link is then theirs too.
 
 Take two runs in which the link fails just after an exchange. In the second, the machine then stands still with its clocks for longer than 2 s and the pace, while the primary commits. A client then asks for status.
 The follower has read the same clocks, disk and bytes in both, so it cannot say `in_step` in the first without saying so in the second. Up to the next exchange, a run with a sound link looks the same too. So it must do one of these:
@@ -21,5 +41,4 @@ The follower has read the same clocks, disk and bytes in both, so it cannot say 
 
 Each breaks a promise that such a follower has, in plain use, to mend one that takes a hypervisor and a failed link. `history/frozen_ship_with_a_pace_says_in_step.py` shows what is left.
 
-The second reader found this sound only for a quiet follower, with a pace of 2 s or more. One with just a rate or an unspent budget pings each second anyway. A challenge with each such ping would serve all who wait, for a
-wait of about a second. That is not built, so for those followers the issue is a choice.
+The second reader found this sound for a quiet follower.

@@ -45,7 +45,9 @@ std::string slices_json(std::vector<SlicePtr> slices, const std::vector<Follower
 std::string tokens_json(const std::vector<TokenRow>& tokens) {
   boost::json::array list;
   for (const TokenRow& token : tokens) {
-    const char* unless_revoked = token.slice_state == SliceState::kInForce ? "valid" : token.slice_state == SliceState::kRemoved ? "slice_removed" : "unknown";
+    const char* unless_revoked = token.slice_state == SliceState::kInForce   ? "valid"
+                                 : token.slice_state == SliceState::kRemoved ? "slice_removed"
+                                                                             : "unknown";
     list.emplace_back(Json{{"name", token.name},
                            {"slice", name_or_null(token.slice)},
                            {"state", token.revoked ? "revoked" : unless_revoked},

@@ -75,6 +75,8 @@ class AskedForStatus : public Clocks {
     EXPECT_TRUE(within(2200ms, [&] { return told->has_value(); }));
     return told->value_or(NodeState::kFailed);
   }
+
+  Version ahead_ = 0;
 };
 
 TEST_F(AskedForStatus, AFollowerWhoseClocksAllStoodStillIsNotInStep) {
@@ -96,6 +98,52 @@ TEST_F(AskedForStatus, AFollowerWhoseVouchersAreWithheldIsCatchingUpUntilOneCome
   tamper<Voucher>([](const auto&, const auto& to, Voucher& voucher) { voucher.nonce += to == "ship"; });
   EXPECT_EQ(state_told(), NodeState::kCatchingUp);
   tamper<Voucher>([](const auto&, const auto&, Voucher&) {});
+  expect_in_step_soon();
+}
+
+TEST_F(AskedForStatus, AFollowerWithARateABudgetOrAShortPaceAsksToo) {
+  churn(0);
+  for (const LinkLimits& limits : {LinkLimits{.max_bytes_per_second = 100'000},
+                                   LinkLimits{.monthly_bytes = 1'000'000'000'000}, LinkLimits{.pace = 1s}}) {
+    for (Host* limited : {&ship, &relay}) {
+      limited->node->set_limits(limits);
+      expect_in_step_soon();
+      EXPECT_EQ(state_told(), NodeState::kInStep);
+      network.isolate("ship");
+      freeze(ship, 15s, true);
+      EXPECT_NE(state_told(), NodeState::kInStep);
+      limited->node->set_limits({});
+      expect_in_step_soon();
+    }
+  }
+}
+
+TEST_F(AskedForStatus, PollsCostALowRateOneChallengeASecond) {
+  churn(0);
+  relay.node->set_limits({.max_bytes_per_second = 3000});
+  run_for(5s);
+  auto challenges = std::make_shared<int>();
+  tamper<Question>([=](const auto& from, const auto&, Question&) { *challenges += from == "ship"; });
+  for (const Instant end = world.clock.now() + 20s; world.clock.now() < end;)
+    ASSERT_EQ(state_told(), NodeState::kInStep);
+  EXPECT_GE(*challenges, 15);
+  EXPECT_LE(*challenges, 22);
+}
+
+TEST_F(AskedForStatus, AVoucherWithoutAnUptimeCountsOnceItsVersionIsHeld) {
+  churn(0);
+  run_for(2s);
+  // As a primary of 0.4.0 answers, when it has a commit that the ship lacks.
+  tamper<Voucher>([this](const auto&, const auto& to, Voucher& voucher) {
+    if (to != "ship") return;
+    voucher = {.nonce = voucher.nonce, .current = {voucher.current.epoch, ahead_}};
+    voucher.sign(*key);
+  });
+  ahead_ = first.version();
+  EXPECT_EQ(state_told(), NodeState::kInStep);
+  ++ahead_;
+  EXPECT_EQ(state_told(), NodeState::kCatchingUp);
+  write();
   expect_in_step_soon();
 }
 

@@ -27,7 +27,7 @@ TEST(FrameLayout, ANodeOf040KeepsTheFieldsThatItKnows) {
 
   const Message older = frame_for(PeerRelease::k0_4, sent);
   EXPECT_EQ(static_cast<uint8_t>(older->front()), 128 + 7);
-  EXPECT_EQ(older->size(), sent->size() - 1);
+  EXPECT_EQ(older->size(), sent->size() - 2);  // that flag, and the slice's id
   EXPECT_EQ(std::get<Report>(decode_frame(*older)).followers.at(0).row.month_bytes, 7);
   EXPECT_EQ(frame_for(PeerRelease::k0_4, encode_frame(Part{})), nullptr);
 }

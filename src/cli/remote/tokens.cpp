@@ -17,7 +17,9 @@ void run_issue_token(const TokenCommand& command) {
   if (!command.slice) return;
   const Json tokens = boost::json::parse(client.call({"TOKEN", "LIST"}).text);
   for (const Json& other : tokens.as_array()) {
-    if (other.at("name").as_string() != command.name || !other.at("slice").is_null() || other.at("state") != "valid") continue;
+    if (other.at("name").as_string() != command.name || !other.at("slice").is_null() ||
+        other.at("state") != "valid")
+      continue;
     fmt::print(
         stderr,
         "Warning: a token for the whole database has that name too, and revoking it would revoke this one. "
@@ -31,7 +33,7 @@ void run_list_tokens(const TokenCommand& command) {
   Table table{{"TOKEN", "SLICE", "STATE", "FOLLOWERS"}};
   const Json tokens = boost::json::parse(json);
   for (const Json& token : tokens.as_array()) {
-    const char* unnamed = token.at("state") == "valid" ? "(everything)" : "-";
+    const char* unnamed = token.at("state") == "unknown" ? "(unknown)" : "(everything)";
     table.push_back({text_of(token.at("name")),
                      token.at("slice").is_null() ? unnamed : text_of(token.at("slice")),
                      text_of(token.at("state")), text_of(token.at("followers"))});

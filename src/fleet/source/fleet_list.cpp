@@ -82,8 +82,9 @@ void FleetList::enrol(const FollowerReport& report) {
   const bool vouched = report.progress.vouched;
   TokenSlice slice{row.slice, report.slice_id};
   const bool same_token = last.token == row.token && last.slice == slice;
-  last = {unix_ms() - std::min(unix_ms(), row.last_contact_ms), row.lag_ms,
-          vouched ? row.version : last.version, vouched ? row.restore_id : last.restore_id, row.token, std::move(slice)};
+  last = {
+      unix_ms() - std::min(unix_ms(), row.last_contact_ms), row.lag_ms, vouched ? row.version : last.version,
+      vouched ? row.restore_id : last.restore_id,           row.token,  std::move(slice)};
   reports_unsaved_ = true;
   Present& present = present_[row.id];
   present.heard = context_.now() + from_millis(report.quiet_ms);
@@ -94,7 +95,8 @@ void FleetList::enrol(const FollowerReport& report) {
   // Nobody is to dial the holder of a slice, whose link may be metered, for data that it cannot give.
   const std::string address = row.slice.empty() ? row.relay : "";
   const bool moved = is_new || follower.address != address;
-  if (!moved && same_token && !follower.away && follower.name == row.name && follower.behind == behind) return;
+  if (!moved && same_token && !follower.away && follower.name == row.name && follower.behind == behind)
+    return;
 
   stamp(follower = {.name = row.name, .address = address, .behind = behind, .last = last});
   // After a crash the primary must know whom to ask.

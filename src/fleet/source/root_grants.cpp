@@ -17,8 +17,8 @@ std::vector<FollowerRow> Root::rows() {
   std::vector<FollowerRow> rows = source_.rows();
   const std::lock_guard lock(revoked_mutex_);
   for (FollowerRow& row : rows)
-    row.revoked = of_removed_slices_.contains(row.id) ||
-        revoked_tokens_.contains({row.token, ""}) || revoked_tokens_.contains({row.token, row.slice});
+    row.revoked = of_removed_slices_.contains(row.id) || revoked_tokens_.contains({row.token, ""}) ||
+                  revoked_tokens_.contains({row.token, row.slice});
   return rows;
 }
 

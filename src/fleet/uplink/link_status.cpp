@@ -100,7 +100,8 @@ void LinkStatus::allow_for_quiet() {
 }
 
 Duration LinkStatus::check_gap() const {
-  return std::max(gap_above_, StepCheck::gap_for(allowance_.limits(), chatter_.quiet_by_pace(), context_.tuning));
+  return std::max(gap_above_,
+                  StepCheck::gap_for(allowance_.limits(), chatter_.quiet_by_pace(), context_.tuning));
 }
 
 void LinkStatus::share() {

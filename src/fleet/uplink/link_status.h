@@ -69,8 +69,8 @@ class LinkStatus {
   StepCheck& step_check_;
 
   Freshness freshness_;
-  Instant heartbeat_due_;      // if this follower were not quiet
-  Duration gap_above_{};  // as in Pulse
+  Instant heartbeat_due_;  // if this follower were not quiet
+  Duration gap_above_{};   // as in Pulse
   TroubleLog trouble_log_;
   LinkView view_;
   mutable std::mutex mutex_;

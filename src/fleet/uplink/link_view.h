@@ -19,7 +19,7 @@ struct LinkView {
   uint64_t month_bytes = 0;
   uint64_t monthly_budget = 0;
   Ration ration;
-  bool checks_step = true;  // neither it nor a relay above it is quiet
+  bool checks_step = true;   // neither it nor a relay above it is quiet
   bool unconfirmed = false;  // as StepCheck::overdue
   Instant started;
   Instant last_contact;

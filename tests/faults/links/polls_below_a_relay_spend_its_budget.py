@@ -1,6 +1,6 @@
 """A ship's relay has a monthly budget of 100 MB, and feeds a second computer on board, which needs no limits.
-A client there asks for INFO 50 times a second. The primary is idle. That must cost the ship's link nothing,
-as it does on the relay itself. CONTROL=1 asks the relay instead.
+A client there asks for INFO up to 50 times a second. The primary is idle. The checks of `in_step` must not
+double what the ship's link takes. CONTROL=1 asks the relay instead.
 """
 import time
 
