@@ -108,10 +108,10 @@ std::optional<Config> SeatKeeper::noting_step() const {
   const Config& config = log_.config();
   std::optional<Config> next;
   for (const Member& member : config.members) {
-    if (member.seat == Seat::kAway) continue;
     const Progress* other = member.id == core_.self.id ? nullptr : &roster_.others().at(member.id);
-    if (!roster_.confirmed(member.id) || (other != nullptr && !roster_.close_behind(*other)))
-      return std::nullopt;
+    // One that is away need not sync the entry. It answers all the same, as when its disk is full.
+    const bool sound = roster_.confirmed(member.id) && (other == nullptr || roster_.close_behind(*other));
+    if (member.seat != Seat::kAway && !sound) return std::nullopt;
     const uint64_t id = other != nullptr ? other->restore_id : core_.engine.restore_id();
     if (id <= config.restore_id_of(member.name)) continue;
     if (!next) next = config;
