@@ -16,7 +16,7 @@ BUILD_PACKAGES = g++ cmake ninja-build libboost1.81-dev libssl-dev libisal-dev l
   libspdlog-dev libcli11-dev libtomlplusplus-dev libsimdjson-dev libcsv-dev
 TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist python3-redis redis-tools \
   openssl chromium dpkg-dev e2fsprogs file fuse3 iproute2 libfaketime libfuse3-dev mount nftables pkgconf spin strace \
-  php-cli php-redis rsync xfsprogs btrfs-progs exfat-fuse exfatprogs gdb $(if $(shell command -v npm),,nodejs npm) \
+  php-cli php-redis bindfs rsync xfsprogs btrfs-progs exfat-fuse exfatprogs gdb $(if $(shell command -v npm),,nodejs npm) \
   $(if $(shell command -v systemd-tmpfiles),,systemd)
 # For promtool and etcd. Installing these would leave servers running.
 UNPACKED = build/prometheus build/etcd-server build/etcd-client

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "io/file_marks.h"
+
 namespace tidemark {
 namespace {
 
@@ -38,7 +40,8 @@ CanaryFate fate_of(Disk& disk, const Path& witness, const Canary& canary) {
 }
 
 bool keeps_identity(Disk& disk, const Path& witness, const Canary& canary) {
-  return canary.identity != 0 && std::ranges::any_of(places(witness), [&](const Path& file) {
+  return canary.identity != 0 && !identity_can_lapse(witness) &&
+         std::ranges::any_of(places(witness), [&](const Path& file) {
            return disk.exists(file) && disk.identity(file) == canary.identity;
          });
 }

@@ -326,7 +326,8 @@ bool WitnessFile::move_on(const WitnessRecord& record) try {
 
 // Either may land first. A file system with a journal takes both in the first sync.
 bool WitnessFile::raise_tally(const FileTally& tally) {
-  named_tally_.raise(tally);
+  // The name must not pass a deleted witness that is being put back, which no later write reaches.
+  if (disk_.failure().empty()) named_tally_.raise(tally);
   const bool raised = file_->raise_tally(tally);
   named_tally_.sync();
   return raised;

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/limits.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <sys/xattr.h>
 
 #include <array>
@@ -90,6 +92,11 @@ bool raise_tally(int descriptor, const Path& path, const FileTally& tally) {
     if (each < tally) ::fremovexattr(descriptor, name.c_str());
   }
   return true;
+}
+
+bool identity_can_lapse(const Path& path) {
+  struct statfs found{};
+  return ::statfs(path.c_str(), &found) == 0 && found.f_type == FUSE_SUPER_MAGIC;
 }
 
 // Unlike an inode's number, a handle has a generation, which changes when the inode is used again.

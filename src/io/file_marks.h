@@ -15,5 +15,7 @@ bool raise_tally(int descriptor, const Path& path, const FileTally& tally);
 
 // As in Disk.
 uint64_t identity_of(const Path& path);
+// Whether it is on FUSE, where a file gets another once it has left the cache. False if that is unknown.
+bool identity_can_lapse(const Path& path);
 
 }  // namespace tidemark
