@@ -36,9 +36,10 @@ One run each, before and after, on a machine with a load of over 100 on 32 cores
 
 The first build let a commit wait for the folder's sync, which needs a descriptor. `lack_of_descriptors_passes_for_a_full_disk` hung. The rename now goes unsynced for that while.
 
-It also trusted the handle where there are no births. FUSE gives new handles at each mount, so a reboot would have fenced. The handle now counts only if the canary has kept its own.
+It also trusted the handle where there are no births. FUSE gives new handles at each mount, so a reboot would have fenced. Trusting it only if the canary had kept its own was not enough, as the tester showed, so on FUSE it never counts.
+The tester also found that the name could pass a deleted witness that was being put back.
 
 ## Its reach
 
-While the disk has no room for the rename, only the attribute moves. A file system with neither births nor lasting handles cannot tell the file from a new one, so there only a name that stays tells the copy.
+While the disk has no room for the rename, only the attribute moves. A file system with neither births nor lasting handles cannot tell the file from a new one, so there only a name that stays tells the copy. That is what is left of `copied-in-place`.
 A tool that follows inodes and renames the file back leaves what a snapshot would.

@@ -36,6 +36,17 @@ A `restore` or `promote` at a new path now looks at the former one even without 
 Cleaners go by age, so a note now bears the year 2100. The sticky bit was built first and passed with `systemd-tmpfiles`, but `find` does not heed it. The user's home was rejected as a further place: every start would look there, and it can be a dead mount.
 That is a choice, so a `/var/tmp` that is emptied outright stays in `originals-back`, with `originals_come_back_after_var_tmp_was_emptied`.
 
+## What the tester still found
+
+Four more orders lose commits, and stay in `originals-back`. The session ended before any fix was built.
+
+| Order | Why it is missed | To try |
+|---|---|---|
+| The copy is restored, and only then is the original renamed aside | Only `restore` looks at the former path | Look again at the first start |
+| The replacement comes from `tidemark backup`, in another folder | It has no former path | The path in the backup |
+| A library's copy is from before the original's `restore` | The original has jumped past the note | A jump leaves the note too, for the copy to skip past |
+| A library's copy is from before the original's move | It has never been at this path, so it leaves no note | Every new witness leaves one |
+
 ## What no design tells apart
 
 These two await a second reader. Both assume that a restart, or a move within a file system, serves with no operator and with every follower away.
@@ -44,5 +55,5 @@ These two await a second reader. Both assume that a restart, or a move within a 
 In the second the folder is renamed aside, a copy commits, the copy and all that it wrote are erased, and the folder is renamed back at t. Bytes, handles and times are the same in both.
 The copy could refuse unless some place is sure to last, but no program can know that of a place.
 
-**The copy went on at another path, and nothing shows that the original was away.** Either the original was in its place when the copy was restored, or its volume was only unmounted. The first is, step for step, the trial that the manual
+**The copy went on at another path, and nothing shows that the original was away.** Either the original was in its place whenever the copy looked, up to its last commit, or its volume was only unmounted. The first is, step for step, the trial that the manual
 advises, followed by a planned move or a restart. The second leaves both nodes with what a trial in a sandbox does. A trial must not fence the true primary, so the original serves.
