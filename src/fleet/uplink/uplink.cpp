@@ -39,6 +39,7 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, const UplinkOpti
     if (!call_) return;
     if (!trusts(call_->link->peer())) return drop_source("its token has been revoked", true);
     revoked_.tell(*call_->link);
+    await_saved_list();  // of a follower's or a file's word, which the source will not repeat
   });
   std::vector<std::string> primaries = options.primaries;
   if (options.tied && std::ranges::count(primaries, options.addresses.front()) == 0)
