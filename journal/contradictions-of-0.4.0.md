@@ -16,7 +16,7 @@ The reader who listed the promises of 0.4.0 found 21 pairs of statements that di
 | Z10 | P3's three causes of a new id; a copied witness was a fourth. | Text | A follower cannot tell that from a rollback, so P3 now speaks of one that it cannot rule out. |
 | Z11 | A damaged page costs no snapshot; a damaged store does. | Text | The second meant the log and the headers. |
 | Z12 | An old disk answers `LOADING`; with an old state directory too, it serves. | Text | The second is a rollback of the volume, which a new restore id reports. A ship with no link must serve. |
-| Z13 | A repeat returns the first answer; `DEL` counted 0. | Code | See `bugs/`. |
+| Z13 | A repeat returns the first answer; `DEL` counted 0. | Code | [Such a transaction is refused](bugs/resent_transaction_counts_no_deletes.md). |
 | Z14 | `IFUNWRITTEN` sees every commit; it forgot deletes. | Code | It fails closed. |
 | Z15 | A pair's commits wait; they are refused. | Text | It takes none. |
 | Z16 | A ship is sent no other keys; it could be after a promotion, and keeps dropped ones. | Code, and text | As Z8. What a ship once rightly had can stay on it. |

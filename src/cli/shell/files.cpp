@@ -145,8 +145,10 @@ void OutputFile::flush() {
   if (std::fflush(stream_.get()) != 0) fail_on_file("write", path_);
   // Standard output may be a file too, and only a sync reports a write that failed late.
   if (fdatasync(fileno(stream_.get())) == 0) return;
-  const bool has_no_sync = errno == EINVAL || errno == EROFS;  // a pipe or a terminal
-  if (is_regular() || !has_no_sync) fail_on_file("write", path_);
+  const bool has_no_sync = errno == EINVAL || errno == EROFS;  // a pipe or a terminal, but a failed disk too
+  struct stat status{};
+  if (!has_no_sync || fstat(fileno(stream_.get()), &status) != 0 || S_ISREG(status.st_mode))
+    fail_on_file("write", path_);
 }
 
 void OutputFile::keep() {

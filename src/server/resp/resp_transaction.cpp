@@ -37,6 +37,7 @@ void Transaction::queue_write(Arguments request) {
   or_request_error(refusal, [&] { reply = add_write(commit_, request, *session_->user); });
   if (!refusal.empty()) return queue_reply(std::move(refusal));
   writes_end_ = queued_.size() + 1;
+  counts_erased_ |= reply.kind == WriteReply::Kind::kErasedCount;
   if (reply.computed()) {
     gives_values_ |= reply.kind == WriteReply::Kind::kValue;
     for (const Bytes word : request.subspan(2)) computed_bytes_ += word.size();
@@ -88,6 +89,11 @@ void Transaction::check_from(size_t first) const {
          "a transaction that writes may name {0} keys, and have {0} requests if it also reads or watches; "
          "split it",
          kMaxOperations);
+  }
+  if (counts_erased_ && commit_.id()) {
+    fail(Code::kInvalid,
+         "a transaction with an ID cannot hold DEL or UNLINK, since a resend could not be told their counts; "
+         "send COMMIT DEL key");
   }
   if (!is_procedure()) return;
   if (reach_ == Reach::kOtherVersions) {

@@ -122,6 +122,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   Reach reach_ = Reach::kNothing;  // the furthest of its reads
   bool reads_ = false;             // also as part of a write
   bool gives_values_ = false;
+  bool counts_erased_ = false;
   bool asks_for_earlier_read_ = false;
   bool spoiled_ = false;
   bool names_id_ = false;  // also in a request that was dropped
