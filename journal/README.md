@@ -193,6 +193,7 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 
 ## The fixes of 0.5.0
 
+- [The promises of 0.5.0, and the result of each](promises-of-0.5.0.md)
 - [What the fixes cost](costs-of-0.5.0.md)
 - [Tests that the later fixes replaced](replaced-tests-of-0.5.0-later.md)
 - [What a source sends, and what covers it](what-a-source-sends.md)
