@@ -21,7 +21,7 @@ The reader who listed the promises of 0.4.0 found 21 pairs of statements that di
 | Z15 | A pair's commits wait; they are refused. | Text | It takes none. |
 | Z16 | A ship is sent no other keys; it could be after a promotion, and keeps dropped ones. | Code, and text | As Z8. What a ship once rightly had can stay on it. |
 | Z17 | `compact` leaves no deleted text; some can remain. | Text | The changelog overstated it. |
-| Z18 | 128 MiB beside the cache is enough; relays were killed with that. | Code, unconfirmed | What is kept for silent followers is now bounded. `bench crowd` has not been run again at that size. |
+| Z18 | 128 MiB beside the cache is enough; relays were killed with that. | Code, in part | What is kept for silent followers is now bounded, and `bench crowd` [passed at that size](large-runs-of-0.5.0.md#bench-crowd) with fewer ships. A relay with a small cache is still killed, which is the known issue `relay-memory`. |
 | Z19 | The witness follows a move; a moved directory starts a new one. | Text | The first is a node's, and the second the library's. |
 | Z20 | After `kIo` commits fail until a reopening; one case needs none. | Text | They may. |
 | Z21 | `+@admin` allows operators' commands; a group's need the full password. | Text | The code takes either. |

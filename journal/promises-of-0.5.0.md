@@ -7,8 +7,8 @@ The list and its results are model-labelled. A promise is read as the manual of 
 
 | Result | Promises |
 |---|---:|
-| [Broken and open](#broken-and-open) | 20 |
-| [Broken and since fixed](#broken-and-since-fixed) | 12 |
+| [Broken and open](#broken-and-open) | 19 |
+| [Broken and since fixed](#broken-and-since-fixed) | 13 |
 | [Checked by no tester](#checked-by-no-tester) | 29 |
 | [Held in part](#held-in-part) | 64 |
 | [Held](#held) | 131 |
@@ -27,7 +27,7 @@ The list also had 45 stated limits, which are no promises and were not checked, 
 
 ## Broken and open
 
-A promise is here if a [known issue](../README.md#known-issues) breaks it, even where it held in every tester's run. The testers found those of F7, F8 and M5. The reader showed C6 on a7c2afe6. The rest were known, or came from checks of the fixes.
+A promise is here if a [known issue](../README.md#known-issues) breaks it, even where it held in every tester's run. The testers found those of F7, F8 and M5. The rest were known, or came from checks of the fixes.
 
 | Id | Promise | Known issue |
 |---|---|---|
@@ -35,7 +35,6 @@ A promise is here if a [known issue](../README.md#known-issues) breaks it, even 
 | P1 | An acknowledged commit lasts and is seen, and no two share a version | `version-given-twice`, `originals-back`, `copied-in-place` |
 | P3 | Under one restore id versions never decrease, and an id never comes again | `resumed-unheard`, `id-comes-again` |
 | P6 | On an old disk a follower loads, and a single primary is fenced | `originals-back`, `copied-in-place` |
-| C6 | A commit with an ID never applies twice, and a repeat gets the first answer | Not in the README. None applied twice. But `DEL` in a repeated transaction counts 0. The repeat of an undecided condition also had the wrong words, [since fixed](bugs/resumed_import_calls_undecided_records_written.md). |
 | R3 | `WAITVERSION` returns only on a history with that version | `version-given-twice`, unless it is given the epoch |
 | F4 | A transfer goes on from its last byte | `value-starts-over` |
 | F6 | Followers leave dead relays, and all converge once faults end | `lost-page`, and the rows on a long transfer and on a cold follower at 200 GB |
@@ -54,11 +53,12 @@ A promise is here if a [known issue](../README.md#known-issues) breaks it, even 
 
 ## Broken and since fixed
 
-The three testers found these, but for T8 and V10, which held in their runs.
+The three testers found these, but for T8 and V10, which held in their runs, and C6, which the reader showed.
 
 | Id | Promise | Bug |
 |---|---|---|
 | R6 | `CHANGES` brings a copy up to date on any node, at the cost of what changed | [member_fenced_by_a_ship_refuses_changes](bugs/member_fenced_by_a_ship_refuses_changes.md) |
+| C6 | A commit with an ID never applies twice, and a repeat gets the first answer | [resent_transaction_counts_no_deletes](bugs/resent_transaction_counts_no_deletes.md), [resumed_import_calls_undecided_records_written](bugs/resumed_import_calls_undecided_records_written.md) |
 | T8 | A pipeline runs in order, and is paused but never refused | [pipelined_transactions_of_many_reads_are_refused](bugs/pipelined_transactions_of_many_reads_are_refused.md), [pipelined_reads_of_appended_values_are_refused](bugs/pipelined_reads_of_appended_values_are_refused.md) |
 | S18 | A revoked token gets nothing more, from any source | [relay_that_cannot_save_a_revocation_feeds_the_thief](bugs/relay_that_cannot_save_a_revocation_feeds_the_thief.md) |
 | V4 | `OUTSIDE` answers just what reaches beyond a slice | [member_fenced_by_a_ship_refuses_changes](bugs/member_fenced_by_a_ship_refuses_changes.md) |

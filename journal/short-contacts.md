@@ -33,4 +33,4 @@ Once an old page can be half rebuilt, as in a repair, its birth no longer tells 
 
 ## What is left
 
-A greeting has up to three positions, each with the whole lineage and definition, and does not resume. It is compressed, which removes the copies and the prefixes' common parts. Naming those by their hashes would need a further round trip whenever the source lacks one.
+A greeting has up to three positions, each with the whole lineage and definition, and did not resume until [a later fix](bugs/greeting_outlasts_every_contact.md). It is compressed, which removes the copies and the prefixes' common parts. Naming those by their hashes would need a further round trip whenever the source lacks one.
