@@ -81,8 +81,8 @@ TEST_F(Quorum, AStandbyThatDoesNotRecallItsOwnAnswerTakesANewRestoreId) {
 class ResumedStandby : public Quorum {
  protected:
   // For two seconds the network answers for entries that never reach the standby, as would the life that an
-  // image has forgotten. Then the standby is cut off.
-  void forget_a_life(Region& region, Machine& standby) {
+  // image has forgotten. Then the primary stops.
+  void forget_a_life(Region& region, Machine& standby, Stop how) {
     region.converge();
     region.run_for(1s);
     std::optional<group::Append> idle;
@@ -111,14 +111,14 @@ class ResumedStandby : public Quorum {
     region.resume_clients();
     region.run_for(1500ms);
     ASSERT_GT(region.acknowledged(), before);
-    region.network.isolate(standby.name);
-    region.run_for(50ms);
+    region.stop(*region.primary(), how);
+    // Until nothing of it is left on the links.
+    region.run_for(200ms);
     region.network.set_tamper({});
   }
 
   void expect_a_new_id(Region& region, Machine& standby) {
     EXPECT_EQ(standby.status().label.restore_id, standby.first_restore_id);
-    region.network.heal();
     EXPECT_TRUE(
         region.run_until([&] { return standby.status().label.restore_id != standby.first_restore_id; }));
     standby.first_restore_id = standby.status().label.restore_id;
@@ -132,8 +132,7 @@ TEST_F(ResumedStandby, HearsOfItFromARestartedPrimary) {
     Region& region = begin();
     Machine& primary = *region.primary();
     Machine& standby = *region.standbys().front();
-    forget_a_life(region, standby);
-    region.stop(primary, Stop::kPowerLoss);
+    forget_a_life(region, standby, Stop::kPowerLoss);
     region.start(primary);
     expect_a_new_id(region, standby);
   }
@@ -145,9 +144,7 @@ TEST_F(ResumedStandby, HearsOfItFromTheNextPrimary) {
     Region& region = begin();
     Machine& primary = *region.primary();
     Machine& standby = *region.standbys().front();
-    forget_a_life(region, standby);
-    region.stop(primary, Stop::kKill);
-    region.network.heal();
+    forget_a_life(region, standby, Stop::kKill);
     ASSERT_LT(time_to_resume(primary), 1min);
     region.run_for(1s);
     EXPECT_NE(standby.status().label.restore_id, standby.first_restore_id);
