@@ -151,16 +151,6 @@ Point Lineage::before_jumps(Point point) const {
   return point;
 }
 
-Point Lineage::before_skips(Point point) const {
-  for (size_t next = epochs_.size(); next > 1; --next) {
-    const Epoch& skip = epochs_[next - 2];
-    const Epoch& run = epochs_[next - 1];
-    if (skip.id == Epoch::kSkipped && !run.jumps() && point == Point{run.id, run.first})
-      point = point_at(skip.after);
-  }
-  return point;
-}
-
 Version Lineage::past_skips(Version version) const {
   for (size_t next = 1; next < epochs_.size(); ++next) {
     const Epoch& epoch = epochs_[next - 1];

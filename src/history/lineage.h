@@ -87,8 +87,6 @@ class Lineage {
   [[nodiscard]] Version latest_skip() const;
   // The point whose records that one has: itself, unless a jump made it.
   [[nodiscard]] Point before_jumps(Point point) const;
-  // Likewise, unless a skip made it.
-  [[nodiscard]] Point before_skips(Point point) const;
   // The version that the skips right after this one lead to, which has the same records; or this one.
   [[nodiscard]] Version past_skips(Version version) const;
   [[nodiscard]] const std::vector<Epoch>& epochs() const { return epochs_; }

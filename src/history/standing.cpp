@@ -258,16 +258,6 @@ void Standing::take(const event::VersionsSpent& spent) {
   record_.spent = std::max(record_.spent, spent.up_to);
 }
 
-// The fence keeps it from serving until a restore has finished.
-void Standing::take(const event::SkipsTakenBack& taken_back) {
-  record_.spent = std::max(record_.spent, record_.shown.version);
-  record_.shown = taken_back.before;
-  record_.restore_id = taken_back.restore_id;
-  record_.header.reset();
-  record_.epoch_key = {};
-  take(event::Contradicted{taken_back.wanted.version, taken_back.wanted.epoch});
-}
-
 void Standing::take(const event::Contradicted& contradicted) {
   if (contradicted.version <= record_.fenced_by) return;
   record_.fenced_by = contradicted.version;

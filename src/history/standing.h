@@ -181,7 +181,6 @@ class Standing {
   void take(const event::Published& published);
   void take(const event::PrimaryStarted& started);
   void take(const event::VersionsSpent& spent);
-  void take(const event::SkipsTakenBack& taken_back);
   void take(const event::Contradicted& contradicted);
   void take(const event::GroupContradicted& contradicted);
   void take(const event::BecameMember& became);

@@ -102,12 +102,6 @@ struct PrimaryStarted {
 struct VersionsSpent {
   Version up_to = 0;
 };
-// A restore is about to go back over skips that no commit has followed, for another node's later commits.
-struct SkipsTakenBack {
-  Point before;
-  Point wanted;
-  uint64_t restore_id = 0;
-};
 // Another node has shown a signed version that this history neither has nor abandoned.
 struct Contradicted {
   Version version = 0;
@@ -146,11 +140,10 @@ struct LibraryOpened {
   uint64_t log_end = 0;
 };
 
-using Any =
-    std::variant<Created, FoundCopied, GivingUpData, Restored, FollowerStarted, Advanced, FollowerPublished,
-                 Vouched, VouchedAgain, Settled, TookNewId, Published, PrimaryStarted, VersionsSpent,
-                 SkipsTakenBack, Contradicted, GroupContradicted, BecameMember, FoundedGroup, MemberShows,
-                 MemberWentBack, TakingRefill, LibraryOpened>;
+using Any = std::variant<Created, FoundCopied, GivingUpData, Restored, FollowerStarted, Advanced,
+                         FollowerPublished, Vouched, VouchedAgain, Settled, TookNewId, Published,
+                         PrimaryStarted, VersionsSpent, Contradicted, GroupContradicted, BecameMember,
+                         FoundedGroup, MemberShows, MemberWentBack, TakingRefill, LibraryOpened>;
 
 }  // namespace event
 }  // namespace tidemark

@@ -81,19 +81,9 @@ class Succession {
     for (int fetches = 0; fetches < kMostFetches; ++fetches) {
       const std::vector<SurveyedNode> sources = findings_.sources(plan_);
       if (sources.empty()) break;
-      const Position best = sources.back().position.value_or(Position());
-      const bool goes_back = plan_.may_take_back_skips && !best.includes(plan_.last_kept());
       JumpPlan hoped = plan_;
-      hoped.kept = Kept::all_of(best);
-      if (goes_back) hoped.had = {plan_.kept.lineage->before_skips(plan_.last_kept())};
+      hoped.kept = Kept::all_of(sources.back().position.value_or(Position()));
       refuse_if_forbidden(hoped);
-      if (goes_back) {
-        take_back_skips(fleet_.environment, replica_, best.point());
-        const JumpPlan earlier = inspect();
-        std::tie(plan_.kept, plan_.had, plan_.fenced_by) =
-            std::tie(earlier.kept, earlier.had, earlier.fenced_by);
-      }
-      plan_.may_take_back_skips = false;
       fetch(sources);
       const Kept before = std::exchange(plan_.kept, inspect().kept);
       if (plan_.kept.version == before.version) break;

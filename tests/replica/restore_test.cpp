@@ -172,34 +172,6 @@ TEST_F(Restore, AnInterruptedOneNeverServesOldDataAndCanBeRepeated) {
   }
 }
 
-TEST_F(Restore, ASkipThatIsTakenBackInPartCanStillFetchAndIsNeverServedBelow) {
-  const Position later = sealed(ship_b)->position;
-  head.stop();
-  replace_file(head.disk, "/backup", file);
-  restore_directory(head.environment, head.options, "/backup", {}, {.abandon = false});
-  start_primary(head);
-  const Version empty = head.shown().version;
-  head.stop();
-  for (uint64_t changes = 0;; ++changes) {
-    head.disk.fault_after(changes, DiskFault::kHalt);
-    const bool struck =
-        code_thrown_by([&] { take_back_skips(head.environment, head.options, later.point()); }).has_value();
-    head.lose_power();
-    const JumpPlan plan = plan_restore(head.environment, head.options, false, true);
-    ASSERT_TRUE(plan.fetches(later));
-    for (const Point& had : plan.had) ASSERT_FALSE(plan.loses(had));
-    start_primary(head);
-    if (!head.refusal()) ASSERT_EQ(head.shown().version, empty);
-    head.kill();
-    if (!struck || plan.kept.version == kept) break;
-  }
-  EXPECT_EQ(plan_restore(head.environment, head.options, false).kept.version, kept);
-  restore_directory(head.environment, head.options, {}, {}, {.abandon = false});
-  start_primary(head);
-  EXPECT_GT(head.shown().version, empty);
-  EXPECT_EQ(head.data(), ship_a.data());
-}
-
 TEST_F(Restore, AJumpPassesEveryKnownVersionWhateverTheClock) {
   Version known = lost;
   // Ahead, right, a little behind, in 1970, beyond every version, and right.

@@ -71,7 +71,6 @@ TEST(Standing, EveryEventInEveryState) {
        {whole, Vouched{{.current = at(3).point(), .noted = at(3).point(), .noted_restore_id = 1}}}},
       {"-CLFXSBPN", {PrimaryStarted{2}, VersionsSpent{9}, Published{at(3).point()}}},
       {"-CFFFSBPN", {Contradicted{5}}},
-      {"-CFFFSBPN", {SkipsTakenBack{at(1).point(), at(3).point(), 1}}},
       {"-CLFXSBPN", {GroupContradicted{at(3).header}, FoundedGroup(), MemberShows(), MemberWentBack()}},
       {"LXLFXLXXX", {BecameMember()}},
       {"LLLLLLLLL", {BecameMember(), TakingRefill{.target = at(3), .first = true}}},

@@ -83,12 +83,13 @@ std::vector<TokenRow> Root::tokens() {
   const KnownFleet& known = source_.fleet_list().known();
   for (const IssuedToken& token : known.issued) add(token.name, {token.slice_name, token.slice});
   add("join", {});  // from `init`
+  const auto issued = found;
   // An earlier primary may have issued these.
   for (const auto& [id, follower] : known.list.followers) {
     const std::string& name = follower.last.token;
     if (name.empty()) continue;
     const std::optional<TokenSlice> slice = slice_of(follower);
-    if (slice && (slice->id != 0 || !found.contains({name, slice->name}))) add(name, *slice);
+    if (slice && (slice->id != 0 || !issued.contains({name, slice->name}))) add(name, *slice);
     const auto key = std::pair(name, slice.transform([](const TokenSlice& each) { return each.name; }));
     ++found.try_emplace(key, TokenRow{.slice_state = SliceState::kUnknown}).first->second.followers;
   }

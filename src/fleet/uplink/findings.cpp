@@ -30,12 +30,11 @@ void add_own_losses(Words& words, const JumpPlan& plan) {
                                 plan.heard_of.version));
   }
   if (!plan.doubt.empty()) words.push_back(plan.doubt);
-  // A version that this node made itself may share its number.
-  const Point& fence = plan.fenced_by;
-  const Point kept =
-      fence.version <= plan.kept.version ? plan.kept.lineage->point_at(fence.version) : Point();
-  if (!fence.none() && kept != fence && (kept.none() || fence.version <= had))
-    words.push_back(fmt::format("another node has shown it version {}", fence.version));
+  // Only its number is known, which a version that this node made itself may share.
+  const bool fence_fetched = plan.fenced_by > had && plan.fenced_by <= plan.kept.version &&
+                             !plan.kept.lineage->point_at(plan.fenced_by).none();
+  if (plan.fenced_by != 0 && !fence_fetched)
+    words.push_back(fmt::format("another node has shown it version {}", plan.fenced_by));
 }
 
 void add_running_primary(Words& words, const Findings& findings) {

@@ -19,13 +19,12 @@ struct JumpPlan {
   std::map<uint64_t, Version> logged;  // a member also keeps its entries: the last version of each epoch
   Fetching fetching = Fetching::kNone;
   uint64_t own_id = 0;
-  std::vector<Point> had;            // by its data and by its witness
-  Point heard_of;                    // after a jump that its data lacks
-  Point own_try;                     // an earlier jump of this directory that no commit has followed
-  Point fenced_by;                   // a witness of 0.4.0 lacks its epoch
-  bool may_take_back_skips = false;  // for commits that follow the version before them
-  std::string doubt;                 // in words, what else may hide later commits
-  LineagePtr last_history{};         // of the data that was there
+  std::vector<Point> had;  // by its data and by its witness
+  Point heard_of;          // after a jump that its data lacks
+  Point own_try;           // an earlier jump of this directory that no commit has followed
+  Version fenced_by = 0;
+  std::string doubt;          // in words, what else may hide later commits
+  LineagePtr last_history{};  // of the data that was there
   KnownFleet known;
   Revocations revoked;
 
@@ -35,8 +34,7 @@ struct JumpPlan {
     return kept.loses(point) && (epoch == logged.end() || epoch->second < point.version);
   }
   [[nodiscard]] bool fetches(const Position& other) const {
-    const Point base = may_take_back_skips ? kept.lineage->before_skips(last_kept()) : last_kept();
-    const bool continues = other.includes(base) && loses(other.point());
+    const bool continues = other.includes(last_kept()) && loses(other.point());
     if (fetching == Fetching::kAnyLater) return continues || other.lineage->abandons(last_kept());
     return fetching == Fetching::kOwnHistory && continues &&
            other.lineage->latest_jump() == kept.lineage->latest_jump();

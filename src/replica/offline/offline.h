@@ -65,10 +65,6 @@ Restored restore_directory(Environment environment, const ReplicaOptions& option
 JumpPlan plan_restore(Environment environment, const ReplicaOptions& options, bool abandon,
                       bool verify = false, const RestoreProgress& progress = {});
 
-// Takes a primary back to the version before its last skips, if its plan allows that, so that it can fetch
-// `wanted`. It is fenced from then until a restore finishes.
-void take_back_skips(Environment environment, const ReplicaOptions& options, const Point& wanted);
-
 // Signs the last version, which a crash leaves unsigned, so that later ones can be fetched by delta. Only for
 // a version that another node's history has.
 void sign_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key);

@@ -14,7 +14,6 @@
 #include "replica/offline/backup_file.h"
 #include "replica/offline/offline.h"
 #include "replica/primary/follower_notes.h"
-#include "replica/primary/spare_header.h"
 #include "replica/saved_revocations.h"
 #include "replica/saved_slices.h"
 #include "replica/slice_bounds.h"
@@ -22,7 +21,6 @@
 #include "replica/token_hold.h"
 #include "replica/unreplayed_log.h"
 #include "store/directory.h"
-#include "store/earlier_label.h"
 
 namespace tidemark {
 namespace {
@@ -122,8 +120,6 @@ class StoppedNode {
       planned.fetching = Fetching::kOwnHistory;
     if (standing().was_follower()) planned.doubt = "this directory was last a follower's";
     if (was_member()) planned.doubt = "this directory was last a member's";
-    planned.may_take_back_skips =
-        !goes_back && planned.doubt.empty() && ends_in_own_skips(planned.known.list);
     return planned;
   }
 
@@ -189,24 +185,6 @@ class StoppedNode {
     store_->relabel(label);
     store_->sync();
     store_->checkpoint();
-  }
-
-  // The witness goes first here, since data that is ahead of it is no loss. Closes the store.
-  void take_back_skips(const Point& wanted) {
-    end_replay();
-    store_->stager().discard();
-    store_->checkpoint();
-    const Point before = lineage_->before_skips(held_);
-    Label earlier = label();
-    earlier.version = before.version;
-    earlier.history = StoredHistory::of(label())
-                          .value_or(StoredHistory())
-                          .going_on(lineage_->up_to(before.version))
-                          .encode();
-    witness_->apply(event::SkipsTakenBack{before, wanted, new_restore_id()});
-    SpareHeader(environment_.disk, options_.directory, witness_file_.path()).remove();
-    store_.reset();
-    take_earlier_label(environment_.disk, options_.directory, earlier);
   }
 
   // A follower may have the only copy of commits that the backup's history left out.
@@ -311,17 +289,6 @@ class StoppedNode {
     return known;
   }
 
-  // A follower that has taken a skip's version leaves it only for a jump.
-  [[nodiscard]] bool ends_in_own_skips(const FollowerList& list) const {
-    const Point before = lineage_->before_skips(held_);
-    const auto has_taken_one = [&](const auto& each) {
-      const Version version = each.second.last.version;
-      return version > before.version && !lineage_->point_at(version).none();
-    };
-    return before != held_ && store_->current()->root().birth <= before.version &&
-           std::ranges::none_of(list.followers, has_taken_one);
-  }
-
   // Its group may have gone on without it.
   [[nodiscard]] bool was_member() const { return has_marks_beside(environment_.disk, witness_file_.path()); }
 
@@ -350,7 +317,7 @@ class StoppedNode {
       plan.heard_of = heard_of_->point();
     if (signed_) plan.kept.note_reached(held_);
     if (witnessed.primary || witnessed.fenced_by > witnessed.shown.version)
-      plan.fenced_by = {witnessed.fenced_by_epoch, witnessed.fenced_by};
+      plan.fenced_by = witnessed.fenced_by;
     // A follower's log has nothing that its witness does not know of.
     if (const auto gap = store_ ? store_->replay().gap() : std::nullopt;
         gap && !gap->torn && !standing().was_follower()) {
@@ -496,15 +463,6 @@ JumpPlan plan_restore(Environment environment, const ReplicaOptions& options, bo
   key_in(options.directory, environment.disk, open_with_data(stopped, options.directory).key);
   if (verify) stopped.require_sound(progress);
   return stopped.plan_restore(abandon);
-}
-
-void take_back_skips(Environment environment, const ReplicaOptions& options, const Point& wanted) {
-  StoppedNode stopped(environment, options);
-  open_with_data(stopped, options.directory);
-  // It may have run since the plan was made.
-  if (!stopped.plan_restore(/*abandon=*/false).may_take_back_skips)
-    fail(Code::kConflict, "{} has changed meanwhile", options.directory.string());
-  stopped.take_back_skips(wanted);
 }
 
 JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, const PublicKey& key) {

@@ -246,19 +246,17 @@ class LonePrimary final : public Primary {
     return stats.unsaved_bytes + stats.held_memory_bytes > options().store.cache_bytes;
   }
 
-  // With no commits it only opens its epoch.
-  void write_empty_commits(size_t count) {
+  void take_an_empty_version() {
     asking_ = false;
-    pipeline_->submit(std::vector<Commit>(count), [](const auto&) {}, CommitPipeline::Caller::kFree);
+    pipeline_->submit(std::vector<Commit>(1), [](const auto&) {}, CommitPipeline::Caller::kFree);
   }
 
   Start follow_decision() {
     const StartDecision decision = decide();
     if (decision.action == Start::kServe) {
-      // Clients need a version that their SINCE can name. A restore can take back a skip's, but no commit's.
+      // Clients need a version that their SINCE can name.
       const Skip skip = witness().standing().skip_after(store().current()->version()).value_or(Skip());
-      if (skip.forgets_ids) write_empty_commits(0);
-      if (store().ids().refuses_every_since()) write_empty_commits(1);
+      if (store().ids().refuses_every_since() || skip.forgets_ids) take_an_empty_version();
       show();
     } else if (decision.action == Start::kAsk) {
       withhold(Error(Code::kLoading, decision.reason));

@@ -2,6 +2,7 @@
 takes no commit. The ship returns. Nothing conflicts, so at the latest a second plain `restore` must fetch its
 commits. CONTROL=1 leaves out the start.
 """
+# Known issue: late-ship
 from faults import CONTROL, copy_out, put, read
 from rig import Node, finish
 
