@@ -1,11 +1,13 @@
 """A relay's `--max-rate` is below the rate of the primary's steps, so it moves on by a delta every few
 seconds. It feeds a ship with one slice, and a second relay that feeds a ship with another. While the load
-lasts, each ship must move on with most of those deltas. Where the load is slow the relay takes steps between
-them, more often than slices are signed, so those do not count.
+lasts, each ship must move on about as often as the relay. Where the load is slow the relay takes steps
+between its deltas, more often than slices are signed, and a ship must then show most of the deltas' own
+versions.
 
-CONTROL=1 has the first relay feed both ships. SAME=1 gives both one slice, PACE paces the first,
-and PAUSE=0.05 slows the load.
+CONTROL=1 has the first relay feed both ships. SAME=1 gives both one slice, PACE paces the first, and
+PAUSE=0.05 slows the load.
 """
+# Needs idle cores
 import os
 import random
 import re
@@ -50,9 +52,8 @@ deltas = [version for version in sent if min(seen[relay]) <= version <= max(seen
 
 
 def keeps_up(ship):
-    spans = zip(deltas, [*deltas[1:], float("inf")])
-    taken = sum(any(start <= version < end for version in seen[ship]) for start, end in spans)
-    return len(seen[ship]) > 20 or taken > max(len(deltas), 5) * 2 / 3
+    as_often = len(seen[ship]) > min(len(seen[relay]) * 2 / 3, 20)
+    return as_often or len(seen[ship] & set(deltas)) > max(len(deltas), 5) * 2 / 3
 
 
 finish(
