@@ -2,6 +2,10 @@
 
 - **Found by:** the tester of the operator's tools, in session 4.
 - **Showed:** `forget follower`, then `switchover` at once: the row and its alerts were back, 9 times of 9.
-- **Cause:** The list of followers reaches the standbys beside the log, every few seconds, and neither command waits for it.
-- **Fix:** None; it is the known issue `forgotten-returns`, and nothing was built. The change would have to go into the log, as revocations do.
-- **Test:** `tests/faults/members/forgotten_follower_returns_at_a_switchover.py`, expected to fail.
+- **Cause:** The list of followers reaches the standbys beside the log, every few seconds, and neither command waited for it.
+- **Fix:** `forget follower` makes a new copy of the list at once, and answers when each standby in reach has acknowledged it. After 5 s it gets `TIMEOUT` and says what to do. No message changed.
+  The wait is in `forget` and not in the switchover, so it covers a takeover too, and no switchover can hang on it.
+- **Cost:** A tick and a round trip for the command. A standby of 0.4.0 acknowledges nothing, so the command waits up to 2 s until it has been sent the copy.
+- **Test:** `tests/faults/members/forgotten_follower_returns_at_a_switchover.py`.
+- **Left open** as `forgotten-returns`: a standby that is out of reach, and takes over before it gets the list (`forgotten_follower_returns_with_an_absent_standby.py`). The same holds for one that crashes before it has saved the list, which takes it up to a second.
+  To wait for absent members would fail every `forget` on a primary that has gone on alone. The whole cure is an entry in the log, as for revocations, which was not built.

@@ -19,7 +19,7 @@ void FleetShare::review_copy() {
   if (newest_ && newest_->text == text) return;
   std::string packed = compressed(text);
   newest_ = std::make_shared<const Copy>(core_.context.fleet.environment.random.next(), std::move(text),
-                                         std::move(packed));
+                                         std::move(packed), known.list.revision.edition);
 }
 
 void FleetShare::tell(const Roster& roster) {
@@ -44,6 +44,7 @@ void FleetShare::tell(const Roster& roster) {
       auto copy = decoded<FleetNotes>(newest_->text);
       copy.notes = core_.engine.follower_notes().encode(/*with_tags=*/false);
       core_.send(other.member.fleet_address, std::move(copy));
+      to.edition = newest_->edition;
     } else if (to.under_way()) {
       if (now - to.sent < tuning.patience) continue;
       to.part_bytes = kPartBytes;
@@ -54,6 +55,33 @@ void FleetShare::tell(const Roster& roster) {
       to.next_copy = now;
       send_part(to);
     }
+  }
+  release_waiters(roster);
+}
+
+void FleetShare::when_told(Done<void> done) {
+  next_ = {};
+  waiters_[++last_waiter_] = {core_.log.term(), root_.source().fleet_list().known().list.revision.edition,
+                              std::move(done)};
+  core_.context.fleet.loop.post_after(core_.context.tuning.patience, [this, id = last_waiter_] {
+    auto waiter = waiters_.extract(id);
+    if (!waiter) return;
+    waiter.mapped().done(std::unexpected(
+        Error(Code::kTimeout,
+              "that is done on this member, but a standby has not heard of it yet; if that one takes over "
+              "first, do it again there")));
+  });
+}
+
+void FleetShare::release_waiters(const Roster& roster) {
+  uint64_t told = UINT64_MAX;
+  for (const auto& [id, to] : deliveries_) {
+    if (roster.reachable(id)) told = std::min(told, to.edition);
+  }
+  for (auto each = waiters_.begin(); each != waiters_.end();) {
+    const auto waiter = each++;
+    if (waiter->second.term == core_.log.term() && waiter->second.edition <= told)
+      waiters_.extract(waiter).mapped().done({});
   }
 }
 
@@ -78,7 +106,8 @@ void FleetShare::take(const Process& from, const NotesHeld& held) {
   to.part_bytes =
       std::max(kPartBytes, busy < tuning.heartbeat ? std::min(2 * to.part_bytes, tuning.piece_bytes / 16)
                                                    : to.part_bytes / 2);
-  if (to.under_way()) send_part(to);
+  if (to.under_way()) return send_part(to);
+  to.edition = to.copy->edition;
 }
 
 void FleetShare::take(const Process& from, const NotesPart& part) try {

@@ -360,6 +360,13 @@ void GroupMember::revoke(const std::string& name, Done<void> done) {
   if (leader_) leader_->seats().revoke(name, std::move(done));
 }
 
+void GroupMember::forget_follower(const std::string& name_or_id, Done<void> done) {
+  if (const auto why = not_primary()) return done(std::unexpected(*why));
+  root_.forget_follower(name_or_id, [this, done = std::move(done)](std::expected<void, Error> saved) mutable {
+    saved ? fleet_.when_told(std::move(done)) : done(std::move(saved));
+  });
+}
+
 void GroupMember::define(const SignedSlice& definition, Done<void> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));
   if (leader_) leader_->seats().define(definition.encode(), std::move(done));

@@ -26,6 +26,7 @@ class GroupMember {
   void takeover(bool force, Done<void> done);
   void remove(const std::string& name, Done<void> done);
   void revoke(const std::string& name, Done<void> done);
+  void forget_follower(const std::string& name_or_id, Done<void> done);
   void define(const SignedSlice& definition, Done<void> done);
   void settle_slices(Done<Term> done);
   void confirm_lead(Done<void> done);

@@ -112,8 +112,7 @@ class MemberNode final : public RootNode {
   }
   void forget_follower(const std::string& name_or_id, Done<void> done) override {
     context().loop.post([this, name = name_or_id, done = std::move(done)]() mutable {
-      if (const auto why = member_.not_primary()) return done(std::unexpected(*why));
-      root_.forget_follower(name, std::move(done));
+      member_.forget_follower(name, std::move(done));
     });
   }
   // Each member has its own addresses to dial.

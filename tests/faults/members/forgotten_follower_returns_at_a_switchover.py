@@ -2,7 +2,6 @@
 
 CONTROL=1 waits 10 s between the two commands.
 """
-# Known issue: forgotten-returns
 import json
 import time
 
