@@ -47,7 +47,7 @@ That leaves a new id whenever it meets a new run of the primary, for every follo
 
 In full, for a reader who is to check it:
 
-1. The ship shows version v. The primary makes a delta file from v to w for it. The ship's link is down from t to u.
+1. The ship shows version v. Another follower, which is never heard from again, makes a delta file from v to w for it. The ship's link is down from t to u.
 2. In run A nobody applies the file, and the machine is paused from t to u. In run B it is imaged at t, applies the file, answers a read with w, and is resumed from the image at u.
 3. At u the ship has the same memory, disk and clocks in both, and no other node has had a message from it since t. So all that follows is the same, and it has one id in both for ever.
 4. In B its next read has v after w, so P3 needs a new id. A design that has none of this issue therefore takes one in A too.

@@ -128,9 +128,12 @@ class NodeCheck:
             self._fail(read.answered, "P6", f"a new machine answered at {read.version}, not {current}")
 
     def _check_restore(self, read: Read, step: str, jumped: bool) -> None:
-        """Any jump excuses one: the node may have gone down the old branch unseen."""
+        """Any jump excuses one: the node may have gone down the old branch unseen.
+
+        So does its clone, which it cannot tell from a run of its own that it has forgotten.
+        """
         self._report.checked["restores reported"] += 1
-        asked = self._suffered(self._restored, read.answered, "restore", "rollback", "promote")
+        asked = self._suffered(self._restored, read.answered, "restore", "rollback", "promote", "clone")
         if read.restore_id in self._restore_ids:
             self._fail(read.answered, "P3", f"a restore id came back: {step}")
         elif not asked and not jumped:
