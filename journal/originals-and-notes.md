@@ -38,7 +38,7 @@ That is a choice, so a `/var/tmp` that is emptied outright stays in `originals-b
 
 ## What the tester still found
 
-Four more orders lose commits, and stay in `originals-back`. The session ended before any fix was built.
+Four more orders lose commits, and stay in `originals-back`. A fix was [built and left out](#an-attempt-at-the-four-orders).
 
 | Order | Why it is missed | To try |
 |---|---|---|
@@ -47,9 +47,20 @@ Four more orders lose commits, and stay in `originals-back`. The session ended b
 | A library's copy is from before the original's `restore` | The original has jumped past the note | A jump leaves the note too, for the copy to skip past |
 | A library's copy is from before the original's move | It has never been at this path, so it leaves no note | Every new witness leaves one |
 
+## An attempt at the four orders
+
+All three ideas were built. The copy kept its former path and looked again at its first start, each lone primary listed its path in `/var/tmp`, and a library's move or jump left a second note.
+The four orders were then caught, and about 240 other scripts still passed. But its tester found that it harmed ordinary work:
+
+- `restore --from`, and a copy's first start, hung without a word if the old volume was dead, in two runs of two. That is just when a restore is needed.
+- A backup that was restored to `db.new` and renamed to `db` was fenced, in three of three.
+- Two primaries from one backup fenced the first, and 50 runs of a library from one template left 150 notes that nothing removes.
+
+So it was left out. A copy that had started before the rename was missed even then: to catch it takes a look at another path before every acknowledgement.
+
 ## What no design tells apart
 
-These two await a second reader. Both assume that a restart, or a move within a file system, serves with no operator and with every follower away.
+A second reader found the first sound, and the second only if the copy never starts or commits while the original is away. Both assume that a restart, or a move within a file system, serves with no operator and with every follower away.
 
 **Every note was erased.** In the first run the primary stops, at time t a `chmod` touches its folder and a file is made and removed beside that, `/var/tmp` is emptied, and it starts. That is a container's restart, so it must serve.
 In the second the folder is renamed aside, a copy commits, the copy and all that it wrote are erased, and the folder is renamed back at t. Bytes, handles and times are the same in both.

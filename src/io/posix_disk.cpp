@@ -295,6 +295,13 @@ class PosixDisk final : public Disk {
     constexpr time_t kYear2100 = 4'102'444'800;
     const std::array<timespec, 2> times{{{.tv_sec = kYear2100}, {.tv_sec = kYear2100}}};
     if (::utimensat(AT_FDCWD, path.c_str(), times.data(), 0) != 0) fail_to("set the times of", path);
+    // A sync of the data alone would leave both out.
+    const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (file < 0) fail_to("open", path);
+    const int error = ::fsync(file) == 0 ? 0 : errno;
+    ::close(file);
+    errno = error;
+    if (error != 0) fail_to("sync", path);
   }
 
   std::vector<std::string> list(const Path& directory) override {
