@@ -259,7 +259,8 @@ void Drills::help_past_strangers() {
       // One that has copied the data and has no seat yet sends the operator to the others.
       const bool seated =
           group.members.size() > 1 && !machine.status().state_reason.contains("and has no seat");
-      return std::tuple(seated, group.synced.term, group.synced.entry);
+      const bool advised = machine.status().state_reason.contains("on this member and no other");
+      return std::tuple(seated, group.synced.term, group.synced.entry, advised);
     });
     if (!take_over(best, false)) std::ignore = take_over(best, true);
   }
