@@ -224,3 +224,4 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [The large runs of 0.5.0](large-runs-of-0.5.0.md)
 - [A transfer that outlasts its old pages](outlasting-old-pages.md)
 - [Tests that the last fixes of 0.5.0 replaced, and second readings](replaced-tests-of-0.5.0-last.md)
+- [The last fixes, as their testers found them](testers-of-the-last-fixes.md)

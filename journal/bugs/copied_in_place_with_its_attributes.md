@@ -7,3 +7,4 @@
 - **Still open:** An exact copy on a file system with neither births nor lasting handles.
 - **Cost:** A third sync for each batch, and `rsync` of a busy state directory can report a vanished file.
 - **Test:** `tests/faults/history/copied_in_place_with_its_attributes.py`, `copied_in_place_exactly.py`, and `tests/replica/witness_test.cpp`.
+- **What is left** is shown by `copied_in_place_with_no_births_or_handles.py`, which is expected to fail.
