@@ -3,7 +3,7 @@
 A model listed 256 promises from the brief and the manual of 0.4.0. Three testers, models that wrote none of the fixes, checked them on the real programs of **a7c2afe6**, and a reader merged their lists.
 The list and its results are model-labelled. A promise is read as the manual of 0.5.0 states it.
 
-**That is not the final code.** The fixes that followed had their own tests and testers, and only six recorded runs were repeated, on af1db4d7. What is fixed or open is as of d3ce1dca.
+**That is not the final code.** The fixes that followed had their own tests and testers. [Nine recorded runs](#on-the-final-code) were repeated on the final code.
 
 | Result | Promises |
 |---|---:|
@@ -25,6 +25,11 @@ The machine was overloaded, and the recorded runs had mostly 3,000 commits a sec
 
 The list also had 45 stated limits, which are no promises and were not checked, and 21 contradictions, which have [their own page](contradictions-of-0.4.0.md).
 
+## On the final code
+
+A fourth tester ran the recorder on all five shapes, and on four upgrades under load from 0.4.0: 811 faults, a million acknowledged commits and 274,000 reads. No promise that it checks was broken by the final program.
+Two members took a new restore id after their clones had run, which the guarantees now allow. Nodes that were still on 0.4.0 passed `IFUNWRITTEN` over a delete 59 times, which is that release's bug.
+
 ## Broken and open
 
 A promise is here if a [known issue](../README.md#known-issues) breaks it, even where it held in every tester's run. The testers found those of F7, F8 and M5. The rest were known, or came from checks of the fixes.
@@ -37,7 +42,7 @@ A promise is here if a [known issue](../README.md#known-issues) breaks it, even 
 | P6 | On an old disk a follower loads, and a single primary is fenced | `originals-back`, `copied-in-place` |
 | R3 | `WAITVERSION` returns only on a history with that version | `version-given-twice`, unless it is given the epoch |
 | F4 | A transfer goes on from its last byte | `value-starts-over` |
-| F6 | Followers leave dead relays, and all converge once faults end | `lost-page`, and the rows on a long transfer and on a cold follower at 200 GB |
+| F6 | Followers leave dead relays, and all converge once faults end | `lost-page`, and the rows on a long transfer and on a cold follower at 200 GB; `relay-unsigned` |
 | F7 | A follower keeps to its source, pace, rate and proxy | `pace-forgotten` |
 | F8 | A follower keeps within its monthly budget | `calls-past-budget` |
 | F11 | Files that are copied back are noticed, and a `chown` raises no alarm | `originals-back`, `copied-in-place` |
@@ -45,7 +50,7 @@ A promise is here if a [known issue](../README.md#known-issues) breaks it, even 
 | O5 | The `restore` of a moved primary first fetches later commits | `late-ship` |
 | O9 | A jump passes every version that was shown | `version-given-twice` |
 | O11 | An old primary is fenced, and its lost commits are `ABANDONED` | `version-given-twice` |
-| M1 | A follower that says `in_step` does not understate its lag | `frozen-in-step` |
+| M1 | A follower that says `in_step` does not understate its lag | `frozen-in-step`; `slow-check` errs the other way |
 | M5 | The primary lists every follower until it is forgotten | `forgotten-returns` |
 | L5 | It recovers from a crash, and refuses an older copy | `originals-back` |
 | X11 | Beside its cache a follower needs about 128 MiB, and a primary 512 | `relay-memory`, and the row on bursts |
