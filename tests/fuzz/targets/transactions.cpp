@@ -69,7 +69,7 @@ server::SessionPtr session() {
 // It gets one reply, neither sees nor changes other keys, and leaves a log that replays to the same tree.
 void transact(Bytes input) {
   const auto transaction = std::make_shared<Transaction>(Transaction::Form::kMulti, session());
-  queue_requests(*transaction, "DEL a0\n");  // so that the store's writer runs it
+  queue_requests(*transaction, "COMMIT DEL a0\n");  // so that the store's writer runs it
   queue_requests(*transaction, input);
 
   SimEnvironment world;
