@@ -20,6 +20,8 @@ Seven testers, models that wrote none of the changes, tried each group of fixes 
 - The history checker lets a member take one new restore id after its clone has run. The full run of the tests found that: since 9ef59728 a member cannot tell its clone from a run that it has forgotten. This is a weaker check, for a changed limit.
 - `test_a_pair_says_for_whom_it_waits_and_what_to_do` failed once. By reading, the lease refused its read just before the demotion was counted, so its new connection was closed once more. It now waits for `/primaryz` before it connects again.
 - The fuzzer of transactions begins each with `COMMIT DEL`, where it had `DEL`, which may no longer stand beside an `ID`.
+- `primarys_damaged_page_stays` failed once, when a former primary closed its connection 2 s after the switchover, as it is meant to. It now waits that time out before its first read, which is what finds the damage.
+- The fuzzer `added_ranges` demanded the version that it had just noted, even where its input already had a later one. It now demands the higher of the two.
 - The simulated operator forced a takeover on the first of two members that tied, where status named the other (`group` 610001131). It now follows the status.
 - The excuse for `version-given-twice` counts the version that was restored or promoted, needs a wrong clock on a machine that has led, and may end two of the 60 quick seeds at most.
 

@@ -24,6 +24,7 @@ primary.start()
 assert group.whole()
 assert command("switchover", f"127.0.0.1:{primary.port}", "--to", primary.name)[0] == 0
 assert group.whole()
+time.sleep(2)  # a former primary closes the connections that it took in this time
 
 
 def unreadable(node):

@@ -51,8 +51,9 @@ Samples added_samples() {
 void add_to_ranges(Bytes input) {
   ByteReader reader(input);
   AddedRanges added = AddedRanges::decode(reader);
+  const Version before = added.latest_in(prefix_range("m3"));
   added.note_change(*a_slice(2), *a_slice(3), 10);
-  TIDEMARK_CHECK(added.latest_in(prefix_range("m3")) == 10);
+  TIDEMARK_CHECK(added.latest_in(prefix_range("m3")) == std::max<Version>(before, 10));
 }
 
 Samples slice_samples() {
