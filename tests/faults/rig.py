@@ -1,5 +1,6 @@
 """Starts nodes on loopback for the scripts beside it, and cleans up after them."""
 import atexit
+import errno
 import json
 import os
 import random
@@ -49,6 +50,10 @@ def free_port():
 
 class Err(str):
     """An error reply."""
+
+
+CLOSED_UNANSWERED = ["DOWN closed"]
+CLOSED_UNANSWERED += [f"DOWN {OSError(code, os.strerror(code))}" for code in (errno.ECONNRESET, errno.EPIPE)]
 
 
 def encode(words):
@@ -203,6 +208,9 @@ class Node:
 
     def status(self):
         reply = self.call("STATUS", timeout=5)
+        # A member closes its clients' connections as it stops being the primary, and they connect again.
+        if "--group" in getattr(self, "args", ()) and reply in CLOSED_UNANSWERED:
+            reply = self.call("STATUS", timeout=5)
         return {} if isinstance(reply, Err) else json.loads(reply)
 
     def reaches(self, version, seconds):

@@ -44,6 +44,12 @@ class WrongVerdict(Exception):
     pass
 
 
+def last_words(errors):
+    """The exception that ended a script, and its last place in each file."""
+    places = dict(re.findall(r'File ".*/(\w+\.py)", line (\d+)', errors))
+    return " ".join([*errors.strip().splitlines()[-1:], *map(":".join, places.items())])
+
+
 def case(script):
     marks = [pytest.mark.large] if script.startswith("large/") else []
     if "\n# Needs idle cores\n" in (HERE / f"{script}.py").read_text():
@@ -72,7 +78,8 @@ def test_script(script, scratch, capfd):
     print(output, errors)
     if done.returncode and (verdict := re.search(r"^WRONG: .*", output, re.MULTILINE)):
         raise WrongVerdict(verdict[0])
-    assert done.returncode == 0
+    # CI's summary shows only the first line of this.
+    assert done.returncode == 0, last_words(errors)
 
 
 @pytest.fixture
