@@ -25,7 +25,9 @@ Core::Core(const GroupContext& shared, MemberEngine& own, Coordinator* coordinat
 }
 
 void Core::send(const std::string& address, Content content, Route route) {
-  if (log.promised()) peers.send(address, {log.state().group, self, log.term(), std::move(content)}, route);
+  if (!log.promised()) return;
+  const Term alone_in = log.config().is_last_keeper(self.id) ? log_end().term : 0;
+  peers.send(address, {log.state().group, self, log.term(), std::move(content), alone_in}, route);
 }
 
 void Core::send_to_seats(const Content& content) {
