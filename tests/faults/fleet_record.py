@@ -176,7 +176,8 @@ def judge(commits, reads):
         return b"$-1\r\n" if word is None else b"$%d\r\n%b\r\n" % (len(word), word)
 
     answered = [each for each in reads if each.version is not None]
-    known = {1} | {commit[0] for commit in commits}
+    # A skip ends in an empty version, just before the next commit's.
+    known = {1} | {version for commit in commits for version in (commit[0] - 1, commit[0])}
     assert all(a[0] < b[0] for a, b in zip(commits, commits[1:])), "the versions of commits went back"
     state, keys, waiting, cache, wrong, records = {}, [], collections.deque(commits), {}, [], 0
     for each in sorted(answered, key=lambda each: each.version):
