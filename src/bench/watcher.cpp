@@ -48,7 +48,8 @@ void Watcher::run(const std::stop_token& stop) {
     try {
       for (Client client = follower_.connect(); !stop.stop_requested();) {
         await_next_tick(client);
-        answers_.read_some(client, kKeysPerRead, random_, follower_.slice);
+        read_latencies_.add(
+            timed([&] { answers_.read_some(client, kKeysPerRead, random_, follower_.slice); }));
       }
     } catch (const Error&) {
       // The follower is stopped or still loading, which shows as lag.

@@ -19,6 +19,8 @@ class Watcher {
   [[nodiscard]] Histogram lags(double from, double to) const;
   [[nodiscard]] std::optional<double> in_step_since(double from, double to) const;
   [[nodiscard]] LagRecord record() const;
+  // Those of its reads since the last call. Each asks for several keys.
+  Histogram take_read_latencies() { return read_latencies_.take(); }
   // Lets many watchers wind down at once, before their destructors wait for each.
   void request_stop() { thread_.request_stop(); }
 
@@ -33,6 +35,7 @@ class Watcher {
   const OwnStalls& stalls_;
   workload::SplitMix random_;
   AnswerLog answers_;
+  SharedHistogram read_latencies_;
   mutable std::mutex mutex_;
   LagRecord record_;  // written by thread_ alone, under mutex_
   std::jthread thread_;

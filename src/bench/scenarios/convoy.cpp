@@ -57,11 +57,13 @@ class Convoy {
     report_.step("steady");
     const double settled = now();
     rig_.committer.take_latencies();
+    figures_.forget_reads();
     traffic_.begin_steady();
     rig_.pass_time(options_.seconds);
     traffic_.end_steady();
     if (options_.slices) report_cost_of_slices(settled);
     report_.figure("commits", "{}", rig_.committer.take_latencies().summary());
+    figures_.reads();
     figures_.steady(settled, now());
     leave();
     come_back();
@@ -295,6 +297,7 @@ class Convoy {
       most_away = std::max(most_away, missed / rig_.shift_commits());
     }
     rig_.committer.take_latencies();
+    figures_.forget_reads();
     figures_.bystanders("away", left_, from);
     report_.step("the ships returned at {:.2f} s, {:.2f} to {:.2f} shifts behind", from, least_away,
                  most_away);
@@ -319,6 +322,7 @@ class Convoy {
     const Histogram commits = rig_.committer.take_latencies();
     report_.figure("commits, with the hold", "{}", commits.summary());
     report_.headline("return.commit_max_ms", commits.max() * 1e3, 0);
+    figures_.reads();
     figures_.bystanders("return", from, now());
     figures_.tree("end");
     if (own_ && !sliced_.empty()) traffic_.compare_with_logs(from, seconds_of(sliced_));

@@ -47,6 +47,19 @@ void ConvoyReport::primary_cost(std::string_view stretch, double from, double to
   report_.headline(fmt::format("{}.primary_mb", stretch), sent / kMb, 1);
 }
 
+void ConvoyReport::reads() {
+  Histogram ships;
+  Histogram others;
+  for (const Observed& follower : followers_)
+    (follower.is_ship() ? ships : others).merge(follower.watcher->take_read_latencies());
+  report_.figure("the ships' reads", "{}", ships.summary());
+  report_.figure("the others' reads", "{}", others.summary());
+}
+
+void ConvoyReport::forget_reads() {
+  for (const Observed& follower : followers_) follower.watcher->take_read_latencies();
+}
+
 void ConvoyReport::tree(std::string_view moment) {
   std::vector<unsigned> levels;
   for (const Observed& follower : followers_) {

@@ -37,6 +37,9 @@ class ConvoyReport {
   // Of the followers that neither left nor were lost.
   void bystanders(std::string_view stretch, double from, double to);
   void primary_cost(std::string_view stretch, double from, double to);
+  // Since the last call of either.
+  void reads();
+  void forget_reads();
   void tree(std::string_view moment);
 
  private:
