@@ -95,7 +95,9 @@ def journey(name: str, status: Series, start: float, end: float) -> Journey:
     received = first(lambda row: int(row["transfer_bytes_done"]) >= body) if body else applied
     late = [float(row["time"]) for row in rows if int(row["lag_ms"]) >= IN_STEP_MS or row["ready"] != "1"]
     in_step = max(applied, first(lambda row: float(row["time"]) > (late[-1] if late else start)))
-    ends = [min(began, first(lambda row: row["source"] != "")), began, received, applied, in_step]
+    # A link from before the absence may come back to life for a moment, and carry no body.
+    alone = max([start, *(float(r["time"]) for r in rows if not r["source"] and float(r["time"]) < began)])
+    ends = [first(lambda row: float(row["time"]) > alone), began, received, applied, in_step]
     return Journey(name, ends, body, list(dict.fromkeys(row["source"] for row in rows if row["source"])))
 
 

@@ -14,6 +14,7 @@ import resource
 import selectors
 import shlex
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -184,8 +185,8 @@ class Sampler:
         for index, node in enumerate(self.nodes.values()):
             if node.name.startswith(("ship", "primary")) or (tick + index) % self.relay_ticks == 0:
                 node.ask()
-                with contextlib.suppress(OSError):  # the benchmark has removed its own group
-                    self.tables.add("usage", node.name, node.usage.read())
+            with contextlib.suppress(OSError):  # the benchmark has removed its own group
+                self.tables.add("usage", node.name, node.usage.read())
 
     def finish(self) -> None:
         for file in self.tables.files.values():
@@ -196,7 +197,7 @@ class Sampler:
 
 
 def remove_groups(groups: Path) -> None:
-    (groups / "cgroup.kill").write_text("1")
+    # The nodes end with the benchmark, and its helper once it has lifted their limits.
     while "populated 1" in (groups / "cgroup.events").read_text():
         time.sleep(0.1)
     for group in [*filter(Path.is_dir, groups.iterdir()), groups]:
@@ -209,8 +210,11 @@ def main() -> int:
     parser.add_argument("command", nargs="+")
     parser.add_argument("--cores", action="append", default=[], help="GROUP=FIRST-LAST: one for each node")
     parser.add_argument("--interval", type=float, default=0.1, help="seconds between samples")
-    parser.add_argument("--relay-ticks", type=int, default=1, help="sample relays this many times less often")
+    parser.add_argument(
+        "--relay-ticks", type=int, default=1, help="ask relays for status that much less often"
+    )
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
     out = options.out.resolve()
@@ -231,6 +235,7 @@ def main() -> int:
         sampler.run(bench)
         return bench.wait()
     finally:
+        bench.kill()
         sampler.finish()
         remove_groups(groups)
 

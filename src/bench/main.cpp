@@ -293,6 +293,8 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_lead_in()
       .with("--kill-relays", &Options::relay_kill_fraction, "Freeze this fraction of them during the return")
       .with("--kill-primary", &Options::kill_primary, "And the primary of a group")
+      .with("--seed-at-once", &Options::seed_at_once,
+            "Do not time one follower's seeding first, which takes minutes")
       .with("--kill-after", &Options::kill_after_seconds, "Seconds into the return")
       .with("--at-sea", &Options::at_sea,
             "Further ships that hold slices, as in at-sea; needs --workload voyages")

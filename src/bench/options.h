@@ -65,6 +65,7 @@ struct Options {
   unsigned threads = 4;
 
   unsigned returning = 0;
+  bool seed_at_once = false;
   bool slices = false;  // each ship holds one voyage
   unsigned at_sea = 0;  // further ships, which do
   std::string sea_link = "0.128/700,loss:0.5,queue:1000";

@@ -112,6 +112,7 @@ def test_the_convoy_says_what_limited_its_slowest_ship(lab):
     assert 0 < float(figures["median_s"]) <= float(figures["slowest_s"])
     assert float(figures["seed_one_s"]) > 0 and float(figures["steady.cores_median"]) > 0
     assert int(figures["steady.depth"]) >= 2 and "limited by" in output
+    assert output.count("the ships' reads           p50") == 2
 
 
 def test_a_convoy_outlasts_its_groups_primary(lab):

@@ -195,9 +195,10 @@ class Convoy {
       start(all);
       return;
     }
-    if (seeding_ == Seeding::kAtOnce) {
+    if (seeding_ == Seeding::kAtOnce || options_.seed_at_once) {
       report_.step("{}start the followers", cue());
-      start(all);
+      const auto [from, to] = start(all);
+      report_.figure("all seeded in", "{:.1f} s", to - from);
       return;
     }
     report_.step("{}start one follower, {}", cue(), all.front().node->name());
