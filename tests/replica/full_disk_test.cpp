@@ -21,8 +21,9 @@ class ShortDisk {
     }
     store->checkpoint();
     options_.store = store.options;
+    const auto before_write = [this] { store.world.clock.advance(write_time); };
     pipeline_.emplace(*store.operator->(), store.world.clock, store.world.scheduler, options_,
-                      CommitPipeline::Hooks{[] { return false; }, [] {}, [] {}, [] {}});
+                      CommitPipeline::Hooks{[] { return false; }, before_write, [] {}, [] {}});
   }
   ~ShortDisk() { pipeline_->stop(); }
 
@@ -57,6 +58,7 @@ class ShortDisk {
   }
 
   TestStore store;
+  Duration write_time{};
 
  private:
   int keys_;
@@ -144,6 +146,8 @@ TEST(FullDiskBatch, ARefusedDeleteDoesNotTakeTheNextWithIt) {
   std::vector<Commit> commits(2);
   for (int key = 0; key < keys; key += 10) commits[0].erase(TestStore::key(key));
   commits[1].erase_range(TestStore::key(keys / 2), "");
+  // It is tried again for as long as it waits. If a try took no time, there would be one each millisecond.
+  disk.write_time = 10ms;
   const auto results = disk.send(commits);
   EXPECT_TRUE(is_refused(results.at(0)));
   EXPECT_FALSE(results.at(1).error);

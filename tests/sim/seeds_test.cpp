@@ -24,12 +24,26 @@ TEST_F(Seeds, Store) { run_and_reach_the_whole_store(run_store_seed, 100); }
 
 TEST_F(Seeds, Cluster) { run_and_reach_the_whole_store(run_cluster_seed, 60); }
 
-TEST_F(Seeds, Group) {
-  for (uint64_t seed = 0; seed < 40; ++seed) EXPECT_NO_THROW(run_group_seed(seed)) << "seed " << seed;
+// Under a sanitizer, all the seeds of one of these would take most of the time that a test is allowed.
+class PartOfSeeds : public Scenario, public testing::WithParamInterface<uint64_t> {
+ public:
+  static constexpr uint64_t kParts = 4;
+
+ protected:
+  static std::vector<uint64_t> part_of(uint64_t seeds) {
+    std::vector<uint64_t> part;
+    for (uint64_t seed = GetParam(); seed < seeds; seed += kParts) part.push_back(seed);
+    return part;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, PartOfSeeds, testing::Range(uint64_t{0}, PartOfSeeds::kParts));
+
+TEST_P(PartOfSeeds, Group) {
+  for (const uint64_t seed : part_of(40)) EXPECT_NO_THROW(run_group_seed(seed)) << "seed " << seed;
 }
 
-TEST_F(Seeds, Ships) {
-  for (uint64_t seed = 0; seed < 8; ++seed) EXPECT_NO_THROW(run_ships_seed(seed)) << "seed " << seed;
+TEST_P(PartOfSeeds, Ships) {
+  for (const uint64_t seed : part_of(8)) EXPECT_NO_THROW(run_ships_seed(seed)) << "seed " << seed;
 }
 
 TEST_F(Seeds, Slices) {
