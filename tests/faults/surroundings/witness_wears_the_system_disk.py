@@ -4,6 +4,7 @@ The witness is 512 bytes, so its disk, by default the system's, should get under
 writes. NODE=primary watches a primary, and RATE sets the commits a second. CONTROL=1 withholds extended
 attributes, with cc.
 """
+# Needs idle cores
 from faults import CONTROL, own_mounts, put, sh
 
 
@@ -29,6 +30,8 @@ def written(path):
     return int(open(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read().split()[6]) * 512
 
 
+# Behind a busy disk the follower would take several versions in one sync, as at a lower rate.
+sh("mount", "-t", "tmpfs", "none", TMP)
 if CONTROL:
     subprocess.run(
         ["cc", "-shared", "-fPIC", "-o", f"{TMP}/none.so", "-xc", "-"],
