@@ -32,7 +32,10 @@ class RoomWait {
     if (std::exchange(freed_, freed) != freed) refused_ = delete_refused_ = std::nullopt;
     if (!would_wait(for_delete)) return false;
     const Instant now = clock_.now();
-    if (ask(store.stats(), store.space().room_wanted()) || now < freed + kToFreeMuch) hoped_ = now;
+    const StoreStats stats = store.stats();
+    // Upkeep shows no progress while it waits for a sync. But a full disk can also be slow to refuse a write.
+    const bool in_long_step = store.upkeep().at_work_since() <= now - kLongStep && !stats.write_lacked_room;
+    if (ask(stats, store.space().room_wanted()) || now < freed + kToFreeMuch || in_long_step) hoped_ = now;
     // The room that a hold kept is nobody's for a moment after its end, so hope is not given up at once.
     if (now - std::max(progressed_, hoped_) < kWithoutHope &&
         now - progressed_ < kBeforeLastResort + kForLastResort && now - std::min(began_, held_up) < kLongest)
@@ -54,6 +57,7 @@ class RoomWait {
 
  private:
   static constexpr Duration kWithoutHope = std::chrono::milliseconds(500);
+  static constexpr Duration kLongStep = std::chrono::milliseconds(100);
   static constexpr Duration kBeforeLastResort = std::chrono::seconds(1);
   static constexpr Duration kForLastResort = std::chrono::seconds(2);
   static constexpr Duration kToFreeMuch = std::chrono::seconds(3);

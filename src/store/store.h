@@ -84,6 +84,7 @@ class Store {
   // Each other job has a part of its own.
   [[nodiscard]] const StoreSpace& space() const { return space_; }
   [[nodiscard]] Upkeep& upkeep() { return upkeep_; }
+  [[nodiscard]] const Upkeep& upkeep() const { return upkeep_; }
   [[nodiscard]] Stager& stager() { return stager_; }
   [[nodiscard]] Steps& steps() { return steps_; }
   [[nodiscard]] StoreIds& ids() { return ids_; }

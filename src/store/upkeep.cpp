@@ -39,14 +39,17 @@ bool Upkeep::maintain() {
   if (making_room_) return false;
   const std::unique_lock lock(core_.checkpoint_mutex, std::try_to_lock);
   if (!lock) return false;
+  at_work_since_ = core_.environment.clock.now();
+  bool more = false;
   try {
     // Free segments may be all the room there is, and the step may need it for another file.
     if (core_.health.out_of_space() && !tree_staged_) core_.checkpointer.shrink_files();
-    if (take_step()) return true;
-    if (!tree_staged_) core_.checkpointer.shrink_files();
+    more = take_step();
+    if (!more && !tree_staged_) core_.checkpointer.shrink_files();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): Health has it, for stats() and the next change
   }
-  return false;
+  at_work_since_ = Instant::max();
+  return more;
 }
 
 bool Upkeep::make_room() {

@@ -3,6 +3,8 @@
 
 #include <atomic>
 
+#include "io/environment.h"
+
 namespace tidemark {
 
 struct StoreCore;
@@ -15,6 +17,8 @@ class Upkeep {
   // let go. Returns whether to call again at once; otherwise call every few tens of milliseconds. Failures go
   // to Store::stats().
   bool maintain();
+  // When the call of maintain() began that is now at work, or else the end of time.
+  [[nodiscard]] Instant at_work_since() const { return at_work_since_; }
   // Whether changes should wait for maintain(), because unsaved pages fill the cache.
   [[nodiscard]] bool needs_checkpoint_first() const;
   // Does checkpoint work itself until they need not. Returns whether it did, and so turned maintain() away.
@@ -45,6 +49,7 @@ class Upkeep {
 
   StoreCore& core_;
   std::atomic<bool> making_room_ = false;
+  std::atomic<Instant> at_work_since_ = Instant::max();
   // Nothing may move the tip meanwhile. They change under checkpoint_mutex.
   std::atomic<bool> tree_staged_ = false;
   std::atomic<bool> step_open_ = false;

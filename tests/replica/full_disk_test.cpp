@@ -153,6 +153,29 @@ TEST(FullDiskBatch, ARefusedDeleteDoesNotTakeTheNextWithIt) {
   EXPECT_FALSE(results.at(1).error);
 }
 
+TEST(FullDiskWait, OutlastsASlowSyncOfTheUpkeepButNotAHungOne) {
+  TestStore store;
+  store.fill(100, "value");
+  RoomWait wait(store.world.clock, [](RoomWish) { return false; });
+  const auto waited = [&] {
+    const Instant began = store.world.clock.now();
+    while (wait.goes_on(*store.operator->())) store.world.clock.advance(10ms);
+    return store.world.clock.now() - began;
+  };
+  std::optional<Duration> during_sync;
+  store.world.disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind == DiskOperation::Kind::kSync && !during_sync) during_sync = waited();
+    return DiskFault::kNone;
+  });
+  store->upkeep().hurry_for_room();
+  while (store->upkeep().maintain()) {
+  }
+  store.world.disk.set_fault_hook({});
+  EXPECT_EQ(during_sync, 3s);
+  store.world.clock.advance(1s);
+  EXPECT_EQ(waited(), 500ms) << "with nothing left to do";
+}
+
 TEST(FullDiskLog, ALargeCommitsFileGoesSoThatItsRepeatFits) {
   ShortDisk disk(1, 1000);
   disk.leave(95'000'000);

@@ -1,7 +1,9 @@
 """One client pipelines overwrites on a disk with more than the documented margin. None may be refused.
 
 SPARE_MB sets the free disk, where 200 MB of data are promised to need 37. CONTROL=1 leaves 300 MB.
+A commit that room has held up for 5 s waits no more, so the machine must take a pipeline in less.
 """
+# Needs idle cores
 from faults import CONTROL, Disk, own_mounts, sh
 
 own_mounts()
