@@ -224,4 +224,5 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [The large runs of 0.5.0](large-runs-of-0.5.0.md)
 - [A transfer that outlasts its old pages](outlasting-old-pages.md)
 - [Tests that the last fixes of 0.5.0 replaced, and second readings](replaced-tests-of-0.5.0-last.md)
+- [Tests that were changed against chance failures, outside pairs and groups](replaced-tests-of-0.5.0-chance-rest.md)
 - [The last fixes, as their testers found them](testers-of-the-last-fixes.md)

@@ -16,16 +16,20 @@ Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads) {
 }
 
 std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes,
-                                                   std::vector<std::string>* patches) {
+                                                   std::vector<std::string>* patches,
+                                                   const std::atomic<bool>& ended) {
   std::vector<std::string> chunks;
   for (size_t bytes = 0; !encoder.done();) {
     Chunk chunk = next_chunk(encoder, replica);
     chunks.push_back(std::move(chunk.raw));
     if (patches != nullptr) patches->push_back(pack_leaf_patches(chunk.leaf_patches, chunks.back()));
     bytes += chunks.back().size();
-    if (bytes > max_raw_bytes || chunks.size() > kMaxListItems) return std::nullopt;
+    if (bytes > max_raw_bytes || chunks.size() > kMaxListItems || ended) return std::nullopt;
   }
-  for (std::string& chunk : chunks) chunk = pack(chunk);
+  for (std::string& chunk : chunks) {
+    if (ended) return std::nullopt;
+    chunk = pack(chunk);
+  }
   return chunks;
 }
 

@@ -1,6 +1,7 @@
 // Runs an Encoder on behalf of a node, which must hear of any damage that it meets.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,8 +25,10 @@ std::optional<Sealed> try_slice(Replica& replica, const Sealed& whole, const Sli
 
 Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads = {});
 
-// The whole body, packed. Nothing if it is over `max_raw_bytes`. `patches` gets its chunks' leaf patches.
+// The whole body, packed. Nothing if it is over `max_raw_bytes`, or once `ended` is set. `patches` gets its
+// chunks' leaf patches.
 std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes,
-                                                   std::vector<std::string>* patches = nullptr);
+                                                   std::vector<std::string>* patches = nullptr,
+                                                   const std::atomic<bool>& ended = false);
 
 }  // namespace tidemark

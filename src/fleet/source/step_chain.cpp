@@ -86,10 +86,17 @@ void StepChain::encode_step() {
   due_ = context_.now() + interval_;
   const auto raw_bytes = std::make_shared<uint64_t>();
   const auto patches = std::make_shared<Message>();
+  // A paced step can take a busy source many seconds, in which both of its versions keep their pages.
+  const auto ended = std::make_shared<std::atomic<bool>>();
+  std::vector<std::shared_ptr<void>> holds;
+  if (pace_ != Duration::zero()) {
+    for (const SealedPtr& end : {head_, newest_})
+      holds.push_back(context_.replica.hold(end->position.version(), [ended] { *ended = true; }, true));
+  }
   context_.offload(
       pace_ == Duration::zero() ? context_.steps : context_.workers,
       [&context = context_, base = head_, target = newest_, raw_bytes, borrows = !home_.feeds_0_3, patches,
-       key = patches_->worth_making() ? home_.key : nullptr,
+       ended, key = patches_->worth_making() ? home_.key : nullptr,
        growth = pace_ == Duration::zero() ? 1 : kPacedStepGrowth]() -> std::optional<LiveStep> {
         Encoder encoder = noting_damage(context.replica, [&] {
           const TargetTree to = tree_of(*target);
@@ -101,7 +108,7 @@ void StepChain::encode_step() {
         });
         std::vector<std::string> leaf_patches;
         auto chunks = pack_whole(encoder, context.replica, growth * context.tuning.step_bytes,
-                                 key != nullptr ? &leaf_patches : nullptr);
+                                 key != nullptr ? &leaf_patches : nullptr, *ended);
         *raw_bytes = encoder.raw_bytes();
         if (!chunks) return std::nullopt;
         const Step step{base->position.point(), target->position.header, std::move(*chunks)};
@@ -110,15 +117,15 @@ void StepChain::encode_step() {
         if (key != nullptr) *patches = signed_frame(*key, step, std::move(leaf_patches));
         return LiveStep::of(step, target->position.lineage, std::move(frame), target->position.slice);
       },
-      [weak = weak_from_this(), target = newest_, began = context_.now(), raw_bytes,
-       patches](std::expected<std::optional<LiveStep>, Error> step) {
+      [weak = weak_from_this(), target = newest_, began = context_.now(), raw_bytes, patches, ended,
+       holds = std::move(holds)](std::expected<std::optional<LiveStep>, Error> step) {
         const auto chain = weak.lock();
         if (!chain) return;
         chain->encoding_.reset();
         if (step && *step) chain->kept_->bridge_gap_to(chain->head_);
         chain->move_head(target);
         chain->head_since_ = began;
-        if (step) chain->fit_interval(*raw_bytes);
+        if (step && !*ended) chain->fit_interval(*raw_bytes);
         if (!step) spdlog::warn("could not encode a step for followers: {}", step.error().what());
         // Without a step the chain has a gap, which followers cross with a body.
         if (step && *step) {
