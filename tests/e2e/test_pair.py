@@ -203,6 +203,7 @@ def test_a_pair_says_for_whom_it_waits_and_what_to_do(lab):
         primary.read("a")
     # A connection from before this would be closed once more.
     wait_until(lambda: fetch(primary, "/primaryz").status == 503, "it to stand back")
+    assert primary.call("ROLE")[0] == b"slave"  # Or this connection would be closed 2 s from now.
     with pytest.raises(redis.ReadOnlyError, match="may lag"):
         primary.call("GET", "a")
     assert primary.read("a") == b"1" and fetch(primary, "/primaryz").status == 503

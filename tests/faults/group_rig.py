@@ -125,14 +125,19 @@ class Group:
 
     def whole(self, seconds=30):
         def test():
-            primary = self.leader_now()
-            rows = primary.status().get("members", []) if primary else []
+            if not (primary := self.leader_now()):
+                return False
+            others = [member.status() for member in self.members if member is not primary]
+            # Last, since its rows are out of date until it has heard from a member that restarted.
+            own = primary.status()
+            rows = own.get("members", [])
             return (
-                len(rows) == len(self.members)
+                (own.get("role"), own.get("state")) == ("primary", "serving")
+                and len(rows) == len(self.members)
                 and all(row["counts"] and row.get("reachable") for row in rows)
-                and all(m.status().get("state") in ("serving", "in_step") for m in self.members)
+                and all(other.get("state") == "in_step" for other in others)
                 # One that has just been thawed may not yet know that it was passed over.
-                and all(m is primary or m.status().get("role") != "primary" for m in self.members)
+                and all(other["term"] == own["term"] for other in others)
             )
 
         return until(test, seconds)

@@ -197,6 +197,14 @@ class Node:
 
     def call(self, *words, timeout=30):
         Grants.note(words[:3])
+        reply = self._call_once(words, timeout)
+        # A former primary refuses a read on a connection that was open when it stepped down, or 2 s later.
+        # Each call has a connection of its own, so it meets those moments only by chance.
+        if reply == "LOADING this member has stopped being the primary; connect again":
+            return self._call_once(words, timeout)
+        return reply
+
+    def _call_once(self, words, timeout):
         try:
             client = Client(self.port, timeout)
             try:
@@ -235,6 +243,7 @@ def show_logs():
     for path in sorted({node.log for node in NODES}):
         if os.path.isfile(path):
             print(f"--- {os.path.basename(path)}\n{open(path, errors='replace').read()[-3000:]}")
+    print("exit codes:", {node.name: node.proc.poll() for node in NODES if node.proc})
 
 
 sys.excepthook = lambda *error: (show_logs(), sys.__excepthook__(*error))

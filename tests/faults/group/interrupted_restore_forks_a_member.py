@@ -7,9 +7,10 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 from group_rig import Group, command, takeover
-from rig import BIN, Client, encode, finish, until
+from rig import BIN, Client, encode, finish
 
 group = Group()
 old, standbys = group.primary(), group.standbys()
@@ -17,34 +18,23 @@ old.call("COMMIT", "PUT", "slot", "free")
 time.sleep(0.5)
 bulk = [word for n in range(3) for word in ("PUT", f"scan/{n}", os.urandom(8 << 20))]
 client, request = Client(old.port), encode(["COMMIT", "PUT", "slot", "never acknowledged", *bulk])
+# It must be whole before the primary misses its standbys, or it is refused.
+client.sock.sendall(request[:-1])
 for member in standbys:
     member.proc.kill()
-client.sock.sendall(request)
+client.sock.sendall(request[-1:])
 print("the commit without a majority:", client.reply()[:60])
 old.stop()
 
 if not os.environ.get("CONTROL"):
-
-    def logged():
-        return sum(
-            os.path.getsize(f"{old.dir}/{name}") for name in os.listdir(old.dir) if name.startswith("log.")
-        )
-
-    # On a busy machine the restore could otherwise finish before this script's next turn.
-    os.nice(-19)
-    restore = subprocess.Popen(
-        ["nice", "-n", "38", BIN, "restore", old.dir, "--state-dir", old.state, "--force"],
+    # It syncs the key once it has applied its entries, and before it makes the jump.
+    ctrl_c = f"strace -f -o /dev/null -P {old.dir}/primary.key -e inject=fdatasync:signal=INT".split()
+    restore = subprocess.run(
+        [*ctrl_c, BIN, "restore", old.dir, "--state-dir", old.state, "--force"],
         preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
     )
-    until(lambda: logged() > 24 << 20, 20, 0.0005)
-    restore.send_signal(signal.SIGINT)
-    os.nice(19)
-    print(
-        "restore ended with",
-        restore.wait(),
-        "and left the member's file:",
-        os.path.exists(f"{old.dir}/member"),
-    )
+    assert restore.returncode == -signal.SIGINT and os.path.exists(f"{old.dir}/member"), restore
+    assert any(b"never acknowledged" in log.read_bytes() for log in Path(old.dir).glob("log.*"))
 
 for member in standbys:
     member.kill()

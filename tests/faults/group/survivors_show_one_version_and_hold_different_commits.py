@@ -1,9 +1,9 @@
 """After a lost majority the survivors can show the same `version`, although only one of them has the last
 acknowledged commit. The manual's rule must pick that one.
 
-Of five members one is down for the last commit, and three are lost just after its reply. Of the two that are
-left, the first with the highest synced term and entry in `status` is restored. It must have the commit, which
-one of them has synced. CONTROL=1 loses the three a second later.
+Of five members one is down for the last commit, one is lost before it, and two just after its reply. Of the
+two that are left, the first with the highest synced term and entry in `status` is restored. It must have the
+commit, which one of them has synced. CONTROL=1 loses the two a second later.
 """
 import time
 
@@ -17,6 +17,7 @@ behind, holder, *lost = group.standbys()
 assert behind.reaches(put(primary, "k", "old"), 10)
 time.sleep(1)
 behind.kill()
+lost[0].kill()  # With three members left, a commit is acknowledged only once the holder has synced it.
 client = Client(primary.port)
 version = client("COMMIT", "PUT", "k", "new")
 if CONTROL:
@@ -24,8 +25,7 @@ if CONTROL:
 primary.kill()
 assert isinstance(version, int), version
 time.sleep(0.2)
-for member in lost:
-    member.kill()
+lost[1].kill()
 behind.start()
 time.sleep(3)
 reports = {member: member.status()["group"] for member in (behind, holder)}
