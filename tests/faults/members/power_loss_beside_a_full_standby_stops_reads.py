@@ -1,6 +1,6 @@
-"""Another program fills the disk of a pair's standby just before a commit of 4 MB, which only the primary
-syncs. The site then loses power, a moment after some small commits. On a full disk reads go on, as the
-project's own group/restarted_pair_whose_full_disk_lacks_a_large_commit checks after a kill.
+"""Another program fills the disk of a pair's standby just before a commit of 4 MB reaches it, so that only
+the primary syncs that. The site then loses power, a moment after some small commits. On a full disk reads go
+on, as group/restarted_pair_whose_full_disk_lacks_a_large_commit checks after a kill.
 
 With CONTROL=1 the power goes 3 s later, when the store's own log has been synced.
 """
@@ -29,14 +29,16 @@ large = rig.encode(
 fill = f"cat /dev/zero >> {small}/filler 2> /dev/null"
 time.sleep(1)
 
-version = site.commit(m1, 5)
-# It must be whole before the primary hears that the disk is full, or it is refused.
 client.sock.sendall(large[:-1])
-subprocess.run(fill, shell=True)
+version = site.commit(m1, 5)
+# A primary that has heard of the full disk would refuse it. So the disk fills while it is on its way there.
+site.wiring.cut(m1, m2, one_way=True)
 client.sock.sendall(large[-1:])
 assert rig.until(lambda: m1.status()["group"]["synced_version"] > version, 10, 0.005)
 time.sleep(3 * faults.CONTROL)
 roomy.power_loss(m1)
+subprocess.run(fill, shell=True)
+site.wiring.heal()
 m2.kill()
 atexit.register(subprocess.Popen(f"while sleep 0.1; do {fill}; done", shell=True).kill)
 m1.start(), m2.start()
