@@ -115,7 +115,9 @@ class Ledger:
     def is_held_by(self, node):
         acknowledged = dict(self.acknowledged)
         read(node, "cargo", 20)
-        must(isinstance(reply := node.call("READ", *acknowledged), list), f"{node.name} reads {reply}")
+        # Not must(): to spell out megabytes would hold up Python's other threads, and so the members' links.
+        if not isinstance(reply := node.call("READ", *acknowledged), list):
+            finish(False, f"{node.name} reads {reply}")
         lost = sum(held != value for held, value in zip(reply[2], acknowledged.values()))
         must(not lost, f"{node.name} lacks {lost} of {len(acknowledged)} acknowledged commits")
 
