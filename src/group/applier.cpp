@@ -490,6 +490,7 @@ bool Applier::rehearse(Lock& lock) {
   // Even if it changes nothing, since only a majority can tell that its answers are not stale.
   EntryPtr entry = std::make_shared<const Entry>(term, dry_run.version, std::move(dry_run.record), epoch);
   proposed_.push_back({entry, std::move(batch), dry_run.most_bytes});
+  proposed_version_ = entry->version;
   lock.unlock();
   commits.clear();
   hooks_.propose(std::move(entry));

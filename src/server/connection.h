@@ -62,7 +62,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   std::string take_spare_output();
 
   // As Node::view() or Node::pin(), but never a standby's for a client that may take this node for the
-  // primary.
+  // primary, nor one that lacks an earlier commit of this connection.
   SnapshotPtr current_view(std::optional<Duration> pin = {});
   void note_role_told() { misled_from_.reset(); }
 
@@ -189,6 +189,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // Set if it came so soon after a demotion that another member may have sent it here for the primary. From
   // then on, none would.
   std::optional<Instant> misled_from_;
+  Version open_version_ = 0;         // its commits that timed out may come up to this
   std::optional<Instant> leave_at_;  // unless a request comes first
   struct StepWait;
   std::weak_ptr<StepWait> step_wait_;

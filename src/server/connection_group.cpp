@@ -32,6 +32,14 @@ std::optional<Error> Connection::refusal_if_demoted() {
 SnapshotPtr Connection::current_view(std::optional<Duration> pin) {
   SnapshotPtr view = pin ? context().node.replica().pin(*pin) : context().node.replica().view();
   if (const auto refusal = refusal_if_demoted()) throw Error(*refusal);
+  if (view->version() < open_version_) {
+    // That may last for as long as the group waits, and a pool's reads must go on.
+    close_after_replies();
+    fail(
+        Code::kLoading,
+        "a commit on this connection timed out and may yet be made, so a read cannot tell what became of it; "
+        "connect again, and resend it with the same ID");
+  }
   return view;
 }
 
