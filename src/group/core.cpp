@@ -26,8 +26,10 @@ Core::Core(const GroupContext& shared, MemberEngine& own, Coordinator* coordinat
 
 void Core::send(const std::string& address, Content content, Route route) {
   if (!log.promised()) return;
-  const Term alone_in = log.config().is_last_keeper(self.id) ? log_end().term : 0;
-  peers.send(address, {log.state().group, self, log.term(), std::move(content), alone_in}, route);
+  // What it made alone was committed once synced, though its store may have lost that in a crash.
+  const Index last = log.config().is_last_keeper(self.id) ? log.last() : committed_place().index;
+  const Version version = std::holds_alternative<Append>(content) ? 0 : log.version_at(last);
+  peers.send(address, {log.state().group, self, log.term(), std::move(content), version}, route);
 }
 
 void Core::send_to_seats(const Content& content) {
@@ -55,6 +57,22 @@ Voters Core::heard_lately() const {
     if (context.now() - heard.second < context.tuning.silence) lately.emplace(id, heard.first);
   }
   return lately;
+}
+
+void Core::hear_of_version(const Process& from, Version version) {
+  if (version <= logged_version() || (recalls_more() && version < more_.version)) return;
+  more_ = {from, version, log.last()};
+}
+
+// Once the other seat has followed this log further, it holds nothing else. Any run but a confirmed one needs
+// --force anyway.
+bool Core::recalls_more() const {
+  return more_.version > logged_version() && decided() <= more_.heard_at && self.memory == Memory::kWhole &&
+         is_confirmed(self);
+}
+
+const Process* Core::witness_of_more() const {
+  return recalls_more() ? &more_.holder : callers.witness_of_more();
 }
 
 std::vector<std::string> Core::unaccounted(Place end) const {

@@ -56,6 +56,14 @@ class Core {
   // With this member.
   [[nodiscard]] Voters heard_lately() const;
 
+  // That member has, or once had, the commits up to there.
+  void hear_of_version(const Process& from, Version version);
+  // As Callers::witness_of_more(), but however long ago it was heard.
+  [[nodiscard]] const Process* witness_of_more() const;
+  // A signed version past its log, which would fence it if it led, or 0.
+  [[nodiscard]] Version proven_beyond() const {
+    return engine.highest_unjudged() > logged_version() ? engine.highest_unjudged() : 0;
+  }
   // As Callers::unaccounted(), or none if this run is confirmed, and so has not gone back.
   [[nodiscard]] std::vector<std::string> unaccounted(Place end) const;
 
@@ -134,6 +142,15 @@ class Core {
   [[nodiscard]] std::optional<Error> unfit() const;
 
  private:
+  struct More {
+    Process holder;
+    Version version = 0;
+    Index heard_at = 0;  // the log's end
+  };
+
+  [[nodiscard]] bool recalls_more() const;
+
+  More more_;
   std::map<MemberId, std::pair<Process, Instant>> heard_;
   const Instant began_ = context.now();
   Index committed_;

@@ -68,7 +68,9 @@ std::optional<Victory> Election::judge(const Voters& voters, const Voters& polle
   Bid bid = call_.value_or(Bid{by_quorum ? Mandate::kQuorum : Mandate::kFullHouse});
   // It may have what a rollback took from this member.
   const bool outdone = core_.callers.holder_of_more() != nullptr;
-  if (outdone || (!is_forced() && core_.callers.witness_of_more() != nullptr)) bid.alone = false;
+  if (outdone || (!is_forced() && core_.witness_of_more() != nullptr)) bid.alone = false;
+  // It would be fenced, and its term's first entry keep it from following the other.
+  if (core_.proven_beyond() != 0) bid.alone = false;
   if (ahead_ || outdone) bid.mandate = std::min(bid.mandate, Mandate::kQuorum);
   return judge_votes(core_.log.config(), core_.self, bid, voters, polled);
 }

@@ -195,24 +195,17 @@ void GroupMember::take_record(const GroupRecord& record) {
   enter_term(leader_ && leader_->roster().awaits_record() ? record.term : core_.recorded().term);
 }
 
-void GroupMember::hear_of_takeover(const Process& from, Term term) {
-  const Config& config = core_.log.config();
-  // If both went on alone, each has commits that the other lacks.
-  if (term <= core_.log_end().term || !config.has(from.id) || config.is_last_keeper(core_.self.id)) return;
-  enter_term(term);
-  core_.note_passed_over();
-}
-
 void GroupMember::receive(GroupMessage& message) {
   const Process& from = message.from;
   if (from.run == core_.self.run || from.run == 0) return;
   const bool same_group = message.group == core_.log.state().group && message.group != 0;
   const auto* append = std::get_if<Append>(&message.content);
   if (same_group) core_.note(from);
-  if (same_group) hear_of_takeover(from, message.alone_in);
+  if (same_group) core_.hear_of_version(from, message.committed);
   if (append != nullptr) founder_.take(from, *append);
   if (const auto* join = std::get_if<Join>(&message.content)) {
     core_.callers.note(from, message.group, *join);
+    if (join->group_name == context_.name) core_.hear_of_version(from, std::max(join->stored, join->shown));
     take(from, message.group, *join);
   } else if (const auto* seating = std::get_if<Seating>(&message.content)) {
     if (heard_primary() == nullptr) joining_.take(message.group, *seating);

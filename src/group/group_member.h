@@ -54,7 +54,6 @@ class GroupMember {
   void take_record(const GroupRecord& record);
   // If it is later than the member's.
   void enter_term(Term term);
-  void hear_of_takeover(const Process& from, Term term);
   void lead(Victory victory, const Voters& polled);
   void step_down(Duration wait);
   void give_way();

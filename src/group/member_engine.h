@@ -61,6 +61,10 @@ class MemberEngine final : public Primary {
   bool fence_by(const SignedHeader& header);
   // At each tick.
   void review_fence();
+  // Of the signed versions that it has been shown and lacks, or 0.
+  [[nodiscard]] Version highest_unjudged() const {
+    return unjudged_.empty() ? 0 : unjudged_.front().point.version;
+  }
 
   // These are for the applier's writer. The first returns the group's first version, or throws kFenced.
   Version found_group();

@@ -351,13 +351,13 @@ struct GroupMessage {
   Process from;
   Term term = 0;
   Content content;
-  // The term in which the sender's log ends, if that has passed over every other seat. Any message may be the
-  // last that they hear.
-  Term alone_in = 0;
+  // The sender's last version that is committed, or 0 with an Append, which says more. Any message may be the
+  // last that a member hears of its successor.
+  Version committed = 0;
 
   static auto fields(auto& v) { return std::tie(v.group, v.from, v.term, v.content); }
   // These follow the content's own, so a later release must add its fields here.
-  static auto added_fields(auto& v) { return std::tie(v.alone_in); }
+  static auto added_fields(auto& v) { return std::tie(v.committed); }
 };
 
 }  // namespace tidemark::group

@@ -32,8 +32,13 @@ std::string way_out(const Core& core, const Voters& able, bool ordered, bool ful
         "see `tidemark status` on {}, which holds a later version than this member, and if that cannot be "
         "put right, 'A majority is gone' in the manual",
         holder->name);
-  if (const Process* witness = core.callers.witness_of_more();
-      witness != nullptr && core.log.config().is_pair()) {
+  if (core.proven_beyond() != 0 && core.log.config().is_pair()) {
+    return fmt::format(
+        "bring the other member back, since it or a follower holds version {}, which this member lacks; if "
+        "it is lost for good, see 'A majority is gone' in the manual",
+        core.proven_beyond());
+  }
+  if (const Process* witness = core.witness_of_more(); witness != nullptr && core.log.config().is_pair()) {
     return fmt::format(
         "bring back the directory of {}, which had commits that this member lacks; if that is lost for good, "
         "`takeover --force` here abandons them",

@@ -177,7 +177,8 @@ def judge(commits, reads):
 
     answered = [each for each in reads if each.version is not None]
     # A skip ends in an empty version, just before the next commit's.
-    known = {1} | {version for commit in commits for version in (commit[0] - 1, commit[0])}
+    versions = [1] + [commit[0] for commit in commits]
+    known = {*versions, *(later - 1 for earlier, later in zip(versions, versions[1:]) if later > earlier + 2)}
     assert all(a[0] < b[0] for a, b in zip(commits, commits[1:])), "the versions of commits went back"
     state, keys, waiting, cache, wrong, records = {}, [], collections.deque(commits), {}, [], 0
     for each in sorted(answered, key=lambda each: each.version):
