@@ -192,6 +192,16 @@ def test_appends_to_a_large_value_stop_at_its_limit(wire):
     assert replies[3].startswith("ERR string exceeds") and replies[4] == b"xxyyy"
 
 
+def test_appends_count_their_whole_values_against_the_limit_of_a_commit(wire):
+    keys = [f"log/{number}" for number in range(5)]
+    for key in keys:
+        assert wire.call("SET", key, b"x" * (15 * MIB)) == "OK"
+    appends = [["APPEND", key, "y"] for key in keys]
+    assert transaction(wire, *appends).startswith("ERR the commit is over the limit of 64 MiB")
+    assert transaction(wire, *appends[:4]) == [15 * MIB + 1] * 4
+    assert wire.call("STRLEN", keys[4]) == 15 * MIB
+
+
 def test_appends_to_a_large_value_reach_standbys_and_followers_and_outlast_a_crash(lab):
     pair = lab.pair()
     primary, (standby,) = pair.primary(), pair.standbys()
