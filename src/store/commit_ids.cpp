@@ -57,6 +57,13 @@ CommitResult answer_again(const IdOutcome& first, const Commit& commit) {
                  first.version);
 }
 
+std::string why_unknown(Version since, Version tip, Version complete_since) {
+  // A primary puts 0 in place of a version that it does not find in its history.
+  if (since == 0) return "its SINCE is 0, or is not known to be in this database's history";
+  if (since > tip) return fmt::format("version {} is ahead of this node's {}", since, tip);
+  return fmt::format("version {} is before {}, from which on every ID is known", since, complete_since);
+}
+
 }  // namespace
 
 void CommitIds::Pending::add(const CommitId& id, const IdOutcome& outcome) {
@@ -167,11 +174,9 @@ std::optional<CommitResult> CommitIds::answer(const Commit& commit, Version tip,
   if (since >= complete_since() && since <= tip) return std::nullopt;
   return refusal(
       Code::kUnknown,
-      "whether this commit was made before, since version {} is {}; nothing changed now, so read what "
-      "it writes, and if need be send it with a new ID and the version of that read",
-      since,
-      since > tip ? fmt::format("ahead of this node's {}", tip)
-                  : fmt::format("before {}, from which on every ID is known", complete_since()));
+      "whether this commit was made before, since {}; nothing changed now, so read what it writes, "
+      "and if need be send it with a new ID and the version of that read",
+      why_unknown(since, tip, complete_since()));
 }
 
 void CommitIds::remember(const Pending& pending) {

@@ -87,7 +87,8 @@ def test_no_resend_applies_twice_across_a_promotion(lab, primary):
     for _ in range(2):
         follower.start_as("primary")
         assert commit(follower, *load).startswith("UNKNOWN")
-        assert commit(follower, "ID", "y", "SINCE", abandoned, "DEL", "state").startswith("UNKNOWN")
+        refusal = commit(follower, "ID", "y", "SINCE", abandoned, "DEL", "state")
+        assert refusal.startswith("UNKNOWN") and "in this database's history" in refusal
         assert follower.read("state") == b"DELIVERED"
         assert isinstance(commit(follower, "ID", "z", "SINCE", follower.version(), "PUT", "a", "1"), int)
         follower.stop()
