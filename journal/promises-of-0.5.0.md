@@ -50,7 +50,7 @@ A promise is here if a [known issue](../README.md#known-issues) breaks it, even 
 | O5 | The `restore` of a moved primary first fetches later commits | `late-ship` |
 | O9 | A jump passes every version that was shown | `version-given-twice` |
 | O11 | An old primary is fenced, and its lost commits are `ABANDONED` | `version-given-twice` |
-| M1 | A follower that says `in_step` does not understate its lag | `frozen-in-step`; `slow-check` errs the other way |
+| M1 | A follower that says `in_step` does not understate its lag | `frozen-in-step` |
 | M5 | The primary lists every follower until it is forgotten | `forgotten-returns` |
 | L5 | It recovers from a crash, and refuses an older copy | `originals-back` |
 | X11 | Beside its cache a follower needs about 128 MiB, and a primary 512 | `relay-memory`, and the row on bursts |

@@ -68,6 +68,9 @@ class FollowerNode final : public ReplicaNode {
   void confirm_step(Task done) override {
     context().loop.post([this, done = std::move(done)]() mutable { uplink_->confirm_step(std::move(done)); });
   }
+  Duration step_patience() override {
+    return StepCheck::patience_for(uplink_->view().pace, context().tuning);
+  }
 
   NodeStatus status(bool with_fleet) override {
     const Instant now = context().now();

@@ -121,6 +121,8 @@ class Node {
   virtual bool doubts_step() { return false; }
   // Ends once that is done, or it no longer says so. A disk that hangs can hold it up.
   virtual void confirm_step(Task done) { done(); }
+  // The longest that takes otherwise.
+  virtual Duration step_patience() { return {}; }
 
   // Always answers. The fleet's rows are left out unless asked for.
   virtual NodeStatus status(bool with_fleet) = 0;

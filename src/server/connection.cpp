@@ -313,12 +313,13 @@ struct Connection::StepWait {
 };
 
 void Connection::once_step_is_confirmed(Task report) {
-  // By then a follower that has not got to its check says `offline`.
-  constexpr milliseconds kLongestWait(2500);
+  // The check must end first, or the answer would be an `in_step` that nothing has confirmed. Later than
+  // that, a follower that has not got to its check says `offline`.
+  constexpr milliseconds kGrace(500);
   if (!context().node.doubts_step()) return report();
   const auto wait = std::make_shared<StepWait>(
       resume_with<void>([report = std::move(report)](const auto& /*result*/) mutable { report(); }),
-      loop_.now() + kLongestWait);
+      loop_.now() + context().node.step_patience() + kGrace);
   step_wait_ = wait;
   context().node.confirm_step([wait] { wait->end(); });
 }

@@ -68,11 +68,11 @@ TEST_F(Clocks, AFollowerWhoseClocksAllStoodStillLearnsItFromTheFirstHeartbeats) 
 class AskedForStatus : public Clocks {
  protected:
   // As a client gets it.
-  NodeState state_told() {
+  NodeState state_told(Duration limit = 2200ms) {
     const auto told = std::make_shared<std::optional<NodeState>>();
     if (!ship.node->doubts_step()) return ship.state();
     ship.node->confirm_step([=, this] { *told = ship.state(); });
-    EXPECT_TRUE(within(2200ms, [&] { return told->has_value(); }));
+    EXPECT_TRUE(within(limit, [&] { return told->has_value(); }));
     return told->value_or(NodeState::kFailed);
   }
 
@@ -92,6 +92,18 @@ TEST_F(AskedForStatus, AFollowerIsInStepOverALongRoundTrip) {
   watch(10s);
   ASSERT_EQ(ship.state(), NodeState::kInStep) << ship.status().lag_ms;
   for (int i = 0; i < 10; ++i) EXPECT_EQ(state_told(), NodeState::kInStep);
+}
+
+TEST_F(AskedForStatus, AShortPaceAllowsALongerRoundTripButHidesNoFreeze) {
+  churn(0);
+  ship.node->set_limits({.pace = 1500ms});
+  network.set_conditions("ship", {.delay = 1100ms});
+  run_for(20s);
+  ASSERT_EQ(ship.state(), NodeState::kInStep) << ship.status().lag_ms;
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(state_told(3700ms), NodeState::kInStep);
+  network.isolate("ship");
+  freeze(ship, 15s, true);
+  EXPECT_NE(state_told(3700ms), NodeState::kInStep);
 }
 
 TEST_F(AskedForStatus, AFollowerWhoseVouchersAreWithheldIsCatchingUpUntilOneComes) {

@@ -112,6 +112,7 @@ void LinkStatus::share() {
   view_.ration = allowance_.ration();
   const Duration gap = check_gap();
   step_check_.set_gap(gap);
+  step_check_.set_patience(StepCheck::patience_for(limits.pace, context_.tuning));
   view_.checks_step = gap < StepCheck::kNever;
   view_.unconfirmed = step_check_.overdue();
   view_.month = allowance_.meter().month();

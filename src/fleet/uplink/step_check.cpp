@@ -14,6 +14,11 @@ Duration StepCheck::gap_for(const LinkLimits& limits, bool quiet, const FleetTun
                     tuning.report_interval);
 }
 
+Duration StepCheck::patience_for(Duration pace, const FleetTuning& tuning) {
+  // Only a relay checks with a longer pace, and its clients cannot wait that long.
+  return tuning.in_step_lag + std::min(pace, 2 * tuning.report_interval);
+}
+
 void StepCheck::await(Task done) {
   waiting_.emplace_back(context_.now(), std::move(done));
   // The others share the next.
@@ -46,7 +51,7 @@ void StepCheck::reach(Version held) {
 
 bool StepCheck::overdue() const {
   if (waiting_.empty() || waiting_.front().first <= answered_) return overdue_;
-  return overdue_ || context_.now() - waiting_.front().first >= context_.tuning.in_step_lag;
+  return overdue_ || context_.now() - waiting_.front().first >= patience_;
 }
 
 void StepCheck::review(bool claims_step) {

@@ -20,6 +20,9 @@ class StepCheck {
   // The least time between checks on a link with those limits, which bounds what polling can cost it.
   static Duration gap_for(const LinkLimits& limits, bool quiet, const FleetTuning& tuning);
   void set_gap(Duration gap) { gap_ = gap; }
+  // How long a client waits for its check. A round trip that leaves the follower in step fits in that.
+  static Duration patience_for(Duration pace, const FleetTuning& tuning);
+  void set_patience(Duration patience) { patience_ = patience; }
 
   void await(Task done);
   // A challenge that was sent then has its voucher. It counts once that version is held.
@@ -39,6 +42,7 @@ class StepCheck {
   std::deque<std::pair<Instant, Version>> unreached_;  // answers
   Version held_ = 0;
   Duration gap_{};
+  Duration patience_ = context_.tuning.in_step_lag;
   Instant asked_;
   Instant answered_;
   bool overdue_ = false;

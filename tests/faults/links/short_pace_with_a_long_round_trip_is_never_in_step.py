@@ -1,7 +1,6 @@
 """A ship with a pace of 1.5 s has a sound link with a round trip of 2.1 s. Its lag stays within 2 s plus its
 pace, so it must say `in_step`: `catching_up` means that it lags by more. CONTROL=1 has a round trip of 1.2 s.
 """
-# Known issue: slow-check
 import time
 
 from faults import CONTROL, Link, put
