@@ -6,6 +6,8 @@
   The manual listed this among the cases that look like the other's death, which is true only while nothing is heard.
 - Fix: every other message says how far its sender has committed. A confirmed run that hears of a version past its log remembers that, and goes on alone only with `--force`. It forgets once a quorum has committed
   a later entry of its log. Nothing is saved, since a restarted run needs `--force` anyway.
+- Its second tester found two gaps, both closed. A standby whose confirmation was not yet known to be committed remembered nothing (`just_confirmed_standby_forgets_its_successor.py`).
+  And the old primary's own uncommitted skip hid the versions of a successor with a slow clock (`own_skip_hides_the_successor.py`, `own_skip_hides_a_glimpse.py`).
 - Cost: up to 8 bytes in each message but an `Append`.
 - Left: a successor of release 0.4.0 says it only when it calls after a restart. And a successor that has only changed tokens or slices has no later version to tell of.
 - Test: `tests/faults/pair/takeover_after_a_glimpse_of_the_successor.py`, which failed 8 runs of 8 before, and `takeover_after_a_glimpse_of_a_successor_of_0_4.py`.

@@ -3,12 +3,12 @@
 - Found by: the tester of the core, whose record showed it 4 times in 4 minutes.
 - Showed: a pair's standby restarts or stalls. `INCR` gets `TIMEOUT`, the `GET` behind it gives the old value, and later the key has the new one. That broke "a read sees the commits before it on its connection".
 - Cause: `TIMEOUT` ends the client's wait, but the entry stays in the log. The connection then had nothing pending, so its read ran at once.
-- Fix: at a commit's `TIMEOUT` the connection notes the last version that the member has proposed. A read below that gets `LOADING`, and the connection closes.
-- Cost: one refused read and a new connection for each client that had such a commit, while the group waits. A read on another connection still misses the commit, as it may miss any that is under way.
-- Test: `tests/faults/pair/timed_out_commit_lands_after_a_read.py`.
+- Fix: the `TIMEOUT` of a commit that is in the log tells the connection its version. A read below that gets `TIMEOUT` too, and the connection is closed once it has been idle for a second.
+- Cost: while the group waits, which on a full disk can be hours, such a connection cannot read. A pool that keeps it busy must drop it. A read on another connection still misses the commit, as it may miss any
+  that is under way. So does one behind a resend that timed out.
+- Test: `tests/faults/pair/timed_out_commit_lands_after_a_read.py`, and `full_standby_fails_a_writers_reads.py` for other connections.
 
 | Other option | Why not |
 |---|---|
-| Hold every read until the entry is decided | Reads must go on while a standby's disk is full or hung, which can last for hours. |
-| Refuse that connection's reads, and keep it open | A pool would hand out a connection that cannot read for as long. |
-| Close it at the `TIMEOUT` | The client's resend, which is what the error asks for, would need a new connection too. |
+| Note the member's last proposed version, answer `LOADING`, and close | Built first. Its tester showed that beside a full standby every commit with an `ID` then cost a read and a connection, and that HTTP promised to keep a connection that it closed. A client that resends a pipeline after `LOADING` or a close would also repeat the commit. |
+| Hold every read until the entry is decided | Reads must go on while a standby's disk is full or hung. |

@@ -490,7 +490,6 @@ bool Applier::rehearse(Lock& lock) {
   // Even if it changes nothing, since only a majority can tell that its answers are not stale.
   EntryPtr entry = std::make_shared<const Entry>(term, dry_run.version, std::move(dry_run.record), epoch);
   proposed_.push_back({entry, std::move(batch), dry_run.most_bytes});
-  proposed_version_ = entry->version;
   lock.unlock();
   commits.clear();
   hooks_.propose(std::move(entry));
@@ -518,7 +517,8 @@ void Applier::propose_skip(Lock& lock) {
 
 void Applier::end(const Batch& batch, const std::optional<Error>& error) {
   for (const auto& [commit, call, place] : batch) {
-    if (error) call->results[place] = {.error = error};
+    CommitResult& result = call->results[place];
+    if (error) result = {.version = error->code() == Code::kTimeout ? result.version : 0, .error = error};
     if (--call->missing == 0) call->done(std::move(call->results));
   }
 }

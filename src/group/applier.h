@@ -61,8 +61,6 @@ class Applier {
   // Ends every commit that is not known to be committed, and refuses later ones. With `answers_resends`,
   // the resend of one that is shown gets its first answer instead.
   void close(const Error& why, bool answers_resends = false);
-  // Of the last batch that was proposed.
-  [[nodiscard]] Version proposed_version() const { return proposed_version_; }
   // What has arrived and is not yet applied.
   struct Queue {
     size_t commits = 0;
@@ -161,7 +159,6 @@ class Applier {
   const std::atomic<uint64_t>* writers_reads_ = nullptr;  // while it rehearses or applies
   bool may_not_fit_ = false;  // beside the proposals, so the next batch waits for those
   std::deque<Proposal> proposed_;
-  std::atomic<Version> proposed_version_ = 0;
 
   std::deque<std::pair<Index, EntryPtr>> committed_;
   Index applied_;

@@ -4,6 +4,7 @@
 
 #include "base/printable.h"
 #include "group/disk_watch.h"
+#include "store/logged_commits.h"
 
 namespace tidemark::group {
 
@@ -59,16 +60,25 @@ Voters Core::heard_lately() const {
   return lately;
 }
 
+bool Core::lacks(Version version) const {
+  if (version >= logged_version()) return version > logged_version();
+  // A skip that no quorum has may have gone past all that a successor made. No commit follows such a skip.
+  const Index last = log.index_of(logged_version()).value_or(0);
+  return last > std::max(decided(), log.base().index) && version > log.version_at(last - 1) &&
+         log.at(last)->record.size() == record_of_no_commits(0, 0).size();
+}
+
 void Core::hear_of_version(const Process& from, Version version) {
-  if (version <= logged_version() || (recalls_more() && version < more_.version)) return;
+  if (!lacks(version) || (recalls_more() && version < more_.version)) return;
   more_ = {from, version, log.last()};
 }
 
 // Once the other seat has followed this log further, it holds nothing else. Any run but a confirmed one needs
 // --force anyway.
 bool Core::recalls_more() const {
-  return more_.version > logged_version() && decided() <= more_.heard_at && self.memory == Memory::kWhole &&
-         is_confirmed(self);
+  const Member* own = log.config().find(self.id);
+  return own != nullptr && counts(*own, self) && self.memory == Memory::kWhole && lacks(more_.version) &&
+         decided() <= more_.heard_at;
 }
 
 const Process* Core::witness_of_more() const {

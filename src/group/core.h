@@ -62,7 +62,7 @@ class Core {
   [[nodiscard]] const Process* witness_of_more() const;
   // A signed version past its log, which would fence it if it led, or 0.
   [[nodiscard]] Version proven_beyond() const {
-    return engine.highest_unjudged() > logged_version() ? engine.highest_unjudged() : 0;
+    return lacks(engine.highest_unjudged()) ? engine.highest_unjudged() : 0;
   }
   // As Callers::unaccounted(), or none if this run is confirmed, and so has not gone back.
   [[nodiscard]] std::vector<std::string> unaccounted(Place end) const;
@@ -148,6 +148,8 @@ class Core {
     Index heard_at = 0;  // the log's end
   };
 
+  // Whether its log shows that it does not have that version.
+  [[nodiscard]] bool lacks(Version version) const;
   [[nodiscard]] bool recalls_more() const;
 
   More more_;

@@ -145,7 +145,6 @@ class MemberNode final : public RootNode {
   }
   uint64_t demotions() override { return member_.demotions(); }
   bool doubts_lead() override { return member_.doubts_lead(); }
-  Version last_open_version() override { return engine_.applier().proposed_version(); }
   bool stands_back() override { return member_.stands_back(); }
 
   // A primary gives its place to a standby if it can, and otherwise waits for its followers.

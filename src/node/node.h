@@ -111,9 +111,6 @@ class Node {
   // Whether it passes for the primary although its lease has run out, so that every read needs the above.
   // Cheap.
   virtual bool doubts_lead() { return false; }
-  // A commit that has been answered with kTimeout may yet be shown, but with no later version than this.
-  // Cheap.
-  virtual Version last_open_version() { return 0; }
   // Whether it is a pair's primary that serves as a standby until it hears the other member again. Cheap.
   virtual bool stands_back() { return false; }
 

@@ -293,7 +293,7 @@ void Connection::finish_commit(const CommitResult& result, size_t bytes) {
   outstanding_bytes_ -= bytes;
   if (outstanding_bytes_ == 0) awaits_commits_ = false;
   if (result.error && result.error->code() == Code::kTimeout)
-    open_version_ = context().node.last_open_version();
+    open_version_ = std::max(open_version_, result.version);
   guarded([&] {
     reply_to_commit(result);
     note_progress();

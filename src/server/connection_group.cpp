@@ -33,12 +33,12 @@ SnapshotPtr Connection::current_view(std::optional<Duration> pin) {
   SnapshotPtr view = pin ? context().node.replica().pin(*pin) : context().node.replica().view();
   if (const auto refusal = refusal_if_demoted()) throw Error(*refusal);
   if (view->version() < open_version_) {
-    // That may last for as long as the group waits, and a pool's reads must go on.
-    close_after_replies();
+    // Closing at once would make clients send their whole pipeline again, and so that commit.
+    leave_if_silent_for(std::chrono::seconds(1));
     fail(
-        Code::kLoading,
+        Code::kTimeout,
         "a commit on this connection timed out and may yet be made, so a read cannot tell what became of it; "
-        "connect again, and resend it with the same ID");
+        "resend it with the same ID, and read on another connection");
   }
   return view;
 }

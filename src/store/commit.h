@@ -132,7 +132,8 @@ inline uint32_t checksum_of(Bytes operations) {
 Operation read_operation(ByteReader& reader);
 
 struct CommitResult {
-  Version version = 0;         // that it made, or that a procedure read without an edit
+  // That it made, or that a procedure read without an edit. With kTimeout, that it may yet make, or 0.
+  Version version = 0;
   std::optional<Error> error;  // if set, nothing of the commit happened
   // For each erase operation in order, '1' if the key was there, else '0'. Empty for a repeated id.
   std::string erased;
