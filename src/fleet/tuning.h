@@ -26,6 +26,11 @@ struct FleetTuning {
   Duration hand_over_limit = Millis(5000);  // how long a stopping primary waits for its followers
   Duration finish_limit = Millis(20'000);   // and a stopping follower for what has arrived of a body
 
+  // A follower whose clock falls this far behind the primary's, beyond drift, may have been resumed from an
+  // image.
+  Duration least_lost_time = Millis(2000);
+  unsigned drift_one_in = 1000;
+
   // Live steps
   size_t step_bytes = size_t{4} << 20;  // a larger change, unpacked, travels as a body
   size_t ring_bytes = size_t{8} << 20;  // of recent steps

@@ -208,6 +208,10 @@ void Standing::take(const event::VouchedAgain& vouched) {
     run_.restore_id = next_restore_id(voucher.noted_restore_id, draw);
 }
 
+void Standing::take(const event::LostTime& lost) {
+  run_.restore_id = next_restore_id(run_.restore_id, lost.draw);
+}
+
 void Standing::take(const event::Settled& settled) {
   const auto& [current, asking, has_readers] = settled;
   if (!serves() && !run_.vouched) record_.unvouched_start = run_.started_at;

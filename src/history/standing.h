@@ -176,6 +176,7 @@ class Standing {
   void take(const event::FollowerPublished& published);
   void take(const event::Vouched& vouched);
   void take(const event::VouchedAgain& vouched);
+  void take(const event::LostTime& lost);
   void take(const event::Settled& settled);
   void take(const event::TookNewId& took);
   void take(const event::Published& published);

@@ -73,6 +73,10 @@ struct VouchedAgain {
   Version reported = 0;  // the furthest that this run had let the primary note
   Draw draw;
 };
+// Its clock has missed some time, as if it had been resumed from an image.
+struct LostTime {
+  Draw draw;
+};
 // After any of these, or once it stops asking. It begins to serve if it may, and then goes on.
 struct Settled {
   std::optional<Position> current;
@@ -141,7 +145,7 @@ struct LibraryOpened {
 };
 
 using Any = std::variant<Created, FoundCopied, GivingUpData, Restored, FollowerStarted, Advanced,
-                         FollowerPublished, Vouched, VouchedAgain, Settled, TookNewId, Published,
+                         FollowerPublished, Vouched, VouchedAgain, LostTime, Settled, TookNewId, Published,
                          PrimaryStarted, VersionsSpent, Contradicted, GroupContradicted, BecameMember,
                          FoundedGroup, MemberShows, MemberWentBack, TakingRefill, LibraryOpened>;
 

@@ -65,6 +65,56 @@ TEST_F(Clocks, AFollowerWhoseClocksAllStoodStillLearnsItFromTheFirstHeartbeats) 
   expect_in_step_soon();
 }
 
+TEST_F(Clocks, AFollowerWhoseClockMissedSomeTimeTakesOneNewRestoreId) {
+  for (Host* host : {&ship, &relay}) {
+    for (const bool wall_too : {false, true}) {
+      const uint64_t before = host->status().label.restore_id;
+      network.isolate(host->name);
+      freeze(*host, 5s, wall_too);
+      watch(3s, false);
+      network.heal();
+      ASSERT_TRUE(within(10s, [&] { return host->status().label.restore_id != before; }));
+      const uint64_t after = host->status().label.restore_id;
+      expect_in_step_soon();
+      EXPECT_EQ(host->status().label.restore_id, after);
+    }
+  }
+}
+
+TEST_F(Clocks, NoOtherTroubleWithTimeCostsARestoreId) {
+  churn(0);
+  const uint64_t before = ship.status().label.restore_id;
+  const auto expect_same_id = [&](const char* after) {
+    network.heal();
+    run_for(30s);
+    EXPECT_EQ(ship.state(), NodeState::kInStep) << after;
+    EXPECT_EQ(ship.status().label.restore_id, before) << after;
+  };
+  ship.process->pause_for(15s);
+  expect_same_id("a pause with the clocks running");
+  freeze(ship, 1s, true);
+  expect_same_id("a short freeze");
+  freeze(first, 15s, true);
+  freeze(relay, 15s, true);
+  expect_same_id("freezes of the others");
+  first.clock.wall_error += 1h;
+  ship.clock.wall_error += 2h;
+  expect_same_id("steps of wall clocks");
+  network.block("relay", "ship");
+  run_for(15s);
+  expect_same_id("a stall");
+  ship.clock.drift(-80);
+  run_for(60s);
+  expect_same_id("a slewing clock");
+  ship.clock.drift(0);
+  network.isolate("ship");
+  for (int minute = 0; minute < 10; ++minute) {
+    ship.clock.stop_for(50ms);
+    run_for(60s);
+  }
+  expect_same_id("drift while away");
+}
+
 class AskedForStatus : public Clocks {
  protected:
   // As a client gets it.

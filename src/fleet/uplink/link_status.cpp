@@ -42,7 +42,10 @@ void LinkStatus::set_trouble(std::string trouble) {
 }
 
 void LinkStatus::take(Pulse& pulse, Duration round_trip) {
-  if (pulse.heartbeat) check_signature(*pulse.heartbeat);
+  if (pulse.heartbeat) {
+    check_signature(*pulse.heartbeat);
+    check_lost_time(*pulse.heartbeat);
+  }
   const Instant now = context_.now();
   if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, moment())) {
     heartbeat_due_ = now + context_.tuning.silence_limit + 4 * round_trip;
@@ -67,18 +70,26 @@ void LinkStatus::take(const Dating& dating) {
 std::optional<Instant> LinkStatus::take(const Proof& proof, bool from_primary) {
   check_signature(proof.heartbeat);
   view_.figures = proof.link;
-  return freshness_.take(proof, from_primary, moment());
+  check_lost_time(proof.heartbeat);
+  const std::optional<Instant> asked = freshness_.take(proof, from_primary, moment());
+  if (asked && from_primary) lost_time_.compare_from(proof.heartbeat, *asked);
+  return asked;
 }
 
 bool LinkStatus::needs_voucher(Instant asked) const {
-  return step_check_.overdue() || freshness_.needs_anchor(asked, chatter_.quiet(), moment());
+  return step_check_.overdue() || lost_time_.drifts() ||
+         freshness_.needs_anchor(asked, chatter_.quiet(), moment());
 }
 
 bool LinkStatus::take(const Voucher& voucher) {
   if (!freshness_.awaits(voucher) || !voucher.signed_by(follower_.database_key())) return false;
-  // A primary of 0.4.0 tells no uptime, so only having all that it had rules out a freeze.
-  if (const auto asked = freshness_.take(voucher, moment()))
-    step_check_.answered(*asked, voucher.heartbeat() ? 0 : voucher.current.version);
+  const std::optional<Heartbeat> heartbeat = voucher.heartbeat();
+  if (heartbeat) check_lost_time(*heartbeat);
+  if (const auto asked = freshness_.take(voucher, moment())) {
+    if (heartbeat) lost_time_.compare_from(*heartbeat, *asked);
+    // A primary of 0.4.0 tells no uptime, so only having all that it had rules out a freeze.
+    step_check_.answered(*asked, heartbeat ? 0 : voucher.current.version);
+  }
   step_check_.review(publish().state == NodeState::kInStep);
   return true;
 }
@@ -86,6 +97,10 @@ bool LinkStatus::take(const Voucher& voucher) {
 void LinkStatus::check_signature(const Heartbeat& heartbeat) const {
   if (!heartbeat.signed_by(follower_.database_key()))
     fail(Code::kCorrupt, "a heartbeat is not signed by the primary");
+}
+
+void LinkStatus::check_lost_time(const Heartbeat& heartbeat) {
+  if (const auto lost = lost_time_.shown_by(heartbeat, context_.now())) follower_.report_lost_time(*lost);
 }
 
 void LinkStatus::reach(const Position& held) {

@@ -5,6 +5,7 @@
 
 #include "fleet/uplink/freshness.h"
 #include "fleet/uplink/link_view.h"
+#include "fleet/uplink/lost_time.h"
 #include "fleet/uplink/step_check.h"
 #include "fleet/uplink/trouble_log.h"
 
@@ -58,6 +59,7 @@ class LinkStatus {
 
  private:
   void check_signature(const Heartbeat& heartbeat) const;
+  void check_lost_time(const Heartbeat& heartbeat);
   [[nodiscard]] Moment moment() const { return Moment::now(context_.environment.clock); }
 
   const FleetContext& context_;
@@ -69,6 +71,7 @@ class LinkStatus {
   StepCheck& step_check_;
 
   Freshness freshness_;
+  LostTime lost_time_{context_.tuning};
   Instant heartbeat_due_;  // if this follower were not quiet
   Duration gap_above_{};   // as in Pulse
   TroubleLog trouble_log_;

@@ -106,6 +106,13 @@ class FollowerEngine final : public Follower, private Applier::Work {
     });
   }
 
+  void report_lost_time(Duration lost) override {
+    applier_.run_settled([this, lost] {
+      gate_->report_lost_time(lost);
+      applier_.settle();
+    });
+  }
+
   void give_up_asking() override {
     applier_.executor().post([this] {
       gate_->stop_asking();

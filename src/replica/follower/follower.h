@@ -75,6 +75,8 @@ class Follower : public Replica {
   virtual void take_voucher(const Voucher& voucher) = 0;
   // Between two links, which is when it may have been resumed from an image. It then has a challenge again.
   virtual void ask_again() = 0;
+  // Its clock has missed that much, in which it may have shown later versions. It takes a new restore id.
+  virtual void report_lost_time(Duration lost) = 0;
   // Ends the patience early, when no source can be reached.
   virtual void give_up_asking() = 0;
 

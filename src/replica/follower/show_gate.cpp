@@ -90,6 +90,14 @@ void ShowGate::ask_again() {
   reported_ = witness_.standing().promised().version;
 }
 
+void ShowGate::report_lost_time(Duration lost) {
+  const Standing after = witness_.apply(event::LostTime{Draw::from(environment_)});
+  spdlog::warn(
+      "this machine's clock has missed {} s, so it may have been resumed from an image; reporting that as "
+      "restore {}",
+      lost / std::chrono::seconds(1), after.promised_restore_id());
+}
+
 void ShowGate::take_new_id() {
   witness_.apply(event::TookNewId{environment_.random.next()});
   nonce_ = draw_nonce();

@@ -25,6 +25,8 @@ class ShowGate {
   void take_voucher(Voucher voucher, const std::optional<Position>& tip);
   // The primary's note stands still until it has answered.
   void ask_again();
+  // As in Follower.
+  void report_lost_time(Duration lost);
   // Durably. It asks for a voucher again, so that the primary's note is of the new id.
   void take_new_id();
   void stop_asking() { asking_ = false; }

@@ -41,7 +41,8 @@ void Auditor::check_restore(const std::string& node, Reader& reader, const Label
   // An id that it took for a reboot or a restore can be below one that the primary has noted.
   const bool passes_forgotten =
       reader.last->restore_id < reader.forgotten_id && reader.forgotten_id < label.restore_id;
-  expect(std::exchange(reader.may_restore, false) || passes_forgotten || has_jumped(),
+  expect(std::exchange(reader.may_restore, false) || passes_forgotten || has_jumped() ||
+             reader.losses_of_time-- > 0,
          "P3: {} reports a restore that nobody made", node);
   expect(!reader.restore_ids.contains(label.restore_id), "P3: {} has the restore id {} a second time", node,
          label.restore_id);
