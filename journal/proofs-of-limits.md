@@ -56,7 +56,7 @@ In full, for a reader who is to check it:
 6. So it takes a new id at each new link, or it misses some B. The first ends the id's use: ships lose their links all day, and each new id makes all clients of `CHANGES` start from 0.
 
 This does not show that nothing could catch more. A new id after each pause or shift of the clocks of over a few seconds would catch most real images, at the price of one for each suspend, live migration and step of a clock.
-That is [built](bugs/resumed_follower_finds_that_its_clock_lost_time.md) for a steady clock that falls behind the primary's. The control of `resumed_follower_that_nobody_heard_keeps_its_id.py` is run A with the clocks running, and forbids the rest. A hypervisor's generation id would tell B from A, but it is storage that the image leaves out, which these proofs exclude.
+That is [built](bugs/resumed_follower_finds_that_its_clock_lost_time.md) for a steady clock that falls behind the primary's by more than a margin. The control of `resumed_follower_that_nobody_heard_keeps_its_id.py` is run A with the clocks running, and forbids the rest. A hypervisor's generation id would tell B from A, but it is storage that the image leaves out, which these proofs exclude.
 That script has a relay in place of the file. A relay could save whom it has fed and tell the primary later, which would pass the script and leave the file and the lost relay. That is not built.
 
 ### A restore id can come again

@@ -37,7 +37,7 @@ with how far it had got as it asked. A further note is of a life that it has for
 | Would catch a life that no report told of | Verdict |
 |---|---|
 | Show a step only once the primary has noted it | No. It adds a round trip and a sync to all lag, and stops files and cut-off relays. |
-| A new id whenever a heartbeat shows that its clocks stood still | [Built later](bugs/resumed_follower_finds_that_its_clock_lost_time.md). It misses a hypervisor that moves the clocks on, and a primary that has restarted. A pause of a machine for over 2 s costs an id. |
+| A new id whenever a heartbeat shows that its clocks stood still | [Built later](bugs/resumed_follower_finds_that_its_clock_lost_time.md). It misses a hypervisor that moves the clocks on, a primary that has restarted, and a loss within 2 s, plus a round trip, plus a fifth of the time since the primary's last answer. A longer pause of a machine costs an id. |
 | A new id at every link | No. Ships lose theirs all day. |
 
 ## Members
@@ -94,5 +94,5 @@ What is left needs the answers to be durable before a standby shows them, which 
 
 ## What is left
 
-- A node that is resumed with its memory, until it has a link. For good, if no report of a follower's forgotten life reached the primary and its clock shows no loss, or in [a member's few cases](#under-another-primary).
+- A node that is resumed with its memory, until it has a link. For good, if no report of a follower's forgotten life reached the primary and its clock shows no loss beyond the margin, or in [a member's few cases](#under-another-primary).
 - An id can come again [where nobody that the node meets has heard of the later](proofs-of-limits.md#a-restore-id-can-come-again), though no version goes back under it.

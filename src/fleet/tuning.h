@@ -29,7 +29,8 @@ struct FleetTuning {
   // A follower whose clock falls this far behind the primary's, beyond drift, may have been resumed from an
   // image.
   Duration least_lost_time = Millis(2000);
-  unsigned drift_one_in = 1000;
+  // A fifth of the time that it has counted. Two clocks that chrony slews in opposite ways differ by 18.2%.
+  unsigned drift_one_in = 5;
 
   // Live steps
   size_t step_bytes = size_t{4} << 20;  // a larger change, unpacked, travels as a body

@@ -113,6 +113,11 @@ TEST_F(Clocks, NoOtherTroubleWithTimeCostsARestoreId) {
     run_for(60s);
   }
   expect_same_id("drift while away");
+  network.isolate("ship");
+  first.clock.drift(84);
+  ship.clock.drift(-84);
+  run_for(600s);
+  expect_same_id("opposite slews while away");
 }
 
 class AskedForStatus : public Clocks {

@@ -44,9 +44,11 @@ class Auditor {
   }
   // A follower that then serves before it has caught up cannot rule out a rollback.
   void follower_rebooted(const std::string& node) { nodes_[node].may_restore = true; }
-  // Nor can one whose clock stood still. Each new id takes a loss of `least`.
-  void clock_stood_still(const std::string& node, Duration span, Duration least) {
-    nodes_[node].losses_of_time += 1 + span / least;
+  // Nor can one whose clock stood still. A freeze excuses one id, once all total over `least`.
+  void follower_froze(const std::string& node, Duration span, Duration least) {
+    Reader& reader = nodes_[node];
+    reader.stopped += span;
+    if (reader.stopped > least) ++reader.losses_of_time;
   }
   // With its witness, so it may catch up under a restore id that it had then.
   void follower_rolled_back(const std::string& node) {
@@ -86,6 +88,7 @@ class Auditor {
     std::set<uint64_t> restore_ids;
     uint64_t forgotten_id = 0;  // the highest that it had before a rollback
     bool may_restore = false;
+    Duration stopped{};
     int64_t losses_of_time = 0;
     Version at_least = 0;
   };

@@ -19,7 +19,7 @@ void Nemesis::freeze(Machine& machine) {
   const Duration span = 3 * draw_span();
   machine.pause_for(span);
   machine.clock.stop_for(span);
-  cluster_.auditor.clock_stood_still(machine.name, span, FleetTuning().least_lost_time);
+  if (!machine.is_primary) cluster_.auditor.follower_froze(machine.name, span, FleetTuning().least_lost_time);
   Record& record = records_[&machine];
   record.clock_stopped = true;
   if (random_.chance(0.3)) {

@@ -23,7 +23,7 @@ struct Settings {
   double slow_disk_chance = 0;  // that a read or write makes its task wait
   StoreOptions store;
   ReplicaTuning replica{.edit_threads = 2, .rebuild_threads = 2, .deltas_in_memory = false};
-  FleetTuning fleet{.drift_one_in = 10, .workers = 2};  // the clocks here drift by up to 8%
+  FleetTuning fleet{.workers = 2};
 };
 
 }  // namespace tidemark::sim
