@@ -2,9 +2,46 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
+#include "group/codec.h"
+
 namespace tidemark::sim {
 
 using namespace std::chrono_literals;
+
+namespace {
+
+// The last byte of a piece, as in group/peers.cpp.
+constexpr char kLast = 1;
+constexpr char kBarePart = 2;
+
+// The sender's process, if that piece is the first of a message.
+std::optional<group::Process> head_of(Bytes piece, const Machine& sender) try {
+  ByteReader in(piece);
+  in.varint();  // the group
+  auto process = group::get<group::Process>(in);
+  return process.fleet_address == sender.options.advertise ? std::optional(std::move(process)) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+WatchedNetwork::WatchedNetwork(SimScheduler& scheduler, uint64_t seed, Watcher watcher)
+    : SimNetwork(scheduler, seed), watcher_(std::move(watcher)) {
+  set_tamper({});
+}
+
+void WatchedNetwork::set_tamper(Tamper tamper) {
+  SimNetwork::set_tamper([this, tamper = std::move(tamper)](const std::string& from, const std::string& to,
+                                                            Message sent) {
+    const Watcher& watcher = watcher_;  // a tamper may replace itself, and this closure with it
+    std::vector<Message> arrived = tamper ? tamper(from, to, std::move(sent)) : std::vector{std::move(sent)};
+    for (const Message& message : arrived) watcher(from, to, *message);
+    return arrived;
+  });
+}
 
 RegionSettings RegionSettings::draw(SeededRandom& random) {
   RegionSettings settings{Settings::draw(random)};
@@ -35,7 +72,7 @@ Region::Region(uint64_t seed, RegionSettings chosen)
     : settings(std::move(chosen)),
       random(seed),
       scheduler(clock, random.bits()),
-      network(scheduler, random.bits()),
+      network(scheduler, random.bits(), std::bind_front(&Region::watch, this)),
       coordinator(scheduler, random.bits()),
       clients_(settings.clients) {
   scheduler.set_timing(settings.timing);
@@ -120,25 +157,85 @@ SnapshotPtr Region::view(Machine& machine) {
   }
 }
 
-// An original cannot tell its clone's time in its seat from a life of its own that it has forgotten, so it
-// takes a new restore id. A member on an empty disk may then begin with that id.
-void Region::observe_stand_in(Machine& machine, const SnapshotPtr& snapshot) {
-  const std::string& name = machine.options.name;
-  const bool is_clone = name != machine.name && machine.is_primary;
-  if (is_clone && machine.node() != nullptr && !machine.disk.halted() && !stood_in_for_.contains(name)) {
-    const uint64_t synced = group_of(machine).synced.entry;
-    if (clones_began_at_.try_emplace(&machine, synced).first->second != synced) stood_in_for_.insert(name);
+// Long messages on two links at once may get mixed up here. A config that is lost so excuses nothing.
+void Region::watch(const std::string& from, const std::string& to, Bytes piece) try {
+  const Machine* sender = nullptr;
+  const Machine* receiver = nullptr;
+  // A clone's messages may outlive it.
+  for (const std::deque<Machine>* machines : {&members, &clones}) {
+    for (const Machine& machine : *machines) {
+      if (machine.name == from) sender = &machine;
+      if (machine.name == to) receiver = &machine;
+    }
   }
-  if (!snapshot || !machine.is_primary) return;
-  const uint64_t id = snapshot->label().restore_id;
-  if (ids_after_stand_ins_.contains(id)) stood_in_for_.insert(name);
-  if (stood_in_for_.contains(name) && id != machine.first_restore_id) ids_after_stand_ins_.insert(id);
+  if (sender == nullptr || receiver == nullptr || piece.empty()) return;
+  Arriving& arriving = arriving_[{sender, receiver}];
+  const auto take_part = [&](const group::ParcelPart& part) {
+    watch_entries(*receiver, part.place.previous, arriving.parcel.take(part));
+  };
+  const char kind = piece.back();
+  piece.remove_suffix(1);
+  if (kind == kBarePart) return take_part(group::decoded<group::ParcelPart>(piece));
+
+  const auto head = head_of(piece, *sender);
+  if (head) {
+    Run& run = runs_[head->run];
+    if (run.machine == nullptr) run.life = sender->life();
+    run.machine = sender;
+  }
+  if (!head || kind != kLast) {
+    if (head) arriving.message.clear();
+    piece = arriving.message += piece;
+  }
+  if (kind != kLast) return;
+  const group::Content content = group::decoded<group::GroupMessage>(piece).content;
+  if (const auto* append = std::get_if<group::Append>(&content)) {
+    if (append->part) take_part(*append->part);
+    watch_entries(*receiver, append->previous, append->entries);
+  } else if (const auto* refill = std::get_if<group::RefillPiece>(&content)) {
+    if (const auto* start = std::get_if<group::RefillStart>(&refill->content))
+      watch_config(*receiver, start->base.index, start->base.config);
+  }
+} catch (const Error&) {
+  ++tally["pieces between members that the auditor cannot read"];
+}
+
+void Region::watch_entries(const Machine& receiver, group::Index previous,
+                           const std::vector<group::EntryPtr>& entries) {
+  for (group::Index index = previous; const group::EntryPtr& entry : entries) {
+    ++index;
+    if (entry->config) watch_config(receiver, index, *entry->config);
+  }
+}
+
+// "After its own run was seated, the log gives its seat to another run", as docs/internals/group-protocol.md
+// says. No machine here is resumed with its memory, so that can only be the run of a clone or its original.
+void Region::watch_config(const Machine& receiver, group::Index index, const group::Config& config) {
+  for (const group::Member& seat : config.members) {
+    if (seat.run == 0) continue;
+    Run& holder = runs_[seat.run];
+    holder.seated_at = std::min(holder.seated_at, index);
+    if (seat.name != receiver.options.name || holder.machine == nullptr || holder.machine == &receiver)
+      continue;
+    const bool was_seated = std::ranges::any_of(std::views::values(runs_), [&](const Run& own) {
+      return own.machine == &receiver && own.life == receiver.life() && own.seated_at < index;
+    });
+    if (was_seated && unseated_.insert(seat.name).second)
+      note("seats seen to go to another run", receiver.name);
+  }
+}
+
+// A member on an empty disk begins with its primary's id.
+void Region::trace_restore_id(const Machine& member, uint64_t id) {
+  const std::string& name = member.options.name;
+  if (ids_of_unseated_.contains(id)) unseated_.insert(name);
+  if (unseated_.contains(name) && id != member.first_restore_id) ids_of_unseated_.insert(id);
 }
 
 void Region::observe(Machine& machine) {
   const SnapshotPtr snapshot = view(machine);
-  observe_stand_in(machine, snapshot);
   if (!snapshot) return;
+  if (machine.is_primary) trace_restore_id(machine, snapshot->label().restore_id);
   const Version version = snapshot->version();
   const Version before = std::exchange(shown_[&machine], version);
   if (version == before) return;
@@ -316,8 +413,8 @@ void Region::converge(Duration limit) {
       const SnapshotPtr snapshot = view(machine);
       if (!snapshot) continue;
       check_content(*snapshot);
-      const bool excused = machines == &members && ((rebooted_.contains(&machine) && was_short) ||
-                                                    stood_in_for_.contains(machine.name));
+      const bool excused = machines == &members &&
+                           ((rebooted_.contains(&machine) && was_short) || unseated_.contains(machine.name));
       expect(excused || snapshot->label().restore_id == machine.first_restore_id, "{} reports a restore",
              machine.name);
     }

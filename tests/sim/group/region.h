@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include "group/parcel.h"
 #include "sim/cluster/machine.h"
 #include "sim/group/coordinator.h"
 #include "sim/model/expect.h"
@@ -25,6 +26,18 @@ struct RegionSettings : Settings {
 // Both are empty if the machine is stopped, or knows nothing of that.
 GroupStatus group_of(const Machine& machine);
 GroupRow row_of(const Machine& member, const Machine& seen_by);
+
+// It shows a watcher each message that arrives, whichever tamper a test has set.
+class WatchedNetwork : public SimNetwork {
+ public:
+  using Watcher = std::function<void(const std::string& from, const std::string& to, Bytes message)>;
+
+  WatchedNetwork(SimScheduler& scheduler, uint64_t seed, Watcher watcher);
+  void set_tamper(Tamper tamper);
+
+ private:
+  Watcher watcher_;
+};
 
 class Region {
  public:
@@ -80,7 +93,7 @@ class Region {
   SeededRandom random;
   SimClock clock;
   SimScheduler scheduler;
-  SimNetwork network;
+  WatchedNetwork network;
   SimCoordinator coordinator;
   std::deque<Machine> members;
   std::deque<Machine> followers;
@@ -97,12 +110,28 @@ class Region {
     bool running = false;
   };
 
+  // What has come of the last message, and of the last parcel, from one member to another.
+  struct Arriving {
+    std::string message;
+    group::ArrivingParcel parcel;
+  };
+
+  struct Run {
+    const Machine* machine = nullptr;
+    uint64_t life = 0;
+    group::Index seated_at = UINT64_MAX;
+  };
+
   Machine& add(std::deque<Machine>& machines, char letter);
   void make_member(Machine& machine);
   // With the clones that run.
   std::vector<Machine*> all_members();
   void observe(Machine& machine);
-  void observe_stand_in(Machine& machine, const SnapshotPtr& snapshot);
+  void watch(const std::string& from, const std::string& to, Bytes piece);
+  void watch_entries(const Machine& receiver, group::Index previous,
+                     const std::vector<group::EntryPtr>& entries);
+  void watch_config(const Machine& receiver, group::Index index, const group::Config& config);
+  void trace_restore_id(const Machine& member, uint64_t id);
   void check_primary_reads();
   void check_read_after_role(Machine& machine, Version least);
   void check_content(const Snapshot& snapshot);
@@ -122,10 +151,11 @@ class Region {
   std::map<Version, Digest> roots_;
   std::map<const Machine*, Version> shown_;
   std::set<const Machine*> rebooted_;  // by a power loss, as in each rollback
-  std::map<const Machine*, uint64_t> clones_began_at_;
-  // The names whose clone a primary has fed in their place, and the restore ids that they have shown since.
-  std::set<std::string> stood_in_for_;
-  std::set<uint64_t> ids_after_stand_ins_;
+  std::map<std::pair<const Machine*, const Machine*>, Arriving> arriving_;
+  std::map<group::RunId, Run> runs_;
+  // The names that have had cause for a new restore id, and the ids that they have shown since.
+  std::set<std::string> unseated_;
+  std::set<uint64_t> ids_of_unseated_;
   Instant next_read_;
 };
 
