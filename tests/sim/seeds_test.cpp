@@ -78,6 +78,7 @@ TEST_F(Seeds, ThatOnceFailed) {
   EXPECT_NO_THROW(run_cluster_seed(81123));     // a kill while the primary wrote a header
   EXPECT_NO_THROW(run_cluster_seed(45102526));  // steps for a follower that could not make its store
   EXPECT_NO_THROW(run_group_seed(470012101));   // a full standby that took one refill after another
+  EXPECT_NO_THROW(run_group_seed(620104353));   // a clone that held a seat for 40 ms
 }
 
 TEST_F(Seeds, ARunDependsOnItsSeedAlone) {
