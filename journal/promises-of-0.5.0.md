@@ -3,15 +3,15 @@
 A model listed 256 promises from the brief and the manual of 0.4.0. Three testers, models that wrote none of the fixes, checked them on the real programs of **a7c2afe6**, and a reader merged their lists.
 The list and its results are model-labelled. A promise is read as the manual of 0.5.0 states it.
 
-**That is not the final code.** The fixes that followed had their own tests and testers. [Nine recorded runs](#on-the-final-code) were repeated on the final code.
+**That is not the final code.** The fixes that followed had their own tests and testers. [Later runs](#later-runs) changed the results of nine promises.
 
 | Result | Promises |
 |---|---:|
-| [Broken and open](#broken-and-open) | 19 |
-| [Broken and since fixed](#broken-and-since-fixed) | 13 |
-| [Checked by no tester](#checked-by-no-tester) | 29 |
-| [Held in part](#held-in-part) | 64 |
-| [Held](#held) | 131 |
+| [Broken and open](#broken-and-open) | 22 |
+| [Broken and since fixed](#broken-and-since-fixed) | 17 |
+| [Checked by no tester](#checked-by-no-tester) | 26 |
+| [Held in part](#held-in-part) | 65 |
+| [Held](#held) | 126 |
 
 ## Method
 
@@ -25,10 +25,13 @@ The machine was overloaded, and the recorded runs had mostly 3,000 commits a sec
 
 The list also had 45 stated limits, which are no promises and were not checked, and 21 contradictions, which have [their own page](contradictions-of-0.4.0.md).
 
-## On the final code
+## Later runs
 
-A fourth tester ran the recorder on all five shapes, and on four upgrades under load from 0.4.0: 811 faults, a million acknowledged commits and 274,000 reads. No promise that it checks was broken by the final program.
+A fourth tester ran the recorder on all five shapes, and on four upgrades under load from 0.4.0: 811 faults, a million acknowledged commits and 274,000 reads. No promise that it checks was broken by that program.
 Two members took a new restore id after their clones had run, which the guarantees now allow. Nodes that were still on 0.4.0 passed `IFUNWRITTEN` over a delete 59 times, which is that release's bug.
+
+Three more testers then took **bc8cb862**. The one of the core made 26 recorded runs, with 6,140 faults, 3.8 million acknowledged commits and a million reads, and its checker caught all 23 planted errors. It found the breach of R9.
+The one of clients found those of T8 and D15, and the one of tools that of O8. P8, G5 and G9 had held in every recorded run, and broke when one script was repeated 160 times and its fix was tested.
 
 ## Broken and open
 
@@ -55,16 +58,18 @@ A promise is here if a [known issue](../README.md#known-issues) breaks it, even 
 | L5 | It recovers from a crash, and refuses an older copy | `originals-back` |
 | X11 | Beside its cache a follower needs about 128 MiB, and a primary 512 | `relay-memory`, and the row on bursts |
 | X12 | The largest commit takes a stated amount beyond the buffers | `large-commit-memory` |
+| T8 | A pipeline runs in order, and is paused but never refused | `pipeline-of-a-grown-value` |
+| D15 | Data that does not compress takes at most 2.5 times its size | `overwrites-swell` |
+| D16 | Overwrites do not fill a disk with a tenth and 16 MB to spare | `slow-pipeline` |
 
 ## Broken and since fixed
 
-The three testers found these, but for T8 and V10, which held in their runs, and C6, which the reader showed.
+The three testers found these, but for V10, which held in their runs, and C6, which the reader showed. The last five were found later.
 
 | Id | Promise | Bug |
 |---|---|---|
 | R6 | `CHANGES` brings a copy up to date on any node, at the cost of what changed | [member_fenced_by_a_ship_refuses_changes](bugs/member_fenced_by_a_ship_refuses_changes.md) |
 | C6 | A commit with an ID never applies twice, and a repeat gets the first answer | [resent_transaction_counts_no_deletes](bugs/resent_transaction_counts_no_deletes.md), [resumed_import_calls_undecided_records_written](bugs/resumed_import_calls_undecided_records_written.md) |
-| T8 | A pipeline runs in order, and is paused but never refused | [pipelined_transactions_of_many_reads_are_refused](bugs/pipelined_transactions_of_many_reads_are_refused.md), [pipelined_reads_of_appended_values_are_refused](bugs/pipelined_reads_of_appended_values_are_refused.md) |
 | S18 | A revoked token gets nothing more, from any source | [relay_that_cannot_save_a_revocation_feeds_the_thief](bugs/relay_that_cannot_save_a_revocation_feeds_the_thief.md) |
 | V4 | `OUTSIDE` answers just what reaches beyond a slice | [member_fenced_by_a_ship_refuses_changes](bugs/member_fenced_by_a_ship_refuses_changes.md) |
 | V10 | A slice's backup, from the primary or a relay, seeds a ship | [relay_below_a_pace_makes_no_delta_for_a_slice](bugs/relay_below_a_pace_makes_no_delta_for_a_slice.md) |
@@ -75,6 +80,11 @@ The three testers found these, but for T8 and V10, which held in their runs, and
 | I9 | A record's condition is checked with its write, and skips are named | [resumed_import_calls_undecided_records_written](bugs/resumed_import_calls_undecided_records_written.md) |
 | I11 | `import --resume` sends only the rest | [resume_of_a_grown_file_repeats_a_commit](bugs/resume_of_a_grown_file_repeats_a_commit.md) |
 | I12 | The next import shuts out a failed one's commits | [late_conditional_commit_undoes_the_next_import](bugs/late_conditional_commit_undoes_the_next_import.md) |
+| P8 | A group loses nothing with a minority lost, rolled back or cloned | [takeover_after_a_glimpse_of_the_successor](bugs/takeover_after_a_glimpse_of_the_successor.md), [takeover_forgets_a_successors_witness](bugs/takeover_forgets_a_successors_witness.md) |
+| G5 | `takeover` loses nothing, or refuses | [takeover_after_a_glimpse_of_the_successor](bugs/takeover_after_a_glimpse_of_the_successor.md), [takeover_forgets_a_successors_witness](bugs/takeover_forgets_a_successors_witness.md) |
+| G9 | A returning member catches up as a standby | [refused_takeover_stops_the_pair](bugs/refused_takeover_stops_the_pair.md) |
+| R9 | A read sees its connection's commits, and waits for no other | [timed_out_commit_lands_after_a_read](bugs/timed_out_commit_lands_after_a_read.md) |
+| O8 | A refused or interrupted restore or promotion does no harm | [interrupted_restore_forgets_earlier_promotions](bugs/interrupted_restore_forgets_earlier_promotions.md) |
 
 ## Checked by no tester
 
@@ -93,15 +103,12 @@ The reader chose these tests mostly by their names, and ran none. Each may cover
 | F12 | A witness follows a move, and survives a torn write and a bad sector | `golden/test_later_formats.py::test_a_moved_follower_finds_its_witness_by_its_former_path`, `Witness.LosesNothingThatItOwesUnderMixedFaults` |
 | F20 | The standard return takes 4.0 s and 18.2 MB | No test. `tidemark bench catch-up` [measured it again](costs-of-0.5.0.md), before the last fixes. |
 | F21 | The times of returns at 12 and 200 GB, and of 300 ships | None. They are figures of 0.4.0, and were not measured again at that size. |
-| F22 | The estimates of bandwidth and lag | None |
 | D2 | The scrub finds damage unasked, and goes on after a restart | `Scrub.FindsDamageThatTheSystemsCacheHides`, `Scrub.ReachesTheLastKeyAlthoughTheNodeRestartsAllTheTime` |
 | D4 | A page that no follower has is rebuilt or named, and other keys go on | `damage/lost_page_holds_back_followers`, `recovery/sound_keys_beside_a_lost_page_take_no_commits` |
 | D6 | A primary that has lost both headers takes the spare | `damage/both_headers_damaged` |
 | D9 | A full follower serves, and says how much room it needs | `Space.AFollowerWithoutRoomSaysSoKeepsServingAndGoesOnOnceThereIs` |
 | D13 | Pins, backups and transfers share one budget | `HoldsTest.KeepsPinsAndBackupsWithinTheBudget`, `e2e/test_budgets.py` |
 | D14 | Spools keep within their budget | `SpoolHoles.TheFilesKeepWithinTheBudget`, `Spooling.ASpoolGivesWayWhenTheDiskFillsLater` |
-| D15 | Data that does not compress takes at most 2.5 times its size | I found none for that figure. |
-| D16 | Overwrites do not fill a disk with a tenth and 16 MB to spare | `Overwrites.NeverFillADiskWithLittleToSpare`, `full-disks/overwrites_fill_a_disk` |
 | O25 | The `make` targets work on Debian 12, and install what they lack | `e2e/test_install.py` for the install and the package; none for installing what is missing |
 | O26 | The package starts nothing and leaves the data, and units restart only after a crash | `e2e/test_install.py::test_the_units_commands_run_a_fleet` runs their commands; I found none under systemd |
 | U2 | An unknown format is refused by name | `e2e/test_bad_input.py::test_an_unknown_format_is_refused`, `Directory.RefusesOneThatIsLockedForeignOrOfAnUnknownFormat` |
@@ -182,6 +189,7 @@ Nothing that was tried broke these, apart from the oddities named for F16, O19 a
 | X2 | Requests keep to the limits on arguments, scans, pages, patterns and waits | 10,000,000 keys, and 512 MiB of pages |
 | X7 | Before a login, requests are small and no HTTP body is read | HTTP |
 | X9 | Connections leave descriptors for the store | A store that lacks one |
+| F22 | The estimates of bandwidth and lag | One run at 300 MB agreed with them; no other size |
 
 ## Held
 
@@ -195,7 +203,6 @@ This covers the cases that were tried, within the [stated limits](../docs/intern
 | P2 | Every read is one committed version, with one time and root hash |
 | P4 | A delta fits only its base, and only abandoned versions cost a snapshot |
 | P5 | A follower serves what it has with no link |
-| P8 | A group loses nothing with a minority lost, rolled back or cloned |
 | C1 | A commit is atomic, and its operations apply in order |
 | C2 | Conditions see every earlier commit, and a refusal changes nothing |
 | C3 | `ADD` adds to a 64-bit integer, or conflicts |
@@ -211,7 +218,6 @@ This covers the cases that were tried, within the [stated limits](../docs/intern
 | R4 | `AT` reads the pinned version for as long as asked |
 | R7 | `CHANGES` from 0 replaces the range, in pages |
 | R8 | `BLOCK` waits for a change |
-| R9 | A read sees its connection's commits, and waits for no other |
 | T2 | Redis's writes have Redis 7's replies, and each is one commit |
 | T3 | So do its reads, which a follower serves only with `--plain-reads` |
 | T4 | `LASTREAD` gives the last read's version |
@@ -249,10 +255,8 @@ This covers the cases that were tried, within the [stated limits](../docs/intern
 | G1 | A pair has each commit on both members before it is acknowledged |
 | G2 | Three or five members go on without a standby |
 | G4 | A takeover costs no snapshot, restore id, commit ID or revocation |
-| G5 | `takeover` loses nothing, or refuses |
 | G6 | `takeover --force` loses commits only in the stated cases |
 | G8 | A pair's member that restarted alone waits |
-| G9 | A returning member catches up as a standby |
 | G11 | Any or all members may restart with no operator |
 | G12 | A waiting group answers `READONLY` and `LOADING` |
 | G14 | After `ROLE` says `master`, no read is stale |
@@ -290,7 +294,6 @@ This covers the cases that were tried, within the [stated limits](../docs/intern
 | O1 | A backup is one exact version, without the key |
 | O3 | `restore` verifies first, and gives a higher restore id |
 | O4 | A restored primary has exactly the backup's state |
-| O8 | A refused or interrupted restore or promotion does no harm |
 | O10 | Neither acts on a running node, a spoiled backup or another's key |
 | O12 | Abandoned records are saved first |
 | O14 | `diff` and `import` undo a window of writes |

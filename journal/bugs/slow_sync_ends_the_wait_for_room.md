@@ -7,4 +7,5 @@
 - **Cost:** On a slow disk, a commit that cannot fit may get its `NOSPACE` later, within those bounds.
 - **Left:** With the header's syncs delayed, a commit was refused at its first try, over 5 s after an earlier wait had held up its pipeline. That is the stated limit of 5 s, which counts from the first wait even if others are
   taken in between. So a pipeline that takes the disk longer than that can still get `NOSPACE` within the margin. The logs of the two failed runs do not tell which of the two causes they met.
+  That is the known issue `slow-pipeline`, which `full-disks/slow_pipeline_gets_nospace_within_the_margin.py` shows. No fix was built: the same stamp keeps a full primary's answers within their 5 s.
 - **Test:** `FullDiskWait.OutlastsASlowSyncOfTheUpkeepButNotAHungOne`.
