@@ -45,6 +45,7 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [The convoy on separate machines](the-convoy.md)
 - [The whole fleet](the-whole-fleet.md)
 - [The fleet's tails](the-fleets-tails.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Every follower converges, and tells its true lag](every-follower-converges.md)
 - [Lag without trusting a clock](lag-without-clocks.md)
 - [A full list of followers](a-full-list.md)
