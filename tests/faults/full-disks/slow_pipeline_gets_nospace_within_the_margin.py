@@ -1,6 +1,6 @@
-"""One client pipelines overwrites on a disk with more than the documented margin, whose syncs take 50 ms. Each
-wait for room ends well, but the pipeline takes over 5 s. None may be refused. CONTROL=1 sends the same commits
-to the same disk in pipelines of 20. Needs cc.
+"""One client pipelines overwrites on a disk with more than the documented margin, whose syncs take 50 ms.
+Each wait for room ends well, but the pipeline takes over 5 s. None may be refused. CONTROL=1 sends the same
+commits to the same disk in pipelines of 20. Needs cc.
 """
 # Known issue: slow-pipeline
 from faults import CONTROL, own_mounts, sh
