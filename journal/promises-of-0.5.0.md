@@ -3,14 +3,14 @@
 A model listed 256 promises from the brief and the manual of 0.4.0. Three testers, models that wrote none of the fixes, checked them on the real programs of **a7c2afe6**, and a reader merged their lists.
 The list and its results are model-labelled. A promise is read as the manual of 0.5.0 states it.
 
-**That is not the final code.** The fixes that followed had their own tests and testers. [Later runs](#later-runs) changed the results of ten promises.
+**That is not the final code.** The fixes that followed had their own tests and testers. [Later runs](#later-runs) changed the results of eleven promises.
 
 | Result | Promises |
 |---|---:|
-| [Broken and open](#broken-and-open) | 23 |
+| [Broken and open](#broken-and-open) | 24 |
 | [Broken and since fixed](#broken-and-since-fixed) | 17 |
 | [Checked by no tester](#checked-by-no-tester) | 26 |
-| [Held in part](#held-in-part) | 64 |
+| [Held in part](#held-in-part) | 63 |
 | [Held](#held) | 126 |
 
 ## Method
@@ -61,7 +61,8 @@ A promise is here if a [known issue](../README.md#known-issues) breaks it, even 
 | T8 | A pipeline runs in order, and is paused but never refused | `pipeline-of-a-grown-value` |
 | D15 | Data that does not compress takes at most 2.5 times its size | `overwrites-swell` |
 | D16 | Overwrites do not fill a disk with a tenth and 16 MB to spare | `slow-pipeline` |
-| D8 | A full primary answers within 5 s, answers resends, and takes deletes | `ids-one-by-one` |
+| D8 | A full primary answers within 5 s, answers resends, and takes deletes | `slow-refusals` |
+| F9 | SIGHUP rereads the pace, rate and budget, and a longer pace costs no more | `pace-after-a-gap` |
 
 ## Broken and since fixed
 
@@ -155,7 +156,6 @@ Nothing that was tried broke these, apart from the oddities named for F16, O19 a
 | V14 | Definitions reach followers, backups and archives, and older releases refuse slices | Archives and older releases |
 | F1 | A follower accepts only a signed body that rebuilds the signed root | Forged bodies |
 | F3 | A follower with history that the primary lacks keeps it, and fences the primary | Another database's follower |
-| F9 | SIGHUP rereads the pace, rate and budget, and a longer pace costs no more | SIGHUP, except under `followers` |
 | F13 | A sound follower serves within 1 s, and says if it is unvouched | The second, and `unvouched` |
 | F16 | Of two clones the later takes a new id, and keeps its data and restore id | Which takes the id. Twice the original took a new restore id after its rebooted clone. |
 | D3 | A primary corrects or mends its log, or is fenced | Damage with no follower in step |

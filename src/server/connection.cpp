@@ -405,7 +405,8 @@ void Connection::check() {
     if (tasks_ > 0 && login_.ended(loop_.now())) return close();  // a wait can last a week
     if (const auto wait = step_wait_.lock(); wait && loop_.now() > wait->until) wait->end();
     if (phase_ == Phase::kOpen) leave_if_login_ended();
-    if (phase_ == Phase::kOpen && (leave_if_demoted() || (leave_at_ && loop_.now() > *leave_at_))) {
+    if (phase_ == Phase::kOpen &&
+        (leave_if_demoted() || should_leave_to_read() || (leave_at_ && loop_.now() > *leave_at_))) {
       close_after_replies();
       schedule();
     }

@@ -146,6 +146,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void wait_until(Point wanted, Instant deadline, Done<Label> then);
   void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
   bool leave_if_demoted();
+  [[nodiscard]] bool should_leave_to_read() const;
   bool finishes_watch();
   void leave_if_login_ended();
   void log_erased_ranges(const Commit& commit);
@@ -189,7 +190,8 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // Set if it came so soon after a demotion that another member may have sent it here for the primary. From
   // then on, none would.
   std::optional<Instant> misled_from_;
-  Version open_version_ = 0;         // its commits that timed out may come up to this
+  Version open_version_ = 0;  // its commits that timed out may come up to this
+  std::optional<Instant> unable_to_read_since_;
   std::optional<Instant> leave_at_;  // unless a request comes first
   struct StepWait;
   std::weak_ptr<StepWait> step_wait_;

@@ -34,13 +34,22 @@ SnapshotPtr Connection::current_view(std::optional<Duration> pin) {
   if (const auto refusal = refusal_if_demoted()) throw Error(*refusal);
   if (view->version() < open_version_) {
     // Closing at once would make clients send their whole pipeline again, and so that commit.
-    leave_if_silent_for(std::chrono::seconds(1));
+    if (!unable_to_read_since_) unable_to_read_since_ = loop_.now();
     fail(
         Code::kTimeout,
         "a commit on this connection timed out and may yet be made, so a read cannot tell what became of it; "
         "resend it with the same ID, and read on another connection");
   }
+  unable_to_read_since_.reset();
   return view;
+}
+
+// A group can wait for hours, and many clients have one connection, which they renew only when it closes.
+bool Connection::should_leave_to_read() const {
+  const bool between_requests = input_.empty() && !in_request() && !scheduled_ && tasks_ == 0 &&
+                                outstanding_bytes_ == 0 && backlog() == 0;
+  return unable_to_read_since_ && loop_.now() - *unable_to_read_since_ > std::chrono::seconds(1) &&
+         between_requests && !holds_resources() && !watching();
 }
 
 void Connection::hear_of(const PrimaryChange& change) {

@@ -10,6 +10,7 @@ namespace {
 // A paced step may be this many times as large before packing as a live one.
 constexpr size_t kPacedStepGrowth = 8;
 constexpr int kMostStepsPerPace = 16;
+constexpr int kStepsBetweenTries = 360;
 
 // Null if it would be too large.
 Message signed_frame(const PrimaryKey& key, const Step& step, std::vector<std::string> packed) {
@@ -125,6 +126,7 @@ void StepChain::encode_step() {
         if (step && *step) chain->kept_->bridge_gap_to(chain->head_);
         chain->move_head(target);
         chain->head_since_ = began;
+        if (*ended) chain->shorten_interval();
         if (step && !*ended) chain->fit_interval(*raw_bytes);
         if (!step) spdlog::warn("could not encode a step for followers: {}", step.error().what());
         // Without a step the chain has a gap, which followers cross with a body.
@@ -144,8 +146,16 @@ void StepChain::fit_interval(size_t raw_bytes) {
   const size_t limit = kPacedStepGrowth * context_.tuning.step_bytes;
   const Duration before = interval_;
   if (raw_bytes > limit / 2) interval_ = std::max(interval_ / 2, pace_ / kMostStepsPerPace);
-  if (raw_bytes < limit / 8) interval_ = std::min(2 * interval_, pace_);
+  if (raw_bytes < limit / 8 && context_.now() >= may_lengthen_at_) interval_ = std::min(2 * interval_, pace_);
   due_ += std::min(interval_ - before, Duration());
+}
+
+// A shorter step keeps fewer old pages. Finding out whether a longer one fits again can cost a delta.
+void StepChain::shorten_interval() {
+  const Duration before = interval_;
+  interval_ = std::max(interval_ / 2, pace_ / kMostStepsPerPace);
+  due_ += interval_ - before;
+  may_lengthen_at_ = context_.now() + kStepsBetweenTries * pace_;
 }
 
 // The change was too large for a step, or nobody was following. It could be of any size, so it counts as

@@ -68,6 +68,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   void skip_to_newest();
   void encode_step();
   void fit_interval(size_t raw_bytes);
+  void shorten_interval();
   void count_gap(Version to);
 
   const ChainHome& home_;
@@ -76,6 +77,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   const bool forwarding_;
   const std::function<void()> changed_;
   Duration interval_ = pace_;
+  Instant may_lengthen_at_;
   SealedPtr head_;
   Instant head_since_;
   std::shared_ptr<void> hold_;  // of a head that stays for a whole pace

@@ -1,0 +1,7 @@
+# Puts wait for their refusal behind scattered deletes (open)
+
+- Found by: the tester of the fixes about room. It is older than those.
+- Showed: a primary's own data has filled its disk, and syncs take 10 ms. With 60 deletes of 100 scattered keys among 200 commits, the last put got `NOSPACE` after 25 s.
+- Cause, by reading: each delete has a wait of its own, and the puts behind it are not answered meanwhile.
+- Fix: none was tried.
+- Test: `tests/faults/full-disks/puts_wait_behind_scattered_deletes.py`, as the known issue `slow-refusals`.
