@@ -19,5 +19,4 @@ I first kept a fixed twice the usual entries. Then a scaled-down simulation neve
 
 **The IDs** [go on too](bugs/copy_of_commit_ids_starts_again.md).
 
-**What is left.** A copy that mends a damaged page of a member that is in step
-begins again after a silence, since that member must stay able to take over.
+**A copy that mends damage** [goes on too](bugs/members_mend_starts_again.md), except after a restart.

@@ -136,6 +136,8 @@ class Core {
   void fence_by_rival(const std::string& name);
   // Why it must serve nothing, or nothing.
   [[nodiscard]] std::string fence() const { return rivals_fence_.empty() ? engine.fence() : rivals_fence_; }
+  // Entries wait for a refill that waits for the primary, which is no sign of a bad disk.
+  void excuse_applier() { progressed_ = context.now(); }
   // Why it can make no entry durable, or nothing.
   [[nodiscard]] std::optional<Error> cannot_sync() const;
   // Why it should not be the primary, or nothing.

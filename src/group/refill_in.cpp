@@ -54,11 +54,12 @@ struct RefillIn::Work {
     Store& store = engine.store();
     if (store.current()->version() != 0) store.sync();
     Floors floors;
+    const std::vector<Damage> damage = store.damage().list();
     if (const auto held = engine.held()) {
       const Relation relation = relate(*held, start.position);
       if (relation == Relation::kSame || relation == Relation::kAncestor) {
         floors = Floors(held->version());
-        for (const Damage& page : store.damage().list()) floors.set(page.range, 0);
+        for (const Damage& page : damage) floors.set(page.range, 0);
       } else if (relation == Relation::kAhead && (!first || start.logs(held->point()))) {
         return {.ahead = true};
       } else if (relation != Relation::kAbandoned) {
@@ -74,7 +75,7 @@ struct RefillIn::Work {
       const Point staged = body->offer().target.point();
       if (start.position.includes(staged)) {
         body->retarget({.target = start.position});
-        return {.floors = body->floors(floors)};
+        return {.floors = body->floors(floors, damage)};
       }
       if (may_wait && start.logs(staged)) return {.early = true};
     }
@@ -168,7 +169,9 @@ void RefillIn::size_next_piece() {
 }
 
 void RefillIn::tick() {
-  if (!state_->working && core_.context.now() - state_->asked > 2 * core_.context.tuning.silence) ask();
+  if (state_->working) return;
+  core_.excuse_applier();
+  if (core_.context.now() - state_->asked > 2 * core_.context.tuning.silence) ask();
 }
 
 void RefillIn::take(const AlreadySent& sent) {
@@ -266,8 +269,6 @@ void RefillIn::abandon() {
         if (work->spoiled) work->engine.store().stager().discard();
       },
       [](const std::expected<void, Error>& /*discarded*/) {});
-  // Until its first refill the store may be replaced, so nothing else uses it.
-  if (core_.log.last() != 0 && !core_.log.state().refilling) core_.engine.applier().resume(0);
 }
 
 }  // namespace tidemark::group

@@ -15,7 +15,7 @@ class RefillIn {
   void tick();
   void take(RefillPiece piece);
   void take(const AlreadySent& sent);
-  // It must be called before the refill is dropped, unless it is done().
+  // It must be called before the refill is dropped, unless it is done(). The applier stays suspended.
   void abandon();
 
   [[nodiscard]] const Process& primary() const { return primary_; }

@@ -25,7 +25,12 @@ void Standby::take(const Process& from, const Append& append) {
     matched_ = answered_ = 0;
     parcel_ = {};
     goal_.reset();
-    forked_ = false;
+    forked_ = primary_seeks_heir_ = false;
+  }
+  // A mend can wait, and keeps this member from being the heir.
+  if (append.seeks_heir && !primary_seeks_heir_ && refill_ && !needs_refill()) {
+    stop_refill();
+    next_repair_ = core_.context.now() + 4 * core_.context.tuning.patience;
   }
   term_ = core_.log.term();
   primary_ = from;
@@ -229,7 +234,11 @@ void Standby::take(const AlreadySent& sent) {
 }
 
 void Standby::stop_refill() {
-  if (refill_ && !refill_->done()) refill_->abandon();
+  if (refill_ && !refill_->done()) {
+    refill_->abandon();
+    // Until its first refill the store may be replaced, so nothing else uses it.
+    if (core_.log.last() != 0 && !core_.log.state().refilling) core_.engine.applier().resume(0);
+  }
   refill_.reset();
 }
 
@@ -271,9 +280,13 @@ void Standby::review_refill() {
       refill_failure_ = refill_->failure();
       next_refill_ = now + tuning.silence;
       if (refill_->lacked_room()) short_of_room_until_ = now + tuning.patience;
-    } else if (refill_->primary().run == primary_.run && (silence() < tuning.silence || needs_refill())) {
-      // In a silence only one that could take over gives up its refill, which keeps it from applying entries.
+    } else if (refill_->primary().run == primary_.run) {
       return refill_->tick();
+    } else if (!forked_ && core_.log.last() != 0 && !core_.engine.damage().empty()) {
+      // No entry is applied in between, since that would discard the staged pages.
+      refill_->abandon();
+      refill_.emplace(core_, primary_, primarys_ids_);
+      return;
     }
     return stop_refill();
   }
