@@ -19,4 +19,4 @@ I first kept a fixed twice the usual entries. Then a scaled-down simulation neve
 
 **The IDs** [go on too](bugs/copy_of_commit_ids_starts_again.md).
 
-**A copy that mends damage** [goes on too](bugs/members_mend_starts_again.md), except after a restart.
+**A copy that mends damage** [goes on too](bugs/members_mend_starts_again.md), except after a restart or a long silence.

@@ -9,14 +9,14 @@
 - After 750 ms of silence, or with another primary, the standby gave up the refill so that it could take over. It then applied the entries that had waited, and a commit discards the staged tree.
 - A refill that did go on was not given the list of damage, so its floors stayed 0 on the damaged ranges that it had already built. This was read in the code, and not run apart from the first.
 
-**Fix.** The refill lasts until the member wins an election, or the primary begins to seek an heir. With another primary, the next refill begins with no entry applied between.
+**Fix.** The refill lasts until the member wins an election, or the primary begins to seek an heir, or [it stands still](mend_that_cannot_end_freezes_the_standby.md). With another primary, the next refill begins with no entry applied between.
 Entries that wait for a refill no longer count as a disk that does not answer, which would have kept the member from standing. The floors take the damage, as a follower's do.
 
-**What it costs.** A standby that loses its primary in the middle of a mend shows the version from before the mend until there is a primary again. If it takes over, it applies the waiting entries after
+**What it costs.** A standby that loses its primary in the middle of a mend shows the version from before the mend for up to 10 s more. If it takes over, it applies the waiting entries after
 the election, and not just before. That was not timed.
 
 **Still open: `mend-starts-over`.** A member that restarts applies its entries before it has found its damage again. No fix was built. To hold the entries back would leave it `LOADING` for the whole mend.
-A fix that lasts needs a staged tree that outlives commits.
+A silence of 10 s also loses the copy. A fix that lasts needs a staged tree that outlives commits.
 
 **Wrong guess.** The first script sent its load into a damaged leaf. That member cannot apply at all, and takes another path.
 

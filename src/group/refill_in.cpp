@@ -187,6 +187,7 @@ void RefillIn::take(RefillPiece piece) {
   const auto* failure = std::get_if<RefillFailure>(&piece.content);
   if (failure != nullptr && failure->reason == kRefillGivenUp && !state.has_pages) return begin();
   if (const auto* start = std::get_if<RefillStart>(&piece.content)) state.base = start->base;
+  if (std::holds_alternative<RefillPages>(piece.content)) state.moved = core_.context.now();
   if (state.request.piece != 0) size_next_piece();
   state.working = true;
   // Not for long, since a new primary may need this member before it can apply anything.

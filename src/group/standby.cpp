@@ -109,11 +109,13 @@ void Standby::take(const JoinRefusal& refusal) {
   refused_until_ = core_.context.now() + core_.context.tuning.patience;
 }
 
+size_t Standby::backlog() const {
+  return core_.log.memory_between(core_.applied(), std::min(core_.committed(), core_.log.last()));
+}
+
 bool Standby::overfull() const {
-  const GroupLog& log = core_.log;
   // A primary that does not serve makes no commits, and may need this member before it can give it a refill.
-  return primary_serves_ && log.memory_between(core_.applied(), std::min(core_.committed(), log.last())) >
-                                4 * core_.context.tuning.kept_bytes;
+  return primary_serves_ && backlog() > 4 * core_.context.tuning.kept_bytes;
 }
 
 bool Standby::contradicts(const EntryId& entry) const {
@@ -248,6 +250,12 @@ bool Standby::needs_refill() const {
          (trouble && trouble->code() == Code::kCorrupt);
 }
 
+// A piece is lost whole with its connection, so on a link that keeps failing it may never come.
+bool Standby::refill_gets_on() const {
+  const GroupTuning& tuning = core_.context.tuning;
+  return core_.context.now() - refill_moved_ < 2 * tuning.patience && backlog() < tuning.kept_bytes;
+}
+
 // What it cannot free for the next entry, later commits may have freed, and a refill goes straight to those.
 void Standby::review_room() {
   const Instant now = core_.context.now();
@@ -269,6 +277,7 @@ void Standby::review_refill() {
   const Instant now = core_.context.now();
   const GroupTuning& tuning = core_.context.tuning;
   if (refill_) {
+    refill_moved_ = std::max(refill_moved_, refill_->moved());
     if (refill_->done()) {
       refill_failure_.clear();
       out_of_reach_ = false;
@@ -281,8 +290,8 @@ void Standby::review_refill() {
       next_refill_ = now + tuning.silence;
       if (refill_->lacked_room()) short_of_room_until_ = now + tuning.patience;
     } else if (refill_->primary().run == primary_.run) {
-      return refill_->tick();
-    } else if (!forked_ && core_.log.last() != 0 && !core_.engine.damage().empty()) {
+      if (silence() < tuning.silence || needs_refill() || refill_gets_on()) return refill_->tick();
+    } else if (!forked_ && core_.log.last() != 0 && !core_.engine.damage().empty() && refill_gets_on()) {
       // No entry is applied in between, since that would discard the staged pages.
       refill_->abandon();
       refill_.emplace(core_, primary_, primarys_ids_);
@@ -298,6 +307,7 @@ void Standby::review_refill() {
     return refill_failure_.clear();
   next_repair_ = now + 4 * tuning.patience;
   room_before_refill_ = room;
+  refill_moved_ = now;
   refill_.emplace(core_, primary_, primarys_ids_);
 }
 

@@ -49,6 +49,8 @@ class Standby {
   std::optional<Index> put_entries(const Append& append, std::span<const EntryPtr> entries);
   // Whether the primary's entry is another than one that this member must keep.
   [[nodiscard]] bool contradicts(const EntryId& entry) const;
+  // The memory of the committed entries that wait for its store.
+  [[nodiscard]] size_t backlog() const;
   // Whether so much waits for its store that it takes no more.
   [[nodiscard]] bool overfull() const;
   // A time by which the primary had not yet made it, or nothing if it does not tell.
@@ -58,6 +60,8 @@ class Standby {
   void answer();
   [[nodiscard]] std::string why_no_primary() const;
   [[nodiscard]] bool may_refill() const;
+  // Whether the refill is worth keeping through a silence or a change of primary, while entries wait for it.
+  [[nodiscard]] bool refill_gets_on() const;
   void review_room();
   void review_refill();
   void review_reads();
@@ -91,6 +95,7 @@ class Standby {
   const std::shared_ptr<bool> trying_coordinator_ = std::make_shared<bool>();
   Instant could_claim_until_;
   std::optional<RefillIn> refill_;
+  Instant refill_moved_;  // when it began or last had pages, from any primary
   Instant next_refill_;
   Instant next_repair_;
   bool asked_for_room_ = false;

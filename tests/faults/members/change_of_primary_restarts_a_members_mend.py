@@ -1,4 +1,4 @@
-"""A group of three takes commits while a standby mends 10 MB of damaged leaves. Halfway, the primary hands
+"""A group of three takes commits while a standby mends 10 MB of damaged leaves. Partway, the primary hands
 over to the other standby. The damaged one must become sound, and be sent each page about once.
 CONTROL=1 leaves out the switchover.
 """

@@ -4,19 +4,20 @@ standby must take over with every commit, and never blame its disk for the wait.
 import time
 
 import rig
-from faults import put
+from faults import put, read
 from group_rig import takeover
 from mend_rig import Mend
 
 mend = Mend()
 primary, standby = mend.group.primary(), mend.member
+mend.group.wiring.rates[standby] = 500_000  # so that the mend does not end first
 put(primary, "position/last", "Rotterdam")
 primary.kill()
-time.sleep(12)
-reason = standby.status().get("state_reason")
+time.sleep(5)  # the entries have then waited over 10 s, and the mend is not yet given up
+reason = standby.status().get("state_reason", "")
 code, said = takeover(standby)
-reply = standby.call("GET", "position/last")
+reply = read(standby, "position/last", 60)
 rig.finish(
-    code == 0 and reply == b"Rotterdam" and "does not answer" not in reason,
+    code == 0 and reply[2] == [b"Rotterdam"] and "does not answer" not in reason,
     f"the standby said '{reason}'; takeover exits {code}: {said}; the last commit reads {reply}",
 )
