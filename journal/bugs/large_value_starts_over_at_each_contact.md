@@ -1,7 +1,12 @@
-# One large value starts over at each contact (open)
+# One large value starts over at each contact (fixed in part)
 
 - **Found by:** the developer who made the values of one leaf resume. The README had it without a test.
-- **Shows:** A ship's contacts carry 1.5 MB each, and its source restarts between them. After eight contacts and 12 MB it lacks one value of 4 MB. Without the restarts it has it after four.
-- **Cause:** A chunk holds whole values, and only whole chunks count toward another body. The part of a chunk is packed bytes, which only the body that made them can go on with.
-- **Not fixed, and no fix was built.** The follower could give the hash of the bytes that it has, and the source could skip them if its new chunk begins alike. But that holds only while the target and the packing effort stay the same, and with any further commit they do not. A fix that lasts needs instructions for the part of a value, and a place to stage it. That changes the transfer format, which the last session had no time to check.
-- **Test:** `tests/faults/links/large_value_starts_over_at_each_contact.py`, marked `value-starts-over`.
+- **Shows:** A ship's contacts carry 1.5 MB each, and its source restarts between them. After eight contacts and 12 MB it lacked one value of 4 MB.
+- **Cause:** A chunk holds whole values, and only whole chunks count toward another body. The part of a chunk is packed bytes, which only the body that made them could go on with.
+- **Fix:** The follower describes those bytes, and the source leaves out a run of its new chunk that they end with: see [leftovers](../../docs/internals/transfer.md#leftovers). A long value begins a zstd block, so the run
+  does not depend on what comes before it, if the value does not compress. The ship now has the 4 MB after three contacts and 4.1 MB, though both nodes restart and other keys change. No stored format changes.
+- **Cost:** Two fields in the fleet protocol of 0.5.0, one of them a byte in each Piece. An Ask in the middle of a chunk grows by about 40 bytes and 256 for each MiB. The follower reads that part back for each Ask, and holds it in memory,
+  up to 24 MiB. A source reads up to 16 chunks twice, on its loop. None of this was timed.
+- **Still open, as `value-starts-over`:** The same code mostly fails for a text of 10 MB beside changing keys. One run took eight contacts and 11 MB. The likely cause is that zstd carries its tables and recent offsets from the rows
+  before the value. A zstd frame for each long value would end that, but earlier releases read only one frame, in backups too. Splicing such a frame's blocks into the chunk's would fail on the recent offsets. Neither was built.
+- **Tests:** In `tests/faults/links`: `large_value_starts_over_at_each_contact.py`, `scan_beside_changing_keys_starts_over.py`, and the open `text_beside_changing_keys_starts_over.py`. `Leftover.*` in `fleet_test`.

@@ -73,6 +73,7 @@ auto fields(Is<Welcome> auto& v) { return std::tie(v.protocol, v.name); }
 auto fields(Is<Redirect> auto& v) { return std::tie(v.addresses); }
 auto fields(Is<Move> auto& v) { return std::tie(v.follower, v.advice); }
 auto fields(Is<Rest> auto& v) { return std::tie(v.offer, v.chunk, v.byte, v.or_nothing); }
+auto fields(Is<LeftoverPrint> auto& v) { return std::tie(v.size, v.tail, v.checksums); }
 auto fields(Is<Ask> auto& v) { return std::tie(v.serial, v.want, v.held, v.fresh); }
 auto fields(Is<Answer> auto& v) { return std::tie(v.serial, v.position); }
 auto fields(Is<NewLimits> auto& v) { return std::tie(v.pace_ms, v.max_bytes_per_second); }
@@ -145,6 +146,8 @@ auto added(Is<FollowerRow> auto& v) {
 
 // And those that follow in turn, which a node of 0.4.0 lacks too.
 auto added_in_0_5(Is<Hello> auto& v) { return std::tie(v.revoked, v.credit); }
+auto added_in_0_5(Is<Ask> auto& v) { return std::tie(v.leftover); }
+auto added_in_0_5(Is<Piece> auto& v) { return std::tie(v.reused); }
 auto added_in_0_5(Is<NewLimits> auto& v) { return std::tie(v.credit); }
 auto added_in_0_5(Is<Welcome> auto& v) { return std::tie(v.revoked); }
 auto added_in_0_5(Is<Pulse> auto& v) { return std::tie(v.slice_number, v.check_gap_ms); }
@@ -327,6 +330,9 @@ void get(Input& reader, T& value) {
     if constexpr (Is<T, Refusal>) bound(value.reason);
     if constexpr (Is<T, Welcome>) bound(value.name);
     if constexpr (Is<T, Damage>) check(value.range);
+    if constexpr (Is<T, LeftoverPrint>) {
+      if (!value.well_formed()) fail(Code::kCorrupt, "the print of a leftover is malformed");
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "fleet/leftover.h"
 #include "fleet/network.h"
 #include "fleet/revocation_exchange.h"
 #include "fleet/slice_news.h"
@@ -64,6 +65,7 @@ struct Ask {
   bool fresh = false;  // the last body did not rebuild, so no stored one will do
   std::optional<Rest> rest;
   bool cold = false;  // as in Ack
+  std::optional<LeftoverPrint> leftover{};
 
   // That, or else where the want's partial body goes on.
   [[nodiscard]] std::optional<Rest> resumed() const;
@@ -247,6 +249,8 @@ struct Piece {
   uint32_t permille = 0;
   uint64_t body_bytes = 0;  // 0 until known
   std::string bytes;
+  // Unless 0, it stands for that many of the last bytes of the Ask's leftover, and `bytes` has only the tail.
+  uint64_t reused = 0;
 };
 
 // The source has lost the body that it was sending, and needs a new Ask.

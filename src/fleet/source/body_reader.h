@@ -16,6 +16,8 @@ class BodyReader {
 
   // The follower has this much of the first chunk, which must be ready and longer.
   void skip(uint64_t bytes) { offset_ = bytes; }
+  // What the follower has of a lost body is left out, if one of the next chunks has it.
+  void reuse(LeftoverPrint leftover);
   // Nothing if the chunk is not ready yet, or is lost(). `idle` says that the link has nothing else to carry.
   std::optional<Piece> next(size_t most_bytes, bool idle);
   [[nodiscard]] bool lost() const { return !body_->has_or_awaits(bookmark_->next); }
@@ -35,10 +37,16 @@ class BodyReader {
   [[nodiscard]] Body& body() const { return *body_; }
 
  private:
+  void look_for_leftover(const Body::Part& part);
+
   const FleetContext& context_;
   const std::shared_ptr<Body> body_;
   const Body::BookmarkPtr bookmark_;
   uint64_t offset_ = 0;
+  std::optional<LeftoverPrint> leftover_;
+  uint64_t unsearched_ = 0;  // the first such chunk
+  uint64_t search_end_ = 0;
+  std::optional<LeftoverPrint::Run> run_;  // in the present chunk, and not before `offset_`
   bool waited_ = true;  // for this chunk. Every link is idle at first, which says nothing about its speed.
 };
 

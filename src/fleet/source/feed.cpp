@@ -53,6 +53,7 @@ void Feed::take(Ask ask) {
   asked_again_ = std::exchange(asked_, context_.now()) != Instant();
   active_ = ask.want.has_value();
   rest_ = ask.resumed();
+  leftover_ = std::move(ask.leftover);
   want_ = std::move(ask.want);
   if (want_ && want_->partial) {
     const SlicePtr& keys = want_->partial->offer.target.slice;
@@ -337,6 +338,7 @@ bool Feed::send_step(const LiveStep& step) {
     link_.send(encode_frame(NewLineage{*step.target.lineage}));
   if (Message patches = patches_.before(step)) send_data(std::move(patches));
   send_data(step.frame);
+  leftover_.reset();
   picker_->speed().note_sent(step, flow_.sent());
   advance_to(step.target);
   goes_by_bodies_ = false;
@@ -446,6 +448,8 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   advance_to(body->target());
   asked_again_ = false;
   read_from(std::move(body), start.first_chunk, start.first_byte);
+  if (auto leftover = std::exchange(leftover_, std::nullopt); leftover && leftover->size != start.first_byte)
+    sending_->reuse(std::move(*leftover));
   link_.send(encode_frame(std::move(start)));
   want_.reset();
 }

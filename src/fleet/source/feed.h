@@ -139,8 +139,9 @@ class Feed {
 
   uint64_t serial_ = 0;
   bool active_ = false;
-  std::optional<Want> want_;  // until the first transfer for it begins
-  std::optional<Rest> rest_;  // likewise
+  std::optional<Want> want_;               // until the first transfer for it begins
+  std::optional<Rest> rest_;               // likewise
+  std::optional<LeftoverPrint> leftover_;  // until the first step or body
   bool fresh_ = false;
   bool asked_again_ = false;  // as a paced relay does for one below it that cannot serve without
   CopyWait next_copy_;

@@ -98,7 +98,25 @@ Ask FeedReceiver::ask_for(Want want, bool staging) {
   if (bad_bodies_ >= kBadBodiesBeforeSnapshot) ask_for_snapshot(ask);
   if (const InboxChunk* next = inbox_.unfinished(); next != nullptr && !rest_lost_)
     ask.rest = Rest{*next->offer, next->index, next->size(), staging};
+  note_leftover();
+  if (!leftover_.empty()) ask.leftover = LeftoverPrint::of(leftover_);
   return ask;
+}
+
+// An earlier one that is longer stays, since the last contact may have ended before its place.
+void FeedReceiver::note_leftover() try {
+  const InboxChunk* next = inbox_.unfinished();
+  if (next != nullptr && !in_body_ && next->size() >= std::max(leftover_.size(), LeftoverPrint::kLeastBytes))
+    leftover_ = next->read();
+} catch (const Error& error) {
+  spdlog::warn("{}", error.what());
+}
+
+void FeedReceiver::fill_from_leftover(Piece& piece) {
+  const std::string leftover = std::exchange(leftover_, {});
+  if (piece.reused > leftover.size() || !leftover.ends_with(piece.bytes))
+    fail(Code::kCorrupt, "a piece stands for bytes that this node does not have");
+  piece.bytes = leftover.substr(leftover.size() - std::exchange(piece.reused, 0));
 }
 
 void FeedReceiver::expect(const Ask& ask) {
@@ -144,6 +162,7 @@ void FeedReceiver::take(Step& step, const Message& message) {
   events_.step_arrived(LiveStep::of(step, lineage_, message, slice_));
   count(message->size());
   inbox_.give_up_rest();
+  std::string().swap(leftover_);
   ChunkUnpacker::Arrival arrival{.offer = std::make_shared<const Offer>(Offer{target, step.base}),
                                  .mark = mark_,
                                  .shows_base = events_.must_show(step.base)};
@@ -193,6 +212,7 @@ void FeedReceiver::take(BodyStart& start) {
     rest_lost_ = true;  // if the read throws, the next link must not ask for this rest again
     events_.piece_arrived({.bytes = inbox_.unfinished()->read()});
     rest_lost_ = false;
+    if (start.first_byte == leftover_.size()) std::string().swap(leftover_);
   }
   const TransferKind kind = start.offer.base.none() ? TransferKind::kSnapshot
                             : start.repair          ? TransferKind::kRepair
@@ -204,6 +224,7 @@ void FeedReceiver::take(BodyStart& start) {
 
 void FeedReceiver::take(Piece& piece, const Message& message) {
   if (!taking_) return;
+  if (piece.reused != 0) fill_from_leftover(piece);
   if (!in_body_ || inbox_.unfinished()->size() + piece.bytes.size() > kMaxChunkBytes)
     fail(Code::kCorrupt, "a piece is out of place");
   count(message->size());
@@ -220,6 +241,7 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
   chunk_began_.reset();
   if (chunk->ends_body) {
     in_body_ = false;
+    std::string().swap(leftover_);
     arrived_.push_back({mark_, transfer_, transfer_began_, context_.now()});
     // With more steps than that, another delta may be quicker.
     after_long_body_ = transfer_.bytes_done > context_.tuning.window_bytes;
@@ -294,6 +316,7 @@ void FeedReceiver::finished(const Outcome& outcome, uint64_t mark) {
     stop_taking();
     unpacker_.clear();
     inbox_.clear();
+    std::string().swap(leftover_);
     return events_.failed(outcome);
   }
   // Whatever was wrong, the body now under way was encoded after it.

@@ -100,6 +100,8 @@ class FeedReceiver {
   void ask_engine(bool staging, std::move_only_function<void(Ask)> done);
   [[nodiscard]] Ask ask_for(Want want, bool staging);
   [[nodiscard]] bool can_ask_for_rest() const;
+  void note_leftover();
+  void fill_from_leftover(Piece& piece);
   void stage(const Inbox::ChunkPtr& chunk);
   void count(size_t bytes);
   void note_filed(uint64_t mark);
@@ -144,6 +146,8 @@ class FeedReceiver {
   uint64_t steps_aside_ = 0;  // a mark
   SlicePtr slice_;            // of the steps to come, since only a body changes it
   bool in_body_ = false;
+  std::string
+      leftover_;  // see fleet/leftover.h. It lasts until it is used, or a step or a body has come whole.
   std::optional<Instant> chunk_began_;
   Instant last_piece_;
   TransferProgress transfer_;

@@ -29,6 +29,10 @@ void PackedWriter::change_subject() {
     breaks_.push_back(text_.size());
 }
 
+void PackedWriter::end_block() {
+  if (text_.size() > (breaks_.empty() ? 0 : breaks_.back())) breaks_.push_back(text_.size());
+}
+
 void PackedWriter::finish(std::string& out, int zstd_level) {
   put_sized(out, numbers.finish());
 

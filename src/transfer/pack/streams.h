@@ -9,7 +9,10 @@ class PackedWriter {
  public:
   RangeEncoder numbers;
 
-  void put_text(Bytes bytes) { text_.append(bytes); }
+  void put_text(Bytes bytes) {
+    if (bytes.size() >= kLongText) end_block();
+    text_.append(bytes);
+  }
   void put_sized_text(Bytes bytes) {
     numbers.put_number(bytes.size());
     put_text(bytes);
@@ -21,6 +24,11 @@ class PackedWriter {
   void finish(std::string& out, int zstd_level);
 
  private:
+  // Such a value begins a block, so that its blocks end at the same places in any chunk.
+  static constexpr size_t kLongText = size_t{256} << 10;
+
+  void end_block();
+
   std::string text_;
   std::vector<size_t> breaks_;
 };

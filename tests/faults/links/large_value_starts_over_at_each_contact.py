@@ -3,7 +3,6 @@ carries 1.5 MB, and by the next the primary no longer has the body that it was s
 minutes, and here it restarts instead. The ship must have the document within eight contacts.
 CONTROL=1 leaves out the restarts.
 """
-# Known issue: value-starts-over
 import os
 
 from thin_link import ThinLink
