@@ -9,8 +9,11 @@ namespace {
 constexpr size_t kTailBytes = 32;
 constexpr size_t kBlockBytes = size_t{16} << 10;
 
+// No CRC, which stays the same when a record that ends with its own CRC is rewritten.
 uint32_t checksum_before(Bytes bytes, size_t end) {
-  return crc32c(bytes.substr(end - kBlockBytes, kBlockBytes));
+  const Digest digest = sha256({bytes.substr(end - kBlockBytes, kBlockBytes)});
+  return uint32_t{digest[0]} | uint32_t{digest[1]} << 8 | uint32_t{digest[2]} << 16 |
+         uint32_t{digest[3]} << 24;
 }
 
 }  // namespace

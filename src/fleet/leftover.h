@@ -1,5 +1,5 @@
 // What had arrived of a chunk whose body is lost. The next body has other chunks, but a long value in them
-// mostly packs to the same bytes, and those need not come again. A false match only makes a bad chunk.
+// mostly packs to the same bytes, and those need not come again. A false match makes a bad body.
 #pragma once
 
 #include <optional>

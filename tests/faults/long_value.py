@@ -26,12 +26,12 @@ def ship_fetches(document, most_contacts):
         for key in (f"booking/{contacts}", f"voyage/{contacts}"):
             put(primary, key, random.Random(key).randbytes(500).hex())
         if not CONTROL:
-            primary.stop(), primary.start(), read(primary, "booking")
+            primary.stop(), primary.start(), read(primary, "booking", 60)
             ship.stop(), ship.start()
-        if done := link.contact(1_500_000, lambda: ship.status()["version"] >= version):
+        if done := link.contact(1_500_000, lambda: ship.status().get("version", 0) >= version):
             break
     finish(
-        done and read(ship, "scan")[2] == [document],
+        done and read(ship, "scan", 60)[2] == [document],
         f"after {contacts} contacts and {(link.carried - before) / 1e6:.1f} MB the ship"
         f" {'has' if done else 'lacks'} the document of {len(document) / 1e6:.0f} MB",
     )

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "base/hash.h"
+
 namespace tidemark {
 namespace {
 
@@ -34,6 +36,16 @@ TEST(Leftover, CountsOnlyAfterTheLastDifference) {
   EXPECT_GT(run->begin, 100'000U);
   chunk[199'000] ^= 1;
   EXPECT_FALSE(LeftoverPrint::of(kLeftover).find_in(chunk));
+}
+
+TEST(Leftover, SeesTheChangeOfARecordThatEndsWithItsOwnCrc) {
+  const auto with_record = [](std::string record) {
+    put_fixed(record, crc32c(record));
+    return std::string(kValue).replace(100'000, record.size(), record);
+  };
+  const auto run = LeftoverPrint::of(with_record("old").substr(0, 200'000)).find_in(with_record("new"));
+  ASSERT_TRUE(run);
+  EXPECT_GT(run->begin, 100'000U);
 }
 
 TEST(Leftover, NeverEndsAChunk) { EXPECT_FALSE(LeftoverPrint::of(kLeftover).find_in(kLeftover)); }

@@ -103,11 +103,14 @@ Ask FeedReceiver::ask_for(Want want, bool staging) {
   return ask;
 }
 
-// An earlier one that is longer stays, since the last contact may have ended before its place.
+// An earlier one that is longer stays, since the last contact may have ended before its place. But its value
+// may be gone, so it stays only until as many bytes have come as it could save.
 void FeedReceiver::note_leftover() try {
   const InboxChunk* next = inbox_.unfinished();
-  if (next != nullptr && !in_body_ && next->size() >= std::max(leftover_.size(), LeftoverPrint::kLeastBytes))
-    leftover_ = next->read();
+  if (next == nullptr || in_body_ || next->size() < LeftoverPrint::kLeastBytes) return;
+  if (std::max(next->size(), bytes_since_leftover_) < leftover_.size()) return;
+  leftover_ = next->read();
+  bytes_since_leftover_ = 0;
 } catch (const Error& error) {
   spdlog::warn("{}", error.what());
 }
@@ -231,6 +234,7 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
   events_.piece_arrived(piece);
   last_piece_ = context_.now();
   chunk_began_ = chunk_began_.value_or(last_piece_);
+  bytes_since_leftover_ += piece.bytes.size();
   transfer_.bytes_done += piece.bytes.size();
   transfer_.bytes_total = piece.body_bytes;
   const uint64_t permille =

@@ -146,8 +146,9 @@ class FeedReceiver {
   uint64_t steps_aside_ = 0;  // a mark
   SlicePtr slice_;            // of the steps to come, since only a body changes it
   bool in_body_ = false;
-  std::string
-      leftover_;  // see fleet/leftover.h. It lasts until it is used, or a step or a body has come whole.
+  // See fleet/leftover.h. It lasts until it is used or replaced, or a step or a body has come whole.
+  std::string leftover_;
+  uint64_t bytes_since_leftover_ = 0;
   std::optional<Instant> chunk_began_;
   Instant last_piece_;
   TransferProgress transfer_;
