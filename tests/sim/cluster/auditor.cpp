@@ -22,9 +22,9 @@ void Auditor::shown(const std::string& node, const Label& label, std::optional<S
   Reader& reader = nodes_[node];
   expect(label.version >= reader.at_least, "P6: {} answers at version {} before catching up to {}", node,
          label.version, reader.at_least);
-  if (reader.last && reader.last->restore_id != label.restore_id) {
-    check_restore(node, reader, label);
-  } else if (reader.last) {
+  const bool may_go_back =
+      reader.last && reader.last->restore_id != label.restore_id && check_restore(node, reader, label);
+  if (reader.last && !may_go_back) {
     expect(label.version >= reader.last->version, "P3: {} went back from version {} to {}, unreported", node,
            reader.last->version, label.version);
     expect(!state || !reader.state || history_.leads_to(*reader.state, *state),
@@ -37,15 +37,15 @@ void Auditor::shown(const std::string& node, const Label& label, std::optional<S
   reader.restore_ids.insert(label.restore_id);
 }
 
-void Auditor::check_restore(const std::string& node, Reader& reader, const Label& label) const {
+bool Auditor::check_restore(const std::string& node, Reader& reader, const Label& label) const {
   // An id that it took for a reboot or a restore can be below one that the primary has noted.
   const bool passes_forgotten =
       reader.last->restore_id < reader.forgotten_id && reader.forgotten_id < label.restore_id;
-  expect(std::exchange(reader.may_restore, false) || passes_forgotten || has_jumped() ||
-             reader.losses_of_time-- > 0,
-         "P3: {} reports a restore that nobody made", node);
+  const bool restored = std::exchange(reader.may_restore, false) || passes_forgotten || has_jumped();
+  expect(restored || reader.losses_of_time-- > 0, "P3: {} reports a restore that nobody made", node);
   expect(!reader.restore_ids.contains(label.restore_id), "P3: {} has the restore id {} a second time", node,
          label.restore_id);
+  return restored;
 }
 
 void Auditor::found(Version version, StateId state) {

@@ -93,7 +93,8 @@ class Auditor {
     Version at_least = 0;
   };
 
-  void check_restore(const std::string& node, Reader& reader, const Label& label) const;
+  // Returns false if the new id is only for lost time, which rolls nothing back.
+  bool check_restore(const std::string& node, Reader& reader, const Label& label) const;
 
   const History& history_;
   std::map<Version, Branch> branches_{{0, {}}};
