@@ -226,4 +226,6 @@ as it was then, and [the internals](../docs/internals/README.md) describe it as 
 - [A transfer that outlasts its old pages](outlasting-old-pages.md)
 - [Tests that the last fixes of 0.5.0 replaced, and second readings](replaced-tests-of-0.5.0-last.md)
 - [Tests that were changed against chance failures, outside pairs and groups](replaced-tests-of-0.5.0-chance-rest.md)
+- [The same for pairs and groups](replaced-tests-of-0.5.0-chance-groups.md)
+- [Second readings of those changes](second-readings-of-the-chance-failures.md)
 - [The last fixes, as their testers found them](testers-of-the-last-fixes.md)

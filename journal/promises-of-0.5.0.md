@@ -31,7 +31,8 @@ A fourth tester ran the recorder on all five shapes, and on four upgrades under 
 Two members took a new restore id after their clones had run, which the guarantees now allow. Nodes that were still on 0.4.0 passed `IFUNWRITTEN` over a delete 59 times, which is that release's bug.
 
 Three more testers then took **bc8cb862**. The one of the core made 26 recorded runs, with 6,140 faults, 3.8 million acknowledged commits and a million reads, and its checker caught all 23 planted errors. It found the breach of R9.
-The one of clients found those of T8 and D15, and the one of tools that of O8. P8, G5 and G9 had held in every recorded run, and broke when one script was repeated 160 times and its fix was tested.
+The one of clients found those of T8 and D15, and the one of tools that of O8. The tester of the fixes about room found those of D8 and F9, and the developer who traced chance failures that of D16.
+The same recorder then ran on c0b204fd, for a single primary, a pair and three: 774 faults, 664,000 acknowledged commits, 165,000 reads, and no breach. P8, G5 and G9 had held in every recorded run, and broke when one script was repeated 160 times and its fix was tested.
 
 ## Broken and open
 

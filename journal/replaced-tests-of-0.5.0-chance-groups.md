@@ -1,6 +1,6 @@
 # Chance failures in the tests of pairs and groups
 
-No limit, timing or seed changed, and no fault of the product was found. Each change awaits a second reader.
+No limit, timing or seed changed, and no fault of the product was found. A [second reader](second-readings-of-the-chance-failures.md) has judged each change.
 
 Repeats alone showed little, so some runs had two aids. A preloaded library delayed the nodes' threads by up to 80 or 200 ms at random. A patched
 build made a former primary refuse a new connection's first read at once, and not only 2 s after it stepped down.

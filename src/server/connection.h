@@ -146,7 +146,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void wait_until(Point wanted, Instant deadline, Done<Label> then);
   void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
   bool leave_if_demoted();
-  [[nodiscard]] bool should_leave_to_read() const;
+  bool should_leave_to_read();
   bool finishes_watch();
   void leave_if_login_ended();
   void log_erased_ranges(const Commit& commit);

@@ -45,11 +45,18 @@ SnapshotPtr Connection::current_view(std::optional<Duration> pin) {
 }
 
 // A group can wait for hours, and many clients have one connection, which they renew only when it closes.
-bool Connection::should_leave_to_read() const {
+bool Connection::should_leave_to_read() try {
+  if (!unable_to_read_since_ || loop_.now() - *unable_to_read_since_ < std::chrono::seconds(1)) return false;
+  // Commits are made again, and a close within a pipeline would have some clients repeat them.
+  if (context().node.replica().view()->version() >= open_version_) {
+    unable_to_read_since_.reset();
+    return false;
+  }
   const bool between_requests = input_.empty() && !in_request() && !scheduled_ && tasks_ == 0 &&
                                 outstanding_bytes_ == 0 && backlog() == 0;
-  return unable_to_read_since_ && loop_.now() - *unable_to_read_since_ > std::chrono::seconds(1) &&
-         between_requests && !holds_resources() && !watching();
+  return between_requests && !holds_resources() && !watching();
+} catch (const Error&) {
+  return false;  // no other connection can read either
 }
 
 void Connection::hear_of(const PrimaryChange& change) {

@@ -18,6 +18,6 @@ reason = standby.status().get("state_reason", "")
 code, said = takeover(standby)
 reply = read(standby, "position/last", 60)
 rig.finish(
-    code == 0 and reply[2] == [b"Rotterdam"] and "does not answer" not in reason,
+    code == 0 and reply[2] == [b"Rotterdam"] and reason != "" and "does not answer" not in reason,
     f"the standby said '{reason}'; takeover exits {code}: {said}; the last commit reads {reply}",
 )
