@@ -85,3 +85,15 @@ One primary is `tidemark bench commits --size-mb 300 --threads 8 --seconds 10`, 
 
 The return is `tidemark bench catch-up --hold 10 --lead-in 10`, with `--dir` on a file system in memory. It has the full size: 2,000 MB and 3.24 million missed commits, over a link that carries packets at 50 Mbit/s and 100 ms, with Reno.
 As in 0.4.0's comparison with 0.3.0, the follower had to stay in step for 10 s, not the default 60. It had all 32 cores, where the published figure had eight.
+
+## The fixes after bc8cb862
+
+bc8cb862 and 97948377 took turns, three times each, on a fresh machine of 32 cores. The commands are those above, with `--hold 5 --lead-in 5` for the return.
+
+| | Before | After |
+|---|---|---|
+| A pair's commits a second | 62,300; 63,600; 61,000 | 67,600; 61,000; **52,700** |
+| The standard return, s | 4.05; 4.00; 4.06 | 3.96; 4.12; 4.06 |
+| Its MB | 18.16 to 18.17 | 18.16 to 18.18 |
+
+The medians differ by 2% or less. Three runs cannot tell whether the pair's slowest was noise. Long values, whose leftovers are now hashed, were not timed.

@@ -47,6 +47,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // Whether it was told that this node is the primary.
   [[nodiscard]] virtual bool told_of_lead() const { return false; }
   [[nodiscard]] virtual bool watching() const { return false; }
+  [[nodiscard]] virtual bool in_transaction() const { return false; }
   [[nodiscard]] virtual bool may_follow_sentinels() const { return false; }
   virtual void announce(const PrimaryChange& /*change*/) {}
   virtual void reply_to_commit(const CommitResult& result) = 0;

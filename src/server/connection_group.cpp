@@ -54,7 +54,8 @@ bool Connection::should_leave_to_read() try {
   }
   const bool between_requests = input_.empty() && !in_request() && !scheduled_ && tasks_ == 0 &&
                                 outstanding_bytes_ == 0 && backlog() == 0;
-  return between_requests && !holds_resources() && !watching();
+  // Some clients go on in a new connection, without their watch or the start of their transaction.
+  return between_requests && !holds_resources() && !watching() && !in_transaction();
 } catch (const Error&) {
   return false;  // no other connection can read either
 }

@@ -54,6 +54,7 @@ class RespConnection final : public Connection {
   [[nodiscard]] bool logged_in() const override { return has_user(); }
   [[nodiscard]] bool subscribed() const override { return !subscriptions_.empty(); }
   [[nodiscard]] bool told_of_lead() const override { return told_of_lead_; }
+  [[nodiscard]] bool in_transaction() const override { return static_cast<bool>(transaction_); }
   [[nodiscard]] bool watching() const override {
     return watches_ || (transaction_ && transaction_->watches());
   }
