@@ -17,6 +17,7 @@ constexpr Duration kLongestLookup = 2min;
 constexpr Duration kLingerTime = std::chrono::seconds(3);
 constexpr Duration kReadingInterval = std::chrono::milliseconds(250);
 constexpr Duration kPacketCountInterval = 5ms;
+constexpr uint64_t kPacketCountBytes = 32 << 10;
 constexpr int kUnsentBytes = 64 << 10;
 
 bool is_about_tokens(int reason) {
@@ -353,8 +354,11 @@ void TlsConnection::count_wire_bytes() {
   context_.bytes_sent += now.sent - wire_bytes_.sent;
   context_.bytes_received += now.received - wire_bytes_.received;
   wire_bytes_ = now;
-  if (const Instant time = Instant::clock::now(); dialled() && time >= next_packet_count_) {
+  // A burst can end within the interval, and a budget must know of it before it gives more credit.
+  const bool much = now.received >= received_at_packet_count_ + kPacketCountBytes;
+  if (const Instant time = Instant::clock::now(); dialled() && (much || time >= next_packet_count_)) {
     next_packet_count_ = time + kPacketCountInterval;
+    received_at_packet_count_ = now.received;
     context_.dialled.count(socket(), packet_bytes_);
   }
   if (!meter_) return;

@@ -162,6 +162,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   WireBytes metered_bytes_;
   PacketBytes packet_bytes_;
   Instant next_packet_count_;
+  uint64_t received_at_packet_count_ = 0;
   TcpReading metered_reading_;
   Instant next_reading_;
   const Instant began_ = std::chrono::steady_clock::now();
