@@ -3,15 +3,15 @@
 A model listed 256 promises from the brief and the manual of 0.4.0. Three testers, models that wrote none of the fixes, checked them on the real programs of **a7c2afe6**, and a reader merged their lists.
 The list and its results are model-labelled. A promise is read as the manual of 0.5.0 states it.
 
-**That is not the final code.** The fixes that followed had their own tests and testers. [Later runs](#later-runs) changed the results of eleven promises.
+**That is not the final code.** The fixes that followed had their own tests and testers. [Later runs](#later-runs) changed the results of twelve promises.
 
 | Result | Promises |
 |---|---:|
-| [Broken and open](#broken-and-open) | 24 |
+| [Broken and open](#broken-and-open) | 25 |
 | [Broken and since fixed](#broken-and-since-fixed) | 17 |
 | [Checked by no tester](#checked-by-no-tester) | 26 |
 | [Held in part](#held-in-part) | 63 |
-| [Held](#held) | 126 |
+| [Held](#held) | 125 |
 
 ## Method
 
@@ -48,7 +48,7 @@ A promise is here if a [known issue](../README.md#known-issues) breaks it, even 
 | F4 | A transfer goes on from its last byte | `value-starts-over` |
 | F6 | Followers leave dead relays, and all converge once faults end | `lost-page`, and the rows on a long transfer and on a cold follower at 200 GB; `relay-unsigned` |
 | F7 | A follower keeps to its source, pace, rate and proxy | `pace-forgotten` |
-| F8 | A follower keeps within its monthly budget | `calls-past-budget` |
+| F8 | A follower keeps within its monthly budget | `calls-past-budget`, `small-burst-uncounted` |
 | F11 | Files that are copied back are noticed, and a `chown` raises no alarm | `originals-back`, `copied-in-place` |
 | F14 | A follower that is rolled back with its witness catches up first, or reports it | `resumed-unheard` |
 | O5 | The `restore` of a moved primary first fetches later commits | `late-ship` |
@@ -64,6 +64,7 @@ A promise is here if a [known issue](../README.md#known-issues) breaks it, even 
 | D16 | Overwrites do not fill a disk with a tenth and 16 MB to spare | `slow-pipeline` |
 | D8 | A full primary answers within 5 s, answers resends, and takes deletes | `slow-refusals` |
 | F9 | SIGHUP rereads the pace, rate and budget, and a longer pace costs no more | `pace-after-a-gap` |
+| T10 | A transaction is one version or one commit | `half-transaction` |
 
 ## Broken and since fixed
 
@@ -225,7 +226,6 @@ This covers the cases that were tried, within the [stated limits](../docs/intern
 | T5 | A write's reply shows only what is durable, and needs no retry |
 | T7 | A cursor works on any connection, and misses no key |
 | T9 | A whole pipeline may be sent before reading, up to the buffers |
-| T10 | A transaction is one version or one commit |
 | T11 | A read between a transaction's writes has no version |
 | T12 | A refusal in queueing aborts the transaction |
 | T13 | `WATCH` notices every write |
