@@ -15,6 +15,8 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
+find_program(CMAKE_CXX_COMPILER_LAUNCHER ccache)
+
 option(TIDEMARK_TESTS "Build the tests" OFF)
 set(TIDEMARK_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
 
