@@ -3,6 +3,17 @@
 Each entry records one design decision: the problem, the options with their numbers, what failed, and the wrong guesses. An entry describes the code
 as it was then, and [the internals](../docs/internals/README.md) describe it as it is. [`bugs/`](bugs) has a short note on each bug, with its cause, fix and test.
 
+## Where the time goes in 0.5.0
+
+The speed work for 0.6.0 starts from these runs and trials.
+
+- [One follower at 200 GB](0.5.0-at-200-gb.md)
+- [A crowd at 30 GB, on 16 machines](0.5.0-large-crowd.md)
+- [A thousand followers, on 103 machines](0.5.0-full-fleet.md)
+- [Batch jobs, overload and slow members](0.5.0-stress-test.md)
+- [Twelve ways to make 300 deltas](encoding-for-a-crowd.md)
+- [How cheap a follower's page can be](page-costs.md), and [which gains survive irregular records](irregular-data.md)
+
 ## Deltas and catching up
 
 - [The baseline: changed pages, shipped whole](baseline.md)
