@@ -7,6 +7,17 @@
 #include <openssl/sha.h>
 
 namespace tidemark {
+namespace {
+
+// The AVX-512 checksums of ISA-L 2.30 return with the upper halves of the vector registers in use. Until
+// those are cleared, each SSE instruction waits on them, which slows whatever the thread does next.
+void clear_upper_vectors() {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx")) asm volatile("vzeroupper");
+#endif
+}
+
+}  // namespace
 
 Digest sha256(std::initializer_list<Bytes> parts) {
   SHA256_CTX context;
@@ -20,11 +31,16 @@ Digest sha256(std::initializer_list<Bytes> parts) {
 uint32_t crc32c(Bytes bytes, uint32_t seed) {
   TIDEMARK_CHECK(bytes.size() <= INT32_MAX);
   auto* data = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
-  return ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~seed);
+  const uint32_t sum = ~crc32_iscsi(data, static_cast<int>(bytes.size()), ~seed);
+  clear_upper_vectors();
+  return sum;
 }
 
 uint64_t crc64(Bytes bytes, uint64_t seed) {
-  return crc64_ecma_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+  const uint64_t sum =
+      crc64_ecma_refl(seed, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+  clear_upper_vectors();
+  return sum;
 }
 
 }  // namespace tidemark
