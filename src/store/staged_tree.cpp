@@ -82,6 +82,11 @@ void StagedTree::write_note(Bytes progress) {
                        [&] { replace_file(home_.disk, home_.path, kEnvelope.wrap(content)); });
 }
 
+// Asked several times for each chunk, so it must not copy the table of segments as staged() does.
+uint64_t StagedTree::staged_bytes() const {
+  return (inherited_.pages() + sink_->added().pages()) * geometry().page_size;
+}
+
 SegmentUse StagedTree::staged() const {
   SegmentUse all = inherited_;
   all.add(sink_->added());

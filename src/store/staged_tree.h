@@ -46,7 +46,7 @@ class StagedTree final : public Staging, private PageSource {
   void save_only(std::span<const Ref> roots, Bytes progress) override;
   std::optional<std::vector<Ref>> compact(std::span<const Ref> roots) override;
   [[nodiscard]] Bytes progress() const override { return progress_; }
-  [[nodiscard]] uint64_t staged_bytes() const override { return staged().pages() * geometry().page_size; }
+  [[nodiscard]] uint64_t staged_bytes() const override;
 
   void rebase(SnapshotPtr same_tree) { base_ = std::move(same_tree); }
   struct Completion {
