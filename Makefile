@@ -20,13 +20,9 @@ TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-pytest-xdis
   $(if $(shell command -v systemd-tmpfiles),,systemd)
 # For promtool and etcd. Installing these would leave servers running.
 UNPACKED = build/prometheus build/etcd-server build/etcd-client
-# Some scripts run earlier releases, which are built from their commits if the clone has them.
-COMMIT_0.1.0 = dc0b825
-COMMIT_0.2.0 = 49ace3a
-COMMIT_0.3.0 = bd0e122
-COMMIT_0.4.0 = 55fdac45
-RELEASES = $(foreach release,0.1.0 0.2.0 0.3.0 0.4.0, \
-  $(if $(shell git rev-parse -q --verify '$(COMMIT_$(release))^{commit}'),build/release-$(release)/build/tidemark))
+# Some tests run the previous release, which is built from its commit if the clone has it.
+PREVIOUS_COMMIT = d81a6e7c
+PREVIOUS = $(if $(shell git rev-parse -q --verify '$(PREVIOUS_COMMIT)^{commit}'),build/release-0.5.0/build/tidemark)
 LINT_PACKAGES = clang-format-19 clang-tidy-19 black flake8 mypy shellcheck
 
 files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1) 2>/dev/null))
@@ -69,7 +65,7 @@ package: all
 clean:
 	rm -rf build build-asan build-tsan
 
-test: check-format lint-scripts test-unit $(UNPACKED) $(RELEASES)
+test: check-format lint-scripts test-unit $(UNPACKED) $(PREVIOUS)
 	printf '%s\n' test-faults 'test-e2e test-tsan' 'test-asan tidy' | tools/repeat-failures xargs -P $(LANES) -L 1 \
 	  $(MAKE) --no-print-directory --keep-going --old-file test-tools --old-file test-build JOBS=$(JOBS)
 	$(MAKE) --no-print-directory --old-file test-tools --old-file test-build JOBS=$(JOBS) test-timed
@@ -108,10 +104,10 @@ test-build: test-tools
 test-unit: test-build
 	$(CTEST) --test-dir build
 
-test-e2e: test-build $(UNPACKED) $(RELEASES)
+test-e2e: test-build $(UNPACKED) $(PREVIOUS)
 	$(PYTEST) --ignore tests/faults
 
-test-faults: test-build $(UNPACKED) $(RELEASES)
+test-faults: test-build $(UNPACKED) $(PREVIOUS)
 	$(PYTEST) --numprocesses $(FAULT_JOBS) -m 'not large and not timed' tests/faults
 
 test-timed: test-build $(UNPACKED)
@@ -129,7 +125,7 @@ build/guest:
 	mv $@.new $@
 
 build/release-%/build/tidemark:
-	mkdir -p build/release-$* && git archive $(COMMIT_$*) | tar -x -C build/release-$*
+	mkdir -p build/release-$* && git archive $(PREVIOUS_COMMIT) | tar -x -C build/release-$*
 	cd build/release-$* && $(call configure,build) && $(call build,build) --target tidemark
 
 $(UNPACKED): build/%:

@@ -1,7 +1,7 @@
 """Runs each script of the folders beside this file, which shows one bug on the real programs.
 
 A script exits 0 only on the right behaviour. One with a line "# Known issue: NAME" is expected to give the
-verdict WRONG, and the README's known issues must have a row for that name.
+verdict WRONG, and docs/known-issues.md must have a row for that name.
 With CONTROL=1 in the environment every script leaves its trigger out, and must pass.
 """
 
@@ -17,7 +17,7 @@ from harness import BINARY, ROOT
 
 HERE = Path(__file__).resolve().parent
 SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/*.py"))
-KNOWN_ISSUES = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2]
+KNOWN_ISSUES = (ROOT / "docs/known-issues.md").read_text()
 OPEN = {
     script: found[1]
     for script in SCRIPTS
@@ -28,6 +28,7 @@ RELEASE_VARIABLES = {
     "TIDEMARK_PREVIOUS": "0.2.0",
     "TIDEMARK_0_3": "0.3.0",
     "TIDEMARK_0_4": "0.4.0",
+    "TIDEMARK_0_5": "0.5.0",
 }
 RELEASES = {
     variable: os.environ.get(variable, f"{ROOT}/build/release-{release}/build/tidemark")
@@ -90,5 +91,5 @@ def scratch():
         yield folder
 
 
-def test_the_readme_describes_exactly_the_open_scripts():
+def test_the_known_issues_are_exactly_the_open_scripts():
     assert set(re.findall(r"\| `([\w-]+)` \|$", KNOWN_ISSUES, re.MULTILINE)) == set(OPEN.values())
