@@ -17,6 +17,12 @@ struct SplitMix {
     return mixed ^ (mixed >> 31);
   }
   uint64_t below(uint64_t count) { return next() % count; }
+  bool chance(uint64_t percent) { return below(100) < percent; }
+  // A number of up to `bits` bits, Zipf 1.
+  uint64_t rank(uint64_t bits) {
+    const uint64_t low = uint64_t{1} << below(bits);
+    return low - 1 + below(low);
+  }
   double unit() { return static_cast<double>(next() >> 11) * 0x1p-53; }
   // One of `count` items, Zipf 0.99, with the busy ones scattered over the range.
   uint64_t skewed(uint64_t count) {

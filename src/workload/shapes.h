@@ -19,6 +19,7 @@ struct FreightPart {
 
 std::unique_ptr<Workload> make_freight(Parameters parameters);
 std::unique_ptr<Workload> make_freight_part(FreightPart part);
+std::unique_ptr<Workload> make_manifests(Parameters parameters);
 std::unique_ptr<Workload> make_voyages(Parameters parameters);
 std::unique_ptr<Workload> make_dispatch(Parameters parameters);
 std::unique_ptr<Workload> make_uniform(Parameters parameters);

@@ -13,6 +13,7 @@ struct Shape {
 };
 
 constexpr auto kShapes = std::to_array<Shape>({{"freight", make_freight},
+                                               {"manifests", make_manifests},
                                                {"voyages", make_voyages},
                                                {"dispatch", make_dispatch},
                                                {"uniform", make_uniform},

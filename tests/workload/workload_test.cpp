@@ -29,6 +29,11 @@ TEST(Workload, FreightIsTheReferenceTrace) {
             "1516f893501d8b2b8ed4608faaaf28326893d6024709b8fed9329d1d1bc4495d");
 }
 
+TEST(Workload, ManifestsIsTheReferenceTrace) {
+  EXPECT_EQ(trace_hash("manifests", {.seed = 7, .size_mb = 2}, 20'000),
+            "9b67e22f49edef854a5dd3d8e324cf729ddbad044160d221cbe6a3f9b5fc7ef3");
+}
+
 TEST(Workload, EveryShapeDependsOnItsSeedAlone) {
   for (const std::string_view name : names()) {
     const std::string first = trace_hash(name, {.seed = 1, .size_mb = 1}, 100);
