@@ -5,6 +5,7 @@
 #include "bench/private_network.h"
 #include "bench/scenarios/scenarios.h"
 #include "io/cores.h"
+#include "io/local_path.h"
 
 namespace tidemark::bench {
 namespace {
@@ -26,6 +27,8 @@ class Scenario {
     } else if constexpr (std::is_arithmetic_v<Value>) {
       app_->add_option(name, options_.*member, help)
           ->check(CLI::Validator(CLI::NonNegativeNumber).description(""));
+    } else if constexpr (std::is_same_v<Value, std::filesystem::path>) {
+      app_->add_option(name, options_.*member, help)->check(url_problem);
     } else {
       app_->add_option(name, options_.*member, help);
     }
@@ -100,8 +103,10 @@ class Scenario {
     add("--follower", options_.given_followers, "Its running followers, as ADDR or GROUP=ADDR");
     add("--primary-fleet", options_.primary_fleet,
         "Its fleet address, for followers that the benchmark starts");
-    add("--token-file", options_.token_file, "Their token")->check(CLI::ExistingFile);
-    add("--password-file", options_.password_file, "The running nodes' password")->check(CLI::ExistingFile);
+    add("--token-file", options_.token_file, "Their token")->check(url_problem)->check(CLI::ExistingFile);
+    add("--password-file", options_.password_file, "The running nodes' password")
+        ->check(url_problem)
+        ->check(CLI::ExistingFile);
     app_->add_flag("--loaded", options_.loaded, "It holds this workload's load already")->needs(primary);
     add("--skip", options_.skip, "And this many commits of the run");
     return *this;

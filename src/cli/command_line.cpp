@@ -24,6 +24,7 @@ std::pair<App&, Command&> add_command(App& parent, const std::string& name, void
   app.add_option_function<std::string>(
          "--config", [&app](const std::string& path) { apply_config(app, path); },
          "A TOML file of options; the command line wins")
+      ->check(url_problem)
       ->type_name("FILE");
   return {app, *command};
 }
@@ -141,7 +142,11 @@ void add_node_commands(App& root) {
         options.insert(options.end(), {name, value});
       };
       Option* option = app.add_option_function<std::string>(name, pass_on, "Passed to every node");
-      if (name == "--cache-mb") option->transform(as_decimal)->type_name("N");
+      if (name == "--cache-mb") {
+        option->transform(as_decimal)->type_name("N");
+      } else {
+        option->check(url_problem)->type_name("FILE");
+      }
     }
   }
   {

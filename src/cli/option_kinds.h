@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "io/environment.h"
+#include "io/local_path.h"
 
 namespace tidemark::cli {
 
@@ -133,7 +134,7 @@ inline Option* add_path(App& app, const std::string& name, const char* kind, Pat
     if (text.empty()) throw CLI::ValidationError(name, "the path is empty");
     path = text;
   };
-  return app.add_option_function<std::string>(name, set, help)->type_name(kind);
+  return app.add_option_function<std::string>(name, set, help)->check(url_problem)->type_name(kind);
 }
 
 // Each use takes so many words, as they were typed: CLI11 would read lists into brackets and braces.

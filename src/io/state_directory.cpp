@@ -2,12 +2,16 @@
 
 #include <cstdlib>
 
+#include "io/local_path.h"
+
 namespace tidemark {
 namespace {
 
 std::string variable(const char* name) {
   const char* value = secure_getenv(name);
-  return value != nullptr ? value : "";
+  if (value == nullptr) return "";
+  refuse_url(name, value);
+  return value;
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "io/executor.h"
 #include "io/forks.h"
+#include "io/local_path.h"
 #include "io/memory_limit.h"
 #include "io/posix_disk.h"
 #include "io/state_directory.h"
@@ -60,6 +61,8 @@ class OwnedStore {
  public:
   OwnedStore(const Path& directory, const DatabaseOptions& options) {
     if (directory.empty()) fail(Code::kInvalid, "the database's directory has no name");
+    refuse_url("the database's directory", directory);
+    refuse_url("the state directory", options.state_directory);
     local_ = std::make_unique<LocalStore>(
         directory,
         LocalStoreOptions{

@@ -152,6 +152,41 @@ def test_no_option_takes_an_empty_value_for_the_next_word_or_for_true(lab):
                 assert "cannot read missing.toml" in said, (command, name)
 
 
+def refuses_url(lab, *words, **options):
+    said = lab.run(*words, expect=None, timeout=60, **options)
+    return said.returncode != 0 and "rclone" in said.stderr and "secret" not in said.stderr
+
+
+def test_every_path_refuses_a_url(lab):
+    url = "s3://me:secret@bucket/north"
+    paths = [(command, name) for command, name, kind in options_of(lab) if kind in ("FILE", "DIR")]
+    assert (("cluster",), "--tls-key") in paths and (("restore",), "--from") in paths
+    for command, name in paths:
+        assert refuses_url(lab, *command, name, url), (command, name)
+        if name != "--config" and command != ("followers",):
+            (lab.directory / "url.toml").write_text(f"{name[2:]} = '{url}'")
+            assert refuses_url(lab, *command, "--config", "url.toml"), (command, name)
+    for words in (
+        *("init", "primary", "follower", "cluster", "verify", "compact", "restore", "promote"),
+        *("group dissolve", "bench commits --dir", "delta make ADDR ticket"),
+        *(f"{name} ADDR" for name in ("archive", "backup", "import", "export", "diff")),
+        *(f"delta {name} ADDR" for name in ("ticket", "make", "apply")),
+    ):
+        assert refuses_url(lab, *words.replace("ADDR", free_address()).split(), url), words
+    (lab.directory / "url.toml").write_text(f"[[follower]]\ndir = '{url}'")
+    assert refuses_url(lab, "followers", "--config", "url.toml")
+    assert refuses_url(lab, "init", "db", env={"STATE_DIRECTORY": url})
+    for other in "GS://bucket", "file:///srv/db", "git+ssh://host/db", "s3:/bucket", "me@host:/srv/db":
+        assert refuses_url(lab, "init", other), other
+    assert not list(lab.directory.glob("*:"))
+
+
+def test_a_local_path_may_have_colons(lab):
+    for path in "./s3://bucket", "db-12:00", "at-12:00/db":
+        lab.run("init", path, "--state-dir", "state")
+        assert (lab.directory / path / "data").exists()
+
+
 def test_every_number_is_decimal_and_none_is_empty(lab):
     numbers = [(command, name) for command, name, kind in options_of(lab) if kind.split(":")[0] == "N"]
     assert len(numbers) > 20

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "io/environment.h"
+#include "io/local_path.h"
 #include "io/state_directory.h"
 
 namespace tidemark::cli {
@@ -33,7 +34,9 @@ constexpr size_t kWriteBackBytes = size_t{8} << 20;
 
 Path from_environment(const char* name) {
   const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
+  if (value == nullptr) return "";
+  refuse_url(name, value);
+  return value;
 }
 
 std::set<int>& inherited_descriptors() {
