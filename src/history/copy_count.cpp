@@ -116,4 +116,17 @@ std::map<Path, uint64_t> FarCount::by_folder() const {
 
 void FarCount::write(uint64_t count) const { write_each(disk, places(*this), count); }
 
+void refresh_notes(Disk& disk, const Path& witness, const Path& directory, const WitnessRecord& record) {
+  std::set<Path> notes = places(disk, witness, directory);
+  for (const auto of : {FarCount::Of::kCopies, FarCount::Of::kVacancy, FarCount::Of::kVersion})
+    notes.merge(places({disk, witness, directory, record, of}));
+  for (const Path& note : notes) {
+    try {
+      if (disk.exists(note)) disk.let_all_read(note);
+    } catch (const Error&) {
+      continue;  // it is another user's, or on a read-only mount
+    }
+  }
+}
+
 }  // namespace tidemark

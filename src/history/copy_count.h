@@ -43,4 +43,8 @@ struct FarCount {
   void write(uint64_t count) const;
 };
 
+// Dates this node's notes ahead again, wherever it can, if a reader or an older release has let them age.
+// That moves their time of change, so only a witness that none of them supersedes may do it.
+void refresh_notes(Disk& disk, const Path& witness, const Path& directory, const WitnessRecord& record);
+
 }  // namespace tidemark

@@ -259,6 +259,8 @@ void WitnessFile::load(const Path& file, const Path& last_ran_at) {
   }
   if (newest && record_ != newest->record && !file_->raise_tally(reached) && !copied)
     write(*record_, last_.canary);
+  if (newest && !copied && !newest->record.copied && newest->copies == last_.copies)
+    refresh_notes(disk_, path_, directory_, newest->record);
   if (!copied) return;
 
   log_->warn("{} was copied or put back while its node was stopped, so it may be an old one", file.string());

@@ -18,6 +18,7 @@
 #include "io/file_guard.h"
 #include "io/file_marks.h"
 #include "io/forks.h"
+#include "io/note_times.h"
 #include "io/prefetcher.h"
 #include "io/residency.h"
 
@@ -290,18 +291,15 @@ class PosixDisk final : public Disk {
   uint64_t identity(const Path& path) override { return identity_of(path); }
 
   void let_all_read(const Path& path) override {
-    if (::chmod(path.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH) != 0) fail_to("set the mode of", path);
-    // Such a note may lie in /var/tmp, which is cleared of files that seem old.
-    constexpr time_t kYear2100 = 4'102'444'800;
-    const std::array<timespec, 2> times{{{.tv_sec = kYear2100}, {.tv_sec = kYear2100}}};
-    if (::utimensat(AT_FDCWD, path.c_str(), times.data(), 0) != 0) fail_to("set the times of", path);
-    // A sync of the data alone would leave both out.
-    const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-    if (file < 0) fail_to("open", path);
-    const int error = ::fsync(file) == 0 ? 0 : errno;
-    ::close(file);
-    errno = error;
-    if (error != 0) fail_to("sync", path);
+    if (is_dated_ahead(path)) return;
+    // Others can write to its folder, and could have put a link or a pipe there.
+    const Descriptor file = open_descriptor(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+    if (file.get() < 0) fail_to("open", path);
+    if (::fchmod(file.get(), S_IRUSR | S_IWUSR | S_IRGRP | S_IROTH) != 0) fail_to("set the mode of", path);
+    freeze_access_time(file.get());
+    if (!date_ahead(path)) fail_to("set the times of", path);
+    // A sync of the data alone would leave all that out.
+    if (::fsync(file.get()) != 0) fail_to("sync", path);
   }
 
   std::vector<std::string> list(const Path& directory) override {
@@ -364,8 +362,10 @@ class PosixDisk final : public Disk {
     const std::string link = kSharedMemory + name;
     const std::string next = link + ".new";
     const auto make = [&] { return ::symlink(words.c_str(), next.c_str()) == 0; };
-    if ((make() || (::unlink(next.c_str()) == 0 && make())) && ::rename(next.c_str(), link.c_str()) == 0)
+    if ((make() || (::unlink(next.c_str()) == 0 && make())) && ::rename(next.c_str(), link.c_str()) == 0) {
+      date_ahead(link);
       return true;
+    }
     ::unlink(link.c_str());
     return false;
   }
