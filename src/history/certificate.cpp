@@ -21,23 +21,50 @@ const ASN1_OBJECT* slice_oid() {
   return oid;
 }
 
-bool add_slice(X509* certificate, const Slice& slice) {
-  const std::string bytes = std::string(bytes_of(slice.id())) + slice.name();
+// Likewise. Its value is each prefix, after its length as a varint.
+const ASN1_OBJECT* write_prefixes_oid() {
+  static OpensslWork work("name a token's write prefixes");
+  static const ASN1_OBJECT* const oid =
+      work.make([] { return OBJ_txt2obj("2.25.320822150261838799632156076179635376034", 1); });
+  return oid;
+}
+
+bool add_extension(X509* certificate, const ASN1_OBJECT* oid, bool critical, Bytes bytes) {
   const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> value(ASN1_OCTET_STRING_new());
   if (!value || ASN1_OCTET_STRING_set(value.get(), unsigned_data(bytes), static_cast<int>(bytes.size())) != 1)
     return false;
   const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
-      X509_EXTENSION_create_by_OBJ(nullptr, slice_oid(), /*crit=*/1, value.get()));
+      X509_EXTENSION_create_by_OBJ(nullptr, oid, critical ? 1 : 0, value.get()));
   return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
 }
 
+bool add_slice(X509* certificate, const Slice& slice) {
+  return add_extension(certificate, slice_oid(), /*critical=*/true,
+                       std::string(bytes_of(slice.id())) + slice.name());
+}
+
+bool add_write_prefixes(X509* certificate, std::span<const std::string> prefixes) {
+  std::string bytes;
+  for (const std::string& prefix : prefixes) put_sized(bytes, prefix);
+  return add_extension(certificate, write_prefixes_oid(), /*critical=*/false, bytes);
+}
+
 // Empty if it has none.
-Bytes slice_extension(const X509* certificate) {
-  const int place = X509_get_ext_by_OBJ(certificate, slice_oid(), -1);
+Bytes extension_of(const X509* certificate, const ASN1_OBJECT* oid) {
+  const int place = X509_get_ext_by_OBJ(certificate, oid, -1);
   if (place < 0) return {};
   const ASN1_OCTET_STRING* value = X509_EXTENSION_get_data(X509_get_ext(certificate, place));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
           static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
+// A list that cannot be read grants nothing.
+std::vector<std::string> write_prefixes_in(Bytes extension) try {
+  std::vector<std::string> prefixes;
+  for (ByteReader reader(extension); !reader.done();) prefixes.emplace_back(reader.sized());
+  return prefixes;
+} catch (const Error&) {
+  return {};
 }
 
 SliceId slice_id_in(Bytes extension) {
@@ -85,7 +112,8 @@ bool set_name(X509_NAME* field, std::string_view name) {
 }
 
 OwnedCertificate certify(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority,
-                         const char* constraints, const Slice* slice = nullptr) {
+                         const char* constraints, const Slice* slice = nullptr,
+                         std::span<const std::string> write_prefixes = {}) {
   static OpensslWork work("sign a token");
   OwnedCertificate owned;
   work.insist([&] {
@@ -102,6 +130,7 @@ OwnedCertificate certify(std::string_view name, uint64_t id, EVP_PKEY* holder, E
            ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), "99991231235959Z") == 1 &&
            X509_set_pubkey(certificate, holder) == 1 && X509_add_ext(certificate, extension.get(), -1) == 1 &&
            (slice == nullptr || add_slice(certificate, *slice)) &&
+           (write_prefixes.empty() || add_write_prefixes(certificate, write_prefixes)) &&
            X509_sign(certificate, authority, nullptr) > 0;
   });
   return owned;
@@ -186,8 +215,8 @@ OwnedCertificate authority_certificate(EVP_PKEY* authority) {
 }
 
 OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority,
-                                   const Slice* slice) {
-  return certify(name, id, holder, authority, "critical,CA:FALSE", slice);
+                                   const Slice* slice, std::span<const std::string> write_prefixes) {
+  return certify(name, id, holder, authority, "critical,CA:FALSE", slice, write_prefixes);
 }
 
 bool is_limited_only_by_slice(const X509* certificate) {
@@ -197,16 +226,19 @@ bool is_limited_only_by_slice(const X509* certificate) {
         OBJ_cmp(X509_EXTENSION_get_object(extension), slice_oid()) != 0)
       return false;
   }
-  return slice_id_in(slice_extension(certificate)) != kWholeDatabase;
+  return slice_id_in(extension_of(certificate, slice_oid())) != kWholeDatabase;
 }
 
 Identity identity_of(const X509* certificate, const PublicKey& database_key) {
-  if (public_key_of(X509_get0_pubkey(certificate)) == database_key) return {"primary", 0, true};
+  const PublicKey key = public_key_of(X509_get0_pubkey(certificate));
+  if (key == database_key) return {.name = "primary", .is_primary = true, .key = key};
   std::array<char, 128> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
-  Identity identity{name.data()};
+  Identity identity{.name = name.data(),
+                    .write_prefixes = write_prefixes_in(extension_of(certificate, write_prefixes_oid())),
+                    .key = key};
   ASN1_INTEGER_get_uint64(&identity.token_id, X509_get0_serialNumber(certificate));
-  const Bytes slice = slice_extension(certificate);
+  const Bytes slice = extension_of(certificate, slice_oid());
   identity.slice = slice_id_in(slice);
   if (identity.slice != kWholeDatabase) identity.slice_name = slice.substr(sizeof(SliceId));
   return identity;

@@ -26,9 +26,11 @@ OwnedCertificate certificate_from_pem(Bytes text, const PublicKey& issuer);
 // Signed by itself, and the same every time for one key.
 OwnedCertificate authority_certificate(EVP_PKEY* authority);
 // It cannot sign other certificates. A slice goes in a critical extension, so that a release which would
-// send its holder everything refuses the certificate.
+// send its holder everything refuses the certificate. Write prefixes go in one that is not critical: a
+// release that does not know it lets nobody write, and can still feed the holder.
 OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority,
-                                   const Slice* slice = nullptr);
+                                   const Slice* slice = nullptr,
+                                   std::span<const std::string> write_prefixes = {});
 // Whether it names a slice, and has no other critical extension that OpenSSL does not know.
 bool is_limited_only_by_slice(const X509* certificate);
 // The certificate must have been checked against the database's key.

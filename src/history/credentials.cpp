@@ -4,6 +4,7 @@
 
 #include "history/certificate.h"
 #include "history/slice.h"
+#include "page/geometry.h"
 
 namespace tidemark {
 namespace {
@@ -44,6 +45,18 @@ Token assemble(const X509* certificate, const X509* authority, const EVP_PKEY* k
                std::string_view format = kFileFormat) {
   return Token::parse(fmt::format("{}{} Keep it secret.\n{}{}{}", kTokenTitle, format, to_pem(certificate),
                                   to_pem(authority), to_pem(key)));
+}
+
+void require_valid_prefixes(std::span<const std::string> prefixes) {
+  size_t bytes = 0;
+  for (const std::string& prefix : prefixes) {
+    if (prefix.size() > kMaxKeyBytes) fail(Code::kInvalid, "a prefix has at most {} bytes", kMaxKeyBytes);
+    bytes += prefix.size();
+  }
+  if (prefixes.size() > kMostWritePrefixes || bytes > kMostWritePrefixBytes) {
+    fail(Code::kInvalid, "a token may write under at most {} prefixes, of {} bytes in all",
+         kMostWritePrefixes, kMostWritePrefixBytes);
+  }
 }
 
 void put_entry(std::string& out, std::string_view name, const Signature& signature) {
@@ -118,12 +131,14 @@ Signature PrimaryKey::sign(std::string_view purpose, Bytes message) const {
   return ed25519::sign(secret_, public_key_.bytes, signed_text(purpose, message));
 }
 
-Token PrimaryKey::issue(std::string_view name, Random& random, const Slice* slice) const {
+Token PrimaryKey::issue(std::string_view name, Random& random, const Slice* slice,
+                        std::span<const std::string> write_prefixes) const {
   require_valid_name(name);
+  require_valid_prefixes(write_prefixes);
   const OwnedKey authority = key_from_secret(secret_);
   const OwnedKey holder = key_from_secret(random.next<Secret>());
   const uint64_t id = 2 + (random.next() >> 12);  // the authority's is 1, and JSON holds 53 bits
-  return assemble(token_certificate(name, id, holder.get(), authority.get(), slice).get(),
+  return assemble(token_certificate(name, id, holder.get(), authority.get(), slice, write_prefixes).get(),
                   authority_certificate(authority.get()).get(), holder.get(),
                   slice == nullptr ? kFileFormat : kSliceTokenFormat);
 }

@@ -26,6 +26,9 @@ struct PublicKey {
 };
 
 constexpr size_t kLongestTokenName = 64;
+// They keep a certificate within the 4 KiB that every release takes in a handshake.
+constexpr size_t kMostWritePrefixes = 64;
+constexpr size_t kMostWritePrefixBytes = 2048;  // of all together
 
 class Slice;
 
@@ -39,6 +42,9 @@ struct Identity {
   bool is_primary = false;  // it holds the primary's key itself, which no token can claim
   uint64_t slice = 0;       // the id of the slice that is all it may hold, or 0 for the whole database
   std::string slice_name;
+  // It may forward writes to the keys that begin with one of these, and to no others.
+  std::vector<std::string> write_prefixes;
+  PublicKey key;  // of which it has the private half
 };
 
 // The content of a token file: a certificate from the primary, its private key, and the database's key.
@@ -79,7 +85,9 @@ class PrimaryKey {
   [[nodiscard]] Signature sign(std::string_view purpose, Bytes message) const;
 
   // Throws as require_valid_name(). With a slice, the token is good for nothing else.
-  [[nodiscard]] Token issue(std::string_view name, Random& random, const Slice* slice = nullptr) const;
+  // Throws kInvalid for prefixes beyond the limits. An empty one stands for every key.
+  [[nodiscard]] Token issue(std::string_view name, Random& random, const Slice* slice = nullptr,
+                            std::span<const std::string> write_prefixes = {}) const;
   // What the primary itself shows on fleet links. It holds this key, so it is never written anywhere.
   [[nodiscard]] Token own_token() const;
 

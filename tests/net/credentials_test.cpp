@@ -38,6 +38,25 @@ TEST_F(CredentialsTest, ATokenNamesItsHolderAndItsDatabase) {
   for (const char* name : {"", "two words", "line\n"}) EXPECT_THROW((void)key.issue(name, random), Error);
 }
 
+TEST_F(CredentialsTest, ATokenHasOnlyTheWritePrefixesThatItWasGiven) {
+  EXPECT_THAT(token.identity().write_prefixes, testing::IsEmpty());
+  for (const std::vector<std::string>& prefixes :
+       {std::vector<std::string>{"booking/", std::string("\0\xff", 2)}, std::vector<std::string>{""}}) {
+    const Token writer = Token::parse(key.issue("depot", random, nullptr, prefixes).text());
+    EXPECT_EQ(writer.identity().write_prefixes, prefixes);
+    const auto signer = signer_of(writer.attest("ticket", "abc"), "ticket", "abc", key.public_key());
+    EXPECT_EQ(signer.value().write_prefixes, prefixes);
+  }
+}
+
+TEST_F(CredentialsTest, RefusesWritePrefixesBeyondTheLimits) {
+  for (const auto& [count, size] : {std::pair<size_t, size_t>{65, 1}, {1, 1025}, {3, 683}}) {
+    const std::vector prefixes(count, std::string(size, 'k'));
+    EXPECT_THAT([&] { (void)key.issue("depot", random, nullptr, prefixes); },
+                ThrowsMessage<Error>(HasSubstr("at most")));
+  }
+}
+
 TEST_F(CredentialsTest, ReadsFilesAsEditorsSaveThem) {
   const auto resaved = [](const std::string& text) {
     return "\xef\xbb\xbf\r\n" +

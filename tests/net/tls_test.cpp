@@ -144,6 +144,22 @@ TEST(Tls, ATokenCannotMintTokensOrPoseAsThePrimary) {
   EXPECT_EQ(rig.accepted[0].link->peer().name, "aurora");
 }
 
+TEST(Tls, ALinkProvesTheWritePrefixesOfTheLargestToken) {
+  NetworkRig rig(true);
+  std::vector<std::string> prefixes;
+  while (prefixes.size() < kMostWritePrefixes)
+    prefixes.push_back(rig.world.random.bytes(kMostWritePrefixBytes / kMostWritePrefixes));
+  const Slice slice(1, 1, std::string(kLongestSliceName, 's'), {});
+  const Token token = rig.key.issue(std::string(kLongestTokenName, 'n'), rig.world.random, &slice, prefixes);
+  asio::io_context io;
+  asio::ssl::context tls(make_tls_context(token).release());
+  asio::ssl::stream<Tcp::socket> stream(connect_to(io, rig.listener->address()), tls);
+  stream.handshake(asio::ssl::stream_base::client);
+  ASSERT_TRUE(rig.run_until([&] { return !rig.accepted.empty(); }));
+  EXPECT_EQ(rig.accepted[0].link->peer().write_prefixes, prefixes);
+  EXPECT_EQ(rig.accepted[0].link->peer().key, token.identity().key);
+}
+
 TEST(Tls, AnOversizedMessageClosesTheLinkAtOnce) {
   NetworkRig rig(true);
   asio::io_context io;
