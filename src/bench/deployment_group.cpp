@@ -14,9 +14,7 @@ size_t ready_members(const Endpoint& member) try {
   if (!status.as_object().contains("members")) fail(Code::kInvalid, "{} is in no group", member.name);
   if (status.at("role") != "primary") return 0;
   return std::ranges::count_if(status.at("members").as_array(), [](const auto& row) {
-    const auto* in_step = row.as_object().if_contains("in_step");  // not in release 0.4.0
-    return row.at("counts") == true && row.at("reachable") == true &&
-           (in_step == nullptr || *in_step == true);
+    return row.at("counts") == true && row.at("reachable") == true && row.at("in_step") == true;
   });
 } catch (const Error& error) {
   // It may be starting, or closing its connections as it steps down.

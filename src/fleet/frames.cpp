@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <concepts>
 #include <limits>
-#include <ranges>
 
 #include "fleet/context.h"
-#include "fleet/frame_layout.h"
 #include "fleet/squeeze.h"
 
 namespace tidemark {
@@ -16,29 +14,13 @@ constexpr uint64_t kGreetingLayout = 1;
 constexpr size_t kMostAddresses = 256;
 constexpr size_t kMostWordsBytes = size_t{16} << 10;
 constexpr size_t kStalledBytes = size_t{1} << 20;
-// A frame's first byte is its kind and its layout.
+// A frame's first byte has its kind, below two bits that tell 0.5.0 that it has every field. That release
+// sets them otherwise in some frames, but sends every field too.
 constexpr uint8_t kKindMask = 0x3f;
-constexpr uint8_t kLayoutOf0_3 = 0xc0;
-constexpr uint8_t kLayoutOf0_4 = 0x80;
-constexpr uint8_t kLayoutOf0_5 = 0x40;
-constexpr size_t kKindsOf0_3 = 36;
-constexpr size_t kKindsOf0_4 = 46;
+constexpr uint8_t kLayout = 0x40;
 // Another frame follows, compressed. The only higher kind is a group's greeting.
 constexpr size_t kSqueezed = 62;
 static_assert(std::variant_size_v<Frame> <= kSqueezed);
-
-PeerRelease first_with_kind(size_t kind) {
-  return kind < kKindsOf0_3   ? PeerRelease::k0_3
-         : kind < kKindsOf0_4 ? PeerRelease::k0_4
-                              : PeerRelease::kCurrent;
-}
-
-PeerRelease layout_of(uint8_t first_byte) {
-  const unsigned layout = first_byte & ~kKindMask;
-  return layout == kLayoutOf0_5   ? PeerRelease::kCurrent
-         : layout == kLayoutOf0_4 ? PeerRelease::k0_4
-                                  : PeerRelease::k0_3;
-}
 
 // The fields of each record, in the order sent.
 template <class T, class U>
@@ -54,30 +36,34 @@ auto fields(Is<LinkFigures> auto& v) {
 }
 auto fields(Is<FollowerRow> auto& v) {
   return std::tie(v.name, v.token, v.source, v.relay, v.state, v.depth, v.lag_ms, v.last_contact_ms,
-                  v.bytes_received, v.bytes_sent, v.transfer);
+                  v.bytes_received, v.bytes_sent, v.transfer, v.pace_ms, v.moved, v.release,
+                  v.free_disk_bytes, v.month_bytes, v.slice, v.budget_spent);
 }
 auto fields(Is<FollowerReport> auto& v) {
-  // The tag is in a field that earlier releases pass on, and do not read.
-  // A node of 0.3.0 sends and expects these.
+  // Release 0.5.0 sends and expects these.
   using Unused = std::tuple<ListRevision, bool, std::optional<Point>, std::optional<Version>>;
   return std::tuple_cat(std::tie(v.row, v.progress, v.parent, v.capacity, v.children, v.progress.tag,
                                  v.round_trip_ms, v.quiet_ms, v.run, v.row.link, v.anchored),
-                        Unused());
+                        Unused(), std::tie(v.feeds_slices, v.takes_patches, v.slice_id));
 }
 auto fields(Is<Hello> auto& v) {
   return std::tie(v.protocol, v.run, v.follower, v.approach, v.patient, v.avoid, v.pace_ms,
-                  v.max_bytes_per_second, v.ask, v.question, v.list_held, v.cache_bytes);
+                  v.max_bytes_per_second, v.ask, v.question, v.list_held, v.cache_bytes, v.revoked, v.credit);
 }
 auto fields(Is<Refusal> auto& v) { return std::tie(v.code, v.reason, v.position); }
-auto fields(Is<Welcome> auto& v) { return std::tie(v.protocol, v.name); }
+auto fields(Is<Welcome> auto& v) { return std::tie(v.protocol, v.name, v.revoked); }
 auto fields(Is<Redirect> auto& v) { return std::tie(v.addresses); }
 auto fields(Is<Move> auto& v) { return std::tie(v.follower, v.advice); }
 auto fields(Is<Rest> auto& v) { return std::tie(v.offer, v.chunk, v.byte, v.or_nothing); }
 auto fields(Is<LeftoverPrint> auto& v) { return std::tie(v.size, v.tail, v.checksums); }
-auto fields(Is<Ask> auto& v) { return std::tie(v.serial, v.want, v.held, v.fresh); }
+auto fields(Is<Ask> auto& v) {
+  return std::tie(v.serial, v.want, v.held, v.fresh, v.rest, v.cold, v.leftover);
+}
 auto fields(Is<Answer> auto& v) { return std::tie(v.serial, v.position); }
-auto fields(Is<NewLimits> auto& v) { return std::tie(v.pace_ms, v.max_bytes_per_second); }
-auto fields(Is<Ack> auto& v) { return std::tie(v.serial, v.received, v.applied, v.round_trip_ms); }
+auto fields(Is<NewLimits> auto& v) { return std::tie(v.pace_ms, v.max_bytes_per_second, v.credit); }
+auto fields(Is<Ack> auto& v) {
+  return std::tie(v.serial, v.received, v.applied, v.round_trip_ms, v.filed, v.cold, v.patches_from);
+}
 auto fields(Is<ReportDate> auto& v) { return std::tie(v.made_ms, v.pulse_stamp, v.pulse_read_ms); }
 auto fields(Is<ListNews> auto& v) { return std::tie(v.list, v.heard_unix_ms, v.lag_ms); }
 auto fields(Is<Report> auto& v) { return std::tie(v.followers, v.date); }
@@ -87,16 +73,18 @@ auto fields(Is<Dating> auto& v) { return std::tie(v.heartbeat); }
 auto fields(Is<Question> auto& v) { return std::tie(v.evidence, v.challenge); }
 auto fields(Is<Pulse> auto& v) {
   return std::tie(v.heartbeat, v.path, v.follow_state, v.hurry, v.round_trip_ms, v.clones, v.trouble, v.stamp,
-                  v.list_news);
+                  v.list_news, v.signs_slices, v.slice_number, v.check_gap_ms);
 }
 auto fields(Is<NewLineage> auto& v) { return std::tie(v.lineage); }
 auto fields(Is<Step> auto& v) { return std::tie(v.base, v.target, v.chunks); }
 auto fields(Is<SignedPatches> auto& v) { return std::tie(v.packed, v.signature); }
 auto fields(Is<StepPatches> auto& v) { return std::tie(v.base, v.target, v.patches); }
 auto fields(Is<PatchesToPass> auto& v) { return std::tie(v.passed); }
-auto fields(Is<BodyStart> auto& v) { return std::tie(v.offer, v.first_chunk, v.bytes_before, v.repair); }
+auto fields(Is<BodyStart> auto& v) {
+  return std::tie(v.offer, v.first_chunk, v.bytes_before, v.repair, v.own, v.first_byte);
+}
 auto fields(Is<Piece> auto& v) {
-  return std::tie(v.ends_chunk, v.ends_body, v.permille, v.body_bytes, v.bytes);
+  return std::tie(v.ends_chunk, v.ends_body, v.permille, v.body_bytes, v.bytes, v.reused);
 }
 auto fields(Is<BodyLost> auto& /*v*/) { return std::tie(); }
 auto fields(Is<Waiting> auto& /*v*/) { return std::tie(); }
@@ -113,10 +101,12 @@ auto fields(Is<ListRevision> auto& v) { return std::tie(v.edition, v.serial); }
 auto fields(Is<ListChanges> auto& v) { return std::tie(v.since, v.fleet); }
 auto fields(Is<Partial> auto& v) { return std::tie(v.offer, v.chunks, v.floors); }
 auto fields(Is<CopyRequest> auto& v) {
-  return std::tie(v.serial, v.base, v.held, v.narrow, v.round_trip_ms, v.resumed, v.chunk);
+  return std::tie(v.serial, v.base, v.held, v.narrow, v.round_trip_ms, v.resumed, v.chunk, v.rest,
+                  v.joins_crowds);
 }
 auto fields(Is<CopyStart> auto& v) {
-  return std::tie(v.serial, v.target, v.body_id, v.floor, v.first_chunk, v.bytes_before);
+  return std::tie(v.serial, v.target, v.body_id, v.floor, v.first_chunk, v.bytes_before, v.builds_on,
+                  v.for_a_crowd);
 }
 auto fields(Is<CopyCredit> auto& v) { return std::tie(v.serial, v.until); }
 auto fields(Is<CopyPiece> auto& v) { return std::tie(v.serial, v.piece); }
@@ -131,28 +121,6 @@ auto fields(Is<Part> auto& v) { return std::tie(v.last, v.bytes); }
 auto fields(Is<ParcelManifest> auto& v) { return std::tie(v.names); }
 auto fields(Is<Lacking> auto& v) { return std::tie(v.places); }
 auto fields(Is<Scrap> auto& v) { return std::tie(v.squeezed, v.bytes); }
-
-// The fields that follow those, and that a node of 0.3.0 neither sends nor gets.
-auto added(Is<FollowerReport> auto& v) { return std::tie(v.feeds_slices, v.takes_patches); }
-auto added(Is<BodyStart> auto& v) { return std::tie(v.own, v.first_byte); }
-auto added(Is<Pulse> auto& v) { return std::tie(v.signs_slices); }
-auto added(Is<Ask> auto& v) { return std::tie(v.rest, v.cold); }
-auto added(Is<CopyRequest> auto& v) { return std::tie(v.rest, v.joins_crowds); }
-auto added(Is<CopyStart> auto& v) { return std::tie(v.builds_on, v.for_a_crowd); }
-auto added(Is<Ack> auto& v) { return std::tie(v.filed, v.cold, v.patches_from); }
-auto added(Is<FollowerRow> auto& v) {
-  return std::tie(v.pace_ms, v.moved, v.release, v.free_disk_bytes, v.month_bytes, v.slice);
-}
-
-// And those that follow in turn, which a node of 0.4.0 lacks too.
-auto added_in_0_5(Is<Hello> auto& v) { return std::tie(v.revoked, v.credit); }
-auto added_in_0_5(Is<Ask> auto& v) { return std::tie(v.leftover); }
-auto added_in_0_5(Is<Piece> auto& v) { return std::tie(v.reused); }
-auto added_in_0_5(Is<NewLimits> auto& v) { return std::tie(v.credit); }
-auto added_in_0_5(Is<Welcome> auto& v) { return std::tie(v.revoked); }
-auto added_in_0_5(Is<Pulse> auto& v) { return std::tie(v.slice_number, v.check_gap_ms); }
-auto added_in_0_5(Is<FollowerReport> auto& v) { return std::tie(v.slice_id); }
-auto added_in_0_5(Is<FollowerRow> auto& v) { return std::tie(v.budget_spent); }
 
 template <class T>
 constexpr T kLargest = std::numeric_limits<T>::max();
@@ -177,73 +145,31 @@ template <class T>
 concept SelfCoding = requires(ByteReader& reader) { T::decode(reader); };
 
 template <class T>
-concept HasAdded = requires(T& value) { added(value); };
-template <class T>
-concept HasAddedIn0_5 = requires(T& value) { added_in_0_5(value); };
-
-struct Output {
-  // Whether the reader knows what that release added, which the frame then has.
-  bool takes(PeerRelease release) {
-    if (reader >= release) layout = std::max(layout, release);
-    return reader >= release;
-  }
-
-  std::string bytes;
-  PeerRelease reader;
-  PeerRelease layout;
-};
-
-struct Input : ByteReader {
-  using ByteReader::ByteReader;
-  PeerRelease layout = PeerRelease::k0_3;
-};
-
-template <class T>
-void put(Output& out, const T& value) {
+void put(std::string& out, const T& value) {
   if constexpr (Number<T>) {
-    put_varint(out.bytes, static_cast<uint64_t>(value));
+    put_varint(out, static_cast<uint64_t>(value));
   } else if constexpr (Is<T, std::string>) {
-    put_sized(out.bytes, value);
+    put_sized(out, value);
   } else if constexpr (Is<T, Digest> || Is<T, Signature>) {
-    put_fixed(out.bytes, value);
+    put_fixed(out, value);
   } else if constexpr (Optional<T>) {
     put(out, value.has_value());
     if (value) put(out, *value);
-  } else if constexpr (Is<T, std::vector<SignedHeader>>) {
-    // A relay passes on its followers' evidence, and a node of 0.3.0 would end the link at a slice's header.
-    const auto is_sent = [&](const SignedHeader& header) {
-      return !header.slice_hash || out.takes(PeerRelease::k0_4);
-    };
-    put(out, std::ranges::count_if(value, is_sent));
-    for (const SignedHeader& header : value | std::views::filter(is_sent)) put(out, header);
   } else if constexpr (List<T>) {
     put(out, value.size());
     for (const auto& item : value) put(out, item);
   } else if constexpr (SelfCoding<T>) {
-    value.encode(out.bytes);
+    value.encode(out);
   } else {
-    const auto put_each = [&](const auto&... field) { (put(out, field), ...); };
-    std::apply(put_each, fields(value));
-    if constexpr (HasAdded<T>) {
-      if (out.takes(PeerRelease::k0_4)) std::apply(put_each, added(value));
-    }
-    if constexpr (HasAddedIn0_5<T>) {
-      if (out.takes(PeerRelease::kCurrent)) std::apply(put_each, added_in_0_5(value));
-    }
-    if constexpr (Is<T, ListChanges>) {
-      if (out.takes(PeerRelease::kCurrent)) value.fleet.list.encode_slices(out.bytes);
-    }
+    std::apply([&](const auto&... field) { (put(out, field), ...); }, fields(value));
+    if constexpr (Is<T, ListChanges>) value.fleet.list.encode_slices(out);
   }
 }
 
-Message put_frame(const Frame& frame, PeerRelease reader) {
-  Output out{std::string(1, '\0'), reader, first_with_kind(frame.index())};
+Message put_frame(const Frame& frame) {
+  std::string out(1, static_cast<char>(frame.index() | kLayout));
   std::visit([&](const auto& record) { put(out, record); }, frame);
-  const uint8_t layout = out.layout == PeerRelease::kCurrent ? kLayoutOf0_5
-                         : out.layout == PeerRelease::k0_4   ? kLayoutOf0_4
-                                                             : kLayoutOf0_3;
-  out.bytes.front() = static_cast<char>(frame.index() | layout);
-  return std::make_shared<const std::string>(std::move(out.bytes));
+  return std::make_shared<const std::string>(std::move(out));
 }
 
 uint64_t get_up_to(ByteReader& reader, uint64_t largest) {
@@ -293,7 +219,7 @@ void check_name(const std::string& name) {
 }
 
 template <class T>
-void get(Input& reader, T& value) {
+void get(ByteReader& reader, T& value) {
   if constexpr (Number<T>) {
     value = static_cast<T>(get_up_to(reader, static_cast<uint64_t>(kLargest<T>)));
   } else if constexpr (Is<T, std::string>) {
@@ -310,17 +236,8 @@ void get(Input& reader, T& value) {
     if constexpr (Is<T, Challenge>) check_name(value.name);
     if constexpr (Is<T, KnownFleet>) bound(value.primaries);
   } else {
-    const auto get_each = [&](auto&&... field) { (get(reader, field), ...); };
-    std::apply(get_each, fields(value));
-    if constexpr (HasAdded<T>) {
-      if (reader.layout >= PeerRelease::k0_4) std::apply(get_each, added(value));
-    }
-    if constexpr (HasAddedIn0_5<T>) {
-      if (reader.layout == PeerRelease::kCurrent) std::apply(get_each, added_in_0_5(value));
-    }
-    if constexpr (Is<T, ListChanges>) {
-      if (reader.layout == PeerRelease::kCurrent) value.fleet.list.decode_slices(reader);
-    }
+    std::apply([&](auto&&... field) { (get(reader, field), ...); }, fields(value));
+    if constexpr (Is<T, ListChanges>) value.fleet.list.decode_slices(reader);
     if constexpr (Is<T, FollowerReport>) complete(value);
     if constexpr (Is<T, LinkFigures>)
       value.congestion_control = plain_text(value.congestion_control.substr(0, 16));
@@ -337,7 +254,7 @@ void get(Input& reader, T& value) {
 }
 
 template <size_t Kind = 0>
-Frame get_frame(Input& reader, size_t kind) {
+Frame get_frame(ByteReader& reader, size_t kind) {
   if constexpr (Kind == std::variant_size_v<Frame>) {
     fail(Code::kCorrupt, "a fleet frame is of the unknown kind {}", kind);
   } else {
@@ -367,22 +284,20 @@ Protocol Protocol::decode(ByteReader& reader) {
 }
 
 Message encode_frame(const Frame& frame) {
-  Message plain = put_frame(frame, PeerRelease::kCurrent);
+  Message plain = put_frame(frame);
   const bool repeats_itself = is_one_of<Hello, Ask, Answer, BodyStart, NewLineage, CopyRequest, CopyStart,
                                         ListChanges, SliceNews, PrintRequest>(plain);
   const std::optional<std::string> squeezed = repeats_itself ? squeeze(*plain) : std::nullopt;
   if (!squeezed) return plain;
-  return std::make_shared<const std::string>(static_cast<char>(kSqueezed | kLayoutOf0_5) + *squeezed);
+  return std::make_shared<const std::string>(static_cast<char>(kSqueezed | kLayout) + *squeezed);
 }
 
 Frame decode_frame(Bytes bytes) {
   std::string plain;
-  if (bytes.starts_with(static_cast<char>(kSqueezed | kLayoutOf0_5)))
-    bytes = plain = unsqueeze(bytes.substr(1));
-  Input reader(bytes);
-  const auto first = reader.fixed<uint8_t>();
-  reader.layout = layout_of(first);
-  Frame frame = get_frame(reader, first & kKindMask);
+  if (bytes.starts_with(static_cast<char>(kSqueezed | kLayout))) bytes = plain = unsqueeze(bytes.substr(1));
+  ByteReader reader(bytes);
+  const size_t kind = reader.fixed<uint8_t>() & kKindMask;
+  Frame frame = get_frame(reader, kind);
   if (!reader.done()) fail(Code::kCorrupt, "a fleet frame has bytes after its end");
   return frame;
 }
@@ -393,14 +308,6 @@ Message uncompressed(const Message& message) {
 }
 
 size_t kind_of(const Message& message) { return static_cast<uint8_t>(message->front()) & kKindMask; }
-
-Message frame_for(PeerRelease release, const Message& message) try {
-  if (message->empty() || layout_of(message->front()) <= release) return message;
-  const Frame frame = decode_frame(*message);
-  return first_with_kind(frame.index()) > release ? nullptr : put_frame(frame, release);
-} catch (const Error&) {
-  return message;  // the peer refuses it, as one of this release would
-}
 
 std::string plain_text(std::string_view words) {
   std::string text(words.substr(0, 2 * kMaxLabelBytes));

@@ -69,10 +69,6 @@ struct Ask {
 
   // That, or else where the want's partial body goes on.
   [[nodiscard]] std::optional<Rest> resumed() const;
-  // Drops what that peer would misunderstand.
-  void suit(const Link& link) {
-    if (rest && rest->or_nothing && link.speaks_0_3()) want.reset();
-  }
 };
 
 // Travels up to the primary.
@@ -418,28 +414,24 @@ struct Scrap {
   std::string bytes;
 };
 
-// Frames that only nodes of 0.3.0 have a use for. What they hold is ignored.
+// Holds the place of a kind that is not in use.
 template <int>
-struct Retired {
+struct FreeKind {
   static void encode(std::string& /*out*/) {}
-  static Retired decode(ByteReader& reader) {
-    reader = ByteReader({});
-    return {};
+  static FreeKind decode(ByteReader& /*reader*/) {
+    fail(Code::kCorrupt, "a fleet frame is of an unused kind");
   }
 };
-using Confirmations = Retired<0>;
-using IdRequest = Retired<1>;
-using IdBatches = Retired<2>;
-using IdAck = Retired<3>;  // without one for each IdBatches, such a source holds its data back
 
-// A frame's first byte is its place in this list, so new kinds go at the end.
+// A frame's kind is its place in this list. The fields of a kind that 0.5.0 knows cannot change, and any
+// other kind goes only to a link that speaks_0_6().
 using Frame =
-    std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Confirmations, Question,
+    std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, FreeKind<9>, Question,
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
-                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, IdRequest, IdBatches, IdAck, NewLimits,
-                 SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews, Dating,
-                 StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap>;
+                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, FreeKind<33>, FreeKind<34>, FreeKind<35>,
+                 NewLimits, SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews,
+                 Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -55,10 +55,10 @@ struct PacketBytes {
   uint64_t received = 0;
 };
 
+// As agreed in the handshake.
 enum class PeerRelease : uint8_t {
-  kOutdated,  // older than 0.3.0, so the link is good only for telling it that
-  k0_3,
-  k0_4,
+  kOutdated,  // older than 0.5.0, so the link is good only for telling it that
+  k0_5,
   kCurrent,
 };
 
@@ -93,10 +93,8 @@ class Link {
   [[nodiscard]] virtual const Identity& peer() const = 0;
   [[nodiscard]] virtual PeerRelease release() const = 0;
   [[nodiscard]] bool outdated() const { return release() == PeerRelease::kOutdated; }
-  // Such a link leaves out the frames and fields that 0.3.0 does not know.
-  [[nodiscard]] bool speaks_0_3() const { return release() == PeerRelease::k0_3; }
-  // Likewise for 0.4.0, or any earlier release.
-  [[nodiscard]] bool speaks_0_4() const { return release() <= PeerRelease::k0_4; }
+  // Whether the peer knows the frames that 0.6.0 added. One that does not would end the link at the first.
+  [[nodiscard]] bool speaks_0_6() const { return release() == PeerRelease::kCurrent; }
   // The time since its handshake began, which no message on it is older than.
   [[nodiscard]] virtual Duration age() const = 0;
   // host:port. The numeric address once open.

@@ -60,7 +60,7 @@ struct Member : Contact {
 // It counts from the moment that it is in a log, committed or not.
 struct Config {
   std::vector<Member> members;
-  // Those that may not join again. More is kept here, since release 0.4.0 passes this list on: a checksum of
+  // Those that may not join again. More is kept here, where release 0.5.0 keeps it: a checksum of
   // each address that a seat has left, and one of each name that has a restore id, followed by that id.
   std::vector<MemberId> removed;
   std::vector<std::string> revoked;  // names of tokens

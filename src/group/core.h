@@ -41,7 +41,7 @@ class Core {
   // For a repeated request, which `asked` describes. `sent_for` is the attempt for which the piece last went.
   void send_piece_again(const std::string& address, const auto& piece, AlreadySent asked,
                         uint64_t& sent_for) {
-    const bool lost = asked.attempt == 0 || asked.attempt > sent_for;
+    const bool lost = asked.attempt > sent_for;
     sent_for = std::max(sent_for, asked.attempt);
     send(address, lost ? Content(piece) : Content(asked), Route::kSide);
   }

@@ -37,15 +37,7 @@ void FleetShare::tell(const Roster& roster) {
     if (to.member.run != other.member.run || to.term != core_.log.term())
       to = {other.member, core_.log.term()};
     to.round_trip = other.round_trip.value_or(Duration());
-    if (!other.takes_notes_in_parts) {
-      // Release 0.4.0 does not say what has come, so it is sent each copy again and again.
-      if (now < to.next_copy) continue;
-      to.next_copy = now + tuning.fleet_interval;
-      auto copy = decoded<FleetNotes>(newest_->text);
-      copy.notes = core_.engine.follower_notes().encode(/*with_tags=*/false);
-      core_.send(other.member.fleet_address, std::move(copy));
-      to.edition = newest_->edition;
-    } else if (to.under_way()) {
+    if (to.under_way()) {
       if (now - to.sent < tuning.patience) continue;
       to.part_bytes = kPartBytes;
       send_part(to);

@@ -286,8 +286,7 @@ void GroupMember::take(const Process& from, Term term, const Append& append) {
   // The answer's term tells it that it was deposed.
   if (term < core_.log.term()) {
     core_.send(from.fleet_address, Appended());
-    // One of release 0.4.0 would take it for a verdict once it has stepped down.
-    if (append.previous_chain != 0) fence_.show_newest(from.fleet_address);
+    fence_.show_newest(from.fleet_address);
     return;
   }
   enter_term(term);

@@ -105,8 +105,7 @@ void Leader::send(Progress& to, bool even_if_empty) {
   const Index last = to.next - 1;
   if (to.thin && !append.entries.empty() && log_.bytes_between(append.previous, last) <= kMostParcelBytes) {
     to.parts =
-        parts_to_send(log_, append.previous, last, resumes && to.parcel.last == last ? to.parcel.offset : 0,
-                      to.takes_notes_in_parts);
+        parts_to_send(log_, append.previous, last, resumes && to.parcel.last == last ? to.parcel.offset : 0);
     return;
   }
   append.chains = chains_of(append.entries);
@@ -226,7 +225,6 @@ void Leader::take(const Process& from, const Appended& answer) {
   other.clock = answer.clock;
   other.room = answer.room;
   other.could_claim = answer.could_claim;
-  other.takes_notes_in_parts = answer.takes_notes_in_parts;
   other.trouble.reset();
   if (!answer.trouble.empty())
     other.trouble = Error(answer.no_space ? Code::kNoSpace : Code::kReadOnly, plain_text(answer.trouble));
@@ -337,13 +335,7 @@ bool Leader::outruns_every_heir() {
 }
 
 void Leader::review_rehearsals() {
-  // A full one may log an operation that release 0.4.0 cannot apply. That member is asked for the page
-  // instead.
-  const bool all_current = std::ranges::all_of(roster_.others(), [&](const auto& each) {
-    return each.second.takes_notes_in_parts || !log_.config().is_present(each.first);
-  });
-  core_.engine.applier().rehearse_fully(roster_.goes_alone() ||
-                                        (all_current && !core_.engine.damage().empty()));
+  core_.engine.applier().rehearse_fully(roster_.goes_alone() || !core_.engine.damage().empty());
 }
 
 void Leader::wait_for_those_behind() {

@@ -1,7 +1,6 @@
 // A slice's definition rides in a config entry, and so has the order and durability of a commit. It lies in
-// one slot of Config::revoked, which members of release 0.4.0 keep and pass over. Those go by position, so
-// the slot stays where it is, and the next entry only empties it, to a name that they can revoke without
-// harm.
+// one slot of Config::revoked, as release 0.5.0 has it. Members go through that list by position, so the slot
+// stays where it is, and the next entry only empties it.
 #pragma once
 
 #include <algorithm>

@@ -25,8 +25,9 @@ struct Join {
   Place end;          // of its log, if that gives it a seat
   Version shown = 0;  // by its witness, which may have outlived the store
 
-  static auto fields(auto& v) { return std::tie(v.group_name, v.members, v.may_found, v.stored); }
-  static auto added_fields(auto& v) { return std::tie(v.end, v.shown); }
+  static auto fields(auto& v) {
+    return std::tie(v.group_name, v.members, v.may_found, v.stored, v.end, v.shown);
+  }
 };
 
 // Tells a member without a log the sender's group, and which id to use there.
@@ -55,8 +56,7 @@ struct VoteRequest {
   bool forced = false;
   Chain chain = 0;  // at `end`
 
-  static auto fields(auto& v) { return std::tie(v.poll, v.end, v.version, v.released); }
-  static auto added_fields(auto& v) { return std::tie(v.forced, v.chain); }
+  static auto fields(auto& v) { return std::tie(v.poll, v.end, v.version, v.released, v.forced, v.chain); }
 };
 
 // That run has had the entries up to that one. See Recollection.
@@ -76,8 +76,9 @@ struct Vote {
   bool rival = false;           // its log has another entry where the candidate's ends
   std::vector<Reach> others{};  // with a vote that counts
 
-  static auto fields(auto& v) { return std::tie(v.candidate, v.poll, v.granted, v.stored); }
-  static auto added_fields(auto& v) { return std::tie(v.end, v.rival, v.others); }
+  static auto fields(auto& v) {
+    return std::tie(v.candidate, v.poll, v.granted, v.stored, v.end, v.rival, v.others);
+  }
 };
 
 // The sender was told to take over, but the receiver holds more. It comes at each tick while the order lasts.
@@ -139,10 +140,8 @@ struct Append {
   static auto fields(auto& v) {
     return std::tie(v.to, v.previous, v.previous_term, v.entries, v.oldest, v.shown, v.stamp, v.serving,
                     v.alone, v.echo, v.committed, v.seeks_heir, v.ids, v.everywhere, v.withholds,
-                    v.wish.bytes, v.wish.last_resort, v.urgent, v.part);
-  }
-  static auto added_fields(auto& v) {
-    return std::tie(v.previous_chain, v.chains, v.reached, v.answered, v.answered_by, v.others);
+                    v.wish.bytes, v.wish.last_resort, v.urgent, v.part, v.previous_chain, v.chains, v.reached,
+                    v.answered, v.answered_by, v.others);
   }
 };
 
@@ -159,18 +158,16 @@ struct Appended {
   bool no_space = false;     // that is a full disk
   RoomOffer room;            // for entries after `synced`
   std::optional<IdReach> ids;
-  ParcelPlace parcel;  // the first byte that it lacks, if it has a part of one
-  EntryId end;         // of its log
-  bool takes_notes_in_parts = false;
-  bool forked = false;  // it keeps entries that the primary's log contradicts
+  ParcelPlace parcel;                // the first byte that it lacks, if it has a part of one
+  EntryId end;                       // of its log
+  bool takes_notes_in_parts = true;  // only a primary of 0.5.0 reads it
+  bool forked = false;               // it keeps entries that the primary's log contradicts
   uint64_t restore_id = 0;
 
   static auto fields(auto& v) {
     return std::tie(v.stamp, v.synced, v.retry_at, v.fit, v.version, v.applied, v.clock, v.could_claim,
-                    v.trouble, v.no_space, v.room.free, v.room.spare, v.room.held, v.ids, v.parcel);
-  }
-  static auto added_fields(auto& v) {
-    return std::tie(v.end, v.takes_notes_in_parts, v.forked, v.restore_id);
+                    v.trouble, v.no_space, v.room.free, v.room.spare, v.room.held, v.ids, v.parcel, v.end,
+                    v.takes_notes_in_parts, v.forked, v.restore_id);
   }
 };
 
@@ -184,7 +181,6 @@ struct HandOver {
 
 // Answers a request for a piece that was already sent for that `attempt`. It follows the piece on the same
 // link, so one that still lacks the piece knows that it is lost, and not just slow, and makes a new attempt.
-// Release 0.4.0 asks with attempt 0, which always brings the piece.
 struct AlreadySent {
   uint64_t serial = 0;  // of the refill, or of the request for ids
   uint64_t piece = 0;
@@ -207,8 +203,9 @@ struct RefillRequest {
   uint64_t attempt = 0;
   Version lacking = 0;  // it has the commit ids of earlier versions
 
-  static auto fields(auto& v) { return std::tie(v.refill, v.piece, v.floors, v.chunks); }
-  static auto added_fields(auto& v) { return std::tie(v.attempt, v.lacking); }
+  static auto fields(auto& v) {
+    return std::tie(v.refill, v.piece, v.floors, v.chunks, v.attempt, v.lacking);
+  }
 };
 
 struct RefillStart {
@@ -224,8 +221,7 @@ struct RefillStart {
   };
   std::vector<Logged> logged;
 
-  static auto fields(auto& v) { return std::tie(v.position, v.restore_id, v.base, v.logged); }
-  static auto added_fields(auto& v) { return std::tie(v.base.chain); }
+  static auto fields(auto& v) { return std::tie(v.position, v.restore_id, v.base, v.logged, v.base.chain); }
   [[nodiscard]] bool logs(const Point& point) const {
     return std::ranges::any_of(logged, [&](const Logged& each) {
       return each.epoch == point.epoch && each.version >= point.version;
@@ -268,8 +264,7 @@ struct FleetNotes {
   std::vector<IssuedToken> issued;
   std::string slices{};  // FollowerList::encode_slices()
 
-  static auto fields(auto& v) { return std::tie(v.fleet, v.notes, v.issued); }
-  static auto added_fields(auto& v) { return std::tie(v.slices); }
+  static auto fields(auto& v) { return std::tie(v.fleet, v.notes, v.issued, v.slices); }
 };
 
 // Of FleetNotes, encoded and compressed. The next is sent once NotesHeld has come back.
@@ -313,8 +308,7 @@ struct Fence {
   SignedHeader header;
   bool own = false;  // it is only the sender's newest, which nobody has judged
 
-  static auto fields(auto& v) { return std::tie(v.header); }
-  static auto added_fields(auto& v) { return std::tie(v.own); }
+  static auto fields(auto& v) { return std::tie(v.header, v.own); }
 };
 
 // For the commit ids that a member has in memory.
@@ -323,8 +317,7 @@ struct IdRequest {
   uint64_t piece = 0;
   uint64_t attempt = 0;
 
-  static auto fields(auto& v) { return std::tie(v.serial, v.piece); }
-  static auto added_fields(auto& v) { return std::tie(v.attempt); }
+  static auto fields(auto& v) { return std::tie(v.serial, v.piece, v.attempt); }
 };
 
 struct IdPiece {
@@ -336,15 +329,16 @@ struct IdPiece {
   static auto fields(auto& v) { return std::tie(v.serial, v.piece, v.reach, v.record); }
 };
 
-// From a standby of release 0.4.0 that is about to stop. It is ignored.
-struct Farewell {
+// Holds the place of a kind that is not in use.
+struct FreeKind {
   static auto fields(auto& /*v*/) { return std::tie(); }
 };
 
-// New kinds go at the end.
+// A message's kind is its place in this list. The fields of a kind that 0.5.0 knows cannot change, and any
+// other kind goes only to a member that Peers::speaks_0_6().
 using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, RefillRequest,
                              RefillPiece, FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece,
-                             Seating, StandFor, Farewell, SliceNews, AlreadySent, NotesPart, NotesHeld>;
+                             Seating, StandFor, FreeKind, SliceNews, AlreadySent, NotesPart, NotesHeld>;
 
 struct GroupMessage {
   uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it
@@ -356,7 +350,7 @@ struct GroupMessage {
   Version committed = 0;
 
   static auto fields(auto& v) { return std::tie(v.group, v.from, v.term, v.content); }
-  // These follow the content's own, so a later release must add its fields here.
+  // A later release may add fields here. An earlier one passes over them.
   static auto added_fields(auto& v) { return std::tie(v.committed); }
 };
 

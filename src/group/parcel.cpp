@@ -40,8 +40,7 @@ std::string decompressed(Bytes packed, size_t most_bytes) {
   return std::string(PackedReader(ByteReader(packed), most_bytes).sized_text());
 }
 
-std::deque<ParcelPart> parts_to_send(const GroupLog& log, Index previous, Index last, size_t from,
-                                     bool tight) {
+std::deque<ParcelPart> parts_to_send(const GroupLog& log, Index previous, Index last, size_t from) {
   std::vector<EntryPtr> entries;
   std::string ids;
   const auto take_out = [&](Bytes id) {
@@ -49,7 +48,7 @@ std::deque<ParcelPart> parts_to_send(const GroupLog& log, Index previous, Index 
     return std::string(id.size(), '\0');
   };
   for (Index index = previous + 1; index <= last; ++index)
-    entries.push_back(tight ? with_ids(*log.at(index), take_out) : log.at(index));
+    entries.push_back(with_ids(*log.at(index), take_out));
   const std::string text = encoded(entries) + encoded(chains_of(entries));
   PackedWriter writer;
   writer.numbers.put_number(text.size() + ids.size());
@@ -64,7 +63,7 @@ std::deque<ParcelPart> parts_to_send(const GroupLog& log, Index previous, Index 
     parts.push_back({{previous, last, at},
                      packed.substr(at, kPartBytes),
                      at + kPartBytes >= packed.size(),
-                     tight && parts.size() % kPartsToAFullOne != 0});
+                     parts.size() % kPartsToAFullOne != 0});
   }
   return parts;
 }
@@ -84,9 +83,7 @@ std::vector<EntryPtr> ArrivingParcel::take(const ParcelPart& part) {
     const std::string text = decompressed(packed, 3 * kMostParcelBytes);
     ByteReader reader(text);
     auto entries = get<std::vector<EntryPtr>>(reader);
-    std::vector<Chain> chains;
-    get_added(reader, chains);
-    set_chains(entries, chains);
+    set_chains(entries, get<std::vector<Chain>>(reader));
     if (reader.done()) return entries;
     for (EntryPtr& entry : entries)
       entry = with_ids(*entry, [&](Bytes id) { return std::string(reader.take(id.size())); });

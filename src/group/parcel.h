@@ -19,10 +19,8 @@ std::string compressed(Bytes text);
 // Throws kCorrupt, also if it is longer than that.
 std::string decompressed(Bytes packed, size_t most_bytes);
 
-// Of the entries after `previous` and up to `last`, from that byte on. Release 0.4.0 cannot read `tight`
-// ones.
-std::deque<ParcelPart> parts_to_send(const GroupLog& log, Index previous, Index last, size_t from,
-                                     bool tight);
+// Of the entries after `previous` and up to `last`, from that byte on.
+std::deque<ParcelPart> parts_to_send(const GroupLog& log, Index previous, Index last, size_t from);
 
 // What a standby has of one parcel, from one term's primary.
 class ArrivingParcel {

@@ -36,7 +36,7 @@ bool is_repeated(const Content& content) {
   if (const auto* append = std::get_if<Append>(&content)) return append->entries.empty() && !append->part;
   if (const auto* request = std::get_if<VoteRequest>(&content)) return request->poll != 0;
   if (const auto* fence = std::get_if<Fence>(&content)) return fence->own;
-  return std::holds_alternative<Join>(content) || std::holds_alternative<FleetNotes>(content);
+  return std::holds_alternative<Join>(content);
 }
 
 }  // namespace
@@ -55,6 +55,7 @@ void Peers::dial(const std::string& address, Outgoing& out) {
   out.link->start({.opened =
                        [this, &out] {
                          out.blind = false;
+                         if (out.link->outdated()) return ignore_other_release(*out.link);
                          out.open = true;
                          // The answer needs a dial of its own, which may take as long as this one.
                          if (out.unanswered_since) out.unanswered_since = context_.now() + out.link->age();
@@ -109,15 +110,17 @@ void Peers::pump(Outgoing& out) const {
   }
 }
 
-void Peers::accept(std::unique_ptr<Link> link, const Message& greeting) {
-  const bool understood = *greeting == kGreeting;
-  if (!understood) {
-    if (!hears_another_release()) {
-      spdlog::warn("a member at {} runs another release, and is ignored; upgrade every member",
-                   link->peer_address());
-    }
-    other_release_until_ = context_.now() + context_.tuning.patience;
+void Peers::ignore_other_release(const Link& link) {
+  if (!hears_another_release()) {
+    spdlog::warn("a member at {} runs another release, and is ignored; upgrade every member",
+                 link.peer_address());
   }
+  other_release_until_ = context_.now() + context_.tuning.patience;
+}
+
+void Peers::accept(std::unique_ptr<Link> link, const Message& greeting) {
+  const bool understood = *greeting == kGreeting && !link->outdated();
+  if (!understood) ignore_other_release(*link);
   // Even that one's link stays open, or it would dial again at once.
   const uint64_t serial = next_serial_++;
   Incoming& in =
@@ -184,6 +187,10 @@ void Peers::deliver(GroupMessage& message) {
 bool Peers::is_open(const std::string& address) const {
   const auto out = outgoing_.find({address, Route::kMain});
   return out != outgoing_.end() && out->second.link && out->second.open;
+}
+
+bool Peers::speaks_0_6(const std::string& address) const {
+  return is_open(address) && outgoing_.at({address, Route::kMain}).link->speaks_0_6();
 }
 
 bool Peers::lost_since(const std::string& address, Instant time) const {

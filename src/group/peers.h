@@ -32,9 +32,11 @@ class Peers {
   [[nodiscard]] const std::vector<std::string>& out_of_reach() const { return out_of_reach_; }
   void tick();
   [[nodiscard]] bool is_open(const std::string& address) const;
+  // Whether the member there knows the messages that 0.6.0 added. False until the link to it is open.
+  [[nodiscard]] bool speaks_0_6(const std::string& address) const;
   // Whether the link to that address has failed at or after that time.
   [[nodiscard]] bool lost_since(const std::string& address, Instant time) const;
-  // Whether a member that speaks another protocol has called lately.
+  // Whether a member that speaks another protocol has been met lately.
   [[nodiscard]] bool hears_another_release() const { return context_.now() < other_release_until_; }
 
  private:
@@ -70,6 +72,7 @@ class Peers {
   };
 
   void dial(const std::string& address, Outgoing& out);
+  void ignore_other_release(const Link& link);
   void pump(Outgoing& out) const;
   void take(uint64_t serial, const Message& piece);
   void take_bare_part(Incoming& in, Bytes bytes);

@@ -19,7 +19,6 @@ struct Progress {
   bool fit = false;
   bool caught_up = false;  // at some time since it was last unable to sync
   bool could_claim = false;
-  bool takes_notes_in_parts = false;
   bool thin = false;             // entries to it were lost, and its answers have been late ever since
   ParcelPlace parcel;            // as in Appended
   std::deque<ParcelPart> parts;  // still to send, of the entries before `next`

@@ -4,25 +4,8 @@
 
 #include "base/printable.h"
 #include "group/logged_slice.h"
-#include "store/logged_commits.h"
 
 namespace tidemark::group {
-namespace {
-
-// One of release 0.4.0 gets past a commit that keeps pages apart only by a refill, which needs this primary.
-bool can_apply_the_rest(const Progress& other, const GroupLog& log) {
-  if (other.takes_notes_in_parts) return true;
-  bool can = other.fit && other.applied >= log.base().index;
-  for (Index index = other.applied + 1; can && index <= log.last(); ++index) {
-    if (log.at(index)->record.empty()) continue;
-    LoggedCommits(log.at(index)->record)
-        .for_each([](Bytes /*id*/, Bytes /*operations*/) {},
-                  [&](const Operation& operation) { can &= operation.kind != Operation::Kind::kKeepApart; });
-  }
-  return can;
-}
-
-}  // namespace
 
 void SeatKeeper::review(bool paused) {
   while (!requests_.empty()) {
@@ -78,7 +61,7 @@ std::optional<Config> SeatKeeper::confirming_step() const {
       const bool has_place = may_grow || config.namesake(other.member) != nullptr;
       if (!config.has(id) && !(has_place && other.fit)) continue;
       // Nothing needs it yet, and it could not answer resends, or not take over.
-      if ((roster_.goes_alone() || !present) && (!other.ids || !can_apply_the_rest(other, log_))) continue;
+      if ((roster_.goes_alone() || !present) && !other.ids) continue;
       // It would stop the commits that a takeover has let go on.
       if (roster_.goes_alone() && roster_.cramped(other)) continue;
       if (!core_.has_slices(other.member)) continue;

@@ -187,7 +187,6 @@ void Standby::answer() {
                       .ids = ids_.own(),
                       .parcel = parcel_.held(),
                       .end = log.end(),
-                      .takes_notes_in_parts = true,
                       .forked = forked_,
                       .restore_id = core_.engine.restore_id()});
 }

@@ -80,7 +80,6 @@ Spreader::Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::s
       window_(members_.front().sending.reading().round_trip, std::chrono::steady_clock::now()),
       pace_(window_.round_trip(), members_.front().sending.reading().least_round_trip,
             members_.front().sending.reading().packet_bytes, std::chrono::steady_clock::now()),
-      takes_fillers_(main.release() >= PeerRelease::k0_4),
       lost_packets_(members_.front().sending.reading().packets_resent > 0) {
   main.keep_no_queue();
 }
@@ -243,7 +242,7 @@ void Spreader::write_segment(Member& member, std::string& out) {
   const Instant now = std::chrono::steady_clock::now();
   pace_.sent(bytes.size() + kTlsOverhead + Note::kOverhead, now);
   // TCP allows for so much reordering anyway.
-  if (member.filler_due || (narrow && takes_fillers_ && !writer_.empty()))
+  if (member.filler_due || (narrow && !writer_.empty()))
     member.filler_due = std::max(now + window_.round_trip() / 4, pace_.next_send());
   invite(connections_wanted(), out);
   Note{Note::Kind::kSegment, next_segment_++, bytes}.append_to(out);

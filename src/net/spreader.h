@@ -71,7 +71,6 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   std::list<Member> members_;  // the main connection, then the others as they joined
   LinkWindow window_;
   NarrowPace pace_;
-  const bool takes_fillers_;
   LinkWindow::Progress progress_;  // that it has yet to be told
   Instant next_reading_;
   bool alarm_is_set_ = false;

@@ -386,7 +386,7 @@ Error TlsConnection::explain(const char* action, const ErrorCode& error) {
   // The answer to a certificate with an extension that the peer does not know.
   if (ERR_GET_REASON(code) == SSL_R_SSLV3_ALERT_CERTIFICATE_UNKNOWN)
     return {Code::kCorrupt,
-            "the peer does not know this kind of token: to feed a slice it needs release 0.4.0"};
+            "the peer does not know this kind of token: its release is older than 0.5.0, so upgrade it"};
   if (state_ != State::kOpening)
     return {Code::kCorrupt, fmt::format("the link is garbled: {}", error.message())};
   return {Code::kCorrupt, fmt::format("the peer does not speak the fleet's TLS ({}): check that the address "

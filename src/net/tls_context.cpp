@@ -5,8 +5,9 @@
 namespace tidemark {
 namespace {
 
-// ALPN lists: each name follows its length. With a node before 0.3.0, none is agreed.
-constexpr Bytes kLinkNames = "\x0atidemark/5\x0atidemark/4\x0atidemark/3";
+// ALPN lists, best first: each name follows its length. Releases 0.3.0 and 0.4.0 know the last, and without
+// it would report that this node is the outdated one.
+constexpr Bytes kLinkNames = "\x0atidemark/6\x0atidemark/5\x0atidemark/3";
 constexpr Bytes kSideName = "\x0ftidemark/2/side";
 
 const unsigned char* list_of(Bytes names) { return reinterpret_cast<const unsigned char*>(names.data()); }
@@ -106,9 +107,8 @@ Owned<SSL, SSL_free> make_tls_session(SSL_CTX* context) {
 
 PeerRelease peer_release(const SSL* tls) {
   const Bytes name = agreed_name(tls);
-  if (name.empty()) return PeerRelease::kOutdated;
-  if (name == "tidemark/3") return PeerRelease::k0_3;
-  return name == "tidemark/4" ? PeerRelease::k0_4 : PeerRelease::kCurrent;
+  if (name == "tidemark/6") return PeerRelease::kCurrent;
+  return name == "tidemark/5" ? PeerRelease::k0_5 : PeerRelease::kOutdated;
 }
 
 void offer_as_side(SSL* tls) {

@@ -1,6 +1,5 @@
 #include "net/tls_link.h"
 
-#include "fleet/frame_layout.h"
 #include "net/bbr_watch.h"
 #include "net/gatherer.h"
 #include "net/spreader.h"
@@ -21,13 +20,6 @@ class MainEnd final : public TlsConnection::Owner {
     if (!spreader_) main.write();
   }
   void add(Message message) {
-    note_protocol(message);
-    if (has_frames_ && (release_ == PeerRelease::k0_3 || release_ == PeerRelease::k0_4)) {
-      const size_t queued = message->size();
-      message = frame_for(release_, message);
-      mailbox_->count_sent(queued - (message ? message->size() : 0));
-      if (!message) return;
-    }
     if (spreader_) return spreader_->add(std::move(message));
     writer_.add(std::move(message));
   }
@@ -39,16 +31,12 @@ class MainEnd final : public TlsConnection::Owner {
   }
 
   void opened(TlsConnection& main) override {
-    release_ = main.release();
-    may_spread_ = !main.dialled() && release_ != PeerRelease::kOutdated;
+    may_spread_ = !main.dialled() && main.release() != PeerRelease::kOutdated;
     spread_if_needed(main);
     mailbox_->set_began(main.began());
-    mailbox_->open(main.peer(), main.peer_address(), main.dialled(), release_);
+    mailbox_->open(main.peer(), main.peer_address(), main.dialled(), main.release());
   }
-  bool received(Message message) override {
-    note_protocol(message);
-    return mailbox_->receive(std::move(message));
-  }
+  bool received(Message message) override { return mailbox_->receive(std::move(message)); }
   bool noted(TlsConnection& main, const Note& note) override {
     if (!main.dialled()) fail(Code::kCorrupt, "the peer sent a note that is out of place");
     if (!gatherer_) gatherer_ = std::make_shared<Gatherer>(main, mailbox_, meter_);
@@ -71,8 +59,6 @@ class MainEnd final : public TlsConnection::Owner {
   }
 
  private:
-  void note_protocol(const Message& message) { has_frames_ = has_frames_ && !message->starts_with(kNoFrame); }
-
   // A tunnel can move from a port's network to a satellite while the connection lasts.
   void spread_if_needed(TlsConnection& main) {
     if (!may_spread_ || spreader_) return;
@@ -97,10 +83,8 @@ class MainEnd final : public TlsConnection::Owner {
 
   const std::shared_ptr<Mailbox> mailbox_;
   const std::shared_ptr<LinkMeter> meter_;
-  PeerRelease release_ = PeerRelease::kCurrent;
   Instant next_reading_;
   uint32_t packets_resent_ = 0;
-  bool has_frames_ = true;
   bool may_spread_ = false;
   BbrWatch bbr_watch_;
   FrameWriter writer_;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Envelope kEnvelope{"TIDEFLET", 2, 1};
 
-// The layout is that of 0.3.0, whose nodes are sent it too. What only they use is written as zeros.
+// The layout is that of 0.3.0, on disk and on links. What only that release used is written as zeros.
 void put_unused(std::string& out, size_t bytes) { out.append(bytes, '\0'); }
 constexpr size_t kUnusedEntryBytes = 40;
 

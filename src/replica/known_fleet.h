@@ -58,7 +58,7 @@ struct KnownFollower {
 
 struct FollowerList {
   ListRevision revision;
-  Version as_of = 0;                            // the version at the last change; only 0.3.0 reads it
+  Version as_of = 0;                            // the version at the last change; only 0.3.0 read it
   std::map<uint64_t, KnownFollower> followers;  // by follower id
   std::set<uint64_t> forgotten;                 // by an operator or a promotion, before this edition
 

@@ -70,14 +70,13 @@ struct FollowerRow {
   uint64_t bytes_sent = 0;
   TransferProgress transfer;
   LinkFigures link;  // from its source
-  // A node of 0.3.0 reports none of these, and passes none on.
   uint64_t pace_ms = 0;
   bool moved = false;  // this is its last report to a source that it has left for another
   std::string release;
   std::optional<uint64_t> free_disk_bytes;
   std::optional<uint64_t> month_bytes;  // on its link this month, both ways
   std::string slice;                    // the name of the one that its token is for, if any
-  bool budget_spent = false;  // so it takes no data. A node of 0.4.0 neither says so nor passes it on.
+  bool budget_spent = false;            // so it takes no data.
   // Set by the node that shows the row, and not sent.
   uint64_t source_id = 0;  // 0 for the primary
   // Known only from a replaced primary's list. Its version is a lower bound, and its times are upper ones.

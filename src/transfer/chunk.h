@@ -20,7 +20,7 @@ struct ChunkInfo {
   uint64_t pages = 0;
   bool last = false;
   uint32_t permille = 1000;  // an estimate of the part of the body that is done after it
-  bool borrows = false;      // it has Op::kBorrow, which 0.3.0 cannot read
+  bool borrows = false;      // it has Op::kBorrow
 };
 
 struct Chunk : ChunkInfo {

@@ -41,7 +41,7 @@ class Encoder {
   Encoder& operator=(Encoder&& other) noexcept;
   ~Encoder();
 
-  // Before the first chunk. The body then serves only the lender's base, and no follower of 0.3.0.
+  // Before the first chunk. The body then serves only the lender's base.
   void borrow_from(Lender lender);
   // Likewise. The body then serves only a receiver that has exactly its floors, where those are not below
   // the first of the series.

@@ -130,8 +130,6 @@ class AskedForStatus : public Clocks {
     EXPECT_TRUE(within(limit, [&] { return told->has_value(); }));
     return told->value_or(NodeState::kFailed);
   }
-
-  Version ahead_ = 0;
 };
 
 TEST_F(AskedForStatus, AFollowerWhoseClocksAllStoodStillIsNotInStep) {
@@ -197,21 +195,16 @@ TEST_F(AskedForStatus, PollsCostALowRateOneChallengeASecond) {
   EXPECT_LE(*challenges, 22);
 }
 
-TEST_F(AskedForStatus, AVoucherWithoutAnUptimeCountsOnceItsVersionIsHeld) {
+TEST_F(AskedForStatus, AVoucherWithoutAnUptimeDoesNotCount) {
   churn(0);
   run_for(2s);
-  // As a primary of 0.4.0 answers, when it has a commit that the ship lacks.
+  EXPECT_EQ(state_told(), NodeState::kInStep);
   tamper<Voucher>([this](const auto&, const auto& to, Voucher& voucher) {
     if (to != "ship") return;
-    voucher = {.nonce = voucher.nonce, .current = {voucher.current.epoch, ahead_}};
+    voucher = {.nonce = voucher.nonce, .current = voucher.current};
     voucher.sign(*key);
   });
-  ahead_ = first.version();
-  EXPECT_EQ(state_told(), NodeState::kInStep);
-  ++ahead_;
-  EXPECT_EQ(state_told(), NodeState::kCatchingUp);
-  write();
-  expect_in_step_soon();
+  EXPECT_NE(state_told(), NodeState::kInStep);
 }
 
 TEST_F(Clocks, ARelayWhoseClocksAllStoodStillMisleadsNobody) {

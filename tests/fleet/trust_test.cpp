@@ -475,7 +475,7 @@ TEST_F(Fleet, AFollowerSeldomDialsASourceOfAnOutdatedRelease) {
   Host& ship = add("ship");
   start(ship);
   run_for(1s);
-  EXPECT_THAT(ship.status().state_reason, testing::HasSubstr("older than 0.3.0, so upgrade it"));
+  EXPECT_THAT(ship.status().state_reason, testing::HasSubstr("older than 0.5.0, so upgrade it"));
   network.set_outdated("primary", false);
   EXPECT_FALSE(within(8s, [&] { return ship.version() != 0; }));
   EXPECT_TRUE(all_in_step(3s));

@@ -27,14 +27,12 @@ TEST_F(Notes, CoverTheFollowersLastHeardFromAcrossARestart) {
   EXPECT_TRUE(reopened.find({.follower_id = kCovered + 1}));
 }
 
-TEST_F(Notes, KeepTheirTagsButForAnOlderMember) {
+TEST_F(Notes, KeepTheirTagsOnTheWayToAnotherMember) {
   FollowerNotes notes(head.environment, "/notes");
   notes.note("ship", {.follower_id = 1, .held = {.version = 1}, .tag = UINT32_MAX});
-  for (const bool with_tags : {false, true}) {
-    FollowerNotes copy(head.environment, "/notes");
-    copy.merge(notes.encode(with_tags));
-    EXPECT_EQ(copy.all().at(0).tag, with_tags ? std::optional(UINT32_MAX) : std::nullopt);
-  }
+  FollowerNotes copy(head.environment, "/notes");
+  copy.merge(notes.encode());
+  EXPECT_EQ(copy.all().at(0).tag, UINT32_MAX);
 }
 
 }  // namespace

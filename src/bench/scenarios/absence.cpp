@@ -84,12 +84,10 @@ Arrival await_arrival(Rig& rig, const NodeUnderTest& ship, Watcher& watcher, Rea
                                    arrival.seconds, arrival.bytes / kMb));
     rig.report.figure("lag meanwhile", "{}", watcher.lags(start, now()).summary());
   }
-  // 0.1.0 has no such figures.
-  if (auto info = ship.info(); info.contains("link_connections")) {
-    rig.report.figure("link", "{} on {} connections, {} ms, {} in 1,000 packets sent again",
-                      info["link_congestion_control"], info["link_connections"], info["link_round_trip_ms"],
-                      info["link_loss_permille"]);
-  }
+  auto info = ship.info();
+  rig.report.figure("link", "{} on {} connections, {} ms, {} in 1,000 packets sent again",
+                    info["link_congestion_control"], info["link_connections"], info["link_round_trip_ms"],
+                    info["link_loss_permille"]);
   rig.report.headline("in_step", seconds ? 1 : 0, 0);
   rig.report.headline("seconds", arrival.seconds);
   rig.report.headline("mb", arrival.bytes / kMb);

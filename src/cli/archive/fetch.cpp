@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/release.h"
 #include "cli/remote/connect.h"
 #include "cli/shell/text.h"
 #include "io/address.h"
@@ -56,14 +57,14 @@ class Pieces {
 
 struct NodeFacts {
   DatabaseId database{};
-  bool knows_slices = false;  // it is of release 0.4.0 or later
+  bool outdated = false;
   bool holds_slice = false;
 };
 
 NodeFacts facts_in(const std::string& status) try {
   const boost::json::object fields = boost::json::parse(status).as_object();
   const std::string id = boost::algorithm::unhex(std::string(fields.at("database_id").as_string()));
-  return {ByteReader(id).fixed<DatabaseId>(), fields.contains("slice"),
+  return {ByteReader(id).fixed<DatabaseId>(), is_outdated_release(fields.at("software_version").as_string()),
           fields.contains("slice") && !fields.at("slice").is_null()};
 } catch (const std::exception&) {
   fail(Code::kCorrupt, "the node's status cannot be read");
@@ -109,12 +110,9 @@ Fetched Fetcher::fetch_here(const archive::Writer& writer, const archive::Order&
   NodeInfo info = client.info();
   if (order.newest) require_database(info, remote_.address, to_hex(bytes_of(order.newest->header.database)));
   const NodeFacts node = facts_in(client.call({"STATUS"}).text);
-  if (!node.knows_slices) {
-    throw WrongNode(
-        Code::kInvalid,
-        fmt::format(
-            "{} would leave the revocations out, since it is older than release 0.4.0; upgrade it first",
-            remote_.address));
+  if (node.outdated) {
+    throw WrongNode(Code::kInvalid,
+                    fmt::format("{} is older than release 0.5.0; upgrade it first", remote_.address));
   }
   if (node.holds_slice) {
     throw WrongNode(Code::kInvalid,

@@ -4,6 +4,7 @@
 #include <boost/json/parse.hpp>
 #include <map>
 
+#include "base/release.h"
 #include "cli/remote/connect.h"
 #include "cli/remote/slices.h"
 #include "cli/remote/status_summary.h"
@@ -36,23 +37,21 @@ void print_node(const Json& node) {
       {"state", text("state")},
       {"reason", text("state_reason")},
       {"database", text("database_id")},
-      {"slice", slice_text(field_of(node, "slice"))},
+      {"slice", slice_text(node.at("slice"))},
       {"version", fmt::format("{}, restore id {}", text("version"), text("restore_id"))},
       {"sealed", fmt::format("{} {}", text("sealed_version"), text("root_hash"))},
   };
   if (node.at("role") != "primary") {
     table.push_back({"lag", lag_of(node)});
-    if (const auto* unvouched = node.as_object().if_contains("unvouched");
-        unvouched != nullptr && unvouched->as_bool())
+    if (node.at("unvouched") == true)
       table.push_back(
           {"vouched for", "not since it started, so a rollback of its volumes would not show yet"});
     table.push_back({"source", text("source")});
     table.push_back({"link", link_of(node)});
     table.push_back({"last contact", time_of(node.at("last_contact_ms")) + " ago"});
-    if (node.as_object().contains("month_bytes"))
-      table.push_back(
-          {"this month",
-           size("month_bytes") + (node.at("monthly_budget") == 0 ? "" : " of " + size("monthly_budget"))});
+    table.push_back(
+        {"this month",
+         size("month_bytes") + (node.at("monthly_budget") == 0 ? "" : " of " + size("monthly_budget"))});
     table.push_back({"transfer", transfer_of(node.at("transfer"))});
     table.push_back({"applied", fmt::format("{} deltas, {} snapshots, {} repairs; {} refused",
                                             text("deltas_applied"), text("snapshots_applied"),
@@ -69,24 +68,17 @@ void print_node(const Json& node) {
   print_table(table);
 }
 
-// A member of 0.3.0 has no seats, and does not say for whom it waits.
 std::string condition_of(const boost::json::object& group) {
   if (group.at("has_majority") == true) {
-    const Json* alone = group.if_contains("alone");
-    return alone != nullptr && *alone == true
+    return group.at("alone") == true
                ? "takes commits ALONE, so each is on one disk until another member is back"
                : "takes commits";
   }
-  const Json* awaited = group.if_contains("waits_for");
-  if (awaited == nullptr || awaited->as_array().empty()) return "NO WORKING PRIMARY is heard from here";
+  const boost::json::array& awaited = group.at("waits_for").as_array();
+  if (awaited.empty()) return "NO WORKING PRIMARY is heard from here";
   std::vector<std::string> names;
-  for (const Json& name : awaited->as_array()) names.push_back(text_of(name));
+  for (const Json& name : awaited) names.push_back(text_of(name));
   return fmt::format("WAITS FOR {}; the reason above says what you can do", fmt::join(names, ", "));
-}
-
-std::string seat_of(const boost::json::object& member) {
-  if (const Json* seat = member.if_contains("seat")) return text_of(*seat);
-  return member.at("counts") == true ? "confirmed" : "pending";
 }
 
 void print_group(const Json& node) {
@@ -104,7 +96,7 @@ void print_group(const Json& node) {
   Table table{{"MEMBER", "ROLE", "ADDRESS", "SEAT", "SYNCED", "LAST CONTACT"}};
   for (const Json& row : node.at("members").as_array()) {
     table.push_back({text_of(row.at("name")), text_of(row.at("role")), text_of(row.at("address")),
-                     seat_of(row.as_object())});
+                     text_of(row.at("seat"))});
     if (!row.as_object().contains("reachable")) continue;
     table.back().push_back(row.at("version") == 0 ? "unknown" : text_of(row.at("version")));
     std::string contact = time_of(row.at("last_contact_ms")) + " ago";
@@ -124,10 +116,10 @@ void print_fleet(const boost::json::array& fleet) {
                "RELEASE", "FREE DISK", "THIS MONTH", "LINK", "TRANSFER"}};
   for (const Json& row : fleet) {
     std::string state = row.at("silent") == true ? "silent" : text_of(row.at("state"));
-    if (field_of(row, "budget_spent") == true &&
+    if (row.at("budget_spent") == true &&
         (state == "in_step" || state == "catching_up" || state == "loading"))
       state = "budget_spent";
-    if (field_of(row, "revoked") == true) state = "revoked";
+    if (row.at("revoked") == true) state = "revoked";
     ++counts[state];
     std::string name = text_of(row.at("name"));
     if (namesakes[name] > 1) name += fmt::format(" ({})", text_of(row.at("id")));
@@ -139,12 +131,12 @@ void print_fleet(const boost::json::array& fleet) {
       lag = "at most " + time_of(row.at("lag_ms"));
       contact.insert(0, "at most ");
     }
-    const auto text = [&](const char* field) { return text_of(field_of(row, field)); };
-    const Json pace = field_of(row, "pace_ms");
-    table.push_back({name, state, version, lag, pace.is_null() || pace == 0 ? "" : time_of(pace), contact,
-                     text("source"), text("token"), text("slice"), text("software_version"),
-                     size_of(field_of(row, "free_disk_bytes")), size_of(field_of(row, "month_bytes")),
-                     link_of(row), transfer_of(row.at("transfer"))});
+    const auto text = [&](const char* field) { return text_of(row.at(field)); };
+    const Json& pace = row.at("pace_ms");
+    table.push_back({name, state, version, lag, pace == 0 ? "" : time_of(pace), contact, text("source"),
+                     text("token"), text("slice"), text("software_version"),
+                     size_of(row.at("free_disk_bytes")), size_of(row.at("month_bytes")), link_of(row),
+                     transfer_of(row.at("transfer"))});
   }
   fmt::print("\n");
   print_table(without_empty_columns(std::move(table)));
@@ -164,7 +156,7 @@ void run_status(const StatusCommand& command) {
     return;
   }
   const Json node = boost::json::parse(json);
-  if (const Json& release = node.at("software_version"); release == "0.1.0" || release == "0.2.0")
+  if (const Json& release = node.at("software_version"); is_outdated_release(release.as_string()))
     fail(Code::kInvalid, "that node runs release {}; upgrade it, or give --json", text_of(release));
   print_node(node);
   if (node.as_object().contains("group")) print_group(node);

@@ -10,7 +10,7 @@ namespace tidemark::cli {
 using Json = boost::json::value;
 using Table = std::vector<std::vector<std::string>>;
 
-// Null if the object lacks it, as a node of 0.3.0 does some.
+// Null if the object lacks it, as an outdated node does some.
 Json field_of(const Json& object, std::string_view name);
 // Empty for null.
 std::string text_of(const Json& value);

@@ -140,7 +140,6 @@ void Source::admit(Child& child, Hello& hello) {
       child.link->send(encode_frame(Report{{*furthest}}));
   }
 
-  chain_home_.feeds_0_3 |= child.link->speaks_0_3();
   const auto chain = chain_for(child, from_millis(hello.pace_ms));
   child.feed =
       std::make_unique<Feed>(context_, token_gate_, *child.link, spools_, chain, *chain_for(child, {}), hello,
@@ -207,9 +206,6 @@ std::shared_ptr<StepChain> Source::chain_for(const Child& child, Duration pace) 
 void Source::advise() {
   if (children_.empty() || context_.now() < next_advice_) return;
   next_advice_ = context_.now() + context_.tuning.report_interval;
-  chain_home_.feeds_0_3 = std::ranges::any_of(roster_.rows(), [](const FollowerRow& row) {
-    return row.release.empty() && row.state != NodeState::kAbsent;
-  });
   send_slices_to_relays();
   for (Advice& advice : reshape(subtree())) {
     roster_.note(advice);

@@ -20,7 +20,6 @@ bool Clones::has_room(uint64_t id, uint64_t run) const {
 
 void Clones::see(const FollowerReport& follower) {
   const FollowerRow& row = follower.row;
-  // Below a relay of 0.3.0 there may be followers so old that they name no run.
   if (follower.run == 0 || row.state == NodeState::kAbsent || !has_room(row.id, follower.run)) return;
   const Instant heard = context_.now() - from_millis(row.last_contact_ms);
   auto& entry = *runs_.try_emplace({row.id, follower.run}, heard, heard).first;

@@ -41,7 +41,7 @@ bool Copier::awaits(CopyRequest request, CopyWait& wait, bool long_body) {
   if (!nearer || (wait.answered && *wait.answered) || now - *wait.since > patience(long_body)) return false;
   const bool may_heal = long_body && last_fed_ && now - *last_fed_ <= patience(long_body);
   if (link_ == nullptr) return may_heal;
-  if ((cut_off_ && !request.resumed && !may_heal) || (request.rest && link_->speaks_0_3())) return false;
+  if (cut_off_ && !request.resumed && !may_heal) return false;
   if (pending_) return true;
   if (copies_.size() >= kMostCopies) return false;
   request.serial = ++serial_;

@@ -34,7 +34,7 @@ Feed::Feed(const FleetContext& context, const TokenGate& tokens, MeteredLink& li
       wake_(std::move(wake)),
       flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)) {
   take(hello.follower);
-  if (link.speaks_0_3() || hello.approach == Approach::kPromoting) next_query_ = Instant::max();
+  if (hello.approach == Approach::kPromoting) next_query_ = Instant::max();
 }
 
 void Feed::take(const FollowerReport& follower) {
@@ -55,12 +55,8 @@ void Feed::take(Ask ask) {
   rest_ = ask.resumed();
   leftover_ = std::move(ask.leftover);
   want_ = std::move(ask.want);
-  if (want_ && want_->partial) {
-    const SlicePtr& keys = want_->partial->offer.target.slice;
-    if (slice_id_of(keys) != link_.peer().slice ||
-        (link_.speaks_0_4() && !tokens_.allows(link_.peer(), keys)))
-      want_->partial.reset();
-  }
+  if (want_ && want_->partial && slice_id_of(want_->partial->offer.target.slice) != link_.peer().slice)
+    want_->partial.reset();
   fresh_ = ask.fresh;
   // These travel up in a CopyRequest, and only a signature bounds a lineage.
   const PublicKey& key = context_.replica.database_key();
@@ -220,7 +216,7 @@ void Feed::pass_steps() {
   if (gate_.pace() != Duration::zero() || flow_.capped()) return;
   for (const LiveStep* step = nullptr;
        (step = chain_->kept().step_after(steps_sent_)) != nullptr && link_takes_more();) {
-    if (!step->was_a_body && (!step->borrows || !link_.speaks_0_3()))
+    if (!step->was_a_body)
       link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
     steps_sent_ = step->target.version();
   }
@@ -259,7 +255,7 @@ bool Feed::send_first() {
     const Relation relation = target ? relate(partial->offer.target, target->position) : Relation::kAhead;
     if (relation == Relation::kAhead) return false;
     // On a full disk, what was staged of a withdrawn range must go first.
-    const bool redefined = relation == Relation::kOtherSlice && !link_.speaks_0_4() && !fresh_ && !full_at_;
+    const bool redefined = relation == Relation::kOtherSlice && !fresh_ && !full_at_;
     if (relation == Relation::kSame || relation == Relation::kAncestor || redefined) {
       Floors floors = floors_for_the_rest(*want_);
       floors.set_all(ranges_unlike(partial->offer.target, target->position), 0);
@@ -306,8 +302,7 @@ void Feed::advance_to(const Position& target) {
 
 bool Feed::can_take(const LiveStep& step) const {
   return step.target.header.slice_hash == position_->header.slice_hash &&
-         tokens_.allows(link_.peer(), step.target.slice) &&
-         !(link_.speaks_0_3() && (step.borrows || breaks_the_cap(step)));
+         tokens_.allows(link_.peer(), step.target.slice);
 }
 
 bool Feed::breaks_the_cap(const LiveStep& step) const {
@@ -317,10 +312,9 @@ bool Feed::breaks_the_cap(const LiveStep& step) const {
 // A frame holds up all behind it, and is lost with the link.
 bool Feed::goes_in_pieces(const LiveStep& step) const {
   if (breaks_the_cap(step)) return true;
-  const bool doubtful = short_contact_ && (flow_.received() == 0 || flow_.narrow()) && !link_.speaks_0_3();
+  const bool doubtful = short_contact_ && (flow_.received() == 0 || flow_.narrow());
   if (doubtful) return step.frame->size() > std::max(kLeastResumedStep, flow_.bytes_in(kLongestBurst));
-  const bool thin =
-      !has_followers_ && !link_.speaks_0_3() && (flow_.narrow() || gate_.pace() != Duration::zero());
+  const bool thin = !has_followers_ && (flow_.narrow() || gate_.pace() != Duration::zero());
   const uint64_t brief = std::max<uint64_t>(context_.tuning.piece_bytes, flow_.bytes_in(kLongestBurst));
   return thin && step.frame->size() > brief;
 }

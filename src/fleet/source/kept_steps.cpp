@@ -16,11 +16,7 @@ constexpr double kUseful = 1.2;           // for one that awaits them, as the de
 LiveStep LiveStep::of(const Step& step, LineagePtr lineage, Message frame, SlicePtr slice) {
   LiveStep live{step.base, {step.target, std::move(lineage), std::move(slice)}, std::move(frame)};
   try {
-    for (const std::string& chunk : step.chunks) {
-      const ChunkInfo info = describe_chunk(chunk);
-      live.pages += info.pages;
-      live.borrows |= info.borrows;
-    }
+    for (const std::string& chunk : step.chunks) live.pages += describe_chunk(chunk).pages;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): whoever applies it refuses it
   }
   return live;

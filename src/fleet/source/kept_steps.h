@@ -21,7 +21,6 @@ struct LiveStep {
   Position target;
   Message frame;
   uint64_t pages = 0;       // that it makes
-  bool borrows = false;     // as in ChunkInfo
   bool was_a_body = false;  // the relays below have been sent it as that
 };
 

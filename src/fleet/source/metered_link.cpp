@@ -1,7 +1,5 @@
 #include "fleet/source/metered_link.h"
 
-#include "fleet/frame_layout.h"
-
 namespace tidemark {
 namespace {
 
@@ -53,9 +51,6 @@ void MeteredLink::pass_on(Message message) {
 
 void MeteredLink::send(Message message) {
   if (!queues() || is_routine(message)) return pass_on(std::move(message));
-  // At the size that it will have on the wire.
-  message = frame_for(release(), message);
-  if (!message) return;
   if (waiting_bytes_ == 0) next_excuse_ = context_.now() + context_.tuning.report_interval;
   waiting_bytes_ += message->size();
   std::deque<Message>& queue = is_one_of<Revoked>(message) ? revocations_ : waiting_;
@@ -96,7 +91,7 @@ Message MeteredLink::take_next() {
   }
   const uint64_t most = rate_ == 0 ? kMaxMessageBytes / 2
                                    : std::max(kLeastPart, std::min(rate_ / kPartsPerSecond, credit_left()));
-  if (&queue == &revocations_ || speaks_0_4() || (offset_ == 0 && message->size() <= most)) {
+  if (&queue == &revocations_ || (offset_ == 0 && message->size() <= most)) {
     queue.pop_front();
     waiting_bytes_ -= message->size();
     return message;

@@ -21,7 +21,7 @@ class MeteredLink final : public Link {
   // From when a frame would not have to wait.
   [[nodiscard]] Instant next_send() const { return next_send_ + time_for(waiting_bytes_); }
   // From now on a long frame goes as a parcel, and those behind it wait for the follower's answer.
-  void send_parcels() { sends_parcels_ = !speaks_0_4(); }
+  void send_parcels() { sends_parcels_ = true; }
   // Throws Error(kCorrupt) if it is out of place.
   void take(const Lacking& lacking);
   // Drops what is waiting, so that a last frame leaves at once.

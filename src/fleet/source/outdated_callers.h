@@ -1,4 +1,4 @@
-// Refuses callers of releases before 0.3.0. After a refusal such a follower dials again each second, and the
+// Refuses callers of releases before 0.5.0. After a refusal such a follower dials again each second, and the
 // handshakes would cost a metered link more than following did. So every other call is welcomed, and kept
 // idle for minutes before it is refused: journal/what-a-follower-may-say.md.
 #pragma once
@@ -21,7 +21,7 @@ class OutdatedCallers {
   struct Caller {
     std::unique_ptr<Link> link;
     Instant until;
-    bool welcomed = false;
+    Message pulse{};  // once it is welcomed
   };
 
   void answer(uint64_t serial, Bytes hello);

@@ -43,7 +43,7 @@ void PatchSender::take(const Ack& ack) {
 }
 
 bool PatchSender::suits_the_link() const {
-  return link_.peer().slice == kWholeDatabase && !link_.speaks_0_3() && !flow_.narrow() && !flow_.capped() &&
+  return link_.peer().slice == kWholeDatabase && !flow_.narrow() && !flow_.capped() &&
          context_.now() >= too_slow_until_;
 }
 

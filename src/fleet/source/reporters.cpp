@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
+#include "base/release.h"
 
 namespace tidemark {
 namespace {
@@ -12,8 +13,9 @@ constexpr Envelope kEnvelope{"TIDERPTS"};
 constexpr unsigned kRandomBits = 24;
 constexpr size_t kMostSecrets = 2 * kMostKnownFollowers;
 
-// Up to 0.4.0 all of a run is random, and a relay of 0.3.0 passes on no release.
-bool has_a_secret(const FollowerRow& row) { return !row.release.empty() && !row.release.starts_with("0.4."); }
+// Up to 0.4.0 all of a run is random. A relay of 0.5.0 can pass on such a report, and the follower must still
+// be believed once it is upgraded.
+bool has_a_secret(const FollowerRow& row) { return !is_outdated_release(row.release); }
 
 }  // namespace
 

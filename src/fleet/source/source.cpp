@@ -291,8 +291,7 @@ void Source::hear_bytes(Child& child) {
   if (std::exchange(child.bytes_heard, bytes) == bytes || child.closing) return;
   const Instant now = child.heard = context_.now();
   if (child.next_sign_of_life && now < *child.next_sign_of_life) return;
-  if (child.next_sign_of_life && (child.feed || !child.link->speaks_0_4()))
-    send_unless_stalled(*child.link, encode_frame(Waiting{}));
+  if (child.next_sign_of_life) send_unless_stalled(*child.link, encode_frame(Waiting{}));
   child.next_sign_of_life = now + 2 * context_.tuning.heartbeat;
 }
 

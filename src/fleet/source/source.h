@@ -191,8 +191,6 @@ class Source {
   void handle(Child& child, NewLimits& limits);
   void handle(Child& child, Question& question);
   static void handle(Child& child, Lacking& lacking) { child.link->take(lacking); }
-  template <int Kind>
-  static void handle(Child& /*child*/, Retired<Kind>& /*frame*/) {}
   [[nodiscard]] Answer answer(const Ask& ask) const;
   void take_evidence(const Ask& ask, Question& question);
   void note(Child& child, FollowerReport follower, Duration age);

@@ -27,10 +27,8 @@ std::optional<Refusal> Source::slice_refusal(const Child& child, const Hello& he
         Code::kLoading,
         "it has not heard of that slice yet; if a restore or a promotion has lost it, ask for a new token"};
   if (context_.id == 0 || pulse_.signs_slices) return std::nullopt;
-  return Refusal{
-      Code::kLoading,
-      "it cannot get a slice signed: that needs a way to the primary on which no node has a pace or "
-      "an older release"};
+  return Refusal{Code::kLoading,
+                 "it cannot get a slice signed: that needs a way to the primary on which no node has a pace"};
 }
 
 // What is ready for the earlier definition must go before that follower is fed.

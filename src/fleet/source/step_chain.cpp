@@ -96,14 +96,14 @@ void StepChain::encode_step() {
   }
   context_.offload(
       pace_ == Duration::zero() ? context_.steps : context_.workers,
-      [&context = context_, base = head_, target = newest_, raw_bytes, borrows = !home_.feeds_0_3, patches,
-       ended, key = patches_->worth_making() ? home_.key : nullptr,
+      [&context = context_, base = head_, target = newest_, raw_bytes, patches, ended,
+       key = patches_->worth_making() ? home_.key : nullptr,
        growth = pace_ == Duration::zero() ? 1 : kPacedStepGrowth]() -> std::optional<LiveStep> {
         Encoder encoder = noting_damage(context.replica, [&] {
           const TargetTree to = tree_of(*target);
           const TargetTree from = tree_of(*base);
           Encoder exact(to, from, {.bytes = context.tuning.chunk_bytes});
-          if (borrows) exact.borrow_from(lender_by_base(to, from));
+          exact.borrow_from(lender_by_base(to, from));
           if (key != nullptr) exact.make_leaf_patches();
           return exact;
         });

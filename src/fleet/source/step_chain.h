@@ -15,7 +15,6 @@ struct ChainHome {
   const FleetContext& context;
   Spools& spools;
   Surveyor& surveyor;
-  bool feeds_0_3 = false;           // somewhere below, so steps must not borrow
   const PrimaryKey* key = nullptr;  // on the primary
 };
 

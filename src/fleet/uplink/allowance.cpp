@@ -33,17 +33,11 @@ bool Allowance::told_credit_will_do(uint64_t received) const {
   return left >= *headroom / 8 * 5 && left <= *headroom / 8 * 7;
 }
 
-bool Allowance::tell(const Call& call) {
-  Link& link = *call.link;
+void Allowance::tell(const Call& call) {
   const NewLimits limits{to_millis(ration_.pace), ration_.max_bytes_per_second, credit(call.received_bytes)};
-  const auto [low, high] = std::minmax(limits.max_bytes_per_second, told_.max_bytes_per_second);
-  const bool same_pace = limits.pace_ms == told_.pace_ms;
-  if (same_pace && low == high && (link.speaks_0_4() || told_credit_will_do(call.received_bytes)))
-    return true;
-  // Such a source reads them only in a hello, which a slightly different rate is not worth.
-  if (link.speaks_0_3()) return same_pace && high - low <= high / 4;
-  link.send(encode_frame(told_ = limits));
-  return true;
+  if (limits.pace_ms != told_.pace_ms || limits.max_bytes_per_second != told_.max_bytes_per_second ||
+      !told_credit_will_do(call.received_bytes))
+    call.link->send(encode_frame(told_ = limits));
 }
 
 }  // namespace tidemark

@@ -18,8 +18,8 @@ class Allowance {
   void review(bool awaits_list);
 
   void begin_link(const Hello& hello) { told_ = {hello.pace_ms, hello.max_bytes_per_second, hello.credit}; }
-  // Tells the source of a new pace, rate or credit. False if that takes a new link.
-  [[nodiscard]] bool tell(const Call& call);
+  // Tells the source of a new pace, rate or credit.
+  void tell(const Call& call);
   // For a link on which that much has come: what the saved count covers, so that a crash forgets nothing.
   [[nodiscard]] std::optional<uint64_t> credit(uint64_t received) const;
 

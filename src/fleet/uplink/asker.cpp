@@ -14,7 +14,6 @@ void Asker::ask_again(Duration least_delay) {
     if (token != ask_token_) return;
     receiver_.prepare_ask_soon([this, token](Ask ask) {
       if (token != ask_token_) return;
-      ask.suit(*call_->link);
       call_->link->send(encode_frame(ask));
       receiver_.expect(ask);
     });

@@ -54,7 +54,7 @@ CallPtr Call::dial(Network& network, Executor& loop, Clock& clock, std::string a
     const CallPtr self = weak.lock();
     if (self->link->outdated()) {
       return self->owner->closed(*self,
-                                 Error(Code::kInvalid, "its release is older than 0.3.0, so upgrade it"));
+                                 Error(Code::kInvalid, "its release is older than 0.5.0, so upgrade it"));
     }
     self->round_trip = (clock.now() - self->dialled) / 2;  // one for TCP and one for TLS
     self->open = true;

@@ -50,7 +50,7 @@ bool Freshness::needs_anchor(Instant asked, Duration quiet, Moment now) const {
 Challenge Freshness::challenge(uint64_t random, Moment now) {
   if (challenges_.size() == kMaxPings) challenges_.pop_front();
   last_challenge_ = now.steady;
-  return {.nonce = challenges_.emplace_back(nonce_that(Asks::kUptime, random), now, proof_).nonce};
+  return {.nonce = challenges_.emplace_back(nonce_that(Asks::kUptime, random), now).nonce};
 }
 
 bool Freshness::awaits(const Voucher& voucher) const {
@@ -59,21 +59,17 @@ bool Freshness::awaits(const Voucher& voucher) const {
 
 std::optional<Instant> Freshness::take(const Voucher& voucher, Moment now) {
   const std::optional<Heartbeat> heartbeat = voucher.heartbeat();
-  if (heartbeat) check_clocks(*heartbeat, now);
+  if (!heartbeat) return std::nullopt;
+  check_clocks(*heartbeat, now);
   // As for a proof.
-  if (const auto& known = proof_ ? proof_ : anchor_;
-      heartbeat && known && known->heartbeat.run != heartbeat->run)
+  if (const auto& known = proof_ ? proof_ : anchor_; known && known->heartbeat.run != heartbeat->run)
     forget_dates();
   const auto found = std::ranges::find(challenges_, voucher.nonce, &Asked::nonce);
   if (found == challenges_.end()) return std::nullopt;
   const Asked asked = *found;
   challenges_.erase(challenges_.begin(), found + 1);
-  // A primary of 0.4.0 tells no uptime. Its signature shows that it is one, and relays are then believed.
-  const auto sighting = heartbeat ? Sighting{*heartbeat, asked.at} : asked.proof;
-  if (sighting) {
-    anchor(*sighting);
-    sight(sighting->heartbeat, sighting->at, now);
-  }
+  anchor({*heartbeat, asked.at});
+  sight(*heartbeat, asked.at, now);
   return asked.at.steady;
 }
 

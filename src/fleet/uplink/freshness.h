@@ -46,7 +46,6 @@ class Freshness {
   struct Asked {
     uint64_t nonce = 0;
     Moment at;
-    std::optional<Sighting> proof;  // as it was then
   };
 
   static std::optional<Moment> date_of(const Heartbeat& heartbeat, const std::optional<Sighting>& proof);

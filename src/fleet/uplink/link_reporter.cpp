@@ -120,7 +120,6 @@ void LinkReporter::report(const NodeStatus& status) {
   if (const Question question = parts_.history.own_question(parts_.history.beyond_primary());
       question.challenge || !question.evidence.empty())
     parts_.call->send(question);
-  // Not in a hello, for which the commands of 0.4.0 would overlook this node.
   if (const auto attested = parts_.follower.attested()) parts_.call->send(Question{.evidence = {*attested}});
 }
 

@@ -82,13 +82,12 @@ bool LinkStatus::needs_voucher(Instant asked) const {
 }
 
 bool LinkStatus::take(const Voucher& voucher) {
-  if (!freshness_.awaits(voucher) || !voucher.signed_by(follower_.database_key())) return false;
   const std::optional<Heartbeat> heartbeat = voucher.heartbeat();
-  if (heartbeat) check_lost_time(*heartbeat);
+  if (!heartbeat || !freshness_.awaits(voucher) || !voucher.signed_by(follower_.database_key())) return false;
+  check_lost_time(*heartbeat);
   if (const auto asked = freshness_.take(voucher, moment())) {
-    if (heartbeat) lost_time_.compare_from(*heartbeat, *asked);
-    // A primary of 0.4.0 tells no uptime, so only having all that it had rules out a freeze.
-    step_check_.answered(*asked, heartbeat ? 0 : voucher.current.version);
+    lost_time_.compare_from(*heartbeat, *asked);
+    step_check_.answered(*asked);
   }
   step_check_.review(publish().state == NodeState::kInStep);
   return true;
@@ -106,7 +105,6 @@ void LinkStatus::check_lost_time(const Heartbeat& heartbeat) {
 void LinkStatus::reach(const Position& held) {
   freshness_.reach(held, moment());
   view_.held = held.version();
-  step_check_.reach(held.version());
 }
 
 void LinkStatus::allow_for_quiet() {

@@ -23,7 +23,7 @@ class MonthMeter {
   void note_loss(uint32_t permille) { loss_permille_ = std::min(permille, 500U); }
 
   [[nodiscard]] uint64_t bytes() const { return count_.bytes; }
-  // For status. With a budget it waits for the file, which a source of 0.4.0 can outrun for a moment.
+  // For status. With a budget it waits for the file, so that a crash never lowers it.
   [[nodiscard]] uint64_t shown_bytes() const {
     return std::min(count_.bytes, std::max(saved_.bytes, shown_unsaved_));
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "fleet/frame_layout.h"
 #include "fleet/tree/source_choice.h"
 
 namespace tidemark {
@@ -13,7 +12,6 @@ constexpr size_t kMaxShunned = 16;
 constexpr size_t kMaxLeads = 8;
 constexpr size_t kMostListedInAProbe = 32;
 constexpr size_t kMostRedirectsInARow = 32;
-constexpr uint64_t kThinnestLink = 1000;  // in bytes a second
 
 }  // namespace
 
@@ -245,7 +243,6 @@ void SourceFinder::opened(Call& call) {
 
 void SourceFinder::greet(Hello hello) {
   hello.approach = greeting_->approach;
-  hello.ask.suit(*greeting_->link);
   // Relays that are in step get the first turn.
   const bool listed = greeting_->approach == Approach::kConfigured && listed_.contains(greeting_->address);
   const bool choosy =
@@ -258,9 +255,9 @@ void SourceFinder::greet(Hello hello) {
   // The primary may not know yet that the last source is dead. It is still wanted if it has half of a body.
   const bool just_lost = is_young_search(context_.now() - began_, context_.tuning);
   if (!last_.empty() && just_lost && !hello.ask.resumed()) hello.avoid.push_back(last_);
-  const Message frame = frame_for(greeting_->link->release(), encode_frame(hello));
+  const Message frame = encode_frame(hello);
   greeting_->parcels.emplace(scraps_, "");
-  parcel_ = greeting_->link->speaks_0_4() ? std::nullopt : Parcel::of(frame);
+  parcel_ = Parcel::of(frame);
   if (parcel_) parcel_->keep_in(scraps_, "");
   if (!std::exchange(sends_parcel_, parcel_ && !sends_parcel_)) parcel_.reset();
   greeting_->link->send(parcel_ ? parcel_->manifest() : frame);
@@ -268,14 +265,11 @@ void SourceFinder::greet(Hello hello) {
   greeted_ = context_.now();
   // A dial that has waited for the link to come back makes the round trip look far longer than it is.
   const Duration likely = std::min(round_trip_, std::exchange(answered_in_, Duration::max()));
-  // Such a source gives no sign of life until it has the whole hello.
-  const Duration to_send =
-      greeting_->link->speaks_0_4() ? from_millis(frame->size() * 1000 / kThinnestLink) : Duration();
-  await_answer(context_.tuning.silence_limit + 6 * likely, std::min(to_send, context_.tuning.drop_limit));
+  await_answer(context_.tuning.silence_limit + 6 * likely);
 }
 
-void SourceFinder::await_answer(Duration limit, Duration extra) {
-  context_.loop.post_after(limit + extra,
+void SourceFinder::await_answer(Duration limit) {
+  context_.loop.post_after(limit,
                            [this, limit, timer = timer_, bytes = greeting_->link->wire_bytes().received] {
                              if (timer != timer_) return;
                              if (greeting_->link->wire_bytes().received != bytes) return await_answer(limit);

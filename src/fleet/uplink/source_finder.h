@@ -86,7 +86,7 @@ class SourceFinder final : private Call::Owner {
   void add_listed(size_t most, const std::string& except = {});
   void greet(Hello hello);
   // Gives the call up, unless bytes of it come within each `limit`. The first is longer by `extra`.
-  void await_answer(Duration limit, Duration extra = {});
+  void await_answer(Duration limit);
   // The call that is being greeted has given a useful answer.
   void note_answer();
   void redirected(Redirect redirect);

@@ -32,21 +32,9 @@ void StepCheck::ask_if_due() {
   ask_();
 }
 
-void StepCheck::answered(Instant asked, Version needed) {
-  constexpr size_t kMostUnreached = 64;
-  if (unreached_.size() == kMostUnreached) unreached_.pop_back();
-  unreached_.emplace_back(asked, needed);
-  reach(held_);
-}
-
-void StepCheck::reach(Version held) {
-  held_ = held;
-  const auto last = std::ranges::find_if(unreached_.rbegin(), unreached_.rend(),
-                                         [&](const auto& answer) { return answer.second <= held; });
-  if (last == unreached_.rend()) return;
-  answered_ = last->first;
+void StepCheck::answered(Instant asked) {
+  answered_ = asked;
   overdue_ = false;
-  unreached_.erase(unreached_.begin(), last.base());
 }
 
 bool StepCheck::overdue() const {

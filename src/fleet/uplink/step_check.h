@@ -25,9 +25,8 @@ class StepCheck {
   void set_patience(Duration patience) { patience_ = patience; }
 
   void await(Task done);
-  // A challenge that was sent then has its voucher. It counts once that version is held.
-  void answered(Instant asked, Version needed);
-  void reach(Version held);
+  // A challenge that was sent then has its voucher.
+  void answered(Instant asked);
   // Whether a client has waited too long, and no voucher has come since.
   [[nodiscard]] bool overdue() const;
   // At each tick and voucher, once the status is up to date. Without a claim, nobody has to wait.
@@ -39,8 +38,6 @@ class StepCheck {
   const FleetContext& context_;
   const std::function<void()> ask_;
   std::deque<std::pair<Instant, Task>> waiting_;
-  std::deque<std::pair<Instant, Version>> unreached_;  // answers
-  Version held_ = 0;
   Duration gap_{};
   Duration patience_ = context_.tuning.in_step_lag;
   Instant asked_;

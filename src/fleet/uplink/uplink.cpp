@@ -94,7 +94,7 @@ void Uplink::carry_on() {
 void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   spdlog::info("following {} at {}", printable(welcome.name), call->address);
   requests_.end_link();
-  if (call_ && call_->address != call->address && !call_->link->speaks_0_3()) reporter_.say_farewell();
+  if (call_ && call_->address != call->address) reporter_.say_farewell();
   call_ = std::move(call);
   call_->owner = this;
   paused_ = false;
@@ -219,9 +219,6 @@ void Uplink::handle(Pulse& pulse) {
   if (pulse.path.size() >= kLongestPath || std::ranges::find(pulse.path, context_.id) != pulse.path.end()) {
     return drop_source("it is fed by this node", true);
   }
-  // A relay of 0.4.0 does not say what limits it has.
-  if (call_->link->speaks_0_4() && !call_->link->peer().is_primary)
-    pulse.check_gap_ms = to_millis(context_.tuning.report_interval);
   status_.take(pulse, call_->round_trip);
   if (pulse.heartbeat) asker_.primary_has(pulse.heartbeat->newest.version);
   asker_.slice_has(pulse.slice_number);
@@ -406,9 +403,7 @@ void Uplink::review_ration() {
   const bool mute = allowance_.forbids_a_link(context_.now() - status_.view().started);
   finder_.restrain(ration.pace, mute);
   if (call_ && mute) drop_source("nothing is left of its budget, so it calls only every six hours", false);
-  // Such a source resumes only whole chunks, so the link is given up only where little of one is lost.
-  if (call_ && !allowance_.tell(*call_) && receiver_.time_in_chunk() <= context_.tuning.tick)
-    drop_source("it takes new limits only on a new link", false);
+  if (call_) allowance_.tell(*call_);
 }
 
 void Uplink::sealed() {

@@ -60,7 +60,6 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(const Proof& proof);
   void handle(const Dating& dating) { status_.take(dating); }
   void handle(SliceNews& news);
-  void handle(const IdBatches& /*batches*/) { call_->send(IdAck{}); }
   void handle(const SigningStart& start) { source_.deliver(start); }
   void handle(const SliceSignatures& signatures) { source_.deliver(signatures); }
 

@@ -84,16 +84,16 @@ Version FollowerNotes::furthest() {
   return furthest;
 }
 
-std::string FollowerNotes::encode(bool with_tags) {
+std::string FollowerNotes::encode() {
   std::string out;
-  if (with_tags) put_fixed(out, kHasTags);
+  put_fixed(out, kHasTags);
   for (const FollowerNote& note : all()) {
     put_fixed(out, note.follower_id);
     put_sized(out, note.name);
     put_fixed(out, note.shown);
     put_varint(out, note.restore_id);
     put_varint(out, note.unix_ms);
-    if (with_tags) put_varint(out, note.tag ? uint64_t{*note.tag} + 1 : 0);
+    put_varint(out, note.tag ? uint64_t{*note.tag} + 1 : 0);
   }
   return out;
 }

@@ -39,8 +39,7 @@ class FollowerNotes {
   std::vector<FollowerNote> all();
   // The newest version that any has shown, or 0.
   Version furthest();
-  // A member of 0.4.0 reads them only without tags.
-  std::string encode(bool with_tags = true);
+  std::string encode();
   // Takes those of another's encode() that are further. Throws Error(kCorrupt).
   void merge(Bytes encoded);
   // If anything has changed. One call at a time.
