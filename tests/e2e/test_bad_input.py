@@ -9,7 +9,7 @@ from contextlib import suppress
 import pytest
 
 from harness import free_address, records, wait_until
-from harness.witness import crc32c
+from harness.encoding import crc32c
 
 
 def files_in(directory):
@@ -118,7 +118,7 @@ def test_garbled_fleet_frames_close_only_their_own_link(primary, follower):
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
     context.load_cert_chain(primary.token_file)
-    context.set_alpn_protocols(["tidemark/3"])
+    context.set_alpn_protocols(["tidemark/6"])
     host, port = primary.fleet_address.split(":")
     noise = random.Random(1)
     for size in (1, 5, 40, 300, 70_000):

@@ -241,32 +241,6 @@ def test_a_removed_slices_tokens_get_nothing_though_its_name_returns(lab, hq, sh
     expect_to_hold(lab, ship.start(), hq, "b/")
 
 
-@pytest.mark.parametrize("release", ["TIDEMARK_OLD", "TIDEMARK_PREVIOUS", "TIDEMARK_0_3"])
-def test_no_earlier_release_takes_a_slices_token(lab, release):
-    if release not in os.environ:
-        pytest.skip(f"{release} names no program")
-    old = lab.add("primary", "old", (), False, None)
-    old.binary = os.environ[release]
-    lab.run_on(old, "init", binary=old.binary)
-    new = lab.primary(start=False)
-    old.fleet_address = new.fleet_address
-    shutil.rmtree(new.directory)
-    shutil.copytree(old.directory, new.directory)
-    lab.run_on(new, "restore", "--force")
-    define(lab, new.start(), "a/")
-    ship = board(lab, new, start=False)
-    new.stop()
-
-    old.start().put(cargo("b/"))
-    ship.start()
-    why = "to feed a slice it needs release 0.4.0" if release == "TIDEMARK_0_3" else "older than 0.3.0"
-    wait_until(lambda: why in ship.status()["state_reason"])
-    assert ship.status()["version"] == 0
-    assert "joined" not in old.log()
-    ship.stop()
-    assert "use a newer Tidemark" in lab.run(*ship.command()[1:], binary=old.binary, expect=2).stderr
-
-
 def test_a_slice_never_passes_for_the_database(lab, hq):
     lab.run("slice", "set", "aurora", "--range", "", "", "--address", hq.address)
     ship = board(lab, hq, relay=True)

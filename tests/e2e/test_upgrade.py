@@ -1,34 +1,28 @@
-"""The upgrades from 0.3.0 that CHANGELOG.md gives, as written there and under load."""
+"""Rolling upgrades from the previous release, under load."""
 
 import os
-import re
-import shutil
-import time
 
 import pytest
 
-from harness import BINARY, RELEASE_0_3, free_address, records, wait_until
+from harness import BINARY, PREVIOUS_RELEASE, free_address, records, wait_until
 from harness.load import Load
-from harness.procedures import follow, procedures_in, set_options, start_unit
-from harness.region import Followers, Region
-
-PROCEDURES = procedures_in("CHANGELOG.md")
+from harness.region import Followers
 
 pytestmark = pytest.mark.skipif(
-    not RELEASE_0_3.exists(), reason="needs 0.3.0, which is built from the git history"
+    not PREVIOUS_RELEASE.exists(), reason="needs the previous release, which is built from the git history"
 )
 
 
 def old_primary(lab):
     primary = lab.member("hq")
-    primary.binary, primary.fleet_address = RELEASE_0_3, free_address()
-    lab.run_on(primary, "init", binary=RELEASE_0_3)
+    primary.binary, primary.fleet_address = PREVIOUS_RELEASE, free_address()
+    lab.run_on(primary, "init", binary=PREVIOUS_RELEASE)
     return primary.start()
 
 
 def old_follower(lab, primary, *options, **more):
     follower = lab.follower(primary, *options, start=False, **more)
-    follower.binary = RELEASE_0_3
+    follower.binary = PREVIOUS_RELEASE
     return follower.start()
 
 
@@ -36,12 +30,6 @@ def upgrade(node):
     node.stop()
     node.binary = BINARY
     node.start()
-
-
-def restore_id_after_upgrade(follower, before):
-    """It takes one, as after a reboot, since the earlier release left no note in the machine's memory."""
-    (after,) = re.findall(rf"after restore {before} it reports (\d+)", follower.log())
-    return int(after)
 
 
 @pytest.mark.parametrize("order", ["depot relay hq", "hq relay depot", "relay hq depot", "hq depot relay"])
@@ -63,8 +51,6 @@ def test_a_lone_primary_and_its_fleet_go_on_by_delta_in_any_order(lab, order):
             load.goes_on()
             for node in relay, depot:
                 node.wait_version(primary.version())
-                if node.name == name:
-                    restore_ids[node] = restore_id_after_upgrade(node, restore_ids[node])
                 assert node.info()["snapshots_applied"] == ("0" if node.binary == BINARY else "1")
     ship.start()
     for node in followers:
@@ -98,52 +84,26 @@ def test_a_half_staged_delta_is_finished(lab, upgraded):
         assert int(ship.info()["fleet_bytes_received"]) < 38_000_000
     ship.wait_version(primary.version())
     assert ship.contents() == primary.contents()
-    if "ship" in upgraded:
-        restore_id = restore_id_after_upgrade(ship, restore_id)
     assert (ship.info()["snapshots_applied"], ship.restore_id()) == ("0", restore_id)
 
 
-def test_a_primary_that_waited_for_a_follower_becomes_a_pair(lab):
-    region = Region(lab)
-    primary, standby = region.hq1, region.hq2
-    primary.binary = standby.binary = RELEASE_0_3
-    lab.run_on(primary, "init", binary=RELEASE_0_3)
-    shutil.copy(primary.key_file, lab.directory)
-    set_options(primary, "sync-followers = 1\n")
-    start_unit(primary, "primary")
-    region.start_standby_as_follower()
-    primary.put(records(5000))
-    followers = Followers(lab, region, RELEASE_0_3)
-    with Load(region.machines) as load:
-        follow(lab, PROCEDURES["From `--sync-followers`"], {"primary": primary, "standby": standby})
-        load.goes_on()
-        primary.kill()
-        lab.run("takeover", standby.address)
-    assert standby.info()["snapshots_applied"] == "0"
-    followers.expect_to_have_followed(standby)
-
-
-def test_a_group_with_etcd_pauses_briefly_and_loses_nothing(lab):
+def test_a_group_with_etcd_goes_on_and_loses_nothing(lab):
     group = lab.group(size=0)
     members = [lab.member(name) for name in ("m1", "m2", "m3")]
     for member in members:
-        member.binary = RELEASE_0_3
-    lab.run_on(members[0], "init", binary=RELEASE_0_3)
+        member.binary = PREVIOUS_RELEASE
+    lab.run_on(members[0], "init", binary=PREVIOUS_RELEASE)
     group.found(members[0])
     for member in members[1:]:
         group.enlist(member, "--key-file", group.key_file)
     group.wait_whole()
     group.primary().put(records(5000))
-    followers = Followers(lab, group, RELEASE_0_3)
+    followers = Followers(lab, group, PREVIOUS_RELEASE)
     with Load(members) as load:
-        machines = dict(zip(("primary", "standby", "other"), (group.primary(), *group.standbys())))
-        first, *rest = PROCEDURES["A group with etcd"]
-        follow(lab, [first], machines)
-        load.goes_on()
-        began = time.monotonic()
-        follow(lab, rest, machines)
-        load.goes_on()
-        assert time.monotonic() - began < 60
+        for member in *group.standbys(), group.primary():
+            upgrade(member)
+            lab.run("group", "wait", member.address)
+            load.goes_on()
         assert {member.info()["snapshots_applied"] for member in members} == {"0"}
         group.primary().kill()
     followers.expect_to_have_followed(group.primary())

@@ -8,10 +8,11 @@ import struct
 import threading
 
 from rig import TMP, free_port
-from wire import number, report, send
+from wire import hello, number, send
 
 STEP, COPY_START = 14, 27
 HEADER_BYTES = 181
+TIED = 4
 
 
 def sized(data):
@@ -50,7 +51,7 @@ def tls_for(token, side):
     tls = ssl.SSLContext(side)
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
     tls.load_cert_chain(f"{TMP}/faulty.pem")
-    tls.set_alpn_protocols(["tidemark/4"])
+    tls.set_alpn_protocols(["tidemark/5"])
     return tls
 
 
@@ -88,7 +89,7 @@ class Caller:
         plain = socket.create_connection(("127.0.0.1", source.fleet), 30)
         self.link = tls_for(token, ssl.PROTOCOL_TLS_CLIENT).wrap_socket(plain)
         self.file = self.link.makefile("rb")
-        self.send(b"\0\1\1" + report(1, b"ship") + b"\4" + bytes(13))
+        self.send(hello(b"ship", TIED))
 
     def send(self, frame):
         send(self.link, frame)

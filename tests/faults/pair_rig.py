@@ -21,9 +21,9 @@ def is_up(node):
     return node.proc is not None and node.proc.poll() is None
 
 
-def follow(node, *sources, options=(), release=None, relays=True):
-    """Starts a follower of those nodes or links. `release` names the variable with an earlier program."""
-    node.program, node.relays = [os.environ[release]] if release else [], relays
+def follow(node, *sources, options=(), program=None, relays=True):
+    """Starts a follower of those nodes or links."""
+    node.program, node.relays = [program] if program else [], relays
     return node.follower(",".join(source.addr for source in sources), "--cache-mb", 16, *options)
 
 
@@ -161,10 +161,10 @@ class Site(Pair, Ledger):
         self.links.append(Link(node))
         return self.links[-1]
 
-    def follower(self, name, *sources, disk_mb=0, **how):
-        """Of the members, unless `sources` are given. Returns once it serves, if its release may follow."""
+    def follower(self, name, *sources, disk_mb=0, waits=True, **how):
+        """Of the members, unless `sources` are given. Returns once it serves."""
         node = follow(self.node(name, disk_mb), *(sources or self.members), **how)
-        if how.get("release") in (None, "TIDEMARK_0_3"):
+        if waits:
             assert node.reaches(1, 30), node.tail()
         self.followers.append(node)
         return node

@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import BINARY, ROOT
+from harness import BINARY, PREVIOUS_RELEASE, ROOT
 
 HERE = Path(__file__).resolve().parent
 SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/*.py"))
@@ -22,17 +22,6 @@ OPEN = {
     script: found[1]
     for script in SCRIPTS
     if (found := re.search(r"^# Known issue: (.+)$", (HERE / f"{script}.py").read_text(), re.MULTILINE))
-}
-RELEASE_VARIABLES = {
-    "TIDEMARK_OLD": "0.1.0",
-    "TIDEMARK_PREVIOUS": "0.2.0",
-    "TIDEMARK_0_3": "0.3.0",
-    "TIDEMARK_0_4": "0.4.0",
-    "TIDEMARK_0_5": "0.5.0",
-}
-RELEASES = {
-    variable: os.environ.get(variable, f"{ROOT}/build/release-{release}/build/tidemark")
-    for variable, release in RELEASE_VARIABLES.items()
 }
 
 # With ports, mounts and processes of its own, a script meets no other and can leave nothing behind.
@@ -65,12 +54,13 @@ def case(script):
 @pytest.mark.parametrize("script", map(case, SCRIPTS))
 def test_script(script, scratch, capfd):
     path = HERE / f"{script}.py"
-    if any(variable in path.read_text() and not Path(built).exists() for variable, built in RELEASES.items()):
-        pytest.skip("needs an earlier release, which is built from the git history")
-    settings = RELEASES | {
+    if "from previous import" in path.read_text() and not PREVIOUS_RELEASE.exists():
+        pytest.skip("needs the previous release, which is built from the git history")
+    settings = {
         "PYTHONPATH": f"{HERE}:{HERE.parent}",
         "PYTHONUNBUFFERED": "1",
         "TIDEMARK": str(BINARY),
+        "TIDEMARK_PREVIOUS": str(PREVIOUS_RELEASE),
         "TMPDIR": scratch,
     }
     command = [*ISOLATED, sys.executable, path]

@@ -1,7 +1,5 @@
-"""A site of an earlier release with `--sync-followers 1`, on its way to being a pair."""
-import os
+"""A primary and a follower of an earlier release, on their way to being a pair."""
 import tempfile
-import time
 
 from harness.wiring import Wiring
 from pair_rig import Ledger, Site, follow, start_as_member
@@ -9,19 +7,18 @@ from rig import TMP, Node
 
 
 class OldSite(Ledger):
-    def __init__(self, release):
+    def __init__(self, program):
         super().__init__()
-        self.release, self.root, self.wiring = release, tempfile.mkdtemp(dir=TMP), Wiring()
+        self.program, self.root, self.wiring = program, tempfile.mkdtemp(dir=TMP), Wiring()
         self.first, self.standby = Node("m1", self.root), Node("m2", self.root)
-        self.first.program = [os.environ[release]]
-        self.first.init().primary("--sync-followers", 1, "--cache-mb", 16)
-        follow(self.standby, self.first, release=release)
+        self.first.program = [program]
+        self.first.init().primary("--cache-mb", 16)
+        follow(self.standby, self.first, program=program)
         self.goes_on(self.first)
 
     def follower(self, name, **how):
-        node = follow(Node(name, self.root), self.first, self.standby, release=self.release, **how)
+        node = follow(Node(name, self.root), self.first, self.standby, program=self.program, **how)
         assert node.reaches(self.commit(self.first), 20)
-        time.sleep(3)  # Those releases count a newcomer once the others have heard of it.
         return node
 
     def upgrade(self, node):

@@ -4,20 +4,8 @@ import socket
 import ssl
 import struct
 
+from harness.encoding import crc32c, varint as number
 from rig import TMP
-
-
-def crc32c(data):
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
-    return crc ^ 0xFFFFFFFF
-
-
-def number(n):
-    return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + number(n >> 7)
 
 
 def progress(follower, held=bytes(16)):
@@ -27,7 +15,12 @@ def progress(follower, held=bytes(16)):
 
 def report(follower, name, token=b"", address=b""):
     texts = b"".join(number(len(text)) + text for text in (name, token, b"", address))
-    return texts + bytes([3]) + bytes(10) + progress(follower) + number(1) + bytes(17)
+    return texts + bytes([3]) + bytes(17) + progress(follower) + number(1) + bytes(20)
+
+
+def hello(name, approach=0):
+    """Of follower 1, which asks for nothing."""
+    return b"\0\1\1" + report(1, name) + number(approach) + bytes(18)
 
 
 def reports(each):
@@ -49,7 +42,7 @@ def call_as_relay(primary, name):
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
     tls.load_cert_chain(f"{TMP}/{name}.pem")
-    tls.set_alpn_protocols(["tidemark/3"])
+    tls.set_alpn_protocols(["tidemark/5"])
     link = tls.wrap_socket(socket.create_connection(("127.0.0.1", primary.fleet), 30))
-    send(link, b"\0\1\1" + report(1, name.encode()) + bytes(14))
+    send(link, hello(name.encode()))
     return link

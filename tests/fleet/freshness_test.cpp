@@ -91,14 +91,10 @@ TEST_F(RelayedProofs, CountNoLongerOnceAVoucherIsOfAnotherRun) {
   EXPECT_FALSE(freshness.current_at());
 }
 
-TEST_F(RelayedProofs, AreBelievedIfThePrimarySignsAsAnOlderRelease) {
-  freshness.take(Voucher{.nonce = freshness.challenge(7, now).nonce, .current = beat.newest}, now);
+TEST_F(RelayedProofs, DoNotCountOnAVoucherWithoutAnUptime) {
+  EXPECT_FALSE(
+      freshness.take(Voucher{.nonce = freshness.challenge(7, now).nonce, .current = beat.newest}, now));
   pass(1s, 1s);
-  prove();
-  EXPECT_LE(lag(), 1ms);
-  // It is upgraded.
-  pass(5s, 5s);
-  ++beat.run;
   prove();
   EXPECT_FALSE(freshness.current_at());
 }

@@ -60,7 +60,7 @@ def restore_id_of_follower(release):
 
 
 def primary_of_notes(release):
-    """Notes name versions that a test must reach again, so they are about a primary that skips none."""
+    """The release whose primary that one's notes are about."""
     return release if release.name in ("0.1.0", "0.2.0") else FILES / "0.3.0"
 
 

@@ -2,14 +2,14 @@
 
 import json
 import shutil
-from contextlib import contextmanager
 
 import pytest
 import redis
 
 from golden.commits import as_csv, contents_after, exported, imported, stage
 from golden.nodes import FILES, expect_only_a_reboot, lay_out, primary_of_notes, restore_id_of_follower
-from harness import BINARY, RELEASE_0_3, free_address, wait_until
+from golden.notes import renumber_export, renumber_import
+from harness import free_address, wait_until
 
 pytestmark = pytest.mark.parametrize(
     "release", sorted(path.parent for path in FILES.glob("*/expected.json")), ids=lambda path: path.name
@@ -34,18 +34,6 @@ def expect_revoked(lab, primary, release):
 @pytest.fixture
 def old_primary(lab, release):
     return lay_out(lab.primary(start=False), release)
-
-
-@contextmanager
-def before_the_upgrade(primary):
-    """The notes name the versions that come next, which this release would skip."""
-    if not RELEASE_0_3.exists():
-        pytest.skip("needs 0.3.0, which is built from the git history")
-    primary.binary = RELEASE_0_3
-    yield primary.start()
-    primary.stop()
-    primary.binary = BINARY
-    primary.start()
 
 
 def test_a_primary_skips_ahead_and_remembers_its_ids(old_primary):
@@ -122,8 +110,7 @@ def unfinished(lab, old_primary, release):
 
 
 def test_an_export_goes_on_from_its_note(lab, old_primary, unfinished):
-    with before_the_upgrade(old_primary):
-        old_primary.put(exported())
+    renumber_export(lab.directory / "x.csv.resume", old_primary.start().put(exported()))
     whole = lab.run("export", old_primary.address, "--start", "x/", "--format", "csv", text=False).stdout
     # Not the real beginning, so an export that started again would show.
     (lab.directory / "x.csv.partial").write_bytes(b"#" * len(whole))
@@ -138,11 +125,10 @@ def test_an_import_goes_on_from_its_note(lab, old_primary, unfinished):
         words = ["import", old_primary.address, "-", "--format", "csv", "--state-dir", ".", "--resume"]
         return lab.run(*words, input=as_csv(imported()), text=False, expect=expect)
 
+    old_primary.start()
+    assert b"no longer shows" in resume(expect=2).stderr
     # The primary reaches the noted version without the records, so any that are sent again will show.
-    with before_the_upgrade(old_primary):
-        while old_primary.version() < unfinished["import_version"]:
-            assert b"no longer shows" in resume(expect=2).stderr
-            old_primary.call("COMMIT", "DEL", "absent")
+    renumber_import(lab.directory / "imports", old_primary.call("COMMIT", "DEL", "absent"))
     resume(expect=0)
     rest = dict(sorted(imported().items())[unfinished["imported"] :])
     assert old_primary.contents() == contents_after(3) | rest

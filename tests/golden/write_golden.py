@@ -1,6 +1,6 @@
 """Writes the golden files of a new release: PYTHONPATH=tests python3 -m golden.write_golden VERSION
 
-It needs build/tidemark, build/replica_test, build/transfer_test, build/release-0.3.0 and etcd.
+It needs build/tidemark, build/replica_test, build/transfer_test and etcd.
 Files of earlier releases are never written again. The key and token in them are made here, for nothing else.
 """
 
@@ -27,7 +27,7 @@ from golden.commits import (
     stage,
 )
 from golden.nodes import FILES, lay_out, primary_of_notes, save, slices_of, supervised, traffic_of
-from harness import BINARY, RELEASE_0_3, Lab, wait_until
+from harness import BINARY, Lab, wait_until
 from harness.group import Pair
 from harness.witness import roll_back
 
@@ -142,7 +142,6 @@ def write_unfinished(lab, release):
     """A full disk stops an export and an import on a copy of a golden primary."""
     out = release / "unfinished"
     primary = lay_out(lab.primary(name="unfinished", start=False), primary_of_notes(release))
-    primary.binary = RELEASE_0_3
     primary.start().put(exported())
     lab.run(
         "export", primary.address, "--start", "x/", "--output", "x.csv", file_size_limit=300_000, expect=4

@@ -1,13 +1,13 @@
 """Starts real tidemark processes for tests. tests/conftest.py offers it as the `lab` fixture."""
 
-from .lab import BINARY, RELEASE_0_3, ROOT, Lab
+from .lab import BINARY, PREVIOUS_RELEASE, ROOT, Lab
 from .node import Node, free_address, wait_until
 from .programs import run_program
 from .records import records
 
 __all__ = [
     "BINARY",
-    "RELEASE_0_3",
+    "PREVIOUS_RELEASE",
     "ROOT",
     "Lab",
     "Node",

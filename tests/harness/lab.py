@@ -14,7 +14,7 @@ from .wiring import Wiring
 
 ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("TIDEMARK_BINARY", ROOT / "build" / "tidemark")).resolve()
-RELEASE_0_3 = Path(os.environ.get("TIDEMARK_0_3", ROOT / "build/release-0.3.0/build/tidemark"))
+PREVIOUS_RELEASE = Path(os.environ.get("TIDEMARK_PREVIOUS", ROOT / "build/release-0.5.0/build/tidemark"))
 
 
 class Lab:

@@ -2,17 +2,10 @@
 
 import os
 
+from .encoding import crc32c
+
 _BLOCK, _CHECKED, _HAS_HEADER, _SEAL = 4096, 508, 79, 104
 _HEADER_BYTES = {1: 181, 2: 213}  # by its format; the second is a slice's
-
-
-def crc32c(content):
-    crc = 0xFFFFFFFF
-    for byte in content:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
-    return crc ^ 0xFFFFFFFF
 
 
 def roll_back(witness, old_bytes):

@@ -172,6 +172,17 @@ TEST(CommitId, DamageAnywhereCostsOnlyItsOwnAndNoResendAppliesTwice) {
   }
 }
 
+// As a member of 0.2.0 stored it, after a copy from a primary of 0.3.0.
+TEST(IdWindow, ASlotForAnyOperationsThatHasTheirSumIsForThoseAlone) {
+  const CommitId id{1, 2};
+  std::string stored;
+  IdWindow(10).add(id, {IdOutcome::Kind::kAnyOperations, 5, 7}, &stored);
+  IdWindow loaded(10);
+  loaded.load(0, stored);
+  EXPECT_EQ(loaded.find(id).value().kind, IdOutcome::Kind::kCommitted);
+  EXPECT_EQ(loaded.find(id).value().operations, 7);
+}
+
 TEST(IdWindow, AgreesWithAListWhateverTheStepsBetweenVersions) {
   SeededRandom random(1);
   for (const size_t slots : {1, 2, 300, 1000}) {

@@ -1,14 +1,13 @@
-"""A primary of this release takes `COMMIT ID ... ADD`, and is killed. Release 0.3.0 is started on its
+"""A primary of this release takes `COMMIT ID ... ADD`, and is killed. Release 0.5.0 is started on its
 directory by mistake, takes no commit, and is stopped. Back on this release, the client resends its commit,
 and does what the answer says.
 
-0.3.0 may refuse the directory or not, but the resend must get the first answer or UNKNOWN, and the counter
-must have counted once. TIDEMARK_0_3 names that release.
+0.5.0 may refuse the directory or not, but the resend must get the first answer or UNKNOWN, and the counter
+must have counted once.
 CONTROL=1 starts this release in its place.
 """
-import os
-
 from faults import CONTROL, put, read
+from previous import PREVIOUS
 from rig import Node, finish
 
 primary = Node("primary").init().primary()
@@ -17,7 +16,7 @@ first = primary.call("COMMIT", "ID", "load-1", "SINCE", since, "ADD", "boxes", 5
 assert isinstance(first, int), first
 primary.kill()
 
-primary.program = [] if CONTROL else [os.environ["TIDEMARK_0_3"]]
+primary.program = [] if CONTROL else [PREVIOUS]
 print("in between:", primary.start().status().get("state"), primary.tail(1))
 primary.stop()
 primary.program = []

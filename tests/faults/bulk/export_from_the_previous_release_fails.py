@@ -1,5 +1,5 @@
-"""During an upgrade the primary runs 0.3.0 for longest. A whole export of it with the new command must work,
-as an export of a range, a backup, diff and import do. $TIDEMARK_0_3 is the 0.3.0 program.
+"""During an upgrade the primary runs 0.5.0 for longest. A whole export of it with the new command must work,
+as an export of a range, a backup, diff and import do.
 
 CONTROL=1 gives --start, with a key below all others.
 """
@@ -7,9 +7,10 @@ import os
 import subprocess
 
 import rig
+from previous import PREVIOUS
 from rig import BIN, Node, finish
 
-rig.BIN = os.environ["TIDEMARK_0_3"]
+rig.BIN = PREVIOUS
 primary = Node("primary").init().primary()
 primary.call("SET", "ship/7", "Aurora")
 done = subprocess.run(

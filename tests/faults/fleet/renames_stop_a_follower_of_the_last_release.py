@@ -1,13 +1,13 @@
-"""Steps name renamed large values in a way that 0.3.0 cannot read. Its followers must never be sent those.
+"""Steps name renamed large values in place of sending them. A follower of 0.5.0 must read those.
 
-CONTROL=1 has no follower of 0.3.0.
+CONTROL=1 has no follower of 0.5.0.
 """
-import os
 import random
 import time
 
 import rig
 from faults import CONTROL
+from previous import PREVIOUS
 from rig import Node, finish
 
 value = random.Random(1).randbytes(100_000)
@@ -16,7 +16,7 @@ relay = Node("relay").follower(p.addr)
 last = p.call("COMMIT", "PUT", "doc/0", value)
 assert relay.reaches(last, 30)
 if not CONTROL:
-    rig.BIN = os.environ["TIDEMARK_0_3"]
+    rig.BIN = PREVIOUS
 ship = Node("ship").follower(p.addr, "--source", relay.addr)
 assert ship.reaches(last, 30)
 ship.stop()

@@ -1,6 +1,6 @@
-"""A chain of relays alternates between this release and 0.3.0, below a primary of either. Under load all must
-load, follow and return by delta, appear in the primary's status, and keep their links. The old primary also
-shares commit IDs and waits for a follower. TIDEMARK_0_3 names that release. CONTROL=1 runs only this one.
+"""A chain of relays alternates between this release and 0.5.0, below a primary of either. Under load all must
+load, follow and return by delta, appear in the primary's status, and keep their links.
+CONTROL=1 runs only this one.
 """
 import json
 import os
@@ -9,9 +9,10 @@ from pathlib import Path
 
 import rig
 from faults import CONTROL
+from previous import PREVIOUS
 from rig import BIN, Node, finish, until
 
-OLD, wrong = BIN if CONTROL else os.environ["TIDEMARK_0_3"], []
+OLD, wrong = BIN if CONTROL else PREVIOUS, []
 
 
 def states(primary):
@@ -27,9 +28,9 @@ def load(primary, tag, since):
 
 
 for turn, releases in enumerate([(BIN, OLD), (OLD, BIN)]):
-    rig.BIN, is_old = releases[0], releases[0] != BIN
-    primary = Node(f"primary{turn}").init().primary(*["--sync-followers", 1] * is_old)
-    chain, since = [primary], [] if is_old else ["SINCE", 1]
+    rig.BIN = releases[0]
+    primary = Node(f"primary{turn}").init().primary()
+    chain, since = [primary], ["SINCE", 1]
     for depth in range(1, 4):
         rig.BIN = releases[depth % 2]
         chain.append(Node(f"relay{turn}-{depth}").follower(primary.addr, "--source", chain[-1].addr))

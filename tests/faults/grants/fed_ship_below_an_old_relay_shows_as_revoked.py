@@ -1,19 +1,19 @@
 """A ship is retired and its slice removed. A new ship gets a slice and a token of the same name, and is fed
-by a relay that still runs 0.4.0. A depot is promoted. The new ship is fed, so its row must not say `revoked`,
+by a relay that still runs 0.5.0. A depot is promoted. The new ship is fed, so its row must not say `revoked`,
 nor `token list` that its slice was removed. CONTROL=1 upgrades the relay first. The ships' ids decide which
 of them is looked at first, so there are six such pairs.
 """
 import json
-import os
 import time
 
 from faults import CONTROL, put
+from previous import PREVIOUS
 from rig import TMP, Node, finish, until
 
 primary, relay = Node("primary").init().primary(), Node("relay")
 depot = Node("depot").follower(primary.addr)
 addresses = f"{primary.addr},{depot.addr}"
-relay.program = [] if CONTROL else [os.environ["TIDEMARK_0_4"]]
+relay.program = [] if CONTROL else [PREVIOUS]
 relay.follower(addresses)
 
 

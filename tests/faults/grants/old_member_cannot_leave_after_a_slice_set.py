@@ -1,20 +1,18 @@
-"""A group of three is being upgraded from 0.4.0, and its primary, already upgraded, sets a slice. The two
-upgraded members are then lost. "A majority is gone" must work on the survivor, which still has 0.4.0.
-TIDEMARK_0_4 names that release.
+"""A group of three is being upgraded from 0.5.0, and its primary, already upgraded, sets a slice. The two
+upgraded members are then lost. "A majority is gone" must work on the survivor, which still has 0.5.0.
 
 CONTROL=1 sets the slice before the upgrade.
 """
-import os
-
 from command_rig import at, commit, do
 from ship_rig import set_slice
 from faults import CONTROL
 from group_rig import Pair
+from previous import PREVIOUS
 from rig import Node, finish
 
 nodes = [Node(f"m{n}") for n in (1, 2, 3)]
 for node in nodes:
-    node.program = [os.environ.get("TIDEMARK_0_4", "build/release-0.4.0/build/tidemark")]
+    node.program = [PREVIOUS]
 nodes[0].init()
 group = Pair(nodes=nodes)
 last, others = group.primary(), group.standbys()

@@ -1,21 +1,20 @@
 """A pair is half upgraded. The upgraded member leads, and the operator removes a slice to void its tokens.
-That member restarts, so the one of 0.4.0 leads. There the operator defines the slice again and issues a
+That member restarts, so the one of 0.5.0 leads. There the operator defines the slice again and issues a
 token, and the new ship sails in step. Then the upgrade is finished.
 
 "The last one that succeeded for a name wins", so the slice must stay, and the ship must be fed.
 CONTROL=1 defines the slice again before the upgraded member restarts.
 """
-import os
-
 from command_rig import at, commit, do, run
 from faults import CONTROL
 from group_rig import Pair
 from pair_rig import upgrade
+from previous import PREVIOUS
 from rig import Node, finish, until
 from ship_rig import follow, issue, new_ship, set_slice
 
 old, new = Node("m1"), Node("m2")
-old.program = new.program = [os.environ["TIDEMARK_0_4"]]
+old.program = new.program = [PREVIOUS]
 pair = Pair(nodes=[old.init(), new])
 for number in range(8):
     set_slice(old, "aurora", f"voyage/{number}/")

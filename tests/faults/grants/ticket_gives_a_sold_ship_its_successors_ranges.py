@@ -1,15 +1,14 @@
-"""A ship is sold and its slice removed. The name is used again for another ship, of 0.4.0, with other ranges.
+"""A ship is sold and its slice removed. The name is used again for another ship, of 0.5.0, with other ranges.
 A promotion misses both changes, and the operator confirms without repeating them, so the sold ship has its
 old ranges again, as the limits say. The new ship then sends a ticket. The sold ship must not get the new
-ship's ranges, which no command ever gave to its token. TIDEMARK_0_4 names 0.4.0.
+ship's ranges, which no command ever gave to its token.
 
 CONTROL=1 hands in no ticket.
 """
-import os
-
 from command_rig import at, commit, do, run, value
 from ship_rig import follow, issue, new_ship, ranges, set_slice
 from faults import CONTROL
+from previous import PREVIOUS
 from rig import TMP, Node, finish, until
 
 old = Node("old").init().primary()
@@ -20,7 +19,7 @@ do("backup", at(old), f"{TMP}/backup")
 do("slice", "remove", "aurora", "--address", at(old))
 set_slice(old, "aurora", "second/")
 ship = new_ship("ship")
-ship.program = [os.environ.get("TIDEMARK_0_4", "build/release-0.4.0/build/tidemark")]
+ship.program = [PREVIOUS]
 assert follow(ship, old.addr, issue(old, "bought", "aurora")).reaches(version, 30)
 old.kill()
 

@@ -1,15 +1,11 @@
-"""A group of an earlier release is upgraded by kills, the member that is behind first. The two that remain
+"""An outdated group is upgraded by kills, the member that is behind first. The two that remain
 commit without it. Then the primary is upgraded, and last the other standby. No commit, ID or conflict may be
 lost, and a member that is ignored must say why. CONTROL=1 stops them all first.
-
-TIDEMARK_PREVIOUS and TIDEMARK_0_3 name builds of releases 0.2.0 and 0.3.0.
 """
-import os
-import shutil
-
 import rig
 from faults import CONTROL
 from group_rig import Group, command
+from previous import outdated
 from rig import finish, until
 
 NEW = rig.BIN
@@ -28,33 +24,28 @@ def upgrade(*nodes):
         node.start()
 
 
-for release in "TIDEMARK_PREVIOUS", "TIDEMARK_0_3":
-    rig.BIN = os.environ[release]
-    group = Group()
-    primary, (first, last) = group.primary(), group.standbys()
-    versions = [book(primary, number, "tea") for number in range(20)]
-    first.kill()
-    # A member of 0.2.0 may abort when it calls an upgraded one, so there the commits come before that.
-    if not CONTROL and release == "TIDEMARK_0_3":
-        upgrade(first)
-        assert until(lambda: "upgrade every member" in first.status()["state_reason"], 20), first.tail()
-    assert primary.call(*CONFLICTING).startswith("CONFLICT")
-    versions += [book(primary, number, "tea") for number in range(20, 40)]
-    assert all(isinstance(version, int) for version in versions)
-    if CONTROL:
-        upgrade(*group.members)
-    else:
-        upgrade(first, primary)
-        assert not group.primary(2)
-        upgrade(last)
-    assert group.whole(), group.describe()
-    assert command("switchover", f"127.0.0.1:{first.port}", "--to", first.name)[0] == 0
-    resent = [book(first, number, "tea") for number in range(40)]
-    reused = {str(book(first, number, "rum")).split()[0] for number in range(40)}
-    conflict = str(first.call(*CONFLICTING))
-    if resent != versions or reused != {"IDREUSED"} or not conflict.startswith("CONFLICT"):
-        finish(False, f"from {release}: resends got {resent}, reused IDs {reused}, the conflict {conflict}")
-    for node in group.members:
-        node.kill()
-        shutil.rmtree(node.dir), shutil.rmtree(node.state)
-finish(True, "every commit, ID and conflict outlived both upgrades")
+rig.BIN = outdated()
+group = Group()
+primary, (first, last) = group.primary(), group.standbys()
+versions = [book(primary, number, "tea") for number in range(20)]
+first.kill()
+if not CONTROL:
+    upgrade(first)
+    assert until(lambda: "upgrade every member" in first.status()["state_reason"], 20), first.tail()
+assert primary.call(*CONFLICTING).startswith("CONFLICT")
+versions += [book(primary, number, "tea") for number in range(20, 40)]
+assert all(isinstance(version, int) for version in versions)
+if CONTROL:
+    upgrade(*group.members)
+else:
+    upgrade(first, primary)
+    assert not group.primary(2)
+    upgrade(last)
+assert group.whole(), group.describe()
+assert command("switchover", f"127.0.0.1:{first.port}", "--to", first.name)[0] == 0
+resent = [book(first, number, "tea") for number in range(40)]
+reused = {str(book(first, number, "rum")).split()[0] for number in range(40)}
+conflict = str(first.call(*CONFLICTING))
+if resent != versions or reused != {"IDREUSED"} or not conflict.startswith("CONFLICT"):
+    finish(False, f"resends got {resent}, reused IDs {reused}, the conflict {conflict}")
+finish(True, "every commit, ID and conflict outlived the upgrade")

@@ -2,30 +2,24 @@
 and go on. Then the copies are put back, as files: no volume is rolled back, and nothing is renamed.
 
 The depot, with no link, must not show the older version under the same restore id, and the primary must be
-fenced. TIDEMARK_PREVIOUS names 0.2.0.
+fenced.
 CONTROL=1 makes the copies just after the upgrade.
 """
-import os
-
 from faults import CONTROL, copy_out, put, read
 from rig import Node, finish
+from stored import stored_by
 
-primary, depot = Node("primary"), Node("depot")
-primary.program = depot.program = [os.environ["TIDEMARK_PREVIOUS"]]
-primary.init().primary()
-assert depot.follower(primary.addr).reaches(put(primary, "box", "BOOKED"), 20)
+primary, depot = stored_by("0.2.0", Node("primary")), stored_by("0.2.0", Node("depot"), "follower")
 
 
 def run_upgraded(value):
-    primary.program = depot.program = []
-    read(primary.start(), "box")
-    assert depot.start().reaches(put(primary, "box", value), 20)
+    read(primary.primary(), "box")
+    assert depot.follower(primary.addr).reaches(put(primary, "box", value), 20)
     shown = read(depot, "box")
     depot.stop(), primary.stop()
     return shown
 
 
-depot.stop(), primary.stop()
 if CONTROL:
     run_upgraded("BOOKED")
 put_back = copy_out(primary.dir, primary.state, depot.dir, depot.state)

@@ -1,18 +1,18 @@
-"""On 0.4.0 a primary is restored from a backup. A ship follows it and sails. The primary is restored again,
+"""On 0.5.0 a primary is restored from a backup. A ship follows it and sails. The primary is restored again,
 which abandons the ship's last commit. All are upgraded, the primary is lost, and a depot is promoted.
 
 The depot's history has the second restore, so the ship that returns must save its commit and follow, as it
 does if nobody is promoted. CONTROL=1 makes both restores with this release.
 """
 import glob
-import os
 import time
 
 from faults import CONTROL, promote, put
 from pair_rig import back_up, restore, upgrade
+from previous import PREVIOUS
 from rig import Node, finish, until
 
-OLD = [] if CONTROL else [os.environ["TIDEMARK_0_4"]]
+OLD = [] if CONTROL else [PREVIOUS]
 primary, depot, ship = Node("primary"), Node("depot"), Node("ship")
 primary.program = depot.program = ship.program = OLD
 primary.init().primary()

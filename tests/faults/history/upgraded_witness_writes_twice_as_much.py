@@ -2,7 +2,7 @@
 run by 0.3.0. Each takes the same commits from one client, and the volumes count what is written.
 
 The changelog promises that the witness writes about half as much as in 0.3.0, so the upgraded one must not
-write much more than the new one. TIDEMARK_0_3 names that release.
+write much more than the new one.
 CONTROL=1 begins both with this release.
 """
 from faults import CONTROL, Disk, own_mounts, put
@@ -14,16 +14,19 @@ import os
 from pathlib import Path
 
 from rig import Client, Node, finish
+from stored import stored_by
 
 COMMITS = 1000
 
 
-def cost(name, first_program):
+def cost(name, is_upgraded):
     disk, node = Disk(f"{name}.disk", 600), Node(name)
-    node.state, node.program = f"{disk.root}/state", first_program
-    put(node.init().primary(), "k", 1)
+    node.state = f"{disk.root}/state"
+    if is_upgraded:
+        stored_by("0.3.0", node)
+        os.setxattr(glob.glob(f"{node.state}/*.witness")[0], "user.tidemark.1", b"")  # which git cannot keep
+    put((node if is_upgraded else node.init()).primary(), "k", 1)
     node.stop()
-    node.program = []
     client, device, sectors = Client(node.start().port), os.stat(disk.root).st_dev, []
     for _ in range(2):
         for _ in range(COMMITS):
@@ -35,8 +38,8 @@ def cost(name, first_program):
     return (sectors[1] - sectors[0]) * 512 // COMMITS, os.listxattr(glob.glob(f"{node.state}/*.witness")[0])
 
 
-new, _ = cost("new", [])
-upgraded, names = cost("upgraded", [] if CONTROL else [os.environ["TIDEMARK_0_3"]])
+new, _ = cost("new", False)
+upgraded, names = cost("upgraded", not CONTROL)
 finish(
     upgraded < 1.4 * new,
     f"a commit writes {upgraded} bytes, and {new} on a new node; the witness has {names}",

@@ -21,7 +21,7 @@ server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PRO
 for tls in server, client:
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
     tls.load_cert_chain(f"{TMP}/token.pem")
-    tls.set_alpn_protocols(["tidemark/3"])
+    tls.set_alpn_protocols(["tidemark/5"])
 
 
 def number(n):

@@ -13,7 +13,7 @@ import threading
 import time
 
 from rig import TMP, Node, finish, until
-from wire import report, reports
+from wire import hello, report, reports
 
 COUNT, SECONDS = 1000 if os.environ.get("CONTROL") else 40000, 40
 etcd, members = Node("etcd"), [Node(f"member{i}") for i in range(3)]
@@ -46,8 +46,8 @@ open(f"{TMP}/ship.pem", "w").write(certificate + key)
 tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
 tls.load_cert_chain(f"{TMP}/ship.pem")
-tls.set_alpn_protocols(["tidemark/3"])
-frames = [b"\0\1\1" + report(1, b"ship") + bytes(14)]  # Hello, and then Reports
+tls.set_alpn_protocols(["tidemark/5"])
+frames = [hello(b"ship")]
 frames += [
     reports(report(first + i, b"ship-%d" % (first + i), b"join") for i in range(min(4000, COUNT)))
     for first in range(2, COUNT + 2, 4000)

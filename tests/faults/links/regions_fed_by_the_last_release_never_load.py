@@ -1,8 +1,8 @@
 """A ship of this release follows two regions with `tidemark followers`, under a shared `max-rate` and a pace,
-as in the manual. Its sources still run 0.3.0, as they do in the documented order of an upgrade. One region
+as in the manual. Its sources still run 0.5.0, as they do in the documented order of an upgrade. One region
 has 600 kB to fetch, and the other a light, uneven load. There is no fault.
 
-The first region must load before it has received twice its size. TIDEMARK_0_3 names that release.
+The first region must load before it has received twice its size.
 CONTROL=1 runs this release on the sources.
 """
 import atexit
@@ -14,13 +14,14 @@ import time
 from pathlib import Path
 
 from faults import CONTROL, put
+from previous import PREVIOUS
 from rig import BIN, TMP, Client, Node, finish, free_port
 
 SIZE = 600_000
 config, ports = f'max-rate = "256kbit"\npace = "10s"\ncache-mb = 64\nstate-dir = "{TMP}/ship.state"\n', []
 north, south = Node("north"), Node("south")
 for region in north, south:
-    region.program = [] if CONTROL else [os.environ["TIDEMARK_0_3"]]
+    region.program = [] if CONTROL else [PREVIOUS]
     region.init().primary("--cache-mb", 32)
     ports.append(free_port())
     config += (

@@ -1,4 +1,4 @@
-"""A pair is half upgraded from 0.4.0, either way round. Its standby returns after more commits than the
+"""A pair is half upgraded from 0.5.0, either way round. Its standby returns after more commits than the
 primary keeps, so it takes a copy, while commits with IDs go on. It then takes over.
 
 It must have every key, and answer every resend as the first time.
@@ -9,6 +9,7 @@ import shutil
 import rig
 from group_rig import Pair, takeover
 from pair_rig import must, upgrade
+from previous import PREVIOUS
 
 
 def book(node, number, since):
@@ -18,7 +19,7 @@ def book(node, number, since):
 for upgraded in "primary", "standby":
     nodes = [rig.Node(f"{upgraded}-{number}") for number in (1, 2)]
     for node in nodes:
-        node.program = [os.environ["TIDEMARK_0_4"]]
+        node.program = [PREVIOUS]
     pair = Pair(nodes=[nodes[0].init(), nodes[1]])
     upgrade(pair.primary() if upgraded == "primary" else pair.standbys()[0])
     assert pair.whole(60), pair.describe()

@@ -1,14 +1,13 @@
-"""A primary restarts and skips ahead while its follower, of release 0.3.0, is away. That must go on by delta,
-under its restore id. TIDEMARK_0_3 names a build of that release. CONTROL=1 uses this build for both.
+"""A primary restarts and skips ahead while its follower, of release 0.5.0, is away. That must go on by delta,
+under its restore id. CONTROL=1 uses this build for both.
 """
-import os
-
 import rig
 from faults import CONTROL, put, read
+from previous import PREVIOUS
 from rig import Node, finish
 
 NEW = rig.BIN
-OLD = NEW if CONTROL else os.environ["TIDEMARK_0_3"]
+OLD = NEW if CONTROL else PREVIOUS
 primary = Node("primary").init().primary()
 rig.BIN = OLD
 ship = Node("ship").follower(primary.addr)

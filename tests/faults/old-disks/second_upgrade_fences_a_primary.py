@@ -1,5 +1,5 @@
-"""An upgrade is rolled back: the old release refuses the new witness by name, so the operator removes that
-file and restores the backup. The next upgrade must not take the old release's witness for a copy, which
+"""An upgrade is rolled back: the operator removes the new witness, which the old release may refuse by name,
+and restores the backup. The next upgrade must not take the old release's witness for a copy, which
 fences the primary while a ship is at sea. CONTROL=1 also removes the seal, which no message names.
 """
 import glob
@@ -10,9 +10,10 @@ import time
 
 import rig
 from faults import CONTROL, put, read
+from previous import PREVIOUS
 from rig import TMP, Node, finish
 
-NEW, OLD = rig.BIN, os.environ["TIDEMARK_OLD"]
+NEW, OLD = rig.BIN, PREVIOUS
 rig.BIN = OLD
 primary = Node("primary").init().primary()
 put(primary, "k", "old")
@@ -26,8 +27,7 @@ rig.BIN = OLD
 shutil.rmtree(primary.dir)
 os.mkdir(primary.dir)
 shutil.copy(f"{TMP}/primary.key", primary.dir)
-restore = ["restore", "--from", f"{TMP}/before-upgrade.backup"]
-restore += ["--force"] if "--force" in primary.tool("restore", "--help")[1] else []
+restore = ["restore", "--from", f"{TMP}/before-upgrade.backup", "--force"]
 print(primary.tool(*restore)[1])
 for file in glob.glob(f"{primary.state}/*.witness" + ("*" if CONTROL else "")):
     os.remove(file)

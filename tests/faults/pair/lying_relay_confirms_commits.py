@@ -10,7 +10,7 @@ import time
 from faults import CONTROL
 from pair_rig import Site, must
 from rig import Client, Err
-from wire import call_as_relay, number, progress, send
+from wire import call_as_relay, progress, report, reports, send
 
 site = Site()
 link = call_as_relay(site.first, "relay")
@@ -28,7 +28,7 @@ client = Client(site.first.port)
 client.send("COMMIT", "PUT", "cargo", "aboard")
 held = bytes(16) if CONTROL else epoch + struct.pack("<Q", version + 1)
 for _ in range(10):
-    send(link, b"\x09" + number(1) + number(5) + b"relay" + progress(1, held))  # Confirmations, of 0.3.0
+    send(link, reports([report(1, b"relay").replace(progress(1), progress(1, held))]))
     time.sleep(0.1)
 must(isinstance(reply := client.reply(), Err), f"a commit that no standby holds got {reply}")
 must(not site.offer(site.first), "later commits were acknowledged")

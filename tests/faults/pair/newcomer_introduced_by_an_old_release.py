@@ -1,15 +1,18 @@
-"""Depots run 0.1.0 and 0.3.0. The standby is cut off, and a ship joins. The depots are stopped while commits
-are sent. The primary dies, the depots are back, and the standby must take over with all that was
-acknowledged. CONTROL=1 gives the depots this release.
+"""One depot is outdated, and one runs 0.5.0. The standby is cut off, and a ship joins. The depots are stopped
+while commits are sent. The primary dies, the depots are back, and the standby must take over with all that
+was acknowledged. CONTROL=1 gives the depots this release.
 """
 import time
 
 from faults import CONTROL
 from pair_rig import Site, upgrade
+from previous import PREVIOUS, outdated
 
 site = Site()
-releases = [None] if CONTROL else ["TIDEMARK_OLD", "TIDEMARK_0_3"]
-depots = [site.follower(f"depot{n}", release=release) for n, release in enumerate(releases)]
+programs = [None] if CONTROL else [outdated(), PREVIOUS]
+depots = [
+    site.follower(f"depot{n}", program=each, waits=each != outdated()) for n, each in enumerate(programs)
+]
 site.wiring.cut()
 site.follower("ship")
 time.sleep(3)

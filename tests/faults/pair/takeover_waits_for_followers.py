@@ -1,5 +1,5 @@
 """The primary hangs. Twelve ships have no fleet port, one has --pace 10m, one starts while `takeover` runs,
-and a depot of 0.1.0 is upgraded in the outage. The command must need no --force, and they must all follow.
+and an outdated depot is upgraded in the outage. The command must need no --force, and they must all follow.
 CONTROL=1 has only a depot of this release.
 """
 import signal
@@ -7,17 +7,18 @@ import time
 
 from faults import CONTROL
 from pair_rig import Site, is_up, must, upgrade
+from previous import outdated
 
 site = Site()
 depot = site.follower("depot")
 if not CONTROL:
     ships = [site.follower(f"ship{n}", *site.members, depot, relays=False) for n in range(12)]
     quiet = site.follower("quiet", *site.members, depot, relays=False, options=("--pace", "10m"))
-    outdated = site.follower("outdated", release="TIDEMARK_OLD")
+    old = site.follower("outdated", program=outdated(), waits=False)
 site.first.proc.send_signal(signal.SIGSTOP)
 time.sleep(4)
 if not CONTROL:
-    upgrade(outdated)
+    upgrade(old)
     ships[0].stop(), ships[0].start(wait=0)
 site.take_over(site.standby)
 if not CONTROL:

@@ -1,38 +1,36 @@
 """A refused `promote` or `restore` converts the witness of 0.2.0, which then refuses to start on it.
 
-The fleet runs 0.2.0. This release's `promote` is refused since the primary still runs, and its `restore` of
-the primary since a follower is ahead of the backup. 0.2.0 must then serve from both directories.
-CONTROL=1 runs the commands of 0.2.0.
+The directories are of 0.2.0. This release's `promote` is refused since the primary still runs, and its
+`restore` of the primary since a follower is ahead of the backup. Each witness and each store's headers must
+keep their format. CONTROL=1 gives no command.
 """
-import os
-import subprocess
-import time
+from pathlib import Path
 
-import rig
-from faults import CONTROL, promote, put, read
-from rig import TMP, Node, finish
+from faults import CONTROL, promote, read
+from rig import Node, finish
+from stored import FILES, stored_by
 
-NEW, OLD = rig.BIN, os.environ["TIDEMARK_PREVIOUS"]
+SLOT_BYTES, NAME_AND_FORMAT = 4096, 12
 
 
-def serves_after(node, command):
-    rig.BIN = OLD if CONTROL else NEW
-    code, said = command()
-    assert code == 6, said
-    rig.BIN = OLD
-    return isinstance(read(node.start(), "k"), list)
+def formats(node):
+    files = [*Path(node.state).glob("*.witness"), *Path(node.dir).glob("header.*")]
+    data = [file.read_bytes() for file in files]
+    return {each[at : at + NAME_AND_FORMAT] for each in data for at in range(0, len(each), SLOT_BYTES)}
 
 
-rig.BIN = OLD
-primary = Node("primary").init().primary()
-heir = Node("heir").follower(primary.addr)
-subprocess.run([OLD, "backup", f"127.0.0.1:{primary.port}", f"{TMP}/backup"], check=True)
-assert heir.reaches(put(primary, "k", "v"), 20)
-time.sleep(3)
+def formats_added(node, command):
+    before = formats(node)
+    if not CONTROL:
+        code, said = command()
+        assert code == 6, said
+    return formats(node) - before
 
-served = {heir: serves_after(heir, lambda: promote(heir, "--peers", primary.addr))}
-primary.stop()
-served[primary] = serves_after(
-    primary, lambda: primary.tool("restore", "--from", f"{TMP}/backup", "--patience", "3s")
-)
-finish(all(served.values()), "; ".join(f"{n.name} serves: {s}, {n.tail(1)}" for n, s in served.items()))
+
+running, heir = stored_by("0.2.0", Node("running")), stored_by("0.2.0", Node("heir"), "follower")
+read(running.primary(), "k")
+added = formats_added(heir, lambda: promote(heir, "--peers", running.addr))
+running.stop()
+primary, backup = stored_by("0.2.0", Node("primary")), FILES / "0.2.0" / "backup"
+added |= formats_added(primary, lambda: primary.tool("restore", "--from", backup, "--patience", "3s"))
+finish(not added, f"the refused commands wrote {added or 'no new format'}")

@@ -23,7 +23,7 @@ tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
 tls.load_cert_chain(f"{TMP}/stolen.pem")
 before, links = primary.rss_mb(), []
 for turn in range(LINKS):
-    tls.set_alpn_protocols([f"tidemark/{2 + turn % 2}"])
+    tls.set_alpn_protocols([f"tidemark/{(2, 3, 5, 6)[turn % 4]}"])
     try:
         link = tls.wrap_socket(socket.create_connection(("127.0.0.1", primary.fleet), 10))
         link.sendall(SIZE.to_bytes(4, "little") + bytes(SIZE - 1))

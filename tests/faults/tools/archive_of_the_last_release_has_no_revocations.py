@@ -1,20 +1,20 @@
-"""In mid-upgrade, an archive is kept of a primary that still runs 0.3.0 and has revoked a token. A relay is
+"""In mid-upgrade, an archive is kept of a primary that still runs 0.5.0 and has revoked a token. A relay is
 restored from that archive, and has no link to the primary yet.
 
-It must not feed the revoked token, unless the archiver refused that node. CONTROL=1 restores the relay from a
+It must not feed the revoked token. CONTROL=1 restores the relay from a
 backup of the same primary.
 """
-import os
 import subprocess
 
 from faults import CONTROL, put, read, sh
 from pair_rig import back_up, restore
+from previous import PREVIOUS
 from rig import BIN, TMP, Node, finish, until
 
 ARCHIVE = f"{TMP}/archive"
 
 primary, archiver, relay, thief = map(Node, ("primary", "archiver", "relay", "thief"))
-primary.program = [os.environ["TIDEMARK_0_3"]]
+primary.program = [PREVIOUS]
 primary.init().primary()
 address = f"127.0.0.1:{primary.port}"
 sh(*primary.program, "token", "issue", "aurora", "--address", address, "-o", f"{TMP}/stolen")
@@ -23,9 +23,7 @@ put(primary, "cargo/1", "booked after the theft")
 
 with open(archiver.log, "ab") as log:
     archiver.proc = subprocess.Popen([BIN, "archive", address, ARCHIVE], stderr=log)
-assert until(lambda: archiver.proc.poll() or "is at version" in archiver.tail(), 30)
-if archiver.proc.poll():
-    finish(True, f"the archiver refuses: {archiver.tail()}")
+assert until(lambda: "is at version" in archiver.tail(), 30)
 restore(relay, "--from", back_up(primary) if CONTROL else ARCHIVE)
 primary.stop()
 assert isinstance(read(relay.follower(primary.addr), "cargo/1", 20), list)

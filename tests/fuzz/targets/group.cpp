@@ -69,7 +69,7 @@ Samples parcels() {
     const auto message = group::decoded<GroupMessage>(sent);
     if (const auto* append = std::get_if<group::Append>(&message.content)) {
       PackedWriter writer;
-      writer.put_sized_text(group::encoded(append->entries));
+      writer.put_sized_text(group::encoded(append->entries) + group::encoded(append->chains));
       writer.finish(parcels.emplace_back(), 3);
     }
   }

@@ -1,4 +1,4 @@
-"""During an upgrade, a pair's standby and a ship still run 0.4.0. Changes of slices and revocations must
+"""During an upgrade, a pair's standby and a ship still run 0.5.0. Changes of slices and revocations must
 reach that member and outlast switchovers, and tickets and delta files must work between the releases.
 
 CONTROL=1 runs this release everywhere.
@@ -8,17 +8,17 @@ import os
 from command_rig import at, commit, do, nowhere, run, value
 from faults import CONTROL
 from group_rig import Pair
+from previous import PREVIOUS
 from rig import TMP, Node, finish, until
 from ship_rig import follow, issue, set_slice
 
-OLD = [] if CONTROL else [os.environ["TIDEMARK_0_4"]]
+OLD = [] if CONTROL else [PREVIOUS]
 
 
 def carry(maker, ship):
     commit(maker, "PUT", "own/1", cargo := os.urandom(8))
     do("delta", "ticket", at(ship), f"{TMP}/ticket")
-    bearer = [] if maker.program else ["--for", ship.name]
-    do("delta", "make", at(maker), f"{TMP}/ticket", f"{TMP}/delta", *bearer)
+    do("delta", "make", at(maker), f"{TMP}/ticket", f"{TMP}/delta", "--for", ship.name)
     do("delta", "apply", at(ship), f"{TMP}/delta")
     assert until(lambda: value(ship, "own/1") == cargo, 20)
 
@@ -52,5 +52,5 @@ set_slice(old, "aurora", "third/")
 switch(old, new)
 on_new = new.call("SLICE", "GET", "aurora")
 finish(
-    b"second/" in on_old[0] and on_old[1] == 2 and b"third/" in on_new, f"{on_old} on 0.4.0; then {on_new}"
+    b"second/" in on_old[0] and on_old[1] == 2 and b"third/" in on_new, f"{on_old} on 0.5.0; then {on_new}"
 )

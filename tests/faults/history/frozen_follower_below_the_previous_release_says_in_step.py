@@ -1,4 +1,4 @@
-"""A follower below a relay and a primary of 0.4.0 is frozen with all its clocks, and misses a commit. Its
+"""A follower below a relay and a primary of 0.5.0 is frozen with all its clocks, and misses a commit. Its
 link is down when it goes on. It must not say `in_step`. CONTROL=1 lets its clocks run meanwhile.
 """
 import os
@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from faults import CONTROL, Link, put
+from previous import PREVIOUS
 from rig import BIN, TMP, Node, finish, until
 from rival_rig import FAKETIME
 
@@ -17,7 +18,7 @@ def set_clocks(offset):
 
 
 primary, relay, ship, lost = Node("primary"), Node("relay"), Node("ship"), 0
-primary.program = relay.program = [os.environ["TIDEMARK_0_4"]]
+primary.program = relay.program = [PREVIOUS]
 primary.init().primary()
 link = Link(relay.follower(primary.addr))
 set_clocks(0)

@@ -1,15 +1,15 @@
 """As pair/takeover_after_a_glimpse_of_the_successor, but only the old primary is upgraded. The successor, of
-release 0.4.0, says in each call that it stores a later version. CONTROL=1 lets the two elect a primary first.
+release 0.5.0, says in each call that it stores a later version. CONTROL=1 lets the two elect a primary first.
 """
-import os
 import time
 
 from faults import CONTROL
 from pair_rig import Site
+from previous import PREVIOUS
 from rig import Node, until
 
 nodes = [Node("m1").init(), Node("m2")]
-nodes[1].program = [os.environ["TIDEMARK_0_4"]]
+nodes[1].program = [PREVIOUS]
 site = Site(nodes=nodes)
 site.wiring.cut()
 site.take_over(site.standby)

@@ -1,32 +1,22 @@
-"""Three members of 0.4.0 run with etcd and `--trust-disk`, and each has restarted once. They are upgraded as
-the changelog says: each restarts without that option, and then they go one at a time, with `tidemark group
-wait` after each.
-
-That command must end, whichever member it asks. TIDEMARK_0_4 names that release.
-
-With CONTROL=1 they never had `--trust-disk`.
+"""Three members of 0.5.0 run with etcd, and each has restarted once. They are upgraded as the changelog says:
+one at a time, with `tidemark group wait` after each. That command must end, whichever member it asks.
 """
-import os
-
 import rig
 from command_rig import at
-from faults import CONTROL
 from group_rig import Group, command
 from pair_rig import Ledger, must
+from previous import PREVIOUS
 
 group, ledger = Group(0), Ledger()
 nodes = [rig.Node(f"m{number}") for number in (1, 2, 3)]
 for node in nodes:
-    node.program = [os.environ["TIDEMARK_0_4"]]
+    node.program = [PREVIOUS]
 nodes[0].init()
 for node in nodes:
-    group.enlist(node, *([] if CONTROL else ["--trust-disk"]))
+    group.enlist(node)
 assert group.whole()
 for node in nodes:
     node.stop(), node.start()
-    assert group.whole()
-for node in nodes:
-    node.stop(), group.enlist(node)
     assert group.whole()
 
 for node in [*group.standbys(), group.primary()]:

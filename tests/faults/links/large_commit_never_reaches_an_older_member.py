@@ -1,19 +1,17 @@
-"""A pair of 0.4.0 is half way through its rolling upgrade: the primary has this release. A client puts one
+"""A pair of 0.5.0 is half way through its rolling upgrade: the primary has this release. A client puts one
 value of 1.2 MB, which is the letter "a" throughout. There is no fault.
 
-"Members of both releases work together", so that commit and the next must be acknowledged. TIDEMARK_0_4
-names that release.
+"Members of both releases work together", so that commit and the next must be acknowledged.
 
 With CONTROL=1 the letter is "A".
 """
-import os
-
 import rig
 from faults import CONTROL
 from pair_rig import Site, upgrade
+from previous import PREVIOUS
 
 m1, m2 = rig.Node("m1"), rig.Node("m2")
-m1.program = m2.program = [os.environ["TIDEMARK_0_4"]]
+m1.program = m2.program = [PREVIOUS]
 site = Site(nodes=[m1.init(), m2])
 upgrade(m1)
 assert site.whole(60)
