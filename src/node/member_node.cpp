@@ -188,7 +188,6 @@ class MemberNode final : public RootNode {
 
  private:
   Root& root() override { return root_; }
-  [[nodiscard]] bool is_member() const override { return true; }
   void settle_slices(Done<uint64_t> done) override {
     context().loop.post([this, done = std::move(done)]() mutable { member_.settle_slices(std::move(done)); });
   }

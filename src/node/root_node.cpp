@@ -57,9 +57,8 @@ void RootNode::remove_slice(const std::string& name, Done<void> done) {
 
 // First the ids that it knows, whatever their numbers, and then those that it may have forgotten.
 void RootNode::remove_by_name(const std::string& name, uint64_t term, Done<void> done) {
-  // A member of release 0.4.0 may yet lead, and define the name again with its version and term.
-  const uint64_t untimed = is_member() ? replica().status().label.version + term + 1 : kFirstTimedNumber;
-  std::vector<std::string> revoked{root().slice_names().removal(name, {next_number(name, term), untimed})};
+  std::vector<std::string> revoked{
+      root().slice_names().removal(name, {next_number(name, term), kFirstTimedNumber})};
   for (const SlicePtr& each : context().slices.named(name)) revoked.push_back(removal_of(each->id()));
   revoke_all(std::move(revoked), std::move(done));
 }

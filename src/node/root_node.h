@@ -22,7 +22,6 @@ class RootNode : public ReplicaNode {
 
   virtual Root& root() = 0;
   Source* source() final { return &root().source(); }
-  [[nodiscard]] virtual bool is_member() const { return false; }
   // Ends on the fleet's loop, once this node is the primary, and has just the definitions that any later
   // primary will have. It gives the term, which is 1 without a group.
   virtual void settle_slices(Done<uint64_t> done) = 0;
