@@ -56,7 +56,7 @@ All others now run 0.5.0 or its outdated copy. These lose the case that they wer
 |---|---|
 | `old_restore_is_forgotten_by_the_next_promotion` | Two restores made by 0.4.0. `Lineage.WhatAnEarlierReleasesJumpAbandonedStaysSoAfterALaterJump` has that lineage. |
 | `takeover_in_mid_upgrade`, `upgrade_hides_a_standbys_restore`, `upgrade_forgets_what_an_absent_follower_confirmed` | Directories that ran with `--sync-followers`. They now begin as a plain primary and follower. |
-| `second_upgrade_fences_a_primary` | A witness from before canaries, written by a `restore` of 0.1.0 after an upgrade was undone. Golden files cannot stand in: they are older than the canary, and are rightly fenced. |
+| `second_upgrade_fences_a_primary` | A witness from before canaries, written by a `restore` of 0.1.0 after an upgrade was undone. Golden files cannot stand in: they are older than the canary, and are rightly fenced. The `OlderWitness` tests make it by hand. |
 | `upgrade_is_fenced_by_an_earlier_rehearsal` | A witness without an epoch key, written by a `restore` of 0.4.0 after a newer release ran there. Likewise. |
 | `seats/upgraded_member_never_counts` | Members that ran with `--trust-disk`, which has had no effect since 0.5.0. |
 | `old_follower_never_leaves_a_skipped_history` | The stay in `diverged`, since 0.5.0 leaves by itself. |
