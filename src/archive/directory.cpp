@@ -170,7 +170,7 @@ BackupSource source_of(Disk& disk, const Path& directory, const Points& points, 
     try {
       const SignedFile file = open_file(disk, directory, point);
       if (file.target().header.database == chain.back()->position.header.database) {
-        source.revocations.merge(file.revocations(), file.header().key);
+        source.revocations.merge(file.revocations(), file.signers());
         file.add_slices_to(source.slices);
       }
       merged.insert(point.lists);

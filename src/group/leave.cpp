@@ -138,11 +138,11 @@ class SyncedLog {
     const Label label = Store(environment_, options_.directory, store_options()).current()->label();
     const auto history = StoredHistory::of(label);
     if (!history || has_jumped(*history)) return std::nullopt;
-    JumpPlan survivor{.key = history->key,
+    JumpPlan survivor{.keys = KeyRing(history->key),
                       .kept = {history->lineage, label.version, label.version},
                       .fetching = Fetching::kOwnHistory,
                       .known = read_known_fleet(disk, options_.directory),
-                      .revoked = SavedRevocations(disk, options_, history->key).read().list};
+                      .revoked = SavedRevocations(disk, options_, KeyRing(history->key)).read().list};
     if (base_.version > label.version && !follow_on(past_damage_, label.version)) return survivor;
     for (const EntryPtr& entry : follow_on(past_damage_, label.version) ? past_damage_ : entries_)
       survivor.logged[entry->epoch] = entry->version;
@@ -193,15 +193,15 @@ class SyncedLog {
     for (const std::string& name : revoked_) {
       if (!is_slice_slot(name)) revoked.revoke(name, key);
     }
-    SavedRevocations(environment_.disk, options_, key.public_key()).add(revoked);
+    SavedRevocations(environment_.disk, options_, KeyRing(key.public_key())).add(revoked);
     SliceCatalog slices;
     for (const auto* entries : {&entries_, &past_damage_}) {
       for (const EntryPtr& entry : *entries) {
         if (const auto& config = entry->config; config && !logged_slice(*config).empty())
-          slices.take(logged_slice(*config), key.public_key());
+          slices.take(logged_slice(*config), KeyRing(key.public_key()));
       }
     }
-    SavedSlices(environment_.disk, options_, key.public_key()).add(slices);
+    SavedSlices(environment_.disk, options_, KeyRing(key.public_key())).add(slices);
     remove_leaving(environment_.disk, options_.directory);
   }
 

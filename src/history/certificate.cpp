@@ -194,7 +194,8 @@ OwnedKey key_from_pem(Bytes text) {
   return key;
 }
 
-OwnedCertificate certificate_from_pem(Bytes text, const PublicKey& issuer) {
+OwnedCertificate certificate_from_pem(Bytes text, const KeyRing& keys) {
+  const PublicKey& issuer = keys.database_key();
   static OpensslWork work("read a certificate");
   const OwnedKey key = work.make([&] {
     return OwnedKey(
@@ -229,9 +230,9 @@ bool is_limited_only_by_slice(const X509* certificate) {
   return slice_id_in(extension_of(certificate, slice_oid())) != kWholeDatabase;
 }
 
-Identity identity_of(const X509* certificate, const PublicKey& database_key) {
+Identity identity_of(const X509* certificate, const KeyRing& keys) {
   const PublicKey key = public_key_of(X509_get0_pubkey(certificate));
-  if (key == database_key) return {.name = "primary", .is_primary = true, .key = key};
+  if (key == keys.database_key()) return {.name = "primary", .is_primary = true, .key = key};
   std::array<char, 128> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
   Identity identity{.name = name.data(),

@@ -3,8 +3,8 @@
 
 #include <openssl/x509.h>
 
-#include "history/credentials.h"
 #include "history/ed25519.h"
+#include "history/key_ring.h"
 #include "history/openssl.h"
 
 namespace tidemark {
@@ -20,8 +20,8 @@ std::string to_pem(const EVP_PKEY* key);
 std::string to_pem(const X509* certificate);
 // Null if the text has no whole, unencrypted private key.
 OwnedKey key_from_pem(Bytes text);
-// Null unless the text has a certificate that this key has signed.
-OwnedCertificate certificate_from_pem(Bytes text, const PublicKey& issuer);
+// Null unless the text has a certificate that the primary has signed.
+OwnedCertificate certificate_from_pem(Bytes text, const KeyRing& keys);
 
 // Signed by itself, and the same every time for one key.
 OwnedCertificate authority_certificate(EVP_PKEY* authority);
@@ -33,8 +33,8 @@ OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY*
                                    std::span<const std::string> write_prefixes = {});
 // Whether it names a slice, and has no other critical extension that OpenSSL does not know.
 bool is_limited_only_by_slice(const X509* certificate);
-// The certificate must have been checked against the database's key.
-Identity identity_of(const X509* certificate, const PublicKey& database_key);
+// The certificate must have been checked against that ring.
+Identity identity_of(const X509* certificate, const KeyRing& keys);
 
 struct TokenParts {
   // Throws kInvalid unless they are all there and belong together.

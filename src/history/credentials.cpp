@@ -87,7 +87,7 @@ Token Token::parse(Bytes text) {
   Token token;
   token.text_ = text;
   token.database_key_ = public_key_of(X509_get0_pubkey(parts.authority.get()));
-  token.identity_ = identity_of(parts.certificate.get(), token.database_key_);
+  token.identity_ = identity_of(parts.certificate.get(), KeyRing(token.database_key_));
   return token;
 }
 
@@ -101,13 +101,13 @@ std::string Token::attest(std::string_view purpose, Bytes message) const {
 }
 
 std::optional<Identity> signer_of(Bytes attestation, std::string_view purpose, Bytes message,
-                                  const PublicKey& database_key) {
+                                  const KeyRing& keys) {
   ByteReader reader(attestation);
   const auto signature = reader.fixed<Signature>();
-  const OwnedCertificate certificate = certificate_from_pem(reader.rest(), database_key);
+  const OwnedCertificate certificate = certificate_from_pem(reader.rest(), keys);
   if (!certificate || !public_key_of(X509_get0_pubkey(certificate.get())).verify(purpose, message, signature))
     return std::nullopt;
-  return identity_of(certificate.get(), database_key);
+  return identity_of(certificate.get(), keys);
 }
 
 PrimaryKey::PrimaryKey(const Secret& secret)
@@ -156,7 +156,7 @@ void Revocations::revoke(std::string_view name, const PrimaryKey& key) {
   if (names_.emplace(name).second) put_entry(entries_, name, key.sign(kRevocationPurpose, name));
 }
 
-bool Revocations::merge(Bytes encoded, const PublicKey& key) {
+bool Revocations::merge(Bytes encoded, const KeyRing& keys) {
   ByteReader reader(encoded);
   if (const auto format = reader.fixed<uint8_t>(); format != kRevocationsFormat) {
     fail(Code::kCorrupt, "the list of revoked tokens has the unknown format {}", format);
@@ -166,7 +166,7 @@ bool Revocations::merge(Bytes encoded, const PublicKey& key) {
     const Bytes name = reader.sized();
     const auto signature = reader.fixed<Signature>();
     if (names_.contains(name) || !added.names_.emplace(name).second) continue;
-    if (!key.verify(kRevocationPurpose, name, signature)) {
+    if (!keys.verify(kRevocationPurpose, name, signature)) {
       fail(Code::kCorrupt, "a revocation is not signed by this database's primary");
     }
     put_entry(added.entries_, name, signature);
@@ -176,14 +176,14 @@ bool Revocations::merge(Bytes encoded, const PublicKey& key) {
   return !added.entries_.empty();
 }
 
-Revocations Revocations::salvage(Bytes encoded, const PublicKey& key) {
+Revocations Revocations::salvage(Bytes encoded, const KeyRing& keys) {
   Revocations sound;
   try {
     ByteReader reader(encoded);
     for (reader.take(sizeof(kRevocationsFormat)); !reader.done();) {
       const Bytes name = reader.sized();
       const auto signature = reader.fixed<Signature>();
-      if (key.verify(kRevocationPurpose, name, signature) && sound.names_.emplace(name).second)
+      if (keys.verify(kRevocationPurpose, name, signature) && sound.names_.emplace(name).second)
         put_entry(sound.entries_, name, signature);
     }
   } catch (const Error& error) {

@@ -30,6 +30,7 @@ constexpr size_t kLongestTokenName = 64;
 constexpr size_t kMostWritePrefixes = 64;
 constexpr size_t kMostWritePrefixBytes = 2048;  // of all together
 
+class KeyRing;
 class Slice;
 
 // Throws kInvalid unless it is 1 to 64 letters, digits, dots, dashes or underscores. `kind` is what it names.
@@ -70,7 +71,7 @@ class Token {
 
 // The holder of a token of that database who attested the message, if one did.
 std::optional<Identity> signer_of(Bytes attestation, std::string_view purpose, Bytes message,
-                                  const PublicKey& database_key);
+                                  const KeyRing& keys);
 
 // The content of primary.key.
 class PrimaryKey {
@@ -109,10 +110,10 @@ class Revocations {
   // Covers every token of that name, for good. Throws kInvalid for a name that no token can have.
   void revoke(std::string_view name, const PrimaryKey& key);
   // Takes in another list's encode(), and returns whether this one grew. Throws kCorrupt, having changed
-  // nothing, if any entry is malformed or not signed by `key`.
-  bool merge(Bytes encoded, const PublicKey& key);
+  // nothing, if any entry is malformed or not signed by the primary.
+  bool merge(Bytes encoded, const KeyRing& keys);
   // Those entries of a saved list that are still sound.
-  static Revocations salvage(Bytes encoded, const PublicKey& key);
+  static Revocations salvage(Bytes encoded, const KeyRing& keys);
 
   [[nodiscard]] bool covers(const Identity& identity) const;
   [[nodiscard]] bool removes(uint64_t slice) const;

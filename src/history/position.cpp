@@ -8,9 +8,9 @@ bool Position::includes(const Point& earlier) const {
   return earlier.version <= version() && lineage->contains(earlier);
 }
 
-bool Position::authentic(const PublicKey& key) const {
-  return header.database == database_id_of(key) && header.lineage_hash == lineage->hash() &&
-         header.slice_hash == slice_hash_of(slice) && header.signed_by(key);
+bool Position::authentic(const KeyRing& keys) const {
+  return header.database == database_id_of(keys.database_key()) && header.lineage_hash == lineage->hash() &&
+         header.slice_hash == slice_hash_of(slice) && header.signed_by(keys);
 }
 
 void Position::encode(std::string& out) const {

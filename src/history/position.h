@@ -24,8 +24,8 @@ struct Position {
   [[nodiscard]] bool explains(const Point& point) const {
     return includes(point) || lineage->abandons(point);
   }
-  // Whether the header is signed by this key, and names this lineage and slice. Takes about 100 µs.
-  [[nodiscard]] bool authentic(const PublicKey& key) const;
+  // Whether the header is signed by the primary, and names this lineage and slice. Takes about 100 µs.
+  [[nodiscard]] bool authentic(const KeyRing& keys) const;
 
   void encode(std::string& out) const;
   // Throws as SignedHeader::decode. Check the result with authentic().

@@ -36,8 +36,8 @@ void SignedHeader::sign(const PrimaryKey& key) {
   signature = key.sign(purpose_of(*this), signed_bytes(*this));
 }
 
-bool SignedHeader::signed_by(const PublicKey& key) const {
-  return key.verify(purpose_of(*this), signed_bytes(*this), signature);
+bool SignedHeader::signed_by(const KeyRing& keys) const {
+  return keys.verify(purpose_of(*this), signed_bytes(*this), signature);
 }
 
 void SignedHeader::encode(std::string& out) const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "history/credentials.h"
+#include "history/key_ring.h"
 #include "history/lineage.h"
 #include "page/geometry.h"
 
@@ -26,7 +26,7 @@ struct SignedHeader {
   Signature signature{};
 
   void sign(const PrimaryKey& key);
-  [[nodiscard]] bool signed_by(const PublicKey& key) const;
+  [[nodiscard]] bool signed_by(const KeyRing& keys) const;
 
   void encode(std::string& out) const;
   // Throws kCorrupt, or kInvalid for an unknown format. Does not check the signature.

@@ -12,10 +12,10 @@ SignedSlice SignedSlice::sign(SlicePtr slice, const PrimaryKey& key) {
   return {std::move(slice), signature};
 }
 
-bool SignedSlice::signed_by(const PublicKey& key) const {
+bool SignedSlice::signed_by(const KeyRing& keys) const {
   if (const auto* header = std::get_if<SignedHeader>(&proof))
-    return header->slice_hash == slice->hash() && header->signed_by(key);
-  return key.verify(kPurpose, bytes_of(slice->hash()), std::get<Signature>(proof));
+    return header->slice_hash == slice->hash() && header->signed_by(keys);
+  return keys.verify(kPurpose, bytes_of(slice->hash()), std::get<Signature>(proof));
 }
 
 std::string SignedSlice::encode() const {
@@ -90,11 +90,11 @@ void SliceCatalog::add(const SignedSlice& definition) {
   added_at_[held.slice->id()] = ++changes_;
 }
 
-std::optional<SignedSlice> SliceCatalog::news_in(Bytes encoded, const PublicKey& key,
+std::optional<SignedSlice> SliceCatalog::news_in(Bytes encoded, const KeyRing& keys,
                                                  const Revocations& revoked) const {
   SignedSlice read = SignedSlice::decode(encoded);
   if (!lacks(read) || revoked.removes(read.slice->id())) return std::nullopt;
-  if (!read.signed_by(key))
+  if (!read.signed_by(keys))
     fail(Code::kCorrupt, "a slice's definition is not signed by this database's primary");
   return read;
 }
@@ -105,8 +105,8 @@ std::optional<SignedSlice> SliceCatalog::news_in(const Position& position, const
   return lacks(shown) ? std::optional(std::move(shown)) : std::nullopt;
 }
 
-void SliceCatalog::take(Bytes encoded, const PublicKey& key, const Revocations& revoked) {
-  if (const auto news = news_in(encoded, key, revoked)) add(*news);
+void SliceCatalog::take(Bytes encoded, const KeyRing& keys, const Revocations& revoked) {
+  if (const auto news = news_in(encoded, keys, revoked)) add(*news);
 }
 
 bool SliceCatalog::learn_from(const Position& position, const Revocations& revoked) {

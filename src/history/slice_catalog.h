@@ -20,7 +20,7 @@ struct SignedSlice {
   std::variant<Signature, SignedHeader> proof;
 
   static SignedSlice sign(SlicePtr slice, const PrimaryKey& key);
-  [[nodiscard]] bool signed_by(const PublicKey& key) const;
+  [[nodiscard]] bool signed_by(const KeyRing& keys) const;
   [[nodiscard]] Rank rank() const { return slice->rank(); }
 
   [[nodiscard]] std::string encode() const;
@@ -49,12 +49,13 @@ class SliceCatalog {
   // Whether it has neither that definition nor a later one.
   [[nodiscard]] bool lacks(const SignedSlice& definition) const;
   void add(const SignedSlice& definition);
-  // The same for its encoding, unless it was removed. Throws Error(kCorrupt) if that key has not signed it.
-  void take(Bytes encoded, const PublicKey& key, const Revocations& revoked = {});
+  // The same for its encoding, unless it was removed. Throws Error(kCorrupt) if the primary has not signed
+  // it.
+  void take(Bytes encoded, const KeyRing& keys, const Revocations& revoked = {});
   // The same for the definition that an authentic position names, if any. Returns whether that was news.
   bool learn_from(const Position& position, const Revocations& revoked);
   // What those two would add.
-  [[nodiscard]] std::optional<SignedSlice> news_in(Bytes encoded, const PublicKey& key,
+  [[nodiscard]] std::optional<SignedSlice> news_in(Bytes encoded, const KeyRing& keys,
                                                    const Revocations& revoked) const;
   [[nodiscard]] std::optional<SignedSlice> news_in(const Position& position,
                                                    const Revocations& revoked) const;

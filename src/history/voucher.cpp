@@ -31,8 +31,8 @@ std::string signed_bytes(const Voucher& voucher) {
 
 void Heartbeat::sign(const PrimaryKey& key) { signature = key.sign(kHeartbeatPurpose, signed_bytes(*this)); }
 
-bool Heartbeat::signed_by(const PublicKey& key) const {
-  return key.verify(kHeartbeatPurpose, signed_bytes(*this), signature);
+bool Heartbeat::signed_by(const KeyRing& keys) const {
+  return keys.verify(kHeartbeatPurpose, signed_bytes(*this), signature);
 }
 
 void Heartbeat::encode(std::string& out) const {
@@ -71,8 +71,8 @@ std::optional<Heartbeat> Voucher::heartbeat() const {
 
 void Voucher::sign(const PrimaryKey& key) { signature = key.sign(kVoucherPurpose, signed_bytes(*this)); }
 
-bool Voucher::signed_by(const PublicKey& key) const {
-  return key.verify(kVoucherPurpose, signed_bytes(*this), signature);
+bool Voucher::signed_by(const KeyRing& keys) const {
+  return keys.verify(kVoucherPurpose, signed_bytes(*this), signature);
 }
 
 void Voucher::encode(std::string& out) const { out.append(signed_bytes(*this)).append(bytes_of(signature)); }

@@ -16,7 +16,7 @@ struct Heartbeat {
   Signature signature{};
 
   void sign(const PrimaryKey& key);
-  [[nodiscard]] bool signed_by(const PublicKey& key) const;
+  [[nodiscard]] bool signed_by(const KeyRing& keys) const;
   void encode(std::string& out) const;
   static Heartbeat decode(ByteReader& reader);
 };
@@ -57,7 +57,7 @@ struct Voucher {
   static uint64_t id_for_tag(uint32_t tag) { return nonce_that(Asks::kTaggedNote, 0) | tag; }
 
   void sign(const PrimaryKey& key);
-  [[nodiscard]] bool signed_by(const PublicKey& key) const;
+  [[nodiscard]] bool signed_by(const KeyRing& keys) const;
   void encode(std::string& out) const;
   static Voucher decode(ByteReader& reader);
 };

@@ -133,7 +133,7 @@ void TlsConnection::choose_congestion_control(const std::string& name) {
 }
 
 Identity TlsConnection::peer() {
-  return identity_of(SSL_get0_peer_certificate(stream_->native_handle()), context_.database_key);
+  return identity_of(SSL_get0_peer_certificate(stream_->native_handle()), context_.keys);
 }
 
 PeerRelease TlsConnection::release() { return peer_release(stream_->native_handle()); }

@@ -7,6 +7,7 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <map>
 
+#include "history/key_ring.h"
 #include "net/address_order.h"
 #include "net/connect_race.h"
 #include "net/framing.h"
@@ -25,7 +26,7 @@ struct ConnectionContext {
   [[nodiscard]] size_t accepted() const { return places.use_count() - 1; }
 
   asio::ssl::context tls;
-  PublicKey database_key;
+  KeyRing keys;
   TlsOptions options;
   std::atomic<uint64_t> bytes_sent = 0;
   std::atomic<uint64_t> bytes_received = 0;

@@ -193,7 +193,8 @@ class TlsListener final : public Listener {
 class TlsNetwork final : public Network {
  public:
   TlsNetwork(const Token& token, const TlsOptions& options)
-      : context_{asio::ssl::context(make_tls_context(token).release()), token.database_key(), options},
+      : context_{asio::ssl::context(make_tls_context(token).release()), KeyRing(token.database_key()),
+                 options},
         threads_(options.threads) {}
 
   std::unique_ptr<Listener> listen(const std::string& address, Executor& executor,

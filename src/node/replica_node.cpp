@@ -76,7 +76,7 @@ Done<std::unique_ptr<Download>> ReplicaNode::through_gate(Identity receiver,
 }
 
 Ticket ReplicaNode::take_ticket(Bytes file, const TicketTerms& terms) {
-  Ticket ticket = Ticket::decode(file, replica_->database_key());
+  Ticket ticket = Ticket::decode(file, replica_->keys());
   if (!ticket.revocations.empty()) source()->revocations().merge(ticket.revocations);
   if (ticket.want.base) source()->learn_slice_from(*ticket.want.base);
   // An archive is the operator's own, like a backup of everything.

@@ -74,7 +74,7 @@ class Succession {
     began_at_ = plan_.kept.version;
     std::set<Sought> named;
     for (const std::string& address : options_.peers) named.insert({.address = address});
-    const SavedSlices saved_slices(disk_, replica_, key_.public_key());
+    const SavedSlices saved_slices(disk_, replica_, KeyRing(key_.public_key()));
     findings_.slices = saved_slices.read().catalog;
     findings_ = ask({.plan = plan_, .sought = named, .seeks_listed = true, .patience = fleet_.patience});
 

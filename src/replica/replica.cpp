@@ -57,7 +57,7 @@ void try_to_save(const std::function<void()>& save) {
 Replica::Replica(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key)
     : environment_(environment),
       options_(with_gaps(std::move(options))),
-      database_key_(key),
+      keys_(key),
       witness_file_(environment.disk, options_.state_directory, options_.directory),
       witness_(witness_file_, database_id_of(key)),
       upkeep_(scheduler.make_executor("upkeep", 1)),

@@ -51,7 +51,8 @@ class Replica {
   // Ends with a version at or past the one given, or with kTimeout, kAbandoned or kFenced.
   void wait_version(Version version, Duration timeout, Done<Label> done);
 
-  [[nodiscard]] const PublicKey& database_key() const { return database_key_; }
+  [[nodiscard]] const PublicKey& database_key() const { return keys_.database_key(); }
+  [[nodiscard]] const KeyRing& keys() const { return keys_; }
   [[nodiscard]] const ReplicaOptions& options() const { return options_; }
   void limit_cache(size_t bytes) {
     const std::shared_lock lock(store_mutex_);
@@ -154,7 +155,7 @@ class Replica {
 
   Environment environment_;
   ReplicaOptions options_;
-  PublicKey database_key_;
+  KeyRing keys_;
   WitnessFile witness_file_;
   Witness witness_;
   // Taken by the calls that can run while a follower is empty, when its store may be replaced.

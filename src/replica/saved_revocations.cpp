@@ -16,8 +16,8 @@ std::string encode(const SavedRevocations::Content& content) {
 
 }  // namespace
 
-SavedRevocations::SavedRevocations(Disk& disk, const ReplicaOptions& options, const PublicKey& key)
-    : disk_(disk), key_(key), files_(both_copies(disk, options, key, kRevocationsFile)) {}
+SavedRevocations::SavedRevocations(Disk& disk, const ReplicaOptions& options, const KeyRing& keys)
+    : disk_(disk), keys_(keys), files_(both_copies(disk, options, keys.database_key(), kRevocationsFile)) {}
 
 SavedRevocations::Content SavedRevocations::read() const {
   Content content;
@@ -28,8 +28,8 @@ SavedRevocations::Content SavedRevocations::read() const {
       if (!disk_.exists(file)) continue;
       const std::string saved = read_file(disk_, file);
       Content copy{.in_doubt = saved.starts_with(kInDoubt)};
-      copy.list = Revocations::salvage(Bytes(saved).substr(copy.in_doubt ? kInDoubt.size() : 0), key_);
-      content.list.merge(copy.list.encode(), key_);
+      copy.list = Revocations::salvage(Bytes(saved).substr(copy.in_doubt ? kInDoubt.size() : 0), keys_);
+      content.list.merge(copy.list.encode(), keys_);
       if (encode(copy) != saved) fail(Code::kCorrupt, "it is damaged");
       content.in_doubt |= copy.in_doubt;
       sound = true;
@@ -66,7 +66,7 @@ void SavedRevocations::write(const Content& content) const {
 
 void SavedRevocations::add(const Revocations& more, bool in_doubt) const {
   Content content = read();
-  content.list.merge(more.encode(), key_);
+  content.list.merge(more.encode(), keys_);
   content.in_doubt |= in_doubt;
   if (!hold(content)) write(content);
 }

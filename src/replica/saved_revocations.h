@@ -2,7 +2,7 @@
 // directory's loss.
 #pragma once
 
-#include "history/credentials.h"
+#include "history/key_ring.h"
 #include "replica/options.h"
 
 namespace tidemark {
@@ -14,7 +14,7 @@ class SavedRevocations {
     bool in_doubt = false;  // it may lack some, so the node feeds nobody
   };
 
-  SavedRevocations(Disk& disk, const ReplicaOptions& options, const PublicKey& key);
+  SavedRevocations(Disk& disk, const ReplicaOptions& options, const KeyRing& keys);
 
   // All that is sound in either copy. A damaged one is logged.
   [[nodiscard]] Content read() const;
@@ -27,7 +27,7 @@ class SavedRevocations {
 
  private:
   Disk& disk_;
-  const PublicKey key_;
+  const KeyRing keys_;
   const std::array<Path, 2> files_;
 };
 

@@ -15,8 +15,8 @@ std::string name_of(SliceId id) { return fmt::format("{:016x}", id); }
 
 }  // namespace
 
-SavedSlices::SavedSlices(Disk& disk, const ReplicaOptions& options, const PublicKey& key)
-    : disk_(disk), key_(key), folders_(both_copies(disk, options, key, kSlicesDirectory)) {}
+SavedSlices::SavedSlices(Disk& disk, const ReplicaOptions& options, const KeyRing& keys)
+    : disk_(disk), keys_(keys), folders_(both_copies(disk, options, keys.database_key(), kSlicesDirectory)) {}
 
 std::vector<std::string> SavedSlices::names_in(const Path& folder) const {
   return disk_.exists(folder) ? disk_.list(folder) : std::vector<std::string>();
@@ -36,7 +36,7 @@ SavedSlices::Found SavedSlices::read() const {
       if (!disk_.exists(file)) return std::nullopt;
       auto content = read_wrapped(disk_, file, kEnvelope);
       if (!content) fail(Code::kCorrupt, "it is damaged");
-      found.catalog.take(*content, key_);
+      found.catalog.take(*content, keys_);
       return content;
     } catch (const Error& error) {
       spdlog::error("the slice in {} cannot be read, and must come from its copy or a peer: {}",

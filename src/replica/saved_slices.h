@@ -17,7 +17,7 @@ class SavedSlices {
   // For each slice its definition, or nothing to remove it.
   using Changes = std::map<SliceId, std::optional<SignedSlice>>;
 
-  SavedSlices(Disk& disk, const ReplicaOptions& options, const PublicKey& key);
+  SavedSlices(Disk& disk, const ReplicaOptions& options, const KeyRing& keys);
 
   // A damaged file is logged.
   [[nodiscard]] Found read() const;
@@ -31,7 +31,7 @@ class SavedSlices {
   [[nodiscard]] std::vector<std::string> names_in(const Path& folder) const;
 
   Disk& disk_;
-  const PublicKey key_;
+  const KeyRing keys_;
   const std::array<Path, 2> folders_;
 };
 

@@ -22,8 +22,8 @@ void SignedPatches::sign(const PrimaryKey& key, const Step& step) {
   signature = key.sign(kPurpose, signed_bytes(*this, step));
 }
 
-bool SignedPatches::signed_by(const PublicKey& key, const Step& step) const {
-  return packed.size() == step.chunks.size() && key.verify(kPurpose, signed_bytes(*this, step), signature);
+bool SignedPatches::signed_by(const KeyRing& keys, const Step& step) const {
+  return packed.size() == step.chunks.size() && keys.verify(kPurpose, signed_bytes(*this, step), signature);
 }
 
 }  // namespace tidemark

@@ -21,7 +21,7 @@ struct SignedPatches {
   Signature signature{};
 
   void sign(const PrimaryKey& key, const Step& step);
-  [[nodiscard]] bool signed_by(const PublicKey& key, const Step& step) const;
+  [[nodiscard]] bool signed_by(const KeyRing& keys, const Step& step) const;
 };
 
 }  // namespace tidemark

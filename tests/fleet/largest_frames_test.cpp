@@ -142,7 +142,7 @@ TEST_F(Fleet, OnlyASignedLineageIsKeptAndOnlyOnce) {
   load(100);
   const Position position = first.node->replica().newest()->position;
   const auto copy = [&] { return std::make_shared<const Lineage>(*position.lineage); };
-  SignedLineages lineages(key->public_key());
+  SignedLineages lineages{KeyRing(key->public_key())};
   const LineagePtr kept = lineages.share(position.header, copy());
   EXPECT_EQ(lineages.share(position.header, copy()), kept);
 

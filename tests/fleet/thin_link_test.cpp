@@ -322,7 +322,7 @@ class LongRevocations : public ThinLink {
   size_t known_to(Host& host) {
     run_for(100ms);
     const Replica& replica = host.node->replica();
-    return SavedRevocations(host.disk, replica.options(), replica.database_key()).read().list.names().size();
+    return SavedRevocations(host.disk, replica.options(), replica.keys()).read().list.names().size();
   }
 
  private:

@@ -5,6 +5,7 @@
 
 #include <regex>
 
+#include "history/key_ring.h"
 #include "support/seeded_random.h"
 
 namespace tidemark {
@@ -17,6 +18,7 @@ class CredentialsTest : public testing::Test {
  protected:
   SeededRandom random{1};
   PrimaryKey key = PrimaryKey::generate(random);
+  KeyRing keys{key.public_key()};
   PrimaryKey other_key = PrimaryKey::generate(random);
   Token token = key.issue("aurora", random);
 };
@@ -44,7 +46,7 @@ TEST_F(CredentialsTest, ATokenHasOnlyTheWritePrefixesThatItWasGiven) {
        {std::vector<std::string>{"booking/", std::string("\0\xff", 2)}, std::vector<std::string>{""}}) {
     const Token writer = Token::parse(key.issue("depot", random, nullptr, prefixes).text());
     EXPECT_EQ(writer.identity().write_prefixes, prefixes);
-    const auto signer = signer_of(writer.attest("ticket", "abc"), "ticket", "abc", key.public_key());
+    const auto signer = signer_of(writer.attest("ticket", "abc"), "ticket", "abc", keys);
     EXPECT_EQ(signer.value().write_prefixes, prefixes);
   }
 }
@@ -88,10 +90,10 @@ TEST_F(CredentialsTest, RevocationsMergeInAnyOrderAndCannotBeForged) {
   second.revoke("primary", key);
   forged.revoke("borealis", key);
   forged.revoke("corona", other_key);
-  EXPECT_TRUE(second.merge(first.encode(), key.public_key()));
-  EXPECT_FALSE(second.merge(first.encode(), key.public_key()));
-  EXPECT_TRUE(first.merge(second.encode(), key.public_key()));
-  EXPECT_THROW(first.merge(forged.encode(), key.public_key()), Error);
+  EXPECT_TRUE(second.merge(first.encode(), keys));
+  EXPECT_FALSE(second.merge(first.encode(), keys));
+  EXPECT_TRUE(first.merge(second.encode(), keys));
+  EXPECT_THROW(first.merge(forged.encode(), keys), Error);
   EXPECT_THAT(first.names(), testing::ElementsAre("aurora", "primary"));
   EXPECT_TRUE(second.covers(token.identity()));
   EXPECT_FALSE(second.covers(key.own_token().identity()));

@@ -7,8 +7,7 @@ class DeltaFile : public Restore {
  protected:
   std::string make(Machine& source, const std::string& ticket) {
     return drain(world.await<std::expected<std::unique_ptr<Download>, Error>>([&](auto done) {
-      start_delta_file(source.node(), *workers, Ticket::decode(ticket, source.node().database_key()), {},
-                       done);
+      start_delta_file(source.node(), *workers, Ticket::decode(ticket, source.node().keys()), {}, done);
     }));
   }
   std::expected<Version, Error> apply(Machine& to, const std::string& delta) {

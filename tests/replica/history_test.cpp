@@ -116,7 +116,7 @@ TEST(Position, IsNotAuthenticWithAnyByteChanged) {
   const auto accepted = [&](Bytes encoded) {
     bool authentic = false;
     ByteReader reader(encoded);
-    code_thrown_by([&] { authentic = Position::decode(reader).authentic(key.public_key()); });
+    code_thrown_by([&] { authentic = Position::decode(reader).authentic(KeyRing(key.public_key())); });
     return authentic;
   };
   std::string encoded;

@@ -73,7 +73,7 @@ std::shared_ptr<Body> Copier::take_up(const CopyStart& start) {
 void Copier::take(CopyStart& start) {
   if (link_ == nullptr || copies_.contains(start.serial)) fail(Code::kCorrupt, "a copy begins out of place");
   if (!pending_ || start.serial != serial_) return link_->send(encode_frame(CopyEnd{start.serial}));
-  if (!start.target.authentic(context_.replica.database_key()))
+  if (!start.target.authentic(context_.replica.keys()))
     fail(Code::kCorrupt, "the target of a copy is not signed");
   std::shared_ptr<Body> body = take_up(start);
   if (!body) {
@@ -138,7 +138,7 @@ void Copier::receive(const BodyStart* start) {
   cut(std::exchange(own_, {}), "this relay no longer receives it");
   if (start == nullptr) return;
   const Offer& offer = start->offer;
-  if (!offer.target.authentic(context_.replica.database_key())) return;
+  if (!offer.target.authentic(context_.replica.keys())) return;
   own_.body = keep_(
       {offer.body_id, offer.target, Floors(offer.base.version), start->first_chunk, start->bytes_before},
       Origin::kReceived);

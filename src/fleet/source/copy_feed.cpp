@@ -4,17 +4,17 @@ namespace tidemark {
 namespace {
 
 // A request that waits is kept, and looked at again and again. Only a signature bounds a lineage.
-bool is_authentic(const CopyRequest& request, const PublicKey& key) {
-  return (!request.base || request.base->authentic(key)) &&
-         (!request.resumed || request.resumed->target.authentic(key)) &&
-         (!request.rest || request.rest->offer.target.authentic(key));
+bool is_authentic(const CopyRequest& request, const KeyRing& keys) {
+  return (!request.base || request.base->authentic(keys)) &&
+         (!request.resumed || request.resumed->target.authentic(keys)) &&
+         (!request.rest || request.rest->offer.target.authentic(keys));
 }
 
 }  // namespace
 
 void CopyFeed::take(CopyRequest request) {
   if (link_.unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the relay asks but does not read");
-  if (copies_.size() >= kMostCopies || !is_authentic(request, context_.replica.database_key()))
+  if (copies_.size() >= kMostCopies || !is_authentic(request, context_.replica.keys()))
     return link_.send(encode_frame(CopyEnd{request.serial}));
   copies_.push_back({std::move(request)});
   pump();

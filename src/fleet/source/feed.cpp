@@ -59,9 +59,9 @@ void Feed::take(Ask ask) {
     want_->partial.reset();
   fresh_ = ask.fresh;
   // These travel up in a CopyRequest, and only a signature bounds a lineage.
-  const PublicKey& key = context_.replica.database_key();
-  if (want_ && want_->partial && !want_->partial->offer.target.authentic(key)) want_->partial.reset();
-  if (rest_ && !rest_->offer.target.authentic(key)) rest_->offer.body_id = kNoBodyId;
+  const KeyRing& keys = context_.replica.keys();
+  if (want_ && want_->partial && !want_->partial->offer.target.authentic(keys)) want_->partial.reset();
+  if (rest_ && !rest_->offer.target.authentic(keys)) rest_->offer.body_id = kNoBodyId;
   held_ = steps_sent_ = ask.held;
   position_ = want_ ? want_->base : std::nullopt;
   lineage_sent_ = {};

@@ -6,7 +6,7 @@ namespace tidemark {
 
 RevocationFile::RevocationFile(const FleetContext& context)
     : context_(context),
-      saved_(context.environment.disk, context.replica.options(), context.replica.database_key()),
+      saved_(context.environment.disk, context.replica.options(), context.replica.keys()),
       list_(context.revoked) {
   const SavedRevocations::Content found = saved_.read();
   list_ = found.list;
@@ -74,7 +74,7 @@ void RevocationFile::when_saved(Done<void> done) {
 }
 
 void RevocationFile::merge(Bytes list) {
-  if (!list_.merge(list, context_.replica.database_key())) return;
+  if (!list_.merge(list, context_.replica.keys())) return;
   ++changes_;
   publish();
   save();

@@ -15,12 +15,12 @@ using Claims = std::vector<std::pair<SlicePtr, Signature>>;
 
 std::vector<SealedPtr> authentic_slices(Replica& replica, const Sealed& whole, const Claims& claims) {
   std::vector<SealedPtr> slices;
-  if (!whole.position.authentic(replica.database_key())) return slices;
+  if (!whole.position.authentic(replica.keys())) return slices;
   for (const auto& [slice, signature] : claims) {
     auto sliced = try_slice(replica, whole, slice);
     if (!sliced) continue;
     sliced->position.header.signature = signature;
-    if (sliced->position.header.signed_by(replica.database_key())) {
+    if (sliced->position.header.signed_by(replica.keys())) {
       slices.push_back(std::make_shared<const Sealed>(std::move(*sliced)));
     } else {
       spdlog::warn("the signature that came for slice {} at version {} is not the primary's",

@@ -16,7 +16,7 @@ constexpr size_t kSavedAtOnce = 32;
 SliceFile::SliceFile(const FleetContext& context, RevocationFile& revocations)
     : context_(context),
       revocations_(revocations),
-      files_(context.environment.disk, context.replica.options(), context.replica.database_key()),
+      files_(context.environment.disk, context.replica.options(), context.replica.keys()),
       catalog_(context.slices) {
   const SavedSlices::Found found = files_.read();
   catalog_.merge(found.catalog);
@@ -46,8 +46,7 @@ void SliceFile::define(SignedSlice definition, Done<void> done) {
 
 void SliceFile::merge(const std::vector<std::string>& definitions) {
   for (const std::string& each : definitions) {
-    if (const auto news = catalog_.news_in(each, context_.replica.database_key(), context_.revoked))
-      adopt(*news);
+    if (const auto news = catalog_.news_in(each, context_.replica.keys(), context_.revoked)) adopt(*news);
   }
   if (!definitions.empty()) review();
 }

@@ -163,7 +163,7 @@ Answer Source::answer(const Ask& ask) const {
 void Source::take_evidence(const Ask& ask, Question& question) {
   if (!ask.want || !ask.want->base) return;
   const Position& base = *ask.want->base;
-  if (!base.authentic(context_.replica.database_key())) {
+  if (!base.authentic(context_.replica.keys())) {
     fail(Code::kCorrupt, "the follower's base is not signed by this database's key");
   }
   learn_slice_from(base);

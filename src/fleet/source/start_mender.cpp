@@ -77,8 +77,7 @@ void StartMender::handle(uint64_t serial, const Hello& hello) {
   const std::optional<Want>& want = hello.ask.want;
   const bool busy = helper_ && helper_->welcomed;
   for (const SignedHeader& header : hello.question.evidence) {
-    if ((!evidence_ || header.point.version > evidence_->point.version) &&
-        header.signed_by(primary_.database_key()))
+    if ((!evidence_ || header.point.version > evidence_->point.version) && header.signed_by(primary_.keys()))
       evidence_ = header;
   }
   const Identity& caller = callers_.at(serial).link->peer();

@@ -138,7 +138,7 @@ class FeedReceiver {
   Ack acknowledged_;
   Instant last_progress_;
 
-  SignedLineages lineages_{follower_.database_key()};
+  SignedLineages lineages_{follower_.keys()};
   LineagePtr lineage_;
   std::optional<SignedPatches> patches_;  // of the next step
   Message patches_frame_;

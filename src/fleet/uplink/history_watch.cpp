@@ -72,7 +72,7 @@ bool HistoryWatch::take_answer(const std::optional<Position>& position, bool for
   if (relation == Relation::kAhead) return true;
   const bool same_history =
       relation == Relation::kSame || relation == Relation::kAncestor || relation == Relation::kOtherSlice;
-  if (!same_history && !position->authentic(follower_.database_key()))
+  if (!same_history && !position->authentic(follower_.keys()))
     fail(Code::kCorrupt, "its version is not signed");
   if (relation == Relation::kSuperseding) return false;
   if (same_history || relation == Relation::kAbandoned) {
@@ -87,7 +87,7 @@ bool HistoryWatch::take_answer(const std::optional<Position>& position, bool for
 void HistoryWatch::take_offer(const Offer& offer) {
   const SealedPtr newest = follower_.newest();
   if (newest && offer.base.none() && relate(newest->position, offer.target) == Relation::kAbandoned &&
-      abandoned_ != newest->position.point() && offer.target.authentic(follower_.database_key())) {
+      abandoned_ != newest->position.point() && offer.target.authentic(follower_.keys())) {
     abandoned_ = newest->position.point();
     divergence_.clear();  // The source may have answered before it had a version to name.
     ++bases_refused_;

@@ -32,13 +32,13 @@ void Inquiry::received(Call& /*call*/, Frame& frame, const Message& /*message*/)
     if (refusal->code == Code::kLoading) fail(refusal->code, "it is not ready");
     // A rival that this call has fenced shows its version no other way. No follower is to move there.
     const bool rival = context_.id == 0 && refusal->code == Code::kFenced && refusal->position &&
-                       refusal->position->authentic(context_.replica.database_key());
+                       refusal->position->authentic(context_.replica.keys());
     return end(rival ? refusal->position : std::nullopt);
   }
   if (const auto* revoked = std::get_if<Revoked>(&frame)) context_.take_revocations(revoked->list);
   auto* answer = std::get_if<Answer>(&frame);
   if (answer == nullptr) return;
-  if (answer->position && !answer->position->authentic(context_.replica.database_key())) {
+  if (answer->position && !answer->position->authentic(context_.replica.keys())) {
     fail(Code::kCorrupt, "its version is not signed");
   }
   end(std::move(answer->position));

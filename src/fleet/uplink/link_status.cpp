@@ -83,7 +83,7 @@ bool LinkStatus::needs_voucher(Instant asked) const {
 
 bool LinkStatus::take(const Voucher& voucher) {
   const std::optional<Heartbeat> heartbeat = voucher.heartbeat();
-  if (!heartbeat || !freshness_.awaits(voucher) || !voucher.signed_by(follower_.database_key())) return false;
+  if (!heartbeat || !freshness_.awaits(voucher) || !voucher.signed_by(follower_.keys())) return false;
   check_lost_time(*heartbeat);
   if (const auto asked = freshness_.take(voucher, moment())) {
     lost_time_.compare_from(*heartbeat, *asked);
@@ -94,7 +94,7 @@ bool LinkStatus::take(const Voucher& voucher) {
 }
 
 void LinkStatus::check_signature(const Heartbeat& heartbeat) const {
-  if (!heartbeat.signed_by(follower_.database_key()))
+  if (!heartbeat.signed_by(follower_.keys()))
     fail(Code::kCorrupt, "a heartbeat is not signed by the primary");
 }
 

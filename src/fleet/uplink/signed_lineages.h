@@ -10,13 +10,13 @@ namespace tidemark {
 
 class SignedLineages {
  public:
-  explicit SignedLineages(const PublicKey& key) : key_(key) {}
+  explicit SignedLineages(const KeyRing& keys) : keys_(keys) {}
 
   // The copy to keep. Throws Error(kCorrupt) for a new lineage that this header does not prove.
   LineagePtr share(const SignedHeader& header, LineagePtr lineage);
 
  private:
-  const PublicKey key_;
+  const KeyRing keys_;
   std::map<Digest, std::weak_ptr<const Lineage>> kept_;
 };
 

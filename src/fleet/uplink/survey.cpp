@@ -56,7 +56,7 @@ void Survey::opened(Call& call) {
 
 void Survey::received(Call& call, Frame& frame, const Message& /*message*/) {
   if (const auto* revoked = std::get_if<Revoked>(&frame)) {
-    revoked_.merge(revoked->list, errand_.plan.key);
+    revoked_.merge(revoked->list, errand_.plan.keys);
   } else if (auto* news = std::get_if<SliceNews>(&frame)) {
     take(call, std::move(*news));
   } else if (call.address.empty()) {
@@ -81,7 +81,7 @@ void Survey::take(Peer& peer, Frame& frame) {
     peer.answered = peer.cut_off = true;
   }
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
-    if (refusal->position && refusal->position->authentic(errand_.plan.key))
+    if (refusal->position && refusal->position->authentic(errand_.plan.keys))
       node.highest_signed = refusal->position->version();
     fail(refusal->code, "{}", plain_text(refusal->reason));
   } else if (const auto* welcome = std::get_if<Welcome>(&frame)) {
@@ -89,7 +89,7 @@ void Survey::take(Peer& peer, Frame& frame) {
     node.other_shown.clear();
   } else if (const auto* pulse = std::get_if<Pulse>(&frame)) {
     if (!pulse->path.empty()) node.id = pulse->path.back();
-    if (pulse->heartbeat && pulse->heartbeat->signed_by(errand_.plan.key))
+    if (pulse->heartbeat && pulse->heartbeat->signed_by(errand_.plan.keys))
       peer.heartbeat = environment_.clock.now();
     peer.cut_off = pulse->follow_state == FollowState::kCutOff && !pulse->heartbeat;
   } else if (auto* changes = std::get_if<ListChanges>(&frame)) {
@@ -115,7 +115,7 @@ void Survey::take(Peer& peer, Frame& frame) {
 
 void Survey::take(SurveyedNode& node, const Position& position) const {
   if (node.position && node.position->header == position.header) return;
-  if (!position.authentic(errand_.plan.key)) fail(Code::kCorrupt, "its version is not signed");
+  if (!position.authentic(errand_.plan.keys)) fail(Code::kCorrupt, "its version is not signed");
   node.position = position;
   node.highest_signed = std::max(node.highest_signed, position.version());
 }
@@ -123,7 +123,7 @@ void Survey::take(SurveyedNode& node, const Position& position) const {
 void Survey::take(const Call& call, SliceNews news) {
   // A question names every slice.
   if (call.link->peer().slice != kWholeDatabase || revoked_.covers(call.link->peer())) return;
-  for (const std::string& each : news.definitions) errand_.slices.take(each, errand_.plan.key);
+  for (const std::string& each : news.definitions) errand_.slices.take(each, errand_.plan.keys);
   SliceExchange& exchange = exchanges_.try_emplace(&call, errand_.slices, /*pushes=*/false).first->second;
   news.asks.reset();
   exchange.take(std::move(news));
@@ -143,7 +143,8 @@ void Survey::greet(const CallPtr& call, const Hello& hello) {
   if (hello.ask.want && hello.ask.want->base) take(node, *hello.ask.want->base);
   node.other_shown.emplace_back(row.name, hello.follower.progress.held);
   for (const SignedHeader& header : hello.question.evidence) {
-    if (!header.signed_by(errand_.plan.key)) continue;  // a former member may keep one that was only attested
+    if (!header.signed_by(errand_.plan.keys))
+      continue;  // a former member may keep one that was only attested
     node.other_shown.emplace_back(row.name, header.point);
     node.highest_signed = std::max(node.highest_signed, header.point.version);
   }

@@ -137,7 +137,7 @@ void Uplink::vouched(const Voucher& voucher) {
   source_.deliver(voucher);
   if (nonce_asks(voucher.nonce, Asks::kUptime)) return;
   follower_.take_voucher(voucher);
-  if (voucher.signed_by(follower_.database_key())) asker_.vouched(voucher.current.version);
+  if (voucher.signed_by(follower_.keys())) asker_.vouched(voucher.current.version);
 }
 
 void Uplink::refused(const Call& call, const Refusal& refusal) {

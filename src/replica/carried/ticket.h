@@ -17,7 +17,7 @@ struct Ticket {
 
   [[nodiscard]] std::string encode(const DatabaseId& database, const Token* token = nullptr) const;
   // Throws kCorrupt if it is damaged, and kInvalid unless it is a ticket of that database.
-  static Ticket decode(Bytes file, const PublicKey& key);
+  static Ticket decode(Bytes file, const KeyRing& keys);
 };
 
 // What the operator says of a ticket, since anyone can hand in a copy of another's.

@@ -84,7 +84,7 @@ class Import : public std::enable_shared_from_this<Import> {
     }
     turn_ = follower_.reserve_for_file();
     if (!turn_) fail(Code::kInvalid, "another delta file is being applied; wait for it to end");
-    if (!take_lists_ || lists.revocations.empty() || !offer_->target.authentic(follower_.database_key()) ||
+    if (!take_lists_ || lists.revocations.empty() || !offer_->target.authentic(follower_.keys()) ||
         slice_id_of(offer_->target.slice) != follower_.options().slice)
       return feed();
     // First, or this node could pass the data on to a token that they revoke.

@@ -27,12 +27,12 @@ uint64_t pages_in_memory(uint64_t pages, uint64_t pending) {
 
 }  // namespace
 
-Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const ReplicaOptions& options,
+Assembler::Assembler(Disk& disk, Store& store, const KeyRing& keys, const ReplicaOptions& options,
                      SpareThreads threads, const Proofs& proofs, RestoreIds restore_ids,
                      std::function<void()> saved_abandoned)
     : disk_(disk),
       store_(store),
-      key_(key),
+      keys_(keys),
       options_(options),
       threads_(threads),
       proofs_(proofs),
@@ -42,7 +42,7 @@ Assembler::Assembler(Disk& disk, Store& store, const PublicKey& key, const Repli
   restore_id_ = current->label().restore_id;
   if (const auto history = StoredHistory::of(current->label())) {
     tip_signed_ = history->header.has_value();
-    tip_ = position_of(*current, key, *history->lineage);
+    tip_ = position_of(*current, keys.database_key(), *history->lineage);
     if (history->header) tip_ = history->position();
   }
   if (store.stager().has_tree()) resume_staging();
@@ -93,7 +93,7 @@ Outcome Assembler::retry() {
 
 bool Assembler::has_signed_patches(const PackedStep& step) const {
   const Offer& offer = *step.offer;
-  return step.patches && step.patches->signed_by(key_, {offer.base, offer.target.header, step.chunks});
+  return step.patches && step.patches->signed_by(keys_, {offer.base, offer.target.header, step.chunks});
 }
 
 // A run is blind throughout or not at all. A patch would hide from the root whatever an unsigned step before
@@ -133,7 +133,7 @@ Assembler::Composed Assembler::compose(std::span<const PackedStep> steps, bool m
     reach(whole, restore_id);
     return {count, blind};
   } catch (const Error&) {
-    if (whole.target.authentic(key_)) composing_failed_ = whole.target.version();
+    if (whole.target.authentic(keys_)) composing_failed_ = whole.target.version();
     return {};
   }
 }
@@ -175,10 +175,10 @@ Obstacle Assembler::obstacle() const {
 
 std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
   const Position& target = offer.target;
-  if (target.header.database != database_id_of(key_)) {
+  if (target.header.database != database_id_of(keys_.database_key())) {
     return Outcome{Verdict::kOtherDatabase, "it is of another database"};
   }
-  if (!target.authentic(key_)) return Outcome{Verdict::kBadHeader, "its header is not the primary's"};
+  if (!target.authentic(keys_)) return Outcome{Verdict::kBadHeader, "its header is not the primary's"};
   if (slice_id_of(target.slice) != options_.slice) {
     return Outcome{Verdict::kOtherDatabase,
                    fmt::format("it is of {}, and this follower's token is not",
@@ -336,7 +336,7 @@ std::string Assembler::step_for(const Position& target, const LoggedChunks& bodi
                                 uint64_t restore_id) const {
   const bool new_lineage = !tip_signed_ || !tip_ || tip_->header.lineage_hash != target.header.lineage_hash ||
                            tip_->header.slice_hash != target.header.slice_hash;
-  return encode_step(key_, target, new_lineage, restore_id, bodies);
+  return encode_step(keys_.database_key(), target, new_lineage, restore_id, bodies);
 }
 
 void Assembler::log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id) {
@@ -356,9 +356,9 @@ void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
   const Position& target = body.offer->target;
   save_if_abandoned(body.staged->draft(), body.staged->root(), target);
   try {
-    store_.stager().finish(
-        {body.staged->root(), label_for(key_, target, restore_id, store_.stager().stage().base().label())},
-        /*keeps_reserve=*/true);
+    store_.stager().finish({body.staged->root(), label_for(keys_.database_key(), target, restore_id,
+                                                           store_.stager().stage().base().label())},
+                           /*keeps_reserve=*/true);
   } catch (const Error&) {
     // If the staging is gone, the target is the tip and only publishing failed, which the next sync repeats.
     if (store_.stager().has_tree()) throw;
@@ -367,7 +367,7 @@ void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
 
 void Assembler::save_if_abandoned(const Draft& draft, const Ref& root, const Position& target) const {
   if (!tip_ || relate(*tip_, target) != Relation::kAbandoned) return;
-  store_.replay().cut_for(label_for(key_, target, 0));
+  store_.replay().cut_for(label_for(keys_.database_key(), target, 0));
   save_abandoned_records(disk_, options_.directory, draft, *tip_, root, target);
   saved_abandoned_();
 }

@@ -19,7 +19,7 @@ class Assembler {
   using RestoreIds = std::function<uint64_t(const Position&)>;
 
   // Takes up a staged body, if the store has one.
-  Assembler(Disk& disk, Store& store, const PublicKey& key, const ReplicaOptions& options,
+  Assembler(Disk& disk, Store& store, const KeyRing& keys, const ReplicaOptions& options,
             SpareThreads threads, const Proofs& proofs, RestoreIds restore_ids,
             std::function<void()> saved_abandoned);
 
@@ -103,7 +103,7 @@ class Assembler {
 
   Disk& disk_;
   Store& store_;
-  const PublicKey& key_;
+  const KeyRing keys_;
   const ReplicaOptions& options_;
   SpareThreads threads_;
   const Proofs& proofs_;

@@ -77,7 +77,7 @@ bool Assembler::build_in_memory(Body& body) try {
   const uint64_t restore_id = restore_ids_(offer->target);
   body.in_memory->finish(
       [&](const LoggedChunks& chunks) { return step_for(offer->target, chunks, restore_id); },
-      label_for(key_, offer->target, restore_id, store_.current()->label()));
+      label_for(keys_.database_key(), offer->target, restore_id, store_.current()->label()));
   reach(*offer, restore_id);
   return true;
 } catch (const Error&) {

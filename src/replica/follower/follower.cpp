@@ -25,7 +25,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
                  std::string name, Purpose purpose)
       : Follower(environment, scheduler, std::move(options), key),
         name_(std::move(name)),
-        proofs_(environment.disk, this->options().directory, key),
+        proofs_(environment.disk, this->options().directory, keys()),
         applier_(scheduler, environment.clock, *this),
         retry_alarm_(environment.clock, applier_.executor(), [this] { retry(); }) {
     recover_store();
@@ -87,7 +87,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   void take_voucher(const Voucher& voucher) override {
     applier_.run_settled([this, voucher] {
-      if (!assembler_ || voucher.nonce != gate_->nonce() || !voucher.signed_by(database_key())) return;
+      if (!assembler_ || voucher.nonce != gate_->nonce() || !voucher.signed_by(keys())) return;
       try {
         gate_->take_voucher(voucher, assembler_->tip());
       } catch (const Error& error) {
@@ -205,7 +205,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     replace_store(open);
     adopt_witnessed_header();
     assembler_ = std::make_unique<Assembler>(
-        environment().disk, store(), database_key(), options(), spare_threads(), proofs_,
+        environment().disk, store(), keys(), options(), spare_threads(), proofs_,
         [this](const Position& target) { return gate_->restore_id_for(target); },
         [this] { look_for_abandoned_file(); });
   }
@@ -217,8 +217,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     const auto header = witness().standing().record().header;
     if (!history || history->header || !header || header->point.version != current->version()) return;
     Position position = position_of(*current, database_key(), *history->lineage);
-    if (std::exchange(position.header, *header).root_hash != header->root_hash ||
-        !position.authentic(database_key()))
+    if (std::exchange(position.header, *header).root_hash != header->root_hash || !position.authentic(keys()))
       return;
     store().relabel(label_for(database_key(), position, current->label().restore_id, current->label()));
     store().sync();

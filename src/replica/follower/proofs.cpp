@@ -27,8 +27,8 @@ std::optional<T> get_optional(ByteReader& reader) {
 
 }  // namespace
 
-Proofs::Proofs(Disk& disk, const Path& directory, const PublicKey& key)
-    : disk_(disk), path_(directory / kFile), key_(key) {
+Proofs::Proofs(Disk& disk, const Path& directory, const KeyRing& keys)
+    : disk_(disk), path_(directory / kFile), keys_(keys) {
   try {
     if (!disk.exists(path_)) return;
     const auto content = read_wrapped(disk, path_, kEnvelope);
@@ -60,7 +60,7 @@ bool Proofs::take(const Position& position, const Position* own) {
   if (!is_news(position, held)) return false;
   const std::lock_guard lock(mutex_);
   if (jump_ && is_news(*jump_, held) && !is_news(position, *jump_->lineage)) return false;
-  if (!position.authentic(key_)) return false;
+  if (!position.authentic(keys_)) return false;
   jump_ = position;
   return changed_ = true;
 }
@@ -70,7 +70,7 @@ bool Proofs::take(const SignedHeader& header, const Position* own) {
   const std::lock_guard lock(mutex_);
   if (header_ && !explains(own, header_->point) && header.point.version <= header_->point.version)
     return false;
-  if (!header.signed_by(key_)) return false;
+  if (!header.signed_by(keys_)) return false;
   header_ = header;
   return changed_ = true;
 }

@@ -13,7 +13,7 @@ namespace tidemark {
 class Proofs {
  public:
   // Starts empty if the file is missing or damaged.
-  Proofs(Disk& disk, const Path& directory, const PublicKey& key);
+  Proofs(Disk& disk, const Path& directory, const KeyRing& keys);
 
   // A position of the history with the latest jump heard of, if that is news to this lineage.
   [[nodiscard]] std::optional<Position> jump_after(const Lineage& lineage) const;
@@ -29,7 +29,7 @@ class Proofs {
  private:
   Disk& disk_;
   const Path path_;
-  const PublicKey key_;
+  const KeyRing keys_;
   std::mutex saving_;  // taken before mutex_
   bool failed_ = false;
   mutable std::mutex mutex_;

@@ -19,7 +19,7 @@ constexpr std::string_view kMarkFile = "slice";
 constexpr Envelope kMarkEnvelope{"TIDEONLY"};
 
 void erase_side_files(Disk& disk, const ReplicaOptions& node, const PublicKey& key, const Path& witness) {
-  SavedSlices(disk, node, key).erase();
+  SavedSlices(disk, node, KeyRing(key)).erase();
   SpareHeader(disk, node.directory, witness).remove();
   remove_spools(disk, node.directory);
   for (const std::string_view name :

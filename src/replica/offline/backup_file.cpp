@@ -33,14 +33,14 @@ BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads thre
   }
   uint64_t checked = 0;
   for (SignedFile& file : files_) {
-    if (!file.revocations().empty()) revocations_.merge(file.revocations(), key());
+    if (!file.revocations().empty()) revocations_.merge(file.revocations(), files_.back().signers());
     const uint64_t pages = file.check([&](uint64_t read) { report((checked + read) / kCheckShare); });
     file.add_slices_to(slices_);
     if (!file.revocations().empty()) lists_in_doubt_ = file.lists_in_doubt();
     if (checked > 0) delta_pages_ += pages;
     checked += file.size();
   }
-  revocations_.merge(source.revocations.encode(), key());
+  revocations_.merge(source.revocations.encode(), files_.back().signers());
   slices_.merge(source.slices);
 }
 

@@ -14,7 +14,7 @@ enum class Fetching : uint8_t {
 
 // What a promotion or a primary's restore is about to keep, and what the stopped node knows by itself.
 struct JumpPlan {
-  PublicKey key;
+  KeyRing keys{PublicKey()};
   Kept kept;
   std::map<uint64_t, Version> logged;  // a member also keeps its entries: the last version of each epoch
   Fetching fetching = Fetching::kNone;

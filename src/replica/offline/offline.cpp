@@ -108,7 +108,7 @@ DirectoryReport verify_store(Store& store, const RestoreProgress& progress) {
   const auto history = current->label().history->empty() ? std::nullopt : StoredHistory::of(current->label());
   if (history) report.database = database_id_of(history->key);
   if (history && history->header) {
-    if (!history->position().authentic(history->key)) {
+    if (!history->position().authentic(KeyRing(history->key))) {
       report.problems.emplace_back("the header is not signed by the database's key");
     }
     if (history->header->root_hash != report.root_hash) {

@@ -143,7 +143,7 @@ class StoppedNode {
   // Takes in the witness, once it is clear which database this is.
   void identify(const PublicKey& key) {
     key_ = key;
-    heard_of_ = Proofs(environment_.disk, options_.directory, key).jump_after(*lineage_);
+    heard_of_ = Proofs(environment_.disk, options_.directory, KeyRing(key)).jump_after(*lineage_);
     if (heard_of_) highest_ = std::max(highest_, heard_of_->version());
     witness_ = std::make_unique<Witness>(witness_file_, database_id_of(key));
     last_restore_id_ = std::max(last_restore_id_, standing().record().restore_id);
@@ -175,7 +175,7 @@ class StoppedNode {
     if (approval.hold_tokens && hold_on(label, standing_holds(approval.revoked)) == 0)
       approval.revoked.revoke(start_of_hold(label.version + (skip_to_ == 0 ? 0 : 1)), key);
     // Without a jump, an earlier restore of the same copy had the same hold, and may have ended it.
-    SavedRevocations(environment_.disk, options_, key_)
+    SavedRevocations(environment_.disk, options_, KeyRing(key_))
         .add(approval.revoked, approval.hold_tokens && skip_to_ != 0);
   }
 
@@ -248,8 +248,9 @@ class StoppedNode {
 
   // Before the data, so that no interruption leaves a node that serves revoked tokens.
   void take_lists(const BackupFile& backup) {
-    SavedRevocations(environment_.disk, options_, key_).add(backup.revocations(), backup.lists_in_doubt());
-    SavedSlices(environment_.disk, options_, key_).add(backup.slices());
+    SavedRevocations(environment_.disk, options_, KeyRing(key_))
+        .add(backup.revocations(), backup.lists_in_doubt());
+    SavedSlices(environment_.disk, options_, KeyRing(key_)).add(backup.slices());
   }
 
   Restored tell_witness(const std::optional<PrimaryKey>& key, Version from) {
@@ -326,14 +327,14 @@ class StoppedNode {
     const WitnessRecord witnessed = standing().record();
     // A jump that no commit has followed is an earlier try's. It has nothing to lose, and may have told
     // nobody.
-    JumpPlan plan{.key = key_,
+    JumpPlan plan{.keys = KeyRing(key_),
                   .kept = kept,
                   .own_id = witnessed.node_id,
                   .had = {lineage_->before_jumps(held_), lineage_->before_jumps(witnessed.shown)},
                   .own_try = own_try(),
                   .last_history = lineage_,
                   .known = read_known_fleet(disk, options_.directory),
-                  .revoked = SavedRevocations(disk, options_, key_).read().list};
+                  .revoked = SavedRevocations(disk, options_, KeyRing(key_)).read().list};
     for (const Point& point : plan.had) plan.kept.note_reached(point);
     if (heard_of_ && kept.lineage->latest_jump() < heard_of_->lineage->latest_jump())
       plan.heard_of = heard_of_->point();

@@ -41,7 +41,7 @@ SignedFile::SignedFile(Disk& disk, Path path, BodyFileKind kind) : path_(std::mo
   } catch (const Error& error) {
     blame(error);
   }
-  if (!target().authentic(header_.key))
+  if (!target().authentic(signers()))
     fail(Code::kCorrupt, "the header of the {} {} is not signed by its database", what, path_.string());
 }
 
@@ -50,7 +50,7 @@ BodyFileReader SignedFile::past_slices(SliceCatalog* into) const {
   for (uint64_t left = lists_.slices; left > 0; --left) {
     const auto definition = reader.next();
     if (!definition) fail(Code::kCorrupt, "it ends before its slices do");
-    if (into != nullptr) into->take(*definition, header_.key);
+    if (into != nullptr) into->take(*definition, signers());
   }
   return reader;
 }

@@ -21,6 +21,7 @@ class SignedFile {
   [[nodiscard]] File& file() const { return *file_; }
   [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] const BodyHeader& header() const { return header_; }
+  [[nodiscard]] KeyRing signers() const { return KeyRing(header_.key); }
   [[nodiscard]] const Position& target() const { return header_.offer.target; }
   // As Revocations::encode() gave them, or empty.
   [[nodiscard]] const std::string& revocations() const { return lists_.revocations; }

@@ -45,7 +45,7 @@ class LonePrimary final : public Primary {
       begin();
       return;
     }
-    mending_ = std::make_unique<Mending>(store(), witness(), database_key(), this->options().store,
+    mending_ = std::make_unique<Mending>(store(), witness(), keys(), this->options().store,
                                          witness().standing().same_directory(start_.key_stamp));
     if (!asking) mending_->go_on_alone();
     note_mending(mending_->status());
@@ -102,7 +102,7 @@ class LonePrimary final : public Primary {
   Commit rebuild(const Damage& page, Bytes proof) override {
     const auto current = current_place();
     if (!current) throw refusal();
-    return rebuild_lost_page(store(), database_key(), *current->lineage, page, proof);
+    return rebuild_lost_page(store(), keys(), *current->lineage, page, proof);
   }
 
  private:

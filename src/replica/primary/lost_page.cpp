@@ -139,12 +139,12 @@ std::string prove_older_records(const Snapshot& snapshot, const Position& positi
 }
 
 // A page is reborn whenever one of its keys changes, so the commits up to its birth are all that count.
-Commit rebuild_lost_page(Store& store, const PublicKey& key, const Lineage& lineage, const Damage& page,
+Commit rebuild_lost_page(Store& store, const KeyRing& keys, const Lineage& lineage, const Damage& page,
                          Bytes proof) {
   ByteReader reader(proof);
   const SignedHeader older = SignedHeader::decode(reader);
   // A slice's root would prove that no key lies outside it.
-  if (older.slice_hash || !older.signed_by(key) || !lineage.contains(older.point) ||
+  if (older.slice_hash || !older.signed_by(keys) || !lineage.contains(older.point) ||
       older.point.version >= page.birth)
     fail(Code::kCorrupt, "version {} is not an earlier one of this history", older.point.version);
   ProvenRange proven = read_proven_range(reader.rest(), page.range, older.root_hash, store.geometry());

@@ -23,7 +23,7 @@ std::string prove_older_records(const Snapshot& snapshot, const Position& positi
 // stretch of them that is known, and fits one commit. The rest stays lost, for another proof to mend.
 // Each record keeps the version that wrote it, so no client takes this for a write.
 // Throws kCorrupt for a bad proof, and kExpired if the log no longer goes back that far.
-Commit rebuild_lost_page(Store& store, const PublicKey& key, const Lineage& lineage, const Damage& page,
+Commit rebuild_lost_page(Store& store, const KeyRing& keys, const Lineage& lineage, const Damage& page,
                          Bytes proof);
 
 }  // namespace tidemark

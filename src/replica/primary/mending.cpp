@@ -16,11 +16,11 @@ Error MendingStatus::refusal(std::string_view remedy) const {
               trouble, remedy)};
 }
 
-Mending::Mending(Store& store, Witness& witness, const PublicKey& key, const StoreOptions& options,
+Mending::Mending(Store& store, Witness& witness, const KeyRing& keys, const StoreOptions& options,
                  bool same_directory)
     : store_(store),
       witness_(witness),
-      key_(key),
+      keys_(keys),
       witnessed_(witness.standing().record()),
       same_directory_(same_directory),
       versions_in_a_file_(options.log_segment_bytes / 2),
@@ -70,7 +70,7 @@ bool Mending::continues_log(const Position& follower) const {
 }
 
 Mending::Need Mending::need_from(const Position& follower) {
-  if (done_ || follower.slice || !follower.authentic(key_)) return {};
+  if (done_ || follower.slice || !follower.authentic(keys_)) return {};
   std::vector<Damage> damage = store_.damage().list();
   if (held().includes(follower.point())) {
     heard_ = true;
@@ -94,7 +94,7 @@ void Mending::graft(const Damage& page, const std::vector<std::string>& chunks) 
 }
 
 void Mending::begin_delta(const Position& target) {
-  if (done_ || target.slice || !target.authentic(key_) || target.version() <= held().version() ||
+  if (done_ || target.slice || !target.authentic(keys_) || target.version() <= held().version() ||
       !continues_log(target))
     fail(Code::kCorrupt, "version {} is not what this primary lacks", target.version());
   rebuilder_.reset();
@@ -119,7 +119,7 @@ bool Mending::take_chunk(Bytes chunk) {
   require_signed_root(root, target_->header);
   const Label before = store_.current()->label();
   lost_its_end_ |= !store_.replay().gap();
-  store_.stager().finish({root, label_for(key_, *target_, before.restore_id, before)});
+  store_.stager().finish({root, label_for(keys_.database_key(), *target_, before.restore_id, before)});
   took_versions_ = true;
   stuck_ = false;
   spdlog::info("took versions {} to {} from a follower", before.version + 1, target_->version());

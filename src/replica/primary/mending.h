@@ -24,7 +24,7 @@ struct MendingStatus {
 class Mending {
  public:
   // It takes over a store that was opened with keep_log_open.
-  Mending(Store& store, Witness& witness, const PublicKey& key, const StoreOptions& options,
+  Mending(Store& store, Witness& witness, const KeyRing& keys, const StoreOptions& options,
           bool same_directory = false);
 
   [[nodiscard]] MendingStatus status() const;
@@ -60,7 +60,7 @@ class Mending {
 
   Store& store_;
   Witness& witness_;
-  const PublicKey key_;
+  const KeyRing keys_;
   const WitnessRecord witnessed_;
   const Point shown_ = witnessed_.shown;
   const bool same_directory_;

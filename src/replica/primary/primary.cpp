@@ -129,7 +129,7 @@ bool Primary::explains(const Point& point) {
 
 // A jump that no primary has signed was never served or announced, so it may have been a trial.
 bool Primary::proves_a_version(const SignedHeader& header) const {
-  return header.signed_by(database_key()) || (!is_a_jump(header.point) && is_attested(header, key_));
+  return header.signed_by(keys()) || (!is_a_jump(header.point) && is_attested(header, key_));
 }
 
 bool Primary::contradicted_by(const SignedHeader& header) {
@@ -142,7 +142,7 @@ Version Primary::skip_called_for(const SignedHeader& header) {
   const auto current = current_place();
   const bool beyond = current && header.point.version >= current->version() &&
                       current->lineage->abandons(header.point) &&
-                      (header.signed_by(database_key()) || is_attested(header, key_));
+                      (header.signed_by(keys()) || is_attested(header, key_));
   return beyond ? header.point.version + kUnsigned : 0;
 }
 

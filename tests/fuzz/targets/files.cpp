@@ -85,16 +85,16 @@ void answer_ticket(Bytes input) {
   const auto follower = copy.open_follower();
   follower->give_up_asking();
   const auto workers = copy.scheduler.make_executor("workers", 1);
-  const Ticket ticket = Ticket::decode(input, follower->database_key());
+  const Ticket ticket = Ticket::decode(input, follower->keys());
   require_terms(ticket, {}, {}, {});
-  if (!ticket.revocations.empty()) Revocations().merge(ticket.revocations, follower->database_key());
+  if (!ticket.revocations.empty()) Revocations().merge(ticket.revocations, follower->keys());
   const auto download = outcome_of<std::unique_ptr<Download>>(
       copy, [&](auto done) { start_delta_file(*follower, *workers, ticket, {}, std::move(done)); });
   outcome_of<Download::Piece>(copy, [&](auto done) { download->next(std::move(done)); });
 }
 
 void read_slice_ticket(Bytes input) {
-  const Ticket ticket = Ticket::decode(input, founding().key.public_key());
+  const Ticket ticket = Ticket::decode(input, KeyRing(founding().key.public_key()));
   TIDEMARK_CHECK(!ticket.signer || ticket.slice == Specimen::get().slice_token.value().identity().slice);
 }
 

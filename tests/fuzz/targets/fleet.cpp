@@ -18,7 +18,7 @@ void parse_frame(Bytes input) {
   TIDEMARK_CHECK(*encode_frame(decode_frame(*again)) == *again);
   if (const Frame frame = decode_frame(input); std::holds_alternative<Revoked>(frame)) {
     Revocations().merge(std::get<Revoked>(frame).list,
-                        sim::Founding::of(Specimen::get().geometry).key.public_key());
+                        KeyRing(sim::Founding::of(Specimen::get().geometry).key.public_key()));
   }
 }
 

@@ -33,7 +33,8 @@ void answer_news(Bytes input) {
   SliceNews news = SliceNews::decode(reader);
   SliceCatalog catalog;
   catalog.add(own);
-  for (const std::string& definition : news.definitions) catalog.take(definition, key().public_key());
+  for (const std::string& definition : news.definitions)
+    catalog.take(definition, KeyRing(key().public_key()));
   for (const auto& [id, each] : catalog.all()) TIDEMARK_CHECK(each.slice->hash() == a_slice(id)->hash());
   SliceExchange exchange(catalog, /*pushes=*/true);
   exchange.take(std::move(news));

@@ -81,7 +81,7 @@ void collect_cold(Specimen& specimen) {
 // Those that only a promotion and a copied state directory leave.
 void add_rare_files(Specimen& specimen, const Position& position) {
   SimDisk& disk = specimen.follower;
-  Proofs proofs(disk, sim::kDataDirectory, sim::Founding::of(specimen.geometry).key.public_key());
+  Proofs proofs(disk, sim::kDataDirectory, KeyRing(sim::Founding::of(specimen.geometry).key.public_key()));
   proofs.take(position.header, nullptr);
   proofs.save();
   const Path witness = WitnessFile(disk, sim::kStateDirectory, sim::kDataDirectory).path();

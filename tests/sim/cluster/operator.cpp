@@ -74,7 +74,7 @@ std::optional<Version> carry_delta(Cluster& cluster, Machine& from, Machine& to)
   if (to.node() == nullptr) return {};
   const std::string ticket = to.node()->ticket();
   TicketTerms receiver{to.slice_token ? to.slice_token->identity().slice_name : "everything"};
-  if (const auto signer = Ticket::decode(ticket, to.node()->replica().database_key()).signer)
+  if (const auto signer = Ticket::decode(ticket, to.node()->replica().keys()).signer)
     receiver.token = signer->name;
   const auto file = make_delta_file(cluster, from, ticket, receiver);
   if (!file || to.node() == nullptr) return {};
