@@ -34,6 +34,7 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [At 60 and 120 GB](at-size.md)
 - [At 200 GB](at-200-gb.md)
 - [A body without an end](endless-bodies.md)
+- [Two small gains in a follower's page](two-small-gains.md)
 
 ## A follower's steps
 
