@@ -120,7 +120,9 @@ boost::json::object Gateway::post_as(const Login& login, Bytes path, const boost
   return post(path, request, *token, is_wanted);
 } catch (const Error& error) {
   // After silence too: an etcd that was restored from a backup never answers a later token.
-  const bool token_stands = error.code() == Code::kAbandoned || error.code() == Code::kReadOnly;
+  // With no token, any refusal may mean that logins have been turned on.
+  const bool token_stands =
+      error.code() == Code::kAbandoned || (error.code() == Code::kReadOnly && login->get() != "");
   if (const std::scoped_lock lock(mutex_); login_ == login && !token_stands) login_.reset();
   throw;
 }
@@ -128,8 +130,11 @@ boost::json::object Gateway::post_as(const Login& login, Bytes path, const boost
 boost::json::object Gateway::post(Bytes path, const boost::json::object& request, const std::string& token,
                                   const IsWanted& is_wanted) {
   const std::string body = serialize(request);
+  // Only by Accept does etcd know a request from its gateway. It would take any other that has no token for
+  // one of the user that its own certificate names, and so not ask for a login.
   const std::string message = fmt::format(
-      "POST {} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n{}\r\n{}",
+      "POST {} HTTP/1.1\r\nHost: {}\r\nAccept: application/json\r\nContent-Type: application/json\r\n"
+      "Content-Length: {}\r\n{}\r\n{}",
       path, address_, body.size(), token.empty() ? "" : fmt::format("Authorization: {}\r\n", token), body);
   const auto check_wanted = [&] { require_wanted(!stopping_ && is_wanted()); };
   check_wanted();
