@@ -52,28 +52,36 @@ std::vector<OwnedCertificate> certificates_in(const std::filesystem::path& file)
   return all;
 }
 
-// Null if the context sends none, or only an authority's own.
-X509* intermediate_above(X509* certificate, SSL_CTX* context) {
+// Of those that the context sends. Null if there is none.
+X509* issuer_among(SSL_CTX* context, X509* certificate) {
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
-  for (int i = 0; i < sk_X509_num(chain); ++i) {
-    X509* other = sk_X509_value(chain, i);
-    if (X509_self_signed(other, 0) != 1 && has_signed(other, certificate)) return other;
+  X509* issuer = nullptr;
+  for (int i = 0; i < sk_X509_num(chain) && issuer == nullptr; ++i) {
+    if (X509* other = sk_X509_value(chain, i); has_signed(other, certificate)) issuer = other;
   }
   ERR_clear_error();
-  return nullptr;
+  return issuer;
 }
 
-// The commonest slip in a renewal. Clients that were sent an intermediate cannot be expected to have it.
-bool drops_an_intermediate(SSL_CTX* next, SSL_CTX* before) {
+// A shorter chain may be a slip, or may end at an authority that no longer needs another's signature. Only
+// the clients know which, and both kinds of client accept the longer one. Returns whether it added any.
+bool carry_over_intermediates(SSL_CTX* next, SSL_CTX* before, std::time_t now) {
+  bool added = false;
   X509* top = SSL_CTX_get0_certificate(next);
   // Two authorities may have signed each other.
-  for (std::set<X509*> passed; passed.insert(top).second;) {
-    X509* above = intermediate_above(top, next);
-    if (above == nullptr) return intermediate_above(top, before) != nullptr;
+  for (std::set<X509*> passed; X509_self_signed(top, 0) != 1 && passed.insert(top).second;) {
+    X509* above = issuer_among(next, top);
+    if (above == nullptr) {
+      above = issuer_among(before, top);
+      if (above == nullptr || X509_self_signed(above, 0) == 1 || time_of(X509_get0_notAfter(above)) < now)
+        break;
+      require_openssl(SSL_CTX_add1_chain_cert(next, above) == 1, "use TLS");
+      added = true;
+    }
     top = above;
   }
-  return false;
+  return added;
 }
 
 // Whether `other` is good for a name or address that `certificate` lists. Nothing if it lists none.
@@ -135,9 +143,7 @@ std::string CertificateChain::out_of_date(std::time_t now) const {
 }
 
 TlsCertificate::TlsCertificate(std::filesystem::path certificate, std::filesystem::path key)
-    : certificate_(std::move(certificate)), key_(std::move(key)), earlier_(load()) {
-  if (earlier_.context) warn_of(earlier_.chain);
-}
+    : certificate_(std::move(certificate)), key_(std::move(key)), earlier_(load()) {}
 
 TlsCertificate::Loaded TlsCertificate::load() const {
   if (certificate_.empty() != key_.empty()) fail(Code::kInvalid, "TLS needs both --tls-cert and --tls-key");
@@ -164,6 +170,13 @@ void TlsCertificate::warn_of(const CertificateChain& chain) const {
   for (const std::string& fault : {chain.flaw, chain.out_of_date(std::time(nullptr))}) {
     if (!fault.empty()) spdlog::warn("the certificate in {} {}", certificate_.string(), fault);
   }
+  if (chain.carried_over) {
+    spdlog::warn(
+        "the certificate in {} lacks an intermediate of the last one, which is still sent until a restart; "
+        "if "
+        "clients need it, add it to the file",
+        certificate_.string());
+  }
 }
 
 TlsCertificate::Loaded TlsCertificate::read_again() {
@@ -175,12 +188,11 @@ TlsCertificate::Loaded TlsCertificate::read_again() {
     fail(Code::kInvalid, "the certificate in {} {}", certificate_.string(), fault);
   };
   if (!next.chain.flaw.empty() && next.chain.flaw != before.chain.flaw) refuse(next.chain.flaw);
-  if (drops_an_intermediate(next.context.get(), before.context.get()))
-    refuse("has a broken chain: add the intermediate certificate, as the one in use has it");
   if (drops_every_name(next.context.get(), before.context.get()))
     refuse("has none of the names of the one in use; if that is meant, restart");
   // By a clock that is far ahead both have expired, and the renewal is still the better one.
   if (next.chain.ends < std::min(now, before.chain.ends)) refuse(next.chain.out_of_date(now));
+  next.chain.carried_over = carry_over_intermediates(next.context.get(), before.context.get(), now);
   return next;
 }
 

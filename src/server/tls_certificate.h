@@ -20,7 +20,8 @@ struct CertificateChain {
 
   std::time_t begins = 0;
   std::time_t ends = 0;
-  std::string flaw;  // why clients may refuse it at any time
+  std::string flaw;           // why clients may refuse it at any time
+  bool carried_over = false;  // whether it is sent with intermediates of the chain before it
 };
 
 // Thread-safe.
@@ -40,10 +41,10 @@ class TlsCertificate {
   void replace(Loaded next);
   // Its context is null without TLS.
   [[nodiscard]] Loaded current();
+  void warn_of(const CertificateChain& chain) const;
 
  private:
   [[nodiscard]] Loaded load() const;
-  void warn_of(const CertificateChain& chain) const;
 
   const std::filesystem::path certificate_;
   const std::filesystem::path key_;

@@ -62,7 +62,6 @@ def test_a_reload_keeps_the_certificate_that_works(lab):
     for words, chain in [
         ("expired", [site.issue("old", "middle", "-60d"), "middle"]),
         ("expired", [site.issue("orphan", lapsed), lapsed]),
-        ("broken chain", [site.issue("alone", "middle")]),
         ("broken chain", ["orphan", "middle"]),
         (
             "for a server",
@@ -79,6 +78,32 @@ def test_a_reload_keeps_the_certificate_that_works(lab):
     (lab.directory / "chain").write_text(whole)
     site.reload()
     assert (site.shown(), site.days_left()) == ("renewed", 89)
+
+
+def test_a_renewal_without_its_intermediate_is_sent_with_the_last_one_s(lab):
+    site = Site(lab)
+    for name in "alone", "again":
+        site.install(site.issue(name, "middle"))
+        assert "lacks an intermediate" in site.reload()
+        assert site.shown() == name
+
+
+@pytest.mark.parametrize("issuers", [[], ["issuing"], ["issuing", "new-root"]])
+def test_a_renewal_may_drop_a_cross_signed_root(lab, issuers):
+    site = Site(lab)
+    site.issue("new-root", None)
+    site.issue("issuing", "new-root")
+    root, new_root = lab.directory / "root", lab.directory / "new-root"
+    signer = ["-CA", root, "-CAkey", f"{root}.key", "-key", f"{new_root}.key", "-subj", "/CN=new-root"]
+    run_program("openssl", "req", "-x509", *signer, "-out", lab.directory / "cross")
+    issuer = issuers[0] if issuers else "new-root"
+    site.install(site.issue("long", issuer), *issuers[:1], "cross")
+    site.reload()
+    assert site.shown() == "long"
+    site.tls = ssl.create_default_context(cafile=new_root)
+    site.install(site.issue("short", issuer), *issuers)
+    assert ("lacks an intermediate" in site.reload()) == ("new-root" not in issuers)
+    assert site.shown() == "short"
 
 
 def test_one_that_is_not_valid_yet_is_taken_once_it_is(lab):

@@ -1,7 +1,6 @@
 """A node's certificate comes with two intermediates, as from a company's issuing and policy authorities, or
 with a cross-signed root. A renewal lacks the upper one, has a stranger in its place, or is cut short inside
-that one's first line. No client could verify those, so each reload must be refused, and the node must stay
-reachable.
+that one's first line. No client could verify those, and yet the node must stay reachable.
 CONTROL=1 gives it whole chains.
 """
 import signal
