@@ -16,6 +16,7 @@ class Listener : public Watcher {
 
   [[nodiscard]] int fd() const { return socket_.get(); }
   [[nodiscard]] const std::string& address() const { return address_; }
+  void on_accept(std::function<void(Descriptor)> accepted) { accepted_ = std::move(accepted); }
   void on_ready(Interest ready, bool broken) override;
 
  private:

@@ -6,6 +6,7 @@
 #include "io/cores.h"
 #include "io/descriptor_reserve.h"
 #include "server/http/http_connection.h"
+#include "server/http/starting_server.h"
 #include "server/listener.h"
 #include "server/resp/resp_connection.h"
 
@@ -60,7 +61,7 @@ ServerLimits fit_to_process(ServerLimits limits) {
 
 class Server::Impl {
  public:
-  Impl(Node& node, const ServerOptions& options)
+  Impl(Node& node, const ServerOptions& options, StartingServer* starting)
       : context_{.node = node,
                  .limits = fit_to_process(options.limits),
                  .passwords = Passwords(options),
@@ -74,12 +75,13 @@ class Server::Impl {
                  .counters = std::vector<Counters>(network_threads(node.status(false).role, options)),
                  .short_pool = system_scheduler().make_executor("cold reads", kShortPoolThreads),
                  .long_pool = system_scheduler().make_executor("long reads", kLongPoolThreads)},
+        http_(starting != nullptr ? starting->release_listener() : nullptr),
         resp_(options.listen, context_.passwords.required(),
               [this](Descriptor socket) { accept<RespConnection>(std::move(socket)); }) {
-    if (!options.http.empty()) {
-      http_.emplace(options.http, context_.passwords.required(),
-                    [this](Descriptor socket) { accept<HttpConnection>(std::move(socket)); });
-    }
+    if (context_.uses_tls) context_.certificate.warn_of(context_.certificate.current().chain);
+    if (!http_ && !options.http.empty())
+      http_ = std::make_unique<Listener>(options.http, context_.passwords.required(), nullptr);
+    if (http_) http_->on_accept([this](Descriptor socket) { accept<HttpConnection>(std::move(socket)); });
     Loop& first = *loops_.emplace_back(std::make_unique<Loop>(context_, context_.counters[0], false));
     first.poller().add(resp_.fd(), resp_, {.read = true});
     if (http_) first.poller().add(http_->fd(), *http_, {.read = true});
@@ -175,14 +177,15 @@ class Server::Impl {
   const size_t most_turned_away_ = std::min(kTurnedAwayAtOnce, open_file_limit() / 32);
   // Before the listeners, so that those close first: a caller is then refused at once, and tries elsewhere.
   std::vector<std::unique_ptr<Loop>> loops_;
+  std::unique_ptr<Listener> http_;
   Listener resp_;
-  std::optional<Listener> http_;
   Loop* first_ = nullptr;  // also accepts
   Instant next_warning_;
   std::optional<GroupWatch> group_watch_;
 };
 
-Server::Server(Node& node, const ServerOptions& options) : impl_(std::make_unique<Impl>(node, options)) {}
+Server::Server(Node& node, const ServerOptions& options, StartingServer* starting)
+    : impl_(std::make_unique<Impl>(node, options, starting)) {}
 
 Server::~Server() = default;
 

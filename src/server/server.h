@@ -11,6 +11,9 @@
 namespace tidemark {
 
 class Node;
+namespace server {
+class StartingServer;
+}
 
 struct ServerLimits {
   // RESP and HTTP together. Lowered to fit the process's limit on open files.
@@ -46,8 +49,9 @@ struct ServerOptions {
 class Server {
  public:
   // Binds and starts serving, on threads of its own. Throws Error(kInvalid) for bad options and
-  // Error(kIo) for an address that cannot be resolved or bound.
-  Server(Node& node, const ServerOptions& options);
+  // Error(kIo) for an address that cannot be resolved or bound. It takes the HTTP address from `starting`, if
+  // given.
+  Server(Node& node, const ServerOptions& options, server::StartingServer* starting = nullptr);
   Server(const Server&) = delete;
   // Closes every connection and makes no more calls to the node. Destroy the Server before its Node;
   // callbacks that the node runs or drops later are harmless.

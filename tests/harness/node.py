@@ -109,9 +109,11 @@ class Node:
 
     def _listening(self):
         assert self.running, f"{self.directory.name} exited with {self.process.returncode}:\n{self.log()}"
-        last_to_open = self.http_address or self.address
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", int(last_to_open.rpartition(":")[2]))) == 0
+        for address in filter(None, [self.address, self.http_address]):
+            with socket.socket() as probe:
+                if probe.connect_ex(("127.0.0.1", int(address.rpartition(":")[2]))) != 0:
+                    return False
+        return True
 
     @property
     def running(self):

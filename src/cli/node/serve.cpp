@@ -8,11 +8,13 @@
 #include "cli/node/member.h"
 #include "cli/node/owner.h"
 #include "cli/node/server_process.h"
+#include "cli/node/start_watch.h"
 #include "cli/shell/files.h"
 #include "io/cores.h"
 #include "net/tls_network.h"
 #include "page/page_pool.h"
 #include "replica/offline/offline.h"
+#include "server/http/starting_server.h"
 
 namespace tidemark::cli {
 namespace {
@@ -49,7 +51,16 @@ void give_way(Node& node) {
   ended.wait();
 }
 
+// Null if there is no HTTP address, or it cannot be used. The server tries it again, and then fails.
+std::unique_ptr<server::StartingServer> answer_probes(const ServerOptions& options) try {
+  return options.http.empty() ? nullptr : std::make_unique<server::StartingServer>(options);
+} catch (const std::exception& error) {
+  spdlog::warn("cannot answer probes during the start: {}", error.what());
+  return nullptr;
+}
+
 struct Duties {
+  std::function<void(Node&)> before_serving = [](Node& /*node*/) {};
   std::function<void(Node&)> before_trim = [](Node& /*node*/) {};
   std::function<LinkLimits()> reread_limits;
   bool supervised = false;
@@ -64,8 +75,14 @@ void serve(ServerProcess& process, const Serving& serving, const Token& token, T
   tls.proxy = serving.proxy;
   tls.proxy.password = read_password(serving.proxy_password_file);
   const auto network = make_tls_network(token, tls);
+  // After a quick start both addresses open together, so a script may wait for either.
+  std::unique_ptr<server::StartingServer> starting;
+  std::optional<StartWatch> watch(std::in_place, serving.local.directory,
+                                  [&] { starting = answer_probes(options); });
   const auto node = open(*network);
-  std::optional<Server> server(std::in_place, *node, options);
+  watch.reset();
+  duties.before_serving(*node);
+  std::optional<Server> server(std::in_place, *node, options, starting.get());
   spdlog::info("tidemark {} takes clients on {}", TIDEMARK_VERSION, server->address());
   if (!options.http.empty())
     spdlog::info("the fleet page is at http{}://{}/", options.tls_cert.empty() ? "" : "s",
@@ -141,17 +158,18 @@ void run_primary(const PrimaryCommand& command) {
     fail(Code::kInvalid, "{} holds no database: create one with 'tidemark init'", options.directory.string());
   }
   const PrimaryKey key = read_primary_key(environment.disk, options.directory / kKeyFile);
-  serve(process, command.serving, key.own_token(), primarys_links(), [&](Network& network) {
-    auto node = open_primary(environment, system_scheduler(), network, options);
-    // Clients come in after the roll call, so an ordinary restart never answers them LOADING.
+  // Clients come in after the roll call, so an ordinary restart never answers them LOADING.
+  const auto await_roll_call = [&](Node& node) {
     std::promise<void> asked;
     const std::future<void> ended = asked.get_future();
-    node->replica().wait_version(
+    node.replica().wait_version(
         0, 2 * options.fleet.roll_call,
         [asked = std::move(asked)](const auto& /*label*/) mutable { asked.set_value(); });
     ended.wait();
-    return node;
-  });
+  };
+  serve(process, command.serving, key.own_token(), primarys_links(),
+        [&](Network& network) { return open_primary(environment, system_scheduler(), network, options); },
+        {.before_serving = await_roll_call});
 }
 
 void run_follower(const FollowerCommand& command) {
