@@ -5,6 +5,7 @@
 #include "bench/private_network.h"
 #include "bench/scenarios/scenarios.h"
 #include "io/cores.h"
+#include "io/first_process.h"
 #include "io/local_path.h"
 
 namespace tidemark::bench {
@@ -356,6 +357,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
 }
 
 int run(int argc, const char* const* argv) {
+  let_signals_end_first_process();
   CLI::App app("Measures real processes, and checks their answers against the workload's trace.",
                "tidemark bench");
   app.require_subcommand(1);

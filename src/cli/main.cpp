@@ -14,6 +14,7 @@
 #include "cli/node/log_writer.h"
 #include "cli/shell/files.h"
 #include "cli/shell/text.h"
+#include "io/first_process.h"
 
 namespace tidemark::cli {
 namespace {
@@ -47,6 +48,7 @@ std::string reason_for(const std::exception& error) {
 }
 
 void prepare_process() {
+  let_signals_end_first_process();
   occupy_closed_streams();
   note_inherited_descriptors();
   std::set_terminate(end_on_uncaught);
