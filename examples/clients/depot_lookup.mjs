@@ -17,12 +17,17 @@ const primary = await connect(primaryAddress);
 const depot = await connect(followerAddress);
 
 const key = `container/${container}/last-scan`;
-const written = await primary.sendCommand(["COMMIT", "PUT", key, place]);
+// A version's number can mean another commit on another history or database. With its epoch it cannot.
+const commit = primary.sendCommand(["COMMIT", "PUT", key, place]);
+/** @type {[unknown, [number, string]]} */
+const [, [written, epoch]] = await Promise.all([commit, primary.sendCommand(["LASTCOMMIT"])]);
 
 // A follower may lag. Once this returns, its reads include the commit; after 10 s it fails with TIMEOUT.
-await depot.sendCommand(["WAITVERSION", String(written), "10000"]);
+/** @type {[number, number]} */
+const [, awaitedId] = await depot.sendCommand(["WAITVERSION", String(written), "10000", epoch]);
 /** @type {[number, number, string[]]} */
-const [version, , [value]] = await depot.sendCommand(["READ", key]);
+const [version, restoreId, [value]] = await depot.sendCommand(["READ", key]);
+if (restoreId !== awaitedId) throw new Error("the follower was restored meanwhile; try again");
 console.log(`${container} was last seen at ${value} (written at version ${written}, read at ${version})`);
 
 await Promise.all([primary.close(), depot.close()]);

@@ -6,7 +6,7 @@ usage: depot_screen.py ADDRESS PREFIX
 
 import sys
 
-from follow_changes import follow
+from follow_changes import Position, follow
 
 
 def printable(stored: bytes) -> str:
@@ -16,7 +16,7 @@ def printable(stored: bytes) -> str:
 def main(address: str, prefix: str) -> None:
     rows: dict[bytes, bytes] = {}
     shown = None
-    for version, operations in follow(address, 0, prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1)):
+    for position, operations in follow(address, Position(), prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1)):
         for verb, first, second in operations:
             if verb == b"PUT":
                 rows[first] = second
@@ -27,7 +27,7 @@ def main(address: str, prefix: str) -> None:
         shown = dict(rows)
         if sys.stdout.isatty():
             print("\x1b[H\x1b[2J", end="")
-        print(f"Rows at version {version}: {len(rows)}")
+        print(f"Rows at version {position.version}: {len(rows)}")
         for key, value in sorted(rows.items()):
             print(f"{printable(key):40} {printable(value)}")
         sys.stdout.flush()

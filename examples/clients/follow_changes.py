@@ -4,6 +4,7 @@ import os
 import sys
 import time
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import redis  # type: ignore[import]
 
@@ -16,46 +17,71 @@ PASSING_ERRORS = ("TIMEOUT", "EXPIRED", "NOSPACE", "CORRUPT", "FENCED")
 SHORTEST_PIN_MS, LONGEST_PIN_MS = 1000, 60_000
 
 
+class Position(NamedTuple):
+    """How far a copy has got. The default is that of an empty one."""
+
+    version: int = 0
+    # A version means something only with these two. Where either differs, it may be another history's.
+    restore_id: int = 0
+    database: str = ""
+
+
+def checked(node: redis.Redis, held: Position) -> Position:
+    """`held` if the node still has that history, and otherwise the start of the node's own."""
+    info = node.info()
+    # From 0, the operations replace the whole range.
+    start = Position(0, info["restore_id"], str(info["database_id"]))
+    return held if held._replace(version=0) == start else start
+
+
 def next_version(
-    node: redis.Redis, since: int, start: str, end: str, pin_ms: int
-) -> tuple[int, list[Operation]]:
-    version, _, operations, rest = node.execute_command(
+    node: redis.Redis, held: Position, start: str, end: str, pin_ms: int
+) -> tuple[Position, list[Operation]]:
+    since, restore_id, database = held
+    version, replied_id, operations, rest = node.execute_command(
         "CHANGES", since, start, end, "LIMIT", 10_000, "BLOCK", 10_000
     )
-    if rest is None:
-        return version, operations
-    # There is more than one page, and all must be of one version.
-    version, operations, rest = node.execute_command("PIN", pin_ms)[0], [], start
-    while rest is not None:
+    if rest is not None:
+        # There is more than one page, and all must be of one version.
+        version, operations, rest = node.execute_command("PIN", pin_ms)[0], [], start
+    while rest is not None and replied_id == restore_id:
         requests = node.pipeline(transaction=False)
         requests.execute_command("AT", version, "PIN", pin_ms)
         requests.execute_command("AT", version, "CHANGES", since, rest, end)
         _, reply = requests.execute(raise_on_error=False)
         if isinstance(reply, redis.RedisError):
             raise reply
-        _, _, page, rest = reply
+        _, replied_id, page, rest = reply
         operations += page
-    return version, operations
+    if replied_id != restore_id:
+        return Position(0, replied_id, database), []
+    return Position(version, restore_id, database), operations
 
 
-def follow(address: str, since: int, start: str, end: str) -> Iterator[tuple[int, list[Operation]]]:
-    """Yields a version and what leads to it from the last one, for ever. `since` is 0 for an empty copy."""
-    node = redis.Redis.from_url(
+def follow(address: str, held: Position, start: str, end: str) -> Iterator[tuple[Position, list[Operation]]]:
+    """Yields a position and what leads to it from the last one, for ever."""
+    pool = redis.Redis.from_url(
         f"redis://{address}", password=os.environ.get("TIDEMARK_PASSWORD"), socket_timeout=15
     )
     pin_ms = SHORTEST_PIN_MS
+    node = None
     while True:
         try:
-            since, operations = next_version(node, since, start, end, pin_ms)
+            if node is None:
+                # One connection, unlike a pool, is never replaced without an error.
+                node = pool.client()
+                held = checked(node, held)
+            held, operations = next_version(node, held, start, end, pin_ms)
         except redis.AuthenticationError:
             raise
         except (redis.ConnectionError, redis.TimeoutError):
+            node = None
             time.sleep(1)
         except redis.ResponseError as error:
-            if str(error).startswith("ABANDONED") or (since and str(error).startswith("OUTSIDE")):
+            node = None
+            if str(error).startswith("ABANDONED") or (held.version and str(error).startswith("OUTSIDE")):
                 # A restore dropped our version, or the node's slice has gained the range since.
-                # From 0, the operations replace the whole range.
-                since = 0
+                held = Position()
             elif str(error).startswith(PASSING_ERRORS):
                 print(f"Trying again after: {error}", file=sys.stderr)
                 if str(error).startswith("EXPIRED"):
@@ -66,4 +92,4 @@ def follow(address: str, since: int, start: str, end: str) -> Iterator[tuple[int
         else:
             pin_ms = max(pin_ms * 9 // 10, SHORTEST_PIN_MS)
             if operations:
-                yield since, operations
+                yield held, operations

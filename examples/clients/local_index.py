@@ -9,12 +9,12 @@ import json
 import sqlite3
 import sys
 
-from follow_changes import follow
+from follow_changes import Position, follow
 
 SCHEMA = """
     CREATE TABLE IF NOT EXISTS bookings (key BLOB PRIMARY KEY, status TEXT);
     CREATE INDEX IF NOT EXISTS by_status ON bookings (status);
-    CREATE TABLE IF NOT EXISTS progress AS SELECT 0 AS version;
+    CREATE TABLE IF NOT EXISTS position AS SELECT 0 AS version, 0 AS restore_id, '' AS database;
 """
 
 
@@ -28,8 +28,8 @@ def status_in(value: bytes) -> str | None:
 def main(address: str, file: str) -> None:
     index = sqlite3.connect(file)
     index.executescript(SCHEMA)
-    (since,) = index.execute("SELECT version FROM progress").fetchone()
-    for version, operations in follow(address, since, "booking/", "booking0"):
+    held = Position(*index.execute("SELECT * FROM position").fetchone())
+    for position, operations in follow(address, held, "booking/", "booking0"):
         # The rows and their version change together, so the index always is of one exact version.
         with index:
             for verb, first, second in operations:
@@ -37,8 +37,8 @@ def main(address: str, file: str) -> None:
                     index.execute("REPLACE INTO bookings VALUES (?, ?)", (first, status_in(second)))
                 else:
                     index.execute("DELETE FROM bookings WHERE key >= ? AND key < ?", (first, second))
-            index.execute("UPDATE progress SET version = ?", (version,))
-        print(f"Indexed up to version {version}", flush=True)
+            index.execute("UPDATE position SET version = ?, restore_id = ?, database = ?", position)
+        print(f"Indexed up to version {position.version}", flush=True)
 
 
 if __name__ == "__main__":

@@ -15,15 +15,39 @@ def node(monkeypatch):
     monkeypatch.setattr("sys.dont_write_bytecode", True)
     monkeypatch.setattr("time.sleep", lambda seconds: None)
     monkeypatch.setattr(redis.Redis, "from_url", Mock())
-    return redis.Redis.from_url.return_value
+    node = redis.Redis.from_url.return_value
+    node.client.return_value = node
+    return node
+
+
+def first_step(node, identities, replies):
+    """From version 7, restore id 5 and database x. Also gives the `since` of each CHANGES."""
+    node.info.side_effect = [{"restore_id": restore, "database_id": base} for restore, base in identities]
+    node.execute_command.side_effect = replies
+    example = importlib.import_module("follow_changes")
+    step = next(example.follow("node", example.Position(7, 5, "x"), "a", "b"))
+    return step, [call.args[1] for call in node.execute_command.call_args_list]
 
 
 @pytest.mark.parametrize("code", ["FENCED", "CORRUPT", "NOSPACE", "EXPIRED", "TIMEOUT"])
 def test_following_goes_on_from_its_version_after_an_error_that_passes(node, code):
     put = [b"PUT", b"a", b"1"]
-    node.execute_command.side_effect = [redis.ResponseError(f"{code} why"), [8, 0, [put], None]]
-    assert next(importlib.import_module("follow_changes").follow("node", 7, "a", "b")) == (8, [put])
-    assert [call.args[1] for call in node.execute_command.call_args_list] == [7, 7]
+    replies = [redis.ResponseError(f"{code} why"), [8, 5, [put], None]]
+    assert first_step(node, [(5, "x")] * 2, replies) == (((8, 5, "x"), [put]), [7, 7])
+
+
+@pytest.mark.parametrize(
+    "identity, first_reply",
+    [
+        ((6, "x"), [9, 6, [[b"PUT", b"a", b"other"]], None]),
+        ((6, "x"), redis.ResponseError("TIMEOUT behind")),
+        ((5, "y"), redis.ConnectionError()),
+    ],
+)
+def test_following_starts_again_on_another_history(node, identity, first_reply):
+    whole = [[b"DELRANGE", b"a", b"b"]]
+    replies = [first_reply, [3, identity[0], whole, None]]
+    assert first_step(node, [(5, "x"), identity], replies) == (((3, *identity), whole), [7, 0])
 
 
 @pytest.mark.parametrize("code", ["UNKNOWN", "ERR", "NOSPACE"])

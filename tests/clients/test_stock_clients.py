@@ -1,6 +1,7 @@
 """Real clients with their default settings, and the examples."""
 
 import os
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -143,3 +144,25 @@ def test_the_depot_example(lab, primary):
             "node", EXAMPLES / "depot_lookup.mjs", primary.address, depot.address, "TWFU1", place
         )
         assert said.startswith(f"TWFU1 was last seen at {place} ")
+
+
+def test_the_depot_example_reads_nothing_from_another_database(lab, primary):
+    other = lab.primary(name="other")
+    for _ in range(5):
+        other.put({"container/TWFU1/last-scan": "elsewhere"})
+    words = [EXAMPLES / "depot_lookup.mjs", primary.address, other.address, "TWFU1", "Leith"]
+    assert "elsewhere" not in run_program("node", *words, expect=1)
+
+
+def test_the_screen_example_shows_a_new_database_that_is_behind_the_old(lab, primary):
+    screen = lab.directory / "screen"
+    for number in range(5):
+        primary.put({f"slot/{number}": "old"})
+    with open(screen, "w") as out, running_example("depot_screen.py", primary.address, "slot/", stdout=out):
+        wait_until(lambda: "slot/4" in screen.read_text())
+        primary.stop()
+        shutil.rmtree(primary.directory)
+        lab.run_on(primary, "init")
+        primary.start()
+        primary.put({"slot/9": "new"})
+        wait_until(lambda: " ".join(screen.read_text().split()).endswith(": 1 slot/9 new"))
