@@ -85,6 +85,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void close_after_replies();
   void refuse(const Error& error, Count reason);
   void leave_if_silent_for(Duration time) { leave_at_ = loop_.now() + time; }
+  void note_error_reply();
 
   // `reply_bytes` are what the connection keeps to reply with. Throws if the user may not make it.
   void commit(Commit commit, size_t reply_bytes = 0);
@@ -148,7 +149,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
   bool leave_if_demoted();
   bool should_leave_to_read();
-  bool finishes_watch();
+  [[nodiscard]] bool finishes_transaction() const;
   void leave_if_login_ended();
   void log_erased_ranges(const Commit& commit);
   std::optional<Error> refusal_if_demoted();
@@ -191,6 +192,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // Set if it came so soon after a demotion that another member may have sent it here for the primary. From
   // then on, none would.
   std::optional<Instant> misled_from_;
+  std::optional<Instant> told_of_demotion_;
   Version open_version_ = 0;  // its commits that timed out may come up to this
   std::optional<Instant> unable_to_read_since_;
   std::optional<Instant> leave_at_;  // unless a request comes first

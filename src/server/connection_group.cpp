@@ -5,9 +5,9 @@
 namespace tidemark::server {
 
 // Closing is how Sentinel's clients learn that their primary is one no longer. A download is finished first.
-// So, for a moment, is a watch: some clients send an unanswered EXEC again without it.
+// So is a transaction: some clients would go on in a new connection, without their WATCH or their MULTI.
 bool Connection::leave_if_demoted() {
-  if (demotions_ == context().node.demotions() || subscribed() || holds_resources() || finishes_watch())
+  if (demotions_ == context().node.demotions() || subscribed() || holds_resources() || finishes_transaction())
     return false;
   // Its commits are refused with the reason, and its next read closes it. The status waits for the new role.
   Node& node = context().node;
@@ -16,8 +16,14 @@ bool Connection::leave_if_demoted() {
   return true;
 }
 
-bool Connection::finishes_watch() {
-  return watching() && loop_.now() < loop_.demoted_at() + kTimeToLearnOfDemotion;
+// A program may never end its watch, but once it has had an error it knows that the watch has failed.
+bool Connection::finishes_transaction() const {
+  return in_transaction() ||
+         (watching() && (!told_of_demotion_ || loop_.now() < *told_of_demotion_ + kTimeToLearnOfDemotion));
+}
+
+void Connection::note_error_reply() {
+  if (!told_of_demotion_ && demotions_ != context().node.demotions()) told_of_demotion_ = loop_.now();
 }
 
 std::optional<Error> Connection::refusal_if_demoted() {
@@ -25,7 +31,7 @@ std::optional<Error> Connection::refusal_if_demoted() {
                       std::exchange(misled_from_, std::nullopt) &&
                       context().node.status(false).role != Role::kPrimary;
   if (demotions_ == context().node.demotions() && !misled) return std::nullopt;
-  if (!finishes_watch()) close_after_replies();
+  if (!finishes_transaction()) close_after_replies();
   return Error(Code::kLoading, "this member has stopped being the primary; connect again");
 }
 

@@ -17,7 +17,8 @@ function ioredis() {
     sentinels: members,
     password,
     sentinelPassword: password,
-    failoverDetector: true,
+    autoResendUnfulfilledCommands: false,
+    reconnectOnError: (error) => /^(READONLY|LOADING)/.test(error.message),
     sentinelCommandTimeout: 1000,
     socketTimeout: 2000,
   });
@@ -26,12 +27,18 @@ function ioredis() {
 }
 
 async function nodeRedis() {
-  const options = { password, pingInterval: 500, socket: { socketTimeout: 2000 } };
+  const options = (ms) => ({
+    password,
+    pingInterval: 500,
+    socket: { socketTimeout: ms, connectTimeout: ms },
+  });
   const client = createSentinel({
     name,
     sentinelRootNodes: members,
-    nodeClientOptions: options,
-    sentinelClientOptions: options,
+    maxCommandRediscovers: 0,
+    scanInterval: 10000,
+    nodeClientOptions: options(2000),
+    sentinelClientOptions: options(1000),
   });
   client.on("error", () => {});
   await client.connect();

@@ -18,7 +18,11 @@ PASSWORD = "s3cret"
 
 @contextmanager
 def redis_py(group):
-    options = {"password": PASSWORD, "socket_timeout": 2}
+    options = {
+        "password": PASSWORD,
+        "socket_timeout": 2,
+        "retry": redis.retry.Retry(redis.backoff.NoBackoff(), 0),
+    }
     members = [("127.0.0.1", member.port) for member in group.members]
     sentinel = redis.Sentinel(members, sentinel_kwargs=options, **options)
     primary = sentinel.master_for(group.NAME)

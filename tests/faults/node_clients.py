@@ -12,14 +12,16 @@ from rig import NODES
 CONNECT = {
     "node-redis": """
         import { createSentinel } from "redis";
-        const options = { pingInterval: 500, socket: { socketTimeout: 2000 } };
+        const options = (ms) => ({ pingInterval: 500, socket: { socketTimeout: ms, connectTimeout: ms } });
         const client = createSentinel({ name: "north", sentinelRootNodes: members,
-                                        nodeClientOptions: options, sentinelClientOptions: options });
+                                        maxCommandRediscovers: 0, scanInterval: 10000,
+                                        nodeClientOptions: options(2000), sentinelClientOptions: options(1000) });
         client.on("error", () => {});
         await client.connect();""",
     "ioredis": """
         import Redis from "ioredis";
-        const client = new Redis({ name: "north", sentinels: members, failoverDetector: true,
+        const client = new Redis({ name: "north", sentinels: members, autoResendUnfulfilledCommands: false,
+                                   reconnectOnError: (error) => /^(READONLY|LOADING)/.test(error.message),
                                    sentinelCommandTimeout: 1000, socketTimeout: 2000 });
         client.on("error", () => {});""",
 }
@@ -46,7 +48,7 @@ class Program:
             stdout=subprocess.PIPE,
             bufsize=0,
         )
-        self.log = ""
+        self.name, self.log = library, ""
         NODES.append(self)
 
     def send(self, word):

@@ -1,10 +1,13 @@
-"""Debian's Redis, to compare with."""
+"""Debian's Redis, or the program that OTHER_SERVER names, to compare with."""
 
+import os
 import subprocess
 from contextlib import closing, contextmanager, suppress
 
 from .node import free_address, wait_until
 from .wire import Wire
+
+PROGRAM = os.environ.get("OTHER_SERVER", "redis-check-rdb")
 
 
 @contextmanager
@@ -18,7 +21,7 @@ def redis_server(directory):
         with suppress(ConnectionError), closing(Wire(address)) as wire:
             return wire.call("PING") == "PONG"
 
-    with subprocess.Popen(command, executable="redis-check-rdb", stdout=subprocess.DEVNULL) as server:
+    with subprocess.Popen(command, executable=PROGRAM, stdout=subprocess.DEVNULL) as server:
         try:
             wait_until(answers, "Redis")
             yield address

@@ -135,6 +135,7 @@ bool RespConnection::wait_for_confirmation(const Command& command) {
 
 void RespConnection::reply_with_error(const Error& error) {
   resp::put_error(out(), code_name(error.code()), error.what());
+  note_error_reply();
   // phpredis leaves the text of SCAN's error unread, and takes it for the next reply. Its syntax is never
   // wrong.
   if (std::exchange(may_be_phpredis_scan_, false) && dynamic_cast<const RequestError*>(&error) == nullptr)
@@ -256,6 +257,7 @@ void RespConnection::reply_to_commit(const CommitResult& result) {
     last_commit_ = result.error || (transaction && !transaction->took_version()) ? 0 : result.version;
   if (result.error) {
     const Error& error = *result.error;
+    note_error_reply();
     // After READONLY, node-redis would send MULTI to EXEC again, with nothing watched.
     if (error.code() == Code::kReadOnly && finished.transaction && finished.transaction->watches()) {
       resp::put_error(output(), "EXECABORT",
@@ -348,6 +350,8 @@ void RespConnection::last_commit(Arguments /*request*/) {
 void RespConnection::multi(Arguments /*request*/) {
   if (transaction_) fail(Code::kInvalid, "MULTI calls can not be nested");
   multi_came_alone_ = came_alone_;
+  // If the primary steps down later, only EXEC is refused. An earlier error makes some clients connect again.
+  refuses_queued_writes_ = came_alone_ && !on_primary();
   transaction_ = std::make_shared<Transaction>(Transaction::Form::kMulti, session(), std::move(watches_));
   resp::put_status(out(), "OK");
 }
@@ -365,7 +369,7 @@ void RespConnection::queue(const Command& command, Arguments request) {
 void RespConnection::add_to_transaction(const Command& command, Arguments request) {
   if (command.kind == Command::Kind::kWrite) {
     // A client that pipelines its transaction is told by EXEC, where it looks for the reason.
-    if (multi_came_alone_ && !on_primary()) throw not_the_primary();
+    if (refuses_queued_writes_) throw not_the_primary();
     transaction_->queue_write(request);
   } else if (command.kind == Command::Kind::kRead) {
     transaction_->queue_read(request);

@@ -178,6 +178,7 @@ class RespConnection final : public Connection {
   bool on_primary_ = false;
   bool came_alone_ = false;  // no other request had arrived behind the present one
   bool multi_came_alone_ = false;
+  bool refuses_queued_writes_ = false;
   bool exec_came_last_ = false;
   bool may_be_phpredis_scan_ = false;  // the present request
   unsigned reads_in_line_ = 0;         // since the last write

@@ -2,7 +2,6 @@
 `switchover`. The client then sends a second SET and EXEC. Both SETs or neither must be made. CONTROL=1
 leaves out the switchover.
 """
-# Known issue: half-transaction
 import os
 import subprocess
 import time
