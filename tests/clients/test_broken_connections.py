@@ -1,4 +1,4 @@
-"""What ioredis does after a broken connection is the same on any server, and the advised settings prevent it."""
+"""After a broken connection ioredis does the same harm on any server, and none with the advised settings."""
 
 import json
 

@@ -15,7 +15,8 @@ CONNECT = {
         const options = (ms) => ({ pingInterval: 500, socket: { socketTimeout: ms, connectTimeout: ms } });
         const client = createSentinel({ name: "north", sentinelRootNodes: members,
                                         maxCommandRediscovers: 0, scanInterval: 10000,
-                                        nodeClientOptions: options(2000), sentinelClientOptions: options(1000) });
+                                        nodeClientOptions: options(2000),
+                                        sentinelClientOptions: options(1000) });
         client.on("error", () => {});
         await client.connect();""",
     "ioredis": """

@@ -1,6 +1,6 @@
-"""node-redis and ioredis have the settings of docs/group.md, whose timeout is 2 s. Each sends one INCR, and one
-in a transaction. The pair's primary stands still for 2.5 s, as at a live migration, and stays the primary.
-No call may count twice, and the clients must work afterwards. CONTROL=1 leaves the stall out.
+"""node-redis and ioredis have the settings of docs/group.md, whose timeout is 2 s. Each sends one INCR, and
+one in a transaction. The pair's primary stands still for 2.5 s, as at a live migration, and stays the
+primary. No call may count twice, and the clients must work afterwards. CONTROL=1 leaves the stall out.
 """
 import signal
 import time

@@ -1,5 +1,5 @@
-"""A depot's follower is given a new database, whose versions begin again. The manual's local_index.py keeps running,
-and must not go on from its old version. CONTROL=1 keeps the database.
+"""A depot's follower is given a new database, whose versions begin again. The manual's local_index.py keeps
+running, and must not go on from its old version. CONTROL=1 keeps the database.
 """
 import os
 import shutil

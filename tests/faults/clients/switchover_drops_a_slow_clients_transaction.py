@@ -1,7 +1,7 @@
-"""Clients with the settings of docs/group.md are in the middle of a transaction at a switchover, and go on 4 s
-later, whatever the replies. A watched key has been written, so those must write nothing. An unpipelined MULTI
-must be made whole or not at all. Afterwards each must find the new primary, even one that never ends its watch.
-CONTROL=1 leaves the switchover out.
+"""Clients with the settings of docs/group.md are in the middle of a transaction at a switchover, and go on 4
+s later, whatever the replies. A watched key has been written, so those must write nothing. An unpipelined
+MULTI must be made whole or not at all. Afterwards each must find the new primary, even one that never ends
+its watch. CONTROL=1 leaves the switchover out.
 """
 import time
 

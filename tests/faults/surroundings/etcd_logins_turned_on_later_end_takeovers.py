@@ -1,7 +1,7 @@
 """Three members use an etcd that asks for client certificates. As the manual says, they have a login and a
 certificate with no common name. They start while etcd's authentication is off, as before it is rolled out, or
-after etcd came back empty. Then the operator turns it on. When the primary is killed, a standby must take over.
-CONTROL=1 turns it on before the members start.
+after etcd came back empty. Then the operator turns it on. When the primary is killed, a standby must take
+over. CONTROL=1 turns it on before the members start.
 """
 import os
 import subprocess
@@ -16,7 +16,8 @@ os.chdir(TMP)
 
 
 def issue(name, subject, *more):
-    words = f"req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 9 -keyout {name}.key -out {name}.pem"
+    words = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 9"
+    words += f" -keyout {name}.key -out {name}.pem"
     subprocess.run(["openssl", *words.split(), "-subj", subject, *more], check=True, capture_output=True)
 
 

@@ -1,6 +1,6 @@
-"""Each command runs as process 1, as in a container, for which Linux drops any signal that has no handler. The
-tools wait for a node that never answers. All must end on SIGTERM, and servers with 0. CONTROL=1 runs them as
-ordinary processes.
+"""Each command runs as process 1, as in a container, for which Linux drops any signal that has no handler.
+The tools wait for a node that never answers. All must end on SIGTERM, and servers with 0. CONTROL=1 runs them
+as ordinary processes.
 """
 import os
 import signal

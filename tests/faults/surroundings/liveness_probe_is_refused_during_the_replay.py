@@ -1,6 +1,6 @@
-"""A node's start takes long, since strace slows each read of its files. Meanwhile a primary, a follower over TLS
-and a member must answer /healthz with no gap, also beside silent callers, say that they are not ready, and
-write to their logs. A start that is asked to stop must not go on to its end. CONTROL=1 slows nothing.
+"""A node's start takes long, since strace slows each read of its files. Meanwhile a primary, a follower over
+TLS and a member must answer /healthz with no gap, also beside silent callers, say that they are not ready,
+and write to their logs. A start that is asked to stop must not go on to its end. CONTROL=1 slows nothing.
 """
 import http.client
 import os
