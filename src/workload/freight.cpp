@@ -54,7 +54,7 @@ class Freight final : public Shipments {
 
   void put_history(Batch& batch, uint64_t id, SplitMix& noise) const override {
     for (unsigned event = 0; event < events(id); ++event)
-      put_event(batch, {id, event, now_ms() - noise.below(60'000)}, noise);
+      put_event(batch, {id, event, now_ms() - noise.below(kLongestScanDelayMs)}, noise);
     put_shipment(batch, id, now_ms(), noise);
     if (id < active()) put_telemetry(batch, id, now_ms(), noise);
   }

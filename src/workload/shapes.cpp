@@ -258,12 +258,36 @@ class Documents final : public Table {
 };
 
 // Short records under random keys. A commit adds a little to the counts of any one.
-class Counters final : public Table {
+class Counters final : public Table, private Shortcuts {
  public:
   explicit Counters(Parameters parameters) : Table(parameters, 120), visits_(records()) {}
 
+  Shortcuts* shortcuts() override { return this; }
+
  private:
-  void put(Batch& batch, uint64_t id, SplitMix& /*noise*/) override {
+  void load_sorted(const BulkSender& send) const override {
+    send_ranked(
+        send, records(), [&](uint64_t id) { return facts(id, 0).next(); },
+        [&](Batch& batch, uint64_t id) { put_meter(batch, id); });
+  }
+  void fold(uint64_t steps, const BulkSender& send) override {
+    std::vector<bool> visited(records());
+    for (; steps > 0; --steps) visited[visit()] = true;
+    if (!send) return;
+    send_ranked(
+        send, records(),
+        [&](uint64_t id) { return visited[id] ? std::optional(facts(id, 0).next()) : std::nullopt; },
+        [&](Batch& batch, uint64_t id) { put_meter(batch, id); });
+  }
+
+  void put(Batch& batch, uint64_t id, SplitMix& /*noise*/) override { put_meter(batch, id); }
+  void change(Batch& batch) override { put_meter(batch, visit()); }
+  uint64_t visit() {
+    const uint64_t id = random().below(records());
+    ++visits_[id];
+    return id;
+  }
+  void put_meter(Batch& batch, uint64_t id) const {
     SplitMix own = facts(id, 0);
     const std::array<uint64_t, 5> fact{own.next(), own.next(), own.below(100'000'000), own.below(500),
                                        1 + own.below(900)};
@@ -272,11 +296,6 @@ class Counters final : public Table {
               fmt::format(
                   FMT_COMPILE(R"({{"account":"{:016x}","tariff":"{}","opened":{},"visits":{},"cents":{}}})"),
                   fact[1], own.pick(kWords), 1'600'000'000 + fact[2], visits, visits * fact[4]));
-  }
-  void change(Batch& batch) override {
-    const uint64_t id = random().below(records());
-    ++visits_[id];
-    put(batch, id, random());
   }
 
   std::vector<uint16_t> visits_;

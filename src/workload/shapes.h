@@ -7,6 +7,10 @@ namespace tidemark::workload {
 // Six hours of 15,000 commits a second on 200 GB, scaled by size.
 constexpr uint64_t kShiftCommitsPerMb = 1620;
 constexpr double kFullRate = 15'000;
+constexpr uint64_t kStartMs = 1'790'000'000'000;
+
+// In Unix milliseconds, at the full rate.
+constexpr uint64_t time_of_step(uint64_t step) { return kStartMs + step / 15; }
 
 // A share of the shipments and containers, whose numbers lie between those of the other parts.
 struct FreightPart {

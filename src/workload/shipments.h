@@ -11,15 +11,16 @@
 
 namespace tidemark::workload {
 
-class Shipments : public Workload {
+class Shipments : public Workload, private Shortcuts {
  public:
   bool load(Batch& batch) final;
   void step(Batch& batch) final;
   [[nodiscard]] uint64_t shift_commits() const final { return part_.bytes / 1'000'000 * kShiftCommitsPerMb; }
   [[nodiscard]] double full_rate() const final { return kFullRate; }
+  Shortcuts* shortcuts() final { return this; }
 
  protected:
-  static constexpr uint64_t kStartMs = 1'790'000'000'000;
+  static constexpr uint64_t kLongestScanDelayMs = 60'000;
 
   // Which scan of which shipment, and when it was made.
   struct Scan {
@@ -50,9 +51,22 @@ class Shipments : public Workload {
   [[nodiscard]] std::string container(uint64_t index) const;
 
  private:
+  enum class Kind : uint8_t { kTelemetry, kEdit, kBooking, kPurge };
+  struct Choice {
+    Kind kind;
+    uint64_t id;  // of a container or a shipment
+  };
+
+  void load_sorted(const BulkSender& send) const final;
+  void fold(uint64_t steps, const BulkSender& send) final;
+
+  // Moves on by one step, whose records are yet to be made.
+  Choice choose();
+  [[nodiscard]] uint64_t booking_rank(uint64_t id) const;
   void put_booking(Batch& batch, uint64_t id) const;
-  void advance(Batch& batch, uint64_t id);
   void purge(Batch& batch, uint64_t id) const;
+  // `edits` are sorted, and each is a shipment's id above its step's distance from `first_step`.
+  void send_edits(const BulkSender& send, const std::vector<uint64_t>& edits, uint64_t first_step) const;
 
   const FreightPart part_;
   const uint64_t loaded_;

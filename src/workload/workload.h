@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "workload/batch.h"
+#include "workload/shortcuts.h"
 
 namespace tidemark::workload {
 
@@ -27,6 +28,8 @@ class Workload {
   [[nodiscard]] virtual uint64_t shift_commits() const = 0;
   // Steps a second at full load.
   [[nodiscard]] virtual double full_rate() const = 0;
+  // Null if it has none.
+  virtual Shortcuts* shortcuts() { return nullptr; }
 };
 
 std::vector<std::string_view> names();
