@@ -53,7 +53,7 @@ Other cases, one run each, with `--restart-gap 0`. No answer was wrong.
 
 ## At larger sizes
 
-One run each of [`returns`](../docs/internals/benchmark.md#at-larger-sizes), with the field case's caps on memory, cores and disk, and 256 MiB more for the primary's commit IDs. The link was
+One run each of [`returns`](../docs/internals/benchmark.md#on-your-own-machines), with the field case's caps on memory, cores and disk, and 256 MiB more for the primary's commit IDs. The link was
 `lossy-ship` as a TCP relay, which flatters. The load, the seeding and the shift used earlier builds and larger caches. Both nodes then started with empty caches, and
 each kill also emptied the system's cache.
 

@@ -11,6 +11,12 @@
 
 namespace tidemark::bench {
 
+inline std::string for_shell(const std::string& text) {
+  std::string word = "'";
+  for (const char letter : text) word += letter == '\'' ? R"('\'')" : std::string(1, letter);
+  return word + "'";
+}
+
 class Cleanup {
  public:
   // NOLINTNEXTLINE(cert-env33-c): the command is fixed

@@ -19,6 +19,7 @@ constexpr double kPatience = 120;
 
 Committer::Committer(Endpoint primary, Feed& feed, Ledger& ledger, Timeline& timeline, bool resend)
     : primary_(std::move(primary)),
+      feed_(feed),
       cursor_(feed),
       ledger_(ledger),
       timeline_(timeline),
@@ -38,6 +39,19 @@ void Committer::assume_loaded(uint64_t steps) {
   while (const auto commit = cursor_.next()) ledger_.acknowledge(commit->ticket, version);
   for (; steps_ < steps; ++steps_) ledger_.acknowledge(cursor_.next()->ticket, version);
   timeline_.acknowledge(version, now());
+}
+
+void Committer::resume(uint64_t steps, const std::vector<Feed::Fold>& folds) {
+  feed_.resume(steps, folds);
+  steps_ = steps;
+  timeline_.acknowledge(static_cast<uint64_t>(client_.call({"VERSION"}).at(0).integer), now());
+}
+
+void Committer::fold(uint64_t steps) {
+  feed_.fold_until(steps_ + steps);
+  run(kFlatOut, kEndless);
+  steps_ = feed_.folds().back().end;
+  take_latencies();
 }
 
 void Committer::start(double per_second, uint64_t commits) {

@@ -29,6 +29,10 @@ class Committer {
   uint64_t load();
   // Instead of load(), when the primary already holds the load and this many steps.
   void assume_loaded(uint64_t steps);
+  // The same, when the ledger knows them too.
+  void resume(uint64_t steps, const std::vector<Feed::Fold>& folds);
+  // While stopped, sends the net effect of at least this many steps.
+  void fold(uint64_t steps);
 
   // Runs in the background, after stopping the run before it.
   void start(double per_second, uint64_t commits = kEndless);
@@ -59,6 +63,7 @@ class Committer {
   void reconnect(const Error& cause);
 
   Endpoint primary_;
+  Feed& feed_;
   FeedCursor cursor_;
   Ledger& ledger_;
   Timeline& timeline_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "bench/kept.h"
+#include "bench/room.h"
 #include "io/free_address.h"
 
 namespace tidemark::bench {
@@ -42,33 +44,23 @@ Deployment::Deployment(const Options& options)
   std::filesystem::create_directories(options.directory);
   if (!std::filesystem::create_directory(scratch_))
     fail(Code::kInvalid, "{} exists already", scratch_.string());
-  try {
-    if (options.primary.empty()) {
-      start_primary();
-    } else {
-      add_given("primary", "primary", options.primary);
-    }
-    for (const std::string& address : options.given_members) add_given(address, "member", address);
-    if (members().size() > 1) await_whole_group();
-    primary().await_serving(kStartSeconds);
-  } catch (...) {
-    nodes_.clear();
-    etcd_.reset();
-    std::filesystem::remove_all(scratch_);
-    throw;
+  // After a kill, the nodes take a moment to end.
+  if (!options.keep)
+    cleanup_.add(fmt::format("for try in $(seq 50); do rm -rf {} 2>/dev/null && break; sleep 0.1; done",
+                             for_shell(scratch_)));
+  if (options.primary.empty()) {
+    start_primary();
+  } else {
+    add_given("primary", "primary", options.primary);
   }
+  for (const std::string& address : options.given_members) add_given(address, "member", address);
+  if (members().size() > 1) await_whole_group();
+  primary().await_serving(kStartSeconds);
   for (const std::string& given : options.given_followers) {
     const size_t sign = given.find('=');
     const std::string address = given.substr(sign + 1);
     add_given(address, sign == std::string::npos ? "depot" : given.substr(0, sign), address);
   }
-}
-
-Deployment::~Deployment() {
-  nodes_.clear();
-  etcd_.reset();
-  std::error_code ignored;
-  if (!options_.keep) std::filesystem::remove_all(scratch_, ignored);
 }
 
 void Deployment::add_given(const std::string& name, const std::string& group, const std::string& address) {
@@ -83,23 +75,31 @@ Cores Deployment::next_followers_cores() {
 }
 
 void Deployment::give_computer(NodeUnderTest& node, std::vector<std::string>& node_options) {
-  constexpr double kFixedMemoryMb = 128;
+  constexpr std::string_view kCacheOption = "--cache-mb=";
   const bool primary = node.group == "primary";
-  const double times = primary ? 2 : 1;
-  const double percent = primary && options_.roomy_primary ? 0 : options_.memory_percent;
-  const double share_mb = static_cast<double>(options_.trace.size_mb) * percent / 100;
+  const NodeRoom room = room_for_node(options_, primary);
   node.computer = std::make_unique<SmallComputer>(
       node.directory,
       ComputerSize{.cores = primary ? Cores() : next_followers_cores(),
-                   .memory_bytes =
-                       share_mb == 0 ? 0 : static_cast<uint64_t>(times * (share_mb + kFixedMemoryMb)) << 20,
-                   .disk_bytes = (4 * options_.trace.size_mb + 2000) << 20});
+                   .memory_bytes = room.memory_bytes,
+                   .disk = {.bytes = room.disk_bytes,
+                            .directory = primary ? options_.primary_directory : "",
+                            .copy_of = is_kept(options_) ? kept_image(options_, node.name()) : ""}});
   node.directory /= "node";
   const std::vector<std::string> wrapper = node.computer->wrapper();
   node.command.insert(node.command.begin(), wrapper.begin(), wrapper.end());
-  const auto sets_cache = [](const std::string& option) { return option.starts_with("--cache-mb"); };
-  if (share_mb > 0 && std::ranges::none_of(node_options, sets_cache))
-    node_options.push_back(fmt::format("--cache-mb={:.0f}", std::max(8.0, times * share_mb)));
+  const auto given = std::ranges::find_if(
+      node_options, [](const std::string& option) { return option.starts_with("--cache-mb"); });
+  if (given == node_options.end()) {
+    node.cache_mib = room.cache_mib;
+    if (room.cache_mib > 0) node_options.push_back(fmt::format("{}{:.0f}", kCacheOption, room.cache_mib));
+  } else if (given->starts_with(kCacheOption)) {
+    node.cache_mib = std::strtod(given->c_str() + kCacheOption.size(), nullptr);
+  }
+}
+
+std::string Deployment::state_option(const NodeUnderTest& node) const {
+  return node.computer ? "--state-dir=" + (node.directory.parent_path() / "state").string() : state_option();
 }
 
 NodeUnderTest& Deployment::add_own(const std::string& name, const std::string& role) {
@@ -111,7 +111,7 @@ NodeUnderTest& Deployment::add_own(const std::string& name, const std::string& r
   std::vector<std::string> own = role == "primary" ? options_.primary_options : options_.follower_options;
   if (options_.own_computers) give_computer(node, own);
   append(node.command,
-         {options_.binary, role, node.directory, state_option(), "--listen", node.endpoint.address});
+         {options_.binary, role, node.directory, state_option(node), "--listen", node.endpoint.address});
   append(node.command, own);
   return node;
 }
@@ -119,7 +119,7 @@ NodeUnderTest& Deployment::add_own(const std::string& name, const std::string& r
 void Deployment::start_primary() {
   NodeUnderTest& node = add_own("primary", "primary");
   token_file_ = node.directory / "join.token";
-  run_tool({"init", node.directory, state_option()});
+  if (!is_kept(options_)) run_tool({"init", node.directory, state_option(node)});
   if (options_.members > 1) return start_group();
   fleet_address_ = free_fleet_address();
   append(node.command, {"--fleet-listen", fleet_address_});

@@ -21,7 +21,6 @@ class Deployment {
   // Returns once the primary answers.
   explicit Deployment(const Options& options);
   Deployment(const Deployment&) = delete;
-  ~Deployment();
 
   NodeUnderTest& primary() { return nodes_.front(); }
   std::deque<NodeUnderTest>& nodes() { return nodes_; }
@@ -52,6 +51,8 @@ class Deployment {
   void add_given(const std::string& name, const std::string& group, const std::string& address);
   // And a cache that fits it, unless the options name one.
   void give_computer(NodeUnderTest& node, std::vector<std::string>& node_options);
+  // On its own disk, if it has one.
+  [[nodiscard]] std::string state_option(const NodeUnderTest& node) const;
   Cores next_followers_cores();
   NodeUnderTest& add_own(const std::string& name, const std::string& role);
 
@@ -62,6 +63,7 @@ class Deployment {
   std::filesystem::path token_file_;
   Cores followers_cores_ =
       options_.own_computers ? set_cores_aside(options_.cores * std::max(options_.followers, 1U)) : Cores();
+  Cleanup cleanup_;  // before the processes, so that they have ended when it runs
   std::optional<EtcdCluster> etcd_;
   std::deque<NodeUnderTest> nodes_;
 };

@@ -24,6 +24,12 @@ uint32_t Ledger::id_of(Bytes key) {
   return id;
 }
 
+void Ledger::add(Write write) {
+  writes_.push_back(write);
+  if (prefix_bytes_ > 0 && write.key != kRange)
+    written_under_[Bytes(keys_[write.key]).substr(0, prefix_bytes_)].push_back(write.key);
+}
+
 Ledger::Ticket Ledger::note(const workload::Batch& batch) {
   std::unique_lock lock(mutex_, std::defer_lock);
   Ticket ticket;
@@ -36,12 +42,10 @@ Ledger::Ticket Ledger::note(const workload::Batch& batch) {
       ticket.begin = writes_.size();
     }
     if (is_range) {
-      writes_.push_back({kRange, ranges_.size()});
+      add({kRange, ranges_.size()});
       ranges_.emplace_back(key, value);
     } else {
-      const uint32_t id = id_of(key);
-      writes_.push_back({id, action == workload::Action::kPut ? fingerprint(value) : kAbsent});
-      if (prefix_bytes_ > 0) written_under_[Bytes(keys_[id]).substr(0, prefix_bytes_)].push_back(id);
+      add({id_of(key), action == workload::Action::kPut ? fingerprint(value) : kAbsent});
     }
     ticket.end = writes_.size();
   }
@@ -57,6 +61,37 @@ void Ledger::acknowledge(Ticket ticket, uint64_t version) {
 void Ledger::begin_at(uint64_t version) {
   const std::lock_guard lock(mutex_);
   first_version_ = version;
+}
+
+void Ledger::save(std::string& out) const {
+  const std::lock_guard lock(mutex_);
+  for (const Write& write : writes_) {
+    if (write.version == 0) continue;
+    put_varint(out, write.version);
+    put_fixed(out, uint8_t{write.key == kRange});
+    if (write.key == kRange) {
+      put_sized(out, ranges_[write.value].first);
+      put_sized(out, ranges_[write.value].second);
+    } else {
+      put_sized(out, keys_[write.key]);
+      put_fixed(out, write.value);
+    }
+  }
+}
+
+void Ledger::restore(ByteReader& saved) {
+  const std::lock_guard lock(mutex_);
+  while (!saved.done()) {
+    const uint64_t version = saved.varint();
+    const bool is_range = saved.fixed<uint8_t>() != 0;
+    const Bytes key = saved.sized();
+    if (is_range) {
+      add({kRange, ranges_.size(), version});
+      ranges_.emplace_back(key, saved.sized());
+    } else {
+      add({id_of(key), saved.fixed<uint64_t>(), version});
+    }
+  }
 }
 
 std::optional<Ledger::Key> Ledger::pick(workload::SplitMix& random) const {

@@ -49,6 +49,10 @@ class Ledger {
   // An earlier run made the commits up to this version, so what older ones held is not known.
   void begin_at(uint64_t version);
 
+  // The acknowledged writes, for an empty ledger of a later run. restore() throws kCorrupt.
+  void save(std::string& out) const;
+  void restore(ByteReader& saved);
+
   // Half of the picks are keys written lately, where a stale or mixed answer would show.
   [[nodiscard]] std::optional<Key> pick(workload::SplitMix& random) const;
   // The same for one prefix of `prefix_bytes`.
@@ -69,6 +73,7 @@ class Ledger {
   static constexpr uint32_t kRange = UINT32_MAX;
 
   uint32_t id_of(Bytes key);
+  void add(Write write);
 
   const uint64_t one_key_in_;
   const size_t prefix_bytes_;

@@ -9,12 +9,14 @@
 #include <array>
 #include <fstream>
 
+#include "bench/clock.h"
 #include "io/process.h"
 
 namespace tidemark::bench {
 namespace {
 
 constexpr double kSectorBytes = 512;
+constexpr uint32_t kBlockSize = 4096;
 // EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH, which Debian 12's headers lack.
 constexpr unsigned long kShutDown = _IOR('X', 125, uint32_t);
 constexpr uint32_t kWithoutFlushing = 2;
@@ -28,32 +30,49 @@ Descriptor open_or_fail(const std::string& path, int flags) {
   return Descriptor(checked(open(path.c_str(), flags | O_CLOEXEC, 0600), "open " + path));
 }
 
+void run_or_fail(const std::vector<std::string>& command, const std::filesystem::path& log) {
+  if (Process(command, log).wait() != 0) fail(Code::kIo, "{} failed:\n{}", command.front(), tail_of(log));
+}
+
 }  // namespace
 
-LoopDisk::LoopDisk(std::filesystem::path mount_point, uint64_t bytes) : mount_point_(std::move(mount_point)) {
+void copy_sparse(const std::filesystem::path& from, const std::filesystem::path& to,
+                 const std::filesystem::path& log) {
+  run_or_fail({"cp", "-RH", "--", from, to}, log);
+}
+
+LoopDisk::LoopDisk(std::filesystem::path mount_point, const DiskImage& image)
+    : mount_point_(std::move(mount_point)), discards_(!image.directory.empty()) {
   [[maybe_unused]] static const bool once = (keep_mounts_private(), true);
   std::filesystem::create_directories(mount_point_);
-  const Descriptor image = open_or_fail(mount_point_, O_TMPFILE | O_RDWR);
-  checked(ftruncate(image.get(), static_cast<off_t>(bytes)), "size a disk's image");
-  attach(image.get());
+  image_ = open_or_fail(image.directory.empty() ? mount_point_ : image.directory, O_TMPFILE | O_RDWR);
+  if (image.copy_of.empty()) {
+    checked(ftruncate(image_.get(), static_cast<off_t>(image.bytes / kBlockSize * kBlockSize)),
+            "size a disk's image");
+  } else {
+    copy_sparse(image.copy_of, image_path(), log());
+    // Or the host would still be writing it during the measurement.
+    checked(fdatasync(image_.get()), "sync a disk's image");
+  }
+  attach();
   std::ifstream(std::filesystem::path("/sys/block") / std::filesystem::path(device_).filename() / "dev") >>
       number_;
-
   // Few inodes, written now, or the kernel would write their tables during the measurement.
-  const std::filesystem::path log = mount_point_.string() + ".mkfs.log";
-  if (Process({"mkfs.ext4", "-qF", "-b4096", "-m0", "-N8192", "-Elazy_itable_init=0,nodiscard", device_}, log)
-          .wait() != 0)
-    fail(Code::kIo, "mkfs.ext4 failed:\n{}", tail_of(log));
+  if (image.copy_of.empty())
+    run_or_fail({"mkfs.ext4", "-qF", "-b4096", "-m0", "-N8192", "-Elazy_itable_init=0,nodiscard", device_},
+                log());
   mount();
 }
 
+std::string LoopDisk::image_path() const { return fmt::format("/proc/{}/fd/{}", getpid(), image_.get()); }
+
 LoopDisk::~LoopDisk() { umount2(mount_point_.c_str(), MNT_DETACH); }
 
-void LoopDisk::attach(int image) {
+void LoopDisk::attach() {
   const Descriptor control = open_or_fail("/dev/loop-control", O_RDWR);
   // Direct, so that the image's own cache does not stand in for the disk.
-  const loop_config config{.fd = static_cast<uint32_t>(image),
-                           .block_size = 4096,
+  const loop_config config{.fd = static_cast<uint32_t>(image_.get()),
+                           .block_size = kBlockSize,
                            .info = {.lo_flags = LO_FLAGS_AUTOCLEAR | LO_FLAGS_DIRECT_IO}};
   int result = 0;
   do {  // another program may take the free device first
@@ -66,7 +85,8 @@ void LoopDisk::attach(int image) {
 }
 
 void LoopDisk::mount() const {
-  checked(::mount(device_.c_str(), mount_point_.c_str(), "ext4", 0, nullptr), "mount " + device_);
+  checked(::mount(device_.c_str(), mount_point_.c_str(), "ext4", 0, discards_ ? "discard" : ""),
+          "mount " + device_);
 }
 
 void LoopDisk::cut_power() const {
@@ -74,8 +94,24 @@ void LoopDisk::cut_power() const {
           "cut a disk's power");
 }
 
+// The benchmark looks into the directory ten times a second, which makes it busy for a moment.
+void LoopDisk::unmount() const {
+  int result = 0;
+  await(5, [&] { return (result = umount(mount_point_.c_str())) == 0 || errno != EBUSY; });
+  checked(result, "unmount " + device_);
+}
+
 void LoopDisk::remount() const {
-  checked(umount(mount_point_.c_str()), "unmount " + device_);
+  unmount();
+  mount();
+}
+
+void LoopDisk::save_image(const std::filesystem::path& copy) const {
+  remount();  // so that all that was freed can be trimmed
+  run_or_fail({"fstrim", mount_point_}, log());
+  unmount();
+  copy_sparse(image_path(), copy, log());
+  checked(fdatasync(open_or_fail(copy, O_RDONLY).get()), "sync " + copy.string());
   mount();
 }
 

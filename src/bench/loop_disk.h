@@ -22,10 +22,21 @@ struct DeviceTraffic {
   }
 };
 
+// A sparse, nameless file.
+struct DiskImage {
+  uint64_t bytes = 0;
+  // Where it lies, if not beside the mount point. That is meant for memory, so it gives back what is freed.
+  std::filesystem::path directory;
+  std::filesystem::path copy_of;  // a saved one, whose size it has; empty for a new file system
+};
+
+// A file or a directory, with its holes.
+void copy_sparse(const std::filesystem::path& from, const std::filesystem::path& to,
+                 const std::filesystem::path& log);
+
 class LoopDisk {
  public:
-  // Its image is a sparse, nameless file beside the mount point.
-  LoopDisk(std::filesystem::path mount_point, uint64_t bytes);
+  LoopDisk(std::filesystem::path mount_point, const DiskImage& image);
   LoopDisk(const LoopDisk&) = delete;
   ~LoopDisk();
 
@@ -36,12 +47,19 @@ class LoopDisk {
   void cut_power() const;
   // Once nothing uses it. It then has nothing in the system's cache.
   void remount() const;
+  // The same, and it leaves a copy of its image.
+  void save_image(const std::filesystem::path& copy) const;
 
  private:
-  void attach(int image);
+  void attach();
   void mount() const;
+  void unmount() const;
+  [[nodiscard]] std::string image_path() const;
+  [[nodiscard]] std::filesystem::path log() const { return mount_point_.string() + ".disk.log"; }
 
   std::filesystem::path mount_point_;
+  bool discards_;
+  Descriptor image_;
   std::string device_;
   Descriptor loop_;
   std::string number_;

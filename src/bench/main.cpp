@@ -75,6 +75,26 @@ class Scenario {
         .with("--disk-mb-s", &Options::disk_mb_per_second, "Likewise")
         .with("--primary-disk-iops", &Options::primary_disk_iops, "Slows the primary's disk too");
   }
+  Scenario& with_field_parts() {
+    prepare_ = prepare_field;
+    app_->add_option("--parts", options_.parts, "What to measure, joined by commas")
+        ->delimiter(',')
+        ->check(CLI::IsMember({"return", "following", "cold", "restarts", "primary-restarts", "space"}));
+    app_->get_option("--give-up")
+        ->description("Seconds to wait for a follower; 0 for 120, and 10 more for each GB");
+    return with_absence()
+        .with_seconds()
+        .with_computers()
+        .with("--primary-dir", &Options::primary_directory,
+              "Where the primary's disk lies; if empty, in --dir")
+        .with("--age", &Options::age_shifts,
+              "Shifts of churn before anything is measured, as fast as they go")
+        .with("--cycle", &Options::cycle_seconds,
+              "Follow on for up to this many seconds, to see a whole cycle of the cleaner")
+        .with("--off", &Options::off_seconds, "Seconds for which the part 'cold' switches the follower off")
+        .with("--restart-gap", &Options::restart_gap_seconds,
+              "Seconds of load before each kill and power loss");
+  }
   Scenario& with_clients() {
     app_->add_option("--clients", options_.clients, "Connections")->check(positive());
     app_->add_option("--threads", options_.threads, "Threads that drive them")->check(positive());
@@ -122,6 +142,7 @@ class Scenario {
       if (body_ == nullptr) {
         serve_link(options_, report);
       } else {
+        if (prepare_ != nullptr) prepare_(options_);
         choose_link_kind(report);
         Rig rig(options_, report);
         if (options_.keep) report.step("the nodes' files stay in {}", rig.deployment.scratch().string());
@@ -184,6 +205,7 @@ class Scenario {
   }
 
   Options options_;
+  void (*prepare_)(Options&) = nullptr;
   void (*body_)(Rig&);
   CLI::App* app_;
 };
@@ -206,15 +228,29 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       {.trace = {.size_mb = 12'000},
        .link = "lossy-ship",
        .own_computers = true,
+       .parts = {"return", "following", "restarts", "primary-restarts", "space"},
        .seconds = 60,
+       .give_up_seconds = 0,
+       .follow_shifts = 1,
        .lead_in_seconds = 10})
-      .with_absence()
-      .with_seconds()
-      .with_computers()
-      .with("--age", &Options::age_shifts, "Shifts of churn before anything is measured, as fast as they go")
-      .with("--follow", &Options::follow_shifts, "Shifts to follow in real time before leaving")
-      .with("--restart-gap", &Options::restart_gap_seconds,
-            "Seconds of load before each kill and power loss; 0 for none");
+      .with_field_parts()
+      .with("--follow", &Options::follow_shifts, "Shifts to follow in real time before leaving");
+  add("real-size", "The field case at up to 200 GB, which it sets up by short cuts. Needs root", field,
+      {.trace = {.size_mb = 20'000},
+       .link = "lossy-ship",
+       .own_computers = true,
+       .primary_directory = "/dev/shm",
+       .shortcuts = true,
+       .parts = {"return", "following", "cold", "restarts"},
+       .seconds = 90,
+       .give_up_seconds = 0,
+       .age_shifts = 0.1,
+       .warm_seconds = 60,
+       .cycle_seconds = 900,
+       .lead_in_seconds = 60})
+      .with_field_parts()
+      .with("--warm", &Options::warm_seconds, "Seconds to follow in real time before leaving")
+      .with("--kept", &Options::kept, "A folder to start from; if it is empty, the set-up is kept there");
   add("seed", "An empty follower gets in step over a link", seed_over_link,
       {.link = "ship", .give_up_seconds = 900})
       .with_hold()

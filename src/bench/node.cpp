@@ -24,7 +24,17 @@ Meter Meter::operator-(const Meter& earlier) const {
           device - earlier.device};
 }
 
+double NodeUnderTest::peak_memory() const {
+  return std::max(earlier_peak_memory, process ? process->usage().peak_resident_bytes : 0);
+}
+
+void NodeUnderTest::kill() {
+  earlier_peak_memory = peak_memory();
+  process.reset();
+}
+
 void NodeUnderTest::stop() {
+  earlier_peak_memory = peak_memory();
   process->signal(SIGTERM);
   await(kStopSeconds, [&] { return process->poll().has_value(); });
   if (process->poll() != 0) fail(Code::kIo, "{} did not stop cleanly:\n{}", name(), tail_of(log()));

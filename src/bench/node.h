@@ -34,13 +34,15 @@ struct NodeUnderTest {
   std::unique_ptr<Link> link;  // between a follower and its sources
   std::unique_ptr<SmallComputer> computer;
   std::unique_ptr<Process> process;
+  double cache_mib = 0;  // if the benchmark knows it
+  double earlier_peak_memory = 0;
 
   [[nodiscard]] const std::string& name() const { return endpoint.name; }
   [[nodiscard]] std::filesystem::path log() const {
     return (computer ? directory.parent_path() : directory).string() + ".log";
   }
   void start() { process = std::make_unique<Process>(command, log()); }
-  void kill() { process.reset(); }
+  void kill();
   // Throws unless it ends cleanly.
   void stop();
   // Throws if its process has ended by itself.
@@ -52,6 +54,8 @@ struct NodeUnderTest {
   // INFO, or nothing if it does not answer.
   [[nodiscard]] std::map<std::string, std::string> info() const;
   [[nodiscard]] Meter meter() const;
+  // The most resident bytes of any of its processes.
+  [[nodiscard]] double peak_memory() const;
 };
 
 }  // namespace tidemark::bench

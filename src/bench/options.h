@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -37,6 +38,12 @@ struct Options {
   uint64_t disk_iops = 3000;
   uint64_t disk_mb_per_second = 125;
   uint64_t primary_disk_iops = 0;
+  std::filesystem::path primary_directory;  // for its disk's image; empty for `directory`
+  double most_primary_disk_bytes = INFINITY;
+  double most_follower_disk_bytes = INFINITY;
+  bool shortcuts = false;
+  std::filesystem::path kept;
+  std::vector<std::string> parts;
 
   // Nodes that are already running
   std::string primary;
@@ -56,7 +63,10 @@ struct Options {
   double peak = 3;  // times the full load
   double shifts = 1;
   double age_shifts = 0;
-  double follow_shifts = 1;
+  double follow_shifts = 0;
+  double warm_seconds = 0;
+  double cycle_seconds = 0;
+  double off_seconds = 300;
   double restart_gap_seconds = 15;
   bool paced = false;
   double lead_in_seconds = 0;

@@ -5,6 +5,7 @@
 
 #include <cstdio>
 #include <string>
+#include <vector>
 
 #include "bench/clock.h"
 
@@ -29,23 +30,26 @@ class Report {
   void headline(std::string_view name, std::string_view word) {
     headline_ += fmt::format(" {}={}", name, word);
   }
+  // Says how the run differs from the case that it stands for. They are listed together at the end.
+  void shortcut(std::string what) { shortcuts_.push_back(std::move(what)); }
   // Makes the run fail, but lets it go on to its figures.
   void problem(std::string_view what) {
     step("FAILED: {}", what);
     failed_ = true;
   }
   void finish(std::string_view scenario) {
+    for (const std::string& shortcut : shortcuts_) figure("short cut", "{}", shortcut);
     print(fmt::format("{}:{} result={}", scenario, headline_, failed_ ? "failed" : "ok"));
   }
   [[nodiscard]] bool failed() const { return failed_; }
-
- private:
   static void print(const std::string& line) {
     std::puts(line.c_str());
     std::fflush(stdout);
   }
 
+ private:
   std::string headline_;
+  std::vector<std::string> shortcuts_;
   bool failed_ = false;
 };
 

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <random>
+
 #include "bench/slice_check.h"
 #include "workload/voyages.h"
 #include "workload/yardstick.h"
@@ -50,8 +52,7 @@ Rig::Rig(const Options& options, Report& report)
       feed(workload::make(options.workload, options.trace), ledger, timeline,
            resends(options) ? fmt::format("{}-", getpid()) : "", primary().version().value_or(0)),
       committer(primary().endpoint, feed, ledger, timeline, resends(options)),
-      primary_size(primary().directory),
-      shape_(workload::make(options.workload, options.trace)) {}
+      primary_size(primary().directory) {}
 
 void Rig::follow_the_group() {
   std::vector<Endpoint> members;
@@ -71,12 +72,31 @@ double Rig::load() {
     fail(Code::kInvalid, "the primary holds data, which the benchmark would overwrite; give it an empty one");
   }
   report.step("loading {} MB of {}, seed {}", options.trace.size_mb, options.workload, options.trace.seed);
+  if (works_in_bulk()) {
+    report.shortcut("the load went in key order");
+    feed.sort_load();
+  } else if (options.shortcuts) {
+    report.step("{} can be neither loaded in key order nor folded, so it takes longer", options.workload);
+  }
   const double start = now();
   const auto bytes = static_cast<double>(committer.load());
   loaded_version = timeline.version_at(now());
   report.figure("load", "{:.0f} MB of keys and values at {:.0f} MB/s", bytes / kMb,
                 bytes / kMb / (now() - start));
   return bytes;
+}
+
+void Rig::hurry(uint64_t commits) {
+  if (!works_in_bulk()) {
+    committer.start(Committer::kFlatOut, commits);
+    return committer.finish();
+  }
+  report.shortcut(
+      fmt::format("{} commits were folded into their net effect, and sent in key order", commits));
+  // A fold's tables grow with its steps.
+  const uint64_t most = std::min(feed.workload().shift_commits(), workload::kMostFoldedSteps - 1);
+  for (const uint64_t end = committer.steps() + commits; committer.steps() < end;)
+    committer.fold(std::min(most, end - committer.steps()));
 }
 
 std::vector<NodeUnderTest*> Rig::seed(unsigned count, const std::string& group, Route route) {
@@ -156,8 +176,10 @@ void Rig::compare_roots() {
     return there ? info["root_hash"] : "";
   };
   const std::string root = root_of(primary());
-  std::vector<Ledger::Key> keys = ledger.keys();
-  keys.resize(std::min(keys.size(), kFinalReads / deployment.nodes().size()));
+  std::vector<Ledger::Key> keys;
+  std::ranges::sample(ledger.keys(), std::back_inserter(keys),
+                      static_cast<ptrdiff_t>(kFinalReads / deployment.nodes().size()),
+                      std::mt19937_64(options.trace.seed));
   const std::vector<NodeUnderTest*> members = deployment.members();
   size_t same = 0;
   size_t slices = 0;
@@ -197,8 +219,8 @@ void Rig::report_resources() {
         &node == &primary() ? fmt::format(" (peak {:.0f})", primary_size.bytes() / kMb) : "";
     report.figure(node.name(),
                   "directory {:.0f} MB{}, peak memory {:.0f} MB, {:.0f} CPU s, {:.0f} MB written",
-                  directory_bytes(node.directory) / kMb, peak, usage.peak_resident_bytes / kMb,
-                  usage.cpu_seconds, usage.written_bytes / kMb);
+                  directory_bytes(node.directory) / kMb, peak, node.peak_memory() / kMb, usage.cpu_seconds,
+                  usage.written_bytes / kMb);
   }
 }
 

@@ -17,6 +17,8 @@ class Rig {
   void follow_the_group();
   // Returns the bytes of keys and values sent.
   double load();
+  // While the load is stopped: this many commits as fast as the primary takes them, or else folded.
+  void hurry(uint64_t commits);
   // Starts this many followers, and returns them once they serve the primary's version.
   std::vector<NodeUnderTest*> seed(unsigned count, const std::string& group, Route route);
   void await_caught_up(const std::vector<NodeUnderTest*>& followers);
@@ -33,9 +35,11 @@ class Rig {
 
   NodeUnderTest& primary() { return deployment.primary(); }
   const Endpoint& leader() { return finder ? finder->endpoint() : primary().endpoint; }
-  [[nodiscard]] double rate() const { return options.rate > 0 ? options.rate : shape_->full_rate(); }
-  [[nodiscard]] double shift_commits() const { return static_cast<double>(shape_->shift_commits()); }
+  [[nodiscard]] double rate() const { return options.rate > 0 ? options.rate : feed.workload().full_rate(); }
+  [[nodiscard]] double shift_commits() const { return static_cast<double>(feed.workload().shift_commits()); }
   [[nodiscard]] uint64_t commits_away() const;
+  // Whether the load is sorted, and hurried commits are folded.
+  [[nodiscard]] bool works_in_bulk() const { return options.shortcuts && feed.has_shortcuts(); }
 
   const Options& options;
   Report& report;
@@ -53,7 +57,6 @@ class Rig {
   void compare_roots();
   void report_resources();
 
-  std::unique_ptr<const workload::Workload> shape_;
   OwnStalls stalls_{0.25};
   std::deque<Watcher> watchers_;
 };

@@ -21,12 +21,6 @@ void set(const fs::path& file, const std::string& value) {
   checked(static_cast<int>(write(setting.get(), value.data(), value.size())), action);
 }
 
-std::string for_shell(const std::string& text) {
-  std::string word = "'";
-  for (const char letter : text) word += letter == '\'' ? R"('\'')" : std::string(1, letter);
-  return word + "'";
-}
-
 // Version 1 nests the new group in the benchmark's own, whose cap then still holds. Version 2 allows no
 // children beside processes, except at its root.
 fs::path parent_group(bool version_1) {
@@ -64,7 +58,7 @@ Cores set_cores_aside(unsigned count) {
 }
 
 SmallComputer::SmallComputer(const fs::path& mount_point, const ComputerSize& size)
-    : disk_(mount_point, size.disk_bytes),
+    : disk_(mount_point, size.disk),
       version_1_(fs::exists(groups() / "memory/memory.limit_in_bytes")),
       group_(parent_group(version_1_) /
              fmt::format("tidemark-bench-{}-{}", getpid(), mount_point.filename().string())),

@@ -23,7 +23,7 @@ Cores set_cores_aside(unsigned count);
 struct ComputerSize {
   Cores cores;                // none for the benchmark's own
   uint64_t memory_bytes = 0;  // 0 for no cap
-  uint64_t disk_bytes = 0;
+  DiskImage disk;
 };
 
 class SmallComputer {

@@ -18,11 +18,14 @@ StatusSample sample_of(std::map<std::string, std::string>& info) {
           .round_trip_ms = number("link_round_trip_ms"),
           .transfer_target = number("transfer_target"),
           .transfer_bytes = number("transfer_bytes_done"),
+          .transfer_total = number("transfer_bytes_total"),
           .cpu_seconds = number("processor_ms") / 1e3,
           .bytes_received = number("fleet_bytes_received"),
           .bytes_sent = number("fleet_bytes_sent"),
           .snapshots = number("snapshots_applied"),
-          .bodies_encoded = number("bodies_encoded")};
+          .bodies_encoded = number("bodies_encoded"),
+          .checkpoints = number("store_checkpoints"),
+          .pages_moved = number("store_pages_moved")};
 }
 
 }  // namespace

@@ -22,12 +22,15 @@ struct StatusSample {
   double round_trip_ms = 0;  // to its source
   double transfer_target = 0;
   double transfer_bytes = 0;
+  double transfer_total = 0;  // once known
   // Since the node started.
   double cpu_seconds = 0;
   double bytes_received = 0;
   double bytes_sent = 0;
   double snapshots = 0;
   double bodies_encoded = 0;
+  double checkpoints = 0;
+  double pages_moved = 0;  // by the cleaner
 };
 
 class StatusLog {
@@ -42,6 +45,8 @@ class StatusLog {
   // The last sample by that time. All zeros if there is none.
   [[nodiscard]] StatusSample at(double time) const;
   [[nodiscard]] std::optional<StatusSample> first(double from, const Condition& holds) const;
+  // From the last by `from` to the first after `to`, so that they cover the stretch.
+  [[nodiscard]] std::vector<StatusSample> between(double from, double to) const;
   // The growth of a counter, over any restarts.
   [[nodiscard]] double growth(Field counter, double from, double to) const;
   [[nodiscard]] double cores(double from, double to) const;
@@ -51,8 +56,6 @@ class StatusLog {
 
  private:
   void run(const std::stop_token& stop);
-  // From the last by `from` to the first after `to`, so that they cover the stretch.
-  [[nodiscard]] std::vector<StatusSample> between(double from, double to) const;
 
   Endpoint node_;
   const double interval_;

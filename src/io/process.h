@@ -25,6 +25,7 @@ class Process {
   Process(const Process&) = delete;
   ~Process();
 
+  [[nodiscard]] pid_t pid() const { return pid_; }
   void signal(int number) const;
   // The exit code, or 128 plus the signal, once it has ended.
   std::optional<int> poll();

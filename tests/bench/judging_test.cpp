@@ -24,6 +24,25 @@ class LedgerTest : public testing::Test {
   Ledger ledger_{1};
 };
 
+TEST_F(LedgerTest, ASavedLedgerKnowsWhatWasAcknowledged) {
+  Ledger earlier(1);
+  workload::Batch batch;
+  batch.put("k", "old");
+  earlier.acknowledge(earlier.note(batch), 5);
+  batch.erase_range("a", "z");
+  earlier.acknowledge(earlier.note(batch), 7);
+  batch.put("k", "never sent");
+  earlier.note(batch);
+  std::string saved;
+  earlier.save(saved);
+  ByteReader reader(saved);
+  ledger_.restore(reader);
+
+  EXPECT_TRUE(accepts(6, "old"));
+  EXPECT_FALSE(accepts(7, "old"));
+  EXPECT_TRUE(accepts(100, std::nullopt));
+}
+
 TEST_F(LedgerTest, AnAnswerMustMatchTheVersionReported) {
   ledger_.acknowledge(put("k", "old"), 5);
   ledger_.acknowledge(put("k", "new"), 9);

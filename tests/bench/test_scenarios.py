@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+import redis
 from harness import BINARY, wait_until
 
 SMALL = ("--size-mb", 2, "--rate", 1000)
@@ -151,9 +152,72 @@ def test_a_crowd_returns_through_relays_after_a_hurried_shift(lab):
     assert figures["steady.depth"] == "2" and "let all ships back in 1 s" in output
 
 
+def brief_real_size(lab, *words):
+    times = ("--hold=0", "--seconds=1", "--cycle=0", "--warm=0.5", "--lead-in=0.5", "--off=1")
+    return ("real-size", "--size-mb=10", "--rate=1000", *times, "--primary-dir", lab.directory, *words)
+
+
+@needs_root
+def test_real_size_measures_each_part_and_shows_where_the_time_went(lab):
+    figures, output = bench(lab, *brief_real_size(lab, "--restart-gap=0.2", "--link=5/100", "--shifts=10"))
+    assert 0 < float(figures["link_s"]) < float(figures["seconds"])
+    assert 0 < float(figures["cold_serves_s"]) and 0 < float(figures["following_cores"]) <= 2
+    assert {"cold_s", "ship_kill_in_step_s", "ship_power_loss_s", "ship_beyond_cache_mib"} <= figures.keys()
+    assert (figures["wrong"], figures["snapshots"], figures["result"]) == ("0", "0", "ok")
+    assert output.count("\n| In step |") == 4 and "| Body received |" in output
+    assert "NOT over a whole cycle" in output and "commits were folded" in output
+
+
+@needs_root
+@pytest.mark.parametrize("workload", ["manifests", "churn"])
+def test_real_size_starts_again_from_a_kept_set_up(lab, workload):
+    words = brief_real_size(lab, "--workload", workload, "--kept", lab.directory / "kept")
+    _, output = bench(lab, *words, "--parts=following")
+    assert ("neither loaded in key order nor folded" in output) == (workload == "churn")
+    figures, output = bench(lab, *words, "--parts=return")
+    assert (figures["in_step"], figures["snapshots"], figures["wrong"]) == ("1", "0", "0")
+    assert "loading" not in output and "following_cores" not in figures
+    _, output = bench(lab, *words, "--seed=2", expect=1)
+    assert "was set up with" in output and "--seed 1" in output
+
+
+@needs_root
+def test_real_size_fails_if_the_follower_never_gets_in_step(lab):
+    words = brief_real_size(lab, "--link=0.01/100", "--give-up=2", "--parts=return,cold")
+    figures, output = bench(lab, *words, expect=1)
+    assert (figures["in_step"], figures["wrong"]) == ("0", "0") and "| Given up |" in output
+
+
+def test_real_size_refuses_at_once_what_cannot_fit(lab):
+    _, output = bench(lab, "real-size", "--size-mb=1000000000", "--primary-dir", lab.directory, expect=1)
+    assert "this run needs" in output and "loading" not in output
+
+
+@needs_root
+def test_real_size_fails_on_a_planted_wrong_answer(lab):
+    words = brief_real_size(lab, "--parts=cold", "--link-kind=stream", "--dir", lab.directory)
+    with subprocess.Popen(
+        [str(word) for word in (BINARY, "bench", *words)], stdout=subprocess.PIPE, text=True
+    ) as run:
+        assert any("following for" in line for line in run.stdout)
+        (group,) = Path("/sys/fs/cgroup").rglob(f"tidemark-bench-{run.pid}-primary")
+        command = command_of_the_node(group)
+        host, port = command[command.index("--listen") + 1].split(":")
+        redis.Redis(host, int(port)).execute_command("COMMIT", "DELRANGE", "b/0", "b/1")
+        output = run.stdout.read()
+    assert run.returncode == 1 and "answered nil for the key" in output and output.endswith("result=failed\n")
+
+
+def process_in(group):
+    return (group / "cgroup.procs").read_text().split()[0]
+
+
+def command_of_the_node(group):
+    return Path(f"/proc/{process_in(group)}/cmdline").read_text().split("\0")
+
+
 def directory_of_the_node(group):
-    pid = (group / "cgroup.procs").read_text().split()[0]
-    return Path(f"/proc/{pid}/root" + Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2])
+    return Path(f"/proc/{process_in(group)}/root" + command_of_the_node(group)[2])
 
 
 def has_a_limit_on_its_device(group):
@@ -186,6 +250,7 @@ def test_the_field_case_limits_the_ships_device_and_leaves_nothing_behind_if_kil
     assert len(groups) == 2
     wait_until(lambda: not any(group.exists() for group in groups))
     wait_until(lambda: str(lab.directory) not in subprocess.check_output(["losetup", "-a"], text=True))
+    wait_until(lambda: not any(lab.directory.glob("tidemark-bench-*")))
 
 
 def test_a_result_names_its_link(lab):

@@ -27,28 +27,15 @@ class ByteHistory {
   std::jthread thread_;
 };
 
-void leave(const Options& options, NodeUnderTest& ship) {
-  if (options.away == "kill") {
-    ship.kill();
-  } else {
-    ship.link->set_state(options.away == "silence" ? LinkState::kSilent : LinkState::kCut);
-  }
-}
-
-// Returns the latencies of its last part.
-Histogram lead_in(Rig& rig, uint64_t commits) {
-  rig.committer.start(rig.rate(), commits);
-  rig.pass_time(std::max(0.0, static_cast<double>(commits) / rig.rate() - kCheckpointSeconds));
-  rig.committer.take_latencies();
-  rig.committer.finish();
-  return rig.committer.take_latencies();
-}
-
 void commit_while_away(Rig& rig, uint64_t commits, const std::vector<Watcher*>& depots) {
   const double start = now();
   rig.committer.take_latencies();
-  rig.committer.start(rig.options.paced ? rig.rate() : Committer::kFlatOut, commits);
-  rig.committer.finish();
+  if (rig.options.paced) {
+    rig.committer.start(rig.rate(), commits);
+    rig.committer.finish();
+  } else {
+    rig.hurry(commits);
+  }
   rig.report.figure("missed", "{} commits, at {:.0f} a second", commits,
                     static_cast<double>(commits) / (now() - start));
   if (!rig.options.paced) return;
@@ -60,19 +47,23 @@ void commit_while_away(Rig& rig, uint64_t commits, const std::vector<Watcher*>& 
 
 }  // namespace
 
-Arrival await_arrival(Rig& rig, const NodeUnderTest& ship, Watcher& watcher, ReadTimer& reads) {
+Arrival await_arrival(Rig& rig, const Ship& watched) {
+  const auto& [ship, watcher, reads] = watched;
   const double start = now();
   ByteHistory history(*ship.link);
   rig.committer.take_latencies();
   reads.take_latencies();
-  await(rig.options.give_up_seconds, [&] {
+  Arrival arrival;
+  if (await(rig.options.give_up_seconds, [&] { return ship.version().has_value(); })) arrival.serving = now();
+  await(start + rig.options.give_up_seconds - now(), [&] {
     ship.check_alive();
     return watcher.in_step_since(start, now()).has_value();
   });
-  Arrival arrival{.meanwhile = {.reads = reads.take_latencies()}};
+  arrival.meanwhile.reads = reads.take_latencies();
   rig.committer.await_those_due();
   arrival.meanwhile.commits = rig.committer.take_latencies();
   const std::optional<double> seconds = rig.await_in_step({&watcher}, start).front();
+  arrival.in_step = seconds.has_value();
   arrival.seconds = seconds.value_or(now() - start);
   arrival.bytes = history.bytes_by(start + arrival.seconds);
   if (seconds) {
@@ -88,57 +79,80 @@ Arrival await_arrival(Rig& rig, const NodeUnderTest& ship, Watcher& watcher, Rea
   rig.report.figure("link", "{} on {} connections, {} ms, {} in 1,000 packets sent again",
                     info["link_congestion_control"], info["link_connections"], info["link_round_trip_ms"],
                     info["link_loss_permille"]);
-  rig.report.headline("in_step", seconds ? 1 : 0, 0);
-  rig.report.headline("seconds", arrival.seconds);
-  rig.report.headline("mb", arrival.bytes / kMb);
   return arrival;
 }
 
-Arrival leave_and_return(Rig& rig, const Ship& watched, const std::vector<Watcher*>& depots,
-                         Histogram calm_commits) {
-  const Options& options = rig.options;
-  Report& report = rig.report;
-  const auto& [ship, watcher, reads] = watched;
-  report.step("{} goes away ({})", ship.name(), options.away);
-  leave(options, ship);
-  ship.link->set_shape(parse_link_shape(options.link));
-  const double size_before = directory_bytes(ship.directory);
-  const uint64_t first_missed = rig.committer.steps();
-  auto yardstick = rig.yardstick(first_missed, first_missed + rig.commits_away());
-  reads.take_latencies();
-  const auto last_commits =
-      std::min(static_cast<uint64_t>(options.lead_in_seconds * rig.rate()), rig.commits_away());
-  commit_while_away(rig, rig.commits_away() - last_commits, depots);
-  if (last_commits > 0) calm_commits = lead_in(rig, last_commits);
-  const Histogram idle_reads = reads.take_latencies();
+void headline_arrival(Report& report, const Arrival& arrival) {
+  report.headline("in_step", arrival.in_step ? 1 : 0, 0);
+  report.headline("seconds", arrival.seconds);
+  report.headline("mb", arrival.bytes / kMb);
+}
 
-  report.step("{} comes back over a {} link, with the primary at full load", ship.name(), options.link);
-  const Meter before = ship.meter();
-  const PeakSize size(ship.directory);
-  rig.committer.start(rig.rate());
+uint64_t Absence::lead_in_commits() const {
+  return std::min(static_cast<uint64_t>(rig_.options.lead_in_seconds * rig_.rate()), rig_.commits_away());
+}
+
+void Absence::leave(const std::vector<Watcher*>& depots) {
+  const Options& options = rig_.options;
+  NodeUnderTest& ship = watched_.node;
+  rig_.report.step("{} goes away ({})", ship.name(), options.away);
+  if (options.away == "kill") {
+    ship.kill();
+  } else {
+    ship.link->set_state(options.away == "silence" ? LinkState::kSilent : LinkState::kCut);
+  }
+  const uint64_t first_missed = rig_.committer.steps();
+  if (!options.shortcuts) yardstick_ = rig_.yardstick(first_missed, first_missed + rig_.commits_away());
+  watched_.reads.take_latencies();
+  commit_while_away(rig_, rig_.commits_away() - lead_in_commits(), depots);
+}
+
+std::optional<Histogram> Absence::lead_in() {
+  if (lead_in_commits() == 0) return std::nullopt;
+  rig_.committer.start(rig_.rate(), lead_in_commits());
+  rig_.pass_time(std::max(0.0, static_cast<double>(lead_in_commits()) / rig_.rate() - kCheckpointSeconds));
+  rig_.committer.take_latencies();
+  rig_.committer.finish();
+  return rig_.committer.take_latencies();
+}
+
+void Absence::come_back() {
+  NodeUnderTest& ship = watched_.node;
+  idle_reads_ = watched_.reads.take_latencies();
+  rig_.report.step("{} comes back over a {} link, with the primary at full load", ship.name(),
+                   rig_.options.link);
+  ship.link->set_shape(parse_link_shape(rig_.options.link));
+  before_ = ship.meter();
+  size_before_ = directory_bytes(ship.directory);
+  size_.emplace(ship.directory);
+  rig_.committer.start(rig_.rate());
   ship.link->set_state(LinkState::kUp);
   if (!ship.process) ship.start();
-  Arrival arrival = await_arrival(rig, ship, watcher, reads);
-  arrival.peak_directory_bytes = size.bytes();
+}
 
-  const Meter used = ship.meter() - before;
-  const auto log_bytes = static_cast<double>(yardstick.get());
+void Absence::report(const Arrival& arrival, const Histogram& calm_commits) {
+  Report& report = rig_.report;
+  const Meter used = watched_.node.meter() - before_;
+  headline_arrival(report, arrival);
   report.figure("came back by", "{}", used.snapshots > 0 ? "snapshot" : "delta");
-  // To be in step, a log would also have had to carry most of what was committed on the way back.
-  const double later_commits = rig.rate() * std::max(0.0, arrival.seconds - LagRecord::kInStepLag);
-  const double log_bytes_in_all = log_bytes * (1 + later_commits / static_cast<double>(rig.commits_away()));
-  report.figure("yardstick", "{:.1f} MB as a compressed log, or {:.1f} MB with the commits made meanwhile",
-                log_bytes / kMb, log_bytes_in_all / kMb);
-  report.figure("reads, idle", "{}", idle_reads.summary());
+  if (yardstick_.valid()) {
+    const auto log_bytes = static_cast<double>(yardstick_.get());
+    // To be in step, a log would also have had to carry most of what was committed on the way back.
+    const double later_commits = rig_.rate() * std::max(0.0, arrival.seconds - LagRecord::kInStepLag);
+    const double log_bytes_in_all =
+        log_bytes * (1 + later_commits / static_cast<double>(rig_.commits_away()));
+    report.figure("yardstick", "{:.1f} MB as a compressed log, or {:.1f} MB with the commits made meanwhile",
+                  log_bytes / kMb, log_bytes_in_all / kMb);
+    report.headline("yardstick_mb", log_bytes / kMb);
+    report.headline("of_yardstick", arrival.bytes / log_bytes_in_all, 3);
+  }
+  report.figure("reads, idle", "{}", idle_reads_.summary());
   report.figure("reads, catching up", "{}", arrival.meanwhile.reads.summary());
   report.figure("commits, before", "{}", calm_commits.summary());
   report.figure("commits, catching up", "{}", arrival.meanwhile.commits.summary());
-  report.figure("ship's directory", "{:.0f} MB before, {:.0f} MB at most", size_before / kMb,
-                size.bytes() / kMb);
-  report.headline("yardstick_mb", log_bytes / kMb);
-  report.headline("of_yardstick", arrival.bytes / log_bytes_in_all, 3);
+  report.figure("ship's directory", "{:.0f} MB before, {:.0f} MB at most", size_before_ / kMb,
+                peak_directory_bytes() / kMb);
   report.headline("snapshots", used.snapshots, 0);
-  return arrival;
 }
 
 }  // namespace tidemark::bench

@@ -17,16 +17,43 @@ struct Latencies {
 };
 
 struct Arrival {
-  double seconds = 0;  // until it was in step, or until the run gave up
+  bool in_step = false;
+  double seconds = 0;  // until it was, or until the run gave up
   double bytes = 0;
   Latencies meanwhile;
-  double peak_directory_bytes = 0;
+  std::optional<double> serving;  // when it first answered a read
 };
 
-// Call at the moment that the ship's link or process comes up.
-Arrival await_arrival(Rig& rig, const NodeUnderTest& ship, Watcher& watcher, ReadTimer& reads);
-// Call with the load stopped and the ship caught up. It returns after the hold, with the load running.
-Arrival leave_and_return(Rig& rig, const Ship& watched, const std::vector<Watcher*>& depots,
-                         Histogram calm_commits);
+// Call at the moment that the ship's link or process comes up. It returns after the hold.
+Arrival await_arrival(Rig& rig, const Ship& watched);
+void headline_arrival(Report& report, const Arrival& arrival);
+
+// The ship's time away, step by step. Begin with the load stopped and the ship caught up.
+class Absence {
+ public:
+  Absence(Rig& rig, const Ship& watched) : rig_(rig), watched_(watched) {}
+
+  // It misses all but the lead-in.
+  void leave(const std::vector<Watcher*>& depots);
+  // Returns the commits' latencies in its last part, if there is one.
+  std::optional<Histogram> lead_in();
+  // It returns with the load running, as soon as the ship's link and process are up.
+  void come_back();
+  // After await_arrival().
+  void report(const Arrival& arrival, const Histogram& calm_commits);
+
+  [[nodiscard]] double peak_directory_bytes() const { return size_->bytes(); }
+
+ private:
+  [[nodiscard]] uint64_t lead_in_commits() const;
+
+  Rig& rig_;
+  Ship watched_;
+  std::future<uint64_t> yardstick_;  // none for commits that were folded, or made by an earlier run
+  Histogram idle_reads_;
+  Meter before_;
+  double size_before_ = 0;
+  std::optional<PeakSize> size_;
+};
 
 }  // namespace tidemark::bench

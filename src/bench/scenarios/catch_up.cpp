@@ -28,7 +28,12 @@ void catch_up(Rig& rig) {
   Histogram calm_commits = rig.committer.take_latencies();
   rig.await_caught_up({&ship});
 
-  leave_and_return(rig, {ship, watcher, reads}, depots, std::move(calm_commits));
+  const Ship watched{ship, watcher, reads};
+  Absence absence(rig, watched);
+  absence.leave(depots);
+  calm_commits = absence.lead_in().value_or(calm_commits);
+  absence.come_back();
+  absence.report(await_arrival(rig, watched), calm_commits);
 }
 
 void seed_over_link(Rig& rig) {
@@ -49,7 +54,7 @@ void seed_over_link(Rig& rig) {
     await(rig.options.give_up_seconds, [&] { return ship.meter().snapshots > 0; }, 0.05);
     return std::pair(now() - start, static_cast<double>(ship.link->bytes()));
   });
-  await_arrival(rig, ship, watcher, reads);
+  headline_arrival(rig.report, await_arrival(rig, {ship, watcher, reads}));
   const auto [seconds, bytes] = snapshot.get();
   rig.report.figure("snapshot", "{:.1f} MB in {:.1f} s, {:.1f} Mbit/s", bytes / kMb, seconds,
                     mbit_per_second(bytes, seconds));

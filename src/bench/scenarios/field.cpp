@@ -1,27 +1,21 @@
-// The user's proportions: far more data than memory, and a follower with two cores and a slow disk.
+// The user's proportions: far more data than memory, and a follower with two cores and a slow disk. `field`
+// sets that up step by step, and `real-size` by short cuts.
 #include <csignal>
 
+#include "bench/cleaner_cycles.h"
+#include "bench/kept.h"
+#include "bench/room.h"
 #include "bench/scan.h"
 #include "bench/scenarios/absence.h"
+#include "bench/scenarios/field_set_up.h"
 #include "bench/scenarios/scenarios.h"
+#include "bench/time_table.h"
 
 namespace tidemark::bench {
 namespace {
 
-// Half of the benchmark's own reads are cold. At its usual pace they would take half of the disk's
-// operations.
-constexpr double kWatchInterval = 0.05;
-constexpr double kReadInterval = 0.005;
 constexpr size_t kScansAtOnce = 16;
-
-// What both nodes have done so far.
-struct Tally {
-  explicit Tally(Rig& rig, const NodeUnderTest& ship)
-      : primary(rig.primary().meter()), follower(ship.meter()) {}
-
-  Meter primary;
-  Meter follower;
-};
+constexpr double kSampleInterval = 0.05;
 
 void report_cost(Report& report, const std::string& phase, const NodeUnderTest& node, const Meter& used) {
   const DeviceTraffic& disk = used.device;
@@ -33,83 +27,6 @@ void report_cost(Report& report, const std::string& phase, const NodeUnderTest& 
   report.headline(fmt::format("{}{}_write_mb_s", phase, node.group), disk.written_bytes / kMb / used.time);
   report.headline(fmt::format("{}{}_writes_s", phase, node.group), disk.writes / used.time, 0);
   report.headline(fmt::format("{}{}_reads_s", phase, node.group), disk.reads / used.time, 0);
-}
-
-// Measures a stretch at full load, and returns the follower's read latencies.
-Histogram measure_following(Rig& rig, const Ship& ship, const std::string& phase, double seconds) {
-  Report& report = rig.report;
-  const Tally before(rig, ship.node);
-  ship.reads.take_latencies();
-  rig.committer.take_latencies();
-  rig.pass_time(seconds);
-  const Tally after(rig, ship.node);
-  const Histogram reads = ship.reads.take_latencies();
-  rig.committer.await_those_due();
-  const Histogram commits = rig.committer.take_latencies();
-  const Histogram lags = ship.watcher.lags(before.follower.time, after.follower.time);
-
-  report.figure("lag", "{}", lags.summary());
-  report.headline(phase + "lag_p99_ms", lags.p99_ms(), 0);
-  report.figure("reads", "{}", reads.summary());
-  report.figure("commits", "{}", commits.summary());
-  report.headline(phase + "commit_max_ms", commits.max() * 1e3, 0);
-  report_cost(report, phase, ship.node, after.follower - before.follower);
-  const Meter primary = after.primary - before.primary;
-  report_cost(report, phase, rig.primary(), primary);
-  const double pages = primary.page_bytes_written / kMb / primary.time;
-  const double rest = primary.device.written_bytes / kMb / primary.time - pages;
-  report.figure("primary's writes", "pages {:.1f} MB/s by its own count; log and the rest {:.1f} MB/s", pages,
-                rest);
-  report.headline(phase + "primary_pages_mb_s", pages);
-  return reads;
-}
-
-// The disk is slowed only afterwards, to save time.
-void age(Rig& rig, NodeUnderTest& ship) {
-  const auto commits = static_cast<uint64_t>(rig.options.age_shifts * rig.shift_commits());
-  if (commits == 0) return;
-  rig.report.step("ageing both nodes: {} commits, as fast as the primary takes them", commits);
-  rig.committer.start(Committer::kFlatOut, commits);
-  rig.committer.finish();
-  rig.await_caught_up({&ship});
-}
-
-void time_restart(Rig& rig, NodeUnderTest& node, const Ship& ship, bool power_loss) {
-  const bool is_primary = &node == &rig.primary();
-  rig.pass_time(rig.options.restart_gap_seconds);
-  // Commits without IDs cannot be sent again. The node has no time to make use of the pause.
-  if (is_primary) rig.committer.stop();
-  const std::optional<uint64_t> shown = node.version();
-  if (power_loss) {
-    node.process->signal(SIGSTOP);
-    node.computer->disk().cut_power();
-  }
-  node.kill();
-  if (power_loss) node.computer->disk().remount();
-  const double started = now();
-  const double seconds = timed([&] {
-    node.start();
-    node.await_serving(rig.options.give_up_seconds);
-  });
-  const std::string cause = power_loss ? "power_loss" : "kill";
-  rig.report.figure(fmt::format("{} after {}", node.group, cause), "serves in {:.2f} s", seconds);
-  rig.report.headline(fmt::format("{}_{}_s", node.group, cause), seconds);
-  if (node.version() < shown)
-    rig.report.problem(fmt::format("{} came back at an older version", node.name()));
-  if (is_primary) {
-    rig.committer.connect_again();
-    rig.committer.start(rig.rate());
-    return;
-  }
-  // Its cache is cold, and the next restart is to find it following as usual.
-  const double serving = now();
-  const auto in_step = [&] { return ship.watcher.in_step_since(serving, now()).has_value(); };
-  if (await(rig.options.give_up_seconds, in_step)) {
-    rig.report.figure("", "in step after {:.1f} s", now() - started);
-    rig.report.headline(fmt::format("{}_{}_in_step_s", node.group, cause), now() - started);
-  } else {
-    rig.report.problem(fmt::format("{} is not in step after its restart", node.name()));
-  }
 }
 
 double live_bytes(Rig& rig) {
@@ -140,60 +57,286 @@ void report_space(Rig& rig, const std::vector<std::pair<std::string, double>>& s
   }
 }
 
-}  // namespace
+class FieldCase {
+ public:
+  explicit FieldCase(Rig& rig)
+      : rig_(rig),
+        options_(rig.options),
+        report_(rig.report),
+        recalled_(is_kept(options_)),
+        node_(recalled_ ? recall_field(rig) : set_up_field(rig)),
+        reads_(node_.endpoint, rig.ledger, kSlowDiskReadInterval),
+        ship_{node_, rig.watch(node_, kSlowDiskWatchInterval), reads_} {}
 
-void field(Rig& rig) {
-  const Options& options = rig.options;
-  Report& report = rig.report;
-  rig.load();
-  NodeUnderTest& node = *rig.seed(1, "ship", Route::kLinkToPrimary).front();
-  age(rig, node);
-  ReadTimer reads(node.endpoint, rig.ledger, kReadInterval);
-  const Ship ship{node, rig.watch(node, kWatchInterval), reads};
-  const DiskSpeed slow{options.disk_iops, options.disk_mb_per_second * 1'000'000};
-  node.computer->limit_disk(slow);
-  rig.primary().computer->limit_disk(
-      {options.primary_disk_iops, options.primary_disk_iops == 0 ? 0 : slow.bytes_per_second});
-  node.link->set_shape(parse_link_shape(options.link));
-
-  const double following = options.follow_shifts * rig.shift_commits() / rig.rate();
-  report.step("following for {:.0f} s at {:.0f} commits a second; figures for the second half", following,
-              rig.rate());
-  rig.committer.start(rig.rate());
-  rig.pass_time(following / 2);
-  const Histogram usual_reads = measure_following(rig, ship, "before.", following / 2);
-
-  std::vector<std::pair<std::string, double>> sizes;
-  if (options.shifts > 0) {
-    rig.committer.stop();
-    // A follower that has fallen behind must not be away for more than was asked.
-    node.computer->limit_disk({});
-    rig.await_caught_up({&node});
-    node.computer->limit_disk(slow);
-    const Arrival back = leave_and_return(rig, ship, {}, {});
-    report.headline("read_p99_ratio", back.meanwhile.reads.p99_ms() / usual_reads.p99_ms());
-    report.headline("catch_up_commit_max_ms", back.meanwhile.commits.max() * 1e3, 0);
-    report.step("following for {} s more", options.seconds);
-    const double held_from = now();
-    measure_following(rig, ship, "", options.seconds);
-    if (ship.watcher.record().first_late(held_from, now(), now()))
-      report.problem(fmt::format("{} did not stay in step", node.name()));
-    sizes.emplace_back("ship_peak_size", back.peak_directory_bytes);
+  void run() {
+    if (!recalled_) warm_up();
+    if (wants("return") || !options_.kept.empty()) leave_and_return();
+    if (wants("following")) measure_following();
+    sizes_.emplace_back("ship_size", directory_bytes(node_.directory));
+    sizes_.emplace_back("primary_size", directory_bytes(rig_.primary().directory));
+    if (wants("cold")) switch_off();
+    for (const bool power_loss : {false, true}) {
+      if (wants("restarts")) restart_follower(power_loss);
+    }
+    for (const bool power_loss : {false, true}) {
+      if (wants("primary-restarts")) restart_primary(power_loss);
+    }
+    rig_.committer.stop();
+    lift_limits();
+    report_memory();
+    if (wants("space")) report_space(rig_, sizes_);
+    rig_.await_caught_up({&node_});
   }
-  sizes.emplace_back("ship_size", directory_bytes(node.directory));
-  sizes.emplace_back("primary_size", directory_bytes(rig.primary().directory));
 
-  if (options.restart_gap_seconds > 0) {
-    report.step("timing restarts, each after {} s at full load", options.restart_gap_seconds);
-    for (NodeUnderTest* victim : {&node, &rig.primary()}) {
-      for (const bool power_loss : {false, true}) time_restart(rig, *victim, ship, power_loss);
+ private:
+  // After a failure the follower is in no state for the next part.
+  [[nodiscard]] bool wants(std::string_view part) const {
+    return !report_.failed() && std::ranges::find(options_.parts, part) != options_.parts.end();
+  }
+
+  void impose_limits() {
+    const DiskSpeed slow{options_.disk_iops, options_.disk_mb_per_second * 1'000'000};
+    node_.computer->limit_disk(slow);
+    rig_.primary().computer->limit_disk(
+        {options_.primary_disk_iops, options_.primary_disk_iops == 0 ? 0 : slow.bytes_per_second});
+    node_.link->set_shape(parse_link_shape(options_.link));
+  }
+
+  void lift_limits() {
+    for (const NodeUnderTest& each : rig_.deployment.nodes()) each.computer->limit_disk({});
+    node_.link->set_shape({});
+  }
+
+  // Ends with the load stopped.
+  void catch_up_freely() {
+    rig_.committer.stop();
+    lift_limits();
+    rig_.await_caught_up({&node_});
+    impose_limits();
+  }
+
+  void end_set_up() {
+    report_.step("set up");
+    report_.headline("set_up_s", now(), 0);
+  }
+
+  void warm_up() {
+    const double seconds =
+        options_.warm_seconds + options_.follow_shifts * rig_.shift_commits() / rig_.rate();
+    report_.step("following for {:.0f} s at {:.0f} commits a second; figures for the second half", seconds,
+                 rig_.rate());
+    if (options_.shortcuts)
+      report_.shortcut(fmt::format("the follower had followed for only {:.0f} s", seconds));
+    impose_limits();
+    rig_.committer.start(rig_.rate());
+    rig_.pass_time(seconds / 2);
+    usual_reads_ = measure_stretch("before.", [&] { rig_.pass_time(seconds / 2); });
+    if (!wants("return") && options_.kept.empty()) end_set_up();
+  }
+
+  // Measures the full load for as long as `wait` takes, and returns the follower's read latencies.
+  Histogram measure_stretch(const std::string& phase, const std::function<void()>& wait) {
+    const Meter follower_before = node_.meter();
+    const Meter primary_before = rig_.primary().meter();
+    reads_.take_latencies();
+    rig_.committer.take_latencies();
+    wait();
+    const Meter follower = node_.meter() - follower_before;
+    const Meter primary = rig_.primary().meter() - primary_before;
+    const Histogram reads = reads_.take_latencies();
+    rig_.committer.await_those_due();
+    const Histogram commits = rig_.committer.take_latencies();
+    const Histogram lags = ship_.watcher.lags(follower_before.time, follower_before.time + follower.time);
+
+    report_.figure("lag", "{}", lags.summary());
+    report_.headline(phase + "lag_p99_ms", lags.p99_ms(), 0);
+    report_.figure("reads", "{}", reads.summary());
+    report_.figure("commits", "{}", commits.summary());
+    headline_latencies(phase, {commits, reads});
+    report_.headline(phase + "commit_max_ms", commits.max() * 1e3, 0);
+    report_cost(report_, phase, node_, follower);
+    report_cost(report_, phase, rig_.primary(), primary);
+    const double pages = primary.page_bytes_written / kMb / primary.time;
+    const double rest = primary.device.written_bytes / kMb / primary.time - pages;
+    report_.figure("primary's writes", "pages {:.1f} MB/s by its own count; log and the rest {:.1f} MB/s",
+                   pages, rest);
+    report_.headline(phase + "primary_pages_mb_s", pages);
+    return reads;
+  }
+
+  void headline_latencies(const std::string& phase, const Latencies& latencies) {
+    report_.headline(phase + "read_p99_ms", latencies.reads.p99_ms(), 1);
+    report_.headline(phase + "commit_p99_ms", latencies.commits.p99_ms(), 1);
+  }
+
+  // Call at the moment that the follower's link or process comes up. Also returns the link's limit.
+  std::pair<Arrival, double> time_comeback(bool restarted) {
+    const double start = now();
+    Activity activity(node_, rig_.primary(), kSampleInterval);
+    const Arrival arrival = await_arrival(rig_, ship_);
+    activity.stop();
+    return {arrival,
+            print_comeback(report_, options_, activity,
+                           {start, restarted ? arrival.serving : std::nullopt, start + arrival.seconds,
+                            arrival.in_step, rig_.timeline.version_at(start)})};
+  }
+
+  void leave_and_return() {
+    Absence absence(rig_, ship_);
+    if (!recalled_) {
+      // A follower that has fallen behind must not be away for more than was asked.
+      catch_up_freely();
+      absence.leave({});
+      lift_limits();
+      end_absence_set_up(rig_, node_);
+    }
+    if (!wants("return")) {
+      node_.link->set_state(LinkState::kUp);
+      if (!node_.process) node_.start();
+      catch_up_freely();
+      rig_.committer.start(rig_.rate());
+      return end_set_up();
+    }
+    impose_limits();
+    const Histogram calm_commits = absence.lead_in().value_or(Histogram());
+    end_set_up();
+    absence.come_back();
+    const auto [arrival, link_seconds] = time_comeback(options_.away == "kill");
+    absence.report(arrival, calm_commits);
+    report_.headline("link_s", link_seconds);
+    headline_latencies("return.", arrival.meanwhile);
+    report_.headline("calm_commit_p99_ms", calm_commits.p99_ms(), 1);
+    if (usual_reads_.count() > 0)
+      report_.headline("read_p99_ratio", arrival.meanwhile.reads.p99_ms() / usual_reads_.p99_ms());
+    report_.headline("catch_up_commit_max_ms", arrival.meanwhile.commits.max() * 1e3, 0);
+    sizes_.emplace_back("ship_peak_size", absence.peak_directory_bytes());
+  }
+
+  void measure_following() {
+    const double longest = std::max(options_.seconds, options_.cycle_seconds);
+    report_.step("following for {:.0f} s{}", options_.seconds,
+                 longest > options_.seconds
+                     ? fmt::format(", or up to {:.0f} for a whole cycle of the cleaner", longest)
+                     : "");
+    const double start = now();
+    Activity activity(node_, rig_.primary(), kSampleInterval);
+    const auto cycles_so_far = [&] { return find_cleaner_cycles(activity.status().between(start, now())); };
+    measure_stretch("", [&] {
+      rig_.pass_time(options_.seconds);
+      while (now() < start + longest && cycles_so_far().count == 0) rig_.pass_time(1);
+    });
+    activity.stop();
+    const double end = now();
+    if (ship_.watcher.record().first_late(start, end, end))
+      report_.problem(fmt::format("{} did not stay in step", node_.name()));
+
+    const CleanerCycles cycles = cycles_so_far();
+    const bool whole = cycles.count > 0;
+    const double from = whole ? cycles.from : start;
+    const double to = whole ? cycles.to : end;
+    print_time_table(activity, from, {{"Following", to}});
+    if (whole) {
+      report_.figure("the cleaner", "that is over {} of its whole cycles", cycles.count);
+    } else {
+      report_.figure("the cleaner", "that is NOT over a whole cycle; it moved {:.0f} pages",
+                     cycles.pages_moved);
+    }
+    const Stretch used = activity.between(from, to);
+    report_.headline("following_cores", used.follower_cpu_seconds / used.seconds);
+    report_.headline("cleaner", whole ? "whole_cycle" : cycles.pages_moved > 0 ? "part_of_a_cycle" : "idle");
+  }
+
+  static void crash(NodeUnderTest& node, bool power_loss) {
+    if (power_loss) {
+      node.process->signal(SIGSTOP);
+      node.computer->disk().cut_power();
+    }
+    node.kill();
+    if (power_loss) node.computer->disk().remount();
+  }
+
+  // Its watcher would see it come back at an older version.
+  void start_follower_again(const std::string& serves_figure, const std::string& in_step_figure,
+                            const std::string& phase) {
+    const double started = now();
+    node_.start();
+    const auto [arrival, link_seconds] = time_comeback(true);
+    const double serves = arrival.serving.value_or(started + arrival.seconds) - started;
+    report_.figure("serves after", "{:.2f} s", serves);
+    report_.figure("reads, catching up", "{}", arrival.meanwhile.reads.summary());
+    report_.figure("commits, catching up", "{}", arrival.meanwhile.commits.summary());
+    report_.headline(serves_figure, serves);
+    report_.headline(in_step_figure, arrival.seconds);
+    report_.headline(phase + "link_s", link_seconds);
+    headline_latencies(phase, arrival.meanwhile);
+  }
+
+  void switch_off() {
+    report_.step("{} loses power for {:.0f} s", node_.name(), options_.off_seconds);
+    crash(node_, true);
+    rig_.pass_time(options_.off_seconds);
+    report_.step("{} starts, with cold caches", node_.name());
+    start_follower_again("cold_serves_s", "cold_s", "cold.");
+  }
+
+  void restart_follower(bool power_loss) {
+    rig_.pass_time(options_.restart_gap_seconds);
+    report_.step("{} {}, and starts at once", node_.name(), power_loss ? "loses power" : "is killed");
+    crash(node_, power_loss);
+    const std::string cause = power_loss ? "power_loss" : "kill";
+    start_follower_again(fmt::format("ship_{}_s", cause), fmt::format("ship_{}_in_step_s", cause),
+                         cause + ".");
+  }
+
+  void restart_primary(bool power_loss) {
+    NodeUnderTest& primary = rig_.primary();
+    rig_.pass_time(options_.restart_gap_seconds);
+    report_.step("the primary {}, and starts at once", power_loss ? "loses power" : "is killed");
+    // Commits without IDs cannot be sent again. The node has no time to make use of the pause.
+    rig_.committer.stop();
+    const std::optional<uint64_t> shown = primary.version();
+    crash(primary, power_loss);
+    const double seconds = timed([&] {
+      primary.start();
+      primary.await_serving(options_.give_up_seconds);
+    });
+    report_.figure("serves after", "{:.2f} s", seconds);
+    report_.headline(power_loss ? "primary_power_loss_s" : "primary_kill_s", seconds);
+    if (primary.version() < shown) report_.problem("the primary came back at an older version");
+    rig_.committer.connect_again();
+    rig_.committer.start(rig_.rate());
+  }
+
+  void report_memory() {
+    for (const NodeUnderTest& node : rig_.deployment.nodes()) {
+      if (node.cache_mib == 0) continue;
+      const double peak_mib = node.peak_memory() / (1 << 20);
+      report_.figure(node.name() + "'s memory", "at most {:.0f} MiB resident, with a cache of {:.0f}",
+                     peak_mib, node.cache_mib);
+      report_.headline(node.group + "_beyond_cache_mib", peak_mib - node.cache_mib, 0);
     }
   }
-  rig.committer.stop();
-  for (const NodeUnderTest& each : rig.deployment.nodes()) each.computer->limit_disk({});
-  node.link->set_shape({});
-  report_space(rig, sizes);
-  rig.await_caught_up({&node});
+
+  Rig& rig_;
+  const Options& options_;
+  Report& report_;
+  const bool recalled_;
+  NodeUnderTest& node_;
+  ReadTimer reads_;
+  const Ship ship_;
+  Histogram usual_reads_;
+  std::vector<std::pair<std::string, double>> sizes_;
+};
+
+}  // namespace
+
+void prepare_field(Options& options) {
+  // A return may take a few seconds for each GB.
+  if (options.give_up_seconds == 0)
+    options.give_up_seconds = 120 + static_cast<double>(options.trace.size_mb) / 100;
+  fit_to_machine(options);
 }
+
+void field(Rig& rig) { FieldCase(rig).run(); }
 
 }  // namespace tidemark::bench

@@ -7,9 +7,6 @@
 namespace tidemark::bench {
 namespace {
 
-// As in the field case, whose disk the benchmark's reads must not take up.
-constexpr double kWatchInterval = 0.05;
-constexpr double kReadInterval = 0.005;
 constexpr double kPollSeconds = 0.1;
 
 // NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables): a signal handler can reach no other
@@ -31,9 +28,9 @@ class Returns {
     rig_.committer.connect_again();
     rig_.committer.take_latencies();
     rig_.committer.start(rig_.rate());
-    const Watcher& watcher = rig_.watch(ship_, kWatchInterval);
-    ReadTimer reads(ship_.endpoint, rig_.ledger, kReadInterval);
-    rig_.pass_time(kWatchInterval);  // Before its first tick, any follower would pass for in step.
+    const Watcher& watcher = rig_.watch(ship_, kSlowDiskWatchInterval);
+    ReadTimer reads(ship_.endpoint, rig_.ledger, kSlowDiskReadInterval);
+    rig_.pass_time(kSlowDiskWatchInterval);  // Before its first tick, any follower would pass for in step.
     for (std::optional<double> late = now(); late;) late = follow_a_return(watcher, reads, *late);
   }
 

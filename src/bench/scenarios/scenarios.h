@@ -5,7 +5,14 @@
 
 namespace tidemark::bench {
 
+// Half of the benchmark's own reads are cold. At its usual pace they would take half of a slow disk's
+// operations.
+constexpr double kSlowDiskWatchInterval = 0.05;
+constexpr double kSlowDiskReadInterval = 0.005;
+
 void catch_up(Rig& rig);
+// Before anything starts. Throws if the case cannot run here.
+void prepare_field(Options& options);
 void field(Rig& rig);
 void seed_over_link(Rig& rig);
 void live_lag(Rig& rig);

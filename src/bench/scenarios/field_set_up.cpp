@@ -1,0 +1,104 @@
+#include "bench/scenarios/field_set_up.h"
+
+#include "bench/kept.h"
+
+namespace tidemark::bench {
+namespace {
+
+void describe_computers(Rig& rig) {
+  for (const NodeUnderTest& node : rig.deployment.nodes()) {
+    const std::filesystem::space_info disk = std::filesystem::space(node.directory.parent_path());
+    rig.report.figure(node.name(), "a disk of {:.0f} MB, with {:.0f} MB free",
+                      static_cast<double>(disk.capacity) / kMb, static_cast<double>(disk.available) / kMb);
+  }
+  if (!rig.options.primary_directory.empty())
+    rig.report.shortcut(fmt::format("the primary's disk lies in {}", rig.options.primary_directory.string()));
+}
+
+void age_nodes(Rig& rig) {
+  const auto commits = static_cast<uint64_t>(rig.options.age_shifts * rig.shift_commits());
+  if (commits == 0) return;
+  rig.report.step("ageing by {} commits", commits);
+  rig.hurry(commits);
+}
+
+// A follower fills its cache when it starts, which is quick while its disk is fast.
+void await_warm_cache(const NodeUnderTest& ship) {
+  constexpr double kLeastGrowth = 4e6;  // in a second, which is more than the benchmark's own reads add
+  for (double before = -INFINITY, cached = 0; cached > before + kLeastGrowth;) {
+    sleep_for(1);
+    before = std::exchange(cached, std::strtod(ship.info()["store_cached_bytes"].c_str(), nullptr));
+  }
+}
+
+void start_primary_again(Rig& rig) {
+  rig.primary().start();
+  rig.primary().await_serving(rig.options.give_up_seconds);
+  rig.committer.connect_again();
+}
+
+NodeUnderTest& copy_the_primary(Rig& rig) {
+  rig.report.step("copying the primary's files for the follower");
+  rig.report.shortcut("the follower began as a copy of the primary's files");
+  NodeUnderTest& ship = rig.deployment.add_follower("ship", Route::kLinkToPrimary);
+  rig.primary().stop();
+  copy_sparse(rig.primary().directory, ship.directory, rig.deployment.scratch() / "cp.log");
+  std::filesystem::remove(ship.directory / "primary.key");
+  ship.computer->disk().remount();  // or it would read from the cache that the copy has filled
+  start_primary_again(rig);
+  ship.start();
+  rig.await_caught_up({&ship});
+  await_warm_cache(ship);
+  return ship;
+}
+
+void start_while_away(Rig& rig, NodeUnderTest& ship) {
+  rig.report.shortcut(
+      "both nodes started from kept disks while the follower was away, and warmed their own caches");
+  ship.link->set_state(LinkState::kCut);
+  if (rig.options.away == "kill") return;
+  ship.start();
+  ship.await_serving(rig.options.give_up_seconds);
+  await_warm_cache(ship);
+}
+
+}  // namespace
+
+NodeUnderTest& set_up_field(Rig& rig) {
+  rig.load();
+  const bool copies = rig.options.shortcuts;
+  if (copies) age_nodes(rig);
+  NodeUnderTest& ship = copies ? copy_the_primary(rig) : *rig.seed(1, "ship", Route::kLinkToPrimary).front();
+  if (!copies) age_nodes(rig);
+  rig.await_caught_up({&ship});
+  describe_computers(rig);
+  return ship;
+}
+
+void end_absence_set_up(Rig& rig, NodeUnderTest& ship) {
+  if (rig.options.kept.empty()) {
+    if (!rig.works_in_bulk() || rig.options.paced) return;
+    // Or it might send the fold's few large steps, where it would have forgotten a real shift's.
+    rig.report.shortcut("the primary was restarted after the fold");
+    rig.primary().stop();
+    return start_primary_again(rig);
+  }
+  rig.report.step("keeping the set-up in {}", rig.options.kept.string());
+  if (ship.process) ship.stop();
+  rig.primary().stop();
+  keep_set_up(rig);
+  start_primary_again(rig);
+  start_while_away(rig, ship);
+}
+
+NodeUnderTest& recall_field(Rig& rig) {
+  rig.report.step("taking the set-up from {}", rig.options.kept.string());
+  auto recalled = std::async(std::launch::async, [&] { recall_set_up(rig); });
+  NodeUnderTest& ship = rig.deployment.add_follower("ship", Route::kLinkToPrimary);
+  describe_computers(rig);
+  start_while_away(rig, ship);
+  recalled.get();
+  return ship;
+}
+
+}  // namespace tidemark::bench

@@ -1,0 +1,15 @@
+// Brings the field case to where it is measured, by the short cuts that the options allow, and names each.
+#pragma once
+
+#include "bench/rig.h"
+
+namespace tidemark::bench {
+
+// Loads, ages and seeds, and returns the follower, caught up on a fast disk and link.
+NodeUnderTest& set_up_field(Rig& rig);
+// Once the follower has missed all but the lead-in. Keeps both disks for later runs, if it is asked to.
+void end_absence_set_up(Rig& rig, NodeUnderTest& ship);
+// Starts from what was kept, and returns the follower, which is still away.
+NodeUnderTest& recall_field(Rig& rig);
+
+}  // namespace tidemark::bench
