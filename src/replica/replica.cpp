@@ -6,6 +6,8 @@
 #include "io/descriptor_reserve.h"
 #include "replica/follower/abandoned_records.h"
 #include "replica/repair_body.h"
+#include "replica/saved_jumps.h"
+#include "replica/stored_history.h"
 #include "replica/version_gaps.h"
 
 namespace tidemark {
@@ -97,6 +99,7 @@ void Replica::stop() {
     witness_file_.close();
   });
   try_to_save([this] { save_notes(); });
+  try_to_save([this] { save_jumps(); });
 }
 
 void Replica::prepare_for_put_back() {
@@ -236,8 +239,19 @@ void Replica::start_upkeep() {
     witness_.look_after(WitnessFile::Sync::kLater);
     if (witness_file_.owes_sync())
       savers_->post_after(grace, [this] { try_to_save([this] { witness_file_.sync_renewal(); }); });
+    save_jumps();
   });
   keep_saving(first, tuning().note_interval, [this] { save_notes(); });
+}
+
+void Replica::save_jumps() {
+  LineagePtr lineage;
+  // A store that is being replaced must not hold up the witness.
+  if (const std::shared_lock lock(store_mutex_, std::try_to_lock); lock && store_)
+    lineage = lineage_in(store_->current()->label());
+  if (!lineage || lineage->latest_jump() == saved_jump_) return;
+  SavedJumps(environment_.disk, options_, database_key_).add(*lineage);
+  saved_jump_ = lineage->latest_jump();
 }
 
 void Replica::show() {

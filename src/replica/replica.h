@@ -151,6 +151,7 @@ class Replica {
   void keep_up();
   void refresh_newest();
   void scrub(Instant now);
+  void save_jumps();
   void keep_saving(Instant due, Duration interval, const std::function<void()>& save);
 
   Environment environment_;
@@ -176,6 +177,7 @@ class Replica {
   std::atomic<bool> published_ = false;  // since the last upkeep
   std::atomic<bool> halted_ = false;
   std::atomic<uint64_t> repairs_ = 0;
+  Version saved_jump_ = 0;  // for the witness's saver alone
 
   std::mutex mutex_;
   Error refusal_{Code::kLoading, "this node is starting"};

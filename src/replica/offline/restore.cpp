@@ -14,6 +14,7 @@
 #include "replica/offline/backup_file.h"
 #include "replica/offline/offline.h"
 #include "replica/primary/follower_notes.h"
+#include "replica/saved_jumps.h"
 #include "replica/saved_revocations.h"
 #include "replica/saved_slices.h"
 #include "replica/slice_bounds.h"
@@ -24,10 +25,6 @@
 
 namespace tidemark {
 namespace {
-
-// The lineage of the data that an unfinished restore has erased. The next try must abandon its jumps too.
-constexpr std::string_view kErasedFile = "erased-history";
-constexpr Envelope kErasedEnvelope{"TIDEERAS"};
 
 void require_same_database(const PublicKey& one, std::string_view one_name, const PublicKey& other,
                            std::string_view other_name) {
@@ -227,13 +224,8 @@ class StoppedNode {
          last_common_version(*held, target), obstacle);
   }
 
-  // Before fill(), if the new data begins with a jump.
-  void save_jumps_beyond(const Position& backup) {
-    if (lineage_->latest_jump() == 0 || lineage_->latest_jump() == backup.lineage->latest_jump()) return;
-    std::string content(bytes_of(key_.bytes));
-    lineage_->encode(content);
-    replace_file(environment_.disk, options_.directory / kErasedFile, kErasedEnvelope.wrap(content));
-  }
+  // Before data goes, since the next try's jump must abandon those too.
+  void save_jumps() const { SavedJumps(environment_.disk, options_, key_).add(*lineage_); }
 
   void fill(BackupFile& backup, const Label& label) {
     // A primary's new data is past a jump, or has all that it has shown, or is empty.
@@ -266,7 +258,6 @@ class StoppedNode {
     witness_->apply(event::Restored{primary, point, label.restore_id, history.header, skip_to_,
                                     environment_.random.next(),
                                     key ? epoch_key_of(*key, point.epoch) : EpochKey()});
-    environment_.disk.remove(options_.directory / kErasedFile);
     return {primary, from, label.version, label.restore_id,
             key && label.version != from ? std::optional(sign(*key)) : std::nullopt};
   }
@@ -290,17 +281,9 @@ class StoppedNode {
     return witnessed.primary && witnessed.just_restored && !witnessed.copied ? witnessed.shown : Point();
   }
 
-  // Empty if there is none, or it is damaged or another database's.
-  [[nodiscard]] Lineage erased_lineage() const {
-    const auto content = read_wrapped(environment_.disk, options_.directory / kErasedFile, kErasedEnvelope);
-    if (!content) return {};
-    ByteReader reader(*content);
-    return reader.fixed<decltype(key_.bytes)>() == key_.bytes ? Lineage::decode(reader) : Lineage();
-  }
-
   [[nodiscard]] KnownJumps known_jumps(KnownJumps known, const Lineage& kept) const {
-    const Lineage erased = erased_lineage();
-    for (const Lineage* lineage : {&kept, lineage_.get(), &erased}) {
+    const Lineage saved = SavedJumps(environment_.disk, options_, key_).read();
+    for (const Lineage* lineage : {&kept, lineage_.get(), &saved}) {
       const bool tried = !own_try().none() && lineage->point_at(lineage->latest_jump()) == own_try();
       known.add(*lineage, tried ? lineage->before_jumps(own_try()).version : kVersionLimit);
     }
@@ -465,7 +448,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
     require_room(environment.disk, options.directory, backup.verify_and_measure());
   if (key) stopped.save_revocations(approval, label, *key);
   if (!key) stopped.save_what_is_left_out(backup, checks.abandon);
-  if (key && checks.abandon) stopped.save_jumps_beyond(position);
+  if (key && checks.abandon) stopped.save_jumps();
   stopped.fill(backup, label);
   return stopped.tell_witness(key, position.version());
 }

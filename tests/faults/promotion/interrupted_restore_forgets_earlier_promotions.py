@@ -3,7 +3,6 @@ killed then, and run again. Its jump must still abandon those, or a ship that re
 CONTROL=1 leaves the kill out.
 """
 import os
-import shutil
 import subprocess
 import time
 
@@ -43,11 +42,7 @@ restore = [
     "--patience",
     "2s",
 ]
-if os.environ.get("EMPTIED") and not CONTROL:
-    shutil.rmtree(third.dir)
-    os.mkdir(third.dir)
-    shutil.copy(f"{TMP}/primary.key", third.dir)
-elif not CONTROL:
+if not CONTROL:
     kill = [
         "strace",
         "-fo",
