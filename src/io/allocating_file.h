@@ -7,9 +7,9 @@ namespace tidemark {
 
 class AllocatingFile : public File {
  public:
-  // A hint: takes as much of the room for its first `bytes` as the disk has, and changes neither its size nor
-  // its content. Any truncate() gives back what lies beyond the end.
-  virtual void allocate(uint64_t bytes) = 0;
+  // Takes as much of the room for its first `bytes` as the disk has, and changes neither its size nor its
+  // content. Any truncate() gives back what lies beyond the end. False if the file system cannot do that.
+  virtual bool allocate(uint64_t bytes) = 0;
 };
 
 }  // namespace tidemark

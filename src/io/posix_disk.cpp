@@ -173,9 +173,12 @@ class PosixFile final : public AllocatingFile {
     if (TEMP_FAILURE_RETRY(::ftruncate(fd_, to_offset(size))) != 0) fail_to("resize", path_);
   }
 
-  void allocate(uint64_t bytes) override {
+  bool allocate(uint64_t bytes) override {
     before_write();
-    std::ignore = TEMP_FAILURE_RETRY(::fallocate(fd_, FALLOC_FL_KEEP_SIZE, 0, to_offset(bytes)));
+    if (TEMP_FAILURE_RETRY(::fallocate(fd_, FALLOC_FL_KEEP_SIZE, 0, to_offset(bytes))) != 0)
+      return errno == ENOSPC || errno == EDQUOT;
+    // ZFS reports success and takes nothing.
+    return occupied_bytes() >= bytes;
   }
 
   bool discard(uint64_t offset, uint64_t size) override {

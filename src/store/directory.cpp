@@ -50,6 +50,13 @@ void remove_all_but_data(Disk& disk, const Path& directory) {
   }
 }
 
+// Once the headers are gone, only the mark says whose file this is.
+void mark_discarded(File& data) {
+  if (data.size() < kDataMagic.size()) return;
+  data.write(0, kDiscardedMagic);
+  data.sync();
+}
+
 std::string start_of(File& file, size_t bytes) {
   std::string start(bytes, '\0');
   start.resize(file.read(0, start));
@@ -193,13 +200,39 @@ void destroy_store(Disk& disk, const Path& directory) {
   if (!disk.exists(directory)) return;
   if (!store_exists(disk, directory)) require_no_foreign_files(disk, directory);
   const auto data = lock_data(disk, directory, Open::kCreate);
-  if (data->size() >= kDataMagic.size()) {
-    // Once the headers are gone, only the mark says whose file this is.
-    data->write(0, kDiscardedMagic);
-    data->sync();
-  }
+  mark_discarded(*data);
   remove_all_but_data(disk, directory);
   disk.remove(directory / kDataFile);
+  disk.sync_directory(directory);
+}
+
+Path replacement_in(const Path& directory) { return directory / "unfinished-restore"; }
+
+// It is destroy_store() backwards, so until a header has come the files pass for what that left.
+void take_replacement(Disk& disk, const Path& directory) {
+  const Path replacement = replacement_in(directory);
+  const auto data = lock_store(disk, replacement);
+  mark_discarded(*data);
+  destroy_store(disk, directory);
+  const auto move = [&](const auto& is_due) {
+    for (const std::string& name : disk.list(replacement)) {
+      if (is_due(name)) disk.rename(replacement / name, directory / name);
+    }
+    disk.sync_directory(directory);
+    disk.sync_directory(replacement);
+  };
+  move([](Bytes name) { return name == kDataFile; });
+  move([](Bytes name) { return !is_among(name, kHeaderFiles); });
+  move([](Bytes name) { return is_among(name, kHeaderFiles); });
+  unmark_discarded(*data);
+  remove_replacement(disk, directory);
+}
+
+void remove_replacement(Disk& disk, const Path& directory) {
+  const Path replacement = replacement_in(directory);
+  if (!disk.exists(replacement)) return;
+  for (const std::string& name : disk.list(replacement)) disk.remove(replacement / name);
+  disk.remove(replacement);
   disk.sync_directory(directory);
 }
 

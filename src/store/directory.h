@@ -30,6 +30,13 @@ void destroy_store(Disk& disk, const Path& directory);
 // Likewise, and makes one at version 0. What else lay beside a store is ours, however damaged.
 void recreate_store(Environment environment, const Path& directory, Geometry geometry);
 
+// The folder inside a directory in which a store is built to take the place of the directory's own.
+Path replacement_in(const Path& directory);
+// Both stores must be closed. A crash leaves the old store, or none, or the new one.
+void take_replacement(Disk& disk, const Path& directory);
+// Does nothing if there is none. Opening the directory's own store does this too.
+void remove_replacement(Disk& disk, const Path& directory);
+
 // Whether it names a file of the log with this stem.
 bool is_numbered(std::string_view name, std::string_view stem);
 

@@ -32,6 +32,7 @@ StoreCore::StoreCore(Environment outside, const Path& path, StoreOptions chosen)
       checkpointer({outside, path, options, health, file, tip, log, ids, room}, std::move(opened)) {
   file.cache().grow_on(options.spare_threads.executor, file.geometry().page_size);
   unmark_discarded(*data);
+  remove_replacement(outside.disk, path);
 }
 
 SnapshotPtr StoreCore::publish(bool durably) {

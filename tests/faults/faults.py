@@ -84,9 +84,9 @@ class Link:
 
 
 class Disk:
-    """An ext4 image of the script's own."""
+    """An image of the script's own."""
 
-    def __init__(self, name, mb=200):
+    def __init__(self, name, mb=200, kind="ext4"):
         import atexit
 
         import rig
@@ -95,7 +95,7 @@ class Disk:
         self.root, self.image = f"{rig.TMP}/{name}", f"{rig.TMP}/{name}.img"
         os.mkdir(self.root)
         sh("truncate", "-s", f"{mb}M", self.image)
-        sh("mkfs.ext4", "-qF", "-m0", self.image)
+        sh(f"mkfs.{kind}", "-qF", "-m0", self.image)
         sh("mount", "-o", "loop", self.image, self.root)
         atexit.register(lambda: subprocess.run(["umount", "-l", self.root]))
 

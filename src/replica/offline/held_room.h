@@ -5,6 +5,13 @@
 
 namespace tidemark {
 
+// It has that name only for a moment, so no kill leaves its content behind.
+std::unique_ptr<File> open_nameless(Disk& disk, const Path& path);
+
+// Whether the directory's store may be erased for a new one of that size, since the room can be held. If not,
+// the new one must be built beside it. Throws kNoSpace if it would not fit there.
+bool may_erase_first(Disk& disk, const Path& directory, uint64_t needed);
+
 class HeldRoom {
  public:
   // For a data file of that size. It holds as much of that as the disk has, and nothing if `bytes` is 0.
@@ -20,7 +27,7 @@ class HeldRoom {
  private:
   uint64_t bytes_;
   std::unique_ptr<File> data_;
-  std::unique_ptr<File> for_header_;  // has no name, so nothing is left of it after a kill
+  std::unique_ptr<File> for_header_;
 };
 
 }  // namespace tidemark

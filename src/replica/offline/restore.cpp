@@ -227,13 +227,27 @@ class StoppedNode {
   // Before data goes, since the next try's jump must abandon those too.
   void save_jumps() const { SavedJumps(environment_.disk, options_, key_).add(*lineage_); }
 
-  void fill(BackupFile& backup, const Label& label) {
-    // A primary's new data is past a jump, or has all that it has shown, or is empty.
-    if (standing().was_follower()) witness_->apply(event::GivingUpData());
-    store_.reset();
-    environment_.disk.make_directory(options_.directory);
-    store_ = make_empty_store(environment_, options_.directory, with_step_replay(options_.store),
-                              {backup.position().header.page_size});
+  // Changes nothing of the node's. take_built() goes on from here.
+  void build_beside(BackupFile& backup, const Label& label) const {
+    const Path replacement = replacement_in(options_.directory);
+    try {
+      backup.fill(*empty_store_for(backup, replacement), label, environment_.disk, replacement);
+    } catch (const Error& error) {
+      remove_replacement(environment_.disk, options_.directory);
+      fail(error.code(), "{}. Nothing was restored", error.what());
+    }
+  }
+
+  void take_built(const BackupFile& backup) {
+    take_lists(backup);
+    give_up_store();
+    take_replacement(environment_.disk, options_.directory);
+    store_ = std::make_unique<Store>(environment_, options_.directory, with_step_replay(options_.store));
+  }
+
+  void fill_in_place(BackupFile& backup, const Label& label) {
+    give_up_store();
+    store_ = empty_store_for(backup, options_.directory);
     take_lists(backup);
     backup.fill(*store_, label, environment_.disk, options_.directory);
   }
@@ -276,6 +290,19 @@ class StoppedNode {
   [[nodiscard]] Version version() const { return label().version; }
 
  private:
+  void give_up_store() {
+    // A primary's new data is past a jump, or has all that it has shown, or is empty.
+    if (standing().was_follower()) witness_->apply(event::GivingUpData());
+    store_.reset();
+  }
+
+  [[nodiscard]] std::unique_ptr<Store> empty_store_for(const BackupFile& backup,
+                                                       const Path& directory) const {
+    environment_.disk.make_directory(directory);
+    return make_empty_store(environment_, directory, with_step_replay(options_.store),
+                            {backup.position().header.page_size});
+  }
+
   [[nodiscard]] Point own_try() const {
     const WitnessRecord witnessed = standing().record();
     return witnessed.primary && witnessed.just_restored && !witnessed.copied ? witnessed.shown : Point();
@@ -397,17 +424,6 @@ Restored restore_in_place(Environment environment, const ReplicaOptions& options
   return stopped.tell_witness(key, from);
 }
 
-// The old data is removed first, so its room counts.
-void require_room(Disk& disk, const Path& directory, uint64_t needed) {
-  const uint64_t room = disk.free_bytes_plus(directory, occupied_by_store(disk, directory));
-  if (room >= needed) return;
-  fail(
-      Code::kNoSpace,
-      "the backup needs about {} MB, and the disk has {} MB for it, even in place of the data in {}. Nothing "
-      "was restored. Free some room, and try again",
-      needed / 1'000'000 + 1, room / 1'000'000, directory.string());
-}
-
 // Filling would give those commits up, which takes --force.
 Restored keep_data_beyond(const BackupFile& backup, StoppedNode& stopped, const PrimaryKey& key,
                           const RestoreChecks& checks) {
@@ -444,12 +460,19 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   const Approval approval = key ? checks.approve(stopped.plan(position)) : Approval();
   if (key) label = stopped.go_on_from(label, approval, checks.abandon);
   // Pages without their headers may yet be put right.
-  if (stopped.has_store() || environment.disk.exists(options.directory / kDataFile))
-    require_room(environment.disk, options.directory, backup.verify_and_measure());
-  if (key) stopped.save_revocations(approval, label, *key);
+  const bool has_data = stopped.has_store() || environment.disk.exists(options.directory / kDataFile);
+  remove_replacement(environment.disk, options.directory);
+  const bool beside =
+      has_data && !may_erase_first(environment.disk, options.directory, backup.verify_and_measure());
   if (!key) stopped.save_what_is_left_out(backup, checks.abandon);
+  if (beside) stopped.build_beside(backup, label);
+  if (key) stopped.save_revocations(approval, label, *key);
   if (key && checks.abandon) stopped.save_jumps();
-  stopped.fill(backup, label);
+  if (beside) {
+    stopped.take_built(backup);
+  } else {
+    stopped.fill_in_place(backup, label);
+  }
   return stopped.tell_witness(key, position.version());
 }
 
