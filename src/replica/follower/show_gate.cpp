@@ -8,7 +8,11 @@ namespace tidemark {
 
 ShowGate::ShowGate(Environment environment, Witness& witness, const std::optional<Position>& data,
                    uint64_t data_restore_id, bool has_readers)
-    : environment_(environment), witness_(witness), has_readers_(has_readers), nonce_(draw_nonce()) {
+    : environment_(environment),
+      witness_(witness),
+      has_readers_(has_readers),
+      data_restore_id_(data_restore_id),
+      nonce_(draw_nonce()) {
   const bool copied = witness.standing().state() == Standing::State::kCopied;
   const bool remembered = remembers_shown(environment.disk, witness.standing().record());
   const Standing started = witness.apply(event::FollowerStarted{
@@ -28,9 +32,10 @@ uint64_t ShowGate::restore_id_for(const Position& target) {
 uint64_t ShowGate::restore_id_to_show(const Position& tip) {
   const Standing standing = witness_.standing();
   if (!has_readers_ || !standing.may_step_back(tip, asking_)) return restore_id_for(tip);
-  // Below one that it has forgotten, the primary's note would cost it a second.
-  const uint64_t last =
-      std::max(standing.promised_restore_id(), recall_restore_id(environment_.disk, standing.record()));
+  // Below one that it has forgotten, the primary's note would cost it a second. And a power loss can leave
+  // the data with an id that the witness never got.
+  const uint64_t last = std::max({standing.promised_restore_id(), data_restore_id_,
+                                  recall_restore_id(environment_.disk, standing.record())});
   const uint64_t id = next_restore_id(last, Draw::from(environment_));
   spdlog::info(
       "as after any reboot, this follower cannot rule out a rollback of its disk; after restore {} it "

@@ -46,6 +46,7 @@ class ShowGate {
   Environment environment_;
   Witness& witness_;
   const bool has_readers_;
+  uint64_t data_restore_id_;  // at the start
   bool asking_ = true;
   std::optional<uint64_t> nonce_;
   std::optional<Version> reported_;  // as it asked again
