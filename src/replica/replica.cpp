@@ -250,7 +250,7 @@ void Replica::save_jumps() {
   if (const std::shared_lock lock(store_mutex_, std::try_to_lock); lock && store_)
     lineage = lineage_in(store_->current()->label());
   if (!lineage || lineage->latest_jump() == saved_jump_) return;
-  SavedJumps(environment_.disk, options_, database_key_).add(*lineage);
+  SavedJumps(environment_.disk, options_, database_key()).add(*lineage);
   saved_jump_ = lineage->latest_jump();
 }
 
