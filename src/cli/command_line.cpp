@@ -200,7 +200,7 @@ void add_recovery_commands(App& root) {
         add_command(root, "verify", run_verify, "Check a stopped node, a backup or an archive",
                     "tidemark verify /srv/freight\ntidemark verify /media/usb/freight.backup");
     add_local(app, local);
-    app.get_option("dir")->description("The data directory, a backup file or an archive");
+    app.get_option("dir")->description("The data directory, a backup, - for standard input, or an archive");
   }
   {
     auto [app, local] =
@@ -221,8 +221,9 @@ void add_recovery_commands(App& root) {
         root, "restore", run_restore, "Put a stopped node back to a backup, or accept its copied data",
         "tidemark restore /srv/copy --from /media/usb/freight.backup\ntidemark restore /srv/copy");
     add_local(app, command.local);
-    Option* from = add_path(app, "--from", "FILE", command.from,
-                            "A backup or an archive; without one, what DIR holds is accepted");
+    Option* from =
+        add_path(app, "--from", "FILE", command.from,
+                 "A backup, - for standard input, or an archive; without one, what DIR holds is accepted");
     add_when(app, "--at", command.at, "The archive's point, if not the newest")->needs(from);
     add_loss_options(app, command);
     app.add_flag("--accept-damage", command.accept_damage, "Accept DIR although some pages cannot be read");
@@ -415,7 +416,8 @@ void add_data_commands(App& root) {
         "tidemark diff 127.0.0.1:7379 freight.backup --start tariff/ --end tariff0 --output undo.jsonl\n"
         "tidemark diff 127.0.0.1:7379 /srv/archive --at 20m --until 18m --start tariff/ --end tariff0");
     add_remote(app, command.remote);
-    add_path(app, "backup", "BACKUP", command.backup, "A backup or an archive")->required();
+    add_path(app, "backup", "BACKUP", command.backup, "A backup, - for standard input, or an archive")
+        ->required();
     Option* at = add_when(app, "--at", command.at, "The archive's point, if not the newest");
     add_when(app, "--until", command.until, "Undo only the writes up to this point")->needs(at);
     add_path(app, "--temp-dir", "DIR", command.temp_directory,

@@ -81,7 +81,12 @@ std::optional<std::string> BodyFileReader::next() {
   return chunk;
 }
 
-std::string BodyFileReader::trailer() { return read_record(kMaxBodyFileHeaderBytes); }
+void BodyFileReader::check_trailer() {
+  std::string first(1, '\0');
+  if (source_(first) == 0) return;
+  ++offset_;
+  read_record(kMaxBodyFileHeaderBytes, first);
+}
 
 std::string BodyFileReader::read_exactly(size_t size) {
   std::string bytes(size, '\0');
@@ -91,9 +96,10 @@ std::string BodyFileReader::read_exactly(size_t size) {
   return bytes;
 }
 
-std::string BodyFileReader::read_record(size_t limit) {
-  const uint64_t start = offset_;
-  const auto size = load_fixed<uint32_t>(read_exactly(sizeof(uint32_t)).data());
+std::string BodyFileReader::read_record(size_t limit, Bytes begun) {
+  const uint64_t start = offset_ - begun.size();
+  const auto size =
+      load_fixed<uint32_t>(read_exactly(sizeof(uint32_t) - begun.size()).insert(0, begun).data());
   if (size <= limit) {
     std::string payload = read_exactly(size);
     checksum_ = crc32c(payload, crc32c(bytes_of(size), checksum_));

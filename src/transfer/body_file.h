@@ -46,13 +46,14 @@ class BodyFileReader {
   [[nodiscard]] const std::string& header() const { return header_; }
   // The next packed chunk, or nothing after the end mark.
   std::optional<std::string> next();
-  // After the end mark, if the input has more.
-  std::string trailer();
+  // After the end mark. Checks the record that follows, if the input has more.
+  void check_trailer();
   [[nodiscard]] uint64_t bytes_read() const { return offset_; }
 
  private:
   std::string read_exactly(size_t size);
-  std::string read_record(size_t limit);
+  // `begun` is what has been read of it already.
+  std::string read_record(size_t limit, Bytes begun = {});
 
   ByteSource source_;
   BodyFileKind kind_;

@@ -1,5 +1,6 @@
 #include "cli/archive/reading.h"
 
+#include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
 
@@ -32,10 +33,28 @@ archive::Points read_and_check(const Path& directory) {
   return points;
 }
 
+BackupSource piped_backup(const Path& path) {
+  const auto input = std::make_shared<InputFile>(path);
+  BackupSource source(input->name());
+  source.pipe = [input, block = std::make_shared<Bytes>()](std::span<char> into) {
+    size_t given = 0;
+    while (given < into.size() && !(block->empty() && (*block = input->next_block()).empty())) {
+      const size_t size = block->copy(into.data() + given, into.size() - given);
+      block->remove_prefix(size);
+      given += size;
+    }
+    return given;
+  };
+  return source;
+}
+
 }  // namespace
 
+bool is_pipe(const Path& path) { return path == "-" || std::filesystem::is_other(path); }
+
 bool is_archive(const Path& path) {
-  return std::filesystem::is_directory(path) && archive::is_archive(system_environment().disk, path);
+  return !is_pipe(path) && std::filesystem::is_directory(path) &&
+         archive::is_archive(system_environment().disk, path);
 }
 
 archive::When parse_when(const std::string& text) { return archive::When::parse(text, kStartMs); }
@@ -43,6 +62,7 @@ archive::When parse_when(const std::string& text) { return archive::When::parse(
 BackupSource choose_backup(const Path& path, const std::optional<std::string>& at) {
   if (!is_archive(path)) {
     if (at) fail(Code::kInvalid, "--at is for an archive, and {} is not one", path.string());
+    if (is_pipe(path)) return piped_backup(path);
     if (std::filesystem::is_directory(path))
       fail(Code::kInvalid, "{} is neither a backup nor an archive", path.string());
     return path;

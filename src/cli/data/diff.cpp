@@ -58,9 +58,7 @@ class Diff {
 
  private:
   BackupFile open(const BackupSource& source) {
-    BackupFile backup(
-        environment_.disk, source, system_spare_threads(),
-        [this](uint64_t done, uint64_t total) { progress_.update(done, static_cast<double>(done) / total); });
+    BackupFile backup(environment_.disk, source, system_spare_threads(), reporting_to(progress_));
     if (const std::string own = to_hex(bytes_of(database_id_of(backup.key()))); own != database_) {
       fail(Code::kInvalid, "{} is of database {}, and the node of database {}", command_.backup.string(), own,
            database_);

@@ -14,12 +14,15 @@
 namespace tidemark::cli {
 namespace {
 
+bool is_backup(const Path& path) { return is_pipe(path) || std::filesystem::is_regular_file(path); }
+
 DirectoryReport verify(const Local& local) {
   const Environment environment = system_environment();
   Progress progress("Verifying");
-  if (!std::filesystem::is_regular_file(local.directory))
+  if (!is_backup(local.directory))
     return verify_directory(environment, replica_options(local), reporting_to(progress));
-  return BackupFile(environment.disk, local.directory, system_spare_threads(), reporting_to(progress))
+  return BackupFile(environment.disk, choose_backup(local.directory, {}), system_spare_threads(),
+                    reporting_to(progress))
       .verify();
 }
 
@@ -71,7 +74,7 @@ void run_verify(const Local& local) {
          "{} is damaged. Start the node to have it repaired from the fleet, or restore a backup",
          local.directory.string());
   }
-  if (std::filesystem::is_directory(local.directory)) require_nothing_lost(replica_options(local), report);
+  if (!is_backup(local.directory)) require_nothing_lost(replica_options(local), report);
   if (!report.key_problem.empty())
     fail(Code::kCorrupt, "the data in {} is sound, but {} is not", local.directory.string(), kKeyFile);
   fmt::print("{} is {}sound: version {}, {} keys, {} of keys and values, {} pages, root hash {}\n",

@@ -21,10 +21,15 @@ void finish(Store& store, const Target& target, HeldRoom* room) try {
 
 }  // namespace
 
-BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads threads, RestoreProgress progress)
+BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads threads, RestoreProgress progress,
+                       std::unique_ptr<File> copy)
     : threads_(threads), progress_(std::move(progress)) {
   // All are opened first, since an archive's writer may drop them meanwhile.
-  size_ = files_.emplace_back(disk, source.backup, BodyFileKind::kBackup).size();
+  if (source.pipe) {
+    files_.emplace_back(std::make_unique<PipedFile>(source.pipe, std::move(copy)), source.backup);
+  } else {
+    size_ = files_.emplace_back(disk, source.backup, BodyFileKind::kBackup).size();
+  }
   for (const Path& path : source.deltas) {
     SignedFile delta(disk, path, BodyFileKind::kDelta);
     if (delta.header().key != key() || delta.header().offer.base != position().point())
@@ -34,12 +39,14 @@ BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads thre
   uint64_t checked = 0;
   for (SignedFile& file : files_) {
     if (!file.revocations().empty()) revocations_.merge(file.revocations(), files_.back().signers());
-    const uint64_t pages = file.check([&](uint64_t read) { report((checked + read) / kCheckShare); });
+    const auto on_read = [&](uint64_t read) { report(size_ == 0 ? read : (checked + read) / kCheckShare); };
+    const uint64_t pages = is_checked() ? file.check(on_read) : 0;
     file.add_slices_to(slices_);
     if (!file.revocations().empty()) lists_in_doubt_ = file.lists_in_doubt();
     if (checked > 0) delta_pages_ += pages;
     checked += file.size();
   }
+  size_ = checked;
   revocations_.merge(source.revocations.encode(), files_.back().signers());
   slices_.merge(source.slices);
 }
@@ -108,7 +115,9 @@ std::optional<Ref> BackupFile::stage_beside(Staging& staging) {
 }
 
 SignedFile::BytesRead BackupFile::reporting_after(uint64_t passed) const {
-  return [this, passed](uint64_t read) { report(passed + read + (size_ - passed - read) / kCheckShare); };
+  return [this, passed](uint64_t read) {
+    report(passed + read + (size_ - std::min(size_, passed + read)) / kCheckShare);
+  };
 }
 
 void BackupFile::report(uint64_t bytes_done) const {

@@ -13,13 +13,17 @@ class StoredSize;
 class BackupFile {
  public:
   // Checks the signatures and reads each whole file once, so that a bad one is found before anything changes.
-  BackupFile(Disk& disk, const BackupSource& source, SpareThreads threads, RestoreProgress progress);
+  // A pipe is read into `copy` for that. Without one, the first call that reads the pages does the checking,
+  // and there may be no second.
+  BackupFile(Disk& disk, const BackupSource& source, SpareThreads threads, RestoreProgress progress,
+             std::unique_ptr<File> copy = {});
 
   [[nodiscard]] const PublicKey& key() const { return files_.back().header().key; }
   [[nodiscard]] const Position& position() const { return files_.back().target(); }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
   [[nodiscard]] const SliceCatalog& slices() const { return slices_; }
   [[nodiscard]] bool lists_in_doubt() const { return lists_in_doubt_; }
+  [[nodiscard]] bool is_checked() const { return !files_.front().can_be_read_only_once(); }
   // Only without deltas. Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root
   // hash, by when `on_record` has seen every record, in key order.
   DirectoryReport verify(const Visitor& on_record = {});
@@ -39,7 +43,7 @@ class BackupFile {
   void report(uint64_t bytes_done) const;
 
   std::vector<SignedFile> files_;
-  uint64_t size_ = 0;
+  uint64_t size_ = 0;  // 0 if it is not known
   uint64_t measured_bytes_ = 0;
   uint64_t delta_pages_ = 0;
   SpareThreads threads_;

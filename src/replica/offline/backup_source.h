@@ -3,6 +3,7 @@
 #include <concepts>
 
 #include "history/slice_catalog.h"
+#include "transfer/body_file.h"
 
 namespace tidemark {
 
@@ -11,6 +12,7 @@ struct BackupSource {
   BackupSource(const std::convertible_to<Path> auto& file) : backup(file) {}
 
   Path backup;
+  ByteSource pipe;  // if it comes down one; `backup` is then only its name
   std::vector<Path> deltas;
   Revocations revocations;  // besides those in the files
   SliceCatalog slices;      // likewise

@@ -424,6 +424,20 @@ Restored restore_in_place(Environment environment, const ReplicaOptions& options
   return stopped.tell_witness(key, from);
 }
 
+// Pages without their headers may yet be put right.
+bool has_data(Disk& disk, const Path& directory) {
+  return store_exists(disk, directory) || disk.exists(directory / kDataFile);
+}
+
+// Replacing data takes several passes over a backup: to measure it, and to save what it leaves out.
+std::unique_ptr<File> file_for_a_pipe(Disk& disk, const Path& directory) {
+  if (!has_data(disk, directory)) return nullptr;
+  // So that it is refused before it has filled a running node's disk.
+  if (store_exists(disk, directory) && disk.exists(directory / kDataFile)) lock_store(disk, directory);
+  remove_replacement(disk, directory);
+  return open_nameless(disk, directory / "copy-of-the-pipe");
+}
+
 // Filling would give those commits up, which takes --force.
 Restored keep_data_beyond(const BackupFile& backup, StoppedNode& stopped, const PrimaryKey& key,
                           const RestoreChecks& checks) {
@@ -459,11 +473,11 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
                                        stopped.standing().whole_from()));
   const Approval approval = key ? checks.approve(stopped.plan(position)) : Approval();
   if (key) label = stopped.go_on_from(label, approval, checks.abandon);
-  // Pages without their headers may yet be put right.
-  const bool has_data = stopped.has_store() || environment.disk.exists(options.directory / kDataFile);
   remove_replacement(environment.disk, options.directory);
-  const bool beside =
-      has_data && !may_erase_first(environment.disk, options.directory, backup.verify_and_measure());
+  // One that may yet prove bad must leave nothing behind.
+  const bool beside = !backup.is_checked() ||
+                      (has_data(environment.disk, options.directory) &&
+                       !may_erase_first(environment.disk, options.directory, backup.verify_and_measure()));
   if (!key) stopped.save_what_is_left_out(backup, checks.abandon);
   if (beside) stopped.build_beside(backup, label);
   if (key) stopped.save_revocations(approval, label, *key);
@@ -482,7 +496,8 @@ Restored restore_directory(Environment environment, const ReplicaOptions& option
                            const std::optional<BackupSource>& backup, const RestoreProgress& progress,
                            const RestoreChecks& checks) {
   if (!backup) return restore_in_place(environment, options, progress, checks);
-  BackupFile file(environment.disk, *backup, options.store.spare_threads, progress);
+  BackupFile file(environment.disk, *backup, options.store.spare_threads, progress,
+                  backup->pipe ? file_for_a_pipe(environment.disk, options.directory) : nullptr);
   return restore_from(environment, options, file, checks);
 }
 

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kUnpackedAhead = 4;
 
+Bytes called(BodyFileKind kind) { return kind == BodyFileKind::kBackup ? "backup" : "delta file"; }
+
 class UnpackingChunk {
  public:
   UnpackingChunk(std::string packed, const SpareThreads& threads)
@@ -29,12 +31,24 @@ class UnpackingChunk {
 }  // namespace
 
 SignedFile::SignedFile(Disk& disk, Path path, BodyFileKind kind) : path_(std::move(path)), kind_(kind) {
-  const Bytes what = kind == BodyFileKind::kBackup ? "backup" : "delta file";
-  if (!disk.exists(path_)) fail(Code::kInvalid, "the {} {} is missing", what, path_.string());
+  if (!disk.exists(path_)) fail(Code::kInvalid, "the {} {} is missing", called(kind_), path_.string());
   file_ = disk.open(path_, Open::kRead);
   size_ = file_->size();
+  read_header();
+}
+
+SignedFile::SignedFile(std::unique_ptr<PipedFile> pipe, Path name)
+    : path_(std::move(name)), kind_(BodyFileKind::kBackup), pipe_(std::move(pipe)) {
+  read_header();
+}
+
+BodyFileReader SignedFile::read_from_start() const {
+  return {pipe_ ? pipe_->from_start() : source_from(*file_), kind_};
+}
+
+void SignedFile::read_header() {
   try {
-    const BodyFileReader reader(source_from(*file_), kind_);
+    const BodyFileReader reader = read_from_start();
     ByteReader fields(reader.header());
     header_ = BodyHeader::decode(fields);
     lists_ = FileLists::decode(fields.rest());
@@ -42,11 +56,12 @@ SignedFile::SignedFile(Disk& disk, Path path, BodyFileKind kind) : path_(std::mo
     blame(error);
   }
   if (!target().authentic(signers()))
-    fail(Code::kCorrupt, "the header of the {} {} is not signed by its database", what, path_.string());
+    fail(Code::kCorrupt, "the header of the {} {} is not signed by its database", called(kind_),
+         path_.string());
 }
 
 BodyFileReader SignedFile::past_slices(SliceCatalog* into) const {
-  BodyFileReader reader(source_from(*file_), kind_);
+  BodyFileReader reader = read_from_start();
   for (uint64_t left = lists_.slices; left > 0; --left) {
     const auto definition = reader.next();
     if (!definition) fail(Code::kCorrupt, "it ends before its slices do");
@@ -63,14 +78,15 @@ void SignedFile::add_slices_to(SliceCatalog& catalog) const try {
 
 uint64_t SignedFile::check(const BytesRead& progress) try {
   // The system's cache has a sound copy of a file that was just written, whatever the disk kept.
-  file_->drop_cached_copy();
+  if (file_) file_->drop_cached_copy();
   BodyFileReader reader = past_slices();
   uint64_t pages = 0;
   while (const auto packed = reader.next()) {
     pages += describe_chunk(*packed).pages;
     progress(reader.bytes_read());
   }
-  if (reader.bytes_read() < size_) reader.trailer();  // an archive's note, or commit IDs from 0.3.0
+  reader.check_trailer();  // an archive's note, or commit IDs from 0.3.0
+  if (pipe_) size_ = pipe_->bytes_read();
   return pages;
 } catch (const Error& error) {
   blame(error);
@@ -87,6 +103,7 @@ uint64_t SignedFile::unpacked_bytes() const try {
 
 Ref SignedFile::rebuild(Draft& draft, SpareThreads unpackers, SpareThreads builders,
                         const BytesRead& progress) try {
+  if (pipe_) pipe_->begin_last_pass();
   BodyFileReader reader = past_slices();
   Rebuilder rebuilder(draft);
   std::deque<UnpackingChunk> unpacking;
@@ -101,6 +118,7 @@ Ref SignedFile::rebuild(Draft& draft, SpareThreads unpackers, SpareThreads build
     unpacking.pop_front();
     progress(reader.bytes_read());
   }
+  reader.check_trailer();
   if (!rebuilder.done()) fail(Code::kCorrupt, "it ends before its root");
   require_signed_root(rebuilder.root(), target().header);
   return rebuilder.root();

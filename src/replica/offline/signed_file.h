@@ -1,10 +1,11 @@
-// One backup or delta file on a disk. Every error names it.
+// One backup or delta file on a disk, or a backup in a pipe. Every error names it.
 #pragma once
 
 #include "history/slice_catalog.h"
 #include "io/spare_threads.h"
 #include "replica/body_header.h"
 #include "replica/file_lists.h"
+#include "replica/offline/piped_file.h"
 #include "store/draft.h"
 #include "transfer/body_file.h"
 
@@ -16,9 +17,14 @@ class SignedFile {
 
   // Reads the header, and checks its signature.
   SignedFile(Disk& disk, Path path, BodyFileKind kind);
+  SignedFile(std::unique_ptr<PipedFile> pipe, Path name);
 
   [[nodiscard]] const Path& path() const { return path_; }
+  // Not of a pipe.
   [[nodiscard]] File& file() const { return *file_; }
+  // Such a one has no size, and takes one rebuild() and no check().
+  [[nodiscard]] bool can_be_read_only_once() const { return pipe_ && !pipe_->has_copy(); }
+  // A pipe's is known after check().
   [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] const BodyHeader& header() const { return header_; }
   [[nodiscard]] KeyRing signers() const { return KeyRing(header_.key); }
@@ -40,6 +46,9 @@ class SignedFile {
   Ref rebuild(Draft& draft, SpareThreads unpackers, SpareThreads builders, const BytesRead& progress);
 
  private:
+  void read_header();
+  // Every pass begins here.
+  [[nodiscard]] BodyFileReader read_from_start() const;
   // It stands at the first chunk.
   BodyFileReader past_slices(SliceCatalog* into = nullptr) const;
   [[noreturn]] void blame(const Error& error) const;
@@ -47,6 +56,7 @@ class SignedFile {
   Path path_;
   BodyFileKind kind_;
   std::unique_ptr<File> file_;
+  std::unique_ptr<PipedFile> pipe_;  // in place of the file
   uint64_t size_ = 0;
   BodyHeader header_;
   FileLists lists_;
