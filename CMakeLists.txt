@@ -15,7 +15,10 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
-find_program(CMAKE_CXX_COMPILER_LAUNCHER ccache)
+find_program(CCACHE ccache)
+if(CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+endif()
 
 option(TIDEMARK_TESTS "Build the tests" OFF)
 set(TIDEMARK_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
@@ -24,11 +27,12 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -include ${PRO
 if(TIDEMARK_SANITIZE)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1")
   add_compile_options(-fsanitize=${TIDEMARK_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
-  # Instrumentation sets the first off falsely, and the second is about Asio's fences.
-  add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-tsan>")
+  # It is about Asio's fences.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${TIDEMARK_SANITIZE})
 endif()
 
+include(cmake/batches.cmake)
 include(cmake/layers.cmake)
 find_package(Threads REQUIRED)
 find_package(OpenSSL 3 REQUIRED)

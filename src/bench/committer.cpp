@@ -13,7 +13,7 @@ constexpr size_t kBurstBytes = size_t{256} << 10;
 // Little enough for the sockets' buffers, so that no write to a frozen primary blocks.
 constexpr size_t kFollowingWindowBytes = size_t{256} << 10;
 constexpr double kLongestWait = 0.005;
-constexpr double kPatience = 120;
+constexpr double kCommitPatience = 120;
 
 }  // namespace
 
@@ -74,7 +74,7 @@ bool Committer::running() const {
 }
 
 void Committer::await_those_due() const {
-  await(kPatience, [this, present = now()] { return answered_due_ >= present || !running(); }, 1e-3);
+  await(kCommitPatience, [this, present = now()] { return answered_due_ >= present || !running(); }, 1e-3);
 }
 
 uint64_t Committer::run(double per_second, uint64_t commits) {
@@ -121,8 +121,8 @@ void Committer::exchange(double wait_limit) {
     if (!resend_) throw;
     reconnect(error);
   }
-  if (now() > last_progress_ + kPatience) {
-    fail(Code::kTimeout, "{} has acknowledged no commit for {} s", primary_.name, kPatience);
+  if (now() > last_progress_ + kCommitPatience) {
+    fail(Code::kTimeout, "{} has acknowledged no commit for {} s", primary_.name, kCommitPatience);
   }
 }
 
@@ -142,7 +142,7 @@ void Committer::receive_acknowledgement() {
 }
 
 void Committer::reconnect(const Error& cause) {
-  const bool connected = await(kPatience, [&] {
+  const bool connected = await(kCommitPatience, [&] {
     try {
       if (finder_ != nullptr) primary_ = finder_->endpoint();
       client_ = primary_.connect();

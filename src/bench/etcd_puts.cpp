@@ -18,7 +18,7 @@ using namespace std::string_view_literals;
 constexpr unsigned kClientsPerConnection = 32;
 constexpr size_t kFrameHeadBytes = 9;
 constexpr uint64_t kKeys = 100'000;
-constexpr std::chrono::seconds kPatience{60};
+constexpr std::chrono::seconds kEtcdPatience{60};
 
 enum FrameType : uint8_t {
   kData = 0,
@@ -43,9 +43,9 @@ uint32_t number_in(Bytes bytes) {
   return number;
 }
 
-class Connection {
+class EtcdConnection {
  public:
-  Connection(const std::string& address, uint64_t seed) : socket_(address, {}), random_{seed} {
+  EtcdConnection(const std::string& address, uint64_t seed) : socket_(address, {}), random_{seed} {
     queue(kSettings, 0, 0, "");
     queue(kWindow, 0, 0, big_endian(1U << 30, 4));
   }
@@ -87,7 +87,7 @@ class Connection {
 
   void exchange() {
     if (!output_.empty()) output_.erase(0, socket_.write_some(output_));
-    if (!socket_.wait(!output_.empty(), kPatience)) fail(Code::kTimeout, "etcd does not answer");
+    if (!socket_.wait(!output_.empty(), kEtcdPatience)) fail(Code::kTimeout, "etcd does not answer");
     std::array<char, 16'384> block{};
     input_.append(block.data(), socket_.read_some(block));
   }
@@ -129,7 +129,7 @@ Histogram run_etcd_puts(const std::string& address, const CrowdPlan& plan) {
   std::vector<std::future<Histogram>> threads;
   for (unsigned first = 0; first < plan.clients; first += kClientsPerConnection) {
     threads.push_back(std::async(std::launch::async, [&, first] {
-      return Connection(address, first)
+      return EtcdConnection(address, first)
           .run(std::min(kClientsPerConnection, plan.clients - first), measure_from,
                measure_from + plan.seconds);
     }));

@@ -19,8 +19,9 @@ using asio::use_awaitable;
 constexpr double kSegmentSeconds = 0.002;  // traffic moves in pieces of about this long
 constexpr size_t kPacketBytes = 1448;
 constexpr size_t kLargestSegment = size_t{256} << 10;
-constexpr size_t kWindowBytes = size_t{4} << 20;  // under way on one connection, as Linux allows by default
-constexpr int kSocketBufferBytes = 128 << 10;     // so that the kernel adds no queue of its own
+constexpr size_t kStreamWindowBytes = size_t{4}
+                                      << 20;   // under way on one connection, as Linux allows by default
+constexpr int kSocketBufferBytes = 128 << 10;  // so that the kernel adds no queue of its own
 
 asio::thread_pool& threads() {
   static asio::thread_pool pool(4);
@@ -221,7 +222,7 @@ class Relay : public std::enable_shared_from_this<Relay> {
     std::string buffer;
     for (boost::system::error_code ended; !ended;) {
       const double excess = pipe.bottleneck.busy_until - now() - shape_.queue_ms / 1e3;
-      if (pipe.from.is_open() && (excess > 0 || pipe.bytes >= kWindowBytes)) {
+      if (pipe.from.is_open() && (excess > 0 || pipe.bytes >= kStreamWindowBytes)) {
         co_await pause(pipe.room, excess > 0 ? excess + kSegmentSeconds : 1);
         continue;
       }
@@ -250,7 +251,7 @@ class Relay : public std::enable_shared_from_this<Relay> {
         co_await asio::async_write(pipe.to, asio::buffer(bytes), use_awaitable);
         pipe.bottleneck.delivered += bytes.size();
       }
-      if (pipe.bytes >= kWindowBytes) pipe.room.cancel();
+      if (pipe.bytes >= kStreamWindowBytes) pipe.room.cancel();
       pipe.bytes -= bytes.size();
       pipe.segments.pop_front();
     }

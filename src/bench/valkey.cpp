@@ -8,7 +8,7 @@ namespace {
 
 using workload::Action;
 
-constexpr double kPatience = 60;
+constexpr double kValkeyPatience = 60;
 
 std::vector<std::string> command_for(const std::string& address, const std::filesystem::path& directory,
                                      unsigned threads) {
@@ -51,7 +51,7 @@ Valkey::Valkey(const Options& options, const std::filesystem::path& directory)
       process_(command_for(endpoint_.address, directory, options.valkey_threads), directory / "valkey.log"),
       workload_(workload::make(options.workload, options.trace)) {
   std::optional<Client> client;
-  await(kPatience, [&] {
+  await(kValkeyPatience, [&] {
     try {
       client = endpoint_.connect();
     } catch (const Error&) {

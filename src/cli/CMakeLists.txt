@@ -17,3 +17,5 @@ target_compile_definitions(tidemark PRIVATE TIDEMARK_VERSION="${PROJECT_VERSION}
 target_link_libraries(tidemark PRIVATE
   tidemark_client tidemark_etcd tidemark_server tidemark_text tidemark_net tidemark_node spdlog::spdlog
   tidemark_archive tidemark_local_store tidemark_records CLI11::CLI11 Boost::headers)
+# g++ warns if it inlines this file's operator delete.
+set_source_files_properties(large_allocations.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -8,7 +8,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDECOPY"};
+constexpr Envelope kCopyCountEnvelope{"TIDECOPY"};
 
 std::string name(std::string_view hash, FarCount::Of of = FarCount::Of::kCopies) {
   constexpr std::array kEndings{"copies", "vacant", "version"};
@@ -51,7 +51,7 @@ uint64_t read_highest(Disk& disk, const std::set<Path>& places) {
   uint64_t count = 0;
   for (const Path& place : places) {
     try {
-      if (const auto content = read_wrapped(disk, place, kEnvelope))
+      if (const auto content = read_wrapped(disk, place, kCopyCountEnvelope))
         count = std::max(count, ByteReader(*content).fixed<uint64_t>());
     } catch (const Error& error) {
       fail(error.code(),
@@ -69,7 +69,7 @@ std::optional<Error> write_each(Disk& disk, const std::set<Path>& places, uint64
   bool written = false;
   for (const Path& place : places) {
     try {
-      replace_file(disk, place, kEnvelope.wrap(bytes_of(count)));
+      replace_file(disk, place, kCopyCountEnvelope.wrap(bytes_of(count)));
       written = true;
       // A chown of the node's directories does not reach it.
       disk.let_all_read(place);

@@ -3,11 +3,11 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDEPATH"};
+constexpr Envelope kLastPathEnvelope{"TIDEPATH"};
 constexpr std::string_view kFile = "path";
 
 bool is_noted(Disk& disk, const Path& directory, const std::string& path) try {
-  return read_wrapped(disk, directory / kFile, kEnvelope) == path;
+  return read_wrapped(disk, directory / kFile, kLastPathEnvelope) == path;
 } catch (const Error&) {
   return false;  // writing it again does no harm
 }
@@ -15,7 +15,7 @@ bool is_noted(Disk& disk, const Path& directory, const std::string& path) try {
 }  // namespace
 
 std::optional<Path> former_path(Disk& disk, const Path& directory) try {
-  const auto noted = read_wrapped(disk, directory / kFile, kEnvelope);
+  const auto noted = read_wrapped(disk, directory / kFile, kLastPathEnvelope);
   if (!noted || *noted == disk.canonical(directory).string()) return std::nullopt;
   return *noted;
 } catch (const Error& error) {
@@ -31,7 +31,7 @@ bool left_behind(Disk& disk, const Path& former, const Path& directory) {
 
 void note_path(Disk& disk, const Path& directory) {
   const std::string path = disk.canonical(directory).string();
-  if (!is_noted(disk, directory, path)) replace_file(disk, directory / kFile, kEnvelope.wrap(path));
+  if (!is_noted(disk, directory, path)) replace_file(disk, directory / kFile, kLastPathEnvelope.wrap(path));
 }
 
 }  // namespace tidemark

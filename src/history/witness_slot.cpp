@@ -3,7 +3,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDEWITN", 3, 1};
+constexpr Envelope kSlotEnvelope{"TIDEWITN", 3, 1};
 constexpr uint32_t kFirstFormatWithCanary = 3;
 
 // Where 0.3.0 kept what only its promotions needed.
@@ -48,13 +48,14 @@ std::string WitnessSlot::encode() const {
   put(canary.identity, closed, count_owed, record.entries_end);
   put(record.fenced_by_epoch, record.secret, record.epoch_key, record.whole_from);
   put(tally_file.stamp, tally_file.identity);
-  TIDEMARK_CHECK(out.size() <= kBytes - kEnvelope.overhead());
-  out.resize(kBytes - kEnvelope.overhead());
-  return kEnvelope.wrap(out);
+  TIDEMARK_CHECK(out.size() <= kBytes - kSlotEnvelope.overhead());
+  out.resize(kBytes - kSlotEnvelope.overhead());
+  return kSlotEnvelope.wrap(out);
 }
 
 std::optional<WitnessSlot> WitnessSlot::decode(Bytes bytes, const Path& file) {
-  const auto opened = kEnvelope.open(bytes.substr(0, kBytes), fmt::format("the witness {}", file.string()));
+  const auto opened =
+      kSlotEnvelope.open(bytes.substr(0, kBytes), fmt::format("the witness {}", file.string()));
   if (!opened) return std::nullopt;
   ByteReader reader(opened->content);
   const auto get_one = [&]<class T>(T& field) {

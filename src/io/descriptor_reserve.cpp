@@ -19,13 +19,13 @@ constexpr std::chrono::seconds kShortageLasts{3};
 
 std::atomic<std::chrono::steady_clock::time_point> shortage_ends;
 
-struct Reserve {
-  std::mutex& mutex = process_mutex<Reserve>();
+struct SpareDescriptors {
+  std::mutex& mutex = process_mutex<SpareDescriptors>();
   std::vector<Descriptor> spare;
 };
 
-Reserve& reserve() {
-  static auto& instance = *new Reserve;
+SpareDescriptors& reserve() {
+  static auto& instance = *new SpareDescriptors;
   return instance;
 }
 

@@ -28,7 +28,7 @@ constexpr int kOnlyToCompare = 0x200;
 constexpr int kOverlayHandle = 0xf8;
 constexpr size_t kOverlayHeaderBytes = 24;
 
-[[noreturn]] void fail_to(std::string_view action, const Path& path) {
+[[noreturn]] void fail_with_errno(std::string_view action, const Path& path) {
   fail(Code::kIo, "cannot {} {}: {}", action, path.string(), std::generic_category().message(errno));
 }
 
@@ -63,7 +63,7 @@ std::optional<std::multimap<FileTally, std::string>> tallies(int descriptor, con
     size = ::flistxattr(descriptor, names.data(), names.size());
   }
   if (size < 0 && is_not_offered()) return std::nullopt;
-  if (size < 0) fail_to("list the attributes of", path);
+  if (size < 0) fail_with_errno("list the attributes of", path);
   std::multimap<FileTally, std::string> found;
   for (const auto each : std::views::split(Bytes(names.data(), size), '\0')) {
     const Bytes name(each);
@@ -85,7 +85,7 @@ bool raise_tally(int descriptor, const Path& path, const FileTally& tally) {
   if (!earlier) return false;
   if (::fsetxattr(descriptor, tally_name(tally).c_str(), "", 0, 0) != 0) {
     if (is_not_offered() || errno == ENOSPC || errno == EDQUOT) return false;
-    fail_to("set an attribute of", path);
+    fail_with_errno("set an attribute of", path);
   }
   // One that stays does no harm, and goes the next time.
   for (const auto& [each, name] : *earlier) {
@@ -110,7 +110,7 @@ uint64_t identity_of(const Path& path) {
   if (!ask(kOnlyToCompare) && (errno != EINVAL || !ask(0))) {
     // A file system that cannot make one says that the room for it is too small.
     if (is_not_offered() || errno == EOVERFLOW) return 0;
-    fail_to("identify", path);
+    fail_with_errno("identify", path);
   }
   Bytes bytes(buffer.data() + sizeof(file_handle), handle->handle_bytes);
   if (handle->handle_type == kOverlayHandle) bytes.remove_prefix(std::min(kOverlayHeaderBytes, bytes.size()));

@@ -4,7 +4,7 @@ namespace tidemark {
 namespace {
 
 // On a shorter way BBR recovers in no time.
-constexpr Duration kLeastRoundTrip = std::chrono::milliseconds(20);
+constexpr Duration kLeastWatchedRoundTrip = std::chrono::milliseconds(20);
 constexpr int kRoundTripsOfWaiting = 2;
 // With more in flight, it is carrying a body at speed.
 constexpr size_t kFewPackets = 128;
@@ -25,7 +25,8 @@ bool BbrWatch::needs_restart(const TcpReading& reading, Instant now) {
   }
   if (!waiting_since_) waiting_since_ = now;
   const bool link_is_full = reading.round_trip > reading.least_round_trip * 5 / 4;
-  if (restarted_ || now < next_restart_ || link_is_full || reading.least_round_trip < kLeastRoundTrip ||
+  if (restarted_ || now < next_restart_ || link_is_full ||
+      reading.least_round_trip < kLeastWatchedRoundTrip ||
       now - *waiting_since_ < kRoundTripsOfWaiting * reading.round_trip)
     return false;
   next_restart_ = now + kLeastPause;

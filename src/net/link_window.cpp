@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kShortestInterval = std::chrono::milliseconds(1);
 constexpr Duration kLongestInterval = std::chrono::milliseconds(10);
-constexpr size_t kLeastPackets = 4;
+constexpr size_t kLeastWindowPackets = 4;
 constexpr size_t kFirstPackets = 64;
 // About 3 Mbit/s, since each doubling takes long on a satellite link.
 constexpr double kFirstRate = 250;
@@ -47,7 +47,7 @@ size_t LinkWindow::room(size_t in_flight) const {
 void LinkWindow::take(const Progress& progress, Instant now) {
   const auto window = static_cast<double>(packets_);
   const double round_trips = to_seconds(now - deliveries_.back().first) / to_seconds(round_trip_);
-  credit_ = std::min(credit_ + 1.25 * window * round_trips, window / 16 + kLeastPackets);
+  credit_ = std::min(credit_ + 1.25 * window * round_trips, window / 16 + kLeastWindowPackets);
   Progress& sum = round_.progress;
   sum.add(progress);
   if (sum.least_round_trip) {
@@ -91,7 +91,7 @@ bool LinkWindow::shows_full(Duration length) const {
   const bool rose = round_.best_rate > best(&Round::best_rate) * 5 / 4;
   if (progress.resent > 1 + progress.delivered / (rose ? 3 : 7)) return true;
   return !rose && progress.least_round_trip > round_trip_ * 17 / 16 + interval() &&
-         progress.delivered + kLeastPackets >= 0.9 * best(&Round::mean_rate) * to_seconds(length);
+         progress.delivered + kLeastWindowPackets >= 0.9 * best(&Round::mean_rate) * to_seconds(length);
 }
 
 void LinkWindow::end_round(Duration length) {
@@ -107,14 +107,14 @@ void LinkWindow::end_round(Duration length) {
   packets_ = calm_rounds_ == 0 ? fitting : std::max(packets_, fitting);
   // A queue that never went would in time be taken for the route.
   if (++rounds_ended_ % kRoundsBetweenDrains == 0 && full())
-    packets_ = std::max(packets_ * 3 / 4, kLeastPackets);
+    packets_ = std::max(packets_ * 3 / 4, kLeastWindowPackets);
 }
 
 // An eighth more than that rate needs, and another eighth for each round in which the link had room. The rate
 // lags by a round trip, so it takes three times as much to double in each.
 size_t LinkWindow::packets_for(double rate) const {
   const double gain = std::min(3.0, static_cast<double>(9 + calm_rounds_) / 8);
-  return std::max(static_cast<size_t>(std::ceil(gain * rate * to_seconds(round_trip_))), kLeastPackets);
+  return std::max(static_cast<size_t>(std::ceil(gain * rate * to_seconds(round_trip_))), kLeastWindowPackets);
 }
 
 }  // namespace tidemark

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kLateTimer = std::chrono::milliseconds(15);
 constexpr double kWideRate = 50'000;
 constexpr double kLeastRate = 1000;
-constexpr double kFirstPackets = 7;  // in a round trip
+constexpr double kFirstPacedPackets = 7;  // in a round trip
 constexpr double kLeastWindow = 10;
 constexpr double kPacketsPerSample = 4;
 constexpr size_t kPacketsInAQueue = 3;
@@ -32,7 +32,7 @@ NarrowPace::NarrowPace(Duration round_trip, Duration least_round_trip, size_t pa
       growth_(kGrowthAfterQueue),
       round_{.start = now} {
   if (round_trip >= kLongRoundTrip)
-    rate_ = std::max(kLeastRate, kFirstPackets * packet_bytes_ / to_seconds(round_trip));
+    rate_ = std::max(kLeastRate, kFirstPacedPackets * packet_bytes_ / to_seconds(round_trip));
 }
 
 Duration NarrowPace::time_for(double bytes, double rate) const {

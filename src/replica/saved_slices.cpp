@@ -9,7 +9,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDESLIC"};
+constexpr Envelope kSlicesEnvelope{"TIDESLIC"};
 
 std::string name_of(SliceId id) { return fmt::format("{:016x}", id); }
 
@@ -34,7 +34,7 @@ SavedSlices::Found SavedSlices::read() const {
   const auto take = [&](const Path& file) -> std::optional<std::string> {
     try {
       if (!disk_.exists(file)) return std::nullopt;
-      auto content = read_wrapped(disk_, file, kEnvelope);
+      auto content = read_wrapped(disk_, file, kSlicesEnvelope);
       if (!content) fail(Code::kCorrupt, "it is damaged");
       found.catalog.take(*content, keys_);
       return content;
@@ -60,7 +60,7 @@ void SavedSlices::write(const Changes& changes) const {
     disk_.make_directory(folder);
     for (const auto& [id, definition] : changes) {
       if (definition) {
-        replace_file(disk_, folder / name_of(id), kEnvelope.wrap(definition->encode()));
+        replace_file(disk_, folder / name_of(id), kSlicesEnvelope.wrap(definition->encode()));
       } else {
         // If a crash brings it back, its revocation still holds.
         disk_.remove(folder / name_of(id));

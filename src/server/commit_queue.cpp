@@ -15,7 +15,7 @@ constexpr size_t kBytesPerBatch = 768;
 constexpr size_t kBytesPerOperation = 32;
 constexpr size_t kManyOperations = 1000;
 // Enough to keep the log busy while it syncs; more would only make everyone's commits queue for longer.
-constexpr size_t kOutstandingBytes = 16 * kMiB;
+constexpr size_t kOutstandingCommitBytes = 16 * kMiB;
 // Commits that average no more than this count in full until their results, which saves a wake-up.
 constexpr size_t kSmallCommitBytes = kKiB;
 // A node that has answered none of a batch for this long is not merely busy.
@@ -39,7 +39,8 @@ void CommitQueue::abandon(CommitLine& line) {
 }
 
 bool CommitQueue::crowded() const {
-  return bytes_ + context_.outstanding_commit_bytes.load(std::memory_order_relaxed) >= kOutstandingBytes ||
+  return bytes_ + context_.outstanding_commit_bytes.load(std::memory_order_relaxed) >=
+             kOutstandingCommitBytes ||
          context_.budget.spent();
 }
 

@@ -5,8 +5,6 @@
 namespace tidemark {
 namespace {
 
-using Kind = IdOutcome::Kind;
-
 // A record begins with this byte and a version, so its length is odd. One of format 1 has only FirstEntries.
 constexpr uint8_t kFormat = 2;
 constexpr size_t kRecordHeadBytes = sizeof kFormat + sizeof(Version);
@@ -35,9 +33,10 @@ CommitResult refusal(Code code, fmt::format_string<Args...> format, Args&&... ar
 
 CommitResult answer_again(const IdOutcome& first, const Commit& commit) {
   // Release 0.2.0 saved a CRC.
-  const bool same = first.kind == Kind::kAnyOperations || first.operations == checksum_of(commit.encoded()) ||
+  const bool same = first.kind == IdOutcome::Kind::kAnyOperations ||
+                    first.operations == checksum_of(commit.encoded()) ||
                     first.operations == crc32c(commit.encoded());
-  if (first.kind != Kind::kConflict) {
+  if (first.kind != IdOutcome::Kind::kConflict) {
     if (same) return {.version = first.version};
     return refusal(
         Code::kIdReused,
@@ -116,7 +115,7 @@ size_t CommitIds::load(Bytes record) {
   if (record.size() % 2 == 0) {
     while (!reader.done()) {
       const auto entry = reader.fixed<FirstEntry>();
-      window_.add(entry.id, {Kind::kAnyOperations, entry.version});
+      window_.add(entry.id, {IdOutcome::Kind::kAnyOperations, entry.version});
     }
     return record.size() / sizeof(FirstEntry);
   }
@@ -139,7 +138,7 @@ CommitIds::Pending CommitIds::read(Bytes record, Version up_to) {
   if (record.size() % 2 == 0) {
     while (!reader.done()) {
       const auto entry = reader.fixed<FirstEntry>();
-      add(entry.id, {Kind::kAnyOperations, entry.version});
+      add(entry.id, {IdOutcome::Kind::kAnyOperations, entry.version});
     }
   } else {
     if (reader.fixed<uint8_t>() != kFormat) fail(Code::kInvalid, "the commit IDs have a newer format");

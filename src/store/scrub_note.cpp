@@ -3,13 +3,13 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDESCRB"};
+constexpr Envelope kScrubEnvelope{"TIDESCRB"};
 
 }  // namespace
 
 ScrubNote read_scrub_note(Disk& disk, const Path& directory) {
   try {
-    const std::string content = read_wrapped(disk, directory / kScrubFile, kEnvelope).value_or("");
+    const std::string content = read_wrapped(disk, directory / kScrubFile, kScrubEnvelope).value_or("");
     ByteReader reader(content);
     ScrubNote note{.resume_at = std::string(reader.sized())};
     while (!reader.done()) note.damaged.emplace_back(reader.sized());
@@ -25,7 +25,7 @@ void write_scrub_note(Disk& disk, const Path& directory, const ScrubNote& note) 
     std::string content;
     put_sized(content, note.resume_at);
     for (const std::string& key : note.damaged) put_sized(content, key);
-    content = kEnvelope.wrap(content);
+    content = kScrubEnvelope.wrap(content);
     const auto file = disk.open(directory / kScrubFile, Open::kCreate);
     file->write(0, content);
     file->truncate(content.size());

@@ -8,7 +8,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{.magic = "TIDESTAG", .format = 2, .oldest = 1};
+constexpr Envelope kStagedEnvelope{.magic = "TIDESTAG", .format = 2, .oldest = 1};
 
 // Durably, because the segments that the file lists are about to be reused.
 void remove_note(const StagedTree::Home& home) {
@@ -44,7 +44,7 @@ std::unique_ptr<StagedTree> StagedTree::resume(const Home& home, const SnapshotP
   } catch (const Error& error) {
     if (error.code() != Code::kIo) throw;
   }
-  if (const auto note = kEnvelope.open(file, home.path.native())) {
+  if (const auto note = kStagedEnvelope.open(file, home.path.native())) {
     ByteReader reader(note->content);
     if (reader.take(sizeof(Ref)) == bytes_of(base->root())) {
       auto tree = std::make_unique<StagedTree>(home, base, 0);
@@ -79,7 +79,7 @@ void StagedTree::write_note(Bytes progress) {
   write_dictionaries(content, home_.file.records().codec().dictionaries());
   content.append(progress);
   home_.health.attempt(Health::Writer::kPages,
-                       [&] { replace_file(home_.disk, home_.path, kEnvelope.wrap(content)); });
+                       [&] { replace_file(home_.disk, home_.path, kStagedEnvelope.wrap(content)); });
 }
 
 // Asked several times for each chunk, so it must not copy the table of segments as staged() does.

@@ -5,16 +5,16 @@
 namespace tidemark {
 namespace {
 
-struct Extent {
+struct BranchSize {
   size_t instructions = 0;  // after the opening; 0 if the page stays open
   size_t pages = 0;
 };
 
 // For each opening, in order.
-std::vector<Extent> measure(const ChunkParts& chunk, Geometry geometry) {
-  std::vector<Extent> extents;
-  std::vector<std::pair<size_t, Extent>> open;  // an index, and how much came before that opening
-  Extent passed;
+std::vector<BranchSize> measure(const ChunkParts& chunk, Geometry geometry) {
+  std::vector<BranchSize> extents;
+  std::vector<std::pair<size_t, BranchSize>> open;  // an index, and how much came before that opening
+  BranchSize passed;
   for (InstructionReader reader(chunk); !reader.done() && extents.size() <= kMaxChunkPages;) {
     const Instruction instruction = reader.next();
     ++passed.instructions;
@@ -40,14 +40,14 @@ std::vector<BranchList> find_branch_lists(const ChunkParts& chunk, const Rebuild
   std::vector<BranchList> branch_lists;
   size_t pages = most_pages;  // in the last branch list
   try {
-    const std::vector<Extent> extents = measure(chunk, geometry);
+    const std::vector<BranchSize> extents = measure(chunk, geometry);
     BoundsWalker walker(state, held_pages, 0);
     size_t openings = 0;
     for (InstructionReader reader(chunk); !reader.done() && openings < extents.size();) {
       const Instruction instruction = reader.next();
       walker.follow(instruction);
       if (!opens_page(instruction.op)) continue;
-      const Extent extent = extents[openings++];
+      const BranchSize extent = extents[openings++];
       if (extent.instructions == 0 || (extent.pages > most_pages && walker.level() > 0)) continue;
 
       const InstructionReader inside = reader.first(extent.instructions);

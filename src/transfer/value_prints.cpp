@@ -10,12 +10,12 @@ namespace tidemark {
 namespace {
 
 // A part is its hash above its size.
-constexpr unsigned kSizeBits = kCoarsestGrain + 3;
+constexpr unsigned kPrintSizeBits = kCoarsestGrain + 3;
 constexpr size_t kAnchors = 3;
 constexpr size_t kMostCandidates = 8;
 constexpr uint64_t kMemoryPerValue = 256;  // for its entries in the two tables
 
-uint64_t size_of(uint64_t part) { return part & ((uint64_t{1} << kSizeBits) - 1); }
+uint64_t size_of(uint64_t part) { return part & ((uint64_t{1} << kPrintSizeBits) - 1); }
 
 // Near the square root of the size, a print costs about as much as the parts that one edit spoils.
 unsigned grain_for(uint64_t size, unsigned least) {
@@ -45,7 +45,7 @@ std::vector<uint64_t> cut(Bytes value, unsigned grain) {
       rolling = 2 * rolling + table[static_cast<uint8_t>(value[size++])];
       if (rolling <= threshold && size >= usual / 8) break;
     }
-    parts.push_back(crc64(value.substr(0, size)) << kSizeBits | size);
+    parts.push_back(crc64(value.substr(0, size)) << kPrintSizeBits | size);
     value.remove_prefix(size);
   }
   return parts;

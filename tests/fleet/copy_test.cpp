@@ -4,7 +4,7 @@
 namespace tidemark::fleet_test {
 namespace {
 
-constexpr unsigned kKeys = 8000;
+constexpr unsigned kCopiedKeys = 8000;
 
 class Copies : public Fleet {
  protected:
@@ -15,7 +15,7 @@ class Copies : public Fleet {
   }
   // The primary feeds `upper`, which feeds `left` and `right`.
   void grow() {
-    load(kKeys);
+    load(kCopiedKeys);
     upper = &join(add_relay("upper"));
     left = &join(add_below("left", *upper));
     right = &join(add_below("right", *upper));
@@ -25,12 +25,12 @@ class Copies : public Fleet {
     return *ships.back();
   }
   void commit(int count) {
-    for (int i = 0; i < count; ++i) write(4, kKeys);
+    for (int i = 0; i < count; ++i) write(4, kCopiedKeys);
     run_for(1200ms);
   }
   // Ships that call the primary, which has no room for them.
   void add_free_ships(int count) {
-    load(kKeys);
+    load(kCopiedKeys);
     for (int i = 0; i < 3; ++i) join(add_relay(fmt::format("relay{}", i)));
     for (int i = 0; i < count; ++i) ships.push_back(&join(add(fmt::format("ship{}", i))));
   }
@@ -126,7 +126,7 @@ TEST_F(Copies, AShipsDataComesBeforeTheChangesToTheList) {
 }
 
 TEST_F(Copies, ASnapshotFlowsThroughEveryLevelAtOnce) {
-  load(kKeys);
+  load(kCopiedKeys);
   churn(1);
   const auto time_to_seed = [&](const std::string& name, int levels) {
     const Instant began = world.clock.now();
@@ -222,11 +222,11 @@ TEST_F(Copies, TheRestOfABodyThatWentWithThePrimaryIsMadeOnceForAll) {
   start_ships();
   ASSERT_TRUE(within(10s, [&] { return ships[0]->status().transfer.permille > 500; }));
   const uint64_t whole = first.status().spool_bytes;
-  write(4, kKeys);
+  write(4, kCopiedKeys);
   lose_power(first);
   run_for(1s);
   start_primary(first);
-  write(4, kKeys);
+  write(4, kCopiedKeys);
   ASSERT_TRUE(all_in_step(20s));
   EXPECT_EQ(encoded().second, 0);
   EXPECT_LE(first.status().bodies_encoded, 2) << "one is for the relays";
@@ -259,7 +259,7 @@ TEST_F(Copies, ACrowdWhoseBodyHadHardlyBegunWhenThePrimaryWentSharesOneNewOne) {
 }
 
 TEST_F(Copies, AShipKeepsARelayFromItsListUntilItHasCaughtUp) {
-  load(kKeys);
+  load(kCopiedKeys);
   const Host& relay = join(add_relay("relay"));
   Host& ship = *ships.emplace_back(&join(add("ship")));
   run_for(30s);
@@ -276,7 +276,7 @@ TEST_F(Copies, AShipKeepsARelayFromItsListUntilItHasCaughtUp) {
 
 // Its floors are the same for every key, like those of a body that starts over.
 TEST_F(Copies, TheRestForAPartThatHasEveryKeyBuildsOnThatPart) {
-  load(kKeys);
+  load(kCopiedKeys);
   Host& ship = add_ship(first);
   send_ships_away();
   start(ship);
@@ -335,7 +335,7 @@ TEST_F(Copies, ARelaysStepsDoNotWaitBehindACopy) {
 }
 
 TEST_F(Copies, ARelayWithoutRoomPassesACopyOnThroughMemory) {
-  load(kKeys);
+  load(kCopiedKeys);
   add_relay("relay").options.fleet.spool_budget_bytes = 1;
   Host& relay = join(hosts.back());
   Host& ship = add_ship(relay);
@@ -352,13 +352,13 @@ TEST_F(Copies, ARelayWithoutRoomPassesACopyOnThroughMemory) {
 }
 
 TEST_F(Copies, ARecentDeltaIsCopiedOnlyIfItIsLarge) {
-  load(kKeys);
+  load(kCopiedKeys);
   add_relay("relay").options.fleet.relay_delta_pages = 200;
   Host& ship = add_ship(join(hosts.back()));
   const auto return_after = [&](unsigned keys) {
     stop(ship);
     encoded_before = {first.status().bodies_encoded, encoded_by_followers()};
-    for (int i = 0; i < 10; ++i, run_for(100ms)) write(keys / 10, kKeys);
+    for (int i = 0; i < 10; ++i, run_for(100ms)) write(keys / 10, kCopiedKeys);
     run_for(5s);
     start(ship);
     EXPECT_TRUE(in_step(ship));
@@ -373,7 +373,7 @@ TEST_F(Copies, ARecentDeltaIsCopiedOnlyIfItIsLarge) {
 }
 
 TEST_F(Copies, ARelayThatReadsItsDiskEncodesNoDeltaHoweverSmall) {
-  load(kKeys);
+  load(kCopiedKeys);
   add_relay("relay").options.store.cache_bytes = 128 << 10;
   // Or it would send the step that it had kept.
   hosts.back().options.fleet.ring_bytes = hosts.back().options.fleet.backlog_bytes = 1;
@@ -389,7 +389,7 @@ TEST_F(Copies, ARelayThatReadsItsDiskEncodesNoDeltaHoweverSmall) {
 }
 
 TEST_F(Copies, ARelayOnAShipEncodesForThoseOnBoard) {
-  load(kKeys);
+  load(kCopiedKeys);
   network.set_conditions("primary", kSlowLink);
   Host& relay = join(add_relay("relay"));
   Host& cabin = add_ship(relay);

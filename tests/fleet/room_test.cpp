@@ -9,7 +9,7 @@ namespace {
 // Added to a seed, for the threads of a large machine whatever this one has.
 constexpr uint64_t kManyCores = 1000;
 
-constexpr int kKeys = 12'000;
+constexpr int kRoomKeys = 12'000;
 
 class AnyMix : public Fleet, public testing::WithParamInterface<uint64_t> {
  protected:
@@ -22,7 +22,7 @@ class AnyMix : public Fleet, public testing::WithParamInterface<uint64_t> {
     key = read_primary_key(first.disk, first.options.directory / kKeyFile);
     use_real_sizes(first);
     start_primary(first);
-    for (int number = 0; number < kKeys; number += 100) EXPECT_EQ(refusals({puts(number, 100)}), 0);
+    for (int number = 0; number < kRoomKeys; number += 100) EXPECT_EQ(refusals({puts(number, 100)}), 0);
     for (const char* name : {"steady", "ship"}) {
       Host& host = add(name);
       host.disk.keep_all_in_memory();
@@ -61,7 +61,7 @@ class AnyMix : public Fleet, public testing::WithParamInterface<uint64_t> {
   std::vector<Commit> some(Work work) {
     std::vector<Commit> commits;
     while (commits.size() < 50) {
-      const int number = any_of(work == Work::kHot ? 50 : kKeys - 20);
+      const int number = any_of(work == Work::kHot ? 50 : kRoomKeys - 20);
       if (work == Work::kDeletes) commits.emplace_back().erase(TestStore::key(number));
       if (work == Work::kRanges)
         commits.emplace_back().erase_range(TestStore::key(number), TestStore::key(number + 4));
@@ -111,8 +111,8 @@ TEST_P(AnyMix, IsRefusedNothingWithinTheMargin) {
 TEST_P(AnyMix, LeavesNoNodeStuckOnASmallerDisk) {
   leave(4'000'000 + chance.below(8'000'000));
   run_a_mix();
-  int keys = kKeys;
-  for (; refusals({puts(keys, 20)}) == 0; keys += 20) ASSERT_LT(keys, 3 * kKeys);
+  int keys = kRoomKeys;
+  for (; refusals({puts(keys, 20)}) == 0; keys += 20) ASSERT_LT(keys, 3 * kRoomKeys);
 
   for (int number = 0; number < keys; number += 60) {
     std::vector<Commit> commits(20);

@@ -4,7 +4,7 @@
 namespace tidemark::fleet_test {
 namespace {
 
-constexpr unsigned kKeys = 10'000;
+constexpr unsigned kSpooledKeys = 10'000;
 constexpr LinkConditions kCrawl{.bytes_per_second = 5000, .delay = 50ms};
 
 class Spooling : public Fleet {
@@ -15,7 +15,7 @@ class Spooling : public Fleet {
     first.options.fleet.max_children = 100;
     first.options.store.checkpoint_interval = 1s;
     start_primary(first);
-    load(kKeys);
+    load(kSpooledKeys);
     run_for(5s);
   }
   Host& start_ship(const LinkConditions& link) {
@@ -33,7 +33,7 @@ class Spooling : public Fleet {
   // Each commit must be taken.
   void rewrite_every_page() {
     for (int round = 0; round < 60; ++round) {
-      write(100, kKeys);
+      write(100, kSpooledKeys);
       run_for(500ms);
     }
   }
@@ -65,7 +65,7 @@ TEST_F(Spooling, ASourceThatReadsItsDiskGainsOnALinkSlowlyButKeepsUpWithAnother)
   EXPECT_GT(early, 0);
   EXPECT_LT(early, first.status().spool_bytes / 2);
   EXPECT_EQ(first.status().store.held_disk_bytes, 0);
-  load(kKeys);
+  load(kSpooledKeys);
   EXPECT_LT(time_to_load(), 10s);
 }
 

@@ -97,7 +97,7 @@ TEST_F(Restore, WheneverThePowerFailsAFollowerHasTheAbandonedVersionOrItsRecords
   for (uint64_t operations = 0;; ++operations) {
     ship_b.copy("/before", "/m");
     start_follower(ship_b);
-    const Body body = body_for(want(ship_b), head);
+    const EncodedBody body = body_for(want(ship_b), head);
     ship_b.disk.fault_after(operations, DiskFault::kHalt);
     const Verdict verdict = send(ship_b, body);
     ship_b.lose_power();

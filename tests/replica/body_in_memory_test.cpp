@@ -32,7 +32,7 @@ class DeltaInMemory : public Rig {
     expect_sound(ship_a);
   }
 
-  Body delta;
+  EncodedBody delta;
   size_t half = 0;
 };
 
@@ -50,7 +50,7 @@ TEST_F(DeltaInMemory, BuildsOnTheUnsavedPagesOfTheOneBefore) {
   ASSERT_EQ(send(ship_a, delta), Verdict::kApplied);
   const uint64_t before = pages_written();
   write(3000);
-  const Body next = body_for(want(ship_a), head);
+  const EncodedBody next = body_for(want(ship_a), head);
   ASSERT_EQ(send(ship_a, next, 0, half), Verdict::kTaken);
   EXPECT_FALSE(stages());
   world.scheduler.run_for(3 * ship_a.options.store.checkpoint_interval);
@@ -63,7 +63,7 @@ TEST_F(DeltaInMemory, BuildsOnTheUnsavedPagesOfTheOneBefore) {
 TEST_F(DeltaInMemory, OnUnsavedPagesSurvivesAStop) {
   ASSERT_EQ(send(ship_a, delta), Verdict::kApplied);
   write(3000);
-  const Body next = body_for(want(ship_a), head);
+  const EncodedBody next = body_for(want(ship_a), head);
   ASSERT_EQ(send(ship_a, next, 0, half), Verdict::kTaken);
   ship_a.stop();
   start_follower(ship_a);
@@ -99,7 +99,7 @@ TEST_F(DeltaInMemory, GoesOnInMemoryIfTheLinkIsLostWhileItIsStillSmall) {
 TEST_F(DeltaInMemory, CountsTowardANewerTarget) {
   ASSERT_EQ(send(ship_a, delta, 0, half), Verdict::kTaken);
   write(10);
-  const Body rest = body_for(want(ship_a), head);
+  const EncodedBody rest = body_for(want(ship_a), head);
   EXPECT_LT(rest.chunks.size(), half + 4);
   ASSERT_EQ(send(ship_a, rest), Verdict::kApplied);
   expect_level();
@@ -110,7 +110,7 @@ TEST_F(DeltaInMemory, CountsTowardANewerTargetThoughTheRestoreIdChangesAfterTheW
   start_follower(ship_a);
   ASSERT_EQ(send(ship_a, delta, 0, half), Verdict::kTaken);
   write(10);
-  const Body rest = body_for(want(ship_a), head);
+  const EncodedBody rest = body_for(want(ship_a), head);
   world.scheduler.run_for(10s);
   ASSERT_NE(ship_a.shown().restore_id, ship_a.first_restore_id);
   ASSERT_EQ(send(ship_a, rest), Verdict::kApplied);
@@ -118,10 +118,10 @@ TEST_F(DeltaInMemory, CountsTowardANewerTargetThoughTheRestoreIdChangesAfterTheW
 }
 
 TEST_F(DeltaInMemory, KeepsTheChunksBeforeABadOne) {
-  Body bad = delta;
+  EncodedBody bad = delta;
   bad.chunks[half] = delta.chunks[half + 1];
   ASSERT_EQ(send(ship_a, bad), Verdict::kBadBody);
-  const Body rest = body_for(want(ship_a), head);
+  const EncodedBody rest = body_for(want(ship_a), head);
   EXPECT_LT(rest.chunks.size(), half + 4);
   ASSERT_EQ(send(ship_a, rest), Verdict::kApplied);
   expect_level();
@@ -135,7 +135,7 @@ TEST_F(DeltaInMemory, MayHaveMoreBytesOnAMachineWithMemoryToSpare) {
     start_follower(ship_a);
     vouch(head, ship_a);
     write(15'000, Values::kNoise);
-    const Body large = body_for(want(ship_a), head);
+    const EncodedBody large = body_for(want(ship_a), head);
     ASSERT_EQ(send(ship_a, large, 0, large.chunks.size() - 1), Verdict::kTaken);
     EXPECT_EQ(stages(), !spare);
     ASSERT_EQ(send(ship_a, large, large.chunks.size() - 1), Verdict::kApplied);
@@ -149,7 +149,7 @@ TEST_F(DeltaInMemory, IsStagedOnceItOutgrowsTheCache) {
   start_follower(ship_a);
   vouch(head, ship_a);
   write(10'000, Values::kNoise);
-  const Body large = body_for(want(ship_a), head);
+  const EncodedBody large = body_for(want(ship_a), head);
   ASSERT_EQ(send(ship_a, large, 0, 2), Verdict::kTaken);
   EXPECT_FALSE(stages());
   ASSERT_EQ(send(ship_a, large, 2, large.chunks.size() - 1), Verdict::kTaken);

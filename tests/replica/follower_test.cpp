@@ -11,7 +11,7 @@ class FollowerTest : public Rig {
     write(2000);
     join(ship_a);
   }
-  static Body changed(Body body, const std::function<void(Offer&)>& change) {
+  static EncodedBody changed(EncodedBody body, const std::function<void(Offer&)>& change) {
     Offer offer = *body.offer;
     change(offer);
     body.offer = std::make_shared<const Offer>(offer);
@@ -37,7 +37,7 @@ TEST_F(FollowerTest, FollowsRandomCommitsThroughLoggedAndStagedBodies) {
 }
 
 TEST_F(FollowerTest, SharesOneSyncAmongQueuedStepsAndTellsOutcomesOnlyOnceTheyAreShown) {
-  std::vector<Body> steps;
+  std::vector<EncodedBody> steps;
   Want next = want(ship_a);
   for (int i = 0; i < 10; ++i) {
     write();
@@ -47,7 +47,7 @@ TEST_F(FollowerTest, SharesOneSyncAmongQueuedStepsAndTellsOutcomesOnlyOnceTheyAr
   int published = 0;
   int told = 0;
   ship_a.follower->on_sealed([&](auto) { ++published; });
-  for (const Body& step : steps) {
+  for (const EncodedBody& step : steps) {
     ship_a.follower->receive(step.offer, 0, {step.chunks[0]}, [&](const Outcome& outcome) {
       EXPECT_EQ(outcome.verdict, Verdict::kApplied);
       EXPECT_GE(ship_a.shown().version, steps[told++].offer->target.version());
@@ -79,17 +79,17 @@ TEST_F(FollowerTest, CountsNoBodyAheadOfItsVersion) {
 
 TEST_F(FollowerTest, StagesNoMorePagesThanWereSignedFor) {
   start_follower(ship_b);
-  const Body honest = body_for(want(ship_b), head);
+  const EncodedBody honest = body_for(want(ship_b), head);
   const uint64_t signed_bytes = honest.offer->target.header.most_pages * 512;
   write(20'000);
-  const Body junk{honest.offer, body_for(want(ship_b), head).chunks};
+  const EncodedBody junk{honest.offer, body_for(want(ship_b), head).chunks};
   const auto staged_bytes = [&] { return ship_b.disk.open("/m/db/data", Open::kRead)->size(); };
 
   EXPECT_EQ(send(ship_b, junk, 0, junk.chunks.size() - 1), Verdict::kBadBody);
   EXPECT_LE(staged_bytes(), 1.1 * signed_bytes);
 
   // Nor by starting one body after another, each on the parts of the last.
-  const Body further = changed(junk, [](Offer& offer) { offer.builds_on_partial = true; });
+  const EncodedBody further = changed(junk, [](Offer& offer) { offer.builds_on_partial = true; });
   ASSERT_EQ(send(ship_b, junk, 0, honest.chunks.size() / 2), Verdict::kTaken);
   for (int bodies = 0; bodies < 20; ++bodies) {
     send(ship_b, further, 0, honest.chunks.size() / 2);
@@ -102,9 +102,9 @@ TEST_F(FollowerTest, RefusesWhatIsNotProvenAndStaysAsItWas) {
   for (const int keys : {1, 2000}) {
     const Model before = ship_a.data();
     write(keys);
-    const Body good = body_for(want(ship_a), head);
+    const EncodedBody good = body_for(want(ship_a), head);
     write(keys);
-    const Body later = body_for(want(ship_a), head);
+    const EncodedBody later = body_for(want(ship_a), head);
     EXPECT_EQ(send(ship_a, changed(good, [](Offer& o) { ++o.base.epoch; })), Verdict::kWrongBase);
     EXPECT_EQ(send(ship_a, changed(good, [](Offer& o) { o.builds_on_partial = true; })), Verdict::kWrongBase);
     EXPECT_EQ(send(ship_a, changed(good, [](Offer& o) { ++o.target.header.root_hash[0]; })),
@@ -126,7 +126,7 @@ TEST_F(FollowerTest, RefusesWhatIsNotProvenAndStaysAsItWas) {
 
 TEST_F(FollowerTest, RefusesARootThatIsBornAfterItsVersion) {
   write();
-  Body body = body_for(want(ship_a), head);
+  EncodedBody body = body_for(want(ship_a), head);
   ASSERT_EQ(body.chunks.size(), 1U);
   ChunkParts parts = ChunkParts::split(body.chunks[0]);
   const std::string ops = std::string(parts.sections[kOps].substr(0, parts.sections[kOps].size() - 1)) +
@@ -164,7 +164,7 @@ TEST_F(FollowerTest, IsAtTheOldVersionOrTheNewAfterPowerLossAtEveryWrite) {
 
 TEST_F(FollowerTest, ResumesTheSameBodyAfterPowerLoss) {
   write(2000);
-  const Body body = body_for(want(ship_a), head);
+  const EncodedBody body = body_for(want(ship_a), head);
   const size_t half = body.chunks.size() / 2;
   ASSERT_EQ(send(ship_a, body, 0, half), Verdict::kTaken);
   EXPECT_EQ(send(ship_a, body, half + 1), Verdict::kSkipped);
@@ -181,7 +181,7 @@ TEST_F(FollowerTest, ResumesTheSameBodyAfterPowerLoss) {
 
 TEST_F(FollowerTest, SavesLessOftenWhileChunksWaitAndAgainOnceNoneDoes) {
   write(2000);
-  const Body body = body_for(want(ship_a), head);
+  const EncodedBody body = body_for(want(ship_a), head);
   const size_t queued = std::min<size_t>(body.chunks.size() - 1, 20);
   ASSERT_GT(queued, 10);
   std::vector<bool> saved;
@@ -200,10 +200,10 @@ TEST_F(FollowerTest, SavesLessOftenWhileChunksWaitAndAgainOnceNoneDoes) {
 
 TEST_F(FollowerTest, BuildsOnPartOfASnapshotTowardANewerTarget) {
   start_follower(ship_b);
-  const Body first = body_for(want(ship_b), head);
+  const EncodedBody first = body_for(want(ship_b), head);
   ASSERT_EQ(send(ship_b, first, 0, first.chunks.size() * 3 / 4), Verdict::kTaken);
   write(5);
-  const Body rest = body_for(want(ship_b), head);
+  const EncodedBody rest = body_for(want(ship_b), head);
   EXPECT_LT(rest.chunks.size(), first.chunks.size() / 2);
   EXPECT_EQ(send(ship_b, rest), Verdict::kApplied);
   vouch(head, ship_b);
@@ -214,11 +214,11 @@ TEST_F(FollowerTest, BuildsOnPartOfASnapshotTowardANewerTarget) {
 TEST_F(FollowerTest, KeepsWhatCameBeforeABadChunkWhereverItIs) {
   for (const size_t quarters : {2, 4}) {
     write(2000);
-    Body body = body_for(want(ship_a), head);
+    EncodedBody body = body_for(want(ship_a), head);
     std::string& chunk = body.chunks[(body.chunks.size() - 1) * quarters / 4];
     chunk.back() ^= 1;
     ASSERT_EQ(send(ship_a, body), Verdict::kBadBody);
-    const Body rest = body_for(want(ship_a), head);
+    const EncodedBody rest = body_for(want(ship_a), head);
     EXPECT_LE(rest.chunks.size(), body.chunks.size() * (4 - quarters) / 4 + 2);
     EXPECT_EQ(send(ship_a, rest), Verdict::kApplied);
     EXPECT_EQ(ship_a.data(), head.data());
@@ -228,7 +228,7 @@ TEST_F(FollowerTest, KeepsWhatCameBeforeABadChunkWhereverItIs) {
 
 TEST_F(FollowerTest, GivesUpStagedPagesThatASecondBodyDoesNotFit) {
   write(2000);
-  const Body good = body_for(want(ship_a), head);
+  const EncodedBody good = body_for(want(ship_a), head);
   // Sound chunks, but of a tree that the offer does not name.
   write(2000);
   const OfferPtr later = body_for(want(ship_a), head).offer;
@@ -245,13 +245,13 @@ TEST_F(FollowerTest, KeepsTheFirstChunksOfABodyThatIsStillSmall) {
   ship_a.options.tuning.step_pages = 1 << 20;
   start_follower(ship_a);
   write(2000);
-  const Body body = body_for(want(ship_a), head);
+  const EncodedBody body = body_for(want(ship_a), head);
   ASSERT_EQ(send(ship_a, body, 0, body.chunks.size() - 2), Verdict::kTaken);
   want(ship_a);
   ship_a.lose_power();
   start_follower(ship_a);
   write();
-  const Body rest = body_for(want(ship_a), head);
+  const EncodedBody rest = body_for(want(ship_a), head);
   EXPECT_LE(rest.chunks.size(), 3U);
   EXPECT_EQ(send(ship_a, rest), Verdict::kApplied);
 }

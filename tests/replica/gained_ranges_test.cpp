@@ -7,7 +7,7 @@
 namespace tidemark {
 namespace {
 
-const KeyRange kFirst{"a", "b"};
+const KeyRange kFirstRange{"a", "b"};
 const KeyRange kSecond{"c", "d"};
 const KeyRange kRest{"x", "y"};
 
@@ -26,14 +26,14 @@ Version gained(const Label& label, const KeyRange& range) {
 }
 
 Label widened() {
-  const Label ship = next(next({}, 10, slice_of(1, {kFirst})), 20, slice_of(2, {kFirst, kSecond}));
+  const Label ship = next(next({}, 10, slice_of(1, {kFirstRange})), 20, slice_of(2, {kFirstRange, kSecond}));
   return next(next(ship, 30), 40);
 }
 
 TEST(GainedRanges, LastOnceAFollowerHasEverything) {
   const Label label = widened();
   EXPECT_EQ(slice_in(label), nullptr);
-  EXPECT_EQ(gained(label, kFirst), 10);
+  EXPECT_EQ(gained(label, kFirstRange), 10);
   EXPECT_EQ(gained(label, kSecond), 20);
   EXPECT_EQ(gained(label, kRest), 30);
 }
@@ -50,7 +50,7 @@ TEST(GainedRanges, AreNoneOnAFollowerThatAlwaysHadEverything) {
 
 TEST(GainedRanges, ComeFromTheWitnessWhereTheDirectoryHasForgottenThem) {
   const auto after = [](const Label& found) {
-    return gained(next(label_before(kWholeDatabase, found, PublicKey(), 21), 50), kFirst);
+    return gained(next(label_before(kWholeDatabase, found, PublicKey(), 21), 50), kFirstRange);
   };
   EXPECT_EQ(after({}), 21);
   EXPECT_EQ(after(next({}, 5)), 21);

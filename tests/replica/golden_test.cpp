@@ -113,7 +113,7 @@ TEST_F(Golden, DISABLED_Write) {
 
   ship_b.options.tuning.step_bytes = 1;
   start_follower(ship_b);
-  const Body body = body_for(want(ship_b), head);
+  const EncodedBody body = body_for(want(ship_b), head);
   ASSERT_EQ(send(ship_b, body, 0, body.chunks.size() - 1), Verdict::kTaken);
   ship_b.stop();
 
@@ -202,7 +202,7 @@ TEST_F(Golden, DISABLED_WriteInbox) {
   join(ship_a);
   write(kKeys);
   for (int step = 0; step < kSteps; ++step) write(kKeysPerStep);
-  const Body delta = body_for(want(ship_a), head);
+  const EncodedBody delta = body_for(want(ship_a), head);
   InboxFile inbox(ship_a.disk, ship_a.options.directory / kInboxFile, *delta.offer);
   for (size_t i = 0; i < delta.chunks.size(); ++i) {
     inbox.append({.chunk = i, .bytes = delta.chunks[i].substr(0, 9)});
@@ -230,7 +230,7 @@ TEST_F(Golden, DISABLED_WriteLeafPatches) {
     const SnapshotPtr target = sealed(head)->snapshot;
     Encoder encoder(target, base);
     encoder.borrow_from(lender_by_base(TargetTree::of(target), TargetTree::of(base)));
-    const Body body{body_for(want(ship_a), head).offer, {encoder.next().raw}};
+    const EncodedBody body{body_for(want(ship_a), head).offer, {encoder.next().raw}};
     ASSERT_EQ(body.chunks[0].front(), format);
     ASSERT_EQ(send(ship_a, body), Verdict::kApplied);
   };
@@ -250,7 +250,7 @@ TEST_F(Golden, AnInboxGivesBackItsBody) {
     start_follower(ship_a);
     InboxFile::Found found;
     InboxFile inbox(ship_a.disk, ship_a.options.directory / kInboxFile, found);
-    Body body{std::make_shared<const Offer>(found.offer)};
+    EncodedBody body{std::make_shared<const Offer>(found.offer)};
     for (const auto& [part, extent] : found.chunks) body.chunks.push_back(inbox.read(extent));
     EXPECT_TRUE(found.chunks.at(body.chunks.size() - 1).first.ends_body);
     EXPECT_EQ(send(ship_a, body), Verdict::kApplied);
@@ -283,7 +283,7 @@ TEST_F(Golden, ADeltaGoesOnFromItsReceivedChunks) {
     start_follower(ship_a);
     const Want wanted = want(ship_a);
     ASSERT_TRUE(wanted.partial);
-    const Body rest = body_for(wanted, head);
+    const EncodedBody rest = body_for(wanted, head);
     EXPECT_LT(rest.chunks.size(), wanted.partial.value().chunks);
     EXPECT_EQ(send(ship_a, rest), Verdict::kApplied);
     EXPECT_EQ(contents(*sealed(ship_a)->snapshot), head.data());
@@ -426,7 +426,7 @@ TEST_F(Golden, AStagedTransferIsResumed) {
     start_follower(ship_b);
     const Want wanted = want(ship_b);
     ASSERT_TRUE(wanted.partial);
-    const Body rest = body_for(wanted, head);
+    const EncodedBody rest = body_for(wanted, head);
     EXPECT_LT(rest.chunks.size(), body_for(Want(), head).chunks.size());
     EXPECT_EQ(send(ship_b, rest), Verdict::kApplied);
     EXPECT_EQ(contents(*sealed(ship_b)->snapshot), expected());

@@ -92,7 +92,7 @@ Want Rig::want(Machine& machine) {
   return world.await<Want>([&](auto done) { machine.follower->want(done); });
 }
 
-Body Rig::body_for(const Want& want, Machine& source) {
+EncodedBody Rig::body_for(const Want& want, Machine& source) {
   const SealedPtr target = sealed(source);
   Offer offer{.target = target->position, .body_id = world.random.bits()};
   Floors floors;
@@ -104,14 +104,14 @@ Body Rig::body_for(const Want& want, Machine& source) {
     offer.base = want.base->point();
     floors = want.floors;
   }
-  Body body{std::make_shared<const Offer>(offer)};
+  EncodedBody body{std::make_shared<const Offer>(offer)};
   for (Encoder encoder(target->snapshot, floors, {.bytes = 4096}); !encoder.done();) {
     body.chunks.push_back(encoder.next().raw);
   }
   return body;
 }
 
-Verdict Rig::send(Machine& to, const Body& body, size_t first, size_t end) {
+Verdict Rig::send(Machine& to, const EncodedBody& body, size_t first, size_t end) {
   for (size_t index = first; index < std::min(end, body.chunks.size()); ++index) {
     const std::string& raw = body.chunks[index];
     const ArrivedChunk chunk{raw, to.options.tuning.deltas_in_memory ? pack(raw) : ""};

@@ -36,7 +36,7 @@ struct Machine {
   std::unique_ptr<Follower> follower;
 };
 
-struct Body {
+struct EncodedBody {
   OfferPtr offer;
   std::vector<std::string> chunks;
 };
@@ -60,9 +60,9 @@ class Rig : public testing::Test {
   SealedPtr sealed(Machine& machine);
   Want want(Machine& machine);
   // What a source would send.
-  Body body_for(const Want& want, Machine& source);
+  EncodedBody body_for(const Want& want, Machine& source);
   // The first outcome other than kTaken, of chunks `first` up to `end`.
-  Verdict send(Machine& to, const Body& body, size_t first = 0, size_t end = SIZE_MAX);
+  Verdict send(Machine& to, const EncodedBody& body, size_t first = 0, size_t end = SIZE_MAX);
   Verdict ship(Machine& from, Machine& to) { return send(to, body_for(want(to), from)); }
   // The follower's challenge, if it has one, and then its progress.
   void vouch(Machine& primary, Machine& follower);

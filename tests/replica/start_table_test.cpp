@@ -10,7 +10,7 @@ constexpr uint64_t kEpoch = 7;
 constexpr Point kShown{kEpoch, 20};
 constexpr Point kLater{kEpoch, 30};
 
-Position at(Version version, uint64_t epoch = kEpoch) {
+Position position_at(Version version, uint64_t epoch = kEpoch) {
   return {{.point = {epoch, version}}, std::make_shared<const Lineage>(Lineage().with({epoch, 0, 1}))};
 }
 
@@ -62,23 +62,25 @@ TEST(StartTable, Follower) {
   const WitnessRecord lost_log = of_follower(Doubt::kNeedsVoucher);
   check(false,
         {
-            {{.witness = sound, .data = at(20), .asking = true}, Start::kAsk, "asking the primary"},
-            {{.witness = sound, .data = at(20)}, Start::kServe},
-            {{.witness = sound, .data = at(21), .vouched = kLater}, Start::kServe},
+            {{.witness = sound, .data = position_at(20), .asking = true}, Start::kAsk, "asking the primary"},
+            {{.witness = sound, .data = position_at(20)}, Start::kServe},
+            {{.witness = sound, .data = position_at(21), .vouched = kLater}, Start::kServe},
 
             {{.witness = sound}, Start::kLoad, "no data yet"},
-            {{.witness = sound, .data = at(19)}, Start::kLoad, "lacks version 20"},
-            {{.witness = sound, .data = at(25, kEpoch + 1)}, Start::kLoad, "lacks version 20"},
-            {{.witness = was_behind, .data = at(20)}, Start::kServe},
-            {{.witness = was_behind, .data = at(29), .vouched = kLater}, Start::kLoad, "to version 30"},
-            {{.witness = was_behind, .data = at(30), .vouched = kLater}, Start::kServe},
+            {{.witness = sound, .data = position_at(19)}, Start::kLoad, "lacks version 20"},
+            {{.witness = sound, .data = position_at(25, kEpoch + 1)}, Start::kLoad, "lacks version 20"},
+            {{.witness = was_behind, .data = position_at(20)}, Start::kServe},
+            {{.witness = was_behind, .data = position_at(29), .vouched = kLater},
+             Start::kLoad,
+             "to version 30"},
+            {{.witness = was_behind, .data = position_at(30), .vouched = kLater}, Start::kServe},
 
-            {{.data = at(20)}, Start::kLoad, "cannot tell"},
-            {{.witness = lost_log, .data = at(20)}, Start::kLoad, "cannot tell"},
-            {{.witness = of_primary(), .data = at(20)}, Start::kLoad, "cannot tell"},
-            {{.data = at(29), .vouched = kLater}, Start::kLoad, "to version 30"},
-            {{.data = at(30), .vouched = kLater}, Start::kServe},
-            {{.witness = lost_log, .data = at(30), .vouched = kLater}, Start::kServe},
+            {{.data = position_at(20)}, Start::kLoad, "cannot tell"},
+            {{.witness = lost_log, .data = position_at(20)}, Start::kLoad, "cannot tell"},
+            {{.witness = of_primary(), .data = position_at(20)}, Start::kLoad, "cannot tell"},
+            {{.data = position_at(29), .vouched = kLater}, Start::kLoad, "to version 30"},
+            {{.data = position_at(30), .vouched = kLater}, Start::kServe},
+            {{.witness = lost_log, .data = position_at(30), .vouched = kLater}, Start::kServe},
 
             {{.damage = StoreDamage::kLog}, Start::kCutLog, "last sound version"},
             {{.witness = sound, .damage = StoreDamage::kWhole}, Start::kStartOver, "snapshot"},
@@ -92,27 +94,33 @@ TEST(StartTable, Primary) {
   check(
       true,
       {
-          {{.witness = sound, .data = at(20)}, Start::kServe},
-          {{.witness = sound, .data = at(21)}, Start::kServe},
-          {{.witness = sound, .data = at(20), .asking = true}, Start::kAsk, "asking its followers"},
-          {{.witness = sound, .data = at(19, kEpoch + 1), .asking = true}, Start::kFence, "lacks version 20"},
+          {{.witness = sound, .data = position_at(20)}, Start::kServe},
+          {{.witness = sound, .data = position_at(21)}, Start::kServe},
+          {{.witness = sound, .data = position_at(20), .asking = true}, Start::kAsk, "asking its followers"},
+          {{.witness = sound, .data = position_at(19, kEpoch + 1), .asking = true},
+           Start::kFence,
+           "lacks version 20"},
 
-          {{.witness = sound, .data = at(19)}, Start::kMend, "lacks version 20"},
-          {{.witness = sound, .data = at(25, kEpoch + 1)}, Start::kFence, "lacks version 20"},
-          {{.original = "/old", .data = at(20)}, Start::kFence, "a copy of /old"},
-          {{.witness_file = "/w", .data = at(20)}, Start::kFence, "witness /w is missing"},
-          {{.witness = WitnessRecord{.shown = kShown, .primary = true, .copied = true}, .data = at(20)},
+          {{.witness = sound, .data = position_at(19)}, Start::kMend, "lacks version 20"},
+          {{.witness = sound, .data = position_at(25, kEpoch + 1)}, Start::kFence, "lacks version 20"},
+          {{.original = "/old", .data = position_at(20)}, Start::kFence, "a copy of /old"},
+          {{.witness_file = "/w", .data = position_at(20)}, Start::kFence, "witness /w is missing"},
+          {{.witness = WitnessRecord{.shown = kShown, .primary = true, .copied = true},
+            .data = position_at(20)},
            Start::kFence,
            "was copied"},
-          {{.witness = WitnessRecord{.header = at(30).header, .primary = true}, .data = at(20)},
+          {{.witness = WitnessRecord{.header = position_at(30).header, .primary = true},
+            .data = position_at(20)},
            Start::kFence,
            "version 30"},
-          {{.witness = of_follower(), .data = at(20)}, Start::kFence, "used by a follower"},
-          {{.witness = of_primary(Doubt::kNone, 40), .data = at(20)}, Start::kFence, "version 40"},
-          {{.witness = of_primary(Doubt::kNeedsVoucher), .data = at(20)}, Start::kFence, "did not finish"},
+          {{.witness = of_follower(), .data = position_at(20)}, Start::kFence, "used by a follower"},
+          {{.witness = of_primary(Doubt::kNone, 40), .data = position_at(20)}, Start::kFence, "version 40"},
+          {{.witness = of_primary(Doubt::kNeedsVoucher), .data = position_at(20)},
+           Start::kFence,
+           "did not finish"},
 
-          {{.witness = sound, .damage = StoreDamage::kLog, .data = at(20)}, Start::kMend, "its log"},
-          {{.damage = StoreDamage::kLog, .data = at(20)}, Start::kFence, "is missing"},
+          {{.witness = sound, .damage = StoreDamage::kLog, .data = position_at(20)}, Start::kMend, "its log"},
+          {{.damage = StoreDamage::kLog, .data = position_at(20)}, Start::kFence, "is missing"},
           {{.witness = sound, .damage = StoreDamage::kWhole}, Start::kExit, "damaged"},
       });
 }
@@ -121,12 +129,12 @@ TEST(StartTable, DataIsDoubtedUnlessASoundWitnessIsInIt) {
   const auto doubt_of = [](const std::optional<WitnessRecord>& witness, const std::optional<Position>& data) {
     return Standing({}, witness).after(event::FollowerStarted{data}).record().doubt;
   };
-  EXPECT_EQ(doubt_of(of_follower(), at(20)), Doubt::kNone);
-  EXPECT_EQ(doubt_of(of_follower(), at(19)), Doubt::kWasBehind);
+  EXPECT_EQ(doubt_of(of_follower(), position_at(20)), Doubt::kNone);
+  EXPECT_EQ(doubt_of(of_follower(), position_at(19)), Doubt::kWasBehind);
   EXPECT_EQ(doubt_of(of_follower(), {}), Doubt::kWasBehind);
-  EXPECT_EQ(doubt_of(of_follower(Doubt::kWasBehind), at(30)), Doubt::kWasBehind);
-  EXPECT_EQ(doubt_of(of_follower(Doubt::kNeedsVoucher), at(19)), Doubt::kNeedsVoucher);
-  EXPECT_EQ(doubt_of({}, at(20)), Doubt::kNeedsVoucher);
+  EXPECT_EQ(doubt_of(of_follower(Doubt::kWasBehind), position_at(30)), Doubt::kWasBehind);
+  EXPECT_EQ(doubt_of(of_follower(Doubt::kNeedsVoucher), position_at(19)), Doubt::kNeedsVoucher);
+  EXPECT_EQ(doubt_of({}, position_at(20)), Doubt::kNeedsVoucher);
 }
 
 }  // namespace

@@ -279,7 +279,7 @@ TEST_F(StartUp, AKillBeforeItsFirstReadDoesNotHideARollback) {
 TEST_F(StartUp, ANewRestoreIdNeedsNoRoomAndKeepsAHalfReceivedBody) {
   join(ship_a);
   write(3000, Values::kNoise);
-  const Body body = body_for(want(ship_a), head);
+  const EncodedBody body = body_for(want(ship_a), head);
   ASSERT_EQ(send(ship_a, body, 0, body.chunks.size() / 2), Verdict::kTaken);
   const uint64_t chunks = want(ship_a).partial.value().chunks;
   ship_a.lose_power();

@@ -12,8 +12,8 @@ constexpr uint64_t kSegmentBytes = 32 << 10;
 // On both sides of what a mark carries.
 constexpr std::array<size_t, 2> kEntrySizes{300, 3000};
 
-struct Member {
-  explicit Member(uint64_t seed) : disk(seed), random(seed) {
+struct MemberOnDisk {
+  explicit MemberOnDisk(uint64_t seed) : disk(seed), random(seed) {
     disk.make_directory("/data");
     disk.make_directory("/state");
     start();
@@ -45,7 +45,7 @@ struct Member {
 TEST(MemberFiles, AfterAPowerLossAnOldCopyIsCompletedOrNoticed) {
   std::set<bool> outcomes;
   for (uint64_t seed = 0; seed < 200; ++seed) {
-    Member member(seed);
+    MemberOnDisk member(seed);
     const group::MemberId id = member.files->state().id;
     member.write(300);
     SimDisk copy;
@@ -64,7 +64,7 @@ TEST(MemberFiles, AfterAPowerLossAnOldCopyIsCompletedOrNoticed) {
 // Or a group that loses power under load might come back with no majority.
 TEST(MemberFiles, APowerLossInsideAWriteCostsNeitherItsIdNorAnAnsweredEntry) {
   for (uint64_t seed = 0; seed < 2000; ++seed) {
-    Member member(seed);
+    MemberOnDisk member(seed);
     const group::MemberId id = member.files->state().id;
     member.disk.fault_after(seed % 100, DiskFault::kHalt);
     EXPECT_THROW(for (;;) member.write(member.random.pick(kEntrySizes)), Error);
@@ -76,7 +76,7 @@ TEST(MemberFiles, APowerLossInsideAWriteCostsNeitherItsIdNorAnAnsweredEntry) {
 }
 
 TEST(MemberFiles, AFullDiskTakesVotesAndUrgentEntriesAtEveryStartButNoOthers) {
-  Member member(1);
+  MemberOnDisk member(1);
   for (group::Term term = 1; term <= 20; ++term) {
     member.lose_power();
     member.disk.set_capacity(member.disk.bytes_in_use());
@@ -97,7 +97,7 @@ TEST(MemberFiles, AFullDiskTakesVotesAndUrgentEntriesAtEveryStartButNoOthers) {
 }
 
 TEST(MemberFiles, ADoubtChangesNothingUntilACopyHasCome) {
-  Member member(1);
+  MemberOnDisk member(1);
   const group::MemberId id = member.files->state().id;
   member.write(300);
   member.disk.make_directory("/typo");

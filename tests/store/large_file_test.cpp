@@ -4,7 +4,7 @@
 namespace tidemark {
 namespace {
 
-constexpr int kKeys = 6000;
+constexpr int kLargeFileKeys = 6000;
 constexpr uint64_t kReplayPages = 100;
 
 class LargeFile : public testing::Test {
@@ -17,7 +17,7 @@ class LargeFile : public testing::Test {
   }
 
   void touch_and_maintain() {
-    store.touch(static_cast<int>(store.world.random.below(kKeys)));
+    store.touch(static_cast<int>(store.world.random.below(kLargeFileKeys)));
     while (store->upkeep().maintain()) {
     }
   }
@@ -40,7 +40,7 @@ class LargeFile : public testing::Test {
     return store->stats().bytes_written;
   }
 
-  ChurnedStore store{1, kKeys};
+  ChurnedStore store{1, kLargeFileKeys};
 };
 
 TEST_F(LargeFile, AStartReadsNoMoreThanItsLimit) { EXPECT_LE(most_pages_read_by_a_start(), kReplayPages); }
@@ -53,7 +53,7 @@ TEST_F(LargeFile, ASmallerOneHasNoSuchLimit) {
 
 TEST_F(LargeFile, NewPagesDoNotCountSinceAStartNeedNotReadThem) {
   Commit more;
-  for (int i = kKeys; i < 2 * kKeys; ++i) more.put(TestStore::key(i), std::string(40, 'v'));
+  for (int i = kLargeFileKeys; i < 2 * kLargeFileKeys; ++i) more.put(TestStore::key(i), std::string(40, 'v'));
   store.commit(more);
   ASSERT_GT(store->stats().unsaved_bytes, 2 * kReplayPages * store->geometry().page_size);
   store->upkeep().maintain();
@@ -67,7 +67,7 @@ TEST_F(LargeFile, TheCleanerWaitsForACheckpointThatIsDue) {
     store->upkeep().maintain();
   }
   store->checkpoint();
-  for (int key = 0; key < kKeys; key += 25) store.touch(key);
+  for (int key = 0; key < kLargeFileKeys; key += 25) store.touch(key);
   store.world.clock.advance(std::chrono::seconds(1));
   const uint64_t moved = store->stats().pages_moved;
   store->upkeep().maintain();

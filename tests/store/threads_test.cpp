@@ -6,12 +6,12 @@ namespace tidemark {
 namespace {
 
 // Each commit sets every 50th key, from an offset of its own, to its version.
-constexpr int kKeys = 2000;
+constexpr int kSharedKeys = 2000;
 constexpr int kStride = 50;
 
 TEST(Threads, ReadersSealersAndCheckpointsSeeOnlyWholeVersions) {
   TestStore store;
-  store.fill(kKeys, "0");
+  store.fill(kSharedKeys, "0");
   const auto repeat = [](auto work) {
     return std::jthread([work](const std::stop_token& stop) {
       for (; !stop.stop_requested(); std::this_thread::yield()) work();
@@ -19,7 +19,7 @@ TEST(Threads, ReadersSealersAndCheckpointsSeeOnlyWholeVersions) {
   };
   const auto read = [&] {
     const SnapshotPtr snapshot = store->current();
-    for (int key = 0; key < kKeys; key += 37) {
+    for (int key = 0; key < kSharedKeys; key += 37) {
       Version expected = snapshot->version();
       while (expected > 2 && expected % kStride != static_cast<Version>(key % kStride)) --expected;
       ASSERT_EQ(snapshot->get(TestStore::key(key)), std::to_string(expected > 2 ? expected : 0));
@@ -31,7 +31,7 @@ TEST(Threads, ReadersSealersAndCheckpointsSeeOnlyWholeVersions) {
                              repeat([&] { store->damage().scrub(20); })};
     for (Version version = 3; version < 150 || store->stats().checkpoints < 3; ++version) {
       Commit commit;
-      for (int key = static_cast<int>(version % kStride); key < kKeys; key += kStride) {
+      for (int key = static_cast<int>(version % kStride); key < kSharedKeys; key += kStride) {
         commit.put(TestStore::key(key), std::to_string(version));
       }
       store->commit({&commit, 1});
@@ -43,13 +43,13 @@ TEST(Threads, ReadersSealersAndCheckpointsSeeOnlyWholeVersions) {
 
 TEST(Threads, TheCleanerTakesNothingFromUnderReadersOrCommits) {
   const std::unique_ptr<Executor> spare = system_scheduler().make_executor("spare", 3);
-  ChurnedStore store(1, kKeys);
+  ChurnedStore store(1, kSharedKeys);
   store.options.spare_threads = {spare.get(), 2};
   store.open();
   const auto read = [&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       const SnapshotPtr snapshot = store->current();
-      for (int key = 0; key < kKeys; key += 7)
+      for (int key = 0; key < kSharedKeys; key += 7)
         ASSERT_TRUE(snapshot->get(TestStore::key(key), Access::kFromDisk));
     }
   };
@@ -60,7 +60,7 @@ TEST(Threads, TheCleanerTakesNothingFromUnderReadersOrCommits) {
     const std::array threads{std::jthread(read), std::jthread(read), std::jthread(maintain)};
     while (store->stats().pages_moved < 500) {
       store->upkeep().make_room();
-      store.touch(static_cast<int>(store.world.random.below(kKeys)));
+      store.touch(static_cast<int>(store.world.random.below(kSharedKeys)));
     }
   }
   store.expect_whole();

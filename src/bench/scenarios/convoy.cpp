@@ -13,10 +13,10 @@
 namespace tidemark::bench {
 namespace {
 
-constexpr double kProbesPerSecond = 2000;       // over each kind of follower
-constexpr double kSeaInterval = 0.5;            // or their probes would double the driver's traffic
-constexpr double kMostAskedOften = 250;         // followers, for their status
-constexpr double kDepartureShare = 60.0 / 216;  // of a shift: a minute at 2,000 MB
+constexpr double kProbesPerSecondAndKind = 2000;       // over each kind of follower
+constexpr double kSeaInterval = 0.5;                   // or their probes would double the driver's traffic
+constexpr double kMostAskedOften = 250;                // followers, for their status
+constexpr double kDepartureShareOfShift = 60.0 / 216;  // of a shift: a minute at 2,000 MB
 constexpr double kLongestDeparture = 60;
 constexpr double kOperatorSeconds = 1800;  // for what is done from outside
 constexpr double kRoundTripsToJoin = 3;    // TCP, TLS, and the hello
@@ -119,7 +119,7 @@ class Convoy {
       const double rarer = std::max(follower.has_slice() ? 3.0 : 1.0, alike / kMostAskedOften);
       follower.log = &logs_.emplace_back(node->endpoint, rarer * (follower.is_ship() ? 0.1 : 0.5));
       follower.watcher = &rig_.watch(
-          *node, std::max(node->group == kSeaGroup ? kSeaInterval : least, alike / kProbesPerSecond));
+          *node, std::max(node->group == kSeaGroup ? kSeaInterval : least, alike / kProbesPerSecondAndKind));
       followers_.push_back(follower);
       if (follower.is_ship()) ships_.push_back(follower);
       if (follower.has_slice()) sliced_.push_back(follower);
@@ -235,7 +235,8 @@ class Convoy {
 
   void leave() {
     const double shift = static_cast<double>(rig_.commits_away()) / rig_.rate();
-    const double leaving = std::min(kLongestDeparture, rig_.shift_commits() / rig_.rate() * kDepartureShare);
+    const double leaving =
+        std::min(kLongestDeparture, rig_.shift_commits() / rig_.rate() * kDepartureShareOfShift);
     const bool hurried = options_.lead_in_seconds > 0 && options_.lead_in_seconds < shift;
     report_.step("{}cut the ships off one by one over {:.0f} s{}", cue(), leaving,
                  hurried ? "" : fmt::format(", and let all back {:.0f} s after the last", shift));

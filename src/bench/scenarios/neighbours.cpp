@@ -13,7 +13,7 @@ namespace tidemark::bench {
 namespace {
 
 constexpr size_t kMostHotKeys = 20'000;
-constexpr size_t kKeysPerRead = 100;
+constexpr size_t kKeysPerNeighbourRead = 100;
 constexpr size_t kPipelineDepth = 200;
 constexpr Bytes kLargeKey = "~large";
 
@@ -67,7 +67,7 @@ class Neighbourhood {
 
   [[nodiscard]] HeavyRequest wide_reads(uint64_t seed, size_t depth) const {
     return [this, depth, random = workload::SplitMix{seed}](Client& client) mutable {
-      std::vector<Bytes> words(1 + kKeysPerRead, "READ");
+      std::vector<Bytes> words(1 + kKeysPerNeighbourRead, "READ");
       for (size_t request = 0; request < depth; ++request) {
         for (Bytes& key : std::span(words).subspan(1)) key = keys_[random.below(keys_.size())].bytes;
         client.send(words);
@@ -88,7 +88,7 @@ class Neighbourhood {
   double pages_read_for_hot_keys(Client& client) {
     const auto pages_read = [&] { return std::stod(client.info().at("store_pages_read")); };
     const double before = pages_read();
-    AnswerLog(node_.name(), rig_.ledger).read_all(client, hot_, kKeysPerRead);
+    AnswerLog(node_.name(), rig_.ledger).read_all(client, hot_, kKeysPerNeighbourRead);
     return pages_read() - before;
   }
 

@@ -8,7 +8,7 @@
 namespace tidemark::bench {
 namespace {
 
-constexpr double kCalmSeconds = 5;
+constexpr double kPeakCalmSeconds = 5;
 constexpr double kStretchSeconds = 5;
 
 // The longest lag of any follower, for the commits of each stretch.
@@ -35,7 +35,7 @@ void peak(Rig& rig) {
   std::vector<Watcher*> watchers;
   watchers.reserve(followers.size());
   for (const NodeUnderTest* follower : followers) watchers.push_back(&rig.watch(*follower, 0.02));
-  rig.pass_time(kCalmSeconds);
+  rig.pass_time(kPeakCalmSeconds);
 
   report.step("committing {:.0f} a second for {} s", options.peak * rig.rate(), options.seconds);
   const Meter before = rig.primary().meter();

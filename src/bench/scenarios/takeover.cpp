@@ -7,7 +7,7 @@ namespace tidemark::bench {
 namespace {
 
 // Lets the commits that were due meanwhile go through, and shows a second takeover as a part of this one.
-constexpr double kSettleSeconds = 1;
+constexpr double kTakeoverSettleSeconds = 1;
 
 class Trials {
  public:
@@ -43,14 +43,14 @@ class Trials {
       fail(Code::kTimeout, "no member took over in {} s", options_.give_up_seconds);
     const uint64_t steps = rig_.committer.steps();
     await(options_.give_up_seconds, [&] { return rig_.committer.steps() > steps; });
-    rig_.pass_time(kSettleSeconds);
+    rig_.pass_time(kTakeoverSettleSeconds);
     measure(number, rig_.timeline.longest_gap(from, now()));
 
     if (options_.fault == "kill") victim.start();
     if (options_.fault == "freeze") victim.process->signal(SIGCONT);
     if (etcd != nullptr) etcd->restart(etcd_leader);
     rig_.deployment.await_whole_group();
-    rig_.pass_time(kSettleSeconds);
+    rig_.pass_time(kTakeoverSettleSeconds);
   }
 
   void report() {

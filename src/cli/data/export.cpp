@@ -17,7 +17,7 @@ namespace tidemark::cli {
 namespace {
 
 constexpr Bytes kKeysPerRequest = "10000";
-constexpr Duration kNoteInterval = std::chrono::seconds(2);
+constexpr Duration kExportNoteInterval = std::chrono::seconds(2);
 
 class Exporter {
  public:
@@ -170,7 +170,7 @@ class Exporter {
     file.keep();
     note.save(note_path_);
     has_note_ = true;
-    next_note_ = Instant::clock::now() + kNoteInterval;
+    next_note_ = Instant::clock::now() + kExportNoteInterval;
   }
 
   const ExportCommand& command_;

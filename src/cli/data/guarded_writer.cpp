@@ -8,7 +8,7 @@
 namespace tidemark::cli {
 namespace {
 
-constexpr size_t kCommitBytes = size_t{1} << 20;
+constexpr size_t kGuardedCommitBytes = size_t{1} << 20;
 // Each may lie in a page of its own.
 constexpr size_t kCommitRecords = 4096;
 
@@ -25,7 +25,7 @@ bool GuardedWriter::put(Bytes key, RecordValue value, const Guard& guard) {
   bytes_ += key.size() + value.value_or("").size();
   record.may_be_undecided = guard.unwritten_since.has_value();
   for (const std::string& word : words) bytes_ += word.size();
-  return bytes_ >= kCommitBytes || records_.size() >= kCommitRecords;
+  return bytes_ >= kGuardedCommitBytes || records_.size() >= kCommitRecords;
 }
 
 Version GuardedWriter::commit(Bytes id, Version since, Version present) {

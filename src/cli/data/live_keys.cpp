@@ -3,12 +3,12 @@
 namespace tidemark::cli {
 namespace {
 
-constexpr Bytes kKeysPerRequest = "10000";
+constexpr Bytes kLiveKeysPerRequest = "10000";
 
 }  // namespace
 
 void LiveRecords::fetch() {
-  const resp::Reply& reply = client_.call({"RANGE", rest_.low, rest_.high, "LIMIT", kKeysPerRequest});
+  const resp::Reply& reply = client_.call({"RANGE", rest_.low, rest_.high, "LIMIT", kLiveKeysPerRequest});
   const auto& words = reply.elements.at(2).elements;
   version_ = static_cast<Version>(reply.elements.at(0).integer);
   fetched_.clear();
@@ -27,7 +27,7 @@ bool LaterWrites::touch(const std::string& key, bool was_there) {
 }
 
 void LaterWrites::fetch(const std::string& from) {
-  const resp::Reply& reply = client_.call({"CHANGES", since_, from, end_, "LIMIT", kKeysPerRequest});
+  const resp::Reply& reply = client_.call({"CHANGES", since_, from, end_, "LIMIT", kLiveKeysPerRequest});
   put_.clear();
   erased_.clear();
   for (const resp::Reply& operation : reply.elements.at(2).elements) {

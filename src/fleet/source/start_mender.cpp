@@ -8,7 +8,7 @@
 namespace tidemark {
 namespace {
 
-constexpr unsigned kChunksInFlight = 4;
+constexpr unsigned kMendChunksInFlight = 4;
 
 }  // namespace
 
@@ -116,7 +116,7 @@ void StartMender::ask(const Mending::Need& need) {
     return send(RepairRequest{request_, *page});
   }
   send(MendRequest{request_, need.floors});
-  for (unsigned more = 1; more < kChunksInFlight; ++more) send(MendRequest{request_});
+  for (unsigned more = 1; more < kMendChunksInFlight; ++more) send(MendRequest{request_});
 }
 
 void StartMender::handle(RepairReply& reply) {
@@ -140,7 +140,7 @@ void StartMender::handle(RepairReply& reply) {
 void StartMender::handle(MendReply& reply) {
   if (reply.serial != request_) return;
   if (reply.chunk.empty()) return give_up("it cannot read its own copy");
-  if (working_ > 2 * kChunksInFlight) fail(Code::kCorrupt, "it sends more than was asked for");
+  if (working_ > 2 * kMendChunksInFlight) fail(Code::kCorrupt, "it sends more than was asked for");
   with_mending(
       [reply = std::move(reply)](Mending& mending) {
         if (reply.target) mending.begin_delta(*reply.target);

@@ -12,7 +12,7 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kMostAdviceAtOnce = 32;
+constexpr size_t kMostMovesAtOnce = 32;
 constexpr uint64_t kSameDistanceMs = 20;
 
 // Reports can describe any tree, and the fleet's loop has other work. So a round ends after visiting so many
@@ -167,7 +167,7 @@ std::vector<Advice> reshape(FleetTree tree) {
   std::vector<Advice> all;
   Visits visits;
   constexpr size_t kPassesToRebuild = 16;
-  while (all.size() < kMostAdviceAtOnce && visits.spend(tree, kPassesToRebuild)) {
+  while (all.size() < kMostMovesAtOnce && visits.spend(tree, kPassesToRebuild)) {
     auto change = shed(tree, visits);
     if (!change) change = lift(tree, visits);
     if (!change) break;

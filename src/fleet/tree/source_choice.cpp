@@ -6,11 +6,11 @@ namespace tidemark {
 namespace {
 
 constexpr unsigned kRedirectsBeforeInsisting = 3;
-constexpr unsigned kMostDoublings = 5;
+constexpr unsigned kMostWaitDoublings = 5;
 constexpr size_t kRoundsBetweenRelayDials = 4;
 
 Duration doubled(Duration duration, unsigned times) {
-  return duration * (1 << std::min(times, kMostDoublings));
+  return duration * (1 << std::min(times, kMostWaitDoublings));
 }
 
 // Only the primary can spread a crowd over the tree. So it is dialled just before each of the others, and the

@@ -5,7 +5,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{"TIDEINBX"};
+constexpr Envelope kInboxEnvelope{"TIDEINBX"};
 
 struct Head {
   uint64_t first_part;
@@ -38,7 +38,7 @@ std::optional<std::string> read_exactly(File& file, uint64_t offset, uint64_t si
 InboxFile::InboxFile(Disk& disk, const Path& path, const Offer& offer) : seed_(seed_of(offer)) {
   std::string encoded;
   offer.encode(encoded);
-  encoded = kEnvelope.wrap(encoded);
+  encoded = kInboxEnvelope.wrap(encoded);
   first_ = end_ = given_back_ = sizeof(Head) + encoded.size();
   disk.remove(path);
   file_ = disk.open(path, Open::kCreate);
@@ -49,7 +49,7 @@ InboxFile::InboxFile(Disk& disk, const Path& path, const Offer& offer) : seed_(s
 InboxFile::InboxFile(Disk& disk, const Path& path, Found& found) : file_(disk.open(path, Open::kExisting)) {
   const auto head = ByteReader(read_exactly(*file_, 0, sizeof(Head)).value_or("")).fixed<Head>();
   const std::string wrapped = read_exactly(*file_, sizeof head, head.offer_bytes).value_or("");
-  ByteReader offer(kEnvelope.unwrap(wrapped, "what had arrived of a transfer").value_or(""));
+  ByteReader offer(kInboxEnvelope.unwrap(wrapped, "what had arrived of a transfer").value_or(""));
   found.offer = Offer::decode(offer);
   seed_ = seed_of(found.offer);
   given_back_ = sizeof head + wrapped.size();

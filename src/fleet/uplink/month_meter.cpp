@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono;
 
 constexpr std::string_view kFile = "traffic";
-constexpr Envelope kEnvelope{"TIDETRAF"};
+constexpr Envelope kMonthEnvelope{"TIDETRAF"};
 constexpr Duration kSaveInterval = minutes(5);
 constexpr uint64_t kSavesPerBudget = 500;
 // What a crash adds to the count of a link that is nearly idle.
@@ -44,7 +44,8 @@ MonthMeter::~MonthMeter() {
 
 MonthMeter::Count MonthMeter::load(const FleetContext& context) {
   try {
-    if (const auto content = read_wrapped(context.environment.disk, context.directory / kFile, kEnvelope))
+    if (const auto content =
+            read_wrapped(context.environment.disk, context.directory / kFile, kMonthEnvelope))
       return ByteReader(*content).fixed<Count>();
   } catch (const Error& error) {
     spdlog::warn("this month's bytes are counted from 0: {}", error.what());
@@ -55,7 +56,7 @@ MonthMeter::Count MonthMeter::load(const FleetContext& context) {
 void MonthMeter::save(const FleetContext& context, const Count& count) {
   std::string content;
   put_fixed(content, count);
-  replace_file(context.environment.disk, context.directory / kFile, kEnvelope.wrap(content));
+  replace_file(context.environment.disk, context.directory / kFile, kMonthEnvelope.wrap(content));
 }
 
 void MonthMeter::advance() {

@@ -11,7 +11,7 @@ namespace tidemark {
 namespace {
 
 constexpr unsigned kMaxFailures = 3;
-constexpr unsigned kChunksInFlight = 4;
+constexpr unsigned kCatchUpChunksInFlight = 4;
 // More than a caller's pings and reports come to.
 constexpr uint64_t kLeastBytesPerSecond = 512;
 
@@ -103,7 +103,7 @@ void PeerCatchUp::greet(const CallPtr& call, const Hello& hello) {
     if (!ask.want) return give_up("this node cannot take data");
     base_ = ask.want->base ? ask.want->base->point() : Point();
     call_->send(MendRequest{.floors = std::move(ask.want->floors)});
-    for (unsigned more = 1; more < kChunksInFlight; ++more) call_->send(MendRequest{});
+    for (unsigned more = 1; more < kCatchUpChunksInFlight; ++more) call_->send(MendRequest{});
   });
 }
 

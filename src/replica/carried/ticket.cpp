@@ -8,7 +8,7 @@ namespace {
 constexpr Envelope kTicketEnvelope{"TIDETCKT"};
 // A release that would answer it with the whole database refuses it.
 constexpr Envelope kSliceTicketEnvelope{kTicketEnvelope.magic, 2, 1};
-constexpr std::string_view kPurpose = "ticket";
+constexpr std::string_view kTicketPurpose = "ticket";
 // Revocations follow the signer's certificate, where release 0.4.0 passes over them. Each is signed by
 // itself.
 constexpr Bytes kEndOfCertificate = "-----END CERTIFICATE-----\n";
@@ -22,7 +22,7 @@ std::string Ticket::encode(const DatabaseId& database, const Token* token) const
   want.encode(content);
   if (slice != kWholeDatabase) put_fixed(content, slice);
   if (archived) put_fixed(content, *archived);
-  if (token != nullptr) content += token->attest(kPurpose, content);
+  if (token != nullptr) content += token->attest(kTicketPurpose, content);
   if (token != nullptr && revocations.size() <= kMostRevocationBytes) content += revocations;
   return (slice == kWholeDatabase ? kTicketEnvelope : kSliceTicketEnvelope).wrap(content);
 }
@@ -42,8 +42,8 @@ Ticket Ticket::decode(Bytes file, const KeyRing& keys) {
   if (const Bytes rest = reader.rest(); rest.size() == sizeof(Digest)) {
     ticket.archived = ByteReader(rest).fixed<Digest>();
   } else if (!rest.empty()) {
-    ticket.signer =
-        signer_of(rest, kPurpose, content->content.substr(0, content->content.size() - rest.size()), keys);
+    ticket.signer = signer_of(rest, kTicketPurpose,
+                              content->content.substr(0, content->content.size() - rest.size()), keys);
     if (!ticket.signer) fail(Code::kInvalid, "the ticket was changed after its follower had signed it");
     if (ticket.signer->slice != ticket.slice)
       fail(Code::kInvalid, "the ticket asks for other keys than its token may have");

@@ -6,7 +6,7 @@ namespace tidemark {
 namespace {
 
 constexpr std::string_view kFile = "proofs";
-constexpr Envelope kEnvelope{"TIDEPROF"};
+constexpr Envelope kProofsEnvelope{"TIDEPROF"};
 
 bool explains(const Position* own, const Point& point) { return own != nullptr && own->explains(point); }
 
@@ -31,7 +31,7 @@ Proofs::Proofs(Disk& disk, const Path& directory, const KeyRing& keys)
     : disk_(disk), path_(directory / kFile), keys_(keys) {
   try {
     if (!disk.exists(path_)) return;
-    const auto content = read_wrapped(disk, path_, kEnvelope);
+    const auto content = read_wrapped(disk, path_, kProofsEnvelope);
     if (!content) fail(Code::kCorrupt, "it is damaged");
     ByteReader reader(*content);
     if (const auto jump = get_optional<Position>(reader)) take(*jump, nullptr);
@@ -85,7 +85,7 @@ void Proofs::save() {
     put_optional(content, header_);
   }
   try {
-    replace_file(disk_, path_, kEnvelope.wrap(content));
+    replace_file(disk_, path_, kProofsEnvelope.wrap(content));
     failed_ = false;
   } catch (const Error& error) {
     if (!std::exchange(failed_, true))

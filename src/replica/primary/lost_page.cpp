@@ -23,10 +23,10 @@ std::optional<KeyRange> first_proven_part(KeyRange range, const std::vector<KeyR
 }
 
 // The records of a range, which shrinks from its end to what one commit can write.
-class Part {
+class LostPart {
  public:
   // Without the older records, only those that the log puts become known.
-  Part(KeyRange range, std::optional<ProvenRange> older) : range_(std::move(range)), whole_(older) {
+  LostPart(KeyRange range, std::optional<ProvenRange> older) : range_(std::move(range)), whole_(older) {
     if (!older) return;
     auto written = older->written.begin();
     for (auto& [key, value] : older->records) add(key, std::exchange(value, {}), *written++);
@@ -149,8 +149,9 @@ Commit rebuild_lost_page(Store& store, const KeyRing& keys, const Lineage& linea
     fail(Code::kCorrupt, "version {} is not an earlier one of this history", older.point.version);
   ProvenRange proven = read_proven_range(reader.rest(), page.range, older.root_hash, store.geometry());
   const auto range = first_proven_part(page.range, proven.gaps);
-  Part part = range ? Part(*range, std::move(proven)) : Part(page.range, std::nullopt);
-  if (!store.repairs().read_old_commits(older.point.version, page.birth, std::bind_front(&Part::apply, &part),
+  LostPart part = range ? LostPart(*range, std::move(proven)) : LostPart(page.range, std::nullopt);
+  if (!store.repairs().read_old_commits(older.point.version, page.birth,
+                                        std::bind_front(&LostPart::apply, &part),
                                         std::bind_front(&Lineage::past_skips, &lineage))) {
     fail(Code::kExpired, "the log no longer has every commit since version {}", older.point.version);
   }

@@ -8,7 +8,7 @@
 namespace tidemark::server {
 namespace {
 
-constexpr Bytes kUsage = R"(write {"operations":[{"op":"put","key":"k","value":"v"}]})";
+constexpr Bytes kJsonUsage = R"(write {"operations":[{"op":"put","key":"k","value":"v"}]})";
 
 // A handler for Boost.JSON's parser, which holds no more of the body than one string.
 class CommitBuilder {
@@ -34,7 +34,7 @@ class CommitBuilder {
   }
   [[noreturn]] void reject(Bytes what) const {
     const std::string where = depth_ >= kInList ? fmt::format("operation {}: ", operations_ + 1) : "";
-    fail(Code::kInvalid, "{}{}; {}", where, what, kUsage);
+    fail(Code::kInvalid, "{}{}; {}", where, what, kJsonUsage);
   }
 
   bool on_object_begin(Status& /*status*/) {

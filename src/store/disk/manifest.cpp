@@ -5,7 +5,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kEnvelope{.magic = "TIDEHEAD", .format = 3, .oldest = 1};
+constexpr Envelope kManifestEnvelope{.magic = "TIDEHEAD", .format = 3, .oldest = 1};
 constexpr std::array kCopies{"header.0", "header.1"};
 
 std::string encode(const Manifest& manifest) {
@@ -22,7 +22,7 @@ std::string encode(const Manifest& manifest) {
   manifest.used.write(out);
   write_dictionaries(out, manifest.dictionaries);
   put_sized(out, manifest.erases);
-  return kEnvelope.wrap(out);
+  return kManifestEnvelope.wrap(out);
 }
 
 Manifest decode(const Envelope::Opened& header) {
@@ -32,7 +32,7 @@ Manifest decode(const Envelope::Opened& header) {
          format, kTreeFormat);
   }
   Manifest manifest;
-  manifest.outdated = header.format != kEnvelope.format;
+  manifest.outdated = header.format != kManifestEnvelope.format;
   manifest.sequence = reader.fixed<uint64_t>();
   manifest.geometry.page_size = reader.fixed<uint32_t>();
   manifest.log_salt = reader.fixed<uint32_t>();
@@ -72,7 +72,7 @@ Copies read_copies(Disk& disk, const Path& directory) {
       if (error.code() != Code::kIo) throw;
       unreadable = error;
     }
-    const auto header = kEnvelope.open(file, (directory / name).native());
+    const auto header = kManifestEnvelope.open(file, (directory / name).native());
     if (!header) {
       damaged = name;
       continue;
@@ -144,7 +144,8 @@ bool mend_manifest(Disk& disk, const Path& directory, const Path& copy) try {
   return false;
 } catch (const Error& error) {
   // An error of the device may pass, and the header behind it may be newer.
-  const auto content = error.code() == Code::kCorrupt ? read_wrapped(disk, copy, kEnvelope) : std::nullopt;
+  const auto content =
+      error.code() == Code::kCorrupt ? read_wrapped(disk, copy, kManifestEnvelope) : std::nullopt;
   // As it is, since it may have an earlier format.
   if (content) replace_file(disk, directory / kCopies[0], read_file(disk, copy));
   return content.has_value();

@@ -15,7 +15,7 @@ constexpr uint16_t kVisitOffers = 512;
 constexpr size_t kLapsForInterior = 8;
 // So little fills in a moment, prepared or not.
 constexpr size_t kUnpreparedBytes = size_t{64} << 20;
-constexpr size_t kGrowthBytes = size_t{8} << 20;
+constexpr size_t kCacheGrowthBytes = size_t{8} << 20;
 
 }  // namespace
 
@@ -29,9 +29,9 @@ void PageCache::grow_on(Executor* spare_threads, uint32_t page_size) {
   prepared_ = kUnpreparedBytes / page_size;
   grower_.emplace(spare_threads, [this, page_size] {
     if (size_ < prepared_) return;
-    PagePool::keep_ready(page_size, kGrowthBytes);
+    PagePool::keep_ready(page_size, kCacheGrowthBytes);
     // The rest is for the pages that changes make meanwhile.
-    prepared_ = size_ + kGrowthBytes / page_size / 2;
+    prepared_ = size_ + kCacheGrowthBytes / page_size / 2;
   });
 }
 

@@ -30,7 +30,7 @@ constexpr size_t kEveryNthIsTested = 5;
 constexpr size_t kLeastLeaves = 8;
 // A trial takes as long as compressing a few thousand pages.
 constexpr uint64_t kShortestPause = 8192;
-constexpr uint64_t kLongestPause = 1 << 20;
+constexpr uint64_t kLongestPackingPause = 1 << 20;
 // Sampling moves on to another kind if this many pages go by without one of its own.
 constexpr uint64_t kPatience = 4096;
 // Once so many pages of a kind in a row have not shrunk, few are tried.
@@ -248,7 +248,7 @@ void PageCodec::sample(Kind& kind, const Page& page, Bytes flat) {
   if (samples_.size() < std::min(kMostSamples, kSampleBytes / geometry_.page_size)) return;
   const std::vector<Sample> samples = std::exchange(samples_, {});
   sampled_ = nullptr;
-  kind.next_trial = kind.pages + std::clamp<uint64_t>(3 * kind.pages, kShortestPause, kLongestPause);
+  kind.next_trial = kind.pages + std::clamp<uint64_t>(3 * kind.pages, kShortestPause, kLongestPackingPause);
   lock.unlock();
   kind.method = choose(samples);
 }

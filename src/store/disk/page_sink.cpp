@@ -8,7 +8,7 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kBatchBytes = 256 << 10;
+constexpr size_t kSinkBatchBytes = 256 << 10;
 constexpr size_t kBatchesBehind = 16;
 
 }  // namespace
@@ -106,13 +106,13 @@ uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Ge
                                                     : FileLayout::where(extent))};
   file_.records().seal(record, ref.place());
   // Growing by steps would keep the other threads waiting.
-  if (open.batch.bytes.size() >= kBatchBytes / 16)
-    open.batch.bytes.reserve(kBatchBytes + Geometry::kLargestPage);
+  if (open.batch.bytes.size() >= kSinkBatchBytes / 16)
+    open.batch.bytes.reserve(kSinkBatchBytes + Geometry::kLargestPage);
   for (unsigned copy = 0; copy < ref.copies(); ++copy) {
     open.batch.bytes.append(record);
     if (twin) pad(open.batch);
   }
-  if (open.batch.bytes.size() >= kBatchBytes) close(open, kBatchBytes);
+  if (open.batch.bytes.size() >= kSinkBatchBytes) close(open, kSinkBatchBytes);
   const bool has_batch = !closed_.empty();
   lock.unlock();
   if (has_batch) writer_.request();
@@ -126,7 +126,7 @@ void PageSink::pad(Batch& batch) const {
 void PageSink::close(Open& open, size_t bytes) {
   if (bytes == 0) return;
   Batch rest{open.batch.offset + bytes, open.batch.bytes.substr(bytes)};
-  if (bytes == kBatchBytes) rest.bytes.reserve(open.batch.bytes.capacity());
+  if (bytes == kSinkBatchBytes) rest.bytes.reserve(open.batch.bytes.capacity());
   open.batch.bytes.resize(bytes);
   closed_.push_back(std::exchange(open.batch, std::move(rest)));
 }

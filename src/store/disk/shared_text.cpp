@@ -14,7 +14,7 @@ constexpr size_t kShortestRun = 6;
 constexpr size_t kLongestRun = 512;
 constexpr size_t kMostPlacesInASample = 16;
 
-struct Place {
+struct TextPlace {
   size_t sample;
   Bytes rest;
 };
@@ -22,21 +22,21 @@ struct Place {
 }  // namespace
 
 std::string shared_text(Bytes text, std::span<const Bytes> samples, size_t least) {
-  boost::unordered_flat_map<Bytes, std::vector<Place>> places;  // by how they begin
+  boost::unordered_flat_map<Bytes, std::vector<TextPlace>> places;  // by how they begin
   for (size_t at = 0; at + kShortestRun <= text.size(); ++at)
     places.try_emplace(text.substr(at, kShortestRun));
   for (size_t i = 0; i < samples.size(); ++i) {
     for (Bytes rest = samples[i]; rest.size() >= kShortestRun; rest.remove_prefix(1)) {
       const auto found = places.find(rest.substr(0, kShortestRun));
       if (found == places.end()) continue;
-      std::vector<Place>& known = found->second;
+      std::vector<TextPlace>& known = found->second;
       if (known.size() < kMostPlacesInASample || known[known.size() - kMostPlacesInASample].sample != i)
         known.emplace_back(i, rest);
     }
   }
 
   const auto shared_length = [&](Bytes run) -> size_t {
-    const std::vector<Place>& known = places.at(run.substr(0, kShortestRun));
+    const std::vector<TextPlace>& known = places.at(run.substr(0, kShortestRun));
     if (known.size() < least || samples.size() < least) return 0;
     std::vector<size_t> longest(samples.size());
     for (const auto& [sample, rest] : known)

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kPatchesPerPage = 4;
 // A leaf whose last few changes span more versions than this for each page of the cache would only push out
 // those that are changed sooner: journal/blind-steps.md.
-constexpr Version kVersionsPerCachedPage = 16;
+constexpr Version kPatchVersionsPerCachedPage = 16;
 constexpr size_t kHashedTogether = 4 * kHashLanes;
 
 PageHandle patched(const Page& held, const PatchedLeaf& leaf) {
@@ -103,7 +103,7 @@ Version LeafPatcher::busy_since(const PatchedLeaf& leaf) const {
 void LeafPatcher::flush() {
   hasher_.hash_each(unhashed_);
   unhashed_.clear();
-  const Version oldest = kVersionsPerCachedPage * file_.page_budget_bytes() / file_.geometry().page_size;
+  const Version oldest = kPatchVersionsPerCachedPage * file_.page_budget_bytes() / file_.geometry().page_size;
   for (auto& [pending, built] : built_) {
     PendingLeaf::part_from_built(*pending);
     if (file_.records().age_since(PendingLeaf::of(*pending).busy_since, 0) < oldest)

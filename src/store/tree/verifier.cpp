@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxProblems = 100;
 
 // A page of this level has thousands of leaves below it.
-constexpr unsigned kPartLevel = 2;
+constexpr unsigned kVerifiedPartLevel = 2;
 constexpr uint64_t kPagesPerReport = 1024;
 
 struct Part {
@@ -22,13 +22,13 @@ struct Part {
 
 class Verifier {
  public:
-  // With `parts`, it leaves the subtrees of kPartLevel there instead of walking them.
+  // With `parts`, it leaves the subtrees of kVerifiedPartLevel there instead of walking them.
   Verifier(PageFile& file, bool writing, const std::function<void()>& on_pages,
            std::vector<Part>* parts = nullptr)
       : census(file.geometry()), file_(file), writing_(writing), on_pages_(on_pages), parts_(parts) {}
 
   void walk(const Ref& ref, const KeyRange& range, std::optional<unsigned> level, Version newest) {
-    if (parts_ != nullptr && level == kPartLevel) return parts_->push_back({ref, range, newest});
+    if (parts_ != nullptr && level == kVerifiedPartLevel) return parts_->push_back({ref, range, newest});
     const PageHandle page = enter(ref, range, newest);
     if (!page) return;
     if (page->level() > kMaxLevel || page->level() != level.value_or(page->level())) {
@@ -143,7 +143,7 @@ TreeCensus verify_tree(PageFile& file, const Snapshot& snapshot, bool writing, c
     shares.emplace_back(file, writing, on_pages);
   threads.share(shares.size(), [&](size_t share) {
     for (size_t i = share * parts.size() / shares.size(); i < (share + 1) * parts.size() / shares.size(); ++i)
-      shares[share].walk(parts[i].ref, parts[i].range, kPartLevel, parts[i].newest);
+      shares[share].walk(parts[i].ref, parts[i].range, kVerifiedPartLevel, parts[i].newest);
   });
   for (Verifier& share : shares) add(top.census, share.census);
   return std::move(top.census);
