@@ -60,6 +60,8 @@ void LogReplay::end() {
   core_.log.resume();
   // Or, if nothing is logged before it, the next start would find the log missing again.
   core_.log.ensure_file();
+  // Or runs that are shorter than a checkpoint's interval would each add to the next one's replay.
+  if (core_.checkpointer.log_bytes() != 0) core_.checkpointer.hurry();
   core_.recovery.reset();
   core_.room.measure();
 }

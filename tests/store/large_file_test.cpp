@@ -21,10 +21,10 @@ class LargeFile : public testing::Test {
     while (store->upkeep().maintain()) {
     }
   }
-  uint64_t most_pages_read_by_a_start() {
+  uint64_t most_pages_read_by_a_start(int changes_per_run) {
     uint64_t most = 0;
     for (int start = 0; start < 10; ++start) {
-      for (int change = 0; change < 70; ++change) touch_and_maintain();
+      for (int change = 0; change < changes_per_run; ++change) touch_and_maintain();
       store.crash();
       most = std::max(most, store->stats().pages_read);
     }
@@ -43,12 +43,20 @@ class LargeFile : public testing::Test {
   ChurnedStore store{1, kLargeFileKeys};
 };
 
-TEST_F(LargeFile, AStartReadsNoMoreThanItsLimit) { EXPECT_LE(most_pages_read_by_a_start(), kReplayPages); }
+TEST_F(LargeFile, AStartReadsNoMoreThanItsLimit) {
+  for (const int changes : {70, 700}) EXPECT_LE(most_pages_read_by_a_start(changes), kReplayPages);
+}
 
 TEST_F(LargeFile, ASmallerOneHasNoSuchLimit) {
   store.options.large_file_bytes = 1 << 30;
   store.open();
-  EXPECT_GT(most_pages_read_by_a_start(), 2 * kReplayPages);
+  EXPECT_GT(most_pages_read_by_a_start(700), 2 * kReplayPages);
+}
+
+TEST_F(LargeFile, ShortRunsDoNotAddUpEvenInASmallerOne) {
+  store.options.large_file_bytes = 1 << 30;
+  store.open();
+  EXPECT_LT(most_pages_read_by_a_start(70), 2 * kReplayPages);
 }
 
 TEST_F(LargeFile, NewPagesDoNotCountSinceAStartNeedNotReadThem) {
