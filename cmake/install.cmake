@@ -4,13 +4,16 @@ include(CMakePackageConfigHelpers)
 install(TARGETS tidemark tidemark-bench)
 install(TARGETS tidemark_library EXPORT TidemarkTargets FILE_SET HEADERS)
 install(EXPORT TidemarkTargets NAMESPACE Tidemark:: FILE TidemarkConfig.cmake DESTINATION lib/cmake/Tidemark)
-write_basic_package_version_file(TidemarkConfigVersion.cmake COMPATIBILITY SameMajorVersion)
+# As the library's name does, since a minor release may change its interface.
+write_basic_package_version_file(TidemarkConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/TidemarkConfigVersion.cmake DESTINATION lib/cmake/Tidemark)
 
 # Laid out as in the source, so that the manual's links work.
-install(DIRECTORY docs examples journal DESTINATION share/doc/tidemark
+install(DIRECTORY docs examples DESTINATION share/doc/tidemark
   PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/tidemark)
+install(CODE "set(program \"$<TARGET_FILE:tidemark>\")")
+install(SCRIPT ${CMAKE_CURRENT_LIST_DIR}/install_manual.cmake)
 install(FILES packaging/primary.toml packaging/follower.toml packaging/followers.toml packaging/archive.toml
   DESTINATION share/tidemark)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME tidemark.conf)
@@ -40,6 +43,9 @@ set(CPACK_INSTALL_CMAKE_PROJECTS "${PROJECT_BINARY_DIR};Tidemark;ALL;/" "${PROJE
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
+# What the manual's commands and the examples use.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS
+  "redis-tools, python3-redis, sqlite3, nodejs, npm, curl, openssl, rsync, rclone, prometheus, cmake, g++")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/*)

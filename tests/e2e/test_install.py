@@ -1,5 +1,6 @@
 """What `make install` and `make package` give, used away from the checkout."""
 
+import gzip
 import os
 import re
 import shutil
@@ -53,6 +54,7 @@ def test_the_library_and_nodes_refuse_each_other_s_directories(booking, lab, pri
 
 def test_the_package_names_its_dependencies_and_configuration(package):
     assert re.search(r"^Depends: .*libssl3", (package / "DEBIAN/control").read_text(), re.MULTILINE)
+    assert re.search(r"^Suggests: .*python3-redis", (package / "DEBIAN/control").read_text(), re.MULTILINE)
     for path in (package / "DEBIAN/conffiles").read_text().split():
         assert (package / path.lstrip("/")).is_file()
 
@@ -93,7 +95,40 @@ def test_the_package_holds_what_its_manual_links_to(package):
     }
     assert manual / "examples/prometheus/alerts.yml" in links
     assert [link for link in links if not link.exists()] == []
-    assert not list(manual.rglob("node_modules"))
+    assert not list(manual.rglob("node_modules")) and not (manual / "journal").exists()
+
+
+def test_the_man_page_has_the_help_of_each_command(package):
+    page = package / "usr/share/man/man1/tidemark.1.gz"
+    escapes = {"&": "", "-": "-", "e": "\\", "(aq": "'", "(ga": "`"}
+    shown = re.sub(
+        r"\\(\(..|.)", lambda found: escapes[found[1]], gzip.decompress(page.read_bytes()).decode()
+    )
+    for command in [], ["primary"], ["give-up"], ["token", "issue"]:
+        assert run_program(BINARY, *command, "--help").strip() in shown
+    assert str(ROOT) not in shown
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_systemd_is_reloaded_once_the_units_are_gone(package, tmp_path):
+    """With a /run of its own, and programs that only say how they were called."""
+    for program in "systemctl", "ldconfig":
+        (tmp_path / program).write_text(f'#!/bin/sh\necho {program} "$@"\n')
+        (tmp_path / program).chmod(0o755)
+    script = 'mount -t tmpfs none /run && mkdir -p /run/systemd/system && PATH=$0 "$@"'
+    words = ["unshare", "--mount", "sh", "-c", script, tmp_path, package / "DEBIAN/postrm"]
+    assert "systemctl daemon-reload" in run_program(*words, "remove")
+    assert run_program(*words, "upgrade") == ""
+
+
+def test_find_package_refuses_a_request_for_another_minor_version(package, tmp_path):
+    major, minor = map(int, re.search(r"(\d+)\.(\d+)", run_program(BINARY, "--version")).groups())
+    for asked in minor - 1, minor, minor + 1:
+        lines = ["cmake_minimum_required(VERSION 3.16)", "project(Asks NONE)"]
+        lines.append(f"find_package(Tidemark {major}.{asked} REQUIRED)")
+        (tmp_path / "CMakeLists.txt").write_text("\n".join(lines))
+        words = ["-S", tmp_path, "-B", tmp_path / str(asked), f"-DCMAKE_PREFIX_PATH={package / 'usr'}"]
+        run_program("cmake", *words, expect=int(asked != minor))
 
 
 def test_the_units_commands_run_a_fleet(package, lab):
