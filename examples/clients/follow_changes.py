@@ -64,21 +64,21 @@ def follow(address: str, held: Position, start: str, end: str) -> Iterator[tuple
         f"redis://{address}", password=os.environ.get("TIDEMARK_PASSWORD"), socket_timeout=15
     )
     pin_ms = SHORTEST_PIN_MS
-    node = None
     while True:
         try:
-            if node is None:
-                # One connection, unlike a pool, is never replaced without an error.
-                node = pool.client()
+            # One connection, unlike a pool, is never replaced without an error.
+            with pool.client() as node:
                 held = checked(node, held)
-            held, operations = next_version(node, held, start, end, pin_ms)
+                while True:
+                    held, operations = next_version(node, held, start, end, pin_ms)
+                    pin_ms = max(pin_ms * 9 // 10, SHORTEST_PIN_MS)
+                    if operations:
+                        yield held, operations
         except redis.AuthenticationError:
             raise
         except (redis.ConnectionError, redis.TimeoutError):
-            node = None
             time.sleep(1)
         except redis.ResponseError as error:
-            node = None
             if str(error).startswith("ABANDONED") or (held.version and str(error).startswith("OUTSIDE")):
                 # A restore dropped our version, or the node's slice has gained the range since.
                 held = Position()
@@ -89,7 +89,3 @@ def follow(address: str, held: Position, start: str, end: str) -> Iterator[tuple
                 time.sleep(1)
             else:
                 raise
-        else:
-            pin_ms = max(pin_ms * 9 // 10, SHORTEST_PIN_MS)
-            if operations:
-                yield held, operations

@@ -1,6 +1,7 @@
 """The examples against a stand-in for the node, which gives the errors that are hard to cause."""
 
 import importlib
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import pytest
@@ -16,7 +17,7 @@ def node(monkeypatch):
     monkeypatch.setattr("time.sleep", lambda seconds: None)
     monkeypatch.setattr(redis.Redis, "from_url", Mock())
     node = redis.Redis.from_url.return_value
-    node.client.return_value = node
+    node.client.return_value = nullcontext(node)
     return node
 
 
