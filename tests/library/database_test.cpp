@@ -83,6 +83,8 @@ TEST_F(DatabaseTest, ARepeatedIdCommitsOnce) {
 
 TEST_F(DatabaseTest, RefusesBadUse) {
   EXPECT_THAT([&] { Database(directory_, {.create_if_missing = false}); }, fails_with(Kind::kInvalid));
+  EXPECT_THAT([] { const Database remote("s3://bucket/db"); }, fails_with(Kind::kInvalid));
+  EXPECT_THAT([&] { Database(directory_, {.state_directory = "s3://bucket"}); }, fails_with(Kind::kInvalid));
   const Database holder(directory_);
   EXPECT_THAT([&] { const Database second(directory_); }, fails_with(Kind::kInvalid));
   EXPECT_THAT([] { Batch().put("", "value"); }, fails_with(Kind::kInvalid));
