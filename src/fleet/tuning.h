@@ -1,9 +1,10 @@
-// Every size and interval of the fleet's logic. The defaults suit production; a simulation shrinks them.
+// The main sizes and intervals of the fleet's logic. The defaults suit production; a simulation shrinks them.
 #pragma once
 
 #include <chrono>
 #include <cstdint>
 
+#include "fleet/plan/costs.h"
 #include "io/environment.h"
 
 namespace tidemark {
@@ -20,6 +21,7 @@ struct FleetTuning {
       Millis(90'000);             // a silent link is closed after this long; a satellite's can stall for 70 s
   Duration redial = Millis(200);  // after a failed dial; twice this while one is unanswered
   Duration report_interval = Millis(1000);  // of status up the tree
+  Duration excuse_interval = Millis(1000);  // between a source's words that data is being made
   Duration absent_after = Millis(10'000);
   Duration in_step_lag = Millis(2000);
   Duration roll_call = Millis(1000);        // the most that a starting primary waits to hear of a promotion
@@ -37,10 +39,7 @@ struct FleetTuning {
   size_t ring_bytes = size_t{8} << 20;  // of recent steps
   Duration ring_reach = Millis(4000);   // a follower that is further behind may get a body
   Duration ring_keep = Millis(20'000);  // for followers that may come
-  size_t backlog_bytes = 0;  // of steps that followers have yet to be sent; 0: an eighth of the cache
-  // A late follower gets a delta if its steps make this many times as many pages. A page of a delta costs it
-  // five to eight times as much as one of a step.
-  unsigned step_pages_per_delta_page = 8;
+  size_t backlog_bytes = 0;         // of steps that followers have yet to be sent; 0: an eighth of the cache
   unsigned caches_for_patches = 3;  // a follower takes leaf patches once it stores this many times its cache
 
   // Bodies
@@ -53,8 +52,9 @@ struct FleetTuning {
   uint64_t spool_memory_bytes = uint64_t{128} << 20;  // for chunks that are being made, or find no room
   Duration spool_linger = Millis(15'000);             // for followers that may yet share it
   Duration spool_keep = Millis(600'000);              // for a follower that was cut off part way
-  uint64_t relay_delta_pages = 32'768;                // a relay asks for a copy of any larger delta
   unsigned max_encoders = 4;  // long bodies that links are waiting for, and as many short ones
+
+  CostModel costs;
 
   // Tree
   unsigned max_children = 8;  // beyond this, newcomers are sent to a relay further down, if there is one

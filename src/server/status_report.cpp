@@ -77,6 +77,7 @@ Json describe(const FollowerRow& row) {
           {"month_bytes", or_null(row.month_bytes)},
           {"free_disk_bytes", or_null(row.free_disk_bytes)},
           {"software_version", row.release.empty() ? nullptr : boost::json::value(row.release)},
+          {"feed_reason", name_or_null(std::string(row.feed_reason))},
           {"transfer", describe(row.transfer)},
           {"link", describe(row.link)}};
 }

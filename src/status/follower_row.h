@@ -78,7 +78,8 @@ struct FollowerRow {
   std::string slice;                    // the name of the one that its token is for, if any
   bool budget_spent = false;            // so it takes no data.
   // Set by the node that shows the row, and not sent.
-  uint64_t source_id = 0;  // 0 for the primary
+  uint64_t source_id = 0;        // 0 for the primary
+  std::string_view feed_reason;  // of its source's last plan, if that is this node
   // Known only from a replaced primary's list. Its version is a lower bound, and its times are upper ones.
   bool second_hand = false;
   bool revoked = false;  // its token is, or its slice was removed; only a primary says so

@@ -120,7 +120,7 @@ TEST_P(ShortHolds, LeaveEachBodyOfASnapshotFurtherThanTheLast) {
   Host& source = GetParam() ? add_relay("relay") : first;
   if (GetParam()) {
     source.options.fleet.spool_budget_bytes = 64 << 10;
-    source.options.fleet.relay_delta_pages = 0;
+    source.options.fleet.costs.relay_delta_pages = 0;
     join(source);
   }
   Host& ship = add("ship");

@@ -213,7 +213,7 @@ TEST_F(Copies, TheRestOfABodyThatWentWithThePrimaryIsMadeOnceForAll) {
   grow();
   for (Host* relay : {upper, left, right}) {
     stop(*relay);
-    relay->options.fleet.relay_delta_pages = 100;
+    relay->options.fleet.costs.relay_delta_pages = 100;
     join(*relay);
   }
   for (int i = 0; i < 4; ++i) add_ship(i % 2 == 0 ? *left : *right);
@@ -239,7 +239,7 @@ TEST_F(Copies, ACrowdWhoseBodyHadHardlyBegunWhenThePrimaryWentSharesOneNewOne) {
   for (Host& host : hosts) {
     if (host.options.fleet_listen.empty()) continue;
     stop(host);
-    host.options.fleet.relay_delta_pages = 100;
+    host.options.fleet.costs.relay_delta_pages = 100;
     join(host);
   }
   run_for(30s);
@@ -353,7 +353,7 @@ TEST_F(Copies, ARelayWithoutRoomPassesACopyOnThroughMemory) {
 
 TEST_F(Copies, ARecentDeltaIsCopiedOnlyIfItIsLarge) {
   load(kCopiedKeys);
-  add_relay("relay").options.fleet.relay_delta_pages = 200;
+  add_relay("relay").options.fleet.costs.relay_delta_pages = 200;
   Host& ship = add_ship(join(hosts.back()));
   const auto return_after = [&](unsigned keys) {
     stop(ship);

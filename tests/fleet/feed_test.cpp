@@ -18,6 +18,25 @@ TEST_F(Fleet, SeedsThenFollowsStepsWithinAHundredMilliseconds) {
   EXPECT_EQ(primary->status().bodies_encoded, 1);
 }
 
+TEST_F(Fleet, EachSourceSaysWhyItSendsWhatItDoes) {
+  load(4000);
+  Host& relay = join(add_relay("relay"));
+  Host& ship = add("ship");
+  ship.options.source = relay.address();
+  network.set_conditions("ship", kSlowLink);
+  start(ship);
+  const auto reason = [&] {
+    const std::vector<FollowerRow> rows = relay.status().fleet;
+    return rows.empty() ? "" : rows.front().feed_reason;
+  };
+  EXPECT_TRUE(within(2s, [&] { return reason() == "no_common_version"; }));
+  EXPECT_TRUE(within(30s, [&] { return reason() == "up_to_date"; }));
+  EXPECT_EQ(row_of(relay).feed_reason, "up_to_date");
+  EXPECT_EQ(row_of(ship).feed_reason, "");
+  stop(ship);
+  EXPECT_TRUE(within(2s, [&] { return reason().empty(); }));
+}
+
 TEST_F(Fleet, ReturnsByDeltaPromptlyAfterALongSilence) {
   load(4000);
   Host& ship = join(add("ship"));
@@ -119,7 +138,7 @@ TEST_F(AfterALongBody, ButOnlyAsFarAsMemoryAllows) {
 }
 
 TEST_F(AfterALongBody, ADeltaFollowsIfTheStepsMakeFarMorePages) {
-  first.options.fleet.step_pages_per_delta_page = 2;
+  first.options.fleet.costs.step_pages_per_delta_page = 2;
   EXPECT_EQ(bodies_with_churn(1), 2);
 }
 

@@ -38,12 +38,12 @@ TEST_F(FlowTest, AnIdleLinkIsNotTakenForANarrowOne) {
     flow.count_sent(1000, now);
     drain(100'000, 100ms);
   }
-  EXPECT_FALSE(flow.narrow());
+  EXPECT_FALSE(flow.speed().narrow);
   flow.count_sent(1'000'000, now);
   drain(100'000, 3s);
-  EXPECT_TRUE(flow.narrow());
+  EXPECT_TRUE(flow.speed().narrow);
   drain(1'000'000, 200ms);
-  EXPECT_FALSE(flow.narrow());
+  EXPECT_FALSE(flow.speed().narrow);
 }
 
 TEST_F(FlowTest, AnAcknowledgementOfBytesNeverSentIsRefused) {

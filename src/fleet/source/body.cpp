@@ -6,17 +6,17 @@
 
 namespace tidemark {
 
-Body::Body(const FleetContext& context, SpoolSpace& space, Plan plan)
+Body::Body(const FleetContext& context, SpoolSpace& space, Transfer transfer)
     : context_(context),
       space_(space),
-      plan_(std::move(plan)),
+      transfer_(std::move(transfer)),
       started_(context.now()),
       file_(std::make_shared<SpoolFile>(
           context.environment.disk,
           space.directory / fmt::format("{:016x}", context.environment.random.next()), space.unreturned)),
-      added_(plan_.first_chunk),
-      ready_(plan_.first_chunk),
-      ready_bytes_(plan_.bytes_before),
+      added_(transfer_.first_chunk),
+      ready_(transfer_.first_chunk),
+      ready_bytes_(transfer_.bytes_before),
       last_used_(started_) {}
 
 Body::~Body() { drop_all(); }
@@ -26,7 +26,7 @@ void Body::add(const ChunkInfo& info, size_t most_bytes, std::move_only_function
   ends_ = info.last;
   open_ = !info.last;
   // A short body never touches the disk.
-  const bool early = added_ - plan_.first_chunk < 2 &&
+  const bool early = added_ - transfer_.first_chunk < 2 &&
                      space_.memory_bytes + space_.expected_bytes + most_bytes < context_.tuning.ring_bytes;
   const bool spent = space_.spent();
   const bool to_file =

@@ -13,10 +13,9 @@
 #include <set>
 
 #include "fleet/context.h"
+#include "fleet/plan/catalog.h"
 #include "fleet/source/spool_file.h"
-#include "replica/offer.h"
 #include "transfer/chunk.h"
-#include "transfer/floors.h"
 
 namespace tidemark {
 
@@ -46,18 +45,6 @@ struct SpoolSpace {
 
 class Body : public std::enable_shared_from_this<Body> {
  public:
-  struct Plan {
-    uint64_t id = 0;  // as in Offer
-    Position target;
-    Floors floors;
-    uint64_t first_chunk = 0;
-    uint64_t bytes_before = 0;  // that chunk
-    bool own = false;           // as in BodyStart
-    // Both as in CopyStart.
-    std::optional<Partial> builds_on;
-    bool for_a_crowd = false;
-  };
-
   struct Part {
     uint64_t size = 0;
     uint64_t bytes_before = 0;  // in the body
@@ -82,17 +69,15 @@ class Body : public std::enable_shared_from_this<Body> {
   };
   using BookmarkPtr = std::shared_ptr<Bookmark>;
 
-  Body(const FleetContext& context, SpoolSpace& space, Plan plan);
+  Body(const FleetContext& context, SpoolSpace& space, Transfer transfer);
   Body(const Body&) = delete;
   ~Body();
 
-  [[nodiscard]] uint64_t id() const { return plan_.id; }
-  [[nodiscard]] const Position& target() const { return plan_.target; }
-  [[nodiscard]] const Floors& floors() const { return plan_.floors; }
-  [[nodiscard]] bool own() const { return plan_.own; }
-  [[nodiscard]] const std::optional<Partial>& builds_on() const { return plan_.builds_on; }
-  [[nodiscard]] bool for_a_crowd() const { return plan_.for_a_crowd; }
-  void open_to_a_crowd() { plan_.for_a_crowd = true; }
+  [[nodiscard]] uint64_t id() const { return transfer_.id; }
+  [[nodiscard]] const Position& target() const { return transfer_.target; }
+  [[nodiscard]] const Floors& floors() const { return transfer_.floors; }
+  [[nodiscard]] const Transfer& transfer() const { return transfer_; }
+  void open_to_a_crowd() { transfer_.for_a_crowd = true; }
   // Of all its chunks. Nothing while too few are ready to tell.
   [[nodiscard]] std::optional<uint64_t> estimated_bytes() const;
 
@@ -171,7 +156,7 @@ class Body : public std::enable_shared_from_this<Body> {
 
   const FleetContext& context_;
   SpoolSpace& space_;
-  Plan plan_;
+  Transfer transfer_;
   const Instant started_;
   std::shared_ptr<SpoolFile> file_;  // null once the body is lost
 

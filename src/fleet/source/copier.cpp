@@ -5,7 +5,6 @@ namespace {
 
 // How many chunks may be on their way while there is room for them.
 constexpr uint64_t kChunksInFlight = 16;
-constexpr uint64_t kRoundTripSlackMs = 20;
 
 }  // namespace
 
@@ -23,32 +22,24 @@ void Copier::attach(Link* link) {
 }
 
 void Copier::set_follow_state(const Pulse& pulse) {
-  cut_off_ = pulse.follow_state == FollowState::kCutOff;
-  round_trip_ms_ = pulse.round_trip_ms;
-  if (link_ != nullptr && !cut_off_) last_fed_ = context_.now();
+  route_.cut_off = pulse.follow_state == FollowState::kCutOff;
+  route_.round_trip_ms = pulse.round_trip_ms;
+  if (link_ != nullptr && !route_.cut_off) route_.last_fed = context_.now();
 }
 
-// A silence is noticed, a group chooses a primary, and the relay that was cut off finds it.
-Duration Copier::patience(bool long_body) const {
-  return (long_body ? 3 : 1) * context_.tuning.silence_limit + 4 * from_millis(round_trip_ms_);
+CopyRoute Copier::route() const {
+  CopyRoute route = route_;
+  route.linked = link_ != nullptr;
+  route.takes_requests = pending_ || copies_.size() < kMostCopies;
+  return route;
 }
 
-bool Copier::awaits(CopyRequest request, CopyWait& wait, bool long_body) {
-  // A relay on a ship serves those on board faster than its own link could.
-  const bool nearer = round_trip_ms_ <= to_millis(from_millis(request.round_trip_ms)) + kRoundTripSlackMs;
-  const Instant now = context_.now();
-  wait.since = wait.since.value_or(now);
-  if (!nearer || (wait.answered && *wait.answered) || now - *wait.since > patience(long_body)) return false;
-  const bool may_heal = long_body && last_fed_ && now - *last_fed_ <= patience(long_body);
-  if (link_ == nullptr) return may_heal;
-  if (cut_off_ && !request.resumed && !may_heal) return false;
-  if (pending_) return true;
-  if (copies_.size() >= kMostCopies) return false;
+void Copier::ask(CopyRequest request, CopyWait& wait, bool long_body) {
+  if (link_ == nullptr || pending_) return;
   request.serial = ++serial_;
   wait.answered = pending_ = std::make_shared<bool>(false);
-  answer_due_ = now + patience(long_body);
+  answer_due_ = context_.now() + patience_for_copy(long_body, route_, context_.tuning);
   link_->send(encode_frame(std::move(request)));
-  return true;
 }
 
 void Copier::settle() {
@@ -112,8 +103,11 @@ void Copier::review() {
     const auto body = copy.body.lock();
     if (!body || !body->open()) return true;
     const Offer offer{.target = body->target(), .body_id = body->id()};
-    if (awaits({.round_trip_ms = round_trip_ms_, .resumed = offer, .chunk = body->added()}, copy.wait))
+    const CopyRequest rest{.round_trip_ms = route_.round_trip_ms, .resumed = offer, .chunk = body->added()};
+    if (awaits_copy(rest, copy.wait, true, route(), context_.tuning, context_.now())) {
+      ask(rest, copy.wait, true);
       return false;
+    }
     body->cut("this relay lost its source");
     return true;
   });

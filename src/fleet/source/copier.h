@@ -6,25 +6,18 @@
 #include <list>
 #include <map>
 
-#include "fleet/frames.h"
+#include "fleet/plan/supply.h"
 #include "fleet/source/body.h"
 
 namespace tidemark {
 
 enum class Origin : uint8_t { kEncoded, kCopied, kReceived /* for this node itself */ };
 
-// One follower's wait for a copy.
-struct CopyWait {
-  std::optional<Instant> since;
-  std::shared_ptr<const bool> answered;  // of the last request that went out for it
-  std::optional<Version> floor;          // the earliest that a body made here might have
-};
-
 class Copier {
  public:
   // `keep` makes an empty body among the node's spools, or null if it is there already. `answered` is called
-  // when awaits() may have changed.
-  using Keep = std::function<std::shared_ptr<Body>(Body::Plan, Origin)>;
+  // when a wait for a copy may be over.
+  using Keep = std::function<std::shared_ptr<Body>(Transfer, Origin)>;
   Copier(const FleetContext& context, Keep keep, std::function<void()> answered);
 
   // The link to this relay's source, or null if copies cannot come by it. Those under way go on by the next.
@@ -32,10 +25,9 @@ class Copier {
   // From this node's own pulses.
   void set_follow_state(const Pulse& pulse);
 
-  // Asks for a copy, unless the caller has been answered already or is better served here. Returns whether it
-  // should wait. One request is out at a time, since its answer often serves the next as well.
-  // Encoding a `long_body` would make this relay late, so for that it waits while the tree above it heals.
-  bool awaits(CopyRequest request, CopyWait& wait, bool long_body = true);
+  [[nodiscard]] CopyRoute route() const;
+  // One request is out at a time, since its answer often serves the next as well. So this may do nothing yet.
+  void ask(CopyRequest request, CopyWait& wait, bool long_body);
   // Each throws Error(kCorrupt) for a frame that is out of place.
   void take(CopyStart& start);
   void take(const CopyPiece& piece);
@@ -60,7 +52,6 @@ class Copier {
     CopyWait wait;
   };
 
-  [[nodiscard]] Duration patience(bool long_body) const;
   // Null unless that start goes on with one that is adrift.
   std::shared_ptr<Body> take_up(const CopyStart& start);
   static void add_piece(Incoming& incoming, Body& body, const Piece& piece);
@@ -71,11 +62,9 @@ class Copier {
   const Keep keep_;
   const std::function<void()> answered_;
   Link* link_ = nullptr;
-  bool cut_off_ = true;
-  uint64_t round_trip_ms_ = 0;  // to the primary
+  CopyRoute route_;
   uint64_t serial_ = 0;
-  std::optional<Instant> last_fed_;  // when it last had a link that led to the primary
-  std::shared_ptr<bool> pending_;    // as in CopyWait, until request serial_ is answered
+  std::shared_ptr<bool> pending_;  // as in CopyWait, until request serial_ is answered
   Instant answer_due_;
   std::list<Adrift> adrift_;
   std::map<uint64_t, Incoming> copies_;  // by serial

@@ -53,34 +53,17 @@ void CopyFeed::pump() {
 
 void CopyFeed::begin(Copy& copy) {
   const CopyRequest& request = copy.request;
-  if (request.resumed && chain_.head() &&
-      relate(request.resumed->target, chain_.head()->position) == Relation::kAbandoned) {
-    return end(copy);
-  }
-  Need need = need_of(context_.tuning, chain_.head(), request.base, request.held);
-  need.narrow = request.narrow;
-  need.joins_crowds = request.joins_crowds;
-  if (request.rest) {
-    const bool in_history = need.head && need.head->position.includes(request.rest->offer.target.point());
-    need.floors = in_history ? std::optional(request.rest->floors) : std::nullopt;
-    need.built = request.rest->offer.target;
-    need.rest = request.rest;
-    need.shareable = need.recent = false;
-  }
-  if (!request.resumed && spools_.weighs(need, copy.wait)) return;
-  auto body =
-      request.resumed ? spools_.resumable({*request.resumed, request.chunk, Floors()}) : spools_.find(need);
-  if (!body && spools_.copier().awaits(request, copy.wait, !need.recent)) return;
-  if (!body && !request.resumed && need.floors && spools_.can_encode_for_relays()) body = spools_.begin(need);
-  // A primary that is starting will soon have a version to make one of.
-  if (!body && !request.resumed && context_.id == 0 && !need.head) return;
-  if (!body) return end(copy);
+  const Plan plan = plan_copy(request, copy.wait, spools_.catalog(chain_.head()));
+  copy.wait = plan.settled.next_body;
+  auto body = spools_.carry_out(plan, copy.wait);
+  if (!body && (plan.action == Plan::Action::kGiveUp || plan.action == Plan::Action::kEncode)) end(copy);
+  if (!body) return;
 
   const uint64_t first = request.resumed ? request.chunk : 0;
   const Body::Part* part = body->part(first);
   link_.send(encode_frame(CopyStart{request.serial, body->target(), body->id(), body->floors().lowest(),
-                                    first, part != nullptr ? part->bytes_before : 0, body->builds_on(),
-                                    body->for_a_crowd()}));
+                                    first, part != nullptr ? part->bytes_before : 0,
+                                    body->transfer().builds_on, body->transfer().for_a_crowd}));
   copy.reader = std::make_unique<BodyReader>(context_, std::move(body), relay_, first, request.narrow);
 }
 

@@ -128,7 +128,7 @@ const EndedTargets::Ended* EndedTargets::end_for(const Need& need) const {
   const Ended* end = nullptr;
   for (auto each = ended_.find(need.built->version()); each != ended_.end();
        each = ended_.find(each->second.next.version())) {
-    if (each->second.held && may_end_at(need, each->second.next)) end = &each->second;
+    if (each->second.held && may_end_at(context_.tuning.costs, need, each->second.next)) end = &each->second;
   }
   return end;
 }

@@ -7,8 +7,8 @@
 
 #include <map>
 
+#include "fleet/plan/sharing.h"
 #include "fleet/source/body_target.h"
-#include "fleet/source/sharing.h"
 #include "transfer/value_edits.h"
 
 namespace tidemark {

@@ -3,20 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/printable.h"
-#include "replica/sliced.h"
 
 namespace tidemark {
-namespace {
-
-constexpr std::chrono::seconds kLongestBurst(1);
-// Some seconds of the thinnest link.
-constexpr uint64_t kLeastResumedStep = 8 << 10;
-// Beyond these, the loss of a part of one is small beside what a contact brings.
-constexpr uint64_t kFewChunks = 16;
-// Ten minutes' worth.
-constexpr uint64_t kMostChunksWaitedFor = 2400;
-
-}  // namespace
 
 Feed::Feed(const FleetContext& context, const TokenGate& tokens, MeteredLink& link, Spools& spools,
            std::shared_ptr<StepChain> chain, const StepChain& live, const Hello& hello,
@@ -27,50 +15,67 @@ Feed::Feed(const FleetContext& context, const TokenGate& tokens, MeteredLink& li
       spools_(spools),
       chain_(std::move(chain)),
       live_(live),
-      gate_(from_millis(hello.pace_ms)),
-      follower_(hello.follower.row.id),
-      cache_bytes_(link.peer().slice == context.replica.options().slice ? hello.cache_bytes : 0),
+      id_(hello.follower.row.id),
       name_(printable(hello.follower.row.name)),
       wake_(std::move(wake)),
-      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)) {
+      gate_(from_millis(hello.pace_ms)),
+      flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)),
+      follower_{.slice = link.peer().slice,
+                .cache_bytes = link.peer().slice == context.replica.options().slice ? hello.cache_bytes : 0} {
   take(hello.follower);
-  if (hello.approach == Approach::kPromoting) next_query_ = Instant::max();
+  join_chain();
+  if (hello.approach == Approach::kPromoting) times_.next_query = Instant::max();
+}
+
+void Feed::enter(State state) {
+  state_ = std::move(state);
+  follower_.opening = std::get_if<Opening>(&state_);
+}
+
+void Feed::join_chain() {
+  speed_.emplace(context_);
+  old_steps_ = std::make_shared<OldSteps>(context_, *chain_, [this] { wake_(context_.now()); });
+  follower_.settled.steps = {};
+  // It joins by a delta, which had better be short.
+  gate_.lift();
 }
 
 void Feed::take(const FollowerReport& follower) {
   patches_.take(follower);
-  has_followers_ = follower.children > 0 && link_.peer().slice == kWholeDatabase;
-  loading_ = follower.row.state == NodeState::kLoading;
-  if (full_at_ != follower.row.version) full_at_.reset();
-  if (follower.row.state == NodeState::kNoSpace) full_at_ = follower.row.version;
+  follower_.has_followers = follower.children > 0 && follower_.slice == kWholeDatabase;
+  follower_.loading = follower.row.state == NodeState::kLoading;
+  if (follower_.full_at != follower.row.version) follower_.full_at.reset();
+  if (follower.row.state == NodeState::kNoSpace) follower_.full_at = follower.row.version;
 }
 
 void Feed::take(Ask ask) {
-  leave_bodies();
+  unapplied_.clear();
   flow_.restart();
   patches_.take(ask);
   serial_ = ask.serial;
-  asked_again_ = std::exchange(asked_, context_.now()) != Instant();
-  active_ = ask.want.has_value();
-  rest_ = ask.resumed();
   leftover_ = std::move(ask.leftover);
-  want_ = std::move(ask.want);
-  if (want_ && want_->partial && slice_id_of(want_->partial->offer.target.slice) != link_.peer().slice)
-    want_->partial.reset();
-  fresh_ = ask.fresh;
-  // These travel up in a CopyRequest, and only a signature bounds a lineage.
-  const KeyRing& keys = context_.replica.keys();
-  if (want_ && want_->partial && !want_->partial->offer.target.authentic(keys)) want_->partial.reset();
-  if (rest_ && !rest_->offer.target.authentic(keys)) rest_->offer.body_id = kNoBodyId;
-  held_ = steps_sent_ = ask.held;
-  position_ = want_ ? want_->base : std::nullopt;
   lineage_sent_ = {};
-  next_copy_ = resumed_copy_ = {};
-  restart_picker();
   query_.reset();
-  gate_.lift();
-  last_body_.reset();
-  if (want_ && !rest_) spools_.forget_absent(follower_);
+  std::optional<Rest> rest = ask.resumed();
+  follower_.asked_again = std::exchange(follower_.asked, context_.now()) != Instant();
+  follower_.held = steps_sent_ = ask.held;
+  follower_.position = ask.want ? ask.want->base : std::nullopt;
+  follower_.lost_a_part = rest && rest->byte > 0 && rest->chunk < context_.tuning.costs.few_chunks;
+  follower_.last_body.reset();
+  follower_.settled = {};
+  join_chain();
+  enter(Idle{});
+  if (ask.want) {
+    // These travel up in a CopyRequest, and only a signature bounds a lineage.
+    const KeyRing& keys = context_.replica.keys();
+    std::optional<Partial>& part = ask.want->partial;
+    if (part &&
+        (slice_id_of(part->offer.target.slice) != follower_.slice || !part->offer.target.authentic(keys)))
+      part.reset();
+    if (rest && !rest->offer.target.authentic(keys)) rest->offer.body_id = kNoBodyId;
+    if (!rest) spools_.forget_absent(id_);
+    enter(Opening{std::move(*ask.want), std::move(rest), ask.fresh});
+  }
   pump();
 }
 
@@ -83,10 +88,10 @@ void Feed::take(const Ack& ack) {
        sent != unapplied_.end() && sent->end <= flow_.settled(); ++sent)
     sent->reader->pass(sent->chunk);
   const bool in_body = !unapplied_.empty();
-  if (in_body) last_in_body_ = context_.now();
+  if (in_body) times_.last_in_body = context_.now();
   while (!unapplied_.empty() && unapplied_.front().end <= flow_.applied()) unapplied_.pop_front();
-  if (in_body && unapplied_.empty() && !sending_ && goes_by_bodies_) picker_->speed().restart();
-  picker_->speed().note_applied(flow_.applied());
+  if (in_body && unapplied_.empty() && !is<Sending>() && course_ == Course::kByBodies) speed_->restart();
+  speed_->note_applied(flow_.applied());
   pump();
 }
 
@@ -96,81 +101,60 @@ void Feed::take(const Prints& prints) {
 
 std::shared_ptr<StepChain> Feed::set_pace(Duration pace, std::shared_ptr<StepChain> chain) {
   gate_.set_pace(pace);
-  if (chain == chain_) return chain;
   std::swap(chain_, chain);
-  restart_picker();
-  // It joins the new chain by a delta, which had better be short.
-  gate_.lift();
+  if (chain != chain_) join_chain();
   return chain;
 }
 
-void Feed::restart_picker() {
-  picker_ =
-      std::make_shared<StepPicker>(context_, *chain_, flow_, cache_bytes_, [this] { wake_(context_.now()); });
-}
-
-// The version that the follower has part of may never come here, and an earlier one is better than none. But
-// that costs it the part, so the more it has, the longer it waits.
 void Feed::source_cut_off(Instant since) {
-  if (!want_ || !want_->partial || !head()) return;
-  const Position& here = head()->position;
-  if (relate(want_->partial->offer.target, here) != Relation::kAhead) return;
-  if (want_->base && here.version() <= want_->base->version()) return;
-  const FleetTuning& tuning = context_.tuning;
-  const auto chunks = static_cast<int64_t>(std::min<uint64_t>(want_->partial->chunks, kMostChunksWaitedFor));
-  if (context_.now() - std::max(since, asked_) >= tuning.ring_reach + chunks * tuning.heartbeat)
-    want_->partial.reset();
+  if (auto* opening = std::get_if<Opening>(&state_))
+    opening->cut_off_for = context_.now() - std::max(since, follower_.asked);
 }
 
 void Feed::set_silent(bool silent) {
   if (std::exchange(silent_, silent) == silent) return;
-  const std::optional<Rest> rest = silent && sending_ ? sending_->rest() : std::exchange(set_aside_, {});
   if (silent) {
-    leave_bodies();
-    set_aside_ = rest;
-  } else if (auto body = rest ? spools_.resumable({rest->offer, rest->chunk, Floors()}) : nullptr) {
-    read_from(std::move(body), rest->chunk, rest->byte);
-  } else if (rest) {
-    active_ = false;
-    link_.send(encode_frame(BodyLost{}));
+    reason_ = "follower_silent";
+    unapplied_.clear();
+    if (const auto* sending = std::get_if<Sending>(&state_)) enter(SetAside{sending->reader->rest()});
+  } else if (const auto* aside = std::get_if<SetAside>(&state_)) {
+    reason_ = "resumed";
+    if (const auto place = spools_.resumable(aside->rest.offer, aside->rest.chunk)) {
+      read_from(spools_.body(*place), aside->rest.chunk, aside->rest.byte);
+    } else {
+      lose_body();
+    }
   }
 }
 
 void Feed::offer_signed(const SealedPtr& version) {
-  if (!late_since_body_) return;
-  signed_ = version;
-  signed_until_ = context_.now() + context_.tuning.ring_reach;
-}
-
-SealedPtr Feed::signed_target() const {
-  const bool leads_on = signed_ && position_ && head() && !want_ && !loading_ && !full_at_ &&
-                        signed_->position.version() > held_ &&
-                        relate(*position_, signed_->position) == Relation::kAncestor &&
-                        head()->position.includes(signed_->position.point());
-  return leads_on ? signed_ : nullptr;
+  if (!may_need_a_body()) return;
+  follower_.signed_version = version;
+  times_.signed_until = context_.now() + context_.tuning.ring_reach;
 }
 
 void Feed::pump() {
   review_patches();
-  if (!late_since_body_ || context_.now() >= signed_until_) signed_.reset();
+  if (!may_need_a_body() || context_.now() >= times_.signed_until) follower_.signed_version.reset();
   if (silent_) return;
-  if (active_ && position_) {
-    chain_->kept().keep_from(position_->version());
-    if (sending_ || !unapplied_.empty() || picker_->goes_by_old_steps())
-      chain_->kept().keep_bridges_from(position_->version());
+  if (!is<Idle>() && follower_.position) {
+    chain_->kept().keep_from(version_sent());
+    if (is<Sending>() || !unapplied_.empty() || follower_.settled.steps.old)
+      chain_->kept().keep_bridges_from(version_sent());
   }
-  while (active_) {
+  while (!is<Idle>()) {
     if (!link_takes_more()) return;
     if (const Instant allowed = link_.next_send(); allowed > context_.now()) return wake_at(allowed);
-    if (!(sending_ ? send_piece() : send_next())) break;
+    const auto* sending = std::get_if<Sending>(&state_);
+    if (!(sending != nullptr ? send_piece(sending->reader) : send_next())) break;
   }
   pass_steps();
   for (Message patches; link_takes_more() && (patches = patches_.next_to_pass());) link_.send(patches);
 }
 
 void Feed::review_patches() {
-  const bool follows = active_ && !silent_ && position_ && gate_.pace() == Duration::zero();
-  patches_.stand_at(follows ? std::optional(position_->point()) : std::nullopt);
+  const bool follows = !is<Idle>() && !silent_ && follower_.position && gate_.pace() == Duration::zero();
+  patches_.stand_at(follows ? std::optional(follower_.position->point()) : std::nullopt);
 }
 
 bool Feed::link_takes_more() {
@@ -180,40 +164,83 @@ bool Feed::link_takes_more() {
   return false;
 }
 
-// A follower composes the steps that it is late with, so it gets them for as long as it has room.
+Catalog Feed::gather_facts() {
+  const Instant now = context_.now();
+  review_patches();
+  follower_.pace = gate_.pace();
+  follower_.has_its_turn = gate_.open(version_sent(), *chain_, now);
+  follower_.blind = patches_.covers();
+  follower_.awaits_patches = patches_.awaits_them();
+  follower_.link = flow_.speed();
+  follower_.received_any = flow_.received() != 0;
+  follower_.keeps_up = flow_.keeps_up(now);
+  follower_.is_the_limit = flow_.waits_to_be_applied();
+  follower_.in_body = !unapplied_.empty();
+  follower_.deep_in_body = unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
+  follower_.loses_ground = speed_->loses_ground();
+  follower_.has_enough_steps = speed_->has_enough();
+  follower_.step_pages_per_second = speed_->pages_per_second();
+  follower_.finding_out = old_steps_->busy_since() != Instant::max();
+  follower_.weights = old_steps_->weights();
+
+  Catalog catalog = spools_.catalog(live_.head());
+  catalog.steps = old_steps_->ahead_of(follower_.position);
+  catalog.allows = [this](const SlicePtr& keys) { return tokens_.allows(link_.peer(), keys); };
+  catalog.is_redefined = [this](const SlicePtr& keys) { return tokens_.is_redefined(keys); };
+  return catalog;
+}
+
 bool Feed::send_next() {
   if (!flow_.window_open(context_.tuning.window_bytes) || !flow_.link_has_room()) return false;
   // The window can hold minutes of small steps, and only while they wait here can a delta replace them.
-  if (flow_.has_kept_waiting(2 * context_.tuning.ring_reach, last_in_body_)) return false;
-  // One that reads its disk gains little on steps, so few wait there. And only when it is nearly through a
-  // body can one tell whether steps will do for the rest.
-  const bool busy = unapplied_.empty() ? !flow_.keeps_up(context_.now())
-                                       : unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
-  review_patches();
-  const bool blind = patches_.covers();
-  const bool late = !flow_.keeps_up(context_.now()) || picker_->goes_by_old_steps();
-  // Steps that it can keep up with wait behind its body, where they cannot lose their patches.
-  const bool measured = late && (unapplied_.empty() || picker_->speed().loses_ground());
-  if (measured && picker_->reads_its_disk() && picker_->speed().has_enough()) return false;
-  if ((busy && !blind && picker_->reads_its_disk()) || patches_.awaits_them() || !has_its_turn())
-    return false;
-  if (position_ && !want_ && !query_) {
-    if (!loading_ && live_.head() && position_->version() <= live_.head()->position.version())
-      chain_->hurry_to(position_->version());
-    const auto [step, bridge, pending] = picker_->next(position_->point(), gate_.pace(), blind);
-    if (pending) return false;
-    if (bridge && send_bridge(bridge)) return true;
-    if (step != nullptr && can_take(*step)) return send_step(*step);
+  if (flow_.has_kept_waiting(2 * context_.tuning.ring_reach, times_.last_in_body)) return false;
+  const Catalog catalog = gather_facts();
+  if (query_) follower_.values = query_->known();
+  if (!query_ && context_.now() >= times_.next_query && spools_.queries().admits(id_))
+    follower_.values.stage = KnownValues::Stage::kUnasked;
+  const Plan next = plan(follower_, catalog);
+  follower_.values = {};  // which would keep an old version
+  follower_.settled = next.settled;
+  if (next.hurries_chain) chain_->hurry_to(version_sent());
+  // What the follower is working on says more than that nothing can follow it yet.
+  if (next.action > Plan::Action::kNothingNewer || flow_.applied() == flow_.sent()) reason_ = next.reason;
+
+  switch (next.action) {
+    using enum Plan::Action;
+    case kWait:
+      return false;
+    case kNothingNewer:
+      follower_.asked_again = false;
+      return false;
+    case kGiveUp:
+      return lose_body();
+    case kFollow:
+      enter(Following{});
+      return true;
+    case kWeighSteps:
+      old_steps_->weigh(version_sent());
+      return false;
+    case kLoadSteps:
+      old_steps_->load(version_sent());
+      return false;
+    case kSendStep:
+      send_step(*next.step);
+      break;
+    case kSendStepInPieces:
+      start_body(spools_.body_of(*next.step), {.offer = {.base = next.step->base}});
+      break;
+    default:
+      return send_body(next);
   }
-  if (!flow_.keeps_up(context_.now()) || (head() && is_redefined(head()->position))) return false;
-  return want_ ? send_first() : send_body(std::nullopt);
+  if (next.step != catalog.steps.loaded) old_steps_->drop_loaded();
+  return !is<Idle>();
 }
 
 // A relay that cannot take steps for itself, because it is late, full or in a body, still gets them for its
 // followers. They take only what its own data leaves of the link.
 void Feed::pass_steps() {
-  if (!has_followers_ || flow_.narrow() || !flow_.link_has_room()) return;
-  if (gate_.pace() != Duration::zero() || flow_.capped()) return;
+  if (!follower_.has_followers || flow_.speed().narrow || !flow_.link_has_room()) return;
+  if (gate_.pace() != Duration::zero() || flow_.speed().cap != 0) return;
   for (const LiveStep* step = nullptr;
        (step = chain_->kept().step_after(steps_sent_)) != nullptr && link_takes_more();) {
     if (!step->was_a_body)
@@ -222,266 +249,124 @@ void Feed::pass_steps() {
   }
 }
 
-std::optional<bool> Feed::send_rest(const Rest& rest) {
-  const Offer& offer = rest.offer;
-  if (fresh_ || offer.body_id == kNoBodyId || !tokens_.allows(link_.peer(), offer.target.slice) ||
-      (head() && relate(offer.target, head()->position) == Relation::kAbandoned))
-    return std::nullopt;
-  if (auto body = spools_.resumable({offer, rest.chunk, Floors()})) {
-    // A relay may itself have yet to receive that chunk.
-    const Body::Part* part = body->part(rest.chunk);
-    const uint64_t byte = part != nullptr && rest.byte < part->size ? rest.byte : 0;
-    spdlog::info("resuming the transfer to {} at chunk {}, byte {}", name_, rest.chunk, byte);
-    start_body(std::move(body), {.offer = offer, .first_chunk = rest.chunk, .first_byte = byte});
-    return true;
-  }
-  const CopyRequest copy{
-      .round_trip_ms = to_millis(flow_.round_trip()), .resumed = offer, .chunk = rest.chunk};
-  if (rest.chunk > 0 && !offer.target.slice && spools_.copier().awaits(copy, resumed_copy_))
-    return wait_for_body();
-  return std::nullopt;
-}
-
-// The first transfer after an Ask must fit whatever the follower has staged or lost.
-bool Feed::send_first() {
-  if (const auto sent = rest_ ? send_rest(*rest_) : std::nullopt) return *sent;
-  if (rest_ && rest_->or_nothing) {
-    active_ = false;
-    link_.send(encode_frame(BodyLost{}));
-    return false;
-  }
-  if (const std::optional<Partial>& partial = want_->partial) {
-    const SealedPtr& target = head();
-    const Relation relation = target ? relate(partial->offer.target, target->position) : Relation::kAhead;
-    if (relation == Relation::kAhead) return false;
-    // On a full disk, what was staged of a withdrawn range must go first.
-    const bool redefined = relation == Relation::kOtherSlice && !fresh_ && !full_at_;
-    if (relation == Relation::kSame || relation == Relation::kAncestor || redefined) {
-      Floors floors = floors_for_the_rest(*want_);
-      floors.set_all(ranges_unlike(partial->offer.target, target->position), 0);
-      auto body = queue_for({.head = target,
-                             .floors = std::move(floors),
-                             .built = partial->offer.target,
-                             .rest = fresh_ || partial->offer.body_id == kNoBodyId ? std::nullopt : partial,
-                             .shareable = false,
-                             .fresh = fresh_});
-      if (!body) return wait_for_body();
-      spdlog::info("resuming the transfer to {} toward version {}", name_, body->target().version());
-      const bool starts_over = body->builds_on() && body->floors().serve(Floors(partial->offer.base.version));
-      const Offer offer{body->target(), partial->offer.base, body->id(), !starts_over};
-      start_body(std::move(body), {.offer = offer});
-      return true;
-    }
-  }
-  if ((want_->damaged() && !only_forwards()) || fresh_) return send_body(want_->floors);
-  want_.reset();
-  return true;
-}
-
-bool Feed::only_forwards() const {
-  return context_.now() - asked_ > context_.tuning.report_interval &&
-         chain_->kept().step_from(position_->point()) != nullptr &&
-         chain_->stuck_before(position_->version());
-}
-
-bool Feed::has_its_turn() const {
-  if (!position_ || loading_ || want_ || asked_again_ ||
-      gate_.open(position_->version(), *chain_, context_.now()))
-    return true;
-  return head() && (head()->position.lineage->abandons(position_->point()) ||
-                    head()->position.header.slice_hash != position_->header.slice_hash);
-}
-
 void Feed::advance_to(const Position& target) {
-  gate_.pass(position_ ? position_->version() : 0, *chain_, context_.now());
+  gate_.pass(version_sent(), *chain_, context_.now());
   // As for a new chain.
   if (!chain_->head() || target.version() > chain_->head()->position.version()) gate_.lift();
-  position_ = target;
-  next_copy_ = {};
+  follower_.position = target;
+  follower_.settled.next_body = {};
 }
 
-bool Feed::can_take(const LiveStep& step) const {
-  return step.target.header.slice_hash == position_->header.slice_hash &&
-         tokens_.allows(link_.peer(), step.target.slice);
-}
-
-bool Feed::breaks_the_cap(const LiveStep& step) const {
-  return !flow_.cap_allows(step.frame->size(), std::max<Duration>(chain_->pace(), kLongestBurst));
-}
-
-// A frame holds up all behind it, and is lost with the link.
-bool Feed::goes_in_pieces(const LiveStep& step) const {
-  if (breaks_the_cap(step)) return true;
-  const bool doubtful = short_contact_ && (flow_.received() == 0 || flow_.narrow());
-  if (doubtful) return step.frame->size() > std::max(kLeastResumedStep, flow_.bytes_in(kLongestBurst));
-  const bool thin = !has_followers_ && (flow_.narrow() || gate_.pace() != Duration::zero());
-  const uint64_t brief = std::max<uint64_t>(context_.tuning.piece_bytes, flow_.bytes_in(kLongestBurst));
-  return thin && step.frame->size() > brief;
-}
-
-bool Feed::send_step(const LiveStep& step) {
-  if (!token_allows(step.target)) return false;
-  if (goes_in_pieces(step)) {
-    auto body = spools_.body_of(step);
-    const Offer offer{step.target, step.base, body->id()};
-    start_body(std::move(body), {.offer = offer});
-    return true;
-  }
+void Feed::send_step(const LiveStep& step) {
+  if (!token_allows(step.target)) return;
   const Digest& lineage = step.target.header.lineage_hash;
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step.target.lineage}));
   if (Message patches = patches_.before(step)) send_data(std::move(patches));
   send_data(step.frame);
   leftover_.reset();
-  picker_->speed().note_sent(step, flow_.sent());
+  speed_->note_sent(step, flow_.sent());
   advance_to(step.target);
-  goes_by_bodies_ = false;
-  if (!head() || position_->version() >= head()->position.version()) late_since_body_ = false;
-  steps_sent_ = std::max(steps_sent_, position_->version());
-  return true;
+  const bool late = may_need_a_body() && head() && version_sent() < head()->position.version();
+  course_ = late ? Course::kByLateSteps : Course::kBySteps;
+  steps_sent_ = std::max(steps_sent_, version_sent());
 }
 
-bool Feed::send_bridge(std::shared_ptr<Body> body) {
-  const Offer offer{body->target(), position_->point(), body->id()};
-  if (relate(*position_, offer.target) != Relation::kAncestor || offer.target.version() <= held_ ||
-      is_redefined(offer.target) || full_at_)
-    return false;
-  start_body(std::move(body), {.offer = offer});
-  return true;
-}
-
-bool Feed::send_body(const std::optional<Floors>& floors) {
-  if (loading_ && last_body_ &&
-      context_.now() < *last_body_ + std::min(gate_.pace(), context_.tuning.heartbeat))
-    return false;
-  const bool repair = want_ && want_->damaged();
-  const SealedPtr signed_end = signed_target();
-  Need need = need_of(context_.tuning, signed_end ? signed_end : head(), position_, held_);
-  need.only_head = signed_end != nullptr;
-  const Relation relation =
-      need.head && position_ ? relate(*position_, need.head->position) : Relation::kAhead;
-  const bool level = repair && relation == Relation::kSame;
-  std::optional<Floors> own_delta = level || relation == Relation::kAncestor ? floors : std::nullopt;
-  if (relation == Relation::kOtherSlice) {
-    own_delta =
-        floors_across_slices(*position_, need.head->position, floors.value_or(Floors(position_->version())));
+bool Feed::send_body(const Plan& plan) {
+  using enum Plan::Purpose;
+  const std::shared_ptr<Body> body = spools_.carry_out(
+      plan, plan.purpose == kResume ? follower_.settled.resumed_body : follower_.settled.next_body);
+  if (plan.action == Plan::Action::kAskForPrints) ask_for_prints(*plan.need);
+  if (plan.need && query_) {
+    if (query_->target()) chain_->kept().keep_from(query_->target()->position.version());
+    // A load that brings new values will most likely bring more.
+    if (query_->done() && query_->fruitless())
+      times_.next_query = context_.now() + context_.tuning.spool_linger;
+    if (body && query_->disproved()) spools_.note_unpatchable(body);
   }
-  if (own_delta) need.floors = own_delta;
-  need.shareable = !floors && !own_delta;
-  need.recent = need.recent || level;
-  need.slice = link_.peer().slice;
-  need.joins_crowds = !flow_.narrow();
-  // With nothing newer here, there may still be a body that this relay is receiving.
-  const bool due = need.floors.has_value();
-  asked_again_ = asked_again_ && due;
-  if (!due && chain_->pace() != Duration::zero()) return false;
-  const bool recent = need.recent;
-  auto body = due ? queue_for(std::move(need)) : spools_.find(need);
-  if (!body) return due && wait_for_body();
-  if (is_redefined(body->target())) return false;
-  const bool delta = position_ && (own_delta || body->floors().lowest() != 0);
-  spdlog::log(recent || (delta && !due) ? spdlog::level::debug : spdlog::level::info,
-              "sending {} version {} as {}", name_, body->target().version(),
-              delta ? fmt::format("a delta from version {}", position_->version()) : "a snapshot");
-  const Offer offer{body->target(), delta ? position_->point() : Point{}, body->id()};
-  start_body(std::move(body), {.offer = offer, .repair = repair && delta});
-  last_body_ = context_.now();
-  goes_by_bodies_ = late_since_body_ = true;
+  if (plan.need && plan.action >= Plan::Action::kAwaitCopy) {
+    const Queued queued{std::min(queued_at(), context_.now()), spools_.edits_outrun(*plan.need)};
+    queued_ = body ? std::nullopt : std::optional(queued);
+  }
+  if (!body) return wait_for_body();
+
+  BodyStart start = *plan.start;
+  const Version target = body->target().version();
+  if (plan.purpose == kResume) {
+    // A relay may itself have yet to receive that chunk.
+    const Body::Part* part = body->part(start.first_chunk);
+    if (part == nullptr || start.first_byte >= part->size) start.first_byte = 0;
+    spdlog::info("resuming the transfer to {} at chunk {}, byte {}", name_, start.first_chunk,
+                 start.first_byte);
+  } else if (plan.purpose == kBuildOnPart) {
+    spdlog::info("resuming the transfer to {} toward version {}", name_, target);
+  } else if (plan.purpose == kCatchUp) {
+    const bool delta = !start.offer.base.none();
+    spdlog::log((plan.need ? plan.need->recent : delta) ? spdlog::level::debug : spdlog::level::info,
+                "sending {} version {} as {}", name_, target,
+                delta ? fmt::format("a delta from version {}", version_sent()) : "a snapshot");
+    follower_.last_body = context_.now();
+    course_ = Course::kByBodies;
+  }
+  start_body(body, std::move(start));
   return true;
 }
 
-std::shared_ptr<Body> Feed::queue_for(Need need) {
-  // An earlier target may be the very one that did not fit, and one commit can have deleted most of it.
-  if (full_at_) {
-    need.held = std::max(need.held, need.head->position.version() - 1);
-    need.built.reset();
-  }
-  need.slice = link_.peer().slice;
-  need.narrow = flow_.narrow();
-  need.lost_a_part = rest_ && rest_->byte > 0 && rest_->chunk < kFewChunks;
-  need.round_trip_ms = to_millis(flow_.round_trip());
-  need.joins_crowds = !need.narrow;
-  // An answer takes long, and other bodies may begin meanwhile.
-  const bool weighing = spools_.weighs(need, next_copy_);
-  if ((weighing && !query_) || !compare_values(need) || (weighing && need.shareable)) return nullptr;
-  if (full_at_ || need.narrow || need.lender || need.slice != kWholeDatabase || spools_.has_edits_for(need))
-    need.rest.reset();
-  auto body = spools_.obtain(need, next_copy_);
-  if (body && query_ && query_->disproved()) spools_.note_unpatchable(body);
-  outrun_ = !body && spools_.edits_outrun(need);
-  queued_at_ = body ? std::nullopt : std::optional(queued_at_.value_or(context_.now()));
-  return body;
-}
-
-bool Feed::compare_values(Need& need) {
-  if ((!query_ || !query_->done()) && spools_.has_unpatchable(need)) return true;
-  if (!query_) {
-    const bool has_a_base = position_ && !(need.built && want_->partial->offer.base.none());
-    if (!has_a_base || (fresh_ && want_) || full_at_ || context_.now() < next_query_ ||
-        !ValueQuery::may_help(need) || !spools_.queries().admits(follower_))
-      return true;
-    query_ = std::make_shared<ValueQuery>(
-        context_, link_, spools_.queries(), [this] { return signed_target() ? signed_ : head(); },
-        [this] { wake_(context_.now()); });
-    query_->start(need, position_->point());
-  }
-  if (query_->target()) chain_->kept().keep_from(query_->target()->position.version());
-  if (!query_->done()) return false;
-  // A load that brings new values will most likely bring more.
-  if (query_->fruitless()) next_query_ = context_.now() + context_.tuning.spool_linger;
-  query_->improve(need);
-  return true;
+void Feed::ask_for_prints(const Need& need) {
+  const auto end = [this] {
+    const SealedPtr signed_version = signed_end(follower_, head());
+    return signed_version ? signed_version : head();
+  };
+  query_ = std::make_shared<ValueQuery>(context_, link_, spools_.queries(), end,
+                                        [this] { wake_(context_.now()); });
+  query_->start(id_, need, follower_.position->point());
 }
 
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (!token_allows(body->target())) return;
+  start.offer.target = body->target();
+  start.offer.body_id = body->id();
+  start.own = body->transfer().own;
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   query_.reset();
-  spools_.queries().tries.erase(follower_);
-  start.own = body->own();
+  spools_.queries().tries.erase(id_);
   advance_to(body->target());
-  asked_again_ = false;
-  read_from(std::move(body), start.first_chunk, start.first_byte);
+  follower_.asked_again = false;
+  BodyReader& reader = read_from(std::move(body), start.first_chunk, start.first_byte);
   if (auto leftover = std::exchange(leftover_, std::nullopt); leftover && leftover->size != start.first_byte)
-    sending_->reuse(std::move(*leftover));
+    reader.reuse(std::move(*leftover));
   link_.send(encode_frame(std::move(start)));
-  want_.reset();
 }
 
-void Feed::read_from(std::shared_ptr<Body> body, uint64_t chunk, uint64_t byte) {
-  const uint64_t best_speed =
-      flow_.narrow() || context_.now() < slow_until_ ? 0 : flow_.most_bytes_per_second();
-  sending_ =
-      std::make_shared<BodyReader>(context_, std::move(body), follower_, chunk, flow_.narrow(), best_speed);
-  sending_->skip(byte);
-  spools_.forget_absent(follower_);
+BodyReader& Feed::read_from(std::shared_ptr<Body> body, uint64_t chunk, uint64_t byte) {
+  const LinkSpeed& link = flow_.speed();
+  const uint64_t best_speed = link.narrow || context_.now() < times_.slow_until ? 0 : link.most();
+  const auto reader =
+      std::make_shared<BodyReader>(context_, std::move(body), id_, chunk, link.narrow, best_speed);
+  reader->skip(byte);
+  enter(Sending{reader});
+  spools_.forget_absent(id_);
+  return *reader;
 }
 
-bool Feed::send_piece() {
-  if (!tokens_.allows(link_.peer(), sending_->body().target().slice)) {
-    lose_body();
-    return false;
-  }
+bool Feed::send_piece(const std::shared_ptr<BodyReader>& reader) {
+  if (!tokens_.allows(link_.peer(), reader->body().target().slice)) return lose_body();
   // A chunk that has begun is sent whole, since only whole chunks are applied.
-  if (sending_->between_chunks() &&
-      (!flow_.window_open(context_.tuning.window_bytes) || yields_to_own_steps()))
+  if (reader->between_chunks() && (!flow_.window_open(context_.tuning.window_bytes) || yields_to_own_steps()))
     return false;
-  const uint64_t chunk = sending_->chunk();
-  std::optional<Piece> piece = sending_->next(flow_.piece_bytes(), flow_.underfed());
-  if (!piece && sending_->lost()) {
-    lose_body();
-    return false;
-  }
+  const uint64_t chunk = reader->chunk();
+  std::optional<Piece> piece = reader->next(flow_.piece_bytes(), flow_.underfed());
+  if (!piece && reader->lost()) return lose_body();
   if (!piece) {
-    if (flow_.underfed()) sending_->body().hurry();
+    if (flow_.underfed()) reader->body().hurry();
     return wait_for_body();
   }
   const bool ends_chunk = piece->ends_chunk;
   const bool ends_body = piece->ends_body;
   send_data(encode_frame(std::move(*piece)));
-  if (ends_chunk) next_yielded_chunk_ = context_.now() + context_.tuning.tick;
-  if (ends_chunk) unapplied_.push_back({sending_, chunk, flow_.sent()});
-  if (ends_body) sending_.reset();
+  if (ends_chunk) times_.next_yielded_chunk = context_.now() + context_.tuning.tick;
+  if (ends_chunk) unapplied_.push_back({reader, chunk, flow_.sent()});
+  if (ends_body) enter(Following{});
   return true;
 }
 
@@ -490,13 +375,14 @@ bool Feed::send_piece() {
 bool Feed::yields_to_own_steps() {
   const Duration limit = context_.tuning.in_step_lag;
   const Duration lateness = chain_->pace() == Duration::zero() ? chain_->lateness() : Duration();
-  if (lateness < limit / 3 || lateness > 2 * limit || context_.now() >= next_yielded_chunk_) return false;
-  wake_at(next_yielded_chunk_);
+  if (lateness < limit / 3 || lateness > 2 * limit || context_.now() >= times_.next_yielded_chunk)
+    return false;
+  wake_at(times_.next_yielded_chunk);
   return true;
 }
 
 void Feed::wake_at(Instant time) {
-  if (std::exchange(wake_asked_, time) != time) wake_(time);
+  if (std::exchange(times_.wake, time) != time) wake_(time);
 }
 
 void Feed::send_data(Message frame) {
@@ -504,46 +390,40 @@ void Feed::send_data(Message frame) {
   link_.send(std::move(frame));
 }
 
-// Spools, and a chain that is encoding, outlast the definition of their slice.
-bool Feed::is_redefined(const Position& target) const { return tokens_.is_redefined(target.slice); }
-
 bool Feed::token_allows(const Position& target) {
-  active_ =
-      tokens_.allows(link_.peer(), target.slice) && target.header.slice_hash == slice_hash_of(target.slice);
-  if (!active_)
-    spdlog::warn("sending {} nothing, since its token is not for what this node has ready", name_);
-  return active_;
+  if (tokens_.allows(link_.peer(), target.slice) && target.header.slice_hash == slice_hash_of(target.slice))
+    return true;
+  spdlog::warn("sending {} nothing, since its token is not for what this node has ready", name_);
+  enter(Idle{});
+  return false;
 }
 
 bool Feed::wait_for_body() {
-  if (const Instant now = context_.now(); now >= next_excuse_) {
-    next_excuse_ = now + context_.tuning.report_interval;
+  if (const Instant now = context_.now(); now >= times_.next_excuse) {
+    times_.next_excuse = now + context_.tuning.excuse_interval;
     send_unless_stalled(link_, encode_frame(Waiting{}));
   }
   return false;
 }
 
 void Feed::excuse_slow_work(const StepChain& whole, Instant last_disk_read) {
-  if (!active_ || silent_ || sending_) return;
+  if (is<Idle>() || is<Sending>() || silent_) return;
   const Instant now = context_.now();
-  const Instant began = std::min({picker_->busy_since(), chain_->busy_since(), whole.busy_since()});
+  const Instant began = std::min({old_steps_->busy_since(), chain_->busy_since(), whole.busy_since()});
   // The follower allows for its pace, and may pay for each byte.
-  if (began > now - context_.tuning.report_interval - gate_.pace()) return;
+  if (began > now - context_.tuning.excuse_interval - gate_.pace()) return;
   if (now - std::max(began, last_disk_read) < context_.tuning.absent_after) wait_for_body();
 }
 
-void Feed::leave_bodies() {
+bool Feed::lose_body() {
+  if (const auto* sending = std::get_if<Sending>(&state_)) {
+    if (sending->reader->evicted()) times_.slow_until = context_.now() + context_.tuning.spool_keep;
+    sending->reader->give_up();
+  }
   unapplied_.clear();
-  set_aside_.reset();
-  sending_.reset();
-}
-
-void Feed::lose_body() {
-  if (sending_->evicted()) slow_until_ = context_.now() + context_.tuning.spool_keep;
-  sending_->give_up();
-  leave_bodies();
-  active_ = false;
+  enter(Idle{});
   link_.send(encode_frame(BodyLost{}));
+  return false;
 }
 
 }  // namespace tidemark

@@ -1,16 +1,16 @@
 // The data that a source sends to one follower. It keeps track of where the follower will stand once all that
-// was sent has been applied, and goes on from there: by the chain's next step if there is one, else by a
-// body.
+// was sent has been applied. Whenever the link has room, it asks the planner what comes next, and does that.
 #pragma once
 
 #include <deque>
 
 #include "fleet/source/body_reader.h"
 #include "fleet/source/metered_link.h"
+#include "fleet/source/old_steps.h"
 #include "fleet/source/pace_gate.h"
 #include "fleet/source/patch_sender.h"
 #include "fleet/source/spools.h"
-#include "fleet/source/step_picker.h"
+#include "fleet/source/step_speed.h"
 #include "fleet/source/token_gate.h"
 
 namespace tidemark {
@@ -26,31 +26,29 @@ class Feed {
   void take(Ask ask);
   void take(const Ack& ack);
   void take(const Prints& prints);
+  void take(const FollowerReport& follower);
   // Tells it that this source has had no way to newer versions since then.
   void source_cut_off(Instant since);
-  void take(const FollowerReport& follower);
   // Meanwhile it sends nothing, and its body is kept only as for a follower that has left.
   void set_silent(bool silent);
   void set_cap(uint64_t max_bytes_per_second) { flow_.set_cap(max_bytes_per_second); }
-  // Its last link brought it no version, perhaps because that ended within a step.
-  void expect_short_contact() { short_contact_ = true; }
+  void expect_short_contact() { follower_.short_contact = true; }
   // Returns the chain that it had.
   std::shared_ptr<StepChain> set_pace(Duration pace, std::shared_ptr<StepChain> chain);
   // Its next turn is due now.
   void lift_pace() { gate_.lift(); }
-  // The follower has been told that its slices are signed at that version. If it goes from body to body, it
-  // reaches no such version unless one ends there.
+  // The follower has been told that its slices are signed at that version.
   void offer_signed(const SealedPtr& version);
-  [[nodiscard]] bool may_need_a_body() const { return late_since_body_; }
+  [[nodiscard]] bool may_need_a_body() const { return course_ != Course::kBySteps; }
   // Sends what can be sent now. Call it when the link has drained, or the chain or a body has changed.
   void pump();
 
   // Whether it is following steps, so that it loses nothing by moving to another source.
-  [[nodiscard]] bool live() const { return active_ && !want_ && !sending_ && unapplied_.empty(); }
-
+  [[nodiscard]] bool live() const { return is<Following>() && unapplied_.empty(); }
   // Whether it waits for a version that its pace would hold back.
   [[nodiscard]] bool needs_the_newest() const {
-    return active_ && (loading_ || want_) && !sending_ && unapplied_.empty() && (!queued_at_ || outrun_);
+    return (is<Opening>() || (is<Following>() && follower_.loading)) && unapplied_.empty() &&
+           (!queued_ || queued_->outrun);
   }
   // Tells the follower now and then that its data is being made. Returns false.
   bool wait_for_body();
@@ -59,64 +57,73 @@ class Feed {
   void excuse_slow_work(const StepChain& whole, Instant last_disk_read);
 
   // Where the follower will stand once it has applied all that is on its way.
-  [[nodiscard]] Version version_sent() const { return position_ ? position_->version() : 0; }
-
-  // Since when it has been refused a body for want of an encoder.
-  [[nodiscard]] std::optional<Instant> queued_at() const { return queued_at_; }
+  [[nodiscard]] Version version_sent() const {
+    return follower_.position ? follower_.position->version() : 0;
+  }
+  // Since when it has been refused a body for want of an encoder, or Instant::max().
+  [[nodiscard]] Instant queued_at() const { return queued_ ? queued_->since : Instant::max(); }
+  // Why it is being sent what it is, or nothing.
+  [[nodiscard]] std::string_view reason() const { return is<Idle>() ? "awaiting_request" : reason_; }
 
  private:
+  // An Ask leads from any state to Opening, or without a want to Idle. A plan leads from Opening or Following
+  // to Following, Sending or Idle. A body's last piece leads to Following, and its loss to Idle.
+  struct Idle {};
+  struct Following {};
+  struct Sending {
+    std::shared_ptr<BodyReader> reader;
+  };
+  // The follower has fallen silent in the middle of a body.
+  struct SetAside {
+    Rest rest;
+  };
+  using State = std::variant<Idle, Opening, Following, Sending, SetAside>;
+
+  // How it has got on since its last body.
+  enum class Course : uint8_t { kByBodies, kByLateSteps, kBySteps };
+  struct Queued {
+    Instant since;
+    bool outrun = false;  // until its slice is signed at a newer version
+  };
   struct SentChunk {
     std::shared_ptr<BodyReader> reader;
     uint64_t chunk = 0;
     uint64_t end = 0;  // in the flow's count
   };
 
-  void restart_picker();
-  // Whether this relay is stuck before the follower's version, and so can give it steps but no repair. The
-  // follower keeps asking for that.
-  [[nodiscard]] bool only_forwards() const;
-  [[nodiscard]] bool has_its_turn() const;
+  template <class Which>
+  [[nodiscard]] bool is() const {
+    return std::holds_alternative<Which>(state_);
+  }
+  void enter(State state);
+  void join_chain();
+  // Where a body ends.
+  [[nodiscard]] const SealedPtr& head() const {
+    return follower_.takes_the_newest() ? live_.head() : chain_->head();
+  }
+  // Brings `follower_` up to date, and returns the rest of what a plan needs.
+  Catalog gather_facts();
+  // Each returns whether there may be more to send at once.
+  bool send_next();
+  bool send_body(const Plan& plan);
+  bool send_piece(const std::shared_ptr<BodyReader>& reader);
+  bool lose_body();
+
+  void send_step(const LiveStep& step);
+  void ask_for_prints(const Need& need);
+  void start_body(std::shared_ptr<Body> body, BodyStart start);
+  BodyReader& read_from(std::shared_ptr<Body> body, uint64_t chunk, uint64_t byte);
   // The follower will stand there once what is being sent has been applied.
   void advance_to(const Position& target);
-  // If not, a body must go instead.
-  [[nodiscard]] bool can_take(const LiveStep& step) const;
-  [[nodiscard]] bool goes_in_pieces(const LiveStep& step) const;
-  [[nodiscard]] bool breaks_the_cap(const LiveStep& step) const;
-  // Each returns whether it sent anything.
-  bool send_next();
-  bool send_first();
-  // Nothing if that body cannot be had.
-  std::optional<bool> send_rest(const Rest& rest);
-  bool send_step(const LiveStep& step);
-  // `floors` are those of a body that must be made for this follower alone.
-  bool send_body(const std::optional<Floors>& floors);
-  bool send_bridge(std::shared_ptr<Body> body);
-  bool send_piece();
-
-  // Where a body ends. A pace holds back only a follower that is sound and serves.
-  [[nodiscard]] const SealedPtr& head() const {
-    return loading_ || want_ || asked_again_ ? live_.head() : chain_->head();
-  }
-  // Null unless the next body should end there instead.
-  [[nodiscard]] SealedPtr signed_target() const;
+  // The last check before data leaves. If it fails, nothing more is sent for this Ask.
+  bool token_allows(const Position& target);
   void review_patches();
   void pass_steps();
   // If not, pump() is called once it does.
   bool link_takes_more();
-  // Null if it must wait.
-  std::shared_ptr<Body> queue_for(Need need);
-  // Returns false while the follower is being asked about its large values.
-  bool compare_values(Need& need);
-  void start_body(std::shared_ptr<Body> body, BodyStart start);
-  void read_from(std::shared_ptr<Body> body, uint64_t chunk, uint64_t byte);
   bool yields_to_own_steps();
   void wake_at(Instant time);
   void send_data(Message frame);
-  [[nodiscard]] bool is_redefined(const Position& target) const;
-  // The last check before data leaves. If it fails, nothing more is sent for this Ask.
-  bool token_allows(const Position& target);
-  void leave_bodies();
-  void lose_body();
 
   const FleetContext& context_;
   const TokenGate& tokens_;
@@ -124,51 +131,39 @@ class Feed {
   Spools& spools_;
   std::shared_ptr<StepChain> chain_;
   const StepChain& live_;
-  PaceGate gate_;
-  const uint64_t follower_;
-  const uint64_t cache_bytes_;  // 0 unless the follower holds what this node does
+  const uint64_t id_;
   const std::string name_;
   const std::function<void(Instant)> wake_;
+  PaceGate gate_;
   Flow flow_;
   PatchSender patches_{context_, link_, flow_, live_};
-  std::shared_ptr<StepPicker> picker_;
-  bool has_followers_ = false;
-  bool loading_ = false;
-  bool short_contact_ = false;
-  std::optional<Version> full_at_;  // the follower's version, if its disk has been full since it reached that
+  std::optional<StepSpeed> speed_;
+  std::shared_ptr<OldSteps> old_steps_;
 
-  uint64_t serial_ = 0;
-  bool active_ = false;
-  std::optional<Want> want_;               // until the first transfer for it begins
-  std::optional<Rest> rest_;               // likewise
-  std::optional<LeftoverPrint> leftover_;  // until the first step or body
-  bool fresh_ = false;
-  bool asked_again_ = false;  // as a paced relay does for one below it that cannot serve without
-  CopyWait next_copy_;
-  CopyWait resumed_copy_;
-  Version held_ = 0;
-  Version steps_sent_ = 0;  // to take or to pass on
-  std::optional<Position> position_;
-  bool goes_by_bodies_ = false;   // it has been sent no step since its last
-  bool late_since_body_ = false;  // no step since then has led to the head, so another body may follow
-  SealedPtr signed_;
-  Instant signed_until_;
-  Digest lineage_sent_{};
-  Instant asked_;
-  Instant last_in_body_;               // when the follower last had chunks to apply
-  std::optional<Instant> last_body_;   // for this Ask
-  std::shared_ptr<ValueQuery> query_;  // for the next body
-  Instant next_query_;
-  std::optional<Instant> queued_at_;
-  bool outrun_ = false;  // it is queued until its slice is signed at a newer version
-  Instant next_yielded_chunk_;
-  Instant next_excuse_;
-  Instant slow_until_;  // its link has held up the fast lane
-  Instant wake_asked_;
-  std::shared_ptr<BodyReader> sending_;
+  State state_;
+  Course course_ = Course::kBySteps;
+  FollowerState follower_;
+  std::string_view reason_;
   bool silent_ = false;
-  std::optional<Rest> set_aside_;  // what it was sending then
+  std::optional<Queued> queued_;
+  std::shared_ptr<ValueQuery> query_;  // for the next body
+
+  // Since the last Ask.
+  uint64_t serial_ = 0;
+  std::optional<LeftoverPrint> leftover_;  // until the first step or body
+  Version steps_sent_ = 0;                 // to take or to pass on
+  Digest lineage_sent_{};
   std::deque<SentChunk> unapplied_;
+
+  struct {
+    Instant last_in_body;  // the follower had chunks to apply
+    Instant signed_until;
+    Instant slow_until;  // its link has held up the fast lane
+    Instant next_query;
+    Instant next_yielded_chunk;
+    Instant next_excuse;
+    Instant wake;
+  } times_;
 };
 
 }  // namespace tidemark

@@ -24,21 +24,25 @@ bool FloorCosts::Entry::answers(const Need& need) const {
          commits(need, head.version, now.version()) <= commits(need, base, head.version);
 }
 
-bool FloorCosts::awaits(const Need& need, Version floor) {
-  if (floor >= need.floors->lowest()) return false;
-  const Position& now = need.head->position;
-  const auto same = [&](const Entry& entry) {
-    return entry.floor == floor && slice_hash_of(entry.slice) == now.header.slice_hash;
-  };
-  if (const auto found = std::ranges::find_if(entries_, same); found != entries_.end()) {
-    if (found->survey || found->answers(need)) return found->survey != nullptr;
-    entries_.erase(found);
-  }
-  if (entries_.size() == kMostFloors) {
-    if (entries_.front().survey) return false;
-    entries_.pop_front();
-  }
+std::list<FloorCosts::Entry>::const_iterator FloorCosts::entry_for(const Need& need, Version floor) const {
+  return std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.floor == floor && slice_hash_of(entry.slice) == need.head->position.header.slice_hash;
+  });
+}
 
+bool FloorCosts::knows(const Need& need, Version floor) const {
+  if (floor >= need.floors->lowest()) return true;
+  const auto found = entry_for(need, floor);
+  return found != entries_.end() ? found->answers(need)
+                                 : entries_.size() == kMostFloors && entries_.front().survey;
+}
+
+void FloorCosts::survey(const Need& need, Version floor) {
+  const auto found = entry_for(need, floor);
+  if (knows(need, floor) || (found != entries_.end() && found->survey)) return;
+  if (found != entries_.end() || entries_.size() == kMostFloors)
+    entries_.erase(found != entries_.end() ? found : entries_.begin());
+  const Position& now = need.head->position;
   Entry& entry = entries_.emplace_back(Entry{.floor = floor, .slice = now.slice, .head = now.point()});
   const auto head = [this, &entry]() -> SealedPtr {
     const SealedPtr newest = context_.replica.newest();
@@ -58,7 +62,6 @@ bool FloorCosts::awaits(const Need& need, Version floor) {
                                   entry.profile = *made;
                                   known_();
                                 }});
-  return true;
 }
 
 bool FloorCosts::adds_at_most(const Need& need, Version floor, double part) const {

@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "fleet/source/sharing.h"
+#include "fleet/plan/sharing.h"
 #include "fleet/source/surveyor.h"
 
 namespace tidemark {
@@ -17,8 +17,9 @@ class FloorCosts {
   FloorCosts(const FleetContext& context, Surveyor& surveyor, std::function<void()> known)
       : context_(context), surveyor_(surveyor), known_(std::move(known)) {}
 
-  // Each needs the floors of a delta. Returns whether that floor is being surveyed, and sees to that.
-  bool awaits(const Need& need, Version floor);
+  // These three need the floors of a delta. The first says that there is no survey to wait for.
+  [[nodiscard]] bool knows(const Need& need, Version floor) const;
+  void survey(const Need& need, Version floor);
   // Whether it is known to add at most that part.
   [[nodiscard]] bool adds_at_most(const Need& need, Version floor, double part) const;
   [[nodiscard]] bool surveys(Version floor) const;
@@ -33,6 +34,8 @@ class FloorCosts {
 
     [[nodiscard]] bool answers(const Need& need) const;
   };
+
+  [[nodiscard]] std::list<Entry>::const_iterator entry_for(const Need& need, Version floor) const;
 
   const FleetContext& context_;
   Surveyor& surveyor_;

@@ -5,8 +5,8 @@
 #include <deque>
 #include <optional>
 
-#include "fleet/context.h"
 #include "fleet/frames.h"
+#include "fleet/plan/link_speed.h"
 
 namespace tidemark {
 
@@ -17,12 +17,12 @@ class Flow {
   // Begins the counts again, for a new Ask.
   void restart();
   // The link keeps to it. Here it only tells what suits that link.
-  void set_cap(uint64_t max_bytes_per_second) { max_bytes_per_second_ = max_bytes_per_second; }
+  void set_cap(uint64_t max_bytes_per_second);
   void count_sent(size_t bytes, Instant now);
   // Throws Error(kCorrupt) if it counts more than was sent.
   void take(const Ack& ack, Instant now);
 
-  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  [[nodiscard]] const LinkSpeed& speed() const { return speed_; }
   [[nodiscard]] uint64_t sent() const { return sent_; }
   [[nodiscard]] uint64_t received() const { return received_; }
   [[nodiscard]] uint64_t applied() const { return applied_; }
@@ -40,19 +40,7 @@ class Flow {
   [[nodiscard]] bool has_kept_waiting(Duration time, Instant since) const;
   // Whether the link could carry more than it has been given.
   [[nodiscard]] bool underfed() const;
-  // What the link has lately carried in such a time.
-  [[nodiscard]] uint64_t bytes_in(Duration time) const;
-  // In bytes a second. Until data has had to queue for the link, it is taken to carry at least the `usual`.
-  [[nodiscard]] double likely_speed(double usual) const;
-  // Whether the link, or the follower's cap, is so slow that the slowest packing saves time.
-  [[nodiscard]] bool narrow() const;
-  // Under the follower's cap on bytes.
-  [[nodiscard]] bool capped() const { return max_bytes_per_second_ != 0; }
-  [[nodiscard]] uint64_t most_bytes_per_second() const {
-    return capped() ? max_bytes_per_second_ : UINT64_MAX;
-  }
   [[nodiscard]] size_t piece_bytes() const;
-  [[nodiscard]] bool cap_allows(size_t bytes, Duration time) const;
 
  private:
   struct SentFrame {
@@ -64,16 +52,13 @@ class Flow {
   [[nodiscard]] bool in_flight_within(Duration time) const;
 
   const FleetTuning& tuning_;
-  uint64_t max_bytes_per_second_;
-  Duration round_trip_;
+  LinkSpeed speed_;
   uint64_t sent_ = 0;
   uint64_t received_ = 0;
   uint64_t applied_ = 0;
   uint64_t filed_ = 0;
   std::deque<SentFrame> unapplied_;
   Instant last_ack_;
-  double bytes_per_second_ = 0;
-  double full_speed_ = 0;   // when data last queued
   bool congested_ = false;  // data has queued on a narrow link, and none has gone faster since
   std::optional<Instant> sample_start_;
   uint64_t sample_received_ = 0;

@@ -84,9 +84,8 @@ std::optional<Backlog> KeptSteps::backlog(Version from, Version to) const {
   return backlog;
 }
 
-bool KeptSteps::load(Version from, std::move_only_function<void(std::vector<LiveStep>)> done) {
+void KeptSteps::load(Version from, std::move_only_function<void(std::vector<LiveStep>)> done) {
   const auto bundle = bundle_with(from);
-  if (bundle == filed_.end()) return false;
   room_.read(bundle->extent, [lineage = bundle->lineage, slice = bundle->slice,
                               done = std::move(done)](const std::vector<Message>& frames) mutable {
     std::vector<LiveStep> steps;
@@ -95,7 +94,6 @@ bool KeptSteps::load(Version from, std::move_only_function<void(std::vector<Live
       steps.push_back(LiveStep::of(std::get<Step>(decode_frame(*frame)), lineage, frame, slice));
     done(std::move(steps));
   });
-  return true;
 }
 
 void KeptSteps::add(LiveStep step) {
@@ -138,10 +136,7 @@ void KeptSteps::bridge_gap_to(const SealedPtr& end) {
   Version at = gap->second;
   while (const auto body = at < gap->first ? spools_.bridge_from(at, end->position) : nullptr)
     at = body->target().version();
-  if (at < gap->first) {
-    spools_.begin(
-        {.head = end, .floors = Floors(at), .recent = true, .slice = slice_id_of(end->position.slice)});
-  }
+  if (at < gap->first) spools_.make_bridge(at, end);
   keep_bridges();
 }
 

@@ -5,32 +5,13 @@
 #include <functional>
 #include <map>
 
-#include "fleet/frames.h"
+#include "fleet/plan/catalog.h"
 #include "fleet/source/step_room.h"
 #include "fleet/source/surveyor.h"
 
 namespace tidemark {
 
 class Spools;
-
-struct LiveStep {
-  // `frame` is that step, encoded.
-  static LiveStep of(const Step& step, LineagePtr lineage, Message frame, SlicePtr slice = {});
-
-  Point base;
-  Position target;
-  Message frame;
-  uint64_t pages = 0;       // that it makes
-  bool was_a_body = false;  // the relays below have been sent it as that
-};
-
-// The steps from some version up to the head.
-struct Backlog {
-  Duration age{};  // of the first
-  uint64_t bytes = 0;
-  uint64_t pages = 0;
-  bool bridged = false;  // stored bodies lead over gaps in it, and count by their bytes alone
-};
 
 class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
  public:
@@ -49,9 +30,9 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   [[nodiscard]] Duration age_after(Version version) const;
   // Nothing if neither a step nor a body leads on from some version on the way, or `to` is not later.
   [[nodiscard]] std::optional<Backlog> backlog(Version from, Version to) const;
+  [[nodiscard]] bool is_filed(Version from) const { return bundle_with(from) != filed_.end(); }
   // Calls `done` later, with the filed steps around that version, or with none if they cannot be read.
-  // False, and it does not, if none are filed.
-  bool load(Version from, std::move_only_function<void(std::vector<LiveStep>)> done);
+  void load(Version from, std::move_only_function<void(std::vector<LiveStep>)> done);
   // Whether it still keeps steps for a follower that left then.
   [[nodiscard]] bool serves_since(Instant left) const { return left > unpromising_until_; }
 

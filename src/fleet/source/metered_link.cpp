@@ -51,7 +51,7 @@ void MeteredLink::pass_on(Message message) {
 
 void MeteredLink::send(Message message) {
   if (!queues() || is_routine(message)) return pass_on(std::move(message));
-  if (waiting_bytes_ == 0) next_excuse_ = context_.now() + context_.tuning.report_interval;
+  if (waiting_bytes_ == 0) next_excuse_ = context_.now() + context_.tuning.excuse_interval;
   waiting_bytes_ += message->size();
   std::deque<Message>& queue = is_one_of<Revoked>(message) ? revocations_ : waiting_;
   queue.push_back(std::move(message));
@@ -121,7 +121,7 @@ void MeteredLink::send_what_is_due() {
   }
   // Or the follower would leave a source that has newer versions and sends none.
   if (now >= next_excuse_) {
-    next_excuse_ = now + context_.tuning.report_interval;
+    next_excuse_ = now + context_.tuning.excuse_interval;
     if (!is_stalled(*link_)) pass_on(encode_frame(Waiting{}));
   }
   timer_ = std::make_shared<bool>();

@@ -43,7 +43,7 @@ void PatchSender::take(const Ack& ack) {
 }
 
 bool PatchSender::suits_the_link() const {
-  return link_.peer().slice == kWholeDatabase && !flow_.narrow() && !flow_.capped() &&
+  return link_.peer().slice == kWholeDatabase && !flow_.speed().narrow && flow_.speed().cap == 0 &&
          context_.now() >= too_slow_until_;
 }
 
@@ -53,7 +53,7 @@ void PatchSender::stand_at(std::optional<Point> at) {
   const bool needs = usable && takes_patches_ &&
                      (live_.kept().step_from(*at) != nullptr || at->version >= head->position.version()) &&
                      (cold_ || live_.kept().age_after(at->version) > context_.tuning.in_step_lag);
-  if (needs && !own_from_) awaited_until_ = context_.now() + context_.tuning.report_interval;
+  if (needs && !own_from_) awaited_until_ = context_.now() + context_.tuning.costs.patience;
   own_from_ = needs ? std::optional(at->version) : std::nullopt;
   const std::optional<Version> below = usable ? passed_from_ : std::nullopt;
   kept_->need(this, own_from_ && below ? std::min(own_from_, below) : own_from_ ? own_from_ : below);
@@ -78,7 +78,7 @@ Message PatchSender::before(const LiveStep& step) {
     if (!passed_from_) trial_.reset();
     return nullptr;
   }
-  awaited_until_ = context_.now() + context_.tuning.report_interval;
+  awaited_until_ = context_.now() + context_.tuning.costs.patience;
   judge_link(live_.kept().age_after(step.base.version));
   return found->second.frame;
 }

@@ -41,6 +41,13 @@ std::optional<FollowerReport> Roster::mark_absent(uint64_t id) {
   return found->second.follower;
 }
 
+void Roster::note_reason(uint64_t id, std::string_view reason) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || found->second.reason == reason) return;
+  const std::scoped_lock lock(mutex_);
+  found->second.reason = reason;
+}
+
 bool Roster::is_overdue(const Entry& entry, Instant now) const {
   return now - entry.heard > context_.tuning.absent_after + from_millis(entry.follower.quiet_ms);
 }
@@ -195,6 +202,7 @@ FollowerRow Roster::row_of(const Entry& entry, Instant now) const {
   FollowerRow row = aged(entry, now).row;
   row.source_id = follower.parent;
   const bool absent = row.state == NodeState::kAbsent;
+  if (!absent && follower.parent == context_.id) row.feed_reason = entry.reason;
   // A follower whose report is overdue may be asleep.
   if (absent || now - entry.heard > 2 * tuning.report_interval) row.lag_ms += row.last_contact_ms;
   const Duration in_relays = tuning.tick * std::min(row.depth, kDeepestRelay);
@@ -216,6 +224,14 @@ std::vector<FollowerRow> Roster::rows() const {
     if (!has_left(entry)) rows.push_back(row_of(entry, now));
   }
   return rows;
+}
+
+std::vector<Version> Roster::versions() const {
+  std::vector<Version> versions;
+  for (const auto& [id, entry] : entries_) {
+    if (!has_left(entry)) versions.push_back(entry.follower.row.version);
+  }
+  return versions;
 }
 
 }  // namespace tidemark

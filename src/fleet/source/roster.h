@@ -34,17 +34,21 @@ class Roster {
   // A follower has been sent to that relay, whose report cannot say so yet.
   void promise(uint64_t relay);
   void note(const Advice& advice);
+  // For a follower that this node feeds. The text must outlive the roster.
+  void note_reason(uint64_t id, std::string_view reason);
   [[nodiscard]] std::optional<uint64_t> source_of(uint64_t id) const;
 
   // The follower with the highest version that is not absent, other than that one.
   [[nodiscard]] std::optional<FollowerReport> furthest(uint64_t except) const;
   [[nodiscard]] std::vector<FollowerRow> rows() const;
+  [[nodiscard]] std::vector<Version> versions() const;
 
  private:
   struct Entry {
     FollowerReport follower;
     Instant heard;
     bool changed = false;
+    std::string_view reason;
     std::vector<Instant> promises;
     LossRecord losses;
     // The last advice that it was given.

@@ -323,8 +323,7 @@ void Source::pump_all() {
     if (child.feed) feeds.push_back(child.feed.get());
   }
   // A free encoder goes to the first that asks, so the one that has waited longest asks first.
-  std::ranges::stable_sort(feeds, {},
-                           [](const Feed* feed) { return feed->queued_at().value_or(Instant::max()); });
+  std::ranges::stable_sort(feeds, {}, &Feed::queued_at);
   for (Feed* feed : feeds) feed->pump();
   for (auto& [serial, child] : children_) {
     if (child.feed) date_data(child);
@@ -475,6 +474,7 @@ void Source::tick() {
     if (child.feed && pulse_.follow_state == FollowState::kCutOff) child.feed->source_cut_off(last_fed_);
     hear_bytes(child);
     if (child.feed) child.feed->set_silent(is_silent(child));
+    if (child.feed) roster_.note_reason(child.follower.row.id, child.feed->reason());
     const Duration limit = child.feed ? context_.tuning.stall_limit : context_.tuning.drop_limit;
     if (now - child.heard <= limit + from_millis(child.follower.quiet_ms)) continue;
     if (child.feed) spdlog::info("follower {} has gone silent", printable(child.follower.row.name));

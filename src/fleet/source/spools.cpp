@@ -16,7 +16,6 @@ constexpr size_t kManyBodies = 256;
 constexpr uint64_t kLeastBudget = uint64_t{64} << 20;
 // What a slow reader keeps: one chunk that it applies, one that it is sent, and two ahead.
 constexpr uint64_t kChunksPerBody = 4;
-constexpr double kMostCrowdFloorCost = kMostExtraCostInACrowd - (kMostExtraCost - kMostFloorCost);
 constexpr uint64_t kMostHeldMemory = uint64_t{64} << 20;
 
 // This many ready chunks keep a link busy while the disk stalls. Any more only let the target go sooner,
@@ -32,14 +31,6 @@ ChunkLimits chunk_limits(const FleetTuning& tuning, const Need& need) {
   const uint64_t slowness = std::max<uint64_t>(need.round_trip_ms / 100, need.narrow ? 4 : 1);
   return {.bytes = tuning.chunk_bytes,
           .first_bytes = std::max(need.lost_a_part ? 0 : tuning.chunk_bytes / slowness, size_t{64} << 10)};
-}
-
-bool is_a_shared_delta(const Need& need) {
-  return need.shareable && need.floors && need.floors->lowest() != 0;
-}
-
-bool may_join_a_crowd(const Need& need) {
-  return is_a_shared_delta(need) && !need.recent && need.joins_crowds && need.slice == kWholeDatabase;
 }
 
 }  // namespace
@@ -68,172 +59,94 @@ Spools::Spools(const FleetContext& context, const Roster& roster, std::function<
   }
 }
 
-bool Spools::weighs(const Need& need, CopyWait& wait) {
-  if (!is_a_shared_delta(need) || find(need)) return false;
-  bool waits = false;
-  for (const Entry& entry : entries_) {
-    if (cost_of_sharing(need, entry)) waits |= floor_costs_.awaits(need, entry.body->floors().lowest());
-  }
-  if (need.recent) return waits;
-  // It is chosen once, since other followers keep moving.
-  if (!wait.floor) wait.floor = floors_to_share(need, join_crowd(need)).front();
-  waits |= floor_costs_.awaits(need, *wait.floor);
-  if (waits && may_join_a_crowd(need)) crowd_.note(need.floors->lowest());
-  return waits;
+StoredBody Spools::listing(const Entry& entry) const {
+  const std::optional<uint64_t> size = entry.body->estimated_bytes();
+  return {&entry.body->transfer(), entry.shareable, entry.takes_readers(), entry.unpatchable,
+          size ? static_cast<double>(churn_bytes_ - entry.churn_bytes) / static_cast<double>(*size) : 0};
 }
 
-std::vector<Version> Spools::floors_to_share(const Need& need, std::optional<Version> crowd) const {
-  const Version base = need.floors->lowest();
-  std::vector<Version> others;
-  for (const FollowerRow& row : roster_.rows()) others.push_back(row.version);
-  std::vector<Version> floors = nearby_floors(crowd.value_or(base), need.head->position, std::move(others));
-  for (const Version other : crowd_.bases()) {
-    if (other >= crowd.value_or(base) && other < base) floors.push_back(other);
-  }
-  floors.push_back(base);
-  return floors;
+std::vector<StoredBody> Spools::listings() const {
+  std::vector<StoredBody> bodies;
+  for (const Entry& entry : entries_) bodies.push_back(listing(entry));
+  return bodies;
 }
 
-// A relay that has nothing newer than the base cannot tell, and has nothing else to offer.
-bool Spools::is_light(const Need& need, const Body& body, bool in_a_crowd) const {
-  return !is_a_shared_delta(need) ||
-         floor_costs_.adds_at_most(need, body.floors().lowest(),
-                                   in_a_crowd ? kMostExtraCostInACrowd : kMostExtraCost);
+Catalog Spools::catalog(SealedPtr newest) const {
+  return {.tuning = context_.tuning,
+          .now = context_.now(),
+          .on_primary = context_.id == 0,
+          .cache_bytes = context_.replica.options().store.cache_bytes,
+          .yielding = yielding_,
+          .newest = std::move(newest),
+          .bodies = listings(),
+          .copies = copier_.route(),
+          .callers = crowd_.bases(),
+          .resumable = [this](const Offer& offer, uint64_t chunk) { return resumable(offer, chunk); },
+          .encoding = [this] { return encoding(); },
+          .has_a_turn = [this](bool recent) { return has_a_turn(recent); },
+          .data_outgrows = [this](uint64_t cache_bytes) { return context_.data_outgrows(cache_bytes); },
+          .fleet_versions = [this] { return roster_.versions(); },
+          .delta_pages = [](const Sealed& head,
+                            Version floor) { return estimate_delta_pages(*head.snapshot, floor); },
+          .knows_floor = [this](const Need& need, Version floor) { return floor_costs_.knows(need, floor); },
+          .floor_adds_at_most = [this](auto&&... what) { return floor_costs_.adds_at_most(what...); },
+          .has_large_values = ValueQuery::may_help,
+          .has_edits_for = [this](const Need& need) { return ended_.serve(need); }};
+}
+
+std::shared_ptr<Body> Spools::carry_out(const Plan& plan, CopyWait& wait) {
+  if (plan.calls_from) crowd_.note(*plan.calls_from);
+  for (const Version floor : plan.surveys) floor_costs_.survey(*plan.need, floor);
+  if (plan.copy) copier_.ask(*plan.copy, wait, !plan.need || !plan.need->recent);
+  if (plan.encoded) return begin(*plan.need, *plan.encoded);
+  return plan.action == Plan::Action::kSendStored ? body(plan.stored) : nullptr;
+}
+
+void Spools::expect(const Need& need) {
+  const Plan plan = plan_ahead(need, catalog(need.head));
+  CopyWait none;
+  const std::shared_ptr<Body> body = carry_out(plan, none);
+  if (body) body->open_to_a_crowd();
+  if (!body || !plan.encoded) return;
+  entries_.back().readers_due =
+      context_.now() + context_.tuning.in_step_lag + 4 * from_millis(need.round_trip_ms);
+  encode();
+}
+
+void Spools::make_bridge(Version base, const SealedPtr& end) {
+  if (!has_a_turn(true)) return;
+  begin({.head = end, .recent = true, .slice = slice_id_of(end->position.slice)}, {.floors = Floors(base)});
 }
 
 void Spools::note_unpatchable(const std::shared_ptr<Body>& body) {
   for (Entry& entry : entries_) entry.unpatchable |= entry.body == body;
 }
 
-bool Spools::has_unpatchable(const Need& need) const {
-  const auto found = std::ranges::find(entries_, find(need), &Entry::body);
-  return found != entries_.end() && found->unpatchable;
-}
-
-std::shared_ptr<Body> Spools::obtain(const Need& need, CopyWait& wait) {
-  if (auto body = find(need)) return body;
-  if (!need.floors) return nullptr;
-  // A short body costs less to make here than to wait for.
-  const bool copy = need.rest
-                        ? !is_cheap(need)
-                        : need.shareable && need.slice == kWholeDatabase && !(need.recent && is_cheap(need));
-  if (copy && !need.only_head &&
-      copier_.awaits({.base = need.base,
-                      .held = need.held,
-                      .narrow = need.narrow,
-                      .round_trip_ms = need.round_trip_ms,
-                      .rest = widened(need.rest),
-                      .joins_crowds = need.joins_crowds},
-                     wait, !need.recent))
-    return nullptr;
-  return begin(need);
-}
-
-void Spools::expect(const Need& need) {
-  const std::optional<Version> earliest = join_crowd(need);
-  if (!earliest) return;
-  // The first of a crowd may have been given one before the others called.
-  for (const Entry& entry : entries_) {
-    const auto cost = cost_of_sharing(need, entry);
-    if (cost && entry.body->floors().lowest() <= *earliest) return entry.body->open_to_a_crowd();
-  }
-  // Then the next of the crowd to call begins it.
-  if (floor_costs_.awaits(need, floors_to_share(need, earliest).front())) return;
-  if (!floor_costs_.adds_at_most(need, *earliest, kMostCrowdFloorCost)) return;
-  if (encoding() >= context_.tuning.max_encoders || !begin(need)) return;
-  entries_.back().readers_due =
-      context_.now() + context_.tuning.in_step_lag + 4 * from_millis(need.round_trip_ms);
-  encode();
-}
-
-std::optional<Version> Spools::join_crowd(const Need& need) {
-  if (!may_join_a_crowd(need)) return std::nullopt;
-  const Version base = need.floors->lowest();
-  crowd_.note(base);
-  return crowds_base(base, need.head->position, crowd_.bases());
-}
-
-std::optional<Partial> Spools::widened(std::optional<Partial> rest) const {
-  for (const Entry& entry : entries_) {
-    if (!rest || entry.body->id() != rest->offer.body_id) continue;
-    const bool may_start_over = entry.body->for_a_crowd() && !entry.body->builds_on();
-    return tidemark::widened(std::move(*rest), entry.body->floors().lowest(), may_start_over);
-  }
-  return rest;
-}
-
-// A few seconds of a heavy load can change as many pages as minutes of a light one.
-bool Spools::is_cheap(const Need& need) const {
-  if (context_.data_outgrows(context_.replica.options().store.cache_bytes)) return false;
-  const auto pages = estimate_delta_pages(*need.head->snapshot, need.floors->lowest());
-  return pages.value_or(0) <= context_.tuning.relay_delta_pages;
-}
-
-bool Spools::can_encode_for_relays() const { return context_.id == 0 || (encoding() == 0 && !yielding_); }
-
-std::optional<double> Spools::cost_of_sharing(const Need& need, const Entry& entry) const {
-  if (!entry.shareable || !entry.takes_readers()) return std::nullopt;
-  const Body& body = *entry.body;
-  const std::optional<uint64_t> size = body.estimated_bytes();
-  const double churn =
-      size ? static_cast<double>(churn_bytes_ - entry.churn_bytes) / static_cast<double>(*size) : 0;
-  const auto cost = extra_cost(need, body.floors().lowest(), body.target(), churn);
-  return cost <= kMostExtraCostInACrowd ? cost : std::nullopt;
-}
-
-std::shared_ptr<Body> Spools::find(const Need& need) const {
-  std::shared_ptr<Body> cheapest;
-  // A crowd's body comes first, or one that its first follower was given alone would spread beside it.
-  std::pair<bool, double> least_cost(true, kMostExtraCost);
-  for (const Entry& entry : entries_) {
-    const Body& body = *entry.body;
-    if (entry.takes_readers() && body.builds_on() && serves_the_rest(need, *body.builds_on(), body.target()))
-      return entry.body;
-    const auto cost = cost_of_sharing(need, entry);
-    if (!cost) continue;
-    const std::pair rank(!(body.for_a_crowd() && need.joins_crowds), *cost);
-    if (rank <= least_cost && is_light(need, body, !rank.first))
-      std::tie(cheapest, least_cost) = std::pair(entry.body, rank);
-  }
-  return cheapest;
-}
-
-std::shared_ptr<Body> Spools::begin(const Need& need) {
-  // Only a body that a link is waiting for counts, so no number of slow or absent followers takes a turn
-  // away. Short bodies have turns of their own, so that a follower just out of step never waits for a crowd.
+// Only a body that a link is waiting for counts, so no number of slow or absent followers takes a turn away.
+// Short bodies have turns of their own, so that a follower just out of step never waits for a crowd.
+bool Spools::has_a_turn(bool recent) const {
   const ChunkMemory memory = chunk_memory();
-  const auto rivals = std::ranges::count_if(entries_, [&](const Entry& entry) {
-    return entry.recent == need.recent && entry.hungry() &&
-           !memory.is_held_by_links(entry.own_lane(), !entry.body->starved());
-  });
-  if (rivals >= context_.tuning.max_encoders || !ended_.prepare(need)) return nullptr;
+  return context_.tuning.max_encoders > std::ranges::count_if(entries_, [&](const Entry& entry) {
+           return entry.recent == recent && entry.hungry() &&
+                  !memory.is_held_by_links(entry.own_lane(), !entry.body->starved());
+         });
+}
 
-  const std::optional<Partial> builds_on = widened(need.rest);
-  const std::optional<Version> crowd = join_crowd(need);
-  const bool starts_over = builds_on && builds_on->chunks == 0 && builds_on->floors.uniform();
-  Floors floors = builds_on ? builds_on->floors : *need.floors;
-  const Version base = floors.lowest();
-  const bool long_delta = need.shareable && base != 0 && !need.recent;
-  auto [end, target] = target_for(need, long_delta);
-  if (long_delta) {
-    const std::vector<Version> choices = floors_to_share(need, crowd);
-    floors = Floors(*std::ranges::find_if(choices, [&](Version floor) {
-      return floor_costs_.adds_at_most(need, floor, crowd ? kMostCrowdFloorCost : kMostFloorCost);
-    }));
-  }
-  Entry& entry = add({.id = context_.environment.random.next() | 1U,
-                      .target = std::move(end),
-                      .floors = std::move(floors),
-                      .own = need.lender != nullptr,
-                      .builds_on = builds_on,
-                      .for_a_crowd = crowd.has_value() || starts_over});
+std::shared_ptr<Body> Spools::begin(const Need& need, Transfer transfer) {
+  if (!ended_.prepare(need)) return nullptr;
+  auto [end, target] = target_for(need);
+  transfer.id = context_.environment.random.next() | 1U;
+  transfer.target = std::move(end);
+  const bool builds_on = transfer.builds_on.has_value();
+  const bool shareable = need.shareable || transfer.for_a_crowd;
+  Entry& entry = add(std::move(transfer));
   entry.encoder = std::make_shared<BodyEncoder>(context_, entry.body, std::move(target),
                                                 chunk_limits(context_.tuning, need), [this] { encode(); });
   entry.encoder->borrow_from(need.lender);
   // Others who share it may have come further in the parts of earlier targets.
   if (ended_.serve(need))
     entry.encoder->patch_with(ended_.edits(builds_on ? need.built->version() : 0, entry.body->target()));
-  entry.shareable = need.shareable || starts_over;
+  entry.shareable = shareable;
   entry.recent = need.recent;
   if (gave_back_at_) set_budget();
   room_for_spills_ = room_for_spills();
@@ -241,25 +154,15 @@ std::shared_ptr<Body> Spools::begin(const Need& need) {
   return entry.body;
 }
 
-// A relay may not yet have applied the body that it is receiving.
-bool Spools::Entry::leads_toward(const Position& head) const {
-  if (!shareable || !takes_readers() || body->builds_on() || body->floors().lowest() == 0) return false;
-  const Position& end = body->target();
-  return end.header.slice_hash == head.header.slice_hash &&
-         (head.includes(end.point()) || end.includes(head.point()));
-}
-
 std::shared_ptr<Body> Spools::bridge_from(Version base, const Position& head) const {
-  const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return entry.body->floors().lowest() == base && entry.leads_toward(head);
-  });
-  return found == entries_.end() ? nullptr : found->body;
+  const auto place = find_bridge(listings(), base, head);
+  return place ? body(*place) : nullptr;
 }
 
 void Spools::keep_bridges(Version start, Version end, const Position& head) {
   for (Entry& entry : entries_) {
     const Version floor = entry.body->floors().lowest();
-    if (start <= floor && floor < end && entry.leads_toward(head))
+    if (start <= floor && floor < end && leads_toward(listing(entry), head))
       entry.bridges_until = context_.now() + context_.tuning.ring_reach;
   }
 }
@@ -285,9 +188,10 @@ std::shared_ptr<Body> Spools::body_of(const LiveStep& step) {
 }
 
 // A long body holds its version for minutes, and there is room for only a few such versions.
-std::pair<Position, std::shared_ptr<BodyTarget>> Spools::target_for(const Need& need, bool long_delta) const {
+std::pair<Position, std::shared_ptr<BodyTarget>> Spools::target_for(const Need& need) const {
   if (auto next = ended_.next_target(need)) return {next->position(), next};
   const Position& head = need.head->position;
+  const bool long_delta = need.shareable && !need.recent && need.floors->lowest() != 0;
   const bool has_every_slice = context_.replica.options().slice == kWholeDatabase;
   for (const Entry& entry : std::views::reverse(entries_)) {
     if (!entry.encoder || !entry.body->open() || entry.retired) continue;
@@ -295,21 +199,22 @@ std::pair<Position, std::shared_ptr<BodyTarget>> Spools::target_for(const Need& 
     if (end.version() <= space_.outworn) continue;
     if (has_every_slice ? end.point() == head.point() : end.header == head.header)
       return {head, entry.encoder->target()};
-    if ((long_delta || need.built) && may_end_at(need, end)) return {end, entry.encoder->target()};
+    if ((long_delta || need.built) && may_end_at(context_.tuning.costs, need, end))
+      return {end, entry.encoder->target()};
   }
   return {head, std::make_shared<BodyTarget>(context_, *need.head)};
 }
 
-std::shared_ptr<Body> Spools::keep_copy(Body::Plan plan, Origin origin) {
+std::shared_ptr<Body> Spools::keep_copy(Transfer transfer, Origin origin) {
   for (const Entry& entry : entries_) {
-    if (!plan.for_a_crowd || entry.body->id() != plan.id || !entry.takes_readers()) continue;
+    if (!transfer.for_a_crowd || entry.body->id() != transfer.id || !entry.takes_readers()) continue;
     entry.body->open_to_a_crowd();
     return nullptr;
   }
   const SealedPtr newest = context_.replica.newest();
-  const bool recent = origin == Origin::kReceived && newest && plan.floors.lowest() != 0 &&
-                      is_recent(context_.tuning, newest->position, plan.target);
-  Entry& entry = add(std::move(plan));
+  const bool recent = origin == Origin::kReceived && newest && transfer.floors.lowest() != 0 &&
+                      is_recent(context_.tuning, newest->position, transfer.target);
+  Entry& entry = add(std::move(transfer));
   entry.shareable = entry.body->floors().uniform();
   entry.recent = recent;
   entry.origin = origin;
@@ -317,13 +222,13 @@ std::shared_ptr<Body> Spools::keep_copy(Body::Plan plan, Origin origin) {
   return entry.body;
 }
 
-Spools::Entry& Spools::add(Body::Plan plan) {
+Spools::Entry& Spools::add(Transfer transfer) {
   const SealedPtr newest = context_.replica.newest();
   const Geometry geometry = newest ? newest->snapshot->pages().geometry() : Geometry();
-  tree_bytes_ = plan.target.header.most_pages * geometry.page_size;
+  tree_bytes_ = transfer.target.header.most_pages * geometry.page_size;
   set_budget();
-  return entries_.emplace_back(
-      Entry{.body = std::make_shared<Body>(context_, space_, std::move(plan)), .churn_bytes = churn_bytes_});
+  return entries_.emplace_back(Entry{.body = std::make_shared<Body>(context_, space_, std::move(transfer)),
+                                     .churn_bytes = churn_bytes_});
 }
 
 void Spools::retire_all() {
@@ -451,13 +356,12 @@ void Spools::clear_fast_lane() {
   }
 }
 
-std::shared_ptr<Body> Spools::resumable(const Partial& partial) const {
+std::optional<size_t> Spools::resumable(const Offer& offer, uint64_t chunk) const {
   const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return !entry.retired && entry.body->id() == partial.offer.body_id &&
-           entry.body->target().header == partial.offer.target.header &&
-           entry.body->has_or_awaits(partial.chunks);
+    return !entry.retired && entry.body->id() == offer.body_id &&
+           entry.body->target().header == offer.target.header && entry.body->has_or_awaits(chunk);
   });
-  return found == entries_.end() ? nullptr : found->body;
+  return found == entries_.end() ? std::nullopt : std::optional<size_t>(found - entries_.begin());
 }
 
 void Spools::forget_absent(uint64_t follower) {

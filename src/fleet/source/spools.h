@@ -1,4 +1,4 @@
-// All of a source's bodies: which one a follower can share, which are encoded next, and when one goes.
+// All of a source's bodies: which are encoded next, and when one goes.
 #pragma once
 
 #include <vector>
@@ -12,7 +12,6 @@
 #include "fleet/source/kept_steps.h"
 #include "fleet/source/roster.h"
 #include "fleet/source/value_query.h"
-#include "replica/offer.h"
 
 namespace tidemark {
 
@@ -21,34 +20,27 @@ class Spools {
   // Removes what an earlier run left. `changed` is called when a waiting follower may be able to go on.
   Spools(const FleetContext& context, const Roster& roster, std::function<void()> changed);
 
-  // Whether it is still finding out what sharing would cost. Until then it shares only what is known to be
-  // cheap.
-  bool weighs(const Need& need, CopyWait& wait);
-  // A body that serves the need, though perhaps with another target: one that is here, else a copy from
-  // above, else a new one. Null if the follower must wait.
-  std::shared_ptr<Body> obtain(const Need& need, CopyWait& wait);
-  // A follower with that need has called, and may ask through a relay. A crowd's body is begun at once.
+  // All but what depends on the receiver, whose newest version is given.
+  [[nodiscard]] Catalog catalog(SealedPtr newest) const;
+  // Does what a plan for a body asks, with the catalog unchanged since. Null if the receiver must wait.
+  std::shared_ptr<Body> carry_out(const Plan& plan, CopyWait& wait);
+  // As plan_ahead.
   void expect(const Need& need);
-  [[nodiscard]] std::shared_ptr<Body> find(const Need& need) const;
   // A ValueQuery has shown that patches would not improve on that body.
   void note_unpatchable(const std::shared_ptr<Body>& body);
-  [[nodiscard]] bool has_unpatchable(const Need& need) const;
-  // As EndedTargets::serve.
-  [[nodiscard]] bool has_edits_for(const Need& need) const { return ended_.serve(need); }
   // As EndedTargets::outrun.
   [[nodiscard]] bool edits_outrun(const Need& need) const { return ended_.outrun(need); }
-  // Needs floors. Null if every turn is taken, or its edits are not ready.
-  std::shared_ptr<Body> begin(const Need& need);
+  // Begins a body that leads over a gap in a chain of steps, if there is a turn for it.
+  void make_bridge(Version base, const SealedPtr& end);
   // A stored delta from just that version toward the head, which leads over a gap in a chain of steps.
   [[nodiscard]] std::shared_ptr<Body> bridge_from(Version base, const Position& head) const;
   // Those that begin in that gap stay for the ring's reach, if there is ample room.
   void keep_bridges(Version start, Version end, const Position& head);
   // The step as a body, which goes in pieces and can be resumed.
   std::shared_ptr<Body> body_of(const LiveStep& step);
-  // The primary has the cores and the cache for it. A relay helps out only when it is idle.
-  [[nodiscard]] bool can_encode_for_relays() const;
-  // The body that a follower has part of, if it can go on there.
-  [[nodiscard]] std::shared_ptr<Body> resumable(const Partial& partial) const;
+  // As in Catalog.
+  [[nodiscard]] std::optional<size_t> resumable(const Offer& offer, uint64_t chunk) const;
+  [[nodiscard]] const std::shared_ptr<Body>& body(size_t place) const { return entries_.at(place).body; }
   // The follower has moved on from whatever was kept for it.
   void forget_absent(uint64_t follower);
   // No follower may begin or resume any body that is here now.
@@ -92,7 +84,6 @@ class Spools {
 
     // In the fast lane, its own reader would have to wait for a slower one.
     [[nodiscard]] bool takes_readers() const { return !overtaking && !retired && body->whole(); }
-    [[nodiscard]] bool leads_toward(const Position& head) const;
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
     [[nodiscard]] bool making() const { return body->packing() > 0 || (encoder && encoder->walking()); }
@@ -108,25 +99,18 @@ class Spools {
     [[nodiscard]] Duration extended(Duration time) const { return time + 4 * work; }
   };
 
-  [[nodiscard]] bool is_cheap(const Need& need) const;
-  // As extra_cost, and nothing if that is too much even in a crowd.
-  [[nodiscard]] std::optional<double> cost_of_sharing(const Need& need, const Entry& entry) const;
-  // Whether that body's floor adds so little by bytes too.
-  [[nodiscard]] bool is_light(const Need& need, const Body& body, bool in_a_crowd) const;
-  // Those that a new delta might have, earliest first. The last is its base.
-  [[nodiscard]] std::vector<Version> floors_to_share(const Need& need, std::optional<Version> crowd) const;
-  // Notes the need, and returns the earliest base of the crowd that it is in.
-  std::optional<Version> join_crowd(const Need& need);
-  // As in sharing.h, if the body that it is a part of is here.
-  [[nodiscard]] std::optional<Partial> widened(std::optional<Partial> rest) const;
-  Entry& add(Body::Plan plan);
-  std::shared_ptr<Body> keep_copy(Body::Plan plan, Origin origin);
+  [[nodiscard]] StoredBody listing(const Entry& entry) const;
+  [[nodiscard]] std::vector<StoredBody> listings() const;
+  [[nodiscard]] bool has_a_turn(bool recent) const;
+  // Null if its edits are not ready.
+  std::shared_ptr<Body> begin(const Need& need, Transfer transfer);
+  Entry& add(Transfer transfer);
+  std::shared_ptr<Body> keep_copy(Transfer transfer, Origin origin);
   void encode(bool tick = false);
   // The bodies that links are waiting for, in the order in which they get memory and workers.
   std::vector<Entry*> hungry_in_turn(const ChunkMemory& memory);
   // Where a new body ends, and the tree that it is made from.
-  [[nodiscard]] std::pair<Position, std::shared_ptr<BodyTarget>> target_for(const Need& need,
-                                                                            bool long_delta) const;
+  [[nodiscard]] std::pair<Position, std::shared_ptr<BodyTarget>> target_for(const Need& need) const;
   [[nodiscard]] ChunkMemory chunk_memory() const;
   // Each once, oldest first.
   [[nodiscard]] std::vector<BodyTarget*> targets() const;

@@ -32,9 +32,12 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   // Between steps: the pace, or less while that would make them too large.
   [[nodiscard]] Duration interval() const { return interval_; }
   [[nodiscard]] Surveyor& surveyor() const { return home_.surveyor; }
-  [[nodiscard]] Spools& spools() const { return home_.spools; }
   [[nodiscard]] KeptSteps& kept() { return *kept_; }
   [[nodiscard]] const KeptSteps& kept() const { return *kept_; }
+  // Up to the head.
+  [[nodiscard]] std::optional<Backlog> backlog(Version from) const {
+    return head_ ? kept_->backlog(from, head_->position.version()) : std::nullopt;
+  }
   [[nodiscard]] const std::shared_ptr<KeptPatches>& patches() const { return patches_; }
   // Whether it goes on for a follower that has left, whose return it would make cheaper.
   [[nodiscard]] bool serves_the_absent() const {

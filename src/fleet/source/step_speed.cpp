@@ -23,7 +23,7 @@ void StepSpeed::note_applied(uint64_t applied) {
   const Instant now = context_.now();
   if (sample_start_) {
     const Duration time = now - sample_start_->time;
-    if (time < context_.tuning.report_interval) return;
+    if (time < context_.tuning.costs.speed_sample) return;
     const Sent& first = sample_start_->applied;
     pages_per_second_ = static_cast<double>(last->pages - first.pages) / to_seconds(time);
     // The margin is for acknowledgements that come unevenly.

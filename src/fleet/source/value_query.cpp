@@ -15,12 +15,9 @@ using Memory = std::shared_ptr<std::atomic<uint64_t>>;
 
 }  // namespace
 
-bool QueryHome::admits(uint64_t follower) {
-  if (tries.size() >= kMostKnownFollowers && !tries.contains(follower)) tries.erase(tries.begin());
-  unsigned& begun = tries[follower];
-  if (begun == kMostTries) return false;
-  ++begun;
-  return true;
+bool QueryHome::admits(uint64_t follower) const {
+  const auto begun = tries.find(follower);
+  return begun == tries.end() || begun->second < kMostTries;
 }
 
 // What the follower is asked and what it answers, with their part of the source's memory.
@@ -111,7 +108,9 @@ bool ValueQuery::may_help(const Need& need) {
   return floor != 0 && need.head->snapshot->pages().newest_large_value() > floor;
 }
 
-void ValueQuery::start(const Need& need, const Point& base) {
+void ValueQuery::start(uint64_t follower, const Need& need, const Point& base) {
+  if (home_.tries.size() >= kMostKnownFollowers) home_.tries.erase(home_.tries.begin());
+  ++home_.tries[follower];
   least_target_ = need.head->position.version();
   const auto search = std::make_shared<Search>(context_.tuning, home_.memory, *need.floors);
   survey_ = home_.surveyor.add({.head = head_,
@@ -180,11 +179,9 @@ void ValueQuery::finish() {
   ready_();
 }
 
-void ValueQuery::improve(Need& need) const {
-  if (!fruitful_ || need.floors->lowest() == 0) return;
-  if (target_ && relate(target_->position, need.head->position) == Relation::kAncestor) need.head = target_;
-  need.shareable = false;
-  need.lender = lender_by_prints({values_, &values_->prints});
+KnownValues ValueQuery::known() const {
+  return {done() ? KnownValues::Stage::kAnswered : KnownValues::Stage::kAsking,
+          fruitful_ ? lender_by_prints({values_, &values_->prints}) : nullptr, target_};
 }
 
 }  // namespace tidemark

@@ -5,8 +5,7 @@
 #include <atomic>
 #include <map>
 
-#include "fleet/frames.h"
-#include "fleet/source/sharing.h"
+#include "fleet/plan/plan.h"
 #include "fleet/source/surveyor.h"
 
 namespace tidemark {
@@ -21,7 +20,7 @@ struct QueryHome {
 
   // A query ends with its link, and a body can be resumed. So a follower whose link keeps dropping soon gets
   // the values whole.
-  bool admits(uint64_t follower);
+  [[nodiscard]] bool admits(uint64_t follower) const;
 };
 
 class ValueQuery : public std::enable_shared_from_this<ValueQuery> {
@@ -30,17 +29,16 @@ class ValueQuery : public std::enable_shared_from_this<ValueQuery> {
   static bool may_help(const Need& need);
 
   // `head` says where a body would end now. `ready` is called once it is done.
-  ValueQuery(const FleetContext& context, Link& link, const QueryHome& home, std::function<SealedPtr()> head,
+  ValueQuery(const FleetContext& context, Link& link, QueryHome& home, std::function<SealedPtr()> head,
              std::function<void()> ready)
       : context_(context), link_(link), home_(home), head_(std::move(head)), ready_(std::move(ready)) {}
 
-  void start(const Need& need, const Point& base);
+  void start(uint64_t follower, const Need& need, const Point& base);
   // Throws Error(kCorrupt).
   void take(const Prints& prints);
   // It gives up on a follower that does not answer.
   [[nodiscard]] bool done() const { return done_ || context_.now() > answer_due_; }
-  // Once it is done. Leaves the need as it is if patches would save little.
-  void improve(Need& need) const;
+  [[nodiscard]] KnownValues known() const;
   // The follower will need the steps from that version on.
   [[nodiscard]] const SealedPtr& target() const { return target_; }
   // Whether it troubled the follower for nothing.
@@ -58,7 +56,7 @@ class ValueQuery : public std::enable_shared_from_this<ValueQuery> {
 
   const FleetContext& context_;
   Link& link_;
-  const QueryHome& home_;
+  QueryHome& home_;
   const std::function<SealedPtr()> head_;
   const std::function<void()> ready_;
   Version least_target_ = 0;

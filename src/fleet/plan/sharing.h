@@ -13,13 +13,6 @@
 
 namespace tidemark {
 
-// The most that sharing may add to a follower's bytes, as a part of a body of its own.
-constexpr double kMostExtraCost = 0.2;
-// What a new body's floor may add. The rest is left for the body to grow stale.
-constexpr double kMostFloorCost = 0.75 * kMostExtraCost;
-// The most in a crowd, where each further body would cross every link of the tree.
-constexpr double kMostExtraCostInACrowd = 0.5;
-
 // A follower's need for a body.
 struct Need {
   SealedPtr head;                  // where a body that is made here ends; may be null
@@ -49,21 +42,25 @@ bool is_recent(const FleetTuning& tuning, const Position& base, const Position& 
 // What a body with that floor and target adds to the follower's bytes. Nothing if it does not serve it at
 // all. A delta's cost is guessed from numbers of commits, for FloorCosts to confirm. A snapshot's is the
 // `churn` since, as a part of its size.
-std::optional<double> extra_cost(const Need& need, Version floor, const Position& target, double churn);
+std::optional<double> extra_cost(const CostModel& costs, const Need& need, Version floor,
+                                 const Position& target, double churn);
 
 // Whether a new body for that need may end at this earlier target instead of the head.
-bool may_end_at(const Need& need, const Position& target);
+bool may_end_at(const CostModel& costs, const Need& need, const Position& target);
 
 // The part to build on, so that the rest also serves others who were reading that body, whose floor is given.
 // They have come unequally far, so if this one has little and `may_start_over`, it is nothing at all.
-Partial widened(Partial part, Version floor, bool may_start_over);
+Partial widened(const CostModel& costs, Partial part, Version floor, bool may_start_over);
 // Whether a body that ends at `target`, and builds on that part of another, serves a need for the rest.
-bool serves_the_rest(const Need& need, const Partial& builds_on, const Position& target);
+bool serves_the_rest(const CostModel& costs, const Need& need, const Partial& builds_on,
+                     const Position& target);
 
-// If enough of those who have just asked were away about as long as `base`, the earliest of their versions.
-std::optional<Version> crowds_base(Version base, const Position& target, std::span<const Version> callers);
+// If enough of those who have just asked were away about as long as this one, the earliest of their bases.
+std::optional<Version> crowds_base(const CostModel& costs, Version base, const Position& target,
+                                   std::span<const Version> callers);
 
 // The other followers' versions that are few commits before `base`, earliest first.
-std::vector<Version> nearby_floors(Version base, const Position& target, std::vector<Version> others);
+std::vector<Version> nearby_floors(const CostModel& costs, Version base, const Position& target,
+                                   std::vector<Version> others);
 
 }  // namespace tidemark

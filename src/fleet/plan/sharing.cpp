@@ -1,28 +1,15 @@
-#include "fleet/source/sharing.h"
+#include "fleet/plan/sharing.h"
 
 #include <algorithm>
 
 namespace tidemark {
 namespace {
 
-// Commits that a body misses come in a short delta, where fewer of them overwrite one another.
-constexpr double kStalenessWeight = 3;
-// With what a nearby floor adds, this stays below kMostExtraCostInACrowd.
-constexpr double kMostSpreadOfACrowd = 0.25;
-constexpr size_t kLeastCrowd = 4;
-// About two seconds of a ship's link, which is less than a second body would cost the whole crowd.
-constexpr uint64_t kMostChunksRepeated = 64;
-// A ship rebuilds about this much in memory. To go on toward another target it must stage it all afresh,
-// which takes a slow one longer than its link takes to bring it again: journal/one-body-for-a-crowd.md.
-constexpr uint64_t kMostChunksStartedOver = 192;
-// About a quarter of a second of encoding.
-constexpr uint64_t kMostRecentCommits = 250'000;
-
-double cost_of(const Position& newest, Version floor, Version base, Version target) {
+double cost_of(const CostModel& costs, const Position& newest, Version floor, Version base, Version target) {
   const auto commits = [&](Version from, Version to) {
     return static_cast<double>(commits_between(*newest.lineage, from, to));
   };
-  return (commits(floor, base) + kStalenessWeight * commits(target, newest.version())) /
+  return (commits(floor, base) + costs.staleness_weight * commits(target, newest.version())) /
          std::max(1.0, commits(base, newest.version()));
 }
 
@@ -44,7 +31,8 @@ bool is_recent(const FleetTuning& tuning, const Position& base, const Position& 
   const std::chrono::milliseconds span(target.header.commit_time_ms -
                                        std::min(target.header.commit_time_ms, base.header.commit_time_ms));
   return span <= std::chrono::ceil<std::chrono::milliseconds>(tuning.spool_linger) &&
-         commits_between(*target.lineage, base.version(), target.version()) <= kMostRecentCommits;
+         commits_between(*target.lineage, base.version(), target.version()) <=
+             tuning.costs.most_recent_commits;
 }
 
 Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> base, Version held) {
@@ -63,7 +51,8 @@ Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> 
   return need;
 }
 
-std::optional<double> extra_cost(const Need& need, Version floor, const Position& target, double churn) {
+std::optional<double> extra_cost(const CostModel& costs, const Need& need, Version floor,
+                                 const Position& target, double churn) {
   if (!need.shareable || target.version() <= need.held || !has_the_keys(need, target)) return std::nullopt;
   if (need.only_head && target.point() != need.head->position.point()) return std::nullopt;
   const Relation from_base = need.base ? relate(*need.base, target) : Relation::kAbandoned;
@@ -74,32 +63,33 @@ std::optional<double> extra_cost(const Need& need, Version floor, const Position
   if (!leads_to_head(need, target)) return std::nullopt;
   const bool behind = need.head && relate(target, need.head->position) == Relation::kAncestor;
   const Position& newest = behind ? need.head->position : target;
-  if (floor != 0) return cost_of(newest, floor, need.base->version(), target.version());
+  if (floor != 0) return cost_of(costs, newest, floor, need.base->version(), target.version());
   // Only a version past the jump, and past any skip beyond its own, shows a follower that this was abandoned.
   if (target.version() < std::max(newest.lineage->latest_jump(), newest.lineage->latest_skip()))
     return std::nullopt;
   return behind ? churn : 0;
 }
 
-bool may_end_at(const Need& need, const Position& target) {
+bool may_end_at(const CostModel& costs, const Need& need, const Position& target) {
   if (!has_the_keys(need, target)) return false;
   // It is no staler than the body that was broken off.
   if (need.built) return target.includes(need.built->point()) && need.head->position.includes(target.point());
-  const auto cost = need.base ? extra_cost(need, need.base->version(), target, 0) : std::nullopt;
-  return cost && *cost <= kMostExtraCost - kMostFloorCost;
+  const auto cost = need.base ? extra_cost(costs, need, need.base->version(), target, 0) : std::nullopt;
+  return cost && *cost <= costs.kept_for_staleness;
 }
 
-Partial widened(Partial part, Version floor, bool may_start_over) {
+Partial widened(const CostModel& costs, Partial part, Version floor, bool may_start_over) {
   const Version base = part.offer.base.version;
   part.floors.set_all(part.floors.ranges_at(base), std::min(base, floor));
-  if (may_start_over && part.chunks <= kMostChunksStartedOver) {
+  if (may_start_over && part.chunks <= costs.most_chunks_started_over) {
     part.chunks = 0;
     part.floors = Floors(std::min(floor, part.floors.lowest()));
   }
   return part;
 }
 
-bool serves_the_rest(const Need& need, const Partial& builds_on, const Position& target) {
+bool serves_the_rest(const CostModel& costs, const Need& need, const Partial& builds_on,
+                     const Position& target) {
   if (!need.rest || target.version() <= need.held || !has_the_keys(need, target)) return false;
   const Partial& held = *need.rest;
   if (builds_on.offer.body_id != held.offer.body_id || !builds_on.floors.serve(held.floors) ||
@@ -108,27 +98,32 @@ bool serves_the_rest(const Need& need, const Partial& builds_on, const Position&
   const uint64_t repeated = held.chunks - std::min(held.chunks, builds_on.chunks);
   const Version floor = builds_on.floors.lowest();
   const Version base = held.floors.lowest();
-  const uint64_t most =
-      builds_on.chunks == 0 ? kMostChunksStartedOver : std::max(kMostChunksRepeated, held.chunks / 5);
+  const uint64_t most = builds_on.chunks == 0 ? costs.most_chunks_started_over
+                                              : std::max(costs.most_chunks_repeated, held.chunks / 5);
   return repeated <= most && (floor != 0 || base == 0) &&
-         cost_of(target, floor, base, target.version()) <= kMostExtraCostInACrowd;
+         cost_of(costs, target, floor, base, target.version()) <= costs.most_extra_in_a_crowd;
 }
 
-std::optional<Version> crowds_base(Version base, const Position& target, std::span<const Version> callers) {
+std::optional<Version> crowds_base(const CostModel& costs, Version base, const Position& target,
+                                   std::span<const Version> callers) {
   Version earliest = base;
-  size_t alike = 0;
+  size_t alike = 1;
   for (const Version other : callers) {
     const auto [low, high] = std::minmax(other, base);
-    if (cost_of(target, low, high, target.version()) > kMostSpreadOfACrowd) continue;
+    if (other == base || cost_of(costs, target, low, high, target.version()) > costs.most_spread_of_a_crowd)
+      continue;
     earliest = std::min(earliest, other);
     ++alike;
   }
-  return alike >= kLeastCrowd ? std::optional(earliest) : std::nullopt;
+  return alike >= costs.least_crowd ? std::optional(earliest) : std::nullopt;
 }
 
-std::vector<Version> nearby_floors(Version base, const Position& target, std::vector<Version> others) {
+std::vector<Version> nearby_floors(const CostModel& costs, Version base, const Position& target,
+                                   std::vector<Version> others) {
   std::erase_if(others, [&](Version other) {
-    return other == 0 || other >= base || cost_of(target, other, base, target.version()) > kMostFloorCost;
+    return other == 0 || other >= base ||
+           cost_of(costs, target, other, base, target.version()) >
+               costs.most_extra - costs.kept_for_staleness;
   });
   std::ranges::sort(others);
   others.erase(std::ranges::unique(others).begin(), others.end());

@@ -1,0 +1,105 @@
+// What a source has or can make, as the planner sees it. It is valid only until the source next changes.
+// What is dear to find out is a function, which changes nothing.
+#pragma once
+
+#include <functional>
+
+#include "fleet/frames.h"
+#include "fleet/plan/sharing.h"
+
+namespace tidemark {
+
+struct LiveStep {
+  // `frame` is that step, encoded.
+  static LiveStep of(const Step& step, LineagePtr lineage, Message frame, SlicePtr slice = {});
+
+  Point base;
+  Position target;
+  Message frame;
+  uint64_t pages = 0;       // that it makes
+  bool was_a_body = false;  // the relays below have been sent it as that
+};
+
+// The steps from some version up to the head.
+struct Backlog {
+  Duration age{};  // of the first
+  uint64_t bytes = 0;
+  uint64_t pages = 0;
+  bool bridged = false;  // stored bodies lead over gaps in it, and count by their bytes alone
+};
+
+// What a body's chunks lead to, and from where. Wherever one id is found, it has the same chunks.
+struct Transfer {
+  uint64_t id = 0;
+  Position target;
+  Floors floors;
+  uint64_t first_chunk = 0;   // that this node has
+  uint64_t bytes_before = 0;  // that chunk
+  bool own = false;           // as in BodyStart
+  // Both as in CopyStart.
+  std::optional<Partial> builds_on;
+  bool for_a_crowd = false;
+};
+
+struct StoredBody {
+  const Transfer* transfer = nullptr;
+  bool shareable = true;     // it serves any base from its floor on
+  bool joinable = true;      // a new reader would get all of it, and hold nobody up
+  bool unpatchable = false;  // prints of a follower's values have been shown not to improve on it
+  double churn = 0;          // since it began, as a part of its size
+};
+
+// A relay's way to copies of bodies.
+struct CopyRoute {
+  bool linked = false;
+  bool cut_off = true;
+  bool takes_requests = true;  // now, or once the last has been answered
+  uint64_t round_trip_ms = 0;  // to the primary
+  std::optional<Instant> last_fed;
+};
+
+// The chain of steps that one follower takes, seen from where it stands.
+struct StepsAhead {
+  SealedPtr head;
+  Duration pace{};
+  const LiveStep* next = nullptr;    // if it is in memory
+  bool recent = false;               // that is within the ring's reach
+  const LiveStep* loaded = nullptr;  // if it has been read from a file
+  bool filed = false;                // it can be
+  bool gap_is_new = false;           // a body may yet come that leads over the latest gap
+  // Whether this relay has stopped short of the follower, so that it has only steps to give.
+  std::function<bool()> stuck;
+  std::function<std::optional<Backlog>()> backlog;
+};
+
+struct Catalog {
+  const FleetTuning& tuning;
+  Instant now;
+  bool on_primary = false;
+  uint64_t cache_bytes = 0;
+  bool yielding = false;  // this relay needs its processor for its own steps
+  SealedPtr newest;       // of the receiver's keys; may be null
+  StepsAhead steps;
+  std::vector<StoredBody> bodies;  // oldest first
+  CopyRoute copies;
+  std::vector<Version> callers;  // the bases of those who have just asked for a long delta, ascending
+
+  // The place in `bodies` of one that can go on from that chunk.
+  std::function<std::optional<size_t>(const Offer&, uint64_t chunk)> resumable;
+  std::function<unsigned()> encoding;                       // bodies, apart from those that wait for a link
+  std::function<bool(bool recent)> has_a_turn;              // for another short or long one
+  std::function<bool(uint64_t cache_bytes)> data_outgrows;  // as in FleetContext
+  std::function<std::vector<Version>()> fleet_versions;
+  // As estimate_delta_pages.
+  std::function<std::optional<uint64_t>(const Sealed& head, Version floor)> delta_pages;
+  // As in FloorCosts.
+  std::function<bool(const Need&, Version floor)> knows_floor;
+  std::function<bool(const Need&, Version floor, double part)> floor_adds_at_most;
+  std::function<bool(const Need&)> has_large_values;  // that its delta would carry
+  std::function<bool(const Need&)> has_edits_for;     // as EndedTargets::serve
+  // As in TokenGate, for the follower.
+  std::function<bool(const SlicePtr&)> allows;
+  std::function<bool(const SlicePtr&)> is_redefined;
+};
+
+}  // namespace tidemark

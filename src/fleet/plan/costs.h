@@ -1,0 +1,58 @@
+// The model by which a source chooses what to send. A transfer takes as long as the slowest of three things:
+// the link for its bytes, the follower's processor for its pages, and the follower's disk for the pages that
+// it must read. The measurements are in journal/steps-or-a-delta.md and journal/one-body-for-a-crowd.md.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+namespace tidemark {
+
+struct CostModel {
+  // The link, in bytes a second
+  double usual_link = 6e6;           // until it has shown its speed
+  double usual_paced_link = 100e3;   // a pace is a sign of a thin one
+  uint64_t narrow_link = 256 << 10;  // one core packs at the best effort a few times faster than this
+  int least_link_lead = 4;  // one that carries old steps so many times as fast as they were made is no limit
+  double doubt = 1.2;       // a delta's size is known only to about this factor
+  std::chrono::seconds longest_burst{1};  // a frame holds up all behind it, and is lost with the link
+  uint64_t least_resumed_step = 8 << 10;  // some seconds of the thinnest link
+
+  // The follower's processor. A delta makes each page once, but at five to eight times the cost.
+  double seconds_per_delta_page = 50e-6;
+  unsigned step_pages_per_delta_page = 8;
+
+  // The follower's disk, if its data outgrows its cache
+  double seconds_per_read_page = 1e-3;  // of a delta, at 3,000 operations a second and with next to no cache
+  unsigned read_step_pages_per_delta_page = 2;    // steps read at random, and a delta in key order
+  unsigned blind_step_pages_per_delta_page = 12;  // these read nothing, but the link carries their patches
+
+  // The source's processor
+  uint64_t relay_delta_pages = 32'768;     // a relay asks for a copy of any larger delta
+  uint64_t most_recent_commits = 250'000;  // in a short delta: about a quarter of a second of encoding
+  uint64_t round_trip_slack_ms = 20;       // by which a relay's own link may be longer than the follower's
+
+  // What sharing may add to a follower's bytes, as a part of a body of its own
+  double most_extra = 0.2;
+  double most_extra_in_a_crowd = 0.5;  // where each further body would cross every link of the tree
+  double kept_for_staleness = 0.05;    // of those two, so that a new body's floor leaves others time to join
+  double staleness_weight = 3;         // missed commits come in a short delta, where fewer overwrite others
+  unsigned least_crowd = 4;
+  double most_spread_of_a_crowd = 0.25;  // with what a nearby floor adds, this stays within the most
+
+  // What the part of a broken body is worth, in chunks
+  uint64_t few_chunks = 16;            // beyond these, the loss of a part of one is small beside the rest
+  uint64_t most_chunks_repeated = 64;  // two seconds of a ship's link, and less than a second body would cost
+  // A ship rebuilds about this much in memory. To go on toward another target it must stage it all afresh,
+  // which takes a slow one longer than its link takes to bring it again.
+  uint64_t most_chunks_started_over = 192;
+  uint64_t most_chunks_waited_for = 2400;  // at a heartbeat each, ten minutes
+
+  // Time
+  std::chrono::seconds choice_lasts{1};          // before steps are compared with a delta again
+  std::chrono::seconds weighed_choice_lasts{5};  // if that took a survey
+  std::chrono::seconds patience{1};              // for a repair or for patches, while steps could go
+  std::chrono::seconds speed_sample{1};          // of the steps that a follower applies
+};
+
+}  // namespace tidemark

@@ -1,0 +1,311 @@
+// The planner's rules, a row for each. Every row begins with a follower at version 1000 of a source at 2000.
+#include <gtest/gtest.h>
+
+#include "fleet/plan/supply.h"
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+using enum Plan::Action;
+
+// A version a second.
+Position position_at(Version version) {
+  static const auto lineage = std::make_shared<const Lineage>(Lineage().with_run(7, 0, 0));
+  return {{.point = lineage->point_at(version), .commit_time_ms = 1000 * version}, lineage};
+}
+
+SealedPtr sealed_at(Version version) { return std::make_shared<const Sealed>(nullptr, position_at(version)); }
+
+template <class T>
+auto always(T value) {
+  return [value](const auto&...) { return value; };
+}
+
+struct Facts {
+  void step(size_t bytes = 100) {
+    next = {follower.position->point(), position_at(1001), std::make_shared<const std::string>(bytes, 'x')};
+    catalog.steps.next = &next;
+    catalog.steps.recent = true;
+  }
+  // They make 8,000 pages.
+  void old_steps(uint64_t delta_pages, Duration age = 10s) {
+    step();
+    catalog.steps.recent = false;
+    backlog = {.age = age, .bytes = 1'000'000, .pages = 8000};
+    catalog.steps.backlog = [this] { return backlog; };
+    catalog.delta_pages = always(delta_pages);
+  }
+  void weighed(uint64_t delta_bytes, uint64_t delta_pages) {
+    old_steps(delta_pages);
+    follower.link.lately = 0;
+    follower.weights = {1000, 2000, backlog, DeltaSize{.pages = delta_pages, .bytes = delta_bytes}};
+  }
+  void cold() {
+    follower.cache_bytes = 1;
+    catalog.data_outgrows = always(true);
+  }
+  Transfer& store(Version floor, Version target) {
+    Transfer& body = stored.emplace_back(Transfer{stored.size() + 1, position_at(target), Floors(floor)});
+    catalog.bodies.push_back({&body});
+    return body;
+  }
+  void relay() {
+    catalog.on_primary = false;
+    catalog.copies = {.linked = true, .cut_off = false, .last_fed = catalog.now};
+  }
+  void ask() {
+    opening.want = {follower.position, Floors(1000)};
+    follower.opening = &opening;
+    follower.asked = catalog.now;
+  }
+  void ask_with_part(Version target, uint64_t chunks = 10) {
+    ask();
+    const Offer offer{position_at(target), follower.position->point(), 99};
+    opening.want.partial = {offer, chunks, Floors(1000)};
+    opening.rest = {offer, chunks};
+  }
+  void ask_damaged() {
+    ask();
+    opening.want.floors.set({"a", "b"}, 0);
+  }
+
+  FleetTuning tuning;
+  LiveStep next;
+  Backlog backlog;
+  Opening opening;
+  std::deque<Transfer> stored;
+  FollowerState follower{.position = position_at(1000), .link = {.lately = 6e6}};
+  Catalog catalog{.tuning = tuning,
+                  .now = Instant(1h),
+                  .on_primary = true,
+                  .newest = sealed_at(2000),
+                  .steps = {.head = sealed_at(2000), .stuck = always(false), .backlog = always(std::nullopt)},
+                  .resumable = always(std::nullopt),
+                  .encoding = always(0U),
+                  .has_a_turn = always(true),
+                  .data_outgrows = always(false),
+                  .fleet_versions = always(std::vector<Version>()),
+                  .delta_pages = always(std::nullopt),
+                  .knows_floor = always(true),
+                  .floor_adds_at_most = always(true),
+                  .has_large_values = always(false),
+                  .has_edits_for = always(false),
+                  .allows = always(true),
+                  .is_redefined = always(false)};
+};
+
+struct Row {
+  const char* name;
+  Plan::Action action;
+  std::string_view reason;
+  void (*given)(Facts&);
+  bool (*then)(const Plan&) = nullptr;
+};
+
+void check(
+    std::initializer_list<Row> rows,
+    Plan (*make)(const Facts&) = [](const Facts& f) { return plan(f.follower, f.catalog); }) {
+  for (const Row& row : rows) {
+    SCOPED_TRACE(row.name);
+    Facts facts;
+    row.given(facts);
+    const Plan made = make(facts);
+    EXPECT_EQ(made.action, row.action);
+    EXPECT_EQ(made.reason, row.reason);
+    EXPECT_TRUE(made.action != row.action || row.then == nullptr || row.then(made));
+  }
+}
+
+template <Version Floor>
+bool from_floor(const Plan& plan) {
+  return plan.encoded->floors == Floors(Floor);
+}
+
+// clang-format off
+TEST(Plan, Waits) {
+  check({
+    {"level", kNothingNewer, "up_to_date", [](Facts& f) { f.follower.position = position_at(2000); }},
+    {"ahead", kNothingNewer, "up_to_date", [](Facts& f) { f.follower.position = position_at(2001); }},
+    {"before its turn", kWait, "pace", [](Facts& f) { f.step(); f.follower.has_its_turn = false; }},
+    {"a pace holds back none that loads", kSendStep, "recent_steps",
+     [](Facts& f) { f.step(); f.follower.has_its_turn = false; f.follower.loading = true; }},
+    {"for patches", kWait, "awaiting_patches", [](Facts& f) { f.step(); f.follower.awaits_patches = true; }},
+    {"a body would go stale", kWait, "follower_busy", [](Facts& f) { f.follower.keeps_up = false; }},
+    {"a late one composes steps", kSendStep, "recent_steps",
+     [](Facts& f) { f.step(); f.follower.keeps_up = false; }},
+    {"unless it reads its disk", kWait, "follower_busy",
+     [](Facts& f) { f.step(); f.cold(); f.follower.keeps_up = false; }},
+    {"which it does not for blind ones", kSendStep, "recent_steps",
+     [](Facts& f) { f.step(); f.cold(); f.follower.keeps_up = false; f.follower.blind = true; }},
+    {"of which it has enough", kWait, "follower_busy",
+     [](Facts& f) { f.step(); f.cold(); f.follower.keeps_up = false;
+                    f.follower.blind = f.follower.has_enough_steps = true; }},
+    {"its slice is redefined", kWait, "awaiting_signature",
+     [](Facts& f) { f.catalog.is_redefined = always(true); }},
+  });
+}
+
+TEST(Plan, StepsOrADelta) {
+  check({
+    {"recent", kSendStep, "recent_steps", [](Facts& f) { f.step(); },
+     [](const Plan& p) { return !p.settled.steps.old; }},
+    {"none", kEncode, "no_steps", [](Facts&) {}, from_floor<1000>},
+    {"not for its token", kEncode, "no_steps", [](Facts& f) { f.step(); f.catalog.allows = always(false); }},
+    {"eight times the pages", kSendStep, "steps_cost_less", [](Facts& f) { f.old_steps(1000); },
+     [](const Plan& p) { return p.settled.steps.old && p.settled.steps.until == Instant(1h + 1s); }},
+    {"over eight times", kWeighSteps, "weighing", [](Facts& f) { f.old_steps(999); }},
+    {"over twice, from disk", kWeighSteps, "weighing", [](Facts& f) { f.old_steps(3999); f.cold(); }},
+    {"too many for the link", kWeighSteps, "weighing",
+     [](Facts& f) { f.old_steps(1000); f.follower.link.lately = 100e3; }},
+    {"weighed only once", kWait, "weighing", [](Facts& f) { f.old_steps(999); f.follower.finding_out = true; }},
+    {"settled", kSendStep, "steps_cost_less",
+     [](Facts& f) { f.old_steps(1); f.follower.settled.steps.until = f.catalog.now + 1ms; }},
+    {"a far larger delta", kSendStep, "steps_cost_less", [](Facts& f) { f.weighed(1'300'000, 10); }},
+    {"one within the doubt", kEncode, "delta_costs_less", [](Facts& f) { f.weighed(1'100'000, 10); }},
+    {"a larger one, of far fewer pages", kEncode, "delta_costs_less",
+     [](Facts& f) { f.weighed(1'300'000, 10); f.follower.weights->steps.pages = 80'000; }},
+    {"a pace counts only bytes", kSendStep, "steps_cost_less",
+     [](Facts& f) { f.weighed(900'000, 10); f.follower.pace = 5s; },
+     [](const Plan& p) { return p.settled.steps.to == 2000; }},
+    {"and takes a smaller delta", kEncode, "delta_costs_less",
+     [](Facts& f) { f.weighed(800'000, 10); f.follower.pace = 5s; }},
+    {"a stuck relay", kSendStep, "source_has_only_steps",
+     [](Facts& f) { f.old_steps(1); f.catalog.steps.stuck = always(true); }},
+    {"blind, and not long", kSendStep, "blind_steps", [](Facts& f) { f.old_steps(1); f.follower.blind = true; }},
+    {"blind, and long", kSendStep, "blind_steps", [](Facts& f) { f.old_steps(667, 30s); f.follower.blind = true; }},
+    {"blind, and over twelve times the pages", kWeighSteps, "weighing",
+     [](Facts& f) { f.old_steps(666, 30s); f.follower.blind = true; }},
+    {"in a file", kLoadSteps, "steps_cost_less",
+     [](Facts& f) { f.old_steps(1000); f.catalog.steps.next = nullptr; f.catalog.steps.filed = true; }},
+    {"in one that cannot be read", kEncode, "no_steps",
+     [](Facts& f) { f.old_steps(1000); f.catalog.steps.next = nullptr; }},
+    {"a gap", kSendStored, "gap_in_steps",
+     [](Facts& f) { f.old_steps(1000); f.catalog.steps.next = nullptr; f.store(900, 1010); f.store(1000, 1010); },
+     [](const Plan& p) { return p.stored == 1; }},
+  });
+}
+
+TEST(Plan, AStepGoesInPiecesIfItsLossWouldMatter) {
+  check({
+    {"a wide link", kSendStep, "recent_steps", [](Facts& f) { f.step(1 << 20); }},
+    {"over a second of the cap", kSendStepInPieces, "recent_steps",
+     [](Facts& f) { f.step(1001); f.follower.link.cap = 1000; }},
+    {"a narrow link", kSendStepInPieces, "recent_steps",
+     [](Facts& f) { f.step(70'000); f.follower.link = {.narrow = true}; }},
+    {"to a relay, which passes it on", kSendStep, "recent_steps",
+     [](Facts& f) { f.step(70'000); f.follower.link = {.narrow = true}; f.follower.has_followers = true; }},
+    {"a short contact", kSendStepInPieces, "recent_steps",
+     [](Facts& f) { f.step(9000); f.follower.link = {.narrow = true}; f.follower.short_contact = true; }},
+  });
+}
+
+TEST(Plan, TheFirstTransferFitsWhatTheFollowerHas) {
+  check({
+    {"nothing special", kFollow, "up_to_date", [](Facts& f) { f.ask(); }},
+    {"empty", kEncode, "no_common_version", [](Facts& f) { f.follower.position.reset(); },
+     [](const Plan& p) { return from_floor<0>(p) && p.start->offer.base.none(); }},
+    {"damaged", kEncode, "repair", [](Facts& f) { f.ask_damaged(); f.store(1000, 2000); },
+     [](const Plan& p) { return p.start->repair && p.encoded->floors.at("a") == 0; }},
+    {"damaged, below a stuck relay", kFollow, "up_to_date",
+     [](Facts& f) { f.ask_damaged(); f.step(); f.catalog.steps.stuck = always(true); f.catalog.now += 2s; }},
+    {"after a bad body", kEncode, "last_body_failed",
+     [](Facts& f) { f.ask(); f.opening.fresh = true; f.store(1000, 2000); }},
+    {"its body is here", kSendStored, "resumed",
+     [](Facts& f) { f.ask_with_part(1900); f.catalog.resumable = always(0); },
+     [](const Plan& p) { return p.start->first_chunk == 10; }},
+    {"it may be above", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.ask_with_part(1900); f.relay(); },
+     [](const Plan& p) { return p.copy->resumed && p.copy->chunk == 10; }},
+    {"it is gone", kEncode, "rest_of_body", [](Facts& f) { f.ask_with_part(1900); },
+     [](const Plan& p) { return p.encoded->builds_on->offer.body_id == 99; }},
+    {"and no other will do", kGiveUp, "awaiting_request",
+     [](Facts& f) { f.ask_with_part(1900); f.opening.rest->or_nothing = true; }},
+    {"its target is ahead", kWait, "source_behind", [](Facts& f) { f.ask_with_part(2100); }},
+    {"and may never come", kFollow, "up_to_date",
+     [](Facts& f) { f.ask_with_part(2100); f.opening.cut_off_for = 7s; }},
+    {"a larger part waits longer", kWait, "source_behind",
+     [](Facts& f) { f.ask_with_part(2100, 100); f.opening.cut_off_for = 7s; }},
+    {"its slices are signed on the way", kEncode, "no_steps",
+     [](Facts& f) { f.follower.signed_version = sealed_at(1990); f.store(1000, 2000); },
+     [](const Plan& p) { return p.need->head->position.version() == 1990; }},
+  });
+}
+
+TEST(Plan, WhereABodyComesFrom) {
+  using enum KnownValues::Stage;
+  check({
+    {"a fifth more", kSendStored, "no_steps", [](Facts& f) { f.store(801, 2000); }},
+    {"over a fifth", kEncode, "no_steps", [](Facts& f) { f.store(799, 2000); }},
+    {"over a fifth by bytes", kEncode, "no_steps",
+     [](Facts& f) { f.store(990, 2000); f.catalog.floor_adds_at_most = [](auto&, Version floor, double) {
+                      return floor == 1000; }; }},
+    {"a later floor", kEncode, "no_steps", [](Facts& f) { f.store(1001, 2000); }},
+    {"stale", kEncode, "no_steps", [](Facts& f) { f.store(1000, 1900); }},
+    {"partly gone", kEncode, "no_steps", [](Facts& f) { f.store(1000, 2000); f.catalog.bodies[0].joinable = false; }},
+    {"the cheapest", kSendStored, "no_steps", [](Facts& f) { f.store(900, 2000); f.store(950, 2000); f.store(850, 2000); },
+     [](const Plan& p) { return p.stored == 1; }},
+    {"a crowd's comes first", kSendStored, "no_steps",
+     [](Facts& f) { f.store(600, 2000).for_a_crowd = true; f.store(1000, 2000); },
+     [](const Plan& p) { return p.stored == 0; }},
+    {"but not on a narrow link", kEncode, "no_steps",
+     [](Facts& f) { f.store(600, 2000).for_a_crowd = true; f.follower.link.narrow = true; }},
+    {"one that the relay is receiving", kSendStored, "passed_on",
+     [](Facts& f) { f.follower.position = position_at(2000); f.store(2000, 3000); }},
+    {"a floor for others nearby", kEncode, "no_steps",
+     [](Facts& f) { f.catalog.fleet_versions = always(std::vector<Version>{500, 900, 1100}); }, from_floor<900>},
+    {"which must be surveyed", kAwaitSurveys, "weighing",
+     [](Facts& f) { f.catalog.fleet_versions = always(std::vector<Version>{900}); f.catalog.knows_floor = always(false); },
+     [](const Plan& p) { return p.surveys == std::vector<Version>{900}; }},
+    {"four are a crowd", kEncode, "no_steps", [](Facts& f) { f.catalog.callers = {800, 900, 1100}; },
+     [](const Plan& p) { return p.encoded->for_a_crowd && from_floor<800>(p); }},
+    {"three are not", kEncode, "no_steps", [](Facts& f) { f.catalog.callers = {800, 900, 1000}; },
+     [](const Plan& p) { return !p.encoded->for_a_crowd && from_floor<1000>(p); }},
+    {"every turn is taken", kAwaitTurn, "awaiting_encoder", [](Facts& f) { f.catalog.has_a_turn = always(false); }},
+    {"a relay asks for a long one", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.relay(); }},
+    {"and makes a short one", kEncode, "no_steps", [](Facts& f) { f.relay(); f.follower.position = position_at(1990); }},
+    {"unless it has many pages", kAwaitCopy, "awaiting_copy",
+     [](Facts& f) { f.relay(); f.follower.position = position_at(1990); f.catalog.delta_pages = always(40'000); }},
+    {"a relay on a ship", kEncode, "no_steps", [](Facts& f) { f.relay(); f.catalog.copies.round_trip_ms = 600; }},
+    {"one that was turned down", kEncode, "no_steps",
+     [](Facts& f) { f.relay(); f.follower.settled.next_body.answered = std::make_shared<bool>(true); }},
+    {"one that has just lost its source", kAwaitCopy, "awaiting_copy",
+     [](Facts& f) { f.relay(); f.catalog.copies.linked = false; f.catalog.now += 4s; }},
+    {"or did so long ago", kEncode, "no_steps",
+     [](Facts& f) { f.relay(); f.catalog.copies.linked = false; f.catalog.now += 5s; }},
+    {"large values", kAskForPrints, "comparing_values",
+     [](Facts& f) { f.follower.values.stage = kUnasked; f.catalog.has_large_values = always(true); }},
+    {"that others could not patch", kSendStored, "no_steps",
+     [](Facts& f) { f.follower.values.stage = kAsking; f.store(1000, 2000); f.catalog.bodies[0].unpatchable = true; }},
+    {"that can be patched", kEncode, "no_steps",
+     [](Facts& f) { f.follower.values = {kAnswered, always(std::nullopt)}; f.store(1000, 2000); },
+     [](const Plan& p) { return p.encoded->own; }},
+  });
+}
+
+TEST(Plan, ARelaysRequestForACopy) {
+  check({
+    {"stored", kSendStored, "", [](Facts& f) { f.store(1000, 2000); }},
+    {"the primary makes it", kEncode, "", [](Facts& f) { f.catalog.encoding = always(3U); }},
+    {"unless every turn is taken", kGiveUp, "", [](Facts& f) { f.catalog.has_a_turn = always(false); }},
+    {"or it is starting", kWait, "", [](Facts& f) { f.catalog.newest = nullptr; }},
+    {"it climbs", kAwaitCopy, "", [](Facts& f) { f.relay(); }},
+    {"an idle relay makes it", kEncode, "", [](Facts& f) { f.catalog.on_primary = false; }},
+    {"a busy one does not", kGiveUp, "", [](Facts& f) { f.catalog.on_primary = false; f.catalog.yielding = true; }},
+  }, [](const Facts& f) { return plan_copy({.base = f.follower.position}, {}, f.catalog); });
+}
+
+TEST(Plan, ACrowdsBodyIsBegunBeforeAnyRelayAsks) {
+  check({
+    {"alone", kWait, "", [](Facts&) {}, [](const Plan& p) { return p.calls_from == 1000U; }},
+    {"a crowd", kEncode, "", [](Facts& f) { f.catalog.callers = {800, 900, 1100}; }, from_floor<800>},
+    {"that has one", kSendStored, "", [](Facts& f) { f.catalog.callers = {800, 900, 1100}; f.store(700, 2000); }},
+    {"with no encoder free", kWait, "",
+     [](Facts& f) { f.catalog.callers = {800, 900, 1100}; f.catalog.encoding = always(4U); }},
+  }, [](const Facts& f) {
+    return plan_ahead(need_of(f.tuning, f.catalog.newest, f.follower.position, 0), f.catalog);
+  });
+}
+// clang-format on
+
+}  // namespace
+}  // namespace tidemark
