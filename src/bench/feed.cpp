@@ -1,5 +1,7 @@
 #include "bench/feed.h"
 
+#include <malloc.h>
+
 #include <future>
 
 #include "bench/clock.h"
@@ -111,6 +113,7 @@ void Feed::make_in_bulk(uint64_t count, const MakeBatch& make, const std::stop_t
       making.push_back(std::async(std::launch::async, make_from, next));
     if (Block block = making.front().get(); !block.empty()) hand_out(std::move(block), stop);
   }
+  malloc_trim(0);  // those threads' arenas would keep up to a GB, which the nodes need
 }
 
 Feed::Commit Feed::commit_of(const workload::Batch& batch, Bytes id, uint64_t since) {

@@ -239,6 +239,7 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       {.trace = {.size_mb = 20'000},
        .link = "lossy-ship",
        .own_computers = true,
+       .primary_spare_mib = 1024,
        .primary_directory = "/dev/shm",
        .shortcuts = true,
        .parts = {"return", "following", "cold", "restarts"},

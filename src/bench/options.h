@@ -35,6 +35,7 @@ struct Options {
   unsigned cores = 2;
   double memory_percent = 4;
   bool roomy_primary = false;
+  double primary_spare_mib = 256;  // its cap, beyond its cache
   uint64_t disk_iops = 3000;
   uint64_t disk_mb_per_second = 125;
   uint64_t primary_disk_iops = 0;

@@ -114,7 +114,11 @@ void Rig::await_caught_up(const std::vector<NodeUnderTest*>& followers) {
   const uint64_t target = timeline.version_at(now());
   const double limit = options.give_up_seconds + static_cast<double>(options.trace.size_mb) / 10;
   for (const NodeUnderTest* follower : followers) {
-    if (!await(limit, [&] { return follower->version() >= target; })) {
+    const auto caught_up = [&] {
+      primary().check_alive();
+      return follower->version() >= target;
+    };
+    if (!await(limit, caught_up)) {
       fail(Code::kTimeout, "{} has not reached version {} after {} s", follower->name(), target, limit);
     }
   }

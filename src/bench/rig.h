@@ -23,7 +23,9 @@ class Rig {
   std::vector<NodeUnderTest*> seed(unsigned count, const std::string& group, Route route);
   void await_caught_up(const std::vector<NodeUnderTest*>& followers);
   Watcher& watch(const NodeUnderTest& follower, double interval = 0.005);
-  // Sleeps, and throws early if a node or the load fails.
+  // Throws if a node or the load has failed.
+  void check_health();
+  // Sleeps, and throws early likewise.
   void pass_time(double seconds);
   // Waits until the followers have been in step for the hold, or until it is time to give up. Returns how
   // long after `from` each got in step, or nothing for one that did not.
@@ -53,7 +55,6 @@ class Rig {
   uint64_t loaded_version = 0;
 
  private:
-  void check_health();
   void compare_roots();
   void report_resources();
 

@@ -15,14 +15,11 @@ namespace tidemark::bench {
 namespace {
 
 constexpr double kMib = 1 << 20;
-constexpr double kFixedMemoryMib = 128;
+constexpr double kFollowerSpareMib = 128;
 constexpr double kLeastCacheMib = 8;
 // For a node's log and spools, and ext4's journal.
 constexpr double kLeastDiskBytes = 300e6;
 constexpr double kSpareDiskBytes = 2e9;
-// The workload's state, the ledger and a fold's tables.
-constexpr double kDriverShare = 0.012;
-constexpr double kDriverBytes = 200e6;
 
 double data_bytes(const Options& options) { return static_cast<double>(options.trace.size_mb) * 1e6; }
 
@@ -32,6 +29,12 @@ double expected_directory_bytes(const Options& options) {
       {"freight", 0.27}, {"voyages", 0.3}, {"manifests", 0.52}, {"dispatch", 0.45}, {"counters", 0.55}};
   const auto found = shares.find(options.workload);
   return (found == shares.end() ? 1.3 : found->second) * data_bytes(options) + kLeastDiskBytes;
+}
+
+// The workload's state, the ledger and a fold's tables grow with the data. The buffers of a sort stop
+// growing.
+double driver_bytes(const Options& options) {
+  return 200e6 + 0.012 * data_bytes(options) + std::min(1e9, 0.05 * data_bytes(options));
 }
 
 double available_memory() {
@@ -93,15 +96,15 @@ NodeRoom room_for_node(const Options& options, bool primary) {
   const double times = primary ? 2 : 1;
   const double share_mib = static_cast<double>(options.trace.size_mb) * options.memory_percent / 100;
   room.cache_mib = std::round(std::max(kLeastCacheMib, times * share_mib));
-  room.memory_bytes = static_cast<uint64_t>(times * (share_mib + kFixedMemoryMib) * kMib);
+  room.memory_bytes = static_cast<uint64_t>(
+      (times * share_mib + (primary ? options.primary_spare_mib : kFollowerSpareMib)) * kMib);
   return room;
 }
 
 void fit_to_machine(Options& options) {
   const double directory = expected_directory_bytes(options);
-  Supplies supplies(kDriverBytes + kDriverShare * data_bytes(options) +
-                    static_cast<double>(room_for_node(options, true).memory_bytes +
-                                        room_for_node(options, false).memory_bytes));
+  Supplies supplies(driver_bytes(options) + static_cast<double>(room_for_node(options, true).memory_bytes +
+                                                                room_for_node(options, false).memory_bytes));
   if (!options.kept.empty() && !is_kept(options)) supplies.take(options.kept, 2 * directory);
   const auto follower = supplies.take(options.directory, directory);
   const auto primary = supplies.take(

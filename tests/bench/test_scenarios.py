@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -188,6 +189,14 @@ def test_real_size_fails_if_the_follower_never_gets_in_step(lab):
     assert (figures["in_step"], figures["wrong"]) == ("0", "0") and "| Given up |" in output
 
 
+@needs_root
+def test_real_size_ends_at_once_if_the_primary_dies_during_the_return(lab):
+    with start_real_size(lab, "--link=0.01/100", "--give-up=600") as run:
+        assert any("comes back" in line for line in run.stdout)
+        os.kill(int(process_in(group_of_the_primary(run))), signal.SIGKILL)
+        assert "primary ended with exit code 137" in run.communicate(timeout=60)[0]
+
+
 def test_real_size_refuses_at_once_what_cannot_fit(lab):
     _, output = bench(lab, "real-size", "--size-mb=1000000000", "--primary-dir", lab.directory, expect=1)
     assert "this run needs" in output and "loading" not in output
@@ -195,17 +204,23 @@ def test_real_size_refuses_at_once_what_cannot_fit(lab):
 
 @needs_root
 def test_real_size_fails_on_a_planted_wrong_answer(lab):
-    words = brief_real_size(lab, "--parts=cold", "--link-kind=stream", "--dir", lab.directory)
-    with subprocess.Popen(
-        [str(word) for word in (BINARY, "bench", *words)], stdout=subprocess.PIPE, text=True
-    ) as run:
+    with start_real_size(lab, "--parts=cold", "--link-kind=stream") as run:
         assert any("following for" in line for line in run.stdout)
-        (group,) = Path("/sys/fs/cgroup").rglob(f"tidemark-bench-{run.pid}-primary")
-        command = command_of_the_node(group)
+        command = command_of_the_node(group_of_the_primary(run))
         host, port = command[command.index("--listen") + 1].split(":")
         redis.Redis(host, int(port)).execute_command("COMMIT", "DELRANGE", "b/0", "b/1")
         output = run.stdout.read()
     assert run.returncode == 1 and "answered nil for the key" in output and output.endswith("result=failed\n")
+
+
+def start_real_size(lab, *words):
+    command = (BINARY, "bench", *brief_real_size(lab, *words), "--dir", lab.directory)
+    return subprocess.Popen([str(word) for word in command], stdout=subprocess.PIPE, text=True)
+
+
+def group_of_the_primary(run):
+    (group,) = Path("/sys/fs/cgroup").rglob(f"tidemark-bench-{run.pid}-primary")
+    return group
 
 
 def process_in(group):

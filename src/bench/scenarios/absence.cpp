@@ -56,7 +56,7 @@ Arrival await_arrival(Rig& rig, const Ship& watched) {
   Arrival arrival;
   if (await(rig.options.give_up_seconds, [&] { return ship.version().has_value(); })) arrival.serving = now();
   await(start + rig.options.give_up_seconds - now(), [&] {
-    ship.check_alive();
+    rig.check_health();
     return watcher.in_step_since(start, now()).has_value();
   });
   arrival.meanwhile.reads = reads.take_latencies();

@@ -11,6 +11,9 @@ void describe_computers(Rig& rig) {
     rig.report.figure(node.name(), "a disk of {:.0f} MB, with {:.0f} MB free",
                       static_cast<double>(disk.capacity) / kMb, static_cast<double>(disk.available) / kMb);
   }
+  if (rig.options.shortcuts && rig.primary().cache_mib > 0)
+    rig.report.shortcut(
+        fmt::format("the primary may take {} MiB beyond its cache", rig.options.primary_spare_mib));
   if (!rig.options.primary_directory.empty())
     rig.report.shortcut(fmt::format("the primary's disk lies in {}", rig.options.primary_directory.string()));
 }
@@ -38,13 +41,15 @@ void start_primary_again(Rig& rig) {
 }
 
 NodeUnderTest& copy_the_primary(Rig& rig) {
-  rig.report.step("copying the primary's files for the follower");
   rig.report.shortcut("the follower began as a copy of the primary's files");
   NodeUnderTest& ship = rig.deployment.add_follower("ship", Route::kLinkToPrimary);
   rig.primary().stop();
+  rig.report.step("copying the primary's files for the follower");
   copy_sparse(rig.primary().directory, ship.directory, rig.deployment.scratch() / "cp.log");
   std::filesystem::remove(ship.directory / "primary.key");
-  ship.computer->disk().remount();  // or it would read from the cache that the copy has filled
+  // Or they would read from the cache that the copy has filled, which is outside their caps.
+  for (const NodeUnderTest& node : rig.deployment.nodes()) node.computer->disk().remount();
+  rig.report.step("starting both, and waiting for the follower's cache to fill");
   start_primary_again(rig);
   ship.start();
   rig.await_caught_up({&ship});
