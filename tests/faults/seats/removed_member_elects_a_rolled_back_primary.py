@@ -19,13 +19,21 @@ import os
 import time
 
 import rig
-from seat_rig import book, change_standby, finish_by_what_it_holds
+from command_rig import at
+from group_rig import command
 from pair_rig import Site
+from seat_rig import book, finish_by_what_it_holds
 
 site = Site(on_disks=[1])
 m1, m2 = site.members
 roll_back = m1.disk.snapshot()
-m3 = change_standby(site, m1, m2)
+m3 = site.enlist(site.node("m3"))
+assert site.whole()
+code, said = command("group", "remove", m2.name, "--address", at(m1))
+assert code == 0, said
+m2.stop()
+site.members.remove(m2)
+assert site.whole()
 site.commit(m1, 200)
 assert isinstance(booked := book(m1, "first"), int) and m3.reaches(booked, 30)
 
@@ -45,5 +53,6 @@ time.sleep(5)
 site.members.append(m2)
 site.describe()
 if not (primary := site.primary(5)):
-    rig.finish(True, "the group waits")
+    site.take_over(primary := m3)
+site.goes_on(primary)
 finish_by_what_it_holds(primary, site, booked)
