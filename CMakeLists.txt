@@ -15,11 +15,6 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
-find_program(CCACHE ccache)
-if(CCACHE)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
-endif()
-
 option(TIDEMARK_TESTS "Build the tests" OFF)
 set(TIDEMARK_SANITIZE "" CACHE STRING "Sanitizers, as for -fsanitize=")
 

@@ -3,19 +3,22 @@
 
 PREFIX ?= /usr/local
 JOBS ?= $(shell tools/job-count)
+COMPILE_JOBS ?= $(JOBS)
 # An end-to-end test runs several servers, and some need them to answer in time.
 TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
-# A fault script mostly waits.
-FAULT_JOBS ?= $(shell echo $$(($(TEST_JOBS) * 3 / 2)))
+# A fault script mostly waits. A timed one must find idle cores.
+FAULT_JOBS ?= $(shell echo $$(($(JOBS) * 2)))
+TIMED_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
 # How many parts of `make test` run at once. On few cores they would starve each other's servers.
-LANES ?= $(shell echo $$(($(JOBS) < 16 ? 1 : 3)))
+LANES ?= $(shell echo $$(($(JOBS) < 16 ? 1 : 5)))
+LANE_JOBS = $(if $(filter 1,$(LANES)),$(JOBS),$(shell echo $$(($(JOBS) / 2))))
 # Only Debian's Python sees Debian's Python packages.
 PYTHON ?= /usr/bin/python3
 
 BUILD_PACKAGES = g++ cmake ninja-build libboost1.81-dev libssl-dev libisal-dev libzstd-dev libfmt-dev \
   libspdlog-dev libcli11-dev libtomlplusplus-dev libsimdjson-dev libcsv-dev
 TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist python3-redis redis-tools \
-  openssl chromium dpkg-dev e2fsprogs file fuse3 iproute2 libfaketime libfuse3-dev mount nftables pkgconf spin strace \
+  openssl chromium dpkg-dev e2fsprogs file fuse3 iproute2 libfaketime libfuse3-dev mount nftables pkgconf spin strace time \
   php-cli php-redis bindfs rsync xfsprogs btrfs-progs exfat-fuse exfatprogs gdb $(if $(shell command -v npm),,nodejs npm) \
   $(if $(shell command -v systemd-tmpfiles),,systemd)
 # For promtool and etcd. Installing these would leave servers running.
@@ -23,7 +26,7 @@ UNPACKED = build/prometheus build/etcd-server build/etcd-client
 # Some tests run the previous release, which is built from its commit if the clone has it.
 PREVIOUS_COMMIT = d81a6e7c
 PREVIOUS = $(if $(shell git rev-parse -q --verify '$(PREVIOUS_COMMIT)^{commit}'),build/release-0.5.0/build/tidemark)
-LINT_PACKAGES = clang-format-19 clang-tidy-19 black flake8 mypy shellcheck
+LINT_PACKAGES = clang-19 clang-format-19 clang-tidy-19 clang-tools-19 black flake8 mypy shellcheck
 
 files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1) 2>/dev/null))
 CXX_FILES = $(call files,'*.cpp' '*.h')
@@ -37,16 +40,21 @@ NODE_MODULES = $(patsubst %package-lock.json,%node_modules/.package-lock.json,$(
 configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING $(2)
 # Compilers and linters take only the time that the servers of other parts leave.
 YIELD = chrt --idle 0
-build = $(YIELD) cmake --build $(1) --parallel $(JOBS)
+build = $(YIELD) cmake --build $(1) --parallel $(COMPILE_JOBS)
 # Sanitizers in g++ 12 cannot start under the address randomisation of recent kernels.
 FIXED_ADDRESSES = $(shell setarch -R true 2>/dev/null && echo setarch -R)
-CTEST = nice ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 900
+CTEST = nice ctest --parallel $(COMPILE_JOBS) --output-on-failure --no-tests=error --timeout 900
 PYTEST = env PATH="$(shell printf '$(CURDIR)/%s/usr/bin:' $(UNPACKED))$$PATH" $(PYTHON) -m pytest \
   --numprocesses $(TEST_JOBS) --dist loadgroup
+# $(call lanes,TARGETS,BUILT) makes the targets side by side, and those in one pair of quotes in turn.
+lanes = printf '%s\n' $(1) | xargs -P $(LANES) -L 1 \
+  time --format '%C: %e s, with %U + %S s of processor time' $(MAKE) --no-print-directory --keep-going \
+  $(addprefix --old-file=,test-tools programs $(2)) JOBS=$(JOBS) COMPILE_JOBS=$(LANE_JOBS)
 
 .NOTPARALLEL:
 .PHONY: all demo install package clean test check lint format check-format tidy lint-scripts test-build test-unit \
-  test-e2e test-faults test-timed test-large test-asan test-tsan build-tools test-tools
+  test-e2e test-faults test-timed test-large test-asan test-tsan build-tools test-tools check-includes programs \
+  asan-build tsan-build builds-and-timed-scripts other-tests
 
 all: build-tools
 	$(call configure,build)
@@ -65,15 +73,21 @@ package: all
 clean:
 	rm -rf build build-asan build-tsan
 
-test: check-format lint-scripts test-unit $(UNPACKED) $(PREVIOUS)
-	printf '%s\n' test-faults 'test-e2e test-tsan' 'test-asan tidy' | tools/repeat-failures xargs -P $(LANES) -L 1 \
-	  $(MAKE) --no-print-directory --keep-going --old-file test-tools --old-file test-build JOBS=$(JOBS)
-	$(MAKE) --no-print-directory --old-file test-tools --old-file test-build JOBS=$(JOBS) test-timed
+test: programs $(UNPACKED)
+	tools/repeat-failures $(MAKE) --no-print-directory --keep-going JOBS=$(JOBS) builds-and-timed-scripts other-tests
+
+# Compilers yield to the timed scripts, which the other tests would not.
+builds-and-timed-scripts:
+	$(call lanes,test-timed asan-build 'test-build $(PREVIOUS)' tsan-build 'check-format lint-scripts')
+
+other-tests:
+	$(call lanes,test-faults test-e2e test-asan 'test-tsan test-unit' 'tidy check-includes', \
+	  test-build asan-build tsan-build $(PREVIOUS))
 
 check: check-format lint-scripts test-unit $(UNPACKED)
 	$(PYTEST) -m sanitized
 
-lint: check-format lint-scripts tidy
+lint: check-format lint-scripts tidy check-includes
 
 format: test-tools
 	@clang-format-19 -i $(CXX_FILES)
@@ -94,11 +108,16 @@ lint-scripts: test-tools
 	@node_modules/.bin/eslint --max-warnings 0 $(JS_FILES)
 
 tidy: test-build
-	@printf '%s\n' $(filter %.cpp,$(CXX_FILES)) | $(YIELD) xargs -P $(JOBS) -n 1 \
-	  clang-tidy-19 -p build --quiet --extra-arg=-fno-caret-diagnostics
+	@$(YIELD) tools/tidy $(COMPILE_JOBS) $(filter %.cpp,$(CXX_FILES))
 
-test-build: test-tools
+check-includes: test-tools
+	@$(YIELD) tools/check-includes $(COMPILE_JOBS) $(filter %.cpp,$(CXX_FILES))
+
+programs: test-tools
 	$(call configure,build,-DTIDEMARK_TESTS=ON)
+	$(call build,build) --target tidemark tidemark_library
+
+test-build: programs
 	$(call build,build)
 
 test-unit: test-build
@@ -107,13 +126,13 @@ test-unit: test-build
 test-e2e: test-build $(UNPACKED) $(PREVIOUS)
 	$(PYTEST) --ignore tests/faults
 
-test-faults: test-build $(UNPACKED) $(PREVIOUS)
+test-faults: programs $(UNPACKED) $(PREVIOUS)
 	$(PYTEST) --numprocesses $(FAULT_JOBS) -m 'not large and not timed' tests/faults
 
-test-timed: test-build $(UNPACKED)
-	$(PYTEST) -m timed tests/faults
+test-timed: programs $(UNPACKED)
+	$(PYTEST) --numprocesses $(TIMED_JOBS) -m timed tests/faults
 
-test-large: test-build $(UNPACKED) build/guest
+test-large: programs $(UNPACKED) build/guest
 	$(PYTEST) --numprocesses 0 -m large tests/faults
 
 # The kernel and shell of a virtual machine.
@@ -126,19 +145,23 @@ build/guest:
 
 build/release-%/build/tidemark:
 	mkdir -p build/release-$* && git archive $(PREVIOUS_COMMIT) | tar -x -C build/release-$*
-	cd build/release-$* && $(call configure,build) && $(call build,build) --target tidemark
+	sed -i '/^add_dependencies(tidemark tidemark-bench)/d' build/release-$*/src/cli/CMakeLists.txt
+	cd build/release-$* && $(call configure,build,-DCMAKE_PROJECT_INCLUDE=$(CURDIR)/cmake/previous.cmake)
+	$(call build,build/release-$*/build) --target tidemark
 
 $(UNPACKED): build/%:
 	mkdir -p build && cd build && apt-get -qq download $* && dpkg-deb --extract $*_*.deb $* && rm $*_*.deb
 
-test-asan: SANITIZERS = address,undefined
+asan-build: SANITIZERS = address,undefined
+tsan-build: SANITIZERS = thread
+asan-build tsan-build: %-build: test-tools
+	$(call configure,build-$*,-DTIDEMARK_TESTS=ON -DTIDEMARK_SANITIZE=$(SANITIZERS))
+	$(call build,build-$*)
+
 # Their default exit code is 1, which some tests expect.
 test-asan: export ASAN_OPTIONS = exitcode=66
 test-asan: export UBSAN_OPTIONS = exitcode=66:print_stacktrace=1
-test-tsan: SANITIZERS = thread
-test-asan test-tsan: test-%: test-tools $(UNPACKED)
-	$(call configure,build-$*,-DTIDEMARK_TESTS=ON -DTIDEMARK_SANITIZE=$(SANITIZERS))
-	$(call build,build-$*)
+test-asan test-tsan: test-%: %-build $(UNPACKED)
 	$(FIXED_ADDRESSES) $(CTEST) --test-dir build-$*
 	TIDEMARK_BINARY=build-$*/tidemark $(FIXED_ADDRESSES) $(PYTEST) -m sanitized
 

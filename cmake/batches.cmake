@@ -1,5 +1,11 @@
-# Compiles the sources of each target in batches (a unity build), which takes a third of the time.
-# It asks nothing of the project, so that the Makefile can also apply it to the previous release.
+# Compiles the sources of each target in batches (a unity build), which takes a third of the time, and
+# through ccache where that is installed. The build of the previous release includes this file too.
+
+find_program(CCACHE ccache)
+if(CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+endif()
+
 set(TIDEMARK_ALONE "" CACHE STRING "A regular expression for the sources to compile by themselves")
 
 function(tidemark_batch target)

@@ -22,5 +22,7 @@ function(tidemark_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
   # Beside other builds, a large program can take longer than the default of 5 s just to start.
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 600)
+  # The simulator's tests are the longest, so they start first.
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 600
+    PROPERTIES COST $<STREQUAL:${name},sim>)
 endfunction()

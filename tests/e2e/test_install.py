@@ -12,6 +12,8 @@ import pytest
 from harness import BINARY, ROOT, free_address, run_program
 
 BUILD = BINARY.parent
+# So that the package is made once.
+pytestmark = pytest.mark.xdist_group("install")
 
 
 @pytest.fixture(scope="module")

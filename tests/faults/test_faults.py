@@ -1,7 +1,7 @@
 """Runs each script of the folders beside this file, which shows one bug on the real programs.
 
-A script exits 0 only on the right behaviour. One with a line "# Known issue: NAME" is expected to give the
-verdict WRONG, and docs/known-issues.md must have a row for that name.
+A script exits 0 only on the right behaviour. One with a line "# Known issue: NAME" must give the
+verdict WRONG, so that a fix is noticed, and docs/known-issues.md must have a row for that name.
 With CONTROL=1 in the environment every script leaves its trigger out, and must pass.
 """
 
@@ -23,6 +23,7 @@ OPEN = {
     for script in SCRIPTS
     if (found := re.search(r"^# Known issue: (.+)$", (HERE / f"{script}.py").read_text(), re.MULTILINE))
 }
+MARKS = {"# Needs idle cores": pytest.mark.timed, "# Takes minutes": pytest.mark.long}
 
 # With ports, mounts and processes of its own, a script meets no other and can leave nothing behind.
 # The shell stays as process 1, to which signals mean something else.
@@ -42,11 +43,9 @@ def last_words(errors):
 
 def case(script):
     marks = [pytest.mark.large] if script.startswith("large/") else []
-    if "\n# Needs idle cores\n" in (HERE / f"{script}.py").read_text():
-        marks.append(pytest.mark.timed)
+    marks += [mark for line, mark in MARKS.items() if f"\n{line}\n" in (HERE / f"{script}.py").read_text()]
     if script in OPEN and not os.environ.get("CONTROL"):
-        # Not strict, since some bugs show only in some runs.
-        marks.append(pytest.mark.xfail(reason=OPEN[script], raises=WrongVerdict, strict=False))
+        marks.append(pytest.mark.xfail(reason=OPEN[script], raises=WrongVerdict, strict=True))
     return pytest.param(script, marks=marks)
 
 

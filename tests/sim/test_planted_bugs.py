@@ -3,6 +3,7 @@
 import json
 import shlex
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import BINARY, ROOT, run_program
@@ -126,11 +127,18 @@ def build_with(directory, program, name, right, planted):
     assert text.count(right) == 1
     (directory / name).write_text(text.replace(right, planted))
 
+    # The whole batch is replaced, since the compiler may have inlined this source's code in the others.
+    include = f'#include "{source}"'
     commands = json.loads((BUILD / "compile_commands.json").read_text())
-    words = shlex.split(next(each["command"] for each in commands if each["file"] == str(source)))
+    batch = next(
+        each for each in commands if each["file"] == str(source) or include in Path(each["file"]).read_text()
+    )
+    text = include if batch["file"] == str(source) else Path(batch["file"]).read_text()
+    (directory / "batch.cpp").write_text(text.replace(include, f'#include "{name}"'))
+    words = shlex.split(batch["command"])
     words[words.index("-o") + 1] = directory / "planted.o"
-    words[words.index("-c") + 1] = directory / name
-    run_program(*words, "-w", cwd=BUILD)
+    words[words.index("-c") + 1] = directory / "batch.cpp"
+    run_program(*words, "-w", "-Og", "-g0", cwd=BUILD, timeout=900)
 
     link = run_program("ninja", "-t", "commands", "-s", program, cwd=BUILD)
     words = shlex.split(next(part for part in link.split("&&") if " -o " in part))

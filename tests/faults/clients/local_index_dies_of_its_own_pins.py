@@ -6,6 +6,7 @@ milliseconds. The pins pile up until PIN answers NOSPACE, which the example does
 running, and end level with the primary, and another client's PIN must work meanwhile. Needs redis-py.
 CONTROL=1 updates so few bookings that no round has two pages.
 """
+# Takes minutes
 # Needs idle cores
 import atexit
 import json

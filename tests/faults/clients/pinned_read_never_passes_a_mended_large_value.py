@@ -3,6 +3,7 @@
 Once plain reads of every key work, AT must too, as export --resume needs: no commit changes those keys.
 About 1 in 30 damaged values shows it, so it takes rounds. CONTROL=1 pins only after the repairs.
 """
+# Takes minutes
 import os
 import random
 import threading

@@ -5,6 +5,7 @@ each send two commits of 15 MB, and read the replies. (MODE=plain: one client se
 MODE=ended: it sends 100 and shuts its sending side.) Every commit should get its version, or from the pair an
 error that names the standby. CONTROL=1 holds them up for 10 s.
 """
+# Takes minutes
 from faults import CONTROL, Disk, own_mounts, put
 
 own_mounts()

@@ -3,6 +3,7 @@ from the fleet. Later commits change them all. The pin must still read them.
 
 CONTROL=1 has 20 such values.
 """
+# Takes minutes
 import os
 import time
 

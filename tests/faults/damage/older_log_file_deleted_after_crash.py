@@ -4,6 +4,7 @@ The primary takes 150 MB of overwrites, so that a checkpoint has passed most of 
 and started again. Its oldest log file is then deleted, and it takes 300 MB more. It should put the file back,
 or at least go on. CONTROL=1 leaves the kill out.
 """
+# Takes minutes
 import glob
 import os
 import time

@@ -2,6 +2,7 @@
 commits a second, with --cache-mb 2000 (CACHE), and 16 KiB pages (PAGE). Writes to the data file are limited
 to 60 MB/s (DISK; 125 gave 1.7 s) by a preloaded shim that needs `cc`. DISK=0 uses the real disk as it is.
 """
+# Takes minutes
 import os
 import random
 import subprocess

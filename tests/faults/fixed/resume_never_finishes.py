@@ -3,6 +3,7 @@ each contact carries about 15 MB. Between contacts one small key changes in each
 quarter of them), and the spool goes: here by restarting the primary, in life after 10 minutes. DELTA=1: the
 ship has an old version and needs a delta.
 """
+# Takes minutes
 import os
 import random
 

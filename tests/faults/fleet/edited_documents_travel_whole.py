@@ -2,6 +2,7 @@
 
 That holds whether or not its source has restarted meanwhile. With CONTROL=1 it does not restart.
 """
+# Takes minutes
 import os
 import random
 import time

@@ -2,6 +2,7 @@
 
 CONTROL=1 has no pace over 10 s.
 """
+# Takes minutes
 import json
 import os
 import random

@@ -3,6 +3,7 @@ cache, takes a steady load of overwrites. One follower returns after an absence.
 for seconds.
 CONTROL=1 leaves the follower away. Needs cc and libfuse3-dev.
 """
+# Takes minutes
 # Needs idle cores
 import os
 import subprocess

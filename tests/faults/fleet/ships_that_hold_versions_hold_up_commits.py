@@ -2,6 +2,7 @@
 empty ships arrive in turn, and its spools are too small for their snapshots, so each holds a version of its
 own. Commits must not be held up for seconds. CONTROL=1 leaves the ships out. Needs cc and libfuse3-dev.
 """
+# Takes minutes
 # Needs idle cores
 import os
 import subprocess

@@ -2,6 +2,7 @@
 its own. A pair's commits must reach a depot on a fast link, and not wait for the slow links.
 CONTROL=1 has them all join at once.
 """
+# Takes minutes
 # Needs idle cores
 import os
 import time

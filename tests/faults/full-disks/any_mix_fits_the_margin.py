@@ -6,6 +6,7 @@ must be refused nothing. Then the data grows until the primary's disk is full. A
 commits again, and the follower must get them.
 SEED chooses the mix. CONTROL=1 leaves the disks roomy.
 """
+# Takes minutes
 from faults import CONTROL, Disk, own_mounts, sh
 
 own_mounts()

@@ -5,6 +5,7 @@ data, each commit with an ID, up to 3,000,000 times or for 100 s. The data does 
 be refused.
 CONTROL=1 sends no IDs. Needs root, for the mount.
 """
+# Takes minutes
 import os
 import sys
 

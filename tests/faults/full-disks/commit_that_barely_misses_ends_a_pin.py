@@ -3,6 +3,7 @@ what fits. Either it is taken, or the pin must last.
 
 CONTROL=1 leaves that commit out.
 """
+# Takes minutes
 from faults import CONTROL, Disk, own_mounts, sh
 
 own_mounts()

@@ -3,6 +3,7 @@ without the pin, since a put leaves 4% of the data free. It gets NOSPACE, so the
 
 CONTROL=1 leaves that commit out.
 """
+# Takes minutes
 from faults import CONTROL, Disk, own_mounts, sh
 
 own_mounts()

@@ -2,6 +2,7 @@
 
 It must take them, with retries, and then go on. CONTROL=1 frees 20 MB first.
 """
+# Takes minutes
 # Needs idle cores
 from faults import CONTROL, Disk, own_mounts, sh
 

@@ -2,6 +2,7 @@
 
 Each erase must be taken, and then a put. CONTROL=1 stops before the disk is full.
 """
+# Takes minutes
 from faults import CONTROL, Disk, own_mounts
 
 own_mounts()

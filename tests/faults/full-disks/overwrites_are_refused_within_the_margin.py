@@ -3,6 +3,7 @@
 SPARE_MB sets the free disk, where 200 MB of data are promised to need 37. CONTROL=1 leaves 300 MB.
 A commit that room has held up for 5 s waits no more, so the machine must take a pipeline in less.
 """
+# Takes minutes
 # Needs idle cores
 from faults import CONTROL, Disk, own_mounts, sh
 

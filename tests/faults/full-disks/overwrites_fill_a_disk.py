@@ -1,6 +1,7 @@
 """A primary with 60 MB of data has 8 MB of its disk to spare, and its keys are overwritten with values of the
 same size. Commits must go on, or at least a delete must be accepted. CONTROL=1 leaves it 60 MB.
 """
+# Takes minutes
 import os
 import shutil
 import time

@@ -2,6 +2,7 @@
 
 The node must still take a delete of everything, and then go on. CONTROL=1 leaves the small deletes out.
 """
+# Takes minutes
 from faults import CONTROL, Disk, own_mounts, sh
 
 own_mounts()

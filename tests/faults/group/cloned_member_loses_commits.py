@@ -9,6 +9,7 @@ one that is ahead is paused for 3 s; NO_PAUSE=1 leaves it to chance. There are s
 by which the clone sees its copies under the original's paths.
 CONTROL=1 gives the clone an empty state directory.
 """
+# Takes minutes
 import os
 import shutil
 import signal

@@ -3,6 +3,7 @@ commit of 60 MB can fit on neither of them, so it gets NOSPACE whatever the prim
 
 CONTROL=1 leaves that commit out.
 """
+# Takes minutes
 from faults import CONTROL, Disk, own_mounts, sh, start_group
 
 own_mounts()

@@ -1,6 +1,7 @@
 """A follower is frozen for 3 s with all its clocks stopped, and misses a commit. Its link is down when it
 goes on. It must not say `in_step`. CONTROL=1 lets its clocks run meanwhile.
 """
+# Takes minutes
 import os
 import signal
 import time

@@ -2,6 +2,7 @@
 ship must not say `in_step` while it lacks a commit that is older than its lag. CONTROL=1 delays the answers
 too.
 """
+# Takes minutes
 import collections
 import time
 

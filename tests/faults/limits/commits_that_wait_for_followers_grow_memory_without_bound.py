@@ -3,6 +3,7 @@ commit (same ID), give up, hang up and connect again, as stock clients with a ti
 1,200,000 times in all. Memory must stay within its caps, and a new commit must get an answer. CONTROL=1 holds
 nothing up.
 """
+# Takes minutes
 from faults import CONTROL, Disk, own_mounts, put
 
 own_mounts()

@@ -3,6 +3,7 @@ cap on links. While commits go on, strangers with no password or token hold idle
 fleet addresses, and dial again when one is closed, for 90 s at most. The node's caps must leave the store its
 descriptors: once the strangers have left, it must take commits. CONTROL=1 leaves the strangers out.
 """
+# Takes minutes
 import json
 import os
 import random

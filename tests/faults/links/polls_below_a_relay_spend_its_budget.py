@@ -2,6 +2,7 @@
 A client there asks for INFO up to 50 times a second. The primary is idle. The checks of `in_step` must not
 double what the ship's link takes. CONTROL=1 asks the relay instead.
 """
+# Takes minutes
 import time
 
 from faults import CONTROL, put

@@ -25,7 +25,7 @@ def saved(path):
             return count
 
 
-TRIES = int(os.environ.get("TRIES", 10))
+TRIES = int(os.environ.get("TRIES", 50))
 margins = []
 for n in range(TRIES):
     p = Node(f"p{n}").init().primary()

@@ -3,6 +3,7 @@ that. Beside its cache a primary needs 512 MiB, so with 16 MB of cache and no co
 640 MiB.
 CONTROL=1 leaves that member off.
 """
+# Takes minutes
 import os
 import time
 

@@ -4,6 +4,7 @@ The backup has every commit, so the second `restore` must exit 0 wherever the fi
 primary must then serve the last value. strace kills it at each sync, rename and removal in turn.
 CONTROL=1 lets the first one finish.
 """
+# Takes minutes
 import itertools
 import os
 import shutil

@@ -3,6 +3,7 @@ leave it free room of 15% of its data, plus 16 MB. It takes 200 overwrites a sec
 s.
 CONTROL=1 leaves the other files out. Needs cc and libfuse3-dev.
 """
+# Takes minutes
 # Needs idle cores
 from faults import CONTROL, Disk, own_mounts, read, sh
 

@@ -18,7 +18,6 @@ faults.own_mounts()
 import os
 import time
 
-import rig
 from command_rig import at
 from group_rig import command
 from pair_rig import Site

@@ -3,6 +3,7 @@ of 2.1 kB. It takes a steady load of overwrites. One ship that missed those ship
 drops every 1.2 s. The primary's memory must stay within 512 MiB beyond its cache.
 CONTROL=1 leaves the drops out.
 """
+# Takes minutes
 import os
 import random
 import time

@@ -2,6 +2,7 @@
 of commits. The relay's memory must stay within 128 MiB beyond its cache.
 CONTROL=1 leaves the link up. CACHE=N changes the cache.
 """
+# Takes minutes
 import os
 import random
 import time

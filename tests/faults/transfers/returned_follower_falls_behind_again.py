@@ -3,6 +3,7 @@ changes a second. It is killed, starts again after 30 s, and gets in step by a d
 its lag must stay under 8 s for the next 50.
 CONTROL=1 leaves the kill out. Needs cc and libfuse3-dev.
 """
+# Takes minutes
 # Needs idle cores
 from faults import CONTROL, own_mounts
 

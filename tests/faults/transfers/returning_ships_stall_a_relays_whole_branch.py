@@ -3,6 +3,7 @@ every 3 s one commit is too large for a step. 24 ships that missed the data retu
 depot's lag must stay under 10 s.
 CONTROL=1 makes the documents 1.9 kB.
 """
+# Takes minutes
 # Needs idle cores
 import os
 import time

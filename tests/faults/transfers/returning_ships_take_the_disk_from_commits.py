@@ -3,6 +3,7 @@ four, and takes a steady load of overwrites. Eight ships return after an absence
 so they must not be held up for seconds.
 CONTROL=1 makes the documents 1.9 kB. Needs cc and libfuse3-dev.
 """
+# Takes minutes
 # Needs idle cores
 from faults import CONTROL, own_mounts, put, read
 

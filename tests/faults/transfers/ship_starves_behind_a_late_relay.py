@@ -4,6 +4,7 @@ load lasts, the ship must move on as the other two do.
 
 CONTROL=1 leaves out the relay's rate.
 """
+# Takes minutes
 import os
 import random
 import threading

@@ -7,6 +7,7 @@ versions.
 CONTROL=1 has the first relay feed both ships. SAME=1 gives both one slice, PACE paces the first, and
 PAUSE=0.05 slows the load.
 """
+# Takes minutes
 # Needs idle cores
 import os
 import random

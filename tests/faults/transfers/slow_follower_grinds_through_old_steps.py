@@ -4,6 +4,7 @@ the last version within 100 s.
 CONTROL=1 stops it during the burst, and restarts the primary, so that it gets a delta. Needs cc and
 libfuse3-dev.
 """
+# Takes minutes
 # Needs idle cores
 from faults import CONTROL, own_mounts
 
