@@ -16,7 +16,7 @@ LANE_JOBS = $(if $(filter 1,$(LANES)),$(JOBS),$(shell echo $$(($(JOBS) / 2))))
 PYTHON ?= /usr/bin/python3
 
 BUILD_PACKAGES = g++ cmake ninja-build libboost1.81-dev libssl-dev libisal-dev libzstd-dev libfmt-dev \
-  libspdlog-dev libcli11-dev libtomlplusplus-dev libsimdjson-dev libcsv-dev
+  libspdlog-dev libcli11-dev libtomlplusplus-dev libsimdjson-dev libcsv-dev libsodium-dev
 TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist python3-redis redis-tools \
   openssl chromium dpkg-dev e2fsprogs file fuse3 iproute2 libfaketime libfuse3-dev mount nftables pkgconf spin strace time \
   php-cli php-redis bindfs rsync xfsprogs btrfs-progs exfat-fuse exfatprogs gdb $(if $(shell command -v npm),,nodejs npm) \

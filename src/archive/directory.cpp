@@ -11,8 +11,8 @@
 namespace tidemark::archive {
 namespace {
 
-SignedFile open_file(Disk& disk, const Path& directory, const FileName& name) {
-  return {disk, directory / name.text(), name.is_base ? BodyFileKind::kBackup : BodyFileKind::kDelta};
+SignedFile open_file(Disk& disk, const Path& directory, const FileName& name, const SignedFile::Keys& keys) {
+  return {disk, directory / name.text(), name.is_base ? BodyFileKind::kBackup : BodyFileKind::kDelta, keys};
 }
 
 std::string problem_with(const Path& directory, const FileName& name, const Error& error) {
@@ -111,13 +111,20 @@ bool is_archive(Disk& disk, const Path& directory) {
 }
 
 ArchivePoint read_point(Disk& disk, const Path& directory, const FileName& name) try {
-  const SignedFile file = open_file(disk, directory, name);
+  const SignedFile file = open_file(disk, directory, name, SignedFile::kLabelOnly);
   const Note note = read_note(file);
   if (file.target().version() != name.version || file.header().offer.base.version != note.parent.version ||
       name.is_base != (note.parent.id == 0) || std::max(note.parent.id, note.previous.id) >= name.id ||
       note.parent.version > name.version)
     fail(Code::kCorrupt, "it is not the file that had this name");
-  return {name, note, file.target(), file.size(), !file.revocations().empty(), {}, file.header().offer.base};
+  return {name,
+          note,
+          file.target(),
+          file.size(),
+          !file.revocations().empty(),
+          {},
+          file.header().offer.base,
+          file.recipients()};
 } catch (const Error& error) {
   ArchivePoint point{name};
   point.problem = problem_with(directory, name, error);
@@ -145,21 +152,27 @@ Points read_points(Disk& disk, const Path& directory) {
 }
 
 std::string check_file(Disk& disk, const Path& directory, const FileName& name,
-                       const SignedFile::BytesRead& progress) try {
-  open_file(disk, directory, name).check(progress);
+                       const SignedFile::BytesRead& progress, const std::vector<FileKey>& keys) try {
+  open_file(disk, directory, name, keys.empty() ? SignedFile::kLabelOnly : SignedFile::Keys(keys))
+      .check(progress);
   return read_point(disk, directory, name).problem;
+} catch (const WrongKey&) {
+  throw;
 } catch (const Error& error) {
   return problem_with(directory, name, error);
 }
 
-BackupSource source_of(Disk& disk, const Path& directory, const Points& points, PointId id) {
+BackupSource source_of(Disk& disk, const Path& directory, const Points& points, PointId id,
+                       const std::vector<FileKey>& keys) {
   if (const std::string obstacle = obstacle_to(points, id); !obstacle.empty()) {
     fail(Code::kCorrupt,
          "{}, and {} needs it. Nothing was changed. 'tidemark verify' lists the points that are whole",
          obstacle, describe(points.at(id)));
   }
   const Chain chain = chain_of(points, id);
+  open_file(disk, directory, *chain.back(), keys);  // so that a wrong key gets no warnings
   BackupSource source(directory / chain.front()->text());
+  source.keys = keys;
   for (const ArchivePoint* delta : chain | std::views::drop(1))
     source.deltas.push_back(directory / delta->text());
 
@@ -168,7 +181,7 @@ BackupSource source_of(Disk& disk, const Path& directory, const Points& points, 
   for (const ArchivePoint& point : std::views::values(points)) {
     if (!point.has_lists || merged.contains(point.lists)) continue;
     try {
-      const SignedFile file = open_file(disk, directory, point);
+      const SignedFile file = open_file(disk, directory, point, keys);
       if (file.target().header.database == chain.back()->position.header.database) {
         source.revocations.merge(file.revocations(), file.signers());
         file.add_slices_to(source.slices);

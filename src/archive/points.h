@@ -2,8 +2,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "history/position.h"
+#include "replica/file_key.h"
 
 namespace tidemark::archive {
 
@@ -44,8 +46,9 @@ struct ArchivePoint : FileName, Note {
   Position position;  // without a lineage if the file cannot be read
   uint64_t bytes = 0;
   bool has_lists = false;
-  std::string problem;  // with its file, which it names
-  Point from;           // the state that a delta goes on from
+  std::string problem;         // with its file, which it names
+  Point from;                  // the state that a delta goes on from
+  std::set<KeyId> recipients;  // none if it is not encrypted
 
   [[nodiscard]] bool readable() const { return position.lineage != nullptr; }
 };

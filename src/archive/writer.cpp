@@ -6,6 +6,7 @@
 #include "base/attempt.h"
 #include "replica/carried/ticket.h"
 #include "store/store.h"
+#include "transfer/chunk.h"
 
 namespace tidemark::archive {
 namespace {
@@ -26,14 +27,24 @@ void require_no_older(const Position& target, const Position& newest, bool was_p
          newest.version());
 }
 
+// What the writer must be able to read of its own file. An empty list stands for any that the file has.
+std::string label_of(const BodyHeader& header, const FileLists& lists) {
+  return header.encode() + (lists.revocations.empty() ? "" : Revocations().encode());
+}
+
 }  // namespace
 
 std::string Order::ticket(const DatabaseId& database) const {
   return Ticket{{parent, Floors(note.parent.version)}, note.lists}.encode(database);
 }
 
-Writer::Writer(Environment environment, Path directory, std::chrono::milliseconds keep)
-    : disk_(environment.disk), clock_(environment.clock), directory_(std::move(directory)), keep_(keep) {
+Writer::Writer(Environment environment, Path directory, std::chrono::milliseconds keep,
+               std::vector<Recipient> recipients)
+    : disk_(environment.disk),
+      clock_(environment.clock),
+      directory_(std::move(directory)),
+      keep_(keep),
+      recipients_(std::move(recipients)) {
   disk_.make_directory(directory_);
   if (store_exists(disk_, directory_))
     fail(Code::kInvalid, "{} holds a node's data; give the archive a directory of its own",
@@ -43,6 +54,11 @@ Writer::Writer(Environment environment, Path directory, std::chrono::millisecond
     fail(Code::kInvalid, "another 'tidemark archive' is writing {}", directory_.string());
   remove_unfinished();
   points_ = read_points(disk_, directory_);
+  if (const ArchivePoint* newest = last_readable(points_);
+      newest != nullptr && !newest->recipients.empty() && recipients_.empty()) {
+    fail(Code::kInvalid, "{} is encrypted; give --encrypt-to, or another directory for a plain archive",
+         directory_.string());
+  }
   for (const auto& [id, point] : points_) {
     if (!point.problem.empty()) spdlog::error("{}", point.problem);
     head_ = last_id_ = id;
@@ -85,7 +101,8 @@ Order Writer::plan() {
       note_problem(name.id, fmt::format("{} is missing", path.string()));
   }
   Order order = order_from(choose_parent(points_, head_));
-  order.is_large = order.note.parent.id != head_ && obstacle_to(points_, head_).empty();
+  order.is_large =
+      order.note.parent.id != head_ && obstacle_to(points_, head_).empty() && has_our_recipients(head_);
   return order;
 }
 
@@ -94,7 +111,15 @@ Order Writer::stopgap() {
   return order_from(whole != nullptr ? whole->id : 0);
 }
 
+bool Writer::has_our_recipients(PointId id) const {
+  std::set<KeyId> ours;
+  for (const Recipient& recipient : recipients_) ours.insert(recipient.id());
+  return id == 0 || points_.at(id).recipients == ours;
+}
+
 Order Writer::order_from(PointId parent) {
+  // Other keys take a new base, so that any one key of a point opens all that it needs.
+  if (!has_our_recipients(parent)) parent = 0;
   last_id_ = std::max<PointId>(last_id_ + 1,
                                std::chrono::floor<std::chrono::milliseconds>(clock_.now() - origin_).count());
   Order order{.id = last_id_, .note = {.complete_from = kept_whole_from(last_id_, keep_)}};
@@ -176,31 +201,45 @@ Delivery Writer::store(const Order& order, BodyFileReader& answer, const FileNam
                        const Path& partial) const {
   const BodyFileKind kind = name.is_base ? BodyFileKind::kBackup : BodyFileKind::kDelta;
   const auto file = disk_.open(partial, Open::kCreate);
-  BodyFileWriter writer(sink_into(*file), kind, answer.header());
-  while (const auto record = answer.next()) {
+  ByteReader fields(answer.header());
+  const BodyHeader header = BodyHeader::decode(fields);
+  const FileLists lists = FileLists::decode(fields.rest());
+  Note note = order.note;
+  if (!lists.revocations.empty()) note.lists = sha256({lists.encode()});
+
+  FileEncrypter encrypter(sink_into(*file), kind, recipients_, label_of(header, lists));
+  BodyFileWriter writer(encrypter.sink(), kind, answer.header());
+  for (uint64_t records = 0; const auto record = answer.next(); ++records) {
+    if (records >= lists.slices) note.pages += describe_chunk(*record).pages;
     writer.append(*record);
     // Or all of it would reach the disk at once, ahead of the log of a node that shares it.
     file->begin_sync();
   }
   writer.finish();
+  encrypter.finish();
 
-  SignedFile written(disk_, partial, kind);
-  Note note = order.note;
-  note.pages = written.check([](uint64_t /*read*/) {});
-  note.lists = written.hash_of_lists().value_or(note.lists);
+  SignedFile written(disk_, partial, kind, SignedFile::kLabelOnly);
+  written.check([](uint64_t /*read*/) {});
   note.leaves_history = order.newest && !written.target().includes(order.newest->point());
   if (order.parent && written.target().point() == order.parent->point() && note.lists == order.note.lists) {
     disk_.remove(partial);
     give_up_turn(order.id);
     return {Delivery::Kind::kUnchanged, {{}, {}, written.target()}};
   }
-  writer.append(note.encode());
+  recipients_.empty() ? writer.append(note.encode()) : encrypter.append_trailer(note.encode());
   file->sync();
   require_lock();
   disk_.rename(partial, directory_ / name.text());
   disk_.sync_directory(directory_);
   return {Delivery::Kind::kPoint,
-          {name, note, written.target(), file->size(), !written.revocations().empty()}};
+          {name,
+           note,
+           written.target(),
+           file->size(),
+           !written.revocations().empty(),
+           {},
+           {},
+           written.recipients()}};
 }
 
 void Writer::add(const Delivery& delivery, bool planned) {

@@ -27,8 +27,10 @@ struct Delivery {
 
 class Writer {
  public:
-  // Throws kInvalid if the directory has another writer, or is a node's.
-  Writer(Environment environment, Path directory, std::chrono::milliseconds keep);
+  // Throws kInvalid if the directory has another writer, or is a node's, or if it is encrypted and there are
+  // no recipients.
+  Writer(Environment environment, Path directory, std::chrono::milliseconds keep,
+         std::vector<Recipient> recipients = {});
 
   [[nodiscard]] const Points& points() const { return points_; }
   // The files on which the next points will be built.
@@ -51,6 +53,7 @@ class Writer {
 
  private:
   void require_lock() const;
+  [[nodiscard]] bool has_our_recipients(PointId id) const;
   Order order_from(PointId parent);
   [[nodiscard]] bool was_put_back(const Position& target, const Position& newest,
                                   std::optional<uint64_t> restore_id) const;
@@ -63,6 +66,7 @@ class Writer {
   Clock& clock_;
   const Path directory_;
   const std::chrono::milliseconds keep_;
+  const std::vector<Recipient> recipients_;
   std::unique_ptr<File> lock_;
   Points points_;
   PointId head_ = 0;

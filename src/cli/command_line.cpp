@@ -60,6 +60,14 @@ void add_file(App& app, FileCommand& command, const std::string& help) {
   add_path(app, "file", "FILE", command.file, help)->required();
 }
 
+void add_encrypt_to(App& app, std::vector<Path>& files) {
+  add_paths(app, "--encrypt-to", files, "Encrypt to this NAME.pub from 'key generate'");
+}
+
+Option* add_decrypt_keys(App& app, std::vector<Path>& files) {
+  return add_paths(app, "--decrypt-key-file", files, "The secret key for encrypted files");
+}
+
 void add_followers_command(App& root) {
   auto [app, command] = add_command(root, "followers", run_followers,
                                     "Run a follower for each region, within one memory, rate and budget",
@@ -192,14 +200,16 @@ void add_archive_command(App& root) {
   add_time(app, "--every", command.every, "The time between points");
   add_time(app, "--keep", command.keep, "How far back points go: all for a day, then hourly ones");
   add_text(app, "--http", "ADDR", command.http, "Where to serve /metrics");
+  add_encrypt_to(app, command.encrypt_to);
 }
 
 void add_recovery_commands(App& root) {
   {
-    auto [app, local] =
+    auto [app, command] =
         add_command(root, "verify", run_verify, "Check a stopped node, a backup or an archive",
                     "tidemark verify /srv/freight\ntidemark verify /media/usb/freight.backup");
-    add_local(app, local);
+    add_local(app, command.local);
+    add_decrypt_keys(app, command.decrypt_key_files);
     app.get_option("dir")->description("The data directory, a backup, - for standard input, or an archive");
   }
   {
@@ -215,6 +225,7 @@ void add_recovery_commands(App& root) {
     add_remote(app, command.remote);
     add_file(app, command, "The backup to write, or - for standard output");
     add_slice(app, command.slice, "Write only this slice, to seed its followers");
+    add_encrypt_to(app, command.encrypt_to);
   }
   {
     auto [app, command] = add_command(
@@ -225,6 +236,7 @@ void add_recovery_commands(App& root) {
         add_path(app, "--from", "FILE", command.from,
                  "A backup, - for standard input, or an archive; without one, what DIR holds is accepted");
     add_when(app, "--at", command.at, "The archive's point, if not the newest")->needs(from);
+    add_decrypt_keys(app, command.decrypt_key_files)->needs(from);
     add_loss_options(app, command);
     app.add_flag("--accept-damage", command.accept_damage, "Accept DIR although some pages cannot be read");
   }
@@ -318,6 +330,16 @@ void add_token_commands(App& root) {
   add_primary(confirm, confirmed.remote);
 }
 
+void add_key_commands(App& root) {
+  App& key =
+      *root.add_subcommand("key", "Make a key for encrypted backups and archives")->require_subcommand(1);
+  auto [generate, generated] =
+      add_command(key, "generate", run_generate_key, "Write a secret key and its public key",
+                  "tidemark key generate --output vault");
+  add_path(generate, "-o,--output", "NAME", generated.output, "Writes NAME, which is secret, and NAME.pub")
+      ->required();
+}
+
 void add_group_commands(App& root) {
   auto [switchover, switched] =
       add_command(root, "switchover", run_switchover, "Make a standby the primary",
@@ -365,6 +387,8 @@ void add_delta_commands(App& root) {
   add_slice(make, made.slice, "The slice of whoever gets the file, or 'everything'");
   add_text(make, "--for", "NAME", made.token, "The name of the token of whoever gets the file");
   make.add_flag("--trust", made.trust, "Take an unsigned ticket, as followers before release 0.4.0 write");
+  make.add_flag("--plain", made.plain,
+                "Do not encrypt it to the ticket's token, so that anybody can read it");
   auto [apply, applied] =
       add_command(delta, "apply", run_apply_delta, "Apply a delta to the running follower",
                   "tidemark delta apply 127.0.0.1:7381 aurora.delta");
@@ -418,6 +442,7 @@ void add_data_commands(App& root) {
     add_remote(app, command.remote);
     add_path(app, "backup", "BACKUP", command.backup, "A backup, - for standard input, or an archive")
         ->required();
+    add_decrypt_keys(app, command.decrypt_key_files);
     Option* at = add_when(app, "--at", command.at, "The archive's point, if not the newest");
     add_when(app, "--until", command.until, "Undo only the writes up to this point")->needs(at);
     add_path(app, "--temp-dir", "DIR", command.temp_directory,
@@ -441,6 +466,7 @@ int run_command_line(int argc, const char* const* argv) {
   add_archive_command(root);
   add_give_up_command(root);
   add_token_commands(root);
+  add_key_commands(root);
   add_slice_commands(root);
   add_forget_commands(root);
   add_group_commands(root);

@@ -101,10 +101,16 @@ struct SuccessionCommand {
   bool force = false;
 };
 
+struct VerifyCommand {
+  Local local;
+  std::vector<Path> decrypt_key_files;
+};
+
 struct RestoreCommand : SuccessionCommand {
   Path from;  // empty to accept what the directory holds
   std::optional<std::string> at;
   bool accept_damage = false;
+  std::vector<Path> decrypt_key_files;
 };
 
 struct PromoteCommand : SuccessionCommand {
@@ -126,12 +132,19 @@ struct FileCommand {
 
 struct BackupCommand : FileCommand {
   std::optional<std::string> slice;
+  std::vector<Path> encrypt_to;
 };
 
-struct MakeDeltaCommand : BackupCommand {
+struct MakeDeltaCommand : FileCommand {
+  std::optional<std::string> slice;
   Path ticket;
   bool trust = false;
   std::string token;  // the receiver's name
+  bool plain = false;
+};
+
+struct GenerateKeyCommand {
+  Path output;
 };
 
 struct ForgetCommand {
@@ -205,6 +218,7 @@ struct DiffCommand {
   std::optional<std::string> at;
   std::optional<std::string> until;
   Path temp_directory;  // empty for the default
+  std::vector<Path> decrypt_key_files;
 };
 
 struct ArchiveCommand {
@@ -213,6 +227,7 @@ struct ArchiveCommand {
   Duration every = std::chrono::seconds(10);
   std::chrono::milliseconds keep = std::chrono::days(30);
   std::string http;
+  std::vector<Path> encrypt_to;
 };
 
 void run_init(const InitCommand& command);
@@ -221,7 +236,7 @@ void run_follower(const FollowerCommand& command);
 void run_followers(const FollowersCommand& command);
 void run_cluster(const ClusterCommand& command);
 void run_status(const StatusCommand& command);
-void run_verify(const Local& local);
+void run_verify(const VerifyCommand& command);
 void run_compact(const Local& local);
 void run_backup(const BackupCommand& command);
 void run_archive(const ArchiveCommand& command);
@@ -232,6 +247,7 @@ void run_forget_old_primary(const ForgetCommand& command);
 void run_issue_token(const TokenCommand& command);
 void run_revoke_token(const TokenCommand& command);
 void run_list_tokens(const TokenCommand& command);
+void run_generate_key(const GenerateKeyCommand& command);
 void run_set_slice(const SliceCommand& command);
 void run_list_slices(const SliceCommand& command);
 void run_remove_slice(const SliceCommand& command);

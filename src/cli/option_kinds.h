@@ -151,6 +151,23 @@ inline void add_keys(App& app, const std::string& name, const char* kind, int wo
       ->type_name(kind);
 }
 
+// As add_path(), but it may be repeated.
+inline Option* add_paths(App& app, const std::string& name, std::vector<Path>& paths,
+                         const std::string& help) {
+  const auto set = [&app, &paths, name](const CLI::results_t& /*reduced*/) {
+    for (const std::string& text : app.get_option(name)->results()) {
+      if (text.empty()) throw CLI::ValidationError(name, "the path is empty");
+      paths.emplace_back(text);
+    }
+    return true;
+  };
+  return app.add_option(name, CLI::callback_t(set), help + "; may be repeated")
+      ->take_all()
+      ->allow_extra_args(false)
+      ->check(url_problem)
+      ->type_name("FILE");
+}
+
 inline Option* add_addresses(App& app, const std::string& name, std::vector<std::string>& list,
                              const std::string& help) {
   // With CLI11's own delimiter, a lone comma would count as no value, and the next word be taken.

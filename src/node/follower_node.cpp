@@ -44,7 +44,7 @@ class FollowerNode final : public ReplicaNode {
   }
   std::unique_ptr<Upload> apply_delta() override {
     return accept_delta_file(follower_, context().workers, context().environment.disk, context().directory,
-                             std::bind_front(&FollowerNode::take_lists, this));
+                             std::bind_front(&FollowerNode::take_lists, this), &token_);
   }
   void issue_token(std::string /*name*/, Done<std::string> done) override {
     done(std::unexpected(read_only()));

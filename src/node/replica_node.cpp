@@ -83,6 +83,7 @@ Ticket ReplicaNode::take_ticket(Bytes file, const TicketTerms& terms) {
   if (!ticket.archived || !terms.trusted || ticket.slice != kWholeDatabase)
     require_admitted(receiver_of(ticket));
   require_terms(ticket, terms, context_.slices, context_.revoked);
+  if (terms.plain) ticket.encrypt = false;
   return ticket;
 }
 

@@ -1,1 +1,1 @@
-tidemark_layer(replica tidemark_history tidemark_transfer tidemark_store tidemark_text spdlog::spdlog)
+tidemark_layer(replica tidemark_history tidemark_transfer tidemark_store tidemark_text spdlog::spdlog sodium)

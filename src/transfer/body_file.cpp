@@ -6,12 +6,19 @@
 namespace tidemark {
 namespace {
 
-constexpr uint32_t kBodyFileFormat = 1;
-
 Bytes magic_of(BodyFileKind kind) { return kind == BodyFileKind::kBackup ? "TMBACKUP" : "TMDELTA\n"; }
-Bytes name_of(BodyFileKind kind) { return kind == BodyFileKind::kBackup ? "backup" : "delta file"; }
+
+std::string start_of(BodyFileKind kind, BodyFileFormat format) {
+  return std::string(magic_of(kind)).append(bytes_of(static_cast<uint32_t>(format)));
+}
 
 }  // namespace
+
+Bytes name_of(BodyFileKind kind) { return kind == BodyFileKind::kBackup ? "backup" : "delta file"; }
+
+bool is_encrypted(BodyFileKind kind, Bytes start) {
+  return start.starts_with(start_of(kind, BodyFileFormat::kEncrypted));
+}
 
 ByteSink sink_into(File& file) {
   return [&file, offset = uint64_t{0}](Bytes bytes) mutable {
@@ -28,12 +35,11 @@ ByteSource source_from(File& file) {
   };
 }
 
-BodyFileWriter::BodyFileWriter(ByteSink sink, BodyFileKind kind, Bytes header) : sink_(std::move(sink)) {
+BodyFileWriter::BodyFileWriter(ByteSink sink, BodyFileKind kind, Bytes header, BodyFileFormat format)
+    : sink_(std::move(sink)) {
   if (header.size() > kMaxBodyFileHeaderBytes)
     fail(Code::kInvalid, "a {}'s header is too long", name_of(kind));
-  std::string start(magic_of(kind));
-  put_fixed(start, kBodyFileFormat);
-  sink_(start);
+  sink_(start_of(kind, format));
   write_record(header);
 }
 
@@ -55,7 +61,7 @@ void BodyFileWriter::write_record(Bytes payload) {
   checksum_ = checksum;
 }
 
-BodyFileReader::BodyFileReader(ByteSource source, BodyFileKind kind)
+BodyFileReader::BodyFileReader(ByteSource source, BodyFileKind kind, BodyFileFormat highest)
     : source_(std::move(source)), kind_(kind) {
   std::string magic(magic_of(kind).size(), '\0');
   offset_ = source_(magic);
@@ -66,10 +72,11 @@ BodyFileReader::BodyFileReader(ByteSource source, BodyFileKind kind)
     fail(Code::kInvalid, "this is not a Tidemark {}", name_of(kind));
   }
   const auto format = load_fixed<uint32_t>(read_exactly(sizeof(uint32_t)).data());
-  if (format != kBodyFileFormat) {
-    fail(Code::kInvalid, "the {} has format {}, and this release reads format {}", name_of(kind), format,
-         kBodyFileFormat);
+  if (format == 0 || format > static_cast<uint32_t>(highest)) {
+    fail(Code::kInvalid, "the {} has format {}, and this release reads up to format {}", name_of(kind),
+         format, static_cast<uint32_t>(highest));
   }
+  format_ = static_cast<BodyFileFormat>(format);
   header_ = read_record(kMaxBodyFileHeaderBytes);
 }
 
@@ -86,6 +93,8 @@ void BodyFileReader::check_trailer() {
   if (source_(first) == 0) return;
   ++offset_;
   read_record(kMaxBodyFileHeaderBytes, first);
+  if (format_ == BodyFileFormat::kEncrypted && source_(first) != 0)
+    fail(Code::kCorrupt, "the {} goes on after its end, at byte {}", name_of(kind_), offset_);
 }
 
 std::string BodyFileReader::read_exactly(size_t size) {

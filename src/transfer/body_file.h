@@ -13,6 +13,13 @@ namespace tidemark {
 
 enum class BodyFileKind : uint8_t { kBackup, kDelta };
 
+// The records of an encrypted file hold a plain one: see replica/encrypted_file.h.
+enum class BodyFileFormat : uint8_t { kPlain = 1, kEncrypted = 2 };
+
+Bytes name_of(BodyFileKind kind);
+// Whether a file of that kind which begins so is encrypted.
+bool is_encrypted(BodyFileKind kind, Bytes start);
+
 constexpr size_t kMaxBodyFileHeaderBytes = size_t{16} << 20;
 
 using ByteSink = std::function<void(Bytes)>;
@@ -26,7 +33,8 @@ ByteSource source_from(File& file);
 class BodyFileWriter {
  public:
   // `header` is the caller's, and opaque here.
-  BodyFileWriter(ByteSink sink, BodyFileKind kind, Bytes header);
+  BodyFileWriter(ByteSink sink, BodyFileKind kind, Bytes header,
+                 BodyFileFormat format = BodyFileFormat::kPlain);
   void append(Bytes packed_chunk);
   // Writes the end mark. Syncing is left to the caller.
   void finish();
@@ -42,11 +50,14 @@ class BodyFileWriter {
 // file that is damaged or cut short.
 class BodyFileReader {
  public:
-  BodyFileReader(ByteSource source, BodyFileKind kind);
+  BodyFileReader(ByteSource source, BodyFileKind kind, BodyFileFormat highest = BodyFileFormat::kPlain);
+  [[nodiscard]] BodyFileKind kind() const { return kind_; }
+  [[nodiscard]] BodyFileFormat format() const { return format_; }
   [[nodiscard]] const std::string& header() const { return header_; }
   // The next packed chunk, or nothing after the end mark.
   std::optional<std::string> next();
-  // After the end mark. Checks the record that follows, if the input has more.
+  // After the end mark. Checks the record that follows, if the input has more. An encrypted file must end
+  // there.
   void check_trailer();
   [[nodiscard]] uint64_t bytes_read() const { return offset_; }
 
@@ -57,6 +68,7 @@ class BodyFileReader {
 
   ByteSource source_;
   BodyFileKind kind_;
+  BodyFileFormat format_ = BodyFileFormat::kPlain;
   std::string header_;
   uint64_t offset_ = 0;
   uint32_t checksum_ = 0;

@@ -391,7 +391,7 @@ def test_a_ticket_gets_no_more_than_its_token_may_have(lab, hq):
 
     own = board(lab, hq, source=free_address()).call("TICKET")
     whole = lab.follower(hq, source=free_address()).call("TICKET")
-    signed = own.index(b"-----BEGIN") - 64
+    signed = own.index(b"encrypt\n-----BEGIN") - 64
     everything, signature = own[12 : signed - 8], own[signed:-4]
     assert ticket_file(own[12:-4], envelope=2) == own
     assert "was changed" in answer(ticket_file(everything + signature))

@@ -7,6 +7,7 @@
 #include "cli/archive/scrubber.h"
 #include "cli/node/local.h"
 #include "cli/node/server_process.h"
+#include "cli/shell/file_keys.h"
 #include "cli/shell/text.h"
 
 namespace tidemark::cli {
@@ -143,7 +144,8 @@ class Archiver {
 
   const ArchiveCommand& command_;
   const Fetcher first_{command_.remote};
-  archive::Writer writer_{system_environment(), command_.directory, command_.keep};
+  archive::Writer writer_{system_environment(), command_.directory, command_.keep,
+                          read_recipients(command_.encrypt_to)};
   Scrubber scrubber_{writer_, command_.directory, 6 * command_.every};
   Lane planned_{first_};
   Lane stopgap_{first_, Instant::max()};

@@ -9,7 +9,7 @@ namespace {
 
 const uint64_t kStartMs = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
 
-archive::Points read_and_check(const Path& directory) {
+archive::Points read_and_check(const Path& directory, const std::vector<FileKey>& keys) {
   Disk& disk = system_environment().disk;
   const archive::Points listed = archive::read_points(disk, directory);
   double total = 1;
@@ -19,7 +19,8 @@ archive::Points read_and_check(const Path& directory) {
   std::map<archive::PointId, std::string> problems;
   for (const auto& [id, point] : listed) {
     problems[id] = archive::check_file(
-        disk, directory, point, [&](uint64_t read) { progress.update(done + read, (done + read) / total); });
+        disk, directory, point, [&](uint64_t read) { progress.update(done + read, (done + read) / total); },
+        keys);
     done += point.bytes;
   }
   // Again, since a file that the writer has dropped meanwhile is not missing.
@@ -28,7 +29,7 @@ archive::Points read_and_check(const Path& directory) {
     if (!point.problem.empty()) continue;
     point.problem = problems.contains(id)
                         ? problems[id]
-                        : archive::check_file(disk, directory, point, [](uint64_t /*read*/) {});
+                        : archive::check_file(disk, directory, point, [](uint64_t /*read*/) {}, keys);
   }
   return points;
 }
@@ -59,24 +60,26 @@ bool is_archive(const Path& path) {
 
 archive::When parse_when(const std::string& text) { return archive::When::parse(text, kStartMs); }
 
-BackupSource choose_backup(const Path& path, const std::optional<std::string>& at) {
+BackupSource choose_backup(const Path& path, const std::optional<std::string>& at,
+                           const std::vector<FileKey>& keys) {
   if (!is_archive(path)) {
     if (at) fail(Code::kInvalid, "--at is for an archive, and {} is not one", path.string());
-    if (is_pipe(path)) return piped_backup(path);
-    if (std::filesystem::is_directory(path))
+    if (!is_pipe(path) && std::filesystem::is_directory(path))
       fail(Code::kInvalid, "{} is neither a backup nor an archive", path.string());
-    return path;
+    BackupSource source = is_pipe(path) ? piped_backup(path) : path;
+    source.keys = keys;
+    return source;
   }
   Disk& disk = system_environment().disk;
   const archive::When when = at ? parse_when(*at) : archive::When{true, kVersionLimit};
   const archive::Points points = archive::read_points(disk, path);
   const archive::ArchivePoint& point = archive::point_at(points, when);
   say(fmt::format("Taking the archive's point at {}.\n", describe(point)));
-  return archive::source_of(disk, path, points, point.id);
+  return archive::source_of(disk, path, points, point.id, keys);
 }
 
-void verify_archive(const Path& directory) {
-  const archive::Points points = read_and_check(directory);
+void verify_archive(const Path& directory, const std::vector<FileKey>& keys) {
+  const archive::Points points = read_and_check(directory, keys);
   if (points.empty()) fail(Code::kInvalid, "the archive {} has no point yet", directory.string());
   const archive::ArchivePoint* newest = archive::last_readable(points);
   uint64_t bytes = 0;
@@ -100,6 +103,9 @@ void verify_archive(const Path& directory) {
   }
   fmt::print("{} is sound: {} points in {}, up to {}\n", directory.string(), points.size(), size_text(bytes),
              describe(*newest));
+  if (keys.empty() &&
+      std::ranges::any_of(points, [](const auto& each) { return !each.second.recipients.empty(); }))
+    fmt::print("Its files were not decrypted. Give --decrypt-key-file to check that your key opens them.\n");
 }
 
 }  // namespace tidemark::cli

@@ -14,9 +14,10 @@ archive::When parse_when(const std::string& text);
 
 // A backup in a file or a pipe, or the point of an archive that `at` names: without one, the newest. Says
 // which that is.
-BackupSource choose_backup(const Path& path, const std::optional<std::string>& at);
+BackupSource choose_backup(const Path& path, const std::optional<std::string>& at,
+                           const std::vector<FileKey>& keys);
 
 // Lists the points, and throws kCorrupt if a file is damaged or missing.
-void verify_archive(const Path& directory);
+void verify_archive(const Path& directory, const std::vector<FileKey>& keys);
 
 }  // namespace tidemark::cli

@@ -6,6 +6,7 @@
 #include "cli/data/live_keys.h"
 #include "cli/data/undo_file.h"
 #include "cli/remote/connect.h"
+#include "cli/shell/file_keys.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
 #include "replica/offline/backup_file.h"
@@ -41,7 +42,7 @@ class Diff {
       : command_(command), client_(client), database_(std::move(database)) {}
 
   void run() {
-    BackupFile first = open(choose_backup(command_.backup, command_.at));
+    BackupFile first = open(choose_backup(command_.backup, command_.at, keys_));
     await_earlier_commits(client_, command_.remote.address);
     if (command_.until) return undo_window(first);
     if (from_archive_) {
@@ -153,7 +154,7 @@ class Diff {
       if (point == nullptr) point = archive::point_covering(points, {true, current});
       if (point == nullptr) continue;
       say(fmt::format("The window ends with its point at {}.\n", describe(*point)));
-      return archive::source_of(environment_.disk, command_.backup, points, point->id);
+      return archive::source_of(environment_.disk, command_.backup, points, point->id, keys_);
     }
     fail(Code::kInvalid, "{} ends before --until; is 'tidemark archive' running?", command_.backup.string());
   }
@@ -182,6 +183,7 @@ class Diff {
   }
 
   const DiffCommand& command_;
+  const std::vector<FileKey> keys_ = read_file_keys(command_.decrypt_key_files);
   LastingClient& client_;
   const std::string database_;
   const Environment environment_ = system_environment();

@@ -6,6 +6,7 @@
 #include "cli/archive/reading.h"
 #include "cli/node/local.h"
 #include "cli/node/owner.h"
+#include "cli/shell/file_keys.h"
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
@@ -139,7 +140,9 @@ void run_restore(const RestoreCommand& command) {
     return restore_for_library(command);
   const Environment environment = system_environment();
   const auto backup =
-      command.from.empty() ? std::nullopt : std::optional(choose_backup(command.from, command.at));
+      command.from.empty()
+          ? std::nullopt
+          : std::optional(choose_backup(command.from, command.at, read_file_keys(command.decrypt_key_files)));
   const auto has = [&](std::string_view file) {
     return environment.disk.exists(command.local.directory / file);
   };

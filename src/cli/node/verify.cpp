@@ -1,6 +1,7 @@
 // `tidemark verify`: an archive, a backup, or a stopped node's directory.
 #include "cli/archive/reading.h"
 #include "cli/node/local.h"
+#include "cli/shell/file_keys.h"
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
@@ -16,12 +17,12 @@ namespace {
 
 bool is_backup(const Path& path) { return is_pipe(path) || std::filesystem::is_regular_file(path); }
 
-DirectoryReport verify(const Local& local) {
+DirectoryReport verify(const Local& local, const std::vector<FileKey>& keys) {
   const Environment environment = system_environment();
   Progress progress("Verifying");
   if (!is_backup(local.directory))
     return verify_directory(environment, replica_options(local), reporting_to(progress));
-  return BackupFile(environment.disk, choose_backup(local.directory, {}), system_spare_threads(),
+  return BackupFile(environment.disk, choose_backup(local.directory, {}, keys), system_spare_threads(),
                     reporting_to(progress))
       .verify();
 }
@@ -60,9 +61,11 @@ void require_nothing_lost(const ReplicaOptions& options, const DirectoryReport& 
 
 }  // namespace
 
-void run_verify(const Local& local) {
-  if (is_archive(local.directory)) return verify_archive(local.directory);
-  const DirectoryReport report = verify(local);
+void run_verify(const VerifyCommand& command) {
+  const Local& local = command.local;
+  const std::vector<FileKey> keys = read_file_keys(command.decrypt_key_files);
+  if (is_archive(local.directory)) return verify_archive(local.directory, keys);
+  const DirectoryReport report = verify(local, keys);
   for (const std::string& problem : report.problems) fmt::print("{}\n", without_controls(problem));
   if (!report.key_problem.empty()) fmt::print("{}\n", without_controls(report.key_problem));
   if (!report.damaged_header.empty()) {

@@ -4,9 +4,11 @@
 
 #include "cli/remote/connect.h"
 #include "cli/remote/members.h"
+#include "cli/shell/file_keys.h"
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
+#include "replica/encrypted_file.h"
 
 namespace tidemark::cli {
 namespace {
@@ -15,12 +17,25 @@ namespace {
 constexpr unsigned kPiecesInFlight = 8;
 constexpr auto kOutputPatience = std::chrono::milliseconds(200);
 
-void download_from(const Attempt& at, const FileCommand& command, const std::vector<Bytes>& request,
-                   std::string_view what) {
+struct WantedFile {
+  BodyFileKind kind;
+  std::string_view what;
+  std::vector<Bytes> request;
+  std::vector<Recipient> recipients;
+};
+
+// Returns whether the file is encrypted, by the node or here.
+bool download_from(const Attempt& at, const FileCommand& command, const WantedFile& wanted) {
   OutputFile file(command.file);
   Client client = connect_to(at.address, client_options(command.remote), at.database);
-  Progress progress(fmt::format("Writing the {}", what));
-  const int64_t version = client.call(request).integer;
+  Progress progress(fmt::format("Writing the {}", wanted.what));
+  const int64_t version = client.call(wanted.request).integer;
+  bool encrypted = false;
+  const auto write = [&](Bytes bytes) {
+    if (file.size() == 0) encrypted = is_encrypted(wanted.kind, bytes);
+    file.write(bytes);
+  };
+  FileEncrypter encrypter(write, wanted.kind, wanted.recipients);
   std::deque<Reply> arrived;
   size_t awaited = 0;
   const auto receive = [&] {
@@ -34,7 +49,7 @@ void download_from(const Attempt& at, const FileCommand& command, const std::vec
     arrived.pop_front();
     last = piece.at(2).integer != 0;
     // While the output blocks, the node must not take us for a client that has stalled.
-    auto writing = std::async(std::launch::async, [&] { file.write(piece.at(0).text); });
+    auto writing = std::async(std::launch::async, [&] { encrypter.write(piece.at(0).text); });
     while (!last && writing.wait_for(kOutputPatience) == std::future_status::timeout) {
       while (awaited > 0) receive();
       client.call({"PING"});
@@ -42,14 +57,19 @@ void download_from(const Attempt& at, const FileCommand& command, const std::vec
     writing.get();
     progress.update(file.size(), piece.at(1).integer / 1000.0);
   }
+  encrypter.finish();
   file.finish();
-  progress.finish(fmt::format("Wrote the {} of version {} to {}", what, version, command.file.string()),
+  progress.finish(fmt::format("Wrote the {} of version {} to {}{}", wanted.what, version,
+                              command.file.string(), encrypted ? ", encrypted" : ""),
                   file.size());
+  return encrypted;
 }
 
-void download(const FileCommand& command, const std::vector<Bytes>& request, std::string_view what) {
+bool download(const FileCommand& command, const WantedFile& wanted) {
+  bool encrypted = false;
   start_over_until_done(command.remote.address, client_options(command.remote), command.file,
-                        [&](const Attempt& at) { download_from(at, command, request, what); });
+                        [&](const Attempt& at) { encrypted = download_from(at, command, wanted); });
+  return encrypted;
 }
 
 // The node is silent until it has applied all of a file, so another connection asks whether it is at work.
@@ -68,8 +88,10 @@ void await_apply(Client& client, const Remote& remote) {
 }  // namespace
 
 void run_backup(const BackupCommand& command) {
-  if (command.slice) return download(command, {"BACKUP", "SLICE", *command.slice}, "slice's backup");
-  download(command, {"BACKUP"}, "backup");
+  std::vector<Bytes> request{"BACKUP"};
+  if (command.slice) request.insert(request.end(), {"SLICE", *command.slice});
+  download(command, {BodyFileKind::kBackup, command.slice ? "slice's backup" : "backup", request,
+                     read_recipients(command.encrypt_to)});
 }
 
 void run_ticket(const FileCommand& command) {
@@ -86,7 +108,11 @@ void run_make_delta(const MakeDeltaCommand& command) {
   if (command.slice) request.insert(request.end(), {"SLICE", *command.slice});
   if (command.trust) request.emplace_back("TRUST");
   if (!command.token.empty()) request.insert(request.end(), {"FOR", command.token});
-  download(command, request, "delta");
+  if (command.plain) request.emplace_back("PLAIN");
+  if (download(command, {BodyFileKind::kDelta, "delta", request}) || command.plain) return;
+  fmt::print(stderr,
+             "Warning: the delta is not encrypted, since the ticket or the node is from before release "
+             "0.6.0. Whoever finds it can read it.\n");
 }
 
 void run_apply_delta(const FileCommand& command) {

@@ -53,8 +53,9 @@ void start_delta_file(Replica& replica, Executor& workers, const Ticket& ticket,
 // Takes a file's version, encoded revocations and definitions, and ends once the node may have the file's
 // data.
 using TakeLists = std::function<void(Version, std::string, std::vector<std::string>, Done<void>)>;
-// The file is kept in `directory`, the follower's own, until it is applied.
+// The file is kept in `directory`, the follower's own, until it is applied. An encrypted one needs the token.
 std::unique_ptr<Upload> accept_delta_file(Follower& follower, Executor& workers, Disk& disk,
-                                          const Path& directory, TakeLists take_lists = {});
+                                          const Path& directory, TakeLists take_lists = {},
+                                          const Token* token = nullptr);
 
 }  // namespace tidemark

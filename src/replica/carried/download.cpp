@@ -5,9 +5,9 @@
 #include "base/attempt.h"
 #include "replica/body_header.h"
 #include "replica/carried/carried.h"
+#include "replica/encrypted_file.h"
 #include "replica/file_lists.h"
 #include "replica/sliced.h"
-#include "transfer/body_file.h"
 #include "transfer/encoder.h"
 
 namespace tidemark {
@@ -24,12 +24,14 @@ constexpr size_t kReadingHelpers = 3;
 class Export : public std::enable_shared_from_this<Export> {
  public:
   Export(Replica& replica, Executor& workers, const Sealed& target, BodyFileKind kind, const Point& base,
-         Floors floors, Bytes lists, const SliceCatalog& slices, Effort effort)
+         Floors floors, Bytes lists, const SliceCatalog& slices, Effort effort,
+         std::span<const Recipient> recipients)
       : replica_(replica),
         workers_(workers),
         effort_(effort),
         encoder_(std::make_unique<Encoder>(tree_of(target), std::move(floors))),
-        writer_([this](Bytes bytes) { unsent_.append(bytes); }, kind,
+        encrypter_([this](Bytes bytes) { unsent_.append(bytes); }, kind, recipients),
+        writer_(encrypter_.sink(), kind,
                 BodyHeader{replica.database_key(), {target.position, base}}.encode().append(lists)) {
     for (const auto& [id, definition] : slices.all()) definitions_.push_back(definition);
   }
@@ -102,6 +104,7 @@ class Export : public std::enable_shared_from_this<Export> {
     writer_.append(slot.packed.value_or(""));
     if (slot.last) {
       writer_.finish();
+      encrypter_.finish();
       failure_.emplace(Code::kInvalid, "the file has already been sent to its end");
     }
     return {std::exchange(unsent_, {}), slot.permille, slot.last};
@@ -142,6 +145,7 @@ class Export : public std::enable_shared_from_this<Export> {
   std::deque<Slot> slots_;
   size_t bytes_ahead_ = 0;
   std::string unsent_;
+  FileEncrypter encrypter_;
   BodyFileWriter writer_;
   Done<Download::Piece> reader_;
   std::optional<Error> failure_;
@@ -208,10 +212,12 @@ std::unique_ptr<Download> open_export(Replica& replica, Executor& workers, BodyF
   const bool with_lists = kind == BodyFileKind::kBackup || asked.signer ||
                           (asked.archived && (!want.base || asked.archived != sha256({lists})));
   const Point base = want.base ? want.base->point() : Point();
+  std::vector<Recipient> recipients;
+  if (asked.encrypt) recipients.push_back(Recipient::holder_of(asked.signer.value()));
   return std::make_unique<ExportDownload>(
       std::make_shared<Export>(replica, workers, target, kind, base, want.floors,
                                with_lists ? lists : Bytes(), with_lists ? slices : none,
-                               effort_for(kind, asked)),
+                               effort_for(kind, asked), recipients),
       target.position);
 } catch (const LocalDamage& damage) {
   replica.suspect(damage.key());
@@ -261,7 +267,8 @@ std::string make_ticket(Follower& follower, const Token* signer, std::string rev
     want.base = held->position;
     want.floors = floors_of(held->position.version(), follower.damage());
   }
-  return Ticket{.want = want, .slice = follower.options().slice, .revocations = std::move(revocations)}
+  return Ticket{
+      .want = want, .slice = follower.options().slice, .revocations = std::move(revocations), .encrypt = true}
       .encode(database_id_of(follower.database_key()), signer);
 }
 

@@ -12,6 +12,8 @@ constexpr std::string_view kTicketPurpose = "ticket";
 // Revocations follow the signer's certificate, where release 0.4.0 passes over them. Each is signed by
 // itself.
 constexpr Bytes kEndOfCertificate = "-----END CERTIFICATE-----\n";
+// A line before that certificate, where release 0.5.0 passes over it.
+constexpr Bytes kEncryptLine = "encrypt\n";
 // A ticket must stay below a megabyte.
 constexpr size_t kMostRevocationBytes = size_t{256} << 10;
 
@@ -22,7 +24,8 @@ std::string Ticket::encode(const DatabaseId& database, const Token* token) const
   want.encode(content);
   if (slice != kWholeDatabase) put_fixed(content, slice);
   if (archived) put_fixed(content, *archived);
-  if (token != nullptr) content += token->attest(kTicketPurpose, content);
+  if (token != nullptr)
+    content += token->attest(kTicketPurpose, content).insert(sizeof(Signature), encrypt ? kEncryptLine : "");
   if (token != nullptr && revocations.size() <= kMostRevocationBytes) content += revocations;
   return (slice == kWholeDatabase ? kTicketEnvelope : kSliceTicketEnvelope).wrap(content);
 }
@@ -47,6 +50,7 @@ Ticket Ticket::decode(Bytes file, const KeyRing& keys) {
     if (!ticket.signer) fail(Code::kInvalid, "the ticket was changed after its follower had signed it");
     if (ticket.signer->slice != ticket.slice)
       fail(Code::kInvalid, "the ticket asks for other keys than its token may have");
+    ticket.encrypt = rest.substr(sizeof(Signature)).starts_with(kEncryptLine);
     if (const size_t end = rest.find(kEndOfCertificate); end != Bytes::npos)
       ticket.revocations = rest.substr(end + kEndOfCertificate.size());
   }

@@ -14,6 +14,8 @@ struct Ticket {
   SliceId slice = kWholeDatabase;  // of its token
   std::optional<Identity> signer;  // after decode(), unless it is an archive's or from before release 0.4.0
   std::string revocations;         // that a signer knows, as Revocations::encode() gave them, or empty
+  bool encrypt =
+      false;  // the answer, to the signer's token. A follower before release 0.6.0 could not open it.
 
   [[nodiscard]] std::string encode(const DatabaseId& database, const Token* token = nullptr) const;
   // Throws kCorrupt if it is damaged, and kInvalid unless it is a ticket of that database.
@@ -25,6 +27,7 @@ struct TicketTerms {
   std::optional<std::string> slice;  // of whoever gets the file, or "everything"
   bool trusted = false;              // that one may have whatever it asks for, signed or not
   std::optional<std::string> token;  // the name of that one's
+  bool plain = false;                // the file is not to be encrypted
 };
 
 // Throws kInvalid unless they fit the ticket, and say enough where followers have different rights.

@@ -3,9 +3,9 @@
 #include "base/attempt.h"
 #include "replica/body_header.h"
 #include "replica/carried/carried.h"
+#include "replica/encrypted_file.h"
 #include "replica/file_lists.h"
 #include "replica/node_files.h"
-#include "transfer/body_file.h"
 #include "transfer/chunk.h"
 
 namespace tidemark {
@@ -35,12 +35,15 @@ std::expected<Version, Error> result_of(const Outcome& outcome, Version held) {
 // One call or task at a time works on it.
 class Import : public std::enable_shared_from_this<Import> {
  public:
-  Import(Follower& follower, Executor& workers, Disk& disk, Path path, TakeLists take_lists)
+  Import(Follower& follower, Executor& workers, Disk& disk, Path path, TakeLists take_lists,
+         const Token* token)
       : follower_(follower),
         workers_(workers),
         disk_(disk),
         path_(std::move(path)),
-        take_lists_(std::move(take_lists)) {}
+        take_lists_(std::move(take_lists)) {
+    if (token != nullptr) keys_.push_back(FileKey::of(*token));
+  }
 
   void write(std::string bytes, Done<void> done) {
     workers_.post([self = shared_from_this(), bytes = std::move(bytes), done = std::move(done)]() mutable {
@@ -69,10 +72,18 @@ class Import : public std::enable_shared_from_this<Import> {
     return *file_;
   }
 
+  BodyFileReader read_from_start() try {
+    return decrypted({source_from(file()), BodyFileKind::kDelta, BodyFileFormat::kEncrypted}, keys_);
+  } catch (const WrongKey&) {
+    fail(Code::kInvalid,
+         "the delta file is encrypted to another token than this follower's; make a new ticket, and a new "
+         "file from it");
+  }
+
   void begin() try {
-    for (BodyFileReader check(source_from(file()), BodyFileKind::kDelta); check.next();) {
+    for (BodyFileReader check = read_from_start(); check.next();) {
     }
-    reader_ = std::make_unique<BodyFileReader>(source_from(file()), BodyFileKind::kDelta);
+    reader_ = std::make_unique<BodyFileReader>(read_from_start());
     ByteReader fields(reader_->header());
     offer_ = std::make_shared<const Offer>(BodyHeader::decode(fields).offer);
     FileLists lists = FileLists::decode(fields.rest());
@@ -123,6 +134,7 @@ class Import : public std::enable_shared_from_this<Import> {
   Disk& disk_;
   Path path_;
   const TakeLists take_lists_;
+  std::vector<FileKey> keys_;
   std::unique_ptr<File> file_;
   uint64_t size_ = 0;
   std::unique_ptr<BodyFileReader> reader_;
@@ -147,9 +159,9 @@ class ImportUpload final : public Upload {
 }  // namespace
 
 std::unique_ptr<Upload> accept_delta_file(Follower& follower, Executor& workers, Disk& disk,
-                                          const Path& directory, TakeLists take_lists) {
-  return std::make_unique<ImportUpload>(
-      std::make_shared<Import>(follower, workers, disk, directory / kIncomingFile, std::move(take_lists)));
+                                          const Path& directory, TakeLists take_lists, const Token* token) {
+  return std::make_unique<ImportUpload>(std::make_shared<Import>(
+      follower, workers, disk, directory / kIncomingFile, std::move(take_lists), token));
 }
 
 }  // namespace tidemark

@@ -26,12 +26,13 @@ BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads thre
     : threads_(threads), progress_(std::move(progress)) {
   // All are opened first, since an archive's writer may drop them meanwhile.
   if (source.pipe) {
-    files_.emplace_back(std::make_unique<PipedFile>(source.pipe, std::move(copy)), source.backup);
+    files_.emplace_back(std::make_unique<PipedFile>(source.pipe, std::move(copy)), source.backup,
+                        source.keys);
   } else {
-    size_ = files_.emplace_back(disk, source.backup, BodyFileKind::kBackup).size();
+    size_ = files_.emplace_back(disk, source.backup, BodyFileKind::kBackup, source.keys).size();
   }
   for (const Path& path : source.deltas) {
-    SignedFile delta(disk, path, BodyFileKind::kDelta);
+    SignedFile delta(disk, path, BodyFileKind::kDelta, source.keys);
     if (delta.header().key != key() || delta.header().offer.base != position().point())
       fail(Code::kCorrupt, "{} does not go on from {}", path.string(), files_.back().path().string());
     size_ += files_.emplace_back(std::move(delta)).size();

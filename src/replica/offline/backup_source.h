@@ -3,6 +3,7 @@
 #include <concepts>
 
 #include "history/slice_catalog.h"
+#include "replica/file_key.h"
 #include "transfer/body_file.h"
 
 namespace tidemark {
@@ -14,8 +15,9 @@ struct BackupSource {
   Path backup;
   ByteSource pipe;  // if it comes down one; `backup` is then only its name
   std::vector<Path> deltas;
-  Revocations revocations;  // besides those in the files
-  SliceCatalog slices;      // likewise
+  Revocations revocations;    // besides those in the files
+  SliceCatalog slices;        // likewise
+  std::vector<FileKey> keys;  // for those that are encrypted
 };
 
 }  // namespace tidemark

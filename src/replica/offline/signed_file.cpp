@@ -10,8 +10,6 @@ namespace {
 
 constexpr size_t kUnpackedAhead = 4;
 
-Bytes called(BodyFileKind kind) { return kind == BodyFileKind::kBackup ? "backup" : "delta file"; }
-
 class UnpackingChunk {
  public:
   UnpackingChunk(std::string packed, const SpareThreads& threads)
@@ -30,38 +28,47 @@ class UnpackingChunk {
 
 }  // namespace
 
-SignedFile::SignedFile(Disk& disk, Path path, BodyFileKind kind) : path_(std::move(path)), kind_(kind) {
-  if (!disk.exists(path_)) fail(Code::kInvalid, "the {} {} is missing", called(kind_), path_.string());
+SignedFile::SignedFile(Disk& disk, Path path, BodyFileKind kind, Keys keys)
+    : path_(std::move(path)), kind_(kind), keys_(std::move(keys)) {
+  if (!disk.exists(path_)) fail(Code::kInvalid, "the {} {} is missing", name_of(kind_), path_.string());
   file_ = disk.open(path_, Open::kRead);
   size_ = file_->size();
   read_header();
 }
 
-SignedFile::SignedFile(std::unique_ptr<PipedFile> pipe, Path name)
-    : path_(std::move(name)), kind_(BodyFileKind::kBackup), pipe_(std::move(pipe)) {
+SignedFile::SignedFile(std::unique_ptr<PipedFile> pipe, Path name, Keys keys)
+    : path_(std::move(name)), kind_(BodyFileKind::kBackup), keys_(std::move(keys)), pipe_(std::move(pipe)) {
   read_header();
 }
 
 BodyFileReader SignedFile::read_from_start() const {
-  return {pipe_ ? pipe_->from_start() : source_from(*file_), kind_};
+  return {pipe_ ? pipe_->from_start() : source_from(*file_), kind_, BodyFileFormat::kEncrypted};
+}
+
+std::string SignedFile::header_bytes() {
+  BodyFileReader reader = read_from_start();
+  if (reader.format() == BodyFileFormat::kPlain) return reader.header();
+  const auto encryption = EncryptionHeader::decode(reader.header());
+  for (const auto& [id, sealed] : encryption.recipients) recipients_.insert(id);
+  return keys_ ? decrypted(std::move(reader), *keys_).header() : encryption.label;
 }
 
 void SignedFile::read_header() {
   try {
-    const BodyFileReader reader = read_from_start();
-    ByteReader fields(reader.header());
+    const std::string header = header_bytes();
+    ByteReader fields(header);
     header_ = BodyHeader::decode(fields);
     lists_ = FileLists::decode(fields.rest());
   } catch (const Error& error) {
     blame(error);
   }
   if (!target().authentic(signers()))
-    fail(Code::kCorrupt, "the header of the {} {} is not signed by its database", called(kind_),
+    fail(Code::kCorrupt, "the header of the {} {} is not signed by its database", name_of(kind_),
          path_.string());
 }
 
 BodyFileReader SignedFile::past_slices(SliceCatalog* into) const {
-  BodyFileReader reader = read_from_start();
+  BodyFileReader reader = keys_ ? decrypted(read_from_start(), *keys_) : read_from_start();
   for (uint64_t left = lists_.slices; left > 0; --left) {
     const auto definition = reader.next();
     if (!definition) fail(Code::kCorrupt, "it ends before its slices do");
@@ -82,7 +89,7 @@ uint64_t SignedFile::check(const BytesRead& progress) try {
   BodyFileReader reader = past_slices();
   uint64_t pages = 0;
   while (const auto packed = reader.next()) {
-    pages += describe_chunk(*packed).pages;
+    if (reader.format() == BodyFileFormat::kPlain) pages += describe_chunk(*packed).pages;
     progress(reader.bytes_read());
   }
   reader.check_trailer();  // an archive's note, or commit IDs from 0.3.0
@@ -128,6 +135,9 @@ Ref SignedFile::rebuild(Draft& draft, SpareThreads unpackers, SpareThreads build
 
 // A disk's errors name their own file, which may be the draft's.
 void SignedFile::blame(const Error& error) const {
+  if (dynamic_cast<const WrongKey*>(&error) != nullptr)
+    throw WrongKey(
+        fmt::format("{}: {}; give that key with --decrypt-key-file", path_.string(), error.what()));
   if (error.code() != Code::kCorrupt && error.code() != Code::kInvalid) throw Error(error);
   fail(error.code(), "{}: {}", path_.string(), error.what());
 }

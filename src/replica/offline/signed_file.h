@@ -4,20 +4,23 @@
 #include "history/slice_catalog.h"
 #include "io/spare_threads.h"
 #include "replica/body_header.h"
+#include "replica/encrypted_file.h"
 #include "replica/file_lists.h"
 #include "replica/offline/piped_file.h"
 #include "store/draft.h"
-#include "transfer/body_file.h"
 
 namespace tidemark {
 
 class SignedFile {
  public:
   using BytesRead = std::function<void(uint64_t)>;
+  using Keys = std::optional<std::vector<FileKey>>;
+  // An encrypted file's label then stands for its header, and check() looks only at its checksums.
+  static constexpr std::nullopt_t kLabelOnly = std::nullopt;
 
-  // Reads the header, and checks its signature.
-  SignedFile(Disk& disk, Path path, BodyFileKind kind);
-  SignedFile(std::unique_ptr<PipedFile> pipe, Path name);
+  // Reads the header, and checks its signature. Throws WrongKey.
+  SignedFile(Disk& disk, Path path, BodyFileKind kind, Keys keys);
+  SignedFile(std::unique_ptr<PipedFile> pipe, Path name, Keys keys);
 
   [[nodiscard]] const Path& path() const { return path_; }
   // Not of a pipe.
@@ -32,13 +35,11 @@ class SignedFile {
   // As Revocations::encode() gave them, or empty.
   [[nodiscard]] const std::string& revocations() const { return lists_.revocations; }
   [[nodiscard]] bool lists_in_doubt() const { return lists_.in_doubt; }
+  // None if it is not encrypted.
+  [[nodiscard]] const std::set<KeyId>& recipients() const { return recipients_; }
 
   // Reads all of it from the device, and checks its checksums. Returns the pages that its body makes.
   uint64_t check(const BytesRead& progress);
-  // After check(). What Ticket::archived is for the lists that it carries, if it has them.
-  [[nodiscard]] std::optional<Digest> hash_of_lists() const {
-    return lists_.revocations.empty() ? std::nullopt : std::optional(sha256({lists_.encode()}));
-  }
   void add_slices_to(SliceCatalog& catalog) const;
   // Of its chunks: all that it adds to the pages, besides what it copies from its base.
   [[nodiscard]] uint64_t unpacked_bytes() const;
@@ -47,7 +48,9 @@ class SignedFile {
 
  private:
   void read_header();
-  // Every pass begins here.
+  // The plain header, or the label.
+  std::string header_bytes();
+  // Every pass begins here. It does not decrypt.
   [[nodiscard]] BodyFileReader read_from_start() const;
   // It stands at the first chunk.
   BodyFileReader past_slices(SliceCatalog* into = nullptr) const;
@@ -55,6 +58,8 @@ class SignedFile {
 
   Path path_;
   BodyFileKind kind_;
+  Keys keys_;
+  std::set<KeyId> recipients_;
   std::unique_ptr<File> file_;
   std::unique_ptr<PipedFile> pipe_;  // in place of the file
   uint64_t size_ = 0;

@@ -85,7 +85,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
       {"BACKUP", "[SLICE name]", 0, 2, kOperator, kOther, &Self::backup},
       {"NEXT", "", 0, 0, kOperator, kOther, &Self::next},
       {"TICKET", "", 0, 0, kOperator, kOther, &Self::ticket},
-      {"DELTA", "MAKE ticket [SLICE name | TRUST] [FOR token] | BEGIN | WRITE bytes | FINISH", 1, 6,
+      {"DELTA", "MAKE ticket [SLICE name | TRUST] [FOR token] [PLAIN] | BEGIN | WRITE bytes | FINISH", 1, 7,
        kOperator, kOther, &Self::delta},
       {"DAMAGE", "", 0, 0, kOperator, kOther, &Self::damage},
       {"GIVEUP", "page ...", 1, kAny, kOperator, kOther, &Self::give_up},

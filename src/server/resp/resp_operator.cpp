@@ -28,10 +28,15 @@ std::optional<TicketTerms> terms_of_delta(Arguments request) {
     next += 2;
     return std::string(request[next - 1]);
   };
+  const auto has = [&](Bytes word) {
+    if (next == request.size() || !is_word(request[next], word)) return false;
+    ++next;
+    return true;
+  };
   terms.slice = value_of("SLICE");
-  terms.trusted = !terms.slice && next < request.size() && is_word(request[next], "TRUST");
-  if (terms.trusted) ++next;
+  terms.trusted = !terms.slice && has("TRUST");
   terms.token = value_of("FOR");
+  terms.plain = has("PLAIN");
   return next == request.size() ? std::optional(terms) : std::nullopt;
 }
 
@@ -127,9 +132,8 @@ void RespConnection::delta(Arguments request) {
     resp::put_status(out(), "OK");
   } else if (!asks(request, "WRITE", 1) && !asks(request, "FINISH", 0)) {
     fail(Code::kInvalid,
-         "syntax error; write DELTA MAKE ticket [SLICE name | TRUST] [FOR token], DELTA BEGIN, DELTA WRITE "
-         "bytes or "
-         "DELTA FINISH");
+         "syntax error; write DELTA MAKE ticket [SLICE name | TRUST] [FOR token] [PLAIN], DELTA BEGIN, DELTA "
+         "WRITE bytes or DELTA FINISH");
   } else if (!upload_) {
     fail(Code::kInvalid, "no delta is being applied; send DELTA BEGIN first");
   } else if (asks(request, "WRITE", 1)) {

@@ -35,7 +35,8 @@ void collect_slices(Specimen& specimen, sim::Cluster& cluster) {
   cluster.stop(ship, sim::Stop::kClean);
   define_slice(cluster, "voyage", SliceRanges({{keys[4], keys[14]}}));
   specimen.slice_delta_file =
-      make_delta_file(cluster, cluster.primary(), specimen.slice_ticket, {.trusted = true}).value();
+      make_delta_file(cluster, cluster.primary(), specimen.slice_ticket, {.trusted = true, .plain = true})
+          .value();
   specimen.backup_with_slices = take_backup(cluster, cluster.primary()).value();
   specimen.slice_upward.clear();
   cluster.start(ship);
@@ -119,7 +120,7 @@ void collect(Specimen& specimen) {
   cluster.writer.load(1);
   cluster.run_for(10s);
   specimen.delta_file =
-      make_delta_file(cluster, cluster.primary(), specimen.ticket, {.trusted = true}).value();
+      make_delta_file(cluster, cluster.primary(), specimen.ticket, {.trusted = true, .plain = true}).value();
   cluster.network.set_conditions(ship.name, {.bytes_per_second = 2000});
   cluster.start(ship);
   TIDEMARK_CHECK(cluster.run_until([&] { return ship.disk.exists(sim::kDataDirectory / "staging"); }));

@@ -39,6 +39,7 @@ Targets member_targets();
 Targets etcd_targets();
 Targets import_targets();
 Targets archive_targets();
+Targets encryption_targets();
 Targets slice_targets();
 Targets region_targets();
 Targets transaction_targets();
@@ -54,6 +55,7 @@ inline Targets all_targets() {
   all.merge(etcd_targets());
   all.merge(import_targets());
   all.merge(archive_targets());
+  all.merge(encryption_targets());
   all.merge(slice_targets());
   all.merge(region_targets());
   all.merge(transaction_targets());
