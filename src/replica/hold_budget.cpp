@@ -36,16 +36,32 @@ std::optional<Digest> slice_of(const Snapshot& snapshot) { return slice_hash_of(
 
 bool HoldBudget::Pin::has_ended(Instant now) const {
   return expiry <= now &&
+         std::ranges::all_of(shares, [now](const auto& share) { return share.second.expiry <= now; }) &&
          std::ranges::all_of(holders, [now](const auto& held) { return held.second <= now; });
 }
 
-void HoldBudget::pin(const SnapshotPtr& snapshot, Duration ttl) {
+void HoldBudget::pin(const SnapshotPtr& snapshot, Duration ttl, const std::string& user) {
   const std::lock_guard lock(mutex_);
   if (!pins_.contains(snapshot->version())) require_room();
   Pin& pin = pins_[snapshot->version()];
   if (pin.snapshot && slice_of(*pin.snapshot) != slice_of(*snapshot)) pin.earlier.push_back(pin.snapshot);
   pin.snapshot = snapshot;
-  pin.expiry = std::max(pin.expiry, deadline_in(clock_, ttl));
+  Share& share = pin.shares[user];
+  share = {share.pins + 1, std::max(share.expiry, deadline_in(clock_, ttl))};
+}
+
+bool HoldBudget::unpin(Version version, const std::string& user) {
+  decltype(pins_)::node_type ended;  // freed after the lock
+  const std::lock_guard lock(mutex_);
+  const auto found = pins_.find(version);
+  if (found == pins_.end()) return false;
+  Pin& pin = found->second;
+  const auto share = pin.shares.find(user);
+  if (share == pin.shares.end()) return false;
+  const bool lasted = !pin.has_ended(clock_.now());
+  if (--share->second.pins == 0) pin.shares.erase(share);
+  if (pin.has_ended(clock_.now())) ended = pins_.extract(found);
+  return lasted;
 }
 
 SnapshotPtr HoldBudget::pinned(Version version, const IsEnough& is_enough, Duration renewal,

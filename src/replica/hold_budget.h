@@ -17,8 +17,9 @@ class HoldBudget {
  public:
   HoldBudget(Clock& clock, const ReplicaOptions& options) : clock_(clock), options_(options) {}
 
-  // These three are as in Replica.
-  void pin(const SnapshotPtr& snapshot, Duration ttl);
+  // These four are as in Replica.
+  void pin(const SnapshotPtr& snapshot, Duration ttl, const std::string& user = {});
+  bool unpin(Version version, const std::string& user);
   SnapshotPtr pinned(Version version, const IsEnough& is_enough, Duration renewal,
                      std::optional<uint64_t> holder);
   std::shared_ptr<void> hold(Version version, Task let_go, bool transfer);
@@ -39,10 +40,17 @@ class HoldBudget {
   bool give_back(uint64_t bytes, const std::vector<HeldSpan>& spans);
 
  private:
+  // A pool may unpin on any of its connections, so one user's pins of a version are only counted.
+  struct Share {
+    uint64_t pins = 0;
+    Instant expiry;  // of the last
+  };
+
   struct Pin {
     SnapshotPtr snapshot;
-    std::vector<SnapshotPtr> earlier;  // of this version too, pinned before the node's slice changed
-    Instant expiry;                    // for all who gave no number
+    std::vector<SnapshotPtr> earlier;     // of this version too, pinned before the node's slice changed
+    Instant expiry;                       // of the renewals that gave no number
+    std::map<std::string, Share> shares;  // by user
     std::map<uint64_t, Instant> holders;
     std::vector<SnapshotPtr> lenders;
     std::vector<SnapshotPtr> mended_copies;

@@ -44,6 +44,12 @@ class Replica {
   virtual SnapshotPtr view();
   // Keeps view() readable through pinned() for `ttl`. Throws kNoSpace if the budget for old pages is spent.
   SnapshotPtr pin(Duration ttl);
+  // The same for a view that has just been taken, or until `user` has called unpin() as often as this.
+  void pin(const SnapshotPtr& view, Duration ttl, const std::string& user) {
+    hold_budget_.pin(view, ttl, user);
+  }
+  // Returns whether that user had a pin of that version.
+  bool unpin(Version version, const std::string& user) { return hold_budget_.unpin(version, user); }
   // Also keeps it for at least `renewal` from now. That replaces what `holder` asked for before.
   // `is_enough` chooses among the slices that were pinned at that version. Throws kExpired.
   SnapshotPtr pinned(Version version, const IsEnough& is_enough = {}, Duration renewal = {},

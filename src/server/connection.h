@@ -62,9 +62,12 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // An empty buffer, with the memory of the last reply if that has been sent. The caller must claim it.
   std::string take_spare_output();
 
-  // As Node::view() or Node::pin(), but never a standby's for a client that may take this node for the
-  // primary, nor one that lacks an earlier commit of this connection.
+  // As Replica::view() or Replica::pin(), but never a standby's for a client that may take this node for the
+  // primary, nor one that lacks an earlier commit of this connection or what the request demands.
   SnapshotPtr current_view(std::optional<Duration> pin = {});
+  // For the present request. An epoch of 0 stands for any.
+  void demand(Point least) { least_ = least; }
+  [[nodiscard]] Point least() const { return least_; }
   void note_role_told() { misled_from_.reset(); }
 
   // Nothing, if the check must wait its turn. No request is taken until then. `again` then runs, and the next
@@ -193,6 +196,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // then on, none would.
   std::optional<Instant> misled_from_;
   std::optional<Instant> told_of_demotion_;
+  Point least_;
   Version open_version_ = 0;  // its commits that timed out may come up to this
   std::optional<Instant> unable_to_read_since_;
   std::optional<Instant> leave_at_;  // unless a request comes first

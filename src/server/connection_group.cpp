@@ -1,5 +1,6 @@
 // What a change of a group's primary does to a client.
 #include "server/connection.h"
+#include "server/epochs.h"
 #include "status/node_status.h"
 
 namespace tidemark::server {
@@ -36,7 +37,7 @@ std::optional<Error> Connection::refusal_if_demoted() {
 }
 
 SnapshotPtr Connection::current_view(std::optional<Duration> pin) {
-  SnapshotPtr view = pin ? context().node.replica().pin(*pin) : context().node.replica().view();
+  SnapshotPtr view = context().node.replica().view();
   if (const auto refusal = refusal_if_demoted()) throw Error(*refusal);
   if (view->version() < open_version_) {
     // Closing at once would make clients send their whole pipeline again, and so that commit.
@@ -47,6 +48,8 @@ SnapshotPtr Connection::current_view(std::optional<Duration> pin) {
         "resend it with the same ID, and read on another connection");
   }
   unable_to_read_since_.reset();
+  require_reached(view->label(), least_);
+  if (pin) context().node.replica().pin(view, *pin, user()->name);
   return view;
 }
 

@@ -1,5 +1,5 @@
 // How a request waits for a version, or for a change.
-#include "replica/stored_history.h"
+#include "base/attempt.h"
 #include "server/connection.h"
 #include "server/epochs.h"
 
@@ -19,15 +19,11 @@ Duration time_until(Instant deadline) {
 std::expected<Label, Error> held_to_epoch(std::expected<Label, Error> answer, Point wanted,
                                           Replica& replica) {
   if (!answer && answer.error().code() != Code::kTimeout) return answer;
-  if (answer && epoch_at(*answer, wanted.version) == wanted.epoch) return answer;
-  if (const SnapshotPtr view = view_if_any(replica);
-      !answer && (!view || !lineage_in(view->label())->abandons(wanted)))
-    return answer;
-  return std::unexpected(Error(
-      Code::kAbandoned,
-      fmt::format(
-          "this history lacks version {} of epoch {}; read again, and repeat any commit that is missing",
-          wanted.version, epoch_text(wanted.epoch))));
+  const SnapshotPtr view = answer ? nullptr : view_if_any(replica);
+  const auto reached = attempt([&] {
+    if (answer || view) require_reached(answer ? *answer : view->label(), wanted);
+  });
+  return reached || reached.error().code() == Code::kTimeout ? answer : std::unexpected(reached.error());
 }
 
 }  // namespace

@@ -17,6 +17,16 @@ uint64_t epoch_at(const Label& label, Version version) {
   return lineage->point_at(version).epoch;
 }
 
+void require_reached(const Label& label, Point least) {
+  const uint64_t epoch = epoch_at(label, least.version);
+  if (least.none() || (epoch != 0 && (least.epoch == 0 || least.epoch == epoch))) return;
+  const LineagePtr lineage = lineage_in(label);
+  if (least.version > label.version && (least.epoch == 0 || !lineage || !lineage->abandons(least)))
+    fail(Code::kTimeout, "version {} has not arrived: this read is at {}", least.version, label.version);
+  fail(Code::kAbandoned, "this history lacks version {}{}; read again, and repeat any commit that is missing",
+       least.version, least.epoch == 0 ? "" : " of epoch " + epoch_text(least.epoch));
+}
+
 SnapshotPtr view_if_any(Replica& replica) try { return replica.view(); } catch (const Error&) {
   return nullptr;
 }
@@ -27,7 +37,7 @@ uint64_t require_epoch(Bytes text) {
   uint64_t epoch = 0;
   std::from_chars(text.begin(), text.end(), epoch, 16);
   if (epoch == 0 || epoch_text(epoch) != text)
-    fail(Code::kInvalid, "the epoch must be the 16 hexadecimal digits that came with the commit's version");
+    fail(Code::kInvalid, "the epoch must be the 16 hexadecimal digits that came with the version");
   return epoch;
 }
 

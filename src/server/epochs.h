@@ -7,6 +7,9 @@ namespace tidemark::server {
 
 // 0 if the label's history lacks that version. Quick enough for each commit.
 uint64_t epoch_at(const Label& label, Version version);
+// Throws kTimeout if the label is behind that point, and kAbandoned if its history lacks it. An epoch of 0
+// stands for any.
+void require_reached(const Label& label, Point least);
 // For an answer that stands even if the node shows nothing.
 SnapshotPtr view_if_any(Replica& replica);
 

@@ -33,18 +33,40 @@ HttpResponse read_key(const Snapshot& snapshot, Reader& reader, Bytes key) {
   return response;
 }
 
-HttpResponse read_range(const Snapshot& snapshot, Reader& reader, const RangeQuery& query) {
-  HttpResponse response;
+HttpResponse begin_records(const Snapshot& snapshot) {
+  HttpResponse response{.body = fmt::format(R"({{"version":{},"restore_id":{},"records":[)",
+                                            snapshot.version(), snapshot.label().restore_id)};
   response.add_label(snapshot.label());
+  return response;
+}
+
+void append_record(std::string& body, Reader& reader, Bytes key, Bytes value) {
+  const size_t before = body.size();
+  if (body.back() != '[') body += ',';
+  append_json_record(body, key, value);
+  reader.charge(json_overhead(body.size() - before, key, value));
+}
+
+HttpResponse read_keys(const Snapshot& snapshot, Reader& reader, const std::vector<std::string>& keys) {
+  HttpResponse response = begin_records(snapshot);
   std::string& body = response.body;
-  body = fmt::format(R"({{"version":{},"restore_id":{},"records":[)", snapshot.version(),
-                     snapshot.label().restore_id);
-  const bool more = reader.scan(snapshot, query, [&](Bytes key, Bytes value) {
-    const size_t before = body.size();
-    if (body.back() != '[') body += ',';
-    append_json_record(body, key, value);
-    reader.charge(json_overhead(body.size() - before, key, value));
+  reader.read_ahead_of(snapshot, std::vector<Bytes>(keys.begin(), keys.end()), [&](Bytes key) {
+    if (std::string value; reader.append_value(snapshot, key, {}, value)) {
+      reader.charge(key.size());
+      append_record(body, reader, key, value);
+    } else {
+      body += body.back() == '[' ? "null" : ",null";
+    }
   });
+  body += "]}\n";
+  return response;
+}
+
+HttpResponse read_range(const Snapshot& snapshot, Reader& reader, const RangeQuery& query) {
+  HttpResponse response = begin_records(snapshot);
+  std::string& body = response.body;
+  const bool more =
+      reader.scan(snapshot, query, [&](Bytes key, Bytes value) { append_record(body, reader, key, value); });
   body += fmt::format("],\"more\":{}}}\n", more);
   return response;
 }
@@ -53,7 +75,7 @@ HttpResponse read_range(const Snapshot& snapshot, Reader& reader, const RangeQue
 
 void HttpConnection::authorize(const HttpHead& head) {
   const Bytes path = head.path();
-  const bool posts = path == "/v1/commit" || path == "/v1/pin";
+  const bool posts = path == "/v1/commit" || path == "/v1/pin" || path == "/v1/unpin";
   // Probes carry no password and any Host, and learn only the node's state.
   if (path != "/healthz" && path != "/readyz" && path != "/primaryz") {
     refuse_other_origins(head, context());
@@ -104,6 +126,8 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
   };
   if (path.starts_with(kKeysPath)) {
     get_key(head);
+  } else if (path == "/v1/read") {
+    get_keys(head);
   } else if (path == "/v1/range") {
     get_range(head);
   } else if (path == "/v1/changes") {
@@ -111,10 +135,10 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
   } else if (path == "/v1/commit") {
     refuse_parameters(head.target);
     post_commit(std::move(body));
-  } else if (path == "/v1/pin") {
+  } else if (path == "/v1/pin" || path == "/v1/unpin") {
     if (!body.empty() && body != "{}")
-      fail(Code::kInvalid, "this path takes no body; write /v1/pin?ttl_ms=N");
-    post_pin(head);
+      fail(Code::kInvalid, "this path takes no body; write /v1/pin?ttl_ms=N or /v1/unpin?version=N");
+    path == "/v1/pin" ? post_pin(head) : post_unpin(head);
   } else if (path == "/v1/status") {
     const bool with_fleet = HttpQuery(head.target, {"fleet"}).flag("fleet", user()->sees_fleet());
     if (with_fleet) user()->require_sight_of_fleet();
@@ -141,9 +165,9 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
     user()->require_sight_of_fleet();
     respond(*file);
   } else {
-    throw HttpError(
-        HttpStatus::kNotFound, Code::kInvalid,
-        "no such path; the API has /v1/keys/KEY, /v1/range, /v1/changes, /v1/commit, /v1/pin and /v1/status");
+    throw HttpError(HttpStatus::kNotFound, Code::kInvalid,
+                    "no such path; the API has /v1/keys/KEY, /v1/read, /v1/range, /v1/changes, /v1/commit, "
+                    "/v1/pin, /v1/unpin and /v1/status");
   }
 }
 
@@ -162,6 +186,18 @@ void HttpConnection::get_key(const HttpHead& head) {
       [key](const Snapshot& snapshot, Reader& reader) { return read_key(snapshot, reader, key); });
 }
 
+void HttpConnection::get_keys(const HttpHead& head) {
+  const HttpQuery query(head.target, {"key", "at", "min_version", "epoch", "timeout_ms"}, "key");
+  const std::vector<std::string> keys = query.all("key");
+  if (keys.empty()) fail(Code::kInvalid, "no key is given; write /v1/read?key=KEY&key=KEY");
+  const auto is_enough = [&](const SliceRanges& held) {
+    return std::ranges::all_of(keys, [&](Bytes key) { return held.contains(key); });
+  };
+  read_when_ready(query, is_enough, [keys](const Snapshot& snapshot, Reader& reader) {
+    return read_keys(snapshot, reader, keys);
+  });
+}
+
 void HttpConnection::get_range(const HttpHead& head) {
   const HttpQuery query(head.target,
                         {"start", "end", "limit", "rev", "at", "min_version", "epoch", "timeout_ms"});
@@ -175,30 +211,31 @@ void HttpConnection::get_range(const HttpHead& head) {
   });
 }
 
-void HttpConnection::read_when_ready(const HttpQuery& query, const IsEnough& is_enough, Read read) {
-  const auto at = query.get("at");
-  const auto least = query.get("min_version");
-  if (at && least) fail(Code::kInvalid, "give either at or min_version");
+void HttpConnection::once_reached(const HttpQuery& query, std::function<void()> then) {
+  const auto version = query.get("min_version");
+  if (version && query.get("at")) fail(Code::kInvalid, "give either at or min_version");
   const auto epoch = query.get("epoch");
-  if (epoch && !least) fail(Code::kInvalid, "epoch needs min_version");
+  if (epoch && !version) fail(Code::kInvalid, "epoch needs min_version");
   const auto timeout = query.get("timeout_ms");
   const auto patience = timeout ? require_milliseconds(*timeout, "timeout_ms") : kDefaultWait;
-  if (!least) {
-    read_now(at ? context().node.replica().pinned(require_number(*at, "at"), is_enough) : current_view(),
-             std::move(read));
-    return;
-  }
-  wait_for_version({epoch ? require_epoch(*epoch) : 0, require_number(*least, "min_version")}, patience,
-                   [this, read = std::move(read)](const std::expected<Label, Error>& reached) {
+  demand({epoch ? require_epoch(*epoch) : 0, version ? require_number(*version, "min_version") : 0});
+  if (!version) return then();
+  wait_for_version(least(), patience,
+                   [this, then = std::move(then)](const std::expected<Label, Error>& reached) {
                      or_error([&] {
                        if (!reached) throw Error(reached.error());
-                       const SnapshotPtr view = current_view();
-                       if (view->label().restore_id != reached->restore_id) {
-                         fail(Code::kLoading, "the node was restored just now; ask again");
-                       }
-                       read_now(view, read);
+                       then();
                      });
                    });
+}
+
+void HttpConnection::read_when_ready(const HttpQuery& query, const IsEnough& is_enough, Read read) {
+  const auto at = query.get("at");
+  const SnapshotPtr pinned = at && !query.get("min_version")
+                                 ? context().node.replica().pinned(require_number(*at, "at"), is_enough)
+                                 : nullptr;
+  once_reached(query,
+               [this, pinned, read = std::move(read)] { read_now(pinned ? pinned : current_view(), read); });
 }
 
 void HttpConnection::read_now(const SnapshotPtr& snapshot, Read read) {
@@ -235,22 +272,29 @@ void HttpConnection::reply_to_commit(const CommitResult& result) {
     return;
   }
   HttpResponse response{.body = fmt::format("{{\"version\":{}}}\n", result.version)};
-  response.add_version(result.version);
   // The commit stands even if the node has been fenced since.
   const SnapshotPtr view = view_if_any(context().node.replica());
-  if (const uint64_t epoch = view ? epoch_at(view->label(), result.version) : 0; epoch != 0)
-    response.headers += fmt::format("Tidemark-Epoch: {}\r\n", epoch_text(epoch));
+  response.add_version(result.version, view ? epoch_at(view->label(), result.version) : 0);
   respond(response);
 }
 
 void HttpConnection::post_pin(const HttpHead& head) {
-  const HttpQuery query(head.target, {"ttl_ms"});
-  const auto ttl = query.get("ttl_ms");
-  const Label label = current_view(ttl ? require_milliseconds(*ttl, "ttl_ms", 1) : kDefaultPin)->label();
-  HttpResponse response{.body = fmt::format("{{\"version\":{},\"restore_id\":{},\"commit_time_ms\":{}}}\n",
-                                            label.version, label.restore_id, label.commit_time_ms)};
-  response.add_label(label);
-  respond(response);
+  const HttpQuery query(head.target, {"ttl_ms", "min_version", "epoch", "timeout_ms"});
+  const auto text = query.get("ttl_ms");
+  once_reached(query, [this, ttl = text ? require_milliseconds(*text, "ttl_ms", 1) : kDefaultPin] {
+    const Label label = current_view(ttl)->label();
+    HttpResponse response{.body = fmt::format("{{\"version\":{},\"restore_id\":{},\"commit_time_ms\":{}}}\n",
+                                              label.version, label.restore_id, label.commit_time_ms)};
+    response.add_label(label);
+    respond(response);
+  });
+}
+
+void HttpConnection::post_unpin(const HttpHead& head) {
+  const HttpQuery query(head.target, {"version"});
+  const Version version = require_number(query.get("version").value_or(""), "version");
+  respond(
+      {.body = fmt::format("{{\"unpinned\":{}}}\n", context().node.replica().unpin(version, user()->name))});
 }
 
 }  // namespace tidemark::server

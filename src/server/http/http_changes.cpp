@@ -38,7 +38,8 @@ HttpResponse read_changes(const Snapshot& snapshot, Reader& reader, const Change
 }  // namespace
 
 void HttpConnection::get_changes(const HttpHead& head) {
-  const HttpQuery query(head.target, {"since", "start", "end", "limit", "block_ms", "at"});
+  const HttpQuery query(head.target, {"since", "start", "end", "limit", "block_ms", "at", "min_version",
+                                      "epoch", "timeout_ms"});
   ChangesRequest request{
       .query = {require_number(query.get("since").value_or(""), "since"),
                 changes_range(query.get("start").value_or(""), query.get("end").value_or("")),
@@ -49,12 +50,13 @@ void HttpConnection::get_changes(const HttpHead& head) {
     return read_changes(snapshot, reader, asked);
   };
   const auto is_enough = [&](const SliceRanges& held) { return held.covers(request.query.range); };
-  if (const auto at = query.get("at"))
-    return read_now(context().node.replica().pinned(require_number(*at, "at"), is_enough), std::move(read));
-  wait_for_changes(request, [this, read = std::move(read)](const std::expected<void, Error>& waited) {
-    or_error([&] {
-      if (!waited) throw Error(waited.error());
-      read_now(current_view(), read);
+  if (query.get("at")) return read_when_ready(query, is_enough, std::move(read));
+  once_reached(query, [this, request, read = std::move(read)] {
+    wait_for_changes(request, [this, read](const std::expected<void, Error>& waited) {
+      or_error([&] {
+        if (!waited) throw Error(waited.error());
+        read_now(current_view(), read);
+      });
     });
   });
 }

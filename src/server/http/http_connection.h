@@ -49,11 +49,15 @@ class HttpConnection final : public Connection {
   void authorize(const HttpHead& head);
   void route(const HttpHead& head, std::string body);
   void get_key(const HttpHead& head);
+  void get_keys(const HttpHead& head);
   void get_range(const HttpHead& head);
   void get_changes(const HttpHead& head);  // in http_changes.cpp
   void post_commit(std::string body);
   void post_pin(const HttpHead& head);
+  void post_unpin(const HttpHead& head);
   void get_readiness();
+  // Runs `then` once the node has the query's min_version, if any, and demands that of its views.
+  void once_reached(const HttpQuery& query, std::function<void()> then);
   void read_when_ready(const HttpQuery& query, const IsEnough& is_enough, Read read);
   void read_now(const SnapshotPtr& snapshot, Read read);
 

@@ -15,8 +15,8 @@ void HttpConnection::get_primacy() {
 // A primary that may have been replaced must not answer a read as the primary.
 void HttpConnection::route_once_confirmed(const HttpHead& head, std::string body) {
   const Bytes path = head.path();
-  const bool reads =
-      path.starts_with("/v1/keys/") || path == "/v1/range" || path == "/v1/changes" || path == "/v1/pin";
+  const bool reads = path.starts_with("/v1/keys/") || path == "/v1/read" || path == "/v1/range" ||
+                     path == "/v1/changes" || path == "/v1/pin";
   if (!reads || !context().node.doubts_lead()) return route(head, std::move(body));
   context().node.confirm_lead(resume_with<void>(
       [this, head, body = std::move(body)](const std::expected<void, Error>& confirmed) mutable {

@@ -4,6 +4,7 @@
 #include <boost/beast/http/status.hpp>
 #include <charconv>
 
+#include "server/epochs.h"
 #include "server/json_text.h"
 
 namespace tidemark::server {
@@ -50,12 +51,13 @@ HttpStatus status_of(const Error& error) {
 
 }  // namespace
 
-void HttpResponse::add_version(Version version) {
+void HttpResponse::add_version(Version version, uint64_t epoch) {
   headers += fmt::format("Tidemark-Version: {}\r\n", version);
+  if (epoch != 0) headers += fmt::format("Tidemark-Epoch: {}\r\n", epoch_text(epoch));
 }
 
 void HttpResponse::add_label(const Label& label) {
-  add_version(label.version);
+  add_version(label.version, epoch_at(label, label.version));
   headers += fmt::format("Tidemark-Restore-Id: {}\r\n", label.restore_id);
 }
 
@@ -105,7 +107,7 @@ std::string percent_decode(Bytes text, bool in_query) {
   return decoded;
 }
 
-HttpQuery::HttpQuery(Bytes target, std::initializer_list<Bytes> known) {
+HttpQuery::HttpQuery(Bytes target, std::initializer_list<Bytes> known, Bytes repeated) {
   for (size_t at = target.find('?'); at != Bytes::npos;) {
     const size_t end = target.find('&', at + 1);
     const Bytes pair = target.substr(at + 1, end - at - 1);
@@ -118,15 +120,21 @@ HttpQuery::HttpQuery(Bytes target, std::initializer_list<Bytes> known) {
       fail(Code::kInvalid, "unknown parameter '{}'; this path takes {}", name, fmt::join(known, ", "));
     }
     const Bytes value = equals == Bytes::npos ? "" : pair.substr(equals + 1);
-    if (!values_.emplace(name, percent_decode(value, true)).second) {
+    if (name != repeated && values_.contains(name))
       fail(Code::kInvalid, "the parameter '{}' is given twice", name);
-    }
+    values_.emplace(name, percent_decode(value, true));
   }
 }
 
 std::optional<Bytes> HttpQuery::get(Bytes name) const {
   const auto found = values_.find(name);
   return found == values_.end() ? std::nullopt : std::optional<Bytes>(found->second);
+}
+
+std::vector<std::string> HttpQuery::all(Bytes name) const {
+  std::vector<std::string> values;
+  for (auto [each, end] = values_.equal_range(name); each != end; ++each) values.push_back(each->second);
+  return values;
 }
 
 bool HttpQuery::flag(Bytes name, bool otherwise) const {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "store/snapshot.h"
 
@@ -82,7 +83,8 @@ struct HttpResponse {
   std::string headers;  // whole lines
   std::string body;
 
-  void add_version(Version version);
+  // An epoch of 0 is left out.
+  void add_version(Version version, uint64_t epoch);
   void add_label(const Label& label);
   [[nodiscard]] std::string serialize(HttpFraming framing) const;
 };
@@ -94,14 +96,16 @@ std::string percent_decode(Bytes text, bool in_query);
 
 class HttpQuery {
  public:
-  // Throws Error(kInvalid) for a parameter that is repeated or not `known`.
-  HttpQuery(Bytes target, std::initializer_list<Bytes> known);
+  // Throws Error(kInvalid) for a parameter that is not `known`, or is given twice and is not `repeated`.
+  HttpQuery(Bytes target, std::initializer_list<Bytes> known, Bytes repeated = {});
+  // In the order given.
+  [[nodiscard]] std::vector<std::string> all(Bytes name) const;
   [[nodiscard]] std::optional<Bytes> get(Bytes name) const;
   // A parameter without a value is true.
   [[nodiscard]] bool flag(Bytes name, bool otherwise) const;
 
  private:
-  std::map<std::string, std::string, std::less<>> values_;
+  std::multimap<std::string, std::string, std::less<>> values_;
 };
 
 }  // namespace tidemark::server

@@ -25,6 +25,7 @@ constexpr Version kNoVersion = UINT64_MAX;
 struct LastRead {
   Version version = 0;  // none yet
   uint64_t restore_id = 0;
+  uint64_t epoch = 0;
 };
 
 struct Answering {

@@ -31,6 +31,8 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
       {"WAITVERSION", "version timeout_ms [epoch]", 2, 3, kAnyUser, kOther, &Self::wait_version},
       {"LASTCOMMIT", "", 0, 0, kAnyUser, kOther, &Self::last_commit},
       {"PIN", "[ttl_ms]", 0, 1, kReader, kOther, &Self::pin},
+      {"UNPIN", "version", 1, 1, kReader, kOther, &Self::unpin},
+      {"ATLEAST", "version epoch [BLOCK ms] read ...", 3, kAny, kAnyUser, kPrefix, nullptr},
       {"MULTI", "", 0, 0, kAnyUser, kSession, &Self::multi},
       {"EXEC", "", 0, 0, kAnyUser, kSession, &Self::exec},
       {"DISCARD", "", 0, 0, kAnyUser, kSession, &Self::discard},
@@ -54,7 +56,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
       {"PTTL", "key", 1, 1, kReader, kRead, &Self::plain_read},
       {"SCAN", "cursor [MATCH pattern] [COUNT n] [TYPE type]", 1, kAny, kReader, kRead, &Self::plain_read},
       {"KEYS", "pattern", 1, 1, kReader, kRead, &Self::plain_read},
-      {"LASTREAD", "", 0, 0, kAnyUser, kRead, &Self::read},
+      {"LASTREAD", "[EPOCH]", 0, 1, kAnyUser, kRead, &Self::read},
       {"WATCH", "key [key ...]", 1, kAny, kReader, kOther, &Self::watch},
       {"UNWATCH", "", 0, 0, kAnyUser, kConstant, &Self::unwatch},
 

@@ -58,6 +58,7 @@ size_t RespConnection::take_request(Bytes input) {
   parser_.release();
   deferred_claim_.set(deferred_.capacity());
   if (waits) return 0;
+  waited_for_least_ = false;
   confirmed_bytes_ -= std::min(confirmed_bytes_, size);
   return size;
 }
@@ -82,7 +83,12 @@ bool RespConnection::handle(Arguments request) {
   may_be_phpredis_scan_ = came_alone_ && !transaction_ && library_.empty() &&
                           protocol_ == resp::Protocol::kResp2 && has_form_of_phpredis_scan(request);
   try {
-    const Command& command = find_command(request);
+    const Command* outer = &find_command(request);
+    const Least least = outer->kind == Kind::kPrefix ? take_least(request) : Least();
+    const Command& command = outer->kind == Kind::kPrefix ? find_command(request) : *outer;
+    if (outer->kind == Kind::kPrefix && command.kind != Kind::kRead && command.run != &RespConnection::pin)
+      fail(Code::kInvalid, "{} must be followed by a read, and {} is none", outer->name, command.name);
+    demand(least.point);
     exec_came_last_ = command.run == &RespConnection::exec && transaction_;
     const bool queued = transaction_ && command.kind != Kind::kSession;
     const bool plain = command.run == &RespConnection::plain_read;
@@ -92,8 +98,9 @@ bool RespConnection::handle(Arguments request) {
             ? transaction_ &&
                   (transaction_->waits_for_commits() || !is_little(transaction_->likely_reply_bytes()))
             : !queued && (command.kind == Kind::kRead || command.kind == Kind::kOther) &&
-                  !(plain && reads_in_line(request));
-    if (looks_at_node && (wait_for_commits() || wait_for_confirmation(command))) return false;
+                  !(plain && least.point.none() && reads_in_line(request));
+    if (looks_at_node && (wait_for_commits() || wait_for_confirmation(command) || wait_for(least)))
+      return false;
     if (queued) transaction_->expect_in_reply(bytes_piled_up_by(command, request));
     if (!queued && command.kind == Kind::kWrite && !is_little(bytes_piled_up_by(command, request)) &&
         wait_for_commits())
@@ -131,6 +138,16 @@ bool RespConnection::wait_for_confirmation(const Command& command) {
   if (*confirmation_) return false;
   if (exec) transaction_.reset();
   throw Error(confirmation_->error());
+}
+
+// The view that it then takes says what is wrong, if the wait has failed.
+bool RespConnection::wait_for(const Least& least) {
+  if (least.point.none()) return false;
+  view_.reset();
+  const SnapshotPtr current = view_if_any(context().node.replica());
+  if (waited_for_least_ || (current && current->version() >= least.point.version)) return false;
+  wait_for_version(least.point, least.patience, [this](const auto& /*result*/) { waited_for_least_ = true; });
+  return true;
 }
 
 void RespConnection::reply_with_error(const Error& error) {
@@ -306,6 +323,7 @@ void RespConnection::note_read(LastRead read) {
 
 void RespConnection::read(Arguments request) {
   const SnapshotPtr pinned = pinned_for(context().node, request);
+  if (pinned) require_reached(pinned->label(), least());
   read_at(pinned ? pinned : view(), request);
 }
 
@@ -332,6 +350,11 @@ void RespConnection::read_at(const SnapshotPtr& snapshot, Arguments request) {
 
 void RespConnection::pin(Arguments request) { put_label(out(), current_view(pin_ttl(request))->label()); }
 
+void RespConnection::unpin(Arguments request) {
+  const Version version = require_number(request[1], "the version");
+  resp::put_integer(out(), context().node.replica().unpin(version, user()->name) ? 1 : 0);
+}
+
 void RespConnection::wait_version(Arguments request) {
   const Version version = require_number(request[1], "the version");
   const uint64_t epoch = request.size() > 3 ? require_epoch(request[3]) : 0;
@@ -341,10 +364,7 @@ void RespConnection::wait_version(Arguments request) {
 
 void RespConnection::last_commit(Arguments /*request*/) {
   const uint64_t epoch = epoch_at(context().node.replica().view()->label(), last_commit_);
-  if (epoch == 0 || !last_write_submitted_) return resp::put_nil(out(), protocol_);
-  resp::put_array(out(), 2);
-  resp::put_integer(out(), last_commit_);
-  resp::put_bulk(out(), epoch_text(epoch));
+  put_point(out(), {last_write_submitted_ ? epoch : 0, last_commit_}, protocol_);
 }
 
 void RespConnection::multi(Arguments /*request*/) {
@@ -372,7 +392,7 @@ void RespConnection::add_to_transaction(const Command& command, Arguments reques
     if (refuses_queued_writes_) throw not_the_primary();
     transaction_->queue_write(request);
   } else if (command.kind == Command::Kind::kRead) {
-    transaction_->queue_read(request);
+    transaction_->queue_read(request, least());
   } else if (command.kind == Command::Kind::kConstant) {
     const size_t reply_start = out().size();
     (this->*command.run)(request);

@@ -28,6 +28,7 @@ class RespConnection final : public Connection {
       kRead,
       kConstant,  // its reply depends on nothing else
       kSession,   // runs at once, in a transaction too
+      kPrefix,    // a read follows it
       kOther,
     };
     enum class Needs : uint8_t { kAnyone, kAnyUser, kReader, kWriter, kOperator /* and it is logged */ };
@@ -73,6 +74,8 @@ class RespConnection final : public Connection {
   // On a connection that was told that this is a group's primary, a majority must say so again for each read.
   // Returns whether the request must wait for that. Throws if it did not.
   bool wait_for_confirmation(const Command& command);
+  // Returns whether the request must wait for the node to get there.
+  bool wait_for(const Least& least);
   // Throws unless the user may send it.
   const Command& find_command(Arguments request);
   void log_operators_request(const Command& command, Arguments request);
@@ -122,6 +125,7 @@ class RespConnection final : public Connection {
   void plain_read(Arguments request);
   void changes(Arguments request);
   void pin(Arguments request);
+  void unpin(Arguments request);
   void wait_version(Arguments request);
   void last_commit(Arguments request);
   void multi(Arguments request);
@@ -176,7 +180,8 @@ class RespConnection final : public Connection {
   bool awaits_role_check_ = false;  // see info()
   bool told_of_lead_ = false;
   bool on_primary_ = false;
-  bool came_alone_ = false;  // no other request had arrived behind the present one
+  bool waited_for_least_ = false;  // of the present request
+  bool came_alone_ = false;        // no other request had arrived behind the present one
   bool multi_came_alone_ = false;
   bool refuses_queued_writes_ = false;
   bool exec_came_last_ = false;

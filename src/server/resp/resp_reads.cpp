@@ -1,5 +1,6 @@
 #include "server/resp/resp_reads.h"
 
+#include "server/epochs.h"
 #include "server/numbers.h"
 #include "server/resp/resp_changes.h"
 #include "server/resp/resp_scan.h"
@@ -60,7 +61,10 @@ void answer_version(const Answering& to, Arguments /*words*/) {
   resp::put_integer(to.out, to.from.label().commit_time_ms);
 }
 
-void answer_last_read(const Answering& to, Arguments /*words*/) {
+void answer_last_read(const Answering& to, Arguments words) {
+  if (!words.empty() && !is_word(words[0], "EPOCH")) throw RequestError::syntax();
+  if (!words.empty())
+    return put_point(to.out, {to.last_read.epoch, to.last_read.version}, to.session.protocol);
   if (to.last_read.version == 0) return resp::put_nil_array(to.out, to.session.protocol);
   to.put_head(2, to.last_read);
 }
@@ -190,7 +194,26 @@ void answer_read(const Answering& to, Arguments request) {
   if (is_word(request[0], "AT")) request = request.subspan(2);
   const Read& read = find_read(request[0]);
   read.answer(to, request.subspan(1));
-  if (read.reach != Reach::kNothing) to.last_read = to.source();
+  if (read.reach == Reach::kNothing) return;
+  to.last_read = to.source();
+  to.last_read.epoch = epoch_at(to.from.label(), to.last_read.version);
+}
+
+Least take_least(Arguments& request) {
+  Least least{{require_epoch(request[2]), require_number(request[1], "the version", 1)}};
+  request = request.subspan(3);
+  if (request.size() > 2 && is_word(request[0], "BLOCK")) {
+    least.patience = require_milliseconds(request[1], "BLOCK");
+    request = request.subspan(2);
+  }
+  return least;
+}
+
+void put_point(std::string& out, Point point, resp::Protocol protocol) {
+  if (point.epoch == 0) return resp::put_nil(out, protocol);
+  resp::put_array(out, 2);
+  resp::put_integer(out, point.version);
+  resp::put_bulk(out, epoch_text(point.epoch));
 }
 
 void put_label(std::string& out, const Label& label) {

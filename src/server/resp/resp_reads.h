@@ -24,6 +24,17 @@ Duration pin_ttl(Arguments request);
 // Appends the reply. If it throws, part of a reply may have been appended.
 void answer_read(const Answering& to, Arguments request);
 
+struct Least {
+  Point point;
+  std::chrono::milliseconds patience = kDefaultChangesWait;
+};
+
+// Of an ATLEAST request, which it shortens to the read.
+Least take_least(Arguments& request);
+
+// The reply of LASTCOMMIT and LASTREAD EPOCH. It is nil without an epoch.
+void put_point(std::string& out, Point point, resp::Protocol protocol);
+
 // The reply of VERSION, WAITVERSION and PIN.
 void put_label(std::string& out, const Label& label);
 

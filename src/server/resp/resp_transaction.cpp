@@ -1,5 +1,6 @@
 #include "server/resp/resp_transaction.h"
 
+#include "server/epochs.h"
 #include "store/decision.h"
 
 namespace tidemark::server {
@@ -50,20 +51,20 @@ void Transaction::queue_write(Arguments request) {
   check_from(first);
 }
 
-void Transaction::queue_read(Arguments request) {
+void Transaction::queue_read(Arguments request, Point least) {
   if (dropped()) return;
   const size_t first = commit_.encoded().size();
   reach_ = std::max(reach_, plan_read(commit_, request, *session_->user));
   asks_for_earlier_read_ |= reach_ == Reach::kNothing && is_word(request[0], "LASTREAD");
   gives_values_ = true;
-  queue_request(request, false);
+  queue_request(request, false, least);
   check_from(first);
 }
 
-void Transaction::queue_request(Arguments request, bool writes) {
+void Transaction::queue_request(Arguments request, bool writes, Point least) {
   reads_ = true;
   make_room(OwnedArguments::memory_for(request));
-  queued_.emplace_back(Request{OwnedArguments(request), writes});
+  queued_.emplace_back(Request{OwnedArguments(request), writes, least});
 }
 
 void Transaction::queue_reply(std::string reply) {
@@ -173,6 +174,7 @@ void Transaction::answer(Node& node, const Snapshot& view, Reader& reader, std::
     if (const auto* request = std::get_if<Request>(&queued)) {
       const SnapshotPtr pinned = pinned_for(node, request->words.get());
       const Answering to{pinned ? *pinned : view, reader, *session_, last_read_, out};
+      require_reached(to.from.label(), request->least);
       or_request_error(out, [&] { answer_read(to, request->words.get()); });
     } else {
       out += std::get<std::string>(queued);
@@ -204,6 +206,7 @@ std::optional<Error> Transaction::run(Decision& decision) {
       if (auto conflict = run(*write, decision)) return conflict;
     } else if (const auto* request = std::get_if<Request>(&queued)) {
       const Arguments words = request->words.get();
+      require_reached(decision.label(), request->least);
       or_request_error(
           reply_, [&] { request->writes ? compute_write(decision, to, words) : answer_read(to, words); });
     } else {

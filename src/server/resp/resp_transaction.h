@@ -36,7 +36,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
 
   // If one of these throws, call starve() or spoil().
   void queue_write(Arguments request);
-  void queue_read(Arguments request);
+  void queue_read(Arguments request, Point least = {});
   // For a request whose reply is known already, such as PING.
   void queue_reply(std::string reply);
   // Drops what is queued and what comes later, so that EXEC does nothing.
@@ -93,6 +93,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   struct Request {
     OwnedArguments words;
     bool writes;
+    Point least;
   };
   using Queued = std::variant<Write, Request, std::string>;
 
@@ -100,7 +101,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   [[nodiscard]] bool dropped() const { return spoiled_ || starved_; }
   // For one more step, and what it owns.
   void make_room(size_t bytes);
-  void queue_request(Arguments request, bool writes);
+  void queue_request(Arguments request, bool writes, Point least = {});
   // Of the operations from that byte on, and of the whole.
   void check_from(size_t first) const;
   [[nodiscard]] bool is_procedure() const { return watches_ || (is_commit() && reads_); }
