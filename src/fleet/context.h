@@ -62,6 +62,16 @@ struct FleetContext {
     });
   }
 
+  // As Replica::hold, for a transfer. `let_go` runs on the loop, and only while the result is kept.
+  [[nodiscard]] std::shared_ptr<void> hold(Version version, std::function<void()> let_go) const {
+    const auto held = std::make_shared<std::shared_ptr<void>>();
+    const auto if_held = [weak = std::weak_ptr(held), let_go = std::move(let_go)] {
+      if (!weak.expired()) let_go();
+    };
+    *held = replica.hold(version, [this, if_held] { loop.post(if_held); }, true);
+    return held;
+  }
+
   // Runs `task` on the loop now and after each `interval`, until the loop stops.
   void repeat(Duration interval, std::function<void()> task, Duration delay = {}) const {
     loop.post_after(delay, [this, interval, task = std::move(task)]() mutable {

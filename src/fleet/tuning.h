@@ -49,10 +49,10 @@ struct FleetTuning {
   Duration inbox_sync = Millis(2000);     // what a power loss may cost of that file
   Duration encode_lead = Millis(200);     // the next body begins this long before the link would fall idle
   uint64_t spool_budget_bytes = 0;        // 0: the size of the tree, and at least 64 MiB
-  uint64_t spool_memory_bytes = uint64_t{128} << 20;  // for chunks that are being made, or find no room
-  Duration spool_linger = Millis(15'000);             // for followers that may yet share it
-  Duration spool_keep = Millis(600'000);              // for a follower that was cut off part way
-  unsigned max_encoders = 4;  // long bodies that links are waiting for, and as many short ones
+  uint64_t memory_bytes = 0;              // for all that a source keeps to send; 0: by its role and its cache
+  Duration spool_linger = Millis(15'000);  // for followers that may yet share it
+  Duration spool_keep = Millis(600'000);   // for a follower that was cut off part way
+  unsigned max_encoders = 4;               // long bodies that links are waiting for, and as many short ones
 
   CostModel costs;
 

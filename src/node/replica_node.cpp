@@ -15,8 +15,18 @@ namespace {
 constexpr unsigned kMostPrimaryWorkers = 8;
 constexpr unsigned kMostFollowerWorkers = 2;
 
-FleetTuning fleet_tuning(const NodeOptions& options, unsigned most_workers) {
+// Half of what the manual asks for beside a primary's cache. A relay shares far less with its own updates.
+uint64_t memory_for_transfers(uint64_t cache_bytes, bool is_primary) {
+  constexpr uint64_t kMiB = 1 << 20;
+  return is_primary ? std::max(256 * kMiB, cache_bytes / 8)
+                    : std::clamp(cache_bytes / 2, 48 * kMiB, 160 * kMiB);
+}
+
+FleetTuning fleet_tuning(const NodeOptions& options, bool is_primary) {
   FleetTuning tuning = options.fleet;
+  const unsigned most_workers = is_primary ? kMostPrimaryWorkers : kMostFollowerWorkers;
+  if (tuning.memory_bytes == 0)
+    tuning.memory_bytes = memory_for_transfers(options.store.cache_bytes, is_primary);
   if (tuning.workers == 0) tuning.workers = std::clamp(usable_cores() / 2, 1U, most_workers);
   if (tuning.backlog_bytes == 0) tuning.backlog_bytes = options.store.cache_bytes / 8;
   return tuning;
@@ -36,7 +46,7 @@ ReplicaOptions replica_options(const NodeOptions& options) {
 ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network& network,
                          const NodeOptions& options, std::shared_ptr<Replica> replica, uint64_t id)
     : replica_(std::move(replica)),
-      tuning_(fleet_tuning(options, id == 0 ? kMostPrimaryWorkers : kMostFollowerWorkers)),
+      tuning_(fleet_tuning(options, id == 0)),
       loop_(scheduler.make_executor("fleet", 1)),
       steps_(scheduler.make_executor("fleet-steps", 1)),
       workers_(scheduler.make_executor("fleet-work", tuning_.workers)),

@@ -194,7 +194,7 @@ TEST_F(Spooling, APinAndABackupGiveWayToCommitsAndSaySo) {
 TEST_F(Spooling, ACrowdThatResumesKeepsWithinOneLimitAndLetsADepotPass) {
   constexpr uint64_t kBudget = 100'000;
   constexpr uint64_t kMemory = 256 << 10;
-  first.options.fleet.spool_memory_bytes = kMemory;
+  first.options.fleet.memory_bytes = 2 * kMemory;
   begin_with(kBudget);
   const Duration alone = time_to_load();
   for (int i = 0; i < 40; ++i) {
@@ -220,7 +220,7 @@ TEST_F(Spooling, ACrowdThatResumesKeepsWithinOneLimitAndLetsADepotPass) {
 TEST_F(Spooling, ADepotThatResumesPassesSlowLinksThatResume) {
   constexpr uint64_t kBudget = 20'000;
   constexpr uint64_t kMemory = 128 << 10;
-  first.options.fleet.spool_memory_bytes = kMemory;
+  first.options.fleet.memory_bytes = 2 * kMemory;
   begin_with(kBudget);
   const Duration alone = time_to_load();
   for (int i = 0; i < 24; ++i) start_ship({.bytes_per_second = 1500});

@@ -6,6 +6,7 @@
 
 #include "fleet/frames.h"
 #include "fleet/plan/sharing.h"
+#include "transfer/delta_size.h"
 
 namespace tidemark {
 
@@ -26,6 +27,14 @@ struct Backlog {
   uint64_t bytes = 0;
   uint64_t pages = 0;
   bool bridged = false;  // stored bodies lead over gaps in it, and count by their bytes alone
+};
+
+// The two ways from a version to the head, as a survey has found them.
+struct Weights {
+  Version from = 0;
+  Version to = 0;
+  Backlog steps;
+  std::optional<DeltaSize> delta;  // nothing if the tree cannot be read
 };
 
 // What a body's chunks lead to, and from where. Wherever one id is found, it has the same chunks.

@@ -4,7 +4,6 @@
 
 #include "fleet/plan/catalog.h"
 #include "fleet/plan/link_speed.h"
-#include "transfer/delta_size.h"
 
 namespace tidemark {
 
@@ -35,14 +34,6 @@ struct Opening {
   std::optional<Rest> rest;
   bool fresh = false;      // as in Ask
   Duration cut_off_for{};  // for how much of its time this source has had no way to newer versions
-};
-
-// The two ways from a version to the head, as a survey has found them.
-struct Weights {
-  Version from = 0;
-  Version to = 0;
-  Backlog steps;
-  std::optional<DeltaSize> delta;  // nothing if the tree cannot be read
 };
 
 // What a follower has said of its large values, for its next body.

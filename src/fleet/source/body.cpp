@@ -13,7 +13,8 @@ Body::Body(const FleetContext& context, SpoolSpace& space, Transfer transfer)
       started_(context.now()),
       file_(std::make_shared<SpoolFile>(
           context.environment.disk,
-          space.directory / fmt::format("{:016x}", context.environment.random.next()), space.unreturned)),
+          space.directory / fmt::format("{:016x}", context.environment.random.next()),
+          space.budget.unreturned)),
       added_(transfer_.first_chunk),
       ready_(transfer_.first_chunk),
       ready_bytes_(transfer_.bytes_before),
@@ -26,13 +27,11 @@ void Body::add(const ChunkInfo& info, size_t most_bytes, std::move_only_function
   ends_ = info.last;
   open_ = !info.last;
   // A short body never touches the disk.
+  const CacheBudget& budget = space_.budget;
   const bool early = added_ - transfer_.first_chunk < 2 &&
-                     space_.memory_bytes + space_.expected_bytes + most_bytes < context_.tuning.ring_bytes;
-  const bool spent = space_.spent();
-  const bool to_file =
-      !early && (!spent || space_.disk_bytes() + space_.expected_bytes + most_bytes <= space_.most_on_disk);
-  space_.expected_bytes += most_bytes;
-  if (to_file) space_.expected_file_bytes += most_bytes;
+                     budget.chunks.bytes() + budget.packing.bytes() + most_bytes < context_.tuning.ring_bytes;
+  const bool spent = budget.spent();
+  const bool to_file = !early && (!spent || budget.files_take(most_bytes));
   packing_bytes_ += most_bytes;
   if (!info.last) space_.last_chunk_bytes = most_bytes;
   context_.offload(
@@ -47,10 +46,12 @@ void Body::add(const ChunkInfo& info, size_t most_bytes, std::move_only_function
         }
         return part;
       },
-      [weak = weak_from_this(), &space = space_, most_bytes, chunk = added_++, early, spent,
-       to_file](std::expected<Part, Error> part) {
-        space.expected_bytes -= most_bytes;
-        if (to_file) space.expected_file_bytes -= most_bytes;
+      [weak = weak_from_this(), most_bytes, chunk = added_++, early, spent, to_file,
+       packing = std::make_unique<Charge>(budget.packing, most_bytes),
+       for_file = std::make_unique<Charge>(budget.packing_for_files, to_file ? most_bytes : 0)](
+          std::expected<Part, Error> part) {
+        packing->set(0);
+        for_file->set(0);
         const auto body = weak.lock();
         if (body) body->packing_bytes_ -= most_bytes;
         if (!body || !body->file_) return;
@@ -67,10 +68,7 @@ void Body::store(uint64_t chunk, Part part, bool passing) {
   while (auto next = unordered_.extract(ready_)) {
     Part& stored = parts_.insert(parts_.end(), std::move(next))->second;
     stored.bytes_before = std::exchange(ready_bytes_, ready_bytes_ + stored.size);
-    stored_bytes_ += stored.size;
-    space_.bytes += stored.size;
-    if (stored.memory) space_.memory_bytes += stored.size;
-    if (stored.memory) memory_bytes_ += stored.size;
+    (stored.memory ? in_memory_ : in_file_).add(stored.size);
     ready_permille_ = stored.permille;
     complete_ = stored.last;
     ++ready_;
@@ -215,8 +213,8 @@ void Body::evict() {
 }
 
 void Body::shrink(uint64_t bytes) {
-  const uint64_t goal = stored_bytes_ - std::min(stored_bytes_, bytes);
-  for (auto after = parts_.end(); after != parts_.begin() && stored_bytes_ > goal;) {
+  const uint64_t goal = stored_bytes() - std::min(stored_bytes(), bytes);
+  for (auto after = parts_.end(); after != parts_.begin() && stored_bytes() > goal;) {
     const auto part = std::prev(after);
     const auto sending = [&](const BookmarkPtr& bookmark) {
       return !bookmark->left && near(*bookmark, part->first);
@@ -232,12 +230,8 @@ void Body::shrink(uint64_t bytes) {
 
 void Body::drop(Parts::iterator part) {
   const Part& dropped = part->second;
-  stored_bytes_ -= dropped.size;
-  space_.bytes -= dropped.size;
-  if (dropped.memory) {
-    space_.memory_bytes -= dropped.size;
-    memory_bytes_ -= dropped.size;
-  } else if (file_) {
+  (dropped.memory ? in_memory_ : in_file_).remove(dropped.size);
+  if (!dropped.memory && file_) {
     context_.workers.post(
         [file = file_, offset = dropped.offset, size = dropped.size] { file->discard(offset, size); });
   }

@@ -14,7 +14,7 @@
 
 #include "fleet/context.h"
 #include "fleet/plan/catalog.h"
-#include "fleet/source/spool_file.h"
+#include "fleet/source/cache_budget.h"
 #include "transfer/chunk.h"
 
 namespace tidemark {
@@ -22,25 +22,14 @@ namespace tidemark {
 // What all of a node's bodies share.
 struct SpoolSpace {
   Path directory;
-  uint64_t budget = 0;
-  uint64_t most_on_disk = 0;  // if over the budget, the rest is only for chunks that links are waiting for
-  uint64_t bytes = 0;
-  uint64_t memory_bytes = 0;         // the part of `bytes` that is in no file
-  uint64_t expected_bytes = 0;       // at most, of the chunks that are being packed
-  uint64_t expected_file_bytes = 0;  // the part of those that goes to files
-  uint64_t last_chunk_bytes = 0;     // before packing; the next may hold as large a value
-  uint64_t reserved = 0;             // of the budget, for chunks that links are waiting for
-  Version outworn = 0;               // the latest target that kept too many old pages
-  SpoolFile::Unreturned unreturned = std::make_shared<std::atomic<uint64_t>>(0);  // beside `bytes`
+  CacheBudget& budget;
+  uint64_t last_chunk_bytes = 0;  // before packing; the next may hold as large a value
+  uint64_t reserved = 0;          // of the budget, for chunks that links are waiting for
+  Version outworn = 0;            // the latest target that kept too many old pages
   // Called when a body has another chunk, or will have no more.
   std::function<void()> changed;
   // Called when a reader has moved on.
   std::function<void()> consumed;
-
-  [[nodiscard]] bool spent(uint64_t more = 0) const {
-    return bytes + *unreturned + expected_bytes + more >= budget;
-  }
-  [[nodiscard]] uint64_t disk_bytes() const { return bytes - memory_bytes + *unreturned; }
 };
 
 class Body : public std::enable_shared_from_this<Body> {
@@ -97,11 +86,11 @@ class Body : public std::enable_shared_from_this<Body> {
   // The chunks before this one are needed soon by a reader that is connected.
   [[nodiscard]] uint64_t wanted() const;
   [[nodiscard]] uint64_t packing_bytes() const { return packing_bytes_; }
-  [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
+  [[nodiscard]] uint64_t memory_bytes() const { return in_memory_.bytes(); }
   [[nodiscard]] bool hungry() const { return open_ && added_ < wanted(); }
   // Whether a connected reader's very next chunk has yet to be begun.
   [[nodiscard]] bool starved() const;
-  [[nodiscard]] bool has_room() const { return !space_.spent(space_.reserved) && !disk_full_; }
+  [[nodiscard]] bool has_room() const { return !space_.budget.spent(space_.reserved) && !disk_full_; }
   // Whether the slowest packing saves every reader time.
   [[nodiscard]] bool narrow() const;
   // Whether a link has been idle for want of chunks since the last call.
@@ -138,7 +127,7 @@ class Body : public std::enable_shared_from_this<Body> {
   void evict();
   // Drops up to that many bytes from the end, but nothing that a connected reader is about to send.
   void shrink(uint64_t bytes);
-  [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
+  [[nodiscard]] uint64_t stored_bytes() const { return in_memory_.bytes() + in_file_.bytes(); }
   // What it has dropped and its file still takes, on a file system without holes. Only lose() frees that.
   [[nodiscard]] uint64_t unreturned_bytes() const { return file_ ? file_->unreturned_bytes() : 0; }
   void lose(std::string_view why);
@@ -167,8 +156,8 @@ class Body : public std::enable_shared_from_this<Body> {
   uint64_t ready_;
   uint64_t ready_bytes_;
   uint32_t ready_permille_ = 0;
-  uint64_t stored_bytes_ = 0;
-  uint64_t memory_bytes_ = 0;  // the part of those that is in no file
+  Charge in_memory_{space_.budget.chunks};
+  Charge in_file_{space_.budget.chunk_files};
   uint64_t packing_bytes_ = 0;
   bool open_ = true;
   bool let_go_ = false;

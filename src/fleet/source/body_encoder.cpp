@@ -29,14 +29,8 @@ BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body
       target_(std::move(target)),
       walked_(std::move(walked)),
       encoder_(std::make_shared<Encoder>(target_->tree(), body_->floors(), limits)),
-      for_a_far_slice_(body_->target().slice && limits.first_bytes <= limits.bytes / 4) {
-  auto let_go = [&loop = context.loop, weak = std::weak_ptr(body_)] {
-    loop.post([weak] {
-      if (const auto held = weak.lock()) held->let_go();
-    });
-  };
-  hold_ = context.replica.hold(target_->position().version(), std::move(let_go), true);
-}
+      for_a_far_slice_(body_->target().slice && limits.first_bytes <= limits.bytes / 4),
+      hold_(context.hold(target_->position().version(), [this] { body_->let_go(); })) {}
 
 void BodyEncoder::rest() {
   if (!walking_ && !std::exchange(rested_, true)) encoder_->rest();

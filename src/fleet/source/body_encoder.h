@@ -36,7 +36,7 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
   const std::shared_ptr<Encoder> encoder_;
   const bool for_a_far_slice_;
   const PageSource* pages_ = target_->tree().pages.get();  // that the encoder reads
-  std::shared_ptr<void> hold_;
+  const std::shared_ptr<void> hold_;
   bool walking_ = false;
   bool rested_ = true;
 };

@@ -39,9 +39,9 @@ void BodyTarget::begin_measuring() {
       });
 }
 
-std::weak_ptr<const uint64_t> BodyTarget::begin_spill(const Path& directory) {
+void BodyTarget::begin_spill(const Path& directory, const Account& account) {
   busy_ = true;
-  file_ = std::make_shared<const uint64_t>(likely_size());
+  file_ = std::make_shared<const Charge>(account, likely_size());
   context_.offload(
       context_.workers,
       [&context = context_, &disk = context_.environment.disk, snapshot = snapshot_, size = file_,
@@ -49,7 +49,7 @@ std::weak_ptr<const uint64_t> BodyTarget::begin_spill(const Path& directory) {
         disk.make_directory(path.parent_path());
         auto file = disk.open(path, Open::kCreate);
         disk.remove(path);
-        return spill(*snapshot, std::move(file), *size,
+        return spill(*snapshot, std::move(file), size->bytes(),
                      std::bind_front(has_time_to_sync, std::cref(context), context.now()));
       },
       [weak = weak_from_this()](std::expected<SpilledTree, Error> spilled) {
@@ -65,7 +65,6 @@ std::weak_ptr<const uint64_t> BodyTarget::begin_spill(const Path& directory) {
         self->snapshot_.reset();
         self->tree_ = std::move(spilled->tree);
       });
-  return file_;
 }
 
 }  // namespace tidemark

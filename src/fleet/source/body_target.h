@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fleet/context.h"
+#include "fleet/source/charge.h"
 #include "transfer/target_tree.h"
 
 namespace tidemark {
@@ -21,11 +22,10 @@ class BodyTarget : public std::enable_shared_from_this<BodyTarget> {
   [[nodiscard]] std::optional<uint64_t> size() const { return size_; }
   // A guess at that, for until then.
   [[nodiscard]] uint64_t likely_size() const { return size_.value_or(unsaved_bytes_); }
-  [[nodiscard]] uint64_t spilled_bytes() const { return file_ ? *file_ : 0; }
+  [[nodiscard]] uint64_t spilled_bytes() const { return file_ ? file_->bytes() : 0; }
   void begin_measuring();
   // Moves the pages that it keeps in memory to a file without a name in that directory. Needs size().
-  // Returns that size, for as long as the file takes the disk.
-  std::weak_ptr<const uint64_t> begin_spill(const Path& directory);
+  void begin_spill(const Path& directory, const Account& account);
 
  private:
   const FleetContext& context_;
@@ -36,7 +36,7 @@ class BodyTarget : public std::enable_shared_from_this<BodyTarget> {
   const uint64_t unsaved_bytes_;  // of the store, when it began
   bool busy_ = false;
   std::optional<uint64_t> size_;
-  std::shared_ptr<const uint64_t> file_;
+  std::shared_ptr<const Charge> file_;
 };
 
 }  // namespace tidemark

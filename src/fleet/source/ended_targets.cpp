@@ -9,8 +9,6 @@
 namespace tidemark {
 namespace {
 
-// All edits may take this many times as much memory as those of one target.
-constexpr size_t kFullTargets = 2;
 constexpr size_t kMostTargets = 64;
 
 // The edits only save bytes on a link, so they must not keep the old versions' memory from coming back.
@@ -20,8 +18,6 @@ bool lacks_memory(const FleetContext& context) {
 }
 
 }  // namespace
-
-size_t EndedTargets::most_bytes_each() const { return context_.tuning.spool_memory_bytes / 8; }
 
 void EndedTargets::add(const BodyTarget& target) {
   add(target, context_.now() + context_.tuning.spool_linger);
@@ -44,11 +40,12 @@ void EndedTargets::note_edits(const BodyTarget& from, const Sealed& to, Instant 
   const Version version = from.position().version();
   const bool leads_on = to.position.version() > version && to.position.includes(from.position().point());
   if (!leads_on || lacks_memory(context_) || !make_room()) return;
-  Ended& ended = ended_[version] = {
-      .next = to.position, .held = std::make_shared<BodyTarget>(context_, to), .until = until};
-  ended.hold = context_.replica.hold(
-      ended.next.version(),
-      [this, version, &loop = context_.loop] { loop.post([this, version] { let_go(version); }); }, true);
+  Ended& ended = ended_[version] = {.next = to.position,
+                                    .held = std::make_shared<BodyTarget>(context_, to),
+                                    .memory = std::make_unique<Charge>(budget_.edits, most_bytes_each()),
+                                    .until = until};
+  ended.hold =
+      context_.hold(ended.next.version(), [this, &ended] { add(*std::shared_ptr(ended.held), ended.until); });
   charge(version);
   context_.offload(
       context_.workers,
@@ -64,6 +61,7 @@ void EndedTargets::note_edits(const BodyTarget& from, const Sealed& to, Instant 
         done.busy = false;
         done.charge.reset();
         done.edits = edits.value_or(nullptr);
+        done.memory->set(edits ? done.edits->bytes() : 0);
         if (edits)
           spdlog::debug("noted {} bytes of edits from version {} to {} in {} ms", done.edits->bytes(),
                         version, done.next.version(), to_millis(context_.now() - began));
@@ -73,26 +71,14 @@ void EndedTargets::note_edits(const BodyTarget& from, const Sealed& to, Instant 
 
 // Otherwise its pages would seem to be nobody's, and a later pin would be ended to make up for them.
 void EndedTargets::charge(Version ended) {
-  const auto found = ended_.find(ended);
-  if (found == ended_.end() || !found->second.busy) return;
-  found->second.charge = context_.replica.hold(
-      ended, [this, ended, &loop = context_.loop] { loop.post([this, ended] { charge(ended); }); }, true);
-}
-
-void EndedTargets::let_go(Version ended) {
-  const auto found = ended_.find(ended);
-  if (found == ended_.end() || !found->second.held) return;
-  const std::shared_ptr<BodyTarget> target = found->second.held;
-  add(*target, found->second.until);
+  ended_.at(ended).charge = context_.hold(ended, [this, ended] { charge(ended); });
 }
 
 // Those that an encoder is using take their memory in any case.
 bool EndedTargets::make_room() {
   const auto has_room = [&] {
-    size_t bytes = most_bytes_each();
-    for (const Ended& each : ended_ | std::views::values)
-      bytes += each.busy ? most_bytes_each() : each.edits ? each.edits->bytes() : 0;
-    return bytes <= kFullTargets * most_bytes_each() && ended_.size() < kMostTargets;
+    return budget_.edits.bytes() + most_bytes_each() <= budget_.memory_for_edits() &&
+           ended_.size() < kMostTargets;
   };
   for (auto each = ended_.begin(); each != ended_.end() && !has_room();)
     each = each->second.busy || each->second.edits.use_count() > 1 ? std::next(each) : ended_.erase(each);

@@ -9,6 +9,7 @@
 
 #include "fleet/plan/sharing.h"
 #include "fleet/source/body_target.h"
+#include "fleet/source/cache_budget.h"
 #include "transfer/value_edits.h"
 
 namespace tidemark {
@@ -16,8 +17,8 @@ namespace tidemark {
 class EndedTargets {
  public:
   // `changed` is called when a follower that waits may go on.
-  EndedTargets(const FleetContext& context, std::function<void()> changed)
-      : context_(context), changed_(std::move(changed)) {}
+  EndedTargets(const FleetContext& context, const CacheBudget& budget, std::function<void()> changed)
+      : context_(context), budget_(budget), changed_(std::move(changed)) {}
 
   // It keeps the target while it notes the edits: for some seconds at most, and never while a change lacks
   // room.
@@ -43,6 +44,7 @@ class EndedTargets {
     std::shared_ptr<BodyTarget> held;  // that version, until it has to go too
     std::shared_ptr<void> hold;
     std::shared_ptr<const ValueEdits> edits;
+    std::unique_ptr<Charge> memory;
     bool busy = true;
     std::shared_ptr<void> charge;  // a hold on the ended version meanwhile
     Instant until;
@@ -56,15 +58,15 @@ class EndedTargets {
   void add(const BodyTarget& target, Instant until);
   void note_edits(const BodyTarget& from, const Sealed& to, Instant until);
   void charge(Version ended);
-  void let_go(Version ended);
   bool make_room();
-  [[nodiscard]] size_t most_bytes_each() const;
+  [[nodiscard]] size_t most_bytes_each() const { return budget_.memory_for_edits() / 2; }
   // Null unless the edits since its part lead to a version that is still held.
   [[nodiscard]] const Ended* last_for(const Need& need) const;
   // The latest held version on that way at which the need's body can end, or null.
   [[nodiscard]] const Ended* end_for(const Need& need) const;
 
   const FleetContext& context_;
+  const CacheBudget& budget_;
   const std::function<void()> changed_;
   std::map<Version, Ended> ended_;
 };

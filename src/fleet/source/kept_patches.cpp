@@ -2,13 +2,11 @@
 
 #include <ranges>
 
-#include "fleet/source/step_room.h"
-
 namespace tidemark {
 
 void KeptPatches::add(Version base, Version target, Message frame) {
   erase(base);
-  bytes_ += frame->size();
+  memory_.add(frame->size());
   arrivals_[next_serial_] = base;
   entries_[base] = {target, std::move(frame), context_.now(), next_serial_++};
   trim();
@@ -17,19 +15,16 @@ void KeptPatches::add(Version base, Version target, Message frame) {
 void KeptPatches::erase(Version base) {
   const auto erased = entries_.extract(base);
   if (!erased) return;
-  bytes_ -= erased.mapped().frame->size();
+  memory_.remove(erased.mapped().frame->size());
   arrivals_.erase(erased.mapped().serial);
 }
 
 void KeptPatches::trim() {
   const FleetTuning& tuning = context_.tuning;
   const Version needed = needed_from().value_or(kVersionLimit);
-  uint64_t most = std::max(tuning.ring_bytes, tuning.backlog_bytes / 2);
-  // A relay has less memory beside its cache than the primary has.
-  if (context_.id != 0) most = std::min(most, 3 * StepRoom::memory_budget(tuning) / 2);
   for (; !entries_.empty(); erase(entries_.begin()->first)) {
     const auto& [base, entry] = *entries_.begin();
-    if (bytes_ > most) {
+    if (memory_.bytes() > budget_.memory_for_patches()) {
       lost_before_ = base + 1;
     } else if (base >= needed || context_.now() - entry.added <= tuning.ring_keep) {
       return;
@@ -40,7 +35,8 @@ void KeptPatches::trim() {
 void KeptPatches::clear() {
   entries_.clear();
   arrivals_.clear();
-  bytes_ = lost_before_ = 0;
+  memory_.set(0);
+  lost_before_ = 0;
 }
 
 void KeptPatches::need(const void* feed, std::optional<Version> from) {

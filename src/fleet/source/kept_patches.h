@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "fleet/context.h"
+#include "fleet/source/cache_budget.h"
 
 namespace tidemark {
 
@@ -17,7 +17,7 @@ class KeptPatches {
     uint64_t serial = 0;
   };
 
-  explicit KeptPatches(const FleetContext& context) : context_(context) {}
+  KeptPatches(const FleetContext& context, const CacheBudget& budget) : context_(context), budget_(budget) {}
 
   // By their steps' bases.
   [[nodiscard]] const std::map<Version, Entry>& entries() const { return entries_; }
@@ -43,10 +43,11 @@ class KeptPatches {
   void erase(Version base);
 
   const FleetContext& context_;
+  const CacheBudget& budget_;
   std::map<Version, Entry> entries_;
   std::map<uint64_t, Version> arrivals_;
   uint64_t next_serial_ = 0;
-  uint64_t bytes_ = 0;
+  Charge memory_{budget_.patches};
   Version lost_before_ = 0;  // for lack of room
   Instant made_until_;
   std::map<const void*, Version> needs_;

@@ -1,7 +1,6 @@
 #include "fleet/source/kept_steps.h"
 
 #include "fleet/source/spools.h"
-#include "transfer/delta_size.h"
 
 namespace tidemark {
 namespace {
@@ -25,14 +24,10 @@ LiveStep LiveStep::of(const Step& step, LineagePtr lineage, Message frame, Slice
 KeptSteps::KeptSteps(const FleetContext& context, Spools& spools, const SealedPtr& head, Duration pace)
     : context_(context),
       spools_(spools),
-      room_(spools.step_room()),
-      surveyor_(spools.surveyor()),
+      budget_(spools.budget()),
+      files_(spools.step_files()),
       head_(head),
-      pace_(pace) {
-  room_.count(1, 0);
-}
-
-KeptSteps::~KeptSteps() { room_.count(-1, -static_cast<int64_t>(memory_bytes_)); }
+      pace_(pace) {}
 
 const LiveStep* KeptSteps::step_from(const Point& base) const {
   const auto found = steps_.find(base.version);
@@ -86,8 +81,8 @@ std::optional<Backlog> KeptSteps::backlog(Version from, Version to) const {
 
 void KeptSteps::load(Version from, std::move_only_function<void(std::vector<LiveStep>)> done) {
   const auto bundle = bundle_with(from);
-  room_.read(bundle->extent, [lineage = bundle->lineage, slice = bundle->slice,
-                              done = std::move(done)](const std::vector<Message>& frames) mutable {
+  files_.read(bundle->extent, [lineage = bundle->lineage, slice = bundle->slice,
+                               done = std::move(done)](const std::vector<Message>& frames) mutable {
     std::vector<LiveStep> steps;
     steps.reserve(frames.size());
     for (const Message& frame : frames)
@@ -101,15 +96,13 @@ void KeptSteps::add(LiveStep step) {
   if (step.target.version() <= step.base.version) return;
   if (!filed_.empty() && step.base.version < filed_.back().target) return;
   if (const auto same = steps_.find(step.base.version); same != steps_.end()) erase(same);
-  memory_bytes_ += step.frame->size();
-  room_.count(0, static_cast<int64_t>(step.frame->size()));
+  memory_.add(step.frame->size());
   const Version base = step.base.version;
   steps_.emplace(base, Entry{std::move(step), context_.now()});
 }
 
 void KeptSteps::erase(Entries::iterator entry) {
-  memory_bytes_ -= entry->second.step.frame->size();
-  room_.count(0, -static_cast<int64_t>(entry->second.step.frame->size()));
+  memory_.remove(entry->second.step.frame->size());
   steps_.erase(entry);
 }
 
@@ -163,8 +156,8 @@ bool KeptSteps::awaited(const Span& span) const {
 bool KeptSteps::stays_anyway(const Span& span) const {
   const FleetTuning& tuning = context_.tuning;
   const bool recent = context_.now() - span.added <= std::max(tuning.ring_reach, tuning.ring_keep) + pace_;
-  return (recent && filed_.empty() && memory_bytes_ <= tuning.ring_bytes) ||
-         (awaited(span) && pace_ == Duration() && filed_bytes_ + memory_bytes_ <= tuning.backlog_bytes);
+  return (recent && filed_.empty() && memory_.bytes() <= tuning.ring_bytes) ||
+         (awaited(span) && pace_ == Duration() && filed_bytes_ + memory_.bytes() <= tuning.backlog_bytes);
 }
 
 bool KeptSteps::may_stay(const Span& span) const {
@@ -179,7 +172,7 @@ void KeptSteps::drop_oldest() {
     filed_bytes_ -= filed_.front().bytes;
     filed_.pop_front();
   }
-  approved_bytes_ = std::min(approved_bytes_, filed_bytes_ + memory_bytes_);
+  approved_bytes_ = std::min(approved_bytes_, filed_bytes_ + memory_.bytes());
 }
 
 void KeptSteps::trim() {
@@ -187,38 +180,53 @@ void KeptSteps::trim() {
   std::erase_if(awaited_, [&](const auto& each) { return each.second <= context_.now(); });
   for (; !filed_.empty() || !steps_.empty(); drop_oldest()) {
     const bool lost = !filed_.empty() && filed_.front().extent.dropped();
-    if (lost || (room_.memory_spent() && memory_bytes_ > room_.memory_share())) continue;
+    if (lost || (budget_.steps.bytes() > 2 * budget_.memory_for_steps() &&
+                 memory_.bytes() > budget_.memory_for_each_chain()))
+      continue;
     // Only steps in memory go with their patches, so those that are awaited stay there while they fit.
-    if (stays_anyway(oldest())) return file_oldest(StepRoom::memory_budget(context_.tuning));
+    if (stays_anyway(oldest())) return file_oldest(budget_.memory_for_steps());
     if (may_stay(oldest())) break;
   }
-  const uint64_t bytes = filed_bytes_ + memory_bytes_;
-  if (!head_ || bytes <= room_.memory_share()) return;
-  if (bytes > approved_bytes_ + approved_bytes_ / 2) weigh();
-  file_oldest(approved_bytes_ > 0 ? room_.memory_share() : StepRoom::memory_budget(context_.tuning));
+  const uint64_t bytes = filed_bytes_ + memory_.bytes();
+  if (!head_ || bytes <= budget_.memory_for_each_chain()) return;
+  if (bytes > approved_bytes_ + approved_bytes_ / 2) weigh_oldest();
+  file_oldest(approved_bytes_ > 0 ? budget_.memory_for_each_chain() : budget_.memory_for_steps());
 }
 
-void KeptSteps::weigh() {
+Surveyor::Ticket KeptSteps::weigh(Version from, std::function<void(const Weights&)> done) {
+  const auto delta = std::make_shared<DeltaSurvey>(Floors(from));
+  const Version head = head_->position.version();
+  const Weights before{from, head, backlog(from, head).value_or(Backlog())};
+  const auto surveyed = [this, delta, before, done = std::move(done)](const SealedPtr& last) {
+    if (!last) return done(before);
+    const Version to = last->position.version();
+    done({before.from, to, backlog(before.from, to).value_or(before.steps), delta->size()});
+  };
+  return spools_.surveyor().add(
+      {[this] { return head_; }, std::bind_front(&DeltaSurvey::advance, delta), surveyed});
+}
+
+void KeptSteps::weigh_oldest() {
   const Span first = oldest();
   if (weighing_ || head_->position.version() <= first.base) return;
-  const std::optional<Backlog> steps = backlog(first.base, head_->position.version());
-  if (!steps && gap_is_new()) return;
-  if (!steps) return judge(first, INFINITY);
-  const auto delta = std::make_shared<DeltaSurvey>(Floors(first.base));
-  const auto done = [this, first, delta, before = *steps](const SealedPtr& last) {
-    weighing_.reset();
-    // A tree that cannot be read gives no delta at all.
-    const uint64_t bytes = last ? backlog(first.base, last->position.version()).value_or(before).bytes : 0;
-    judge(first, static_cast<double>(bytes) / static_cast<double>(delta->size().bytes + 1));
-  };
-  weighing_ = surveyor_.add({[this] { return head_; }, std::bind_front(&DeltaSurvey::advance, delta), done});
+  if (backlog(first.base, head_->position.version())) {
+    weighing_ = weigh(first.base, [this, first](const Weights& found) {
+      weighing_.reset();
+      // A tree that cannot be read gives no delta at all.
+      judge(first, found.delta
+                       ? static_cast<double>(found.steps.bytes) / static_cast<double>(found.delta->bytes + 1)
+                       : 0);
+    });
+  } else if (!gap_is_new()) {
+    judge(first, INFINITY);
+  }
 }
 
 // Steps gain the less the longer they go on, so of a long history the newer half may still pay. If even a
 // short one does not, the load is of another kind, and is left alone for a while.
 void KeptSteps::judge(const Span& first, double part_of_delta) {
   if (part_of_delta <= (awaited(first) ? kUseful : pace_ == Duration() ? kPromising : kPromisingAtPace)) {
-    approved_bytes_ = filed_bytes_ + memory_bytes_;
+    approved_bytes_ = filed_bytes_ + memory_.bytes();
     return;
   }
   approved_bytes_ = 0;
@@ -231,29 +239,29 @@ void KeptSteps::judge(const Span& first, double part_of_delta) {
 }
 
 void KeptSteps::file_oldest(uint64_t left) {
-  if (filing_ || memory_bytes_ <= left) return;
+  if (filing_ || memory_.bytes() <= left) return;
   const FleetTuning& tuning = context_.tuning;
   const Entry& first = steps_.begin()->second;
   const Position& like = first.step.target;
   Bundle bundle{{first.step.base.version, first.step.base.version, first.added}, like.lineage, like.slice};
   std::vector<Message> frames;
-  const uint64_t enough = std::min<uint64_t>(room_.memory_share() / 2, tuning.chunk_bytes);
+  const uint64_t enough = std::min<uint64_t>(budget_.memory_for_each_chain() / 2, tuning.chunk_bytes);
   for (const auto& [base, entry] : steps_) {
     const LiveStep& step = entry.step;
     if (bundle.bytes > enough || base != bundle.target ||
         step.target.header.lineage_hash != like.header.lineage_hash ||
         step.target.header.slice_hash != like.header.slice_hash)
       break;
-    if (in_reach(step) && memory_bytes_ - bundle.bytes <= tuning.ring_bytes / 2) return;
+    if (in_reach(step) && memory_.bytes() - bundle.bytes <= tuning.ring_bytes / 2) return;
     frames.push_back(step.frame);
     bundle.target = step.target.version();
     bundle.bytes += step.frame->size();
     bundle.pages += step.pages;
   }
-  if (frames.empty() || !room_.admits(bundle.bytes)) return;
+  if (frames.empty() || !files_.admits(bundle.bytes)) return;
   filing_ = true;
-  room_.write(std::move(frames), [weak = weak_from_this(), left, bundle = std::move(bundle),
-                                  clearings = clearings_](std::optional<StepRoom::Extent> extent) mutable {
+  files_.write(std::move(frames), [weak = weak_from_this(), left, bundle = std::move(bundle),
+                                   clearings = clearings_](std::optional<StepRoom::Extent> extent) mutable {
     const auto self = weak.lock();
     if (!self) return;
     self->filing_ = false;

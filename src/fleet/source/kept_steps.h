@@ -6,7 +6,7 @@
 #include <map>
 
 #include "fleet/plan/catalog.h"
-#include "fleet/source/step_room.h"
+#include "fleet/source/cache_budget.h"
 #include "fleet/source/surveyor.h"
 
 namespace tidemark {
@@ -17,8 +17,6 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
  public:
   // `head` is the chain's.
   KeptSteps(const FleetContext& context, Spools& spools, const SealedPtr& head, Duration pace);
-  KeptSteps(const KeptSteps&) = delete;
-  ~KeptSteps();
 
   // Null if there is none in memory.
   [[nodiscard]] const LiveStep* step_from(const Point& base) const;
@@ -30,6 +28,8 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   [[nodiscard]] Duration age_after(Version version) const;
   // Nothing if neither a step nor a body leads on from some version on the way, or `to` is not later.
   [[nodiscard]] std::optional<Backlog> backlog(Version from, Version to) const;
+  // Needs a head.
+  [[nodiscard]] Surveyor::Ticket weigh(Version from, std::function<void(const Weights&)> done);
   [[nodiscard]] bool is_filed(Version from) const { return bundle_with(from) != filed_.end(); }
   // Calls `done` later, with the filed steps around that version, or with none if they cannot be read.
   void load(Version from, std::move_only_function<void(std::vector<LiveStep>)> done);
@@ -86,21 +86,22 @@ class KeptSteps : public std::enable_shared_from_this<KeptSteps> {
   void keep_bridges();
   void drop_oldest();
   void erase(Entries::iterator entry);
-  void weigh();
+  void weigh_oldest();
   void judge(const Span& first, double part_of_delta);
   // Until that many bytes are left in memory.
   void file_oldest(uint64_t left);
 
   const FleetContext& context_;
   Spools& spools_;
-  StepRoom& room_;
-  Surveyor& surveyor_;
+  const CacheBudget& budget_;
+  StepRoom& files_;
   const SealedPtr& head_;
   const Duration pace_;
   std::deque<Bundle> filed_;  // ascending, and before any in memory
   Entries steps_;             // by base
   uint64_t filed_bytes_ = 0;
-  uint64_t memory_bytes_ = 0;
+  Charge memory_{budget_.steps};
+  const Charge counted_{budget_.chains, 1};
   std::map<Version, Instant> awaited_;  // until then
   std::map<Version, Instant> late_;     // likewise
   std::map<Version, Version> gaps_;  // the starts of those that lie ahead of a late follower, by their ends

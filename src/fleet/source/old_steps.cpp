@@ -16,25 +16,18 @@ StepsAhead OldSteps::ahead_of(const std::optional<Position>& position) const {
   steps.filed = loaded_for_ != at && kept.is_filed(at);
   steps.gap_is_new = kept.gap_is_new();
   steps.stuck = [this, at] { return chain_.stuck_before(at); };
-  steps.backlog = [this, at] { return chain_.backlog(at); };
+  steps.backlog = [&kept, &head, at] { return kept.backlog(at, head ? head->position.version() : 0); };
   return steps;
 }
 
 void OldSteps::weigh(Version from) {
   busy_since_ = context_.now();
-  const auto delta = std::make_shared<DeltaSurvey>(Floors(from));
-  const Weights before{from, chain_.head()->position.version(), chain_.backlog(from).value_or(Backlog())};
-  const auto done = [this, delta, before](const SealedPtr& last) {
-    Weights& known = weights_.emplace(before);
-    if (last) {
-      known.to = last->position.version();
-      known.steps = chain_.kept().backlog(known.from, known.to).value_or(known.steps);
-      known.delta.emplace(delta->size()).bytes += encode_frame(BodyStart{.offer = {last->position}})->size();
-    }
+  weighing_ = chain_.kept().weigh(from, [this](const Weights& weights) {
+    weights_ = weights;
+    if (weights_->delta && chain_.head())
+      weights_->delta->bytes += encode_frame(BodyStart{.offer = {chain_.head()->position}})->size();
     finish();
-  };
-  weighing_ = chain_.surveyor().add(
-      {[this] { return chain_.head(); }, std::bind_front(&DeltaSurvey::advance, delta), done});
+  });
 }
 
 void OldSteps::load(Version from) {

@@ -142,11 +142,8 @@ void SliceChains::take(const std::vector<SealedPtr>& slices) {
   if (slices.empty()) return;
   const Instant now = context_.now();
   const Version version = slices.front()->position.version();
-  if (auto& hold = holds_[version]; !hold) {
-    hold = context_.replica.hold(
-        version, [this, version, &loop = context_.loop] { loop.post([this, version] { let_go(version); }); },
-        true);
-  }
+  if (auto& hold = holds_[version]; !hold)
+    hold = context_.hold(version, [this, version] { let_go(version); });
   for (const SealedPtr& sealed : slices) {
     const SlicePtr& slice = sealed->position.slice;
     const auto found = entries_.find(slice->id());

@@ -331,7 +331,7 @@ void Source::pump_all() {
   }
   counts_.bodies_copied = spools_.bodies_copied();
   counts_.bodies_encoded = spools_.bodies_begun();
-  counts_.spool_bytes = spools_.bytes();
+  counts_.spool_bytes = spools_.budget().spool_bytes();
 }
 
 void Source::sealed() {

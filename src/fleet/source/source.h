@@ -259,7 +259,7 @@ class Source {
   OutdatedCallers outdated_{context_};
   ScrapStore scraps_{size_t{16} << 20};  // of hellos, by token
   Spools spools_;
-  ChainHome chain_home_{context_, spools_, spools_.surveyor()};
+  ChainHome chain_home_{context_, spools_, spools_.budget()};
   std::shared_ptr<StepChain> live_;
   std::map<Duration, std::shared_ptr<StepChain>> paced_;
   SignRequests sign_requests_{context_, [this](const SignRequest& request) { upstream_.take(request); }};

@@ -17,7 +17,6 @@ SpoolFile::~SpoolFile() {
   } catch (const Error& error) {
     spdlog::warn("a spool file stays until the next start: {}", error.what());
   }
-  *all_unreturned_ -= unreturned_;
 }
 
 std::optional<uint64_t> SpoolFile::append(Bytes bytes) try {
@@ -61,8 +60,7 @@ void SpoolFile::discard(uint64_t offset, uint64_t size) {
   } catch (const Error& error) {
     spdlog::debug("part of a spool stays on disk for now: {}", error.what());
   }
-  unreturned_ += size;
-  *all_unreturned_ += size;
+  unreturned_.add(size);
 }
 
 }  // namespace tidemark

@@ -2,29 +2,27 @@
 // Thread-safe: workers append while the loop reads.
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
 
+#include "fleet/source/charge.h"
 #include "io/disk.h"
 
 namespace tidemark {
 
 class SpoolFile {
  public:
-  // Counts, for all of a node's files, what was discarded and the file system would not take back.
-  using Unreturned = std::shared_ptr<std::atomic<uint64_t>>;
-
-  SpoolFile(Disk& disk, Path path, Unreturned all)
-      : disk_(disk), path_(std::move(path)), all_unreturned_(std::move(all)) {}
+  // The account is for what was discarded and the file system would not take back.
+  SpoolFile(Disk& disk, Path path, Account unreturned = {})
+      : disk_(disk), path_(std::move(path)), unreturned_(std::move(unreturned)) {}
   SpoolFile(const SpoolFile&) = delete;
   ~SpoolFile();
 
   // The offset, or nothing if the disk will not take it.
   std::optional<uint64_t> append(Bytes bytes);
   [[nodiscard]] bool used();
-  [[nodiscard]] uint64_t unreturned_bytes() const { return unreturned_; }
+  [[nodiscard]] uint64_t unreturned_bytes() const { return unreturned_.bytes(); }
 
   // The rest are for ranges that were appended. This one throws Error.
   std::string read(uint64_t offset, size_t size);
@@ -38,8 +36,7 @@ class SpoolFile {
   std::unique_ptr<File> file_;
   uint64_t size_ = 0;
   std::map<uint64_t, uint64_t> kept_;  // the start and end of each range that has not been discarded
-  std::atomic<uint64_t> unreturned_ = 0;
-  const Unreturned all_unreturned_;
+  Charge unreturned_;
 };
 
 }  // namespace tidemark

@@ -13,7 +13,8 @@ namespace {
 
 // Beyond this many, bodies are kept only for followers that are connected.
 constexpr size_t kManyBodies = 256;
-constexpr uint64_t kLeastBudget = uint64_t{64} << 20;
+// A sample of this many tells as much of a crowd as all would.
+constexpr size_t kMostCallers = 256;
 // What a slow reader keeps: one chunk that it applies, one that it is sent, and two ahead.
 constexpr uint64_t kChunksPerBody = 4;
 constexpr uint64_t kMostHeldMemory = uint64_t{64} << 20;
@@ -39,8 +40,9 @@ Spools::Spools(const FleetContext& context, const Roster& roster, std::function<
     : context_(context),
       roster_(roster),
       floor_costs_(context, surveyor_, changed),
-      ended_(context, changed),
+      ended_(context, budget_, changed),
       space_{.directory = context.directory / kSpoolDirectory,
+             .budget = budget_,
              .changed =
                  [this, changed] {
                    space_.consumed();
@@ -72,6 +74,10 @@ std::vector<StoredBody> Spools::listings() const {
 }
 
 Catalog Spools::catalog(SealedPtr newest) const {
+  std::vector<Version> callers;
+  for (const auto& [base, until] : callers_) {
+    if (until > context_.now()) callers.push_back(base);
+  }
   return {.tuning = context_.tuning,
           .now = context_.now(),
           .on_primary = context_.id == 0,
@@ -80,7 +86,7 @@ Catalog Spools::catalog(SealedPtr newest) const {
           .newest = std::move(newest),
           .bodies = listings(),
           .copies = copier_.route(),
-          .callers = crowd_.bases(),
+          .callers = std::move(callers),
           .resumable = [this](const Offer& offer, uint64_t chunk) { return resumable(offer, chunk); },
           .encoding = [this] { return encoding(); },
           .has_a_turn = [this](bool recent) { return has_a_turn(recent); },
@@ -95,7 +101,9 @@ Catalog Spools::catalog(SealedPtr newest) const {
 }
 
 std::shared_ptr<Body> Spools::carry_out(const Plan& plan, CopyWait& wait) {
-  if (plan.calls_from) crowd_.note(*plan.calls_from);
+  std::erase_if(callers_, [&](const auto& each) { return each.second <= context_.now(); });
+  if (plan.calls_from && callers_.size() < kMostCallers)
+    callers_.emplace(*plan.calls_from, context_.now() + context_.tuning.in_step_lag);
   for (const Version floor : plan.surveys) floor_costs_.survey(*plan.need, floor);
   if (plan.copy) copier_.ask(*plan.copy, wait, !plan.need || !plan.need->recent);
   if (plan.encoded) return begin(*plan.need, *plan.encoded);
@@ -148,7 +156,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need, Transfer transfer) {
     entry.encoder->patch_with(ended_.edits(builds_on ? need.built->version() : 0, entry.body->target()));
   entry.shareable = shareable;
   entry.recent = need.recent;
-  if (gave_back_at_) set_budget();
+  if (gave_back_at_) review_budget();
   room_for_spills_ = room_for_spills();
   ++bodies_begun_;
   return entry.body;
@@ -225,8 +233,8 @@ std::shared_ptr<Body> Spools::keep_copy(Transfer transfer, Origin origin) {
 Spools::Entry& Spools::add(Transfer transfer) {
   const SealedPtr newest = context_.replica.newest();
   const Geometry geometry = newest ? newest->snapshot->pages().geometry() : Geometry();
-  tree_bytes_ = transfer.target.header.most_pages * geometry.page_size;
-  set_budget();
+  demand_.tree_bytes = transfer.target.header.most_pages * geometry.page_size;
+  review_budget();
   return entries_.emplace_back(Entry{.body = std::make_shared<Body>(context_, space_, std::move(transfer)),
                                      .churn_bytes = churn_bytes_});
 }
@@ -300,10 +308,10 @@ std::vector<Spools::Entry*> Spools::hungry_in_turn(const ChunkMemory& memory) {
 }
 
 ChunkMemory Spools::chunk_memory() const {
-  ChunkMemory memory(context_.tuning.spool_memory_bytes,
+  ChunkMemory memory(budget_.memory_for_chunks(),
                      std::max<uint64_t>(context_.tuning.chunk_bytes, space_.last_chunk_bytes));
   for (const Entry& entry : entries_) {
-    memory.count(entry.lane(), space_.spent() ? entry.body->memory_bytes() : 0, entry.body->packing_bytes());
+    memory.count(entry.lane(), budget_.spent() ? entry.body->memory_bytes() : 0, entry.body->packing_bytes());
     if (entry.encoder && entry.encoder->walking()) memory.count_walk(entry.lane());
   }
   return memory;
@@ -314,12 +322,12 @@ void Spools::relieve_hunger() {
   const ChunkMemory memory = chunk_memory();
   const uint64_t starved = std::ranges::count_if(
       entries_, [&](const Entry& entry) { return entry.hungry() && memory.is_held_by_links(entry.lane()); });
-  if (starved == 0 || !space_.spent()) return;
+  if (starved == 0 || !budget_.spent()) return;
   for (const Entry& entry : entries_) entry.body->drop_sent();
-  if (!space_.spent()) return;
-  const uint64_t wanted = space_.bytes - std::min(space_.bytes, space_.budget) +
+  if (!budget_.spent()) return;
+  const uint64_t wanted = budget_.chunk_bytes() - std::min(budget_.chunk_bytes(), budget_.for_bodies()) +
                           starved * kChunksPerBody * context_.tuning.chunk_bytes;
-  give_back(std::min(space_.bytes, wanted));
+  give_back(std::min(budget_.chunk_bytes(), wanted));
 }
 
 // Only sending shows how fast a link is, so each is tried unless it is known to be slow.
@@ -373,19 +381,18 @@ unsigned Spools::encoding() const { return std::ranges::count_if(entries_, &Entr
 void Spools::tick() {
   copier_.review();
   ended_.tick();
-  if (step_room_.in_use()) fit_steps();
+  budget_.trim_files();
   if (entries_.empty()) {
-    next_spill_bytes_ = room_for_spills_ = 0;
-    context_.replica.room().note_spools(step_room_.disk_bytes());
+    demand_.next_spill_bytes = room_for_spills_ = 0;
     return;
   }
-  const uint64_t spare = set_budget();
+  review_budget();
   const FleetTuning& tuning = context_.tuning;
   for (Entry& entry : entries_) {
     if (entry.encoder ? entry.running() : entry.body->open() && entry.body->has_room())
       entry.work += tuning.tick;
     if (entry.body->was_let_go() && entry.body->wanted() > 0) ended_.keep(entry.body->target().version());
-    const bool pressed = space_.spent() || entries_.size() > kManyBodies;
+    const bool pressed = budget_.spent() || entries_.size() > kManyBodies;
     entry.body->review(pressed ? std::min(tuning.drop_limit, tuning.spool_keep)
                                : entry.extended(tuning.spool_keep));
   }
@@ -394,8 +401,8 @@ void Spools::tick() {
   const StoreStats store = context_.replica.status().store;
   sparing_the_disk_ = store.unsaved_bytes > store.room_for_unsaved_bytes && reads_the_disk_;
   drop_unused();
-  fit_into(spare);
-  spill_targets(spare);
+  fit_the_disk();
+  spill_targets();
   room_for_spills_ = room_for_spills();
   relieve_hunger();
   choose_overtakers();
@@ -412,14 +419,6 @@ std::vector<BodyTarget*> Spools::targets() const {
   return targets;
 }
 
-uint64_t Spools::spilled_bytes() const {
-  uint64_t bytes = 0;
-  for (const auto& spill : spills_) {
-    if (const auto size = spill.lock()) bytes += *size;
-  }
-  return bytes;
-}
-
 // A slow link can take hours to free what was spooled for it, so the room is kept beforehand: for the targets
 // that are in memory, and for one more.
 uint64_t Spools::room_for_spills() const {
@@ -432,21 +431,19 @@ uint64_t Spools::room_for_spills() const {
     if (target->spilled_bytes() == 0) unspilled += target->likely_size();
     largest = std::max(largest, target->likely_size());
   }
-  return std::min(unspilled + largest, space_.budget / 2);
+  return std::min(unspilled + largest, budget_.for_bodies() / 2);
 }
 
 // What a target keeps in memory is taken from the commits: journal/the-convoy.md.
-void Spools::spill_targets(uint64_t spare) {
+void Spools::spill_targets() {
   for (const Entry& entry : entries_) {
     if (entry.encoder) entry.encoder->follow_target();
   }
-  std::erase_if(spills_, [](const auto& spill) { return spill.expired(); });
   const std::vector<BodyTarget*> all = targets();
-  const uint64_t spilled = spilled_bytes();
-  next_spill_bytes_ = 0;
+  demand_.next_spill_bytes = 0;
   if (all.empty()) return;
   // At twice the spare room they take more of the disk than they leave.
-  if (spilled > 2 * spare) {
+  if (budget_.spills.bytes() > 2 * budget_.spare()) {
     const BodyTarget* largest = std::ranges::max(all, {}, &BodyTarget::spilled_bytes);
     for (const Entry& entry : entries_) {
       if (largest->spilled_bytes() > 0 && entry.encoder && entry.encoder->target().get() == largest)
@@ -457,20 +454,17 @@ void Spools::spill_targets(uint64_t spare) {
   if (std::ranges::any_of(all, &BodyTarget::busy)) return;
   const uint64_t cache = context_.replica.options().store.cache_bytes;
   if (context_.replica.status().store.held_memory_bytes < std::min(cache / 8, kMostHeldMemory)) return;
-  const uint64_t chosen = context_.tuning.spool_budget_bytes;
-  const uint64_t most = std::min(spare, chosen != 0 ? chosen : std::max(kLeastBudget, tree_bytes_));
-  const uint64_t room = most - std::min(most, spilled);
   for (BodyTarget* target : all) {
     if (!target->may_spill()) continue;
     const std::optional<uint64_t> size = target->size();
     if (!size) return target->begin_measuring();
-    if (*size > room) continue;
-    if (chosen == 0 || space_.disk_bytes() + space_.expected_file_bytes + spilled + *size <= chosen) {
-      spills_.push_back(target->begin_spill(space_.directory));
+    if (*size > budget_.left_for_spills()) continue;
+    if (budget_.takes_spill(*size)) {
+      target->begin_spill(space_.directory, budget_.spills);
     } else {
-      next_spill_bytes_ = *size;
+      demand_.next_spill_bytes = *size;
     }
-    set_budget();
+    review_budget();
     return;
   }
 }
@@ -479,49 +473,22 @@ void Spools::set_yielding(bool yielding) {
   if (std::exchange(yielding_, yielding) && !yielding) encode();
 }
 
-// Steps that outgrow the data are of no use, since even a snapshot is smaller.
-void Spools::fit_steps() {
-  const uint64_t chosen = context_.tuning.spool_budget_bytes;
-  const uint64_t most =
-      chosen != 0 ? std::min(chosen / 2, chosen - std::min(chosen, space_.disk_bytes() + spilled_bytes()))
-                  : std::max(kLeastBudget, context_.replica.status().store.used_bytes);
-  step_room_.fit_into(std::min(most, context_.replica.measure_room().spools / 2));
-}
-
-// The disk's share shrinks as pages wait for a checkpoint, and as a body's own target keeps old ones. A body
-// that must then give chunks back is cut short. So bodies take all of it only if that lets their targets go.
-// Once one has been cut all the same, long ones hold their targets and take none.
-uint64_t Spools::room_to_run_ahead(uint64_t spare) const {
-  uint64_t whole = 0;
+void Spools::review_budget() {
+  demand_.whole_bytes = 0;
   for (const Entry& entry : entries_) {
     // The rest of a body that was cut begins with what is held, so its first chunks say nothing of its size.
     const uint64_t size =
-        gave_back_at_ && !entry.shareable ? tree_bytes_ : entry.body->estimated_bytes().value_or(0);
-    whole += entry.body->open() ? size : entry.body->stored_bytes();
+        gave_back_at_ && !entry.shareable ? demand_.tree_bytes : entry.body->estimated_bytes().value_or(0);
+    demand_.whole_bytes += entry.body->open() ? size : entry.body->stored_bytes();
   }
-  if (gave_back_at_ == space_.outworn && whole > spare / 4) return 0;
-  if (whole <= spare) return spare;
-  const uint64_t yet_unsaved = context_.replica.status().store.room_for_unsaved_bytes;
-  return (spare - std::min(spare, yet_unsaved) / 2) / 4 * 3;
-}
-
-uint64_t Spools::set_budget() {
-  const uint64_t steps = step_room_.disk_bytes();
-  context_.replica.room().note_spools(space_.disk_bytes() + steps);
-  const uint64_t spare = std::max(context_.replica.measure_room().spools, steps) - steps;
-  const uint64_t chosen = context_.tuning.spool_budget_bytes;
-  // Spills go before chunks, since commits may wait for them.
-  const uint64_t left = chosen - std::min(chosen, steps + spilled_bytes() + next_spill_bytes_);
-  space_.budget =
-      std::min(room_to_run_ahead(spare), chosen != 0 ? left : std::max(kLeastBudget, tree_bytes_));
-  space_.most_on_disk = chosen != 0 ? space_.budget : spare;
-  return spare;
+  demand_.was_cut = gave_back_at_ == space_.outworn;
+  budget_.review(demand_);
 }
 
 void Spools::drop_unused() {
   const Instant now = context_.now();
-  const bool pressed = space_.spent() || entries_.size() > kManyBodies;
-  const bool ample = !space_.spent(space_.budget / 8) && entries_.size() <= kManyBodies / 2;
+  const bool pressed = budget_.spent() || entries_.size() > kManyBodies;
+  const bool ample = !budget_.spent(budget_.for_bodies() / 8) && entries_.size() <= kManyBodies / 2;
   std::erase_if(entries_, [&](const Entry& entry) {
     if (ample && now < entry.bridges_until && !entry.retired) return false;
     const auto since = entry.body->unused_since();
@@ -536,8 +503,9 @@ void Spools::drop_unused() {
   });
 }
 
-void Spools::fit_into(uint64_t spare) {
-  const uint64_t stored = space_.bytes - space_.memory_bytes;
+void Spools::fit_the_disk() {
+  const uint64_t stored = budget_.chunk_files.bytes();
+  const uint64_t spare = budget_.spare();
   uint64_t unreturned = 0;
   for (const Entry& entry : entries_) unreturned += entry.body->unreturned_bytes();
   // With some slack, since the free disk varies with each checkpoint.
@@ -553,9 +521,9 @@ void Spools::give_back(uint64_t bytes) {
   std::vector<Body*> bodies;
   for (const Entry& entry : entries_) bodies.push_back(entry.body.get());
   std::ranges::stable_sort(bodies, std::greater(), &Body::stored_bytes);
-  const uint64_t goal = space_.bytes - bytes;
+  const uint64_t goal = budget_.chunk_bytes() - bytes;
   for (Body* body : bodies) {
-    if (space_.bytes > goal) body->shrink(space_.bytes - goal);
+    if (budget_.chunk_bytes() > goal) body->shrink(budget_.chunk_bytes() - goal);
   }
 }
 

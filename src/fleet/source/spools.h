@@ -6,7 +6,6 @@
 #include "fleet/source/body_encoder.h"
 #include "fleet/source/chunk_memory.h"
 #include "fleet/source/copier.h"
-#include "fleet/source/crowd.h"
 #include "fleet/source/ended_targets.h"
 #include "fleet/source/floor_costs.h"
 #include "fleet/source/kept_steps.h"
@@ -51,10 +50,8 @@ class Spools {
   // A relay needs its processor for live steps: each body gets one chunk a tick.
   void set_yielding(bool yielding);
 
-  [[nodiscard]] uint64_t bytes() const {
-    return space_.bytes + *space_.unreturned + spilled_bytes() + step_room_.disk_bytes();
-  }
-  [[nodiscard]] StepRoom& step_room() { return step_room_; }
+  [[nodiscard]] const CacheBudget& budget() const { return budget_; }
+  [[nodiscard]] StepRoom& step_files() { return step_files_; }
   [[nodiscard]] Surveyor& surveyor() { return surveyor_; }
   [[nodiscard]] QueryHome& queries() { return queries_; }
   [[nodiscard]] uint64_t bodies_begun() const { return bodies_begun_; }
@@ -114,39 +111,33 @@ class Spools {
   [[nodiscard]] ChunkMemory chunk_memory() const;
   // Each once, oldest first.
   [[nodiscard]] std::vector<BodyTarget*> targets() const;
-  // Of the files that keep targets' old pages.
-  [[nodiscard]] uint64_t spilled_bytes() const;
   // How much of --spool-mb bodies leave free when they run ahead, for spills to come.
   [[nodiscard]] uint64_t room_for_spills() const;
-  void spill_targets(uint64_t spare);
+  void spill_targets();
   void relieve_hunger();
   void choose_overtakers();
   void clear_fast_lane();
-  [[nodiscard]] uint64_t room_to_run_ahead(uint64_t spare) const;
-  // Returns the most that the disk can spare for bodies.
-  uint64_t set_budget();
-  void fit_steps();
+  void review_budget();
   void drop_unused();
   void give_back(uint64_t bytes);
-  void fit_into(uint64_t spare);
+  void fit_the_disk();
 
   const FleetContext& context_;
   const Roster& roster_;
-  StepRoom step_room_{context_};
+  CacheBudget budget_{context_};
+  StepRoom& step_files_ = budget_.open_files();
   Surveyor surveyor_{context_};
-  QueryHome queries_{surveyor_};
+  QueryHome queries_{surveyor_, budget_};
   FloorCosts floor_costs_;
   EndedTargets ended_;
   SpoolSpace space_;
   std::vector<Entry> entries_;  // oldest first
   Copier copier_;
-  Crowd crowd_{context_};
+  std::map<Version, Instant> callers_;  // as in Catalog, each until then
   uint64_t bodies_begun_ = 0;
   uint64_t bodies_copied_ = 0;
   uint64_t churn_bytes_ = 0;
-  uint64_t tree_bytes_ = 0;
-  std::vector<std::weak_ptr<const uint64_t>> spills_;  // their sizes
-  uint64_t next_spill_bytes_ = 0;                      // of one that waits for chunks to leave the disk
+  CacheBudget::Demand demand_;
   uint64_t room_for_spills_ = 0;
   // SpoolSpace::outworn when the disk last took chunks back. Caution ends once it has cost a body its target.
   std::optional<Version> gave_back_at_;

@@ -74,12 +74,9 @@ void StepChain::move_head(SealedPtr to) {
   head_ = std::move(to);
   hold_.reset();
   if (!head_ || pace_ == Duration::zero()) return;
-  auto let_go = [&loop = context_.loop, weak = weak_from_this()] {
-    loop.post([weak] {
-      if (const auto chain = weak.lock(); chain && !chain->encoding_) chain->skip_to_newest();
-    });
-  };
-  hold_ = context_.replica.hold(head_->position.version(), std::move(let_go), true);
+  hold_ = context_.hold(head_->position.version(), [this] {
+    if (!encoding_) skip_to_newest();
+  });
 }
 
 void StepChain::encode_step() {

@@ -14,7 +14,7 @@ namespace tidemark {
 struct ChainHome {
   const FleetContext& context;
   Spools& spools;
-  Surveyor& surveyor;
+  const CacheBudget& budget;
   const PrimaryKey* key = nullptr;  // on the primary
 };
 
@@ -31,13 +31,8 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   [[nodiscard]] Instant busy_since() const { return encoding_.value_or(Instant::max()); }
   // Between steps: the pace, or less while that would make them too large.
   [[nodiscard]] Duration interval() const { return interval_; }
-  [[nodiscard]] Surveyor& surveyor() const { return home_.surveyor; }
   [[nodiscard]] KeptSteps& kept() { return *kept_; }
   [[nodiscard]] const KeptSteps& kept() const { return *kept_; }
-  // Up to the head.
-  [[nodiscard]] std::optional<Backlog> backlog(Version from) const {
-    return head_ ? kept_->backlog(from, head_->position.version()) : std::nullopt;
-  }
   [[nodiscard]] const std::shared_ptr<KeptPatches>& patches() const { return patches_; }
   // Whether it goes on for a follower that has left, whose return it would make cheaper.
   [[nodiscard]] bool serves_the_absent() const {
@@ -89,7 +84,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   Version hurried_to_ = 0;
   std::optional<Instant> last_followed_;
   const std::shared_ptr<KeptSteps> kept_ = std::make_shared<KeptSteps>(context_, home_.spools, head_, pace_);
-  const std::shared_ptr<KeptPatches> patches_ = std::make_shared<KeptPatches>(context_);
+  const std::shared_ptr<KeptPatches> patches_ = std::make_shared<KeptPatches>(context_, home_.budget);
   uint64_t churn_bytes_ = 0;
   Version counted_ = 0;  // in churn_bytes_
 };

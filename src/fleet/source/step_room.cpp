@@ -19,8 +19,8 @@ void StepRoom::write(std::vector<Message> frames, std::move_only_function<void(s
   if (segments_.empty() || segments_.back()->bytes >= std::min(file_bytes, budget_ / kFilesInBudget)) {
     const Path path =
         context_.directory / kSpoolDirectory / fmt::format("{:016x}", context_.environment.random.next());
-    segments_.push_back(std::make_shared<Segment>(std::make_shared<SpoolFile>(
-        context_.environment.disk, path, std::make_shared<std::atomic<uint64_t>>(0))));
+    segments_.push_back(
+        std::make_shared<Segment>(std::make_shared<SpoolFile>(context_.environment.disk, path)));
   }
   const std::shared_ptr<Segment> segment = segments_.back();
   segment->bytes += joined.size();
@@ -92,21 +92,6 @@ uint64_t StepRoom::disk_bytes() const {
   uint64_t bytes = 0;
   for (const auto& segment : segments_) bytes += segment->bytes;
   return bytes;
-}
-
-void StepRoom::count(int chains, int64_t memory_bytes) {
-  chains_ += chains;
-  memory_bytes_ += memory_bytes;
-}
-
-// With the default cache, twice this must fit well into the 128 MiB that a relay has beside it.
-uint64_t StepRoom::memory_budget(const FleetTuning& tuning) {
-  return std::max(std::clamp(tuning.backlog_bytes, tuning.ring_bytes, 4 * tuning.ring_bytes),
-                  tuning.backlog_bytes / 8);
-}
-
-uint64_t StepRoom::memory_share() const {
-  return std::min<uint64_t>(context_.tuning.ring_bytes, memory_budget(context_.tuning) / chains_);
 }
 
 }  // namespace tidemark

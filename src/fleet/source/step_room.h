@@ -1,6 +1,5 @@
-// Where all of a source's chains keep their steps: memory, and then a few files that are filled in turn and
-// dropped oldest first. Nothing is synced, and nothing outlives the process. A follower has one too, for
-// the steps that wait behind a long body.
+// A few files for steps, which are filled in turn and dropped oldest first. Nothing is synced, and nothing
+// outlives the process. A source's chains share one, and a follower has one for steps behind a long body.
 #pragma once
 
 #include <deque>
@@ -39,15 +38,6 @@ class StepRoom {
   void fit_into(uint64_t budget);
   [[nodiscard]] uint64_t disk_bytes() const;
 
-  // For the steps of all chains.
-  static uint64_t memory_budget(const FleetTuning& tuning);
-  // For each chain, as it comes and goes and as its steps do.
-  void count(int chains, int64_t memory_bytes);
-  // A chain that has more than this in memory should file its older steps, or drop them.
-  [[nodiscard]] uint64_t memory_share() const;
-  // If so, it must drop them now.
-  [[nodiscard]] bool memory_spent() const { return memory_bytes_ > 2 * memory_budget(context_.tuning); }
-
  private:
   void drop(Segment& segment) const;
 
@@ -56,8 +46,6 @@ class StepRoom {
   uint64_t budget_ = 0;
   uint64_t wanted_ = 0;
   Instant next_write_;  // after a failure
-  uint64_t chains_ = 0;
-  uint64_t memory_bytes_ = 0;
 };
 
 }  // namespace tidemark

@@ -11,8 +11,6 @@ constexpr double kLeastSaving = 0.5;
 constexpr uint64_t kLeastBytesPerLeaf = 32;
 constexpr unsigned kMostTries = 3;
 
-using Memory = std::shared_ptr<std::atomic<uint64_t>>;
-
 }  // namespace
 
 bool QueryHome::admits(uint64_t follower) const {
@@ -22,23 +20,17 @@ bool QueryHome::admits(uint64_t follower) const {
 
 // What the follower is asked and what it answers, with their part of the source's memory.
 struct ValueQuery::Values {
-  Values(Memory all, uint64_t most_print_bytes, unsigned grain, double share)
-      : all(std::move(all)), most_print_bytes(most_print_bytes), grain(grain), share(share), prints(grain) {
-    set_aside(0);
-  }
-  Values(const Values&) = delete;
-  ~Values() { *all -= taken; }
+  Values(const Account& all, uint64_t most_print_bytes, unsigned grain, double share)
+      : taken(all, most_print_bytes),
+        most_print_bytes(most_print_bytes),
+        grain(grain),
+        share(share),
+        prints(grain) {}
 
-  void set_aside(uint64_t range_bytes) {
-    const uint64_t before = std::exchange(taken, most_print_bytes + range_bytes);
-    *all += taken - before;
-  }
-
-  const Memory all;
+  Charge taken;
   const uint64_t most_print_bytes;
   const unsigned grain;
   const double share;  // that they have of the delta's packed bytes
-  uint64_t taken = 0;
   ChangedValues changed;
   ValuePrints prints;
   size_t samples_tried = 0;
@@ -49,9 +41,10 @@ struct ValueQuery::Values {
 // read all their leaves.
 class ValueQuery::Search {
  public:
-  Search(const FleetTuning& tuning, Memory memory, const Floors& floors)
+  Search(const FleetTuning& tuning, const CacheBudget& budget, const Floors& floors)
       : tuning_(tuning),
-        memory_(std::move(memory)),
+        memory_(budget.prints),
+        most_memory_(budget.memory_for_prints()),
         estimate_(floors),
         finder_(floors, ValueFinder::Aim::kRanges) {}
 
@@ -87,18 +80,19 @@ class ValueQuery::Search {
   bool find_ranges(const TargetTree& tree) {
     const bool done = finder_.advance(tree);
     ChangedValues& found = finder_.found();
-    values->set_aside(found.own_keys.size() + found.gaps.size());
+    values->taken.set(values->most_print_bytes + found.own_keys.size() + found.gaps.size());
     if (!done && memory_left() > 0) return false;
     values->changed = std::move(found);
     return true;
   }
 
   [[nodiscard]] uint64_t memory_left() const {
-    return tuning_.spool_memory_bytes - std::min(tuning_.spool_memory_bytes, memory_->load());
+    return most_memory_ - std::min(most_memory_, memory_.bytes());
   }
 
   const FleetTuning& tuning_;
-  const Memory memory_;
+  const Account memory_;
+  const uint64_t most_memory_;
   DeltaSurvey estimate_;
   ValueFinder finder_;
 };
@@ -112,7 +106,7 @@ void ValueQuery::start(uint64_t follower, const Need& need, const Point& base) {
   if (home_.tries.size() >= kMostKnownFollowers) home_.tries.erase(home_.tries.begin());
   ++home_.tries[follower];
   least_target_ = need.head->position.version();
-  const auto search = std::make_shared<Search>(context_.tuning, home_.memory, *need.floors);
+  const auto search = std::make_shared<Search>(context_.tuning, home_.budget, *need.floors);
   survey_ = home_.surveyor.add({.head = head_,
                                 .part = std::bind_front(&Search::advance, search),
                                 .done = [this, search, base](const SealedPtr& last) {
@@ -127,12 +121,7 @@ void ValueQuery::ask(const Point& base, const SealedPtr& target) {
   // A newer target would have more values that the follower was not asked about.
   if (target->position.version() >= least_target_) {
     target_ = target;
-    auto let_go = [&loop = context_.loop, weak = weak_from_this()] {
-      loop.post([weak] {
-        if (const auto self = weak.lock()) self->target_.reset();
-      });
-    };
-    hold_ = context_.replica.hold(target_->position.version(), std::move(let_go), true);
+    hold_ = context_.hold(target_->position.version(), [this] { target_.reset(); });
   }
   asked_ = true;
   serial_ = context_.environment.random.next();

@@ -2,10 +2,10 @@
 // their place. The delta is then made for it alone, with patches for values: journal/large-values.md.
 #pragma once
 
-#include <atomic>
 #include <map>
 
 #include "fleet/plan/plan.h"
+#include "fleet/source/cache_budget.h"
 #include "fleet/source/surveyor.h"
 
 namespace tidemark {
@@ -13,8 +13,7 @@ namespace tidemark {
 // What all of a source's queries share.
 struct QueryHome {
   Surveyor& surveyor;
-  // What is set aside for ranges and prints, which any thread may give back.
-  const std::shared_ptr<std::atomic<uint64_t>> memory = std::make_shared<std::atomic<uint64_t>>(0);
+  const CacheBudget& budget;
   // How many queries each follower has begun since its last body.
   std::map<uint64_t, unsigned> tries;
 
@@ -23,7 +22,7 @@ struct QueryHome {
   [[nodiscard]] bool admits(uint64_t follower) const;
 };
 
-class ValueQuery : public std::enable_shared_from_this<ValueQuery> {
+class ValueQuery {
  public:
   // Whether one may be of use for that need, as far as can be said at once.
   static bool may_help(const Need& need);
