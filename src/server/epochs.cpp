@@ -9,7 +9,7 @@ namespace tidemark::server {
 uint64_t epoch_at(const Label& label, Version version) {
   thread_local std::shared_ptr<const std::string> history;
   thread_local LineagePtr lineage;
-  if (version == 0 || version > label.version) return 0;
+  if (version == 0 || version > label.version || label.history->empty()) return 0;
   if (history != label.history) {
     lineage = lineage_in(label);
     history = label.history;
