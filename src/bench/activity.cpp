@@ -43,8 +43,9 @@ std::map<std::string, Activity::State> Activity::active_threads(pid_t pid) {
 
 void Activity::take_sample() {
   samples_.push_back({now(), static_cast<double>(follower_.link->bytes_down()),
-                      follower_.process->usage().cpu_seconds, primary_.process->usage().cpu_seconds,
-                      follower_.computer->disk().traffic(), active_threads(follower_.process->pid())});
+                      follower_.process->usage().cpu_seconds, follower_.computer->busy_core_seconds(),
+                      primary_.process->usage().cpu_seconds, follower_.computer->disk().traffic(),
+                      active_threads(follower_.process->pid())});
 }
 
 Stretch Activity::between(double from, double to) const {
@@ -58,6 +59,8 @@ Stretch Activity::between(double from, double to) const {
                   .follower_cpu_seconds = last->follower_cpu_seconds - first->follower_cpu_seconds,
                   .primary_cpu_seconds = last->primary_cpu_seconds - first->primary_cpu_seconds,
                   .disk = last->disk - first->disk};
+  stretch.others_cpu_seconds =
+      std::max(0.0, last->busy_core_seconds - first->busy_core_seconds - stretch.follower_cpu_seconds);
   const auto count = [&](Shares& shares, State state) {
     if (state != State::kWaiting)
       (state == State::kComputing ? shares.computing : shares.disk) += 1 / static_cast<double>(last - first);

@@ -19,6 +19,7 @@ struct Stretch {
   double seconds = 0;
   double link_bytes = 0;  // toward the follower
   double follower_cpu_seconds = 0;
+  double others_cpu_seconds = 0;  // on the follower's cores
   double primary_cpu_seconds = 0;
   DeviceTraffic disk;
   Shares follower;  // computing if any thread is, and otherwise on disk if any is
@@ -43,6 +44,7 @@ class Activity {
     double time;
     double link_bytes;
     double follower_cpu_seconds;
+    double busy_core_seconds;
     double primary_cpu_seconds;
     DeviceTraffic disk;
     std::map<std::string, State> threads;  // the most active of each name, if any is not waiting

@@ -26,7 +26,7 @@ double data_bytes(const Options& options) { return static_cast<double>(options.t
 // A node's directory after a shift, as measured. The other workloads are taken to be incompressible.
 double expected_directory_bytes(const Options& options) {
   static const std::map<std::string, double> shares{
-      {"freight", 0.27}, {"voyages", 0.3}, {"manifests", 0.52}, {"dispatch", 0.45}, {"counters", 0.55}};
+      {"freight", 0.27}, {"voyages", 0.3}, {"manifests", 0.52}, {"dispatch", 0.42}, {"counters", 0.6}};
   const auto found = shares.find(options.workload);
   return (found == shares.end() ? 1.3 : found->second) * data_bytes(options) + kLeastDiskBytes;
 }

@@ -5,8 +5,11 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
+#include <numeric>
 #include <random>
+#include <sstream>
 
 namespace tidemark::bench {
 namespace {
@@ -80,6 +83,21 @@ std::vector<std::string> SmallComputer::wrapper() const {
   if (!cores_.empty())
     words.insert(words.end(), {"taskset", "-c", fmt::format("{}", fmt::join(cores_, ","))});
   return words;
+}
+
+double SmallComputer::busy_core_seconds() const {
+  std::ifstream file("/proc/stat");
+  double ticks = 0;
+  for (std::string line; std::getline(file, line) && line.starts_with("cpu");) {
+    std::istringstream words(line);
+    std::string name;
+    std::array<double, 8> states{};  // user, nice, system, idle, iowait, irq, softirq and steal
+    words >> name;
+    for (double& state : states) words >> state;
+    if (std::ranges::any_of(cores_, [&](int core) { return name == fmt::format("cpu{}", core); }))
+      ticks += std::accumulate(states.begin(), states.end(), 0.0) - states[3] - states[4];
+  }
+  return ticks / static_cast<double>(sysconf(_SC_CLK_TCK));
 }
 
 // Version 1 charges the kernel's write-back to the root group, so the limit goes there. It binds this device

@@ -34,6 +34,8 @@ class SmallComputer {
   // The words that run a command on it.
   [[nodiscard]] std::vector<std::string> wrapper() const;
   [[nodiscard]] const LoopDisk& disk() const { return disk_; }
+  // How long its cores have been busy with anything, if it has been given some.
+  [[nodiscard]] double busy_core_seconds() const;
   void limit_disk(DiskSpeed speed) const;
 
  private:

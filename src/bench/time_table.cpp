@@ -51,7 +51,8 @@ void print_computer_limits(Report& report, const Options& options, const Stretch
 
 void print_time_table(const Activity& activity, double start, const std::vector<PhaseEnd>& phases) {
   Report::print(
-      "\n| Phase | Ends, s | Link, Mbit/s | Follower's cores | Reads/s, MB/s | Writes/s, MB/s "
+      "\n| Phase | Ends, s | Link, Mbit/s | Follower's cores, others on them | Reads/s, MB/s | Writes/s, "
+      "MB/s "
       "| Computing, disk, waiting, % | The busiest thread's | Primary's cores |\n"
       "|---|---:|---:|---:|---:|---:|---:|---:|---:|");
   double from = start;
@@ -65,12 +66,12 @@ void print_time_table(const Activity& activity, double start, const std::vector<
     const auto traffic = [&](double operations, double bytes) {
       return fmt::format("{:.0f}, {:.1f}", operations / used.seconds, bytes / kMb / used.seconds);
     };
-    Report::print(
-        fmt::format("| {} | {:.1f} | {:.1f} | {:.2f} | {} | {} | {} | {} {} | {:.2f} |", name, end - start,
-                    mbit_per_second(used.link_bytes, used.seconds), used.follower_cpu_seconds / used.seconds,
-                    traffic(used.disk.reads, used.disk.read_bytes),
-                    traffic(used.disk.writes, used.disk.written_bytes), percentages(used.follower),
-                    used.busiest_thread, percentages(used.busiest), used.primary_cpu_seconds / used.seconds));
+    Report::print(fmt::format(
+        "| {} | {:.1f} | {:.1f} | {:.2f}, {:.2f} | {} | {} | {} | {} {} | {:.2f} |", name, end - start,
+        mbit_per_second(used.link_bytes, used.seconds), used.follower_cpu_seconds / used.seconds,
+        used.others_cpu_seconds / used.seconds, traffic(used.disk.reads, used.disk.read_bytes),
+        traffic(used.disk.writes, used.disk.written_bytes), percentages(used.follower), used.busiest_thread,
+        percentages(used.busiest), used.primary_cpu_seconds / used.seconds));
   }
   Report::print("");
 }
