@@ -28,7 +28,7 @@ BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body
       body_(std::move(body)),
       target_(std::move(target)),
       walked_(std::move(walked)),
-      encoder_(std::make_shared<Encoder>(target_->tree(), body_->floors(), limits)),
+      encoder_(std::make_shared<Encoder>(tree(), body_->floors(), limits)),
       for_a_far_slice_(body_->target().slice && limits.first_bytes <= limits.bytes / 4),
       hold_(context.hold(target_->position().version(), [this] { body_->let_go(); })) {}
 
@@ -37,10 +37,8 @@ void BodyEncoder::rest() {
 }
 
 void BodyEncoder::follow_target() {
-  const TargetTree& tree = target_->tree();
-  if (walking_ || pages_ == tree.pages.get()) return;
-  pages_ = tree.pages.get();
-  encoder_->move_to(tree);
+  const PageSource* pages = target_->tree().pages.get();
+  if (!walking_ && std::exchange(pages_, pages) != pages) encoder_->move_to(tree());
 }
 
 void BodyEncoder::walk(unsigned helpers) {
@@ -49,7 +47,7 @@ void BodyEncoder::walk(unsigned helpers) {
   context_.offload(
       context_.workers,
       [&replica = context_.replica, encoder = encoder_, threads = SpareThreads{&context_.workers, helpers},
-       tree = target_->tree(), slice = body_->target().slice] {
+       tree = tree(), slice = body_->target().slice] {
         if (slice_id_of(slice) == replica.options().slice) return next_chunk(*encoder, replica, threads);
         return noting_damage(replica, [&] { return next_clipped_chunk(*encoder, tree, *slice, threads); });
       },

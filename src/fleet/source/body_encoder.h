@@ -5,6 +5,7 @@
 #include "fleet/source/body.h"
 #include "fleet/source/body_target.h"
 #include "transfer/encoder.h"
+#include "transfer/stoppable_tree.h"
 
 namespace tidemark {
 
@@ -13,6 +14,7 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
   // `walked` is called after each walk.
   BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body, std::shared_ptr<BodyTarget> target,
               ChunkLimits limits, std::function<void()> walked);
+  ~BodyEncoder() { *stopped_ = true; }
 
   // As in Encoder.
   void borrow_from(Lender lender) { encoder_->borrow_from(std::move(lender)); }
@@ -27,12 +29,14 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
   [[nodiscard]] const std::shared_ptr<BodyTarget>& target() const { return target_; }
 
  private:
+  [[nodiscard]] TargetTree tree() const { return stoppable(target_->tree(), stopped_); }
   void pack_chunk(Chunk chunk);
 
   const FleetContext& context_;
   const std::shared_ptr<Body> body_;
   const std::shared_ptr<BodyTarget> target_;
   const std::function<void()> walked_;
+  const StopFlag stopped_ = std::make_shared<std::atomic<bool>>();
   const std::shared_ptr<Encoder> encoder_;
   const bool for_a_far_slice_;
   const PageSource* pages_ = target_->tree().pages.get();  // that the encoder reads

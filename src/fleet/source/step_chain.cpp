@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/source/encoding.h"
+#include "transfer/stoppable_tree.h"
 
 namespace tidemark {
 namespace {
@@ -97,8 +98,8 @@ void StepChain::encode_step() {
        key = patches_->worth_making() ? home_.key : nullptr,
        growth = pace_ == Duration::zero() ? 1 : kPacedStepGrowth]() -> std::optional<LiveStep> {
         Encoder encoder = noting_damage(context.replica, [&] {
-          const TargetTree to = tree_of(*target);
-          const TargetTree from = tree_of(*base);
+          const TargetTree to = stoppable(tree_of(*target), ended);
+          const TargetTree from = stoppable(tree_of(*base), ended);
           Encoder exact(to, from, {.bytes = context.tuning.chunk_bytes});
           exact.borrow_from(lender_by_base(to, from));
           if (key != nullptr) exact.make_leaf_patches();
@@ -125,7 +126,7 @@ void StepChain::encode_step() {
         chain->head_since_ = began;
         if (*ended) chain->shorten_interval();
         if (step && !*ended) chain->fit_interval(*raw_bytes);
-        if (!step) spdlog::warn("could not encode a step for followers: {}", step.error().what());
+        if (!step && !*ended) spdlog::warn("could not encode a step for followers: {}", step.error().what());
         // Without a step the chain has a gap, which followers cross with a body.
         if (step && *step) {
           if (*patches) chain->patches_->add((*step)->base.version, target->position.version(), *patches);

@@ -4,6 +4,7 @@
 
 #include "io/read_pace.h"
 #include "replica/sliced.h"
+#include "transfer/stoppable_tree.h"
 
 namespace tidemark {
 
@@ -29,13 +30,17 @@ void Surveyor::run_next() {
   if (!next) return;
   ++next->parts;
   const SealedPtr head = next->head();
+  const auto ended = std::make_shared<std::atomic<bool>>();
+  auto hold =
+      head ? context_.replica.hold(head->position.version(), [ended] { *ended = true; }, true) : nullptr;
   context_.offload(
       context_.workers,
-      [head, part = next->part] {
+      [head, ended, part = next->part] {
         const PatientReads patient;
-        return !head || part(tree_of(*head));
+        return !head || part(stoppable(tree_of(*head), ended));
       },
-      [this, head, weak = std::weak_ptr(next)](const std::expected<bool, Error>& last) {
+      [this, head, hold = std::move(hold),
+       weak = std::weak_ptr(next)](const std::expected<bool, Error>& last) {
         if (const auto survey = weak.lock(); survey && last.value_or(true))
           std::exchange(*survey, {}).done(last ? head : nullptr);
         run_next();

@@ -27,7 +27,7 @@ ssize_t pread(int fd, void* into, size_t size, off_t offset) {
   return syscall(SYS_pread64, fd, into, size, offset);
 }
 """
-flags = "-shared", "-fPIC", f'-DTMP="{TMP}"', f"-DDELAY={0 if CONTROL else 3000}"
+flags = "-shared", "-fPIC", f'-DTMP="{TMP}"', f"-DDELAY={0 if CONTROL else 15000}"
 subprocess.run(["cc", *flags, "-o", f"{TMP}/slow.so", "-xc", "-"], input=SLOW_READS, check=True)
 sh("mount", "--mkdir", "-t", "tmpfs", "-o", "size=180m", "disk", f"{TMP}/disk")
 primary = Node("primary")
