@@ -38,6 +38,6 @@ So the TLS state was what killed it while the ships were away, and the return ki
 - **Heap, 128 MiB at its peak.** The relay's own late body had 43: the inbox, its copy for the file, and the chunks unpacked ahead, both packed and raw. Ships' chunks had 56, and steps about 15.
 
 I guessed that halving each part would do. It gained 26 MiB of the 60 that are needed, and each of those sizes guards against another bug, so none was landed.
-What is left to try is one budget for all of them, in which a relay begins no new target while the old ones hold their share.
+What is left to try is one budget for all of them, in which a relay begins no new target while the old ones hold their share. [A part of that](one-planner.md#the-budget) has been built since.
 
 The script's control compared roots before the restarted primary had sealed a version. It now waits until every node shows one.
