@@ -1,6 +1,6 @@
 # Rotating the primary's key
 
-A design on paper. Its last section says what is built.
+The design, its review on paper, and what is built.
 
 ## The problem
 
@@ -44,12 +44,12 @@ last if that is higher, so a primary that has forgotten a rotation still makes a
 The carried hashes are 16 bytes of SHA-256 for each revocation, each live slice definition, and each token (its name and certificate)
 of all retired keys. For 1,200 tokens that is 19 kB, or 1.2 s at 128 kbit/s, once, however many rotations a ship has missed.
 
-The signing key is derived from the root's secret and the salt. So `promote --key-file` also takes the root file, and finds the
-current key from the node's list. A stale copy of `primary.key` then costs nothing, and the root file is written only once.
+The signing key is derived from the root's secret and the salt. So `key recover` writes the current `primary.key` from the root file and
+any node's list. A stale copy of `primary.key` then costs nothing, and the root file is written only once.
 
 The root also signs an X.509 certificate for the current key, whose serial is the number. It is used only in handshakes.
 
-**Where it is kept.** In `primary.key` (format 2), in each token file issued since (format 3), in the header of each backup, archive
+**Where it is kept.** In `primary.key` and in each token file issued since (both of format 3), in the header of each backup, archive
 file and delta file, and on every node as `keys`, in the directory and beside the witness. A node takes the highest of all that it can
 see. It refuses the old key from the moment that it hears, and syncs the list before it takes a version of the new key. It never
 forgets an earlier key, since its own data may bear that. 0.5.0 refuses all three new formats in words.
@@ -61,15 +61,16 @@ forgets an earlier key, since its own data may bear that. 0.5.0 refuses all thre
 | The target of a step, body, delta file or repair; patches; heartbeat; voucher | No, however old its version. A thief can sign a false root for an old point, so no cut-off version would be safe. |
 | Evidence: a jump, or a version that the primary lacks; an attested header | No. It fences nobody, and `proofs` drops it. |
 | A follower's base, in a hello or a ticket; a partly built body | As a hint, with no check of the signature. A false one earns its sender a delta that does not fit, clipped to its token's present slice. |
-| Token, revocation, slice definition | If its hash is carried. A node drops the others, and logs their names. |
+| Token, revocation, slice definition | From a peer, if its hash is carried. A node keeps the revocations that it already has. |
 | The node's own data and log | Yes. It serves what it has, and `verify` passes. |
 | A backup or archive that the operator names | Yes, with a notice, if its epoch is in the list's lineage. Otherwise only with `--force`. |
 
 A transfer that is under way keeps its part and goes on toward a version of the new key, as when a hold ends it. A relay feeds
-nobody between hearing of the rotation and getting such a version. There is one at once, because a rotation ends in a skip.
+nobody between hearing of the rotation and getting such a version. There is one at once, because a rotation ends in an empty commit.
 
-A follower may have taken the thief's versions before it heard. If the current key's history lacks its version, and a retired key signed
-that, the version is abandoned: the follower saves what differs, and takes a snapshot and a new restore id, even to a lower number.
+A follower may have taken the thief's versions before it heard. It keeps them and says `diverged`, as it does now, since they may
+as well be commits that the primary lost. Only `key rotate --force` marks its list as a restore. Then, if the current key's history lacks a version that a retired key signed,
+that is abandoned: the follower saves what differs, and takes a snapshot and a new restore id, even to a lower number.
 The same holds if the point is on the history but a delta from it rebuilds the wrong root. No other follower takes a snapshot.
 
 ## Tokens
@@ -97,12 +98,12 @@ so strangers fail as early as now. The key ring then judges the peer:
 | Has a higher number, or its issuer has | Asked for its list, and judged again |
 | Anything else | Sent the list, and closed |
 
-Hellos and members' greetings have the list's number and hash, and whoever is ahead sends it. A node that gets a later list sends it first
-on every link, and judges them all again. So links to the primary close, since they were proved by a key that the thief has too, and are dialled anew.
+A node that has a list begins each link with its number and hash, and whoever is ahead sends it. A node that gets a later list closes
+all its links, since the thief may have proved them, and they are dialled anew. One layer under all links does this, so no other code knows of it.
 
-A primary or member that hears a list for whose key it has no secret is fenced, durably: "its key was retired". That stops a second primary
+A primary or member that hears a list for whose key it has no secret is fenced, durably: "its key was retired", and it will not start. That stops a second primary
 on the old key at its first contact, and it is how a promotion or restore with a stale key is noticed. `promote` and `restore` also take the list from
-the nodes that they ask, and refuse a retired key. The way on is the current `primary.key`, or `key rotate`, which a fenced primary accepts.
+the nodes that they ask, and refuse a retired key. The way on is the current `primary.key`, or `key recover`.
 
 ## The command
 
@@ -113,7 +114,7 @@ the nodes that they ask, and refuse a retired key. The way on is the current `pr
 2. **Prepare.** The primary gives its list, lineage, entries and members. Each member gives a fresh X25519 key, held in memory and signed by the present key.
 3. **Stage.** It sends each member the new secret in a sealed box, with the root's certificate for it. The member syncs that as `primary.key.next`.
 4. **Switch.** It sends the key list to the primary, which refuses it if its run, entries or members have changed since step 2. The primary replaces
-   `primary.key` in one rename, signs with the new key, and skips. The command then sends the list to each other member, which does the same rename.
+   `primary.key` in one rename, signs with the new key, and commits an empty version. The command then sends the list to each other member, which does the same rename.
    A member that hears it from a peer first does so then. The command reports success once all have it on disk.
 
 | A crash or takeover | Leaves |
@@ -125,7 +126,7 @@ the nodes that they ask, and refuse a retired key. The way on is the current `pr
 A member that is down in step 2 makes the command fail, unless it is named in `--without`. It then needs a copy of the new `primary.key`.
 Nothing on its disk can earn it the key, since the thief may have a copy of that disk.
 
-Signing is off the path of a commit, so a lone primary pauses only for the skip. A group pauses for one new handshake between members.
+Signing is off the path of a commit, so a lone primary pauses only for the empty commit. A group pauses for one new handshake between members.
 
 ## A stolen or lost root
 
@@ -149,7 +150,7 @@ that bar `backup --previous-release`.
 - A node that has not heard obeys the old key. So does one whose directory, state directory and token are all from before, until its next contact.
 - A thief can forge a backup of a past epoch. A follower that is restored from it serves it until its first delta fails. Keep backups where he cannot write.
 - What the thief revoked or defined, and the primary heard of, is carried. It is printed, and mended by new names.
-- A revocation that the primary had forgotten, and whose loss the operator confirmed, no longer comes back from a ship after a rotation.
+- A revocation that the primary had forgotten, and whose loss the operator confirmed, holds after a rotation only on the nodes that had it.
 - Someone with the stolen key who can also alter the command's traffic can put in his own X25519 key. TLS for clients, or loopback, prevents that.
   A thief who has joined the group is a member: remove him first. The command prints the members.
 
@@ -165,6 +166,19 @@ that bar `backup --previous-release`.
 | A signing key for each member | One state would have several headers, and a promotion would need the right copy. |
 | The new key is sealed to a lasting key of each member | An absent member would need no visit, but a copy of its disk would open every later key. |
 
+## The review
+
+A second reader, a model, attacked the first draft on paper. The text above has the answers.
+
+| Finding | Answer |
+|---|---|
+| **Loss.** A fenced primary accepted `key rotate`, and followers abandoned what its history lacked. So rotating a replaced primary by mistake was a restore that nobody had ordered. | A plain rotation abandons nothing, and is refused by a fenced primary. A running one has called the roll, and any node that is ahead fences it. If it is cut off from all of them, its list stops the true primary, which loses no commit: `key recover` brings that back. |
+| The thief can fence the primary, or raise a witness, to the highest version before the rotation. | That takes `--force`. The nodes then forget each fence and floor that a retired key caused, and take a new restore id in place of a jump, so no numbers are used. |
+| **A lost revocation.** One member switches and dies, and the others acknowledge a revocation that the list lacks. | Whoever takes the new key signs its uncarried revocations again. It does not do so for tokens' records, so such a token stops, which is the safe side. |
+| A primary from before a rotation omits revocations, and nodes dropped them. | No node drops one. A node should also tell the primary of those that are not carried. |
+| The list only grows, and a thief can ask for it without end. | At most 32,768 hashes (512 kB) and 1,024 rotations; the command refuses more. A node sends it once on a link, and to peers that are not admitted ten times a second in all. |
+| What becomes of signed things that are cached or in flight? | All links close, and with them forwarded sessions. A source refuses callers until it has a version of the new key, and then drops its spools, steps and heartbeats. A body's last chunk is refused, and its part is kept. A log's replay checks roots and no signatures, so old records pass. |
+
 ## What is built
 
-Nothing of the rotation yet.
+The key ring, which has the one key. Nothing of the rotation yet.
