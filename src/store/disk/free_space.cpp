@@ -9,7 +9,7 @@ constexpr size_t kHolesPerCall = 64;
 }  // namespace
 
 FreeSpace::FreeSpace(File& file, Health& health, FileLayout layout, const SegmentSet& used,
-                     std::function<void(const SegmentSet&)> forget)
+                     std::function<void(Segment)> forget)
     : file_(file),
       health_(health),
       layout_(layout),
@@ -23,12 +23,7 @@ FreeSpace::FreeSpace(File& file, Health& health, FileLayout layout, const Segmen
 
 Segment FreeSpace::take(Generation made) {
   const std::lock_guard no_shrinking(shrink_mutex_);
-  std::unique_lock lock(mutex_);
-  if (spare_.size() == 0) {
-    lock.unlock();
-    sweep();
-    lock.lock();
-  }
+  const std::lock_guard lock(mutex_);
   // One that still occupies the disk comes first, so that a full disk is no obstacle.
   const Segment segment = spare_.size() != 0 ? spare_.first() : busy_.first_absent();
   if (layout_.segment(segment).end() > FileLayout::kLargestFile)
@@ -75,35 +70,21 @@ std::vector<RetiredSegment> FreeSpace::retire_all_but(const SegmentSet& needed) 
 }
 
 void FreeSpace::release(Segment segment) {
+  forget_(segment);
   const std::lock_guard lock(mutex_);
   TIDEMARK_CHECK(busy_.contains(segment));
   unsettled_.erase(segment);
   retired_.erase(segment);
-  if (!released_.contains(segment)) spare_bytes_ += occupied(segment);
-  released_.insert(segment);
-}
-
-void FreeSpace::sweep() {
-  const std::lock_guard sweeping(sweep_mutex_);
-  std::unique_lock lock(mutex_);
-  if (released_.size() == 0) return;
-  const SegmentSet swept = released_;
-  lock.unlock();
-  forget_(swept);
-  lock.lock();
-  released_.erase(swept);
-  busy_.erase(swept);
-  spare_.insert(swept);
+  busy_.erase(segment);
+  spare_.insert(segment);
+  spare_bytes_ += occupied(segment);
 }
 
 bool FreeSpace::shrink(uint64_t spare) {
   const std::lock_guard no_taking(shrink_mutex_);
   std::unique_lock lock(mutex_);
-  const uint64_t returnable = spare_.size() + released_.size() - unreturnable_.size();
+  const uint64_t returnable = spare_.size() - unreturnable_.size();
   if (returnable <= spare + (spare == 0 ? 0 : busy_.size() / 64)) return false;
-  lock.unlock();
-  sweep();
-  lock.lock();
   // The lowest are taken first, so those are the ones to keep.
   SegmentSet surplus = spare_;
   const SegmentSet unreturnable = unreturnable_;
@@ -177,14 +158,14 @@ SegmentSet FreeSpace::taken() const {
   const std::lock_guard lock(mutex_);
   SegmentSet taken = busy_;
   taken.erase(retired_);
-  taken.erase(released_);
   return taken;
 }
 
 SegmentSet FreeSpace::settled() const {
   const std::lock_guard lock(mutex_);
   SegmentSet settled = busy_;
-  for (const SegmentSet* others : {&unsettled_, &retired_, &released_}) settled.erase(*others);
+  settled.erase(unsettled_);
+  settled.erase(retired_);
   return settled;
 }
 

@@ -1,6 +1,5 @@
 // Which segments of the data file are free. One is taken by a writer, settled when a header has all of its
-// pages, retired when no header needs it, released when no snapshot does, and free once the caches have
-// forgotten it. Thread-safe.
+// pages, retired when no header needs it, and released when no snapshot does. Thread-safe.
 #pragma once
 
 #include <functional>
@@ -20,9 +19,9 @@ struct RetiredSegment {
 
 class FreeSpace {
  public:
-  // `forget` is told of segments before they are used again.
+  // `forget` is told of each segment as it is released.
   FreeSpace(File& file, Health& health, FileLayout layout, const SegmentSet& used,
-            std::function<void(const SegmentSet&)> forget);
+            std::function<void(Segment)> forget);
 
   // The lowest free segment, for pages that no generation before `made` has.
   Segment take(Generation made);
@@ -52,7 +51,6 @@ class FreeSpace {
   [[nodiscard]] uint64_t file_bytes() const { return file_bytes_; }
 
  private:
-  void sweep();
   // With the lock. Returns what was known before.
   uint64_t set_occupied(Segment segment, uint64_t bytes);
   [[nodiscard]] uint64_t occupied(Segment segment) const;
@@ -60,20 +58,18 @@ class FreeSpace {
   File& file_;
   Health& health_;
   FileLayout layout_;
-  std::function<void(const SegmentSet&)> forget_;
+  std::function<void(Segment)> forget_;
   std::atomic<uint64_t> file_bytes_;
 
   std::mutex shrink_mutex_;  // first; no segment may be taken while it is being given back
-  std::mutex sweep_mutex_;
   mutable std::mutex mutex_;
   SegmentSet busy_;  // all that are not free
   SegmentSet unsettled_;
   SegmentSet retired_;
-  SegmentSet released_;
   SegmentSet spare_;
   SegmentSet unreturnable_;  // spare ones that the file system would not take
   std::vector<uint32_t> occupied_;
-  uint64_t spare_bytes_ = 0;  // of the spare and the released
+  uint64_t spare_bytes_ = 0;
   std::vector<Generation> made_;
 };
 

@@ -96,15 +96,6 @@ void PageCache::erase(Place place) {
     remove(shard, found->second.slot);
 }
 
-void PageCache::erase_if(const std::function<bool(Place)>& unwanted) {
-  for (Shard& shard : shards_) {
-    const std::lock_guard lock(shard.mutex);
-    for (size_t slot = shard.slots.size(); slot-- > 0;) {
-      if (unwanted(shard.slots[slot].place)) remove(shard, slot);
-    }
-  }
-}
-
 void PageCache::reserve(size_t pages) {
   // Some room always stays, so that the upper levels are not read again for every key.
   const size_t available = std::max(capacity_ - std::min(pages, capacity_), capacity_ / 32);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -27,7 +26,6 @@ class PageCache {
   // evicts nothing, however many requests it takes for each.
   void offer(Place place, const PageHandle& page);
   void erase(Place place);
-  void erase_if(const std::function<bool(Place)>& unwanted);
   // Leaves this much of the capacity to pages that cannot be evicted.
   void reserve(size_t pages);
   // After it has lost capacity for good.

@@ -92,7 +92,7 @@ PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_b
       cache_bytes_(usable(cache_bytes)),
       cache_(cache_bytes_ / bytes_per_page(geometry)),
       records_(file, health, geometry, cache_bytes, first_salt),
-      space_(file, health, FileLayout(geometry), used.segments(), std::bind_front(&PageFile::forget, this)) {
+      space_(file, health, FileLayout(geometry), used.segments(), std::bind_front(&PageFile::forget_rot, this)) {
   records_.salts().learn(used);
   note_saved(used);
 }
@@ -305,7 +305,7 @@ void PageFile::note_rot(const Chain& chain, bool rotten) const {
   if (!rotten && !any_rotten_) return;
   const std::lock_guard lock(damage_mutex_);
   for (const StoredRecord& record : chain) {
-    const Place place = Ref{.where = record.where}.place();
+    const std::pair place(layout().segment_of(record.where), Ref{.where = record.where}.place());
     if (!rotten) rotten_.erase(place);
     if (rotten && rotten_.size() < kMostRotten) rotten_.insert(place);
   }
@@ -315,7 +315,7 @@ void PageFile::note_rot(const Chain& chain, bool rotten) const {
 bool PageFile::is_rotten(uint64_t where) const {
   if (!any_rotten_) return false;
   const std::lock_guard lock(damage_mutex_);
-  return rotten_.contains(Ref{.where = where}.place());
+  return rotten_.contains({layout().segment_of(where), Ref{.where = where}.place()});
 }
 
 void PageFile::drop_cached_copies() {
@@ -324,12 +324,15 @@ void PageFile::drop_cached_copies() {
   rotten_.clear();
 }
 
-void PageFile::forget(const SegmentSet& segments) {
-  const auto inside = [&](Place place) { return segments.contains(layout().segment_of(place)); };
-  cache_.erase_if(inside);
-  records_.cache().erase_if(inside);
+void PageFile::forget(Place place) {
+  cache_.erase(place);
+  records_.cache().erase(place);
+}
+
+void PageFile::forget_rot(Segment segment) {
+  if (!any_rotten_) return;
   const std::lock_guard lock(damage_mutex_);
-  std::erase_if(rotten_, inside);
+  rotten_.erase(rotten_.lower_bound({segment, 0}), rotten_.lower_bound({segment + 1, 0}));
   any_rotten_ = !rotten_.empty();
 }
 

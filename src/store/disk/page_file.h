@@ -49,6 +49,10 @@ class PageFile final : public PageSource {
     return Ref::kTwin | load_fixed<uint64_t>(bytes_of(pending.hash()).data()) >> 4;
   }
 
+  // A new record is about to lie here. The caches may still have what an earlier filling of the segment had in
+  // the very same place, since nothing searches them when a segment is freed.
+  void forget(Place place);
+
   // Adds the records of a stored page to `use`, and returns them. Throws kCorrupt if damage hides some.
   ChainPlaces count(const Ref& ref, SegmentUse& use, Access access = Access::kOnce);
   void count(const ChainPlaces& chain, Version birth, SegmentUse& use);
@@ -112,7 +116,7 @@ class PageFile final : public PageSource {
   // The first record that the page needs, unless it is in memory.
   [[nodiscard]] std::optional<uint64_t> to_read(const Ref& ref) const;
   void note_rot(const Chain& chain, bool rotten) const;
-  void forget(const SegmentSet& segments);
+  void forget_rot(Segment segment);
 
   File& file_;
   Health& health_;
@@ -129,7 +133,7 @@ class PageFile final : public PageSource {
   mutable std::mutex damage_mutex_;
   std::set<std::string> suspects_;
   std::vector<std::weak_ptr<const Snapshot>> lenders_;
-  mutable std::set<Place> rotten_;
+  mutable std::set<std::pair<Segment, Place>> rotten_;
   mutable std::atomic<bool> any_rotten_ = false;
 
   std::atomic<uint64_t> step_pages_ = 0;

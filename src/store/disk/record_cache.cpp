@@ -92,13 +92,6 @@ void RecordCache::erase(Place place) {
   shard.ring.erase(place);
 }
 
-void RecordCache::erase_if(const std::function<bool(Place)>& unwanted) {
-  for (Shard& shard : shards_) {
-    const std::lock_guard lock(shard.mutex);
-    shard.ring.erase_if(unwanted);
-  }
-}
-
 void RecordCache::set_capacity(size_t bytes) {
   if (bytes == capacity_) return;
   capacity_ = bytes;

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -31,7 +30,6 @@ class RecordCache {
   // Its clock counts versions, and reads that miss, so that it goes on when nothing is written.
   void pass_time(Version versions) { time_ += std::min(versions, kLongestPause); }
   void erase(Place place);
-  void erase_if(const std::function<bool(Place)>& unwanted);
   // It copies all records. One call at a time.
   void set_capacity(size_t bytes);
   [[nodiscard]] size_t capacity() const { return capacity_; }

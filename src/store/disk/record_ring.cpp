@@ -127,14 +127,6 @@ void RecordRing::erase(Place place) {
   slots_.erase(found);
 }
 
-void RecordRing::erase_if(const std::function<bool(Place)>& unwanted) {
-  boost::unordered::erase_if(slots_, [&](const auto& entry) {
-    const bool goes = unwanted(entry.first);
-    bytes_ -= goes ? entry.second.bytes : 0;
-    return goes;
-  });
-}
-
 size_t RecordRing::spare_bytes() const { return buffer_bytes(capacity_) - bytes_; }
 
 void RecordRing::resize(size_t bytes) {

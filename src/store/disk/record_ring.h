@@ -6,7 +6,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <functional>
 #include <memory>
 
 #include "page/ref.h"
@@ -38,7 +37,6 @@ class RecordRing {
   // Returns whether it is there. With kOldest it is the first to go.
   bool set_age(Place place, Time age);
   void erase(Place place);
-  void erase_if(const std::function<bool(Place)>& unwanted);
   void resize(size_t bytes);
   [[nodiscard]] size_t bytes() const { return bytes_; }
   [[nodiscard]] size_t spare_bytes() const;
