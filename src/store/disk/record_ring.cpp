@@ -1,5 +1,7 @@
 #include "store/disk/record_ring.h"
 
+#include <bit>
+
 namespace tidemark {
 namespace {
 
@@ -16,6 +18,11 @@ constexpr unsigned kOffersPerReview = 256;
 constexpr size_t kIndexBytes = 24;
 // A patch is used as often as the whole record below it, so it gets the age of one.
 constexpr size_t kUsualBytes = 1024;
+// Sizes are rounded up by at most one part in this many, so that a gap fits many records.
+constexpr size_t kSpansPerDoubling = 32;
+constexpr size_t kLeastSpanStep = 8;
+// Of the ring, for each gap of one span that is remembered.
+constexpr size_t kBytesPerGap = 64 << 10;
 
 // A smaller buffer would come from the heap, and stay there when the ring outgrows it. The part that is never
 // touched costs nothing.
@@ -24,6 +31,11 @@ size_t buffer_bytes(size_t capacity) {
 }
 
 }  // namespace
+
+size_t RecordRing::span(size_t bytes) {
+  const size_t step = std::max(std::bit_floor(bytes) / kSpansPerDoubling, kLeastSpanStep);
+  return (bytes + step - 1) & ~(step - 1);
+}
 
 uint64_t RecordRing::cost(Time age, size_t bytes) {
   return age >= kOldest ? UINT64_MAX : (uint64_t{age} + 1) * (bytes + kIndexBytes);
@@ -59,7 +71,7 @@ Bytes RecordRing::find_start(Place place) const {
 void RecordRing::cut(Place place, size_t bytes) {
   const auto found = slots_.find(place);
   if (found == slots_.end() || sizeof(Header) + bytes >= found->second.bytes) return;
-  bytes_ -= found->second.bytes - (sizeof(Header) + bytes);
+  bytes_ -= span(found->second.bytes) - span(sizeof(Header) + bytes);
   found->second.bytes = static_cast<uint16_t>(sizeof(Header) + bytes);
   found->second.cut = true;
 }
@@ -84,11 +96,13 @@ void RecordRing::review_cutoff() {
 
 void RecordRing::offer(Place place, Bytes record, Time age) {
   if (set_age(place, age) || !wants(record.size(), age)) return;
+  // One that is being read needs a whole lap in which to be used again, and a gap may lie at the tail.
+  const bool in_a_gap = age != kUnknown;
   if (age == kUnknown)
     age = std::min<uint64_t>(cutoff_ / (std::max(sizeof(Header) + record.size(), kUsualBytes) + kIndexBytes),
                              kOldest / 2);
   erase(place);
-  insert(place, record, age);
+  insert(place, record, age, in_a_gap);
 }
 
 bool RecordRing::wants(size_t record_bytes, Time age) {
@@ -97,14 +111,30 @@ bool RecordRing::wants(size_t record_bytes, Time age) {
          cost(age, sizeof(Header) + record_bytes) <= cutoff_;
 }
 
-void RecordRing::insert(Place place, Bytes record, Time age) {
-  if (2 * (sizeof(Header) + record.size()) > capacity_) return;
-  for (size_t renewed = 0; !has_room(record.size());) renewed += pop(renewed < kMostBytesRenewed);
-  const Slot slot{
-      static_cast<uint32_t>(append({place, static_cast<uint16_t>(record.size()), now_ - age}, record.data())),
-      static_cast<uint16_t>(sizeof(Header) + record.size()), false};
-  slots_.emplace(place, slot);
-  bytes_ += slot.bytes;
+void RecordRing::insert(Place place, Bytes record, Time age, bool in_a_gap) {
+  const size_t bytes = sizeof(Header) + record.size();
+  if (2 * span(bytes) > capacity_) return;
+  const Header header{place, static_cast<uint16_t>(record.size()), now_ - age};
+  std::optional<size_t> offset = in_a_gap ? take_gap(record.size()) : std::nullopt;
+  if (offset) {
+    put(*offset, header, record.data());
+  } else {
+    for (size_t renewed = 0; !has_room(record.size());) renewed += pop(renewed < kMostBytesRenewed);
+    offset = append(header, record.data());
+  }
+  slots_.emplace(place, Slot{static_cast<uint32_t>(*offset), static_cast<uint16_t>(bytes), false});
+  bytes_ += span(bytes);
+}
+
+std::optional<size_t> RecordRing::take_gap(size_t record_bytes) {
+  const auto found = gaps_.find(span(sizeof(Header) + record_bytes));
+  if (found == gaps_.end()) return std::nullopt;
+  for (std::vector<uint64_t>& starts = found->second; !starts.empty();) {
+    const uint64_t start = starts.back();
+    starts.pop_back();
+    if (start >= tail_) return start % capacity_;
+  }
+  return std::nullopt;
 }
 
 RecordRing::Time RecordRing::age(Place place) const {
@@ -123,8 +153,14 @@ bool RecordRing::set_age(Place place, Time age) {
 void RecordRing::erase(Place place) {
   const auto found = slots_.find(place);
   if (found == slots_.end()) return;
-  bytes_ -= found->second.bytes;
+  const Slot slot = found->second;
   slots_.erase(found);
+  bytes_ -= span(slot.bytes);
+  if (slot.cut) return;
+  std::vector<uint64_t>& starts = gaps_[span(slot.bytes)];
+  if (starts.size() > capacity_ / kBytesPerGap)
+    starts.erase(starts.begin(), starts.end() - std::ssize(starts) / 2);
+  starts.push_back(tail_ + (slot.offset + capacity_ - tail_ % capacity_) % capacity_);
 }
 
 size_t RecordRing::spare_bytes() const { return buffer_bytes(capacity_) - bytes_; }
@@ -138,27 +174,31 @@ void RecordRing::resize(size_t bytes) {
   cutoff_ = old.cutoff_;
   slots_.reserve(old.slots_.size());
   for (const auto& [place, slot] : old.slots_) {
-    if (!slot.cut) insert(place, old.find(place, false), old.age_of(slot));
+    if (!slot.cut) insert(place, old.find(place, false), old.age_of(slot), false);
   }
 }
 
 // A record is never split at the buffer's end.
 size_t RecordRing::skip_for(size_t record_bytes) const {
   const size_t left = capacity_ - head_ % capacity_;
-  return left < sizeof(Header) + record_bytes ? left : 0;
+  return left < span(sizeof(Header) + record_bytes) ? left : 0;
 }
 
 bool RecordRing::has_room(size_t record_bytes) const {
-  return head_ - tail_ + skip_for(record_bytes) + sizeof(Header) + record_bytes <= capacity_;
+  return head_ - tail_ + skip_for(record_bytes) + span(sizeof(Header) + record_bytes) <= capacity_;
+}
+
+void RecordRing::put(size_t offset, const Header& header, const char* record) {
+  std::memmove(&buffer_[offset + sizeof(Header)], record, header.size);
+  store_fixed(&buffer_[offset], header);
 }
 
 size_t RecordRing::append(const Header& header, const char* record) {
   const size_t skipped = skip_for(header.size);
   if (skipped >= sizeof(Header)) store_fixed(&buffer_[head_ % capacity_], Header{});
   const size_t offset = (head_ + skipped) % capacity_;
-  std::memmove(&buffer_[offset + sizeof(Header)], record, header.size);
-  store_fixed(&buffer_[offset], header);
-  head_ += skipped + sizeof(Header) + header.size;
+  put(offset, header, record);
+  head_ += skipped + span(sizeof(Header) + header.size);
   return offset;
 }
 
@@ -166,14 +206,15 @@ size_t RecordRing::append(const Header& header, const char* record) {
 size_t RecordRing::pop(bool second_chance) {
   const size_t offset = tail_ % capacity_;
   Header header = capacity_ - offset < sizeof(Header) ? Header{} : load_fixed<Header>(&buffer_[offset]);
-  tail_ += header.size == 0 ? capacity_ - offset : sizeof(Header) + header.size;
+  tail_ += header.size == 0 ? capacity_ - offset : span(sizeof(Header) + header.size);
   const auto found = header.size == 0 ? slots_.end() : slots_.find(Place{header.place});
   if (found == slots_.end() || found->second.offset != offset) return 0;
   header.size = static_cast<uint16_t>(found->second.bytes - sizeof(Header));
   // Most records are soon erased. Closing their gaps costs a copy, and evicting others costs a read.
   const uint64_t its_cost = cost(age_of(found->second), found->second.bytes);
   if (!second_chance || (full() && its_cost >= cutoff_) || !has_room(header.size)) {
-    erase(header.place);
+    bytes_ -= span(found->second.bytes);
+    slots_.erase(found);
     return 0;
   }
   found->second.offset = static_cast<uint32_t>(append(header, &buffer_[offset + sizeof(Header)]));

@@ -1,5 +1,6 @@
 // Records in one circular buffer, which cannot fragment as a heap would. New ones go in at the head. One that
 // reaches the tail goes round again, unless the ring is full and it is among the least worth keeping.
+// Winning back a byte thus copies about ten, so a new record takes an erased one's gap if one has its size.
 //
 // A miss costs one read whatever the size, so what counts is a record's size times its age: how far back
 // one must look to find its last few uses.
@@ -7,6 +8,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "page/ref.h"
 
@@ -54,12 +57,16 @@ class RecordRing {
     bool cut;
   };
 
+  // What a record takes of the buffer, given its size with the header.
+  static size_t span(size_t bytes);
   [[nodiscard]] bool full() const { return bytes_ > capacity_ / 16 * 15; }
   [[nodiscard]] Time age_of(const Slot& slot) const;
   void set_age(const Slot& slot, Time age);
   static uint64_t cost(Time age, size_t bytes);
   void review_cutoff();
-  void insert(Place place, Bytes record, Time age);
+  void insert(Place place, Bytes record, Time age, bool in_a_gap);
+  std::optional<size_t> take_gap(size_t record_bytes);
+  void put(size_t offset, const Header& header, const char* record);
   [[nodiscard]] size_t skip_for(size_t record_bytes) const;
   [[nodiscard]] bool has_room(size_t record_bytes) const;
   size_t append(const Header& header, const char* record);
@@ -74,6 +81,8 @@ class RecordRing {
   uint64_t cutoff_ = 0;  // a record that costs this much is not worth keeping
   unsigned offers_until_review_ = 0;
   boost::unordered_flat_map<Place, Slot> slots_;
+  // Where they start, counted as the tail is, by their span. Those that the tail has passed are gone.
+  boost::unordered_flat_map<size_t, std::vector<uint64_t>> gaps_;
 };
 
 }  // namespace tidemark
