@@ -69,31 +69,57 @@ bool PageSaver::is_unfit(uint64_t where) const {
   return avoided_.contains(file_.layout().segment_of(where)) || file_.is_rotten(where);
 }
 
+// Of the predecessor's records, those that a patch can build on, and the most bytes that it may then have.
+PageSaver::Foundation PageSaver::choose_foundation(const Page& page, std::span<const uint64_t> chain) const {
+  const auto bytes_of = [&](uint64_t where) { return file_.layout().extent(where).size; };
+  if (is_unfit(chain.back())) return {};
+  if (std::ranges::any_of(chain, std::bind_front(&PageSaver::is_unfit, this))) chain = chain.last(1);
+  if (chain.size() > 1 && is_replaced(page, bytes_of(chain.front()), bytes_of(chain.back())))
+    chain = chain.subspan(1);
+  if (chain.size() > (page.is_leaf() ? 1 : kInteriorPatches)) return {};
+  size_t room = room_for_patches(page, bytes_of(chain.back()));
+  for (const uint64_t patch : chain.first(chain.size() - 1)) room -= std::min(room, bytes_of(patch));
+  return {{chain.begin(), chain.end()}, room};
+}
+
 // It never waits for the disk, since writing the page whole costs less than that.
 std::optional<PageSaver::Record> PageSaver::make_patch(const Page& page, const Ref& old, Bytes flat) const {
   // A leaf's one patch may be too large to be replaced whatever it builds on, which saves reading both.
   if (page.is_leaf() && old.patch() && !is_replaced(page, file_.layout().extent(old.where).size, page.size()))
     return std::nullopt;
-  Chain whole_chain;
-  if (old.bare() || !file_.records().read_chain(old.where, {Access::kOfferIfFree}, whole_chain))
-    return std::nullopt;
-  std::span<const StoredRecord> chain(whole_chain.data(), whole_chain.size());
-  if (is_unfit(chain.back().where)) return std::nullopt;
-  if (std::ranges::any_of(chain, std::bind_front(&PageSaver::is_unfit, this), &StoredRecord::where))
-    chain = chain.last(1);
-  if (chain.size() > 1 && is_replaced(page, chain.front().bytes.size(), chain.back().bytes.size()))
-    chain = chain.subspan(1);
-  if (chain.size() > (page.is_leaf() ? 1 : kInteriorPatches)) return std::nullopt;
-
-  size_t room = room_for_patches(page, chain.back().bytes.size());
-  for (const StoredRecord& patch : chain.first(chain.size() - 1)) room -= std::min(room, patch.bytes.size());
+  if (old.bare()) return std::nullopt;
+  if (const PageHandle cached = page.is_interior() ? file_.cache().find(old.place()) : PageHandle();
+      cached && cached->hash() == old.hash) {
+    const ChainPlaces chain = file_.records().trace(old.where, Access::kOfferIfFree);
+    Foundation foundation = choose_foundation(page, {chain.data(), chain.size()});
+    if (foundation.records.empty()) return std::nullopt;
+    if (foundation.records.size() + 1 >= chain.size() &&
+        file_.records().cache().contains(Ref{.where = chain.back()}.place()))
+      return patch_on_page(*cached, old, flat, std::move(foundation));
+  }
+  Chain chain;
+  if (!file_.records().read_chain(old.where, {Access::kOfferIfFree}, chain)) return std::nullopt;
+  ChainPlaces places;
+  for (const StoredRecord& record : chain) places.push_back(record.where);
+  auto [records, room] = choose_foundation(page, {places.data(), places.size()});
+  if (records.empty()) return std::nullopt;
   std::string& earlier_flat = per_thread<std::string, struct Earlier>();
-  file_.records().expand(chain, earlier_flat);
-  auto record = patch_record(chain.front().where, earlier_flat, flat, room);
+  file_.records().expand(std::span(chain.data(), chain.size()).last(records.size()), earlier_flat);
+  auto record = patch_record(records.front(), earlier_flat, flat, room);
   if (!record) return std::nullopt;
-  Record patch{std::move(*record)};
-  for (const StoredRecord& earlier : chain) patch.earlier.push_back(earlier.where);
-  return patch;
+  return Record{std::move(*record), std::move(records)};
+}
+
+// The foundation lacks at most the newest of the old page's records.
+std::optional<PageSaver::Record> PageSaver::patch_on_page(const Page& old_page, const Ref& old, Bytes flat,
+                                                          Foundation foundation) const {
+  std::optional<std::string> record = patch_record(old.where, old_page, flat, foundation.room);
+  if (record && foundation.records.front() != old.where) {
+    const auto base = PatchBase::of(file_, old.where, Access::kOfferIfFree);
+    record = base ? base->adapt(std::move(*record), foundation.room) : std::nullopt;
+  }
+  if (!record) return std::nullopt;
+  return Record{std::move(*record), std::move(foundation.records)};
 }
 
 bool PageSaver::may_stack(const Page& pending) const {
@@ -213,13 +239,16 @@ void PageSaver::save(const Ref& ref) {
 
 void PageSaver::add(const Ref& ref, Record record, bool cold, std::optional<Version> age) {
   if (!record.earlier.empty()) {
-    for (const uint64_t earlier : record.earlier) file_.records().renew(earlier, *age);
+    // Patches are so small that they stay in the cache for longer than that.
+    file_.records().renew(record.earlier.back(), *age);
     const std::lock_guard lock(mutex_);
     built_on_.insert(record.earlier.begin(), record.earlier.end());
   }
   const Page& page = *ref.unsaved();
   page.saved_where = sink_.add(
       {page, ref.birth, std::move(record.bytes), {record.earlier.data(), record.earlier.size()}, cold, age});
+  if (page.is_interior() && !record.earlier.empty())
+    file_.records().cache().chains().add(page.saved_where, {record.earlier.data(), record.earlier.size()});
 }
 
 }  // namespace tidemark

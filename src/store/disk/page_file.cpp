@@ -324,9 +324,10 @@ void PageFile::drop_cached_copies() {
   rotten_.clear();
 }
 
-void PageFile::forget(Place place) {
-  cache_.erase(place);
-  records_.cache().erase(place);
+void PageFile::forget(const Ref& added) {
+  cache_.erase(added.place());
+  records_.cache().erase(added.place());
+  if (added.patch() && !added.childless()) records_.cache().chains().erase(added.place());
 }
 
 void PageFile::forget_rot(Segment segment) {

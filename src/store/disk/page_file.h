@@ -51,7 +51,7 @@ class PageFile final : public PageSource {
 
   // A new record is about to lie here. The caches may still have what an earlier filling of the segment had in
   // the very same place, since nothing searches them when a segment is freed.
-  void forget(Place place);
+  void forget(const Ref& added);
 
   // Adds the records of a stored page to `use`, and returns them. Throws kCorrupt if damage hides some.
   ChainPlaces count(const Ref& ref, SegmentUse& use, Access access = Access::kOnce);

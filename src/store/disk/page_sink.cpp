@@ -115,7 +115,7 @@ uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Ge
   if (open.batch.bytes.size() >= kSinkBatchBytes) close(open, kSinkBatchBytes);
   const bool has_batch = !closed_.empty();
   lock.unlock();
-  file_.forget(ref.place());
+  file_.forget(ref);
   if (has_batch) writer_.request();
   return ref.where;
 }

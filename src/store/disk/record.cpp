@@ -1,5 +1,7 @@
 #include "store/disk/record.h"
 
+#include <boost/container/small_vector.hpp>
+
 #include "base/byte_patch.h"
 #include "base/per_thread.h"
 #include "page/geometry.h"
@@ -20,6 +22,21 @@ ByteReader after_checksum(Bytes record) {
   ByteReader reader(record);
   reader.take(sizeof(Checksum));
   return reader;
+}
+
+// Between two flat forms that differ only in some pointers, from `start` on. That needs no search.
+std::string patch_of_pointers(Bytes earlier, Bytes flat, size_t start) {
+  boost::container::small_vector<ByteCopy, 16> copies;
+  size_t same_from = 0;
+  for (size_t at = start; at < flat.size(); at += sizeof(Ref)) {
+    if (std::memcmp(&earlier[at], &flat[at], sizeof(Ref)) == 0) continue;
+    // Of a child that has only moved, just the place differs.
+    const size_t same_until = at + common_prefix(earlier.substr(at, sizeof(Ref)), flat.substr(at));
+    if (same_until > same_from) copies.push_back({same_from, same_from, same_until - same_from});
+    for (same_from = at + sizeof(Ref); earlier[same_from - 1] == flat[same_from - 1];) --same_from;
+  }
+  if (same_from < flat.size()) copies.push_back({same_from, same_from, flat.size() - same_from});
+  return byte_patch_with({copies.data(), copies.size()}, flat);
 }
 
 }  // namespace
@@ -60,6 +77,12 @@ std::optional<std::string> patch_record(uint64_t earlier_where, const Page& earl
                                         size_t most_bytes) {
   std::string& earlier_flat = per_thread<std::string, struct Earlier>();
   PageImage::flatten(earlier, earlier_flat);
+  const size_t keys_end = earlier_flat.size() - earlier.ref_count() * sizeof(Ref);
+  if (earlier.is_interior() && flat.size() == earlier_flat.size() &&
+      flat.starts_with(Bytes(earlier_flat).substr(0, keys_end))) {
+    std::string record = patch_record(earlier_where, patch_of_pointers(earlier_flat, flat, keys_end));
+    return record.size() <= most_bytes ? std::optional(std::move(record)) : std::nullopt;
+  }
   return patch_record(earlier_where, earlier_flat, flat, most_bytes);
 }
 

@@ -12,6 +12,8 @@ constexpr size_t kLeastShards = 32;
 // A ring maps at least this much, and a system that uses huge pages everywhere would fill it all.
 constexpr size_t kSmallShardBytes = size_t{2} << 20;
 constexpr unsigned kVersionsPerTick = 4;
+// One part in so many. That notes about half as many pages as there are of level 1.
+constexpr size_t kShareForChains = 128;
 
 RecordRing::Time ticks_in(Version age) {
   if (age == RecordCache::kExpired) return RecordRing::kOldest;
@@ -95,6 +97,8 @@ void RecordCache::erase(Place place) {
 void RecordCache::set_capacity(size_t bytes) {
   if (bytes == capacity_) return;
   capacity_ = bytes;
+  chains_.resize(bytes / kShareForChains);
+  bytes -= bytes / kShareForChains;
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
     // The rest is for its index.

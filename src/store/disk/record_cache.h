@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "store/disk/chain_notes.h"
 #include "store/disk/record_ring.h"
 
 namespace tidemark {
@@ -30,6 +31,7 @@ class RecordCache {
   // Its clock counts versions, and reads that miss, so that it goes on when nothing is written.
   void pass_time(Version versions) { time_ += std::min(versions, kLongestPause); }
   void erase(Place place);
+  ChainNotes& chains() { return chains_; }
   // It copies all records. One call at a time.
   void set_capacity(size_t bytes);
   [[nodiscard]] size_t capacity() const { return capacity_; }
@@ -50,6 +52,7 @@ class RecordCache {
   Shard& shard_of(Place place) { return shards_[(place * 0x9e3779b97f4a7c15 >> 32) * shards_.size() >> 32]; }
 
   std::vector<Shard> shards_;
+  ChainNotes chains_;
   std::atomic<size_t> capacity_ = 0;
   alignas(64) std::atomic<uint64_t> time_ = 0;
 };

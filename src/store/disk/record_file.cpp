@@ -114,6 +114,9 @@ bool RecordFile::read_chain(uint64_t where, const Reading& reading, Chain& chain
 }
 
 ChainPlaces RecordFile::trace(uint64_t where, Access access) {
+  if (const Ref ref{.where = where}; ref.patch() && !ref.childless() && uses_cache(access)) {
+    if (ChainPlaces noted = cache_.chains().find(where); !noted.empty()) return noted;
+  }
   ChainPlaces places{where};
   while (Ref{.where = places.back()}.patch()) {
     StoredRecord patch{.where = places.back()};

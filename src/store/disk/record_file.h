@@ -22,7 +22,6 @@ struct StoredRecord {
 
 // All that one stored page needs: its patches, newest first, and then a whole record or a bare page.
 using Chain = boost::container::small_vector<StoredRecord, 4>;
-using ChainPlaces = boost::container::small_vector<uint64_t, 4>;
 
 // Which records of a chain.
 enum class Links : uint8_t { kAll, kPatches };
