@@ -167,7 +167,7 @@ void Checkpointer::step() {
   }
 }
 
-bool Checkpointer::clean() {
+bool Checkpointer::clean(Thread thread) {
   // A checkpoint that lacks room comes first. A commit that lacks it is the very reason to clean.
   if (parts_.health.failed() || (parts_.health.is_full(Health::Writer::kPages) && has_work())) {
     recount_.reset();  // It keeps a snapshot.
@@ -178,8 +178,9 @@ bool Checkpointer::clean() {
   // Settling gives memory back and needs no disk, whereas each step of cleaning waits for one.
   if (settling_ && fill() >= kFillWhenDue && !cleaner_.urgent()) return false;
   if (changes_have_the_turn() && (running() || !review_due_)) return false;
-  if (recount_ && !recount_->done()) go_on_counting(kPagesPerCleaning);
-  return stop_if_interrupted(parts_.health, [&] { return move_pages(); }) || (recount_ && !recount_->done());
+  const auto counting = [&] { return thread == Thread::kOfUpkeep && recount_ && !recount_->done(); };
+  if (counting()) go_on_counting(kPagesPerCleaning);
+  return stop_if_interrupted(parts_.health, [&] { return move_pages(thread); }) || counting();
 }
 
 // A pass over a large tree takes minutes. Each checkpoint meanwhile takes only a small share of the room that
@@ -189,15 +190,16 @@ bool Checkpointer::changes_have_the_turn() const {
          parts_.environment.clock.now() - last_begun_ >= kCleanersTurn;
 }
 
-bool Checkpointer::cleaning_goes_first() {
+bool Checkpointer::cleaning_goes_first(Thread thread) {
   const bool owed =
       parts_.environment.clock.now() < cleaner_first_until_ && !(cleaner_.can_wait() && overdue());
   // Settling takes no room.
-  return !settling_ && !changes_have_the_turn() && (cleaner_.urgent() || owed) && cleaning_is_due();
+  return !settling_ && !changes_have_the_turn() && (cleaner_.urgent() || owed) && cleaning_is_due(thread);
 }
 
 // The pages that it changes take room from those of commits.
-bool Checkpointer::cleaning_is_due() {
+bool Checkpointer::cleaning_is_due(Thread thread) {
+  if (thread == Thread::kOfChanges && !cleaner_.outranks_changes()) return false;
   // A leaf that has been stacked may need a victim, and the cleaner cannot move it before it has settled.
   if (running() && stacked_) return false;
   if (replay_is_long() && cleaner_.can_wait()) return false;
@@ -228,7 +230,7 @@ bool Checkpointer::waiting_commit_will_fit(uint64_t room) const {
   return room >= wanted_bytes_ + unsaved_bytes();
 }
 
-bool Checkpointer::move_pages() {
+bool Checkpointer::move_pages(Thread thread) {
   // A pass sees what a page needs only once the tip points to its stored copy.
   const uint64_t held = parts_.tip.lifetimes().held_segments();
   // What a snapshot lets go may be the room that a pass lacked, and an idle store has no next checkpoint.
@@ -244,7 +246,7 @@ bool Checkpointer::move_pages() {
     // The pages of a step could take all that they may leave unsaved.
     if (turn_of_changes) return true;
   }
-  if (!cleaning_is_due()) {
+  if (!cleaning_is_due(thread)) {
     if (!has_work()) cleaner_.rest();
     return false;
   }

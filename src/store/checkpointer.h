@@ -36,11 +36,13 @@ class Checkpointer {
   [[nodiscard]] bool due() const;
   // Begins a checkpoint, or goes on with one. Can be repeated after kNoSpace.
   void step();
+  // The thread that makes the changes cleans only what cannot be left to the other.
+  enum class Thread : uint8_t { kOfUpkeep, kOfChanges };
   // Takes a step of the cleaner and of a recount, if due. It moves the tip, so there may be no staged tree.
-  bool clean();
-  bool cleaning_is_due();
+  bool clean(Thread thread);
+  bool cleaning_is_due(Thread thread);
   // Whether the checkpoint must wait for that: the disk is short, or the cleaner has waited for the last one.
-  bool cleaning_goes_first();
+  bool cleaning_goes_first(Thread thread);
   // Makes a staged tree the header's and the tip's. Nothing may be unsaved. All commit ids are forgotten,
   // unless the tree is on the log's own history and `lost_ids` is the newest version whose id is missing.
   void adopt_staged(const Target& target, const SegmentUse& added, const DroppedRecords& dropped,
@@ -135,7 +137,7 @@ class Checkpointer {
                                                const DroppedRecords& dropped, bool hurried);
   void recount(Manifest& next, bool hurried);
   void go_on_counting(size_t pages);
-  bool move_pages();
+  bool move_pages(Thread thread);
   [[nodiscard]] bool waiting_commit_will_fit(uint64_t room) const;
 
   Parts parts_;

@@ -82,8 +82,8 @@ void Cleaner::review(const SegmentUse& used, bool pass_saved, uint64_t room_byte
   const bool ample = room_bytes >= std::max(kAmpleSegments * segment_bytes, share_of(waste, kAmpleOfWaste));
   tight_ = starved || room_wanted || room_bytes < waste;
   urgent_ = starved || room_wanted || (tight_ && !ample);
-  pressed_ = waste > share_of(allowed, kFarTooMuch) || (tight_ && !urgent_) ||
-             stacked_ > kStackedPerLeaf * (2 * used.pages() + (walking_ ? leaves_seen_ : 0));
+  overgrown_ = waste > share_of(allowed, kFarTooMuch) ||
+               stacked_ > kStackedPerLeaf * (2 * used.pages() + (walking_ ? leaves_seen_ : 0));
   cramped_ = room_bytes + waste < share_of(needed, kLeastSlack) + 2 * kReservedSegments * segment_bytes;
   waste_ = waste;
   fullest_victim_ = tight_ ? kFullestUrgentVictim : kFullestVictim;
@@ -191,6 +191,7 @@ void Cleaner::step(size_t pages, const SpareThreads& threads) {
   last_step_ = clock_.now();
   const uint64_t written = file_.records().bytes_written();
   if (!sink_) sink_ = std::make_unique<PageSink>(file_, spare_threads_);
+  const bool pressed = overgrown_ || (tight_ && !urgent_);
   // Writing cold leaves whole takes room that the pass has not counted on.
   Sweep sweep(
       file_, *sink_,
@@ -201,7 +202,7 @@ void Cleaner::step(size_t pages, const SpareThreads& threads) {
        .made = state.generation + 1,
        .from = from_},
       std::clamp<uint64_t>(most_step_pages(), 1,
-                           pressed_ ? std::clamp<size_t>(threads.count + 1, 4, 8) * pages : pages));
+                           pressed ? std::clamp<size_t>(threads.count + 1, 4, 8) * pages : pages));
   try {
     sweep.look(state.snapshot->root(), threads);
     sink_->flush();

@@ -47,7 +47,9 @@ class Cleaner {
   // Whether the disk is so short that checkpoints, and so changes, must wait for the steps that are due.
   [[nodiscard]] bool urgent() const { return urgent_; }
   [[nodiscard]] bool tight() const { return tight_; }
-  [[nodiscard]] bool can_wait() const { return !urgent_ && !pressed_; }
+  [[nodiscard]] bool can_wait() const { return !tight_ && !overgrown_; }
+  // Whether changes should rather slow down than go on without it. A disk that is only short can wait.
+  [[nodiscard]] bool outranks_changes() const { return urgent_ || overgrown_; }
   // Whether the disk is so short that patches, which make the tree larger, would take the room for cleaning.
   [[nodiscard]] bool cramped() const { return cramped_; }
   // Whether changes must wait, so that the pass has the last room to itself.
@@ -95,7 +97,7 @@ class Cleaner {
   uint64_t waste_ = 0;
   double fullest_victim_ = 0;
   bool walking_ = false;
-  bool pressed_ = false;
+  bool overgrown_ = false;  // far too much waste, or far too many stacked patches
   bool tight_ = false;  // the disk allows less waste than usual
   bool urgent_ = false;
   bool cramped_ = false;

@@ -14,16 +14,17 @@ void Upkeep::save_tip() {
   core_.checkpointer.drop_spare_log();
 }
 
-bool Upkeep::take_step() {
+bool Upkeep::take_step(bool for_a_change) {
+  const auto thread = for_a_change ? Checkpointer::Thread::kOfChanges : Checkpointer::Thread::kOfUpkeep;
   if (const auto tip_lock = core_.tip.try_lock()) core_.tip.collect();
   core_.checkpointer.measure_room();
   if (!core_.health.failed())
     core_.room.keep_ballast(core_.tip.unsaved_pages(), core_.write_found_disk_full());
   if (step_open_) return false;
   const bool shrinking = !tree_staged_ && !core_.health.failed() && core_.checkpointer.give_back_spare();
-  const bool cleaned = !tree_staged_ && core_.checkpointer.clean();
+  const bool cleaned = !tree_staged_ && core_.checkpointer.clean(thread);
   if (!tree_staged_ && !core_.health.failed() && !cleaned && !shrinking) core_.checkpointer.review_ids();
-  if (!core_.checkpointer.due() || (cleaned && core_.checkpointer.cleaning_goes_first()))
+  if (!core_.checkpointer.due() || (cleaned && core_.checkpointer.cleaning_goes_first(thread)))
     return cleaned || shrinking;
   core_.checkpointer.step();
   return true;
@@ -32,7 +33,7 @@ bool Upkeep::take_step() {
 void Upkeep::clean_what_cannot_wait() {
   do {
     core_.checkpointer.note_behind();
-  } while (take_step() && (core_.checkpointer.cleaning_is_due() || core_.checkpointer.overdue()));
+  } while (take_step(/*for_a_change=*/true) && (core_.checkpointer.cleaning_is_due(Checkpointer::Thread::kOfChanges) || core_.checkpointer.overdue()));
 }
 
 bool Upkeep::maintain() {
@@ -44,7 +45,7 @@ bool Upkeep::maintain() {
   try {
     // Free segments may be all the room there is, and the step may need it for another file.
     if (core_.health.out_of_space() && !tree_staged_) core_.checkpointer.shrink_files();
-    more = take_step();
+    more = take_step(/*for_a_change=*/false);
     if (!more && !tree_staged_) core_.checkpointer.shrink_files();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): Health has it, for stats() and the next change
   }
@@ -59,7 +60,7 @@ bool Upkeep::make_room() {
   const std::lock_guard lock(core_.checkpoint_mutex);
   making_room_ = false;
   while (needs_checkpoint_first()) {
-    if (!take_step()) save_tip();
+    if (!take_step(/*for_a_change=*/true)) save_tip();
   }
   return true;
 }
@@ -69,7 +70,7 @@ bool Upkeep::free_disk() {
   const uint64_t before = core_.room.measure();
   const uint64_t unsaved = core_.tip.unsaved_pages();
   try {
-    while (take_step()) {
+    while (take_step(/*for_a_change=*/false)) {
     }
     if (!tree_staged_) core_.checkpointer.shrink_files();
   } catch (const Error& error) {

@@ -43,7 +43,7 @@ class Upkeep {
   // Changes made meanwhile by other threads are not waited for.
   void save_tip();
   // Returns whether there was anything to do.
-  bool take_step();
+  bool take_step(bool for_a_change);
   // The cleaner rests while a tree is staged, which on a late follower is always.
   void clean_what_cannot_wait();
 

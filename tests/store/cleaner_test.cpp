@@ -321,6 +321,27 @@ TEST(Cleaner, WorksBesideChangesOnADiskWithLessRoomThanWasteButAmple) {
   store.expect_whole();
 }
 
+TEST(Cleaner, LeavesTheThreadOfChangesToItsCheckpointsWhileTheRoomIsAmple) {
+  constexpr int kKeys = 200'000;
+  ChurnedStore store(1, kKeys);
+  const uint64_t one_copy = data_bytes(store);
+  while (data_bytes(store) < store->stats().used_bytes * 7 / 6) store.churn(500);
+  store.world.disk.set_capacity(store.world.disk.bytes_in_use() + one_copy / 9);
+  store.open();
+  int waits = 0;
+  for (int round = 0; round < 1000; ++round) {
+    const uint64_t moved = store->stats().pages_moved;
+    waits += store->upkeep().make_room() ? 1 : 0;
+    ASSERT_EQ(store->stats().pages_moved, moved) << "change " << round << " waited for the cleaner";
+    store.touch(static_cast<int>(store.world.random.below(kKeys)));
+    // Too seldom to keep up.
+    if (round % 20 == 0) store->upkeep().maintain();
+  }
+  EXPECT_GT(waits, 10);
+  EXPECT_GT(store->stats().pages_moved, 0);
+  store.expect_whole();
+}
+
 TEST(Cleaner, GoesOnWhenADiskThatFilledUnderItHasRoomAgain) {
   for (int steps = 1; steps < 40; ++steps) {
     ChurnedStore store(1, 600);
