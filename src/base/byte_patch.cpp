@@ -34,10 +34,7 @@ class BlockIndex {
   std::vector<uint32_t> starts_;
 };
 
-size_t match_at(Bytes old_value, size_t from, Bytes rest) {
-  if (from + kShortestCopy > old_value.size() || rest.size() < kShortestCopy) return 0;
-  if (std::memcmp(old_value.data() + from, rest.data(), kShortestCopy) != 0) return 0;
-  const Bytes old_rest = old_value.substr(from);
+size_t long_common_prefix(Bytes old_rest, Bytes rest) {
   // Most of a page is in a few long copies, which memcmp passes several times faster.
   constexpr size_t kStride = 256;
   size_t size = common_prefix(old_rest.substr(0, kStride), rest);
@@ -46,6 +43,13 @@ size_t match_at(Bytes old_value, size_t from, Bytes rest) {
          std::memcmp(old_rest.data() + size, rest.data() + size, kStride) == 0)
     size += kStride;
   return size + common_prefix(old_rest.substr(size), rest.substr(size));
+}
+
+// It is tried twice at each new byte, and mostly fails at once.
+[[gnu::always_inline]] inline size_t match_at(Bytes old_value, size_t from, Bytes new_value, size_t at) {
+  const bool begins = from + kShortestCopy <= old_value.size() && at + kShortestCopy <= new_value.size() &&
+                      std::memcmp(old_value.data() + from, new_value.data() + at, kShortestCopy) == 0;
+  return begins ? long_common_prefix(old_value.substr(from), new_value.substr(at)) : 0;
 }
 
 // A patch repeats: new bytes, the length of a copy, and how far it starts from where it would if the new
@@ -89,10 +93,10 @@ bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::s
   size_t old_end = 0;  // of the last copy
   for (size_t at = 0; at < new_value.size();) {
     size_t from = old_end + (at - sent);
-    size_t size = match_at(old_value, from, new_value.substr(at));
+    size_t size = match_at(old_value, from, new_value, at);
     if (size < 4 * kBlock && at + kBlock <= new_value.size()) {
       const size_t moved = index.candidate(new_value.data() + at);
-      const size_t moved_size = match_at(old_value, moved, new_value.substr(at));
+      const size_t moved_size = match_at(old_value, moved, new_value, at);
       if (moved_size >= std::max(size + kBlock, 2 * kBlock))
         std::tie(from, size) = std::tie(moved, moved_size);
     }
