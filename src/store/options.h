@@ -20,8 +20,13 @@ constexpr size_t default_cache_mb(uint64_t memory_bytes) {
   return std::clamp<uint64_t>(memory_bytes / 3 >> 20, 16, kLargestDefaultCache >> 20);
 }
 
+// A follower holds a changed leaf as a patch, so it has little use for more pages than this.
+constexpr size_t kFollowerPageBytes = size_t{384} << 20;
+
 struct StoreOptions {
   size_t cache_bytes = size_t{512} << 20;  // covers cached records, cached pages and unsaved pages
+  // Where the stored data far outgrows the cache, records get most of what it has beyond this much for pages.
+  size_t ample_page_bytes = SIZE_MAX;
   // Changes wait when this much is unsaved, but at half the cache at least and seven eighths at most.
   uint64_t unsaved_bytes = kLargestDefaultCache / 8 * 7;
   // A checkpoint is due after this long, after this much log, or at four sevenths of that limit. A short disk

@@ -20,7 +20,7 @@ StoreCore::StoreCore(Environment outside, const Path& path, StoreOptions chosen)
       options(std::move(chosen)),
       data(lock_store(outside.disk, path)),
       opened(recover_manifest(outside.disk, health, path)),
-      file(*data, health, opened.geometry, options.cache_bytes, opened.used, outside.random.next<Salt>()),
+      file(*data, health, opened.geometry, options.cache_bytes, opened.used, outside.random.next<Salt>(), options.ample_page_bytes),
       tip(file, opened.root, opened.label, EraseOutline::decode(opened.erases, opened.label.version),
           options.gaps_in),
       log(outside.disk, health, path / kLogStem, opened.log_salt, options.log_segment_bytes),

@@ -99,6 +99,26 @@ TEST(CachedRecords, LetAHotParentBePatchedInShortChainsThatOutlastACrash) {
   store.expect_whole();
 }
 
+TEST(CachedRecords, GetMostOfTheCacheSoonerWhereThePagesHaveAmpleRoom) {
+  constexpr size_t kCache = 64 << 20;
+  SimEnvironment world(1);
+  world.disk.make_directory("/db");
+  const auto data = world.disk.open("/db/data", Open::kCreate);
+  Health health;
+  const auto percent_for_records = [&](size_t stored_bytes, size_t ample_page_bytes) {
+    SegmentUse used{Geometry()};
+    for (uint64_t offset = 4096; used.bytes() < stored_bytes; offset += 1024)
+      used.add_page(std::array{FileLayout::where({offset, 1024})}, 1);
+    PageFile file(*data, health, Geometry(), kCache, used, 0, ample_page_bytes);
+    return 100.0 * static_cast<double>(file.records().cache().capacity()) / kCache;
+  };
+  EXPECT_EQ(percent_for_records(kCache, kCache / 4), 0);
+  EXPECT_NEAR(percent_for_records(3 * kCache, SIZE_MAX), 37.5, 1);
+  EXPECT_NEAR(percent_for_records(3 * kCache, kCache / 2), 50, 1);
+  EXPECT_NEAR(percent_for_records(3 * kCache, kCache / 4), 70, 1);
+  EXPECT_NEAR(percent_for_records(6 * kCache, SIZE_MAX), 70, 1);
+}
+
 TEST(CachedRecords, ThatReplaceOthersOfTheirSizeMoveNoBystander) {
   RecordRing ring;
   ring.resize(1 << 20);

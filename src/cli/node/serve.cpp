@@ -178,6 +178,7 @@ void run_follower(const FollowerCommand& command) {
   FollowerNodeOptions options = command.node;
   place_node(options, command.serving.local);
   options.token = token.text();
+  options.store.ample_page_bytes = kFollowerPageBytes;
   if (command.supervised) set_log_format(printable(options.name));
   ServerProcess process(options.directory);
   serve(process, command.serving, token, {},

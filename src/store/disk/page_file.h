@@ -19,7 +19,7 @@ class Snapshot;
 class PageFile final : public PageSource {
  public:
   PageFile(File& file, Health& health, Geometry geometry, size_t cache_bytes, const SegmentUse& used,
-           Salt first_salt = 0);
+           Salt first_salt = 0, size_t ample_page_bytes = SIZE_MAX);
 
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override;
   // As with Access::kFromDisk, in fewer reads.
@@ -123,6 +123,7 @@ class PageFile final : public PageSource {
   Geometry geometry_;
   SmallFrames small_frames_{geometry_.page_size};
   size_t cache_bytes_;
+  size_t ample_page_bytes_;  // as in StoreOptions
   mutable PageCache cache_;
   mutable RecordFile records_;
   FreeSpace space_;
