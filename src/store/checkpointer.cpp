@@ -149,7 +149,7 @@ bool Checkpointer::due() const {
                          parts_.environment.clock.now() - last_begun_ >= options.checkpoint_interval));
 }
 
-void Checkpointer::step() {
+void Checkpointer::step(bool awaited) {
   parts_.health.require_sound();
   if (settling_) {
     const Instant asked = parts_.environment.clock.now();
@@ -162,7 +162,7 @@ void Checkpointer::step() {
     if (!settling_ && stacked_) cleaner_first_until_ = asked + (asked - last_begun_) / 2;
   } else {
     stop_if_interrupted(parts_.health, [&] {
-      !run_ ? begin() : run_->pages.done() ? finish() : write_pages();
+      !run_ ? begin() : run_->pages.done() ? finish() : write_pages(awaited);
     });
   }
 }
@@ -295,16 +295,17 @@ void Checkpointer::begin() {
   pace();
 }
 
-void Checkpointer::write_pages() {
+void Checkpointer::write_pages(bool awaited) {
   const StoreOptions& options = parts_.options;
   const size_t most =
       std::min<size_t>(options.pages_per_checkpoint_step, kMostStepBytes / parts_.file.geometry().page_size);
   // Beside changes, steps are short and spend no processor time on sharing, until those are about to wait.
-  const bool gentle = parts_.log.end() != run_->log_end && !pressed();
+  const bool urged = awaited || pressed();
+  const bool gentle = parts_.log.end() != run_->log_end && !urged;
   // Saving pending leaves can take all of a cold follower's disk, which its steps and readers need first.
   std::optional<PatientReads> patient;
   if (gentle && run_->pages.tree().has_pending) patient.emplace();
-  if ((pressed() || stacked_many_) && !cleaner_.tight()) run_->pages.begin_to_stack();
+  if ((urged || stacked_many_) && !cleaner_.tight()) run_->pages.begin_to_stack();
   run_->pages.step(gentle ? most / 2 + 1 : most, gentle ? SpareThreads() : options.spare_threads);
   stacked_ = run_->pages.stacked() != 0;
   // Otherwise the sink syncs beside the next steps, unless the disk falls behind.

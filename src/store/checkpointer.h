@@ -34,8 +34,9 @@ class Checkpointer {
            cleaner_.copied().use.pages() != 0 || cleaner_.copied().segments.size() != 0 || ids_due_;
   }
   [[nodiscard]] bool due() const;
-  // Begins a checkpoint, or goes on with one. Can be repeated after kNoSpace.
-  void step();
+  // Begins a checkpoint, or goes on with one. Can be repeated after kNoSpace. One that is `awaited` by a body
+  // reads as little as one that changes wait for.
+  void step(bool awaited = false);
   // The thread that makes the changes cleans only what cannot be left to the other.
   enum class Thread : uint8_t { kOfUpkeep, kOfChanges };
   // Takes a step of the cleaner and of a recount, if due. It moves the tip, so there may be no staged tree.
@@ -129,7 +130,7 @@ class Checkpointer {
   [[nodiscard]] unsigned patched_levels() const;
   [[nodiscard]] bool changes_have_the_turn() const;
   void begin();
-  void write_pages();
+  void write_pages(bool awaited);
   void pace();
   void finish();
   // Returns the segments that the new header does not need.

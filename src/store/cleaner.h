@@ -98,7 +98,7 @@ class Cleaner {
   double fullest_victim_ = 0;
   bool walking_ = false;
   bool overgrown_ = false;  // far too much waste, or far too many stacked patches
-  bool tight_ = false;  // the disk allows less waste than usual
+  bool tight_ = false;      // the disk allows less waste than usual
   bool urgent_ = false;
   bool cramped_ = false;
   Instant hold_began_;

@@ -38,7 +38,7 @@ Staging& Stager::stage() {
     tree_->rebase(core_.tip.state().snapshot);
   } else {
     upkeep_.clean_what_cannot_wait();
-    upkeep_.save_tip();
+    upkeep_.save_tip(/*for_a_body=*/true);
     set_tree(std::make_unique<StagedTree>(home_in(core_), core_.tip.state().snapshot,
                                           core_.tip.state().generation + 1));
   }

@@ -21,7 +21,7 @@ Draft& Steps::open() {
   const std::lock_guard lock(core_.checkpoint_mutex);
   upkeep_.clean_what_cannot_wait();
   // No more than that, or a follower that gets one such step after another would save the hot pages for each.
-  while (core_.checkpointer.due()) core_.checkpointer.step();
+  while (core_.checkpointer.due()) core_.checkpointer.step(/*awaited=*/true);
   open_ = std::make_unique<OpenStep>(core_.file, core_.tip.state());
   upkeep_.step_open_ = true;
   return open_->draft;

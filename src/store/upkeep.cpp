@@ -4,9 +4,9 @@
 
 namespace tidemark {
 
-void Upkeep::save_tip() {
+void Upkeep::save_tip(bool for_a_body) {
   const auto finish_running = [&] {
-    while (core_.checkpointer.running()) core_.checkpointer.step();
+    while (core_.checkpointer.running()) core_.checkpointer.step(for_a_body);
   };
   finish_running();
   if (core_.checkpointer.has_work()) core_.checkpointer.step();
@@ -33,7 +33,9 @@ bool Upkeep::take_step(bool for_a_change) {
 void Upkeep::clean_what_cannot_wait() {
   do {
     core_.checkpointer.note_behind();
-  } while (take_step(/*for_a_change=*/true) && (core_.checkpointer.cleaning_is_due(Checkpointer::Thread::kOfChanges) || core_.checkpointer.overdue()));
+  } while (
+      take_step(/*for_a_change=*/true) &&
+      (core_.checkpointer.cleaning_is_due(Checkpointer::Thread::kOfChanges) || core_.checkpointer.overdue()));
 }
 
 bool Upkeep::maintain() {

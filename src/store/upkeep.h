@@ -41,7 +41,7 @@ class Upkeep {
 
   // The caller of these three holds checkpoint_mutex.
   // Changes made meanwhile by other threads are not waited for.
-  void save_tip();
+  void save_tip(bool for_a_body = false);
   // Returns whether there was anything to do.
   bool take_step(bool for_a_change);
   // The cleaner rests while a tree is staged, which on a late follower is always.

@@ -390,6 +390,21 @@ TEST_F(ColdFollower, LosesNoLeafToReadsThatFailDuringACheckpoint) {
   }
 }
 
+TEST_F(ColdFollower, StacksItsPendingLeavesSoThatABodyCanBegin) {
+  const auto change_many = [&] {
+    for (int number = 0; number < kKeys; number += 100) follow(change(number));
+  };
+  change_many();
+  follower->checkpoint();
+  follower.crash_and_reopen();
+  change_many();
+  follower.stage_to(drain(Encoder(newest, Floors(newest->version()))), *newest);
+  // The system has the others in memory.
+  EXPECT_GT(stacks_in(*follower->current()), 5);
+  follower.crash_and_reopen();
+  follower.expect_equal(*newest);
+}
+
 TEST_F(ColdFollower, SpillsPendingLeavesUnreadAndEncodesFromThem) {
   for (int number = 0; number < kKeys; number += 100) follow(change(number));
   const uint64_t read = follower->stats().pages_read;

@@ -29,8 +29,11 @@ size_t usable(size_t cache_bytes) {
 // The share of the cache that is for records. A cache that is large for its database is better spent on
 // pages, which need no unpacking, and on longer intervals between checkpoints: journal/stored-pages.md.
 // Once the pages have ample room, the share rises sooner: journal/cheap-checkpoints.md.
-double records_share(uint64_t cache_bytes, uint64_t ample_page_bytes, uint64_t page_bytes, uint64_t stored_bytes) {
-  const auto in_caches = [&](uint64_t bytes) { return static_cast<double>(bytes) / static_cast<double>(cache_bytes + 1); };
+double records_share(uint64_t cache_bytes, uint64_t ample_page_bytes, uint64_t page_bytes,
+                     uint64_t stored_bytes) {
+  const auto in_caches = [&](uint64_t bytes) {
+    return static_cast<double>(bytes) / static_cast<double>(cache_bytes + 1);
+  };
   const double excess = in_caches(stored_bytes) - 1.5;
   const double wanted = std::max(excess / 4, std::min(excess / 1.5, 1 - in_caches(ample_page_bytes)));
   const bool compresses = 2 * stored_bytes < page_bytes;
@@ -96,7 +99,8 @@ PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_b
       ample_page_bytes_(ample_page_bytes),
       cache_(cache_bytes_ / bytes_per_page(geometry)),
       records_(file, health, geometry, cache_bytes, first_salt),
-      space_(file, health, FileLayout(geometry), used.segments(), std::bind_front(&PageFile::forget_rot, this)) {
+      space_(file, health, FileLayout(geometry), used.segments(),
+             std::bind_front(&PageFile::forget_rot, this)) {
   records_.salts().learn(used);
   note_saved(used);
 }
@@ -104,7 +108,8 @@ PageFile::PageFile(File& file, Health& health, Geometry geometry, size_t cache_b
 void PageFile::note_saved(const SegmentUse& used) {
   saved_pages_ = used.pages();
   saved_bytes_ = used.bytes();
-  const double share = records_share(allowed_bytes_, ample_page_bytes_, used.pages() * geometry_.page_size, used.bytes());
+  const double share =
+      records_share(allowed_bytes_, ample_page_bytes_, used.pages() * geometry_.page_size, used.bytes());
   const auto wanted = std::min(static_cast<size_t>(share * static_cast<double>(allowed_bytes_)),
                                left_by_steps(allowed_bytes_, step_pages_ * geometry_.page_size));
   // A small change is ignored, since any copies all records.

@@ -49,8 +49,8 @@ class PageFile final : public PageSource {
     return Ref::kTwin | load_fixed<uint64_t>(bytes_of(pending.hash()).data()) >> 4;
   }
 
-  // A new record is about to lie here. The caches may still have what an earlier filling of the segment had in
-  // the very same place, since nothing searches them when a segment is freed.
+  // A new record is about to lie here. The caches may still have what an earlier filling of the segment had
+  // in the very same place, since nothing searches them when a segment is freed.
   void forget(const Ref& added);
 
   // Adds the records of a stored page to `use`, and returns them. Throws kCorrupt if damage hides some.
