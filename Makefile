@@ -5,10 +5,9 @@ PREFIX ?= /usr/local
 JOBS ?= $(shell tools/job-count)
 COMPILE_JOBS ?= $(JOBS)
 # An end-to-end test runs several servers, and some need them to answer in time.
-TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
-# A fault script mostly waits. A timed one must find idle cores.
+TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
+# A fault script mostly waits.
 FAULT_JOBS ?= $(shell echo $$(($(JOBS) * 2)))
-TIMED_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
 # How many parts of `make test` run at once. On few cores they would starve each other's servers.
 LANES ?= $(shell echo $$(($(JOBS) < 16 ? 1 : 5)))
 LANE_JOBS = $(if $(filter 1,$(LANES)),$(JOBS),$(shell echo $$(($(JOBS) / 2))))
@@ -78,10 +77,11 @@ test: programs $(UNPACKED)
 
 # Compilers yield to the timed scripts, which the other tests would not.
 builds-and-timed-scripts:
-	$(call lanes,test-timed asan-build 'test-build $(PREVIOUS)' tsan-build 'check-format lint-scripts')
+	$(call lanes,test-timed asan-build 'test-build $(PREVIOUS)' 'tsan-build check-includes' \
+	  'check-format lint-scripts')
 
 other-tests:
-	$(call lanes,test-faults test-e2e test-asan 'test-tsan test-unit' 'tidy check-includes', \
+	$(call lanes,test-faults test-e2e test-asan 'test-tsan test-unit' tidy, \
 	  test-build asan-build tsan-build $(PREVIOUS))
 
 check: check-format lint-scripts test-unit $(UNPACKED)
@@ -130,7 +130,7 @@ test-faults: programs $(UNPACKED) $(PREVIOUS)
 	$(PYTEST) --numprocesses $(FAULT_JOBS) -m 'not large and not timed' tests/faults
 
 test-timed: programs $(UNPACKED)
-	$(PYTEST) --numprocesses $(TIMED_JOBS) -m timed tests/faults
+	$(PYTEST) -m timed tests/faults
 
 test-large: programs $(UNPACKED) build/guest
 	$(PYTEST) --numprocesses 0 -m large tests/faults
