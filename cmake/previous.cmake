@@ -6,3 +6,6 @@ string(JOIN "|" clashing branches commit_ids commit_queue descriptor_reserve exp
 set(TIDEMARK_ALONE "/(${clashing})\\.cpp")
 include(${CMAKE_CURRENT_LIST_DIR}/batches.cmake)
 add_compile_options(-O1 -g0)
+# tests/faults/previous.py edits a text of this source in the program, which -O1 splits among instructions.
+cmake_language(DEFER CALL set_source_files_properties src/net/tls_context.cpp DIRECTORY src/net
+  PROPERTIES COMPILE_OPTIONS -O2)
