@@ -3,6 +3,7 @@ Each wait for room ends well, but the pipeline takes over 5 s. None may be refus
 commits to the same disk in pipelines of 20. Needs cc.
 """
 # Known issue: slow-pipeline
+# Needs idle cores
 from faults import CONTROL, own_mounts, sh
 
 own_mounts()

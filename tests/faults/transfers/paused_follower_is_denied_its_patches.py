@@ -4,6 +4,7 @@ has every patch, so it must be in step again within 30 s.
 CONTROL=1 kills it for those 12 s instead, so that it comes on a new link. Needs cc and libfuse3-dev.
 """
 # Takes minutes
+# Needs idle cores
 from faults import CONTROL, own_mounts
 
 own_mounts()
