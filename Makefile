@@ -161,6 +161,8 @@ asan-build tsan-build: %-build: test-tools
 # Their default exit code is 1, which some tests expect.
 test-asan: export ASAN_OPTIONS = exitcode=66
 test-asan: export UBSAN_OPTIONS = exitcode=66:print_stacktrace=1
+# These start no thread, and would take two thirds of its time.
+test-tsan: CTEST += -E '^(Cleaner|Overwrites|PinsOnAShortDisk|Keys/FullDisk|KeepsTallies/WitnessOnAnyDisk)\.'
 test-asan test-tsan: test-%: %-build $(UNPACKED)
 	$(FIXED_ADDRESSES) $(CTEST) --test-dir build-$*
 	TIDEMARK_BINARY=build-$*/tidemark $(FIXED_ADDRESSES) $(PYTEST) -m sanitized
