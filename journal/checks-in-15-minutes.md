@@ -79,6 +79,7 @@ What stands in the way of a quicker run is the C++ tests under ASan. Their profi
 | `seats/removed_member_elects_a_rolled_back_primary` | A group that waits was counted as right. The script now orders a takeover, and requires every acknowledged commit. The new standby is in step before the old one is removed. |
 | `members/group_cannot_be_founded_again_after_dissolve` | Any status with "etcd" was counted as right. The status must now name the key, and once that is deleted the group must be founded and hold its data. |
 | `links/small_burst_earns_a_second_credit` | 50 tries, not 10. **It still shows its issue by chance**, in about a third of tries on an idle machine and fewer on a busy one, where ten once missed. |
+| `fleet/slow_followers_hold_up_synchronous_commits`, `fleet/slow_followers_that_come_in_turn_hold_up_commits` | The same limits and load, on tmpfs. They judge a wait for links, and not for a disk. They were not run again with their fixes taken out. |
 | Every script of a known issue | It must fail. Those in `large` have not been run since. |
 | `full-disks/slow_pipeline_gets_nospace_within_the_margin`, `transfers/paused_follower_is_denied_its_patches` | The same check, but among the timed scripts |
 
@@ -93,5 +94,5 @@ In two runs of the fault scripts and one of the timed ones, at four to seven tim
 | `transfers/paused_follower_is_denied_its_patches`, once in four | The starved follower took no blind step for 35 s while its lag grew to 21 s. **Why the source waited so long is not known.** |
 | `full-disks/slow_pipeline_gets_nospace_within_the_margin`, once in seven | It did not show its issue. The starved pipeline took 29 s, not 10, which seems to let the cleaner keep up. |
 | `surroundings/witness_wears_the_system_disk`, once in seven | A ratio of 3.02, where 3 is allowed and 2.85 is usual. Late versions give a canary's renewal a sync of its own. |
-| `fleet/slow_followers_hold_up_synchronous_commits` | 5.4 s where 5 is allowed, and the bug takes 16. Put down to the load, and not traced further. |
+| `fleet/slow_followers_hold_up_synchronous_commits`, and in a whole run `fleet/slow_followers_that_come_in_turn_hold_up_commits` | Commits of 8 MB took 5.4 and 5.7 s, where 5 is allowed. With no other timed script beside them they take 0.4 to 1.3 s. The likely cause is their three syncs on a disk to which those scripts write 30 GB. That is not proven. |
 | `fleet/outdated_source_is_left_alone` | At `-O1`, release 0.5.0 no longer held the text that the script edits. That source is built at `-O2`. |

@@ -3,13 +3,17 @@ fast link then gets no large commit, and a pair's commits must not wait for the 
 CONTROL=1 leaves the restart out.
 """
 # Needs idle cores
+from faults import CONTROL, own_mounts, put, sh
+
+own_mounts()
 import os
 import time
 
-from faults import CONTROL, put
 from group_rig import Pair
 from rig import TMP, Node, finish, until
 
+# A wait for a disk that other scripts keep busy would pass for a wait for the links.
+sh("mount", "-t", "tmpfs", "none", TMP)
 VALUE = int(os.environ.get("VALUE", 8_000_000))
 pair = Pair()
 primary, standby = pair.members

@@ -4,13 +4,17 @@ CONTROL=1 has them all join at once.
 """
 # Takes minutes
 # Needs idle cores
+from faults import CONTROL, own_mounts, put, sh
+
+own_mounts()
 import os
 import time
 
-from faults import CONTROL, put
 from group_rig import Pair
 from rig import TMP, Node, finish
 
+# A wait for a disk that other scripts keep busy would pass for a wait for the links.
+sh("mount", "-t", "tmpfs", "none", TMP)
 VALUE, KEYS = int(os.environ.get("VALUE", 8_000_000)), int(os.environ.get("KEYS", 8))
 primary = Pair().primary()
 depot = Node("depot").follower(primary.addr, "--cache-mb", 64)
