@@ -7,7 +7,7 @@ file(GLOB readers CONFIGURE_DEPENDS
   records/*.cpp config_file.cpp data/resume_note.cpp followers/month_counts.cpp shell/files.cpp shell/text.cpp)
 add_library(tidemark_records STATIC ${readers})
 target_link_libraries(tidemark_records PUBLIC
-  tidemark_text tidemark_page tidemark_io spdlog::spdlog simdjson::simdjson csv tomlplusplus::tomlplusplus)
+  tidemark_text tidemark_replica tidemark_io spdlog::spdlog simdjson::simdjson csv tomlplusplus::tomlplusplus)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(REMOVE_ITEM sources ${readers})

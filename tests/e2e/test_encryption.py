@@ -67,6 +67,18 @@ def test_a_key_is_private_and_never_replaced(lab):
     assert sorted(file.name for file in lab.directory.iterdir()) == ["vault", "vault.pub"]
 
 
+def test_no_output_replaces_a_secret_key(lab, primary):
+    for key in lab.directory / "vault", primary.key_file:
+        before = key.read_bytes()
+        for words in (
+            ("backup", primary.address, key, "--encrypt-to", "vault.pub"),
+            ("export", primary.address, key),
+            ("token", "issue", "ship", "--address", primary.address, "--output", key),
+        ):
+            assert "is a secret key" in lab.run(*words, expect=2).stderr
+            assert key.read_bytes() == before
+
+
 def test_any_of_its_keys_opens_a_backup(lab, primary):
     lab.run("backup", primary.address, "plain")
     lab.run("backup", primary.address, "backup", "--encrypt-to", "vault.pub", "--encrypt-to", "spare.pub")

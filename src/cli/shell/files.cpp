@@ -9,9 +9,11 @@
 #include <cstdlib>
 #include <set>
 
+#include "base/attempt.h"
 #include "io/environment.h"
 #include "io/local_path.h"
 #include "io/state_directory.h"
+#include "replica/file_key.h"
 
 namespace tidemark::cli {
 namespace {
@@ -59,6 +61,12 @@ bool has_name(int descriptor, const Path& path) {
   struct stat named{};
   return fstat(descriptor, &opened) == 0 && lstat(path.c_str(), &named) == 0 &&
          opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+}
+
+// Any other file that a command writes can be made again.
+bool is_secret_key(const Path& path) {
+  const auto text = attempt([&] { return read_small_file(path); });
+  return text && (attempt([&] { FileKey::parse(*text); }) || attempt([&] { PrimaryKey::parse(*text); }));
 }
 
 }  // namespace
@@ -113,6 +121,8 @@ OutputFile::OutputFile(const Path& path, std::optional<uint64_t> resume_at)
     if (!stream_) fail_on_file("write", path);
     return;
   }
+  if (is_secret_key(path))
+    fail(Code::kInvalid, "{} exists, and is a secret key; choose another name", path.string());
   path_ = fs::weakly_canonical(fs::absolute(path));
   partial_ = path_.string() + ".partial";
   const int descriptor =

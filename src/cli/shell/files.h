@@ -38,7 +38,7 @@ class InputFile {
 };
 
 // A regular file grows as PATH.partial, readable by its owner alone, and takes its name only once it is whole
-// and durable. So a failure never leaves half a file, nor harms an older one.
+// and durable. So a failure never leaves half a file, nor harms an older one. It never replaces a secret key.
 class OutputFile {
  public:
   // With `resume_at`, keeps that much of an earlier partial file.
