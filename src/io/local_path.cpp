@@ -6,7 +6,10 @@ namespace tidemark {
 
 std::string url_problem(const std::string& path) {
   const size_t slash = path.find('/');
-  if (slash == std::string::npos || slash == 0 || path[slash - 1] != ':') return {};
+  const size_t colon = path.rfind(':', slash);
+  if (slash == std::string::npos || colon == std::string::npos) return {};
+  // A folder may be named after a time of day.
+  if (path[colon + 1] >= '0' && path[colon + 1] <= '9') return {};
   // It is not repeated, since it may hold a password.
   return "this is a URL, and only a path on this machine will do. Reach an object store with rclone: "
          "'tidemark backup ADDR - | rclone rcat REMOTE:FILE', "

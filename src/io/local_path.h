@@ -7,7 +7,8 @@
 
 namespace tidemark {
 
-// What to tell the user if the path is a URL, or has the form host:/folder. Otherwise empty.
+// What to tell the user if the path is a URL, or has the form host:/folder or rclone's remote:bucket/folder.
+// Otherwise empty.
 std::string url_problem(const std::string& path);
 // Throws that as Error(kInvalid). `name` says where the path came from.
 void refuse_url(std::string_view name, const std::string& path);

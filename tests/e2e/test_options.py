@@ -178,7 +178,9 @@ def test_every_path_refuses_a_url(lab):
     assert refuses_url(lab, "init", "db", env={"STATE_DIRECTORY": url})
     for other in "GS://bucket", "file:///srv/db", "git+ssh://host/db", "s3:/bucket", "me@host:/srv/db":
         assert refuses_url(lab, "init", other), other
-    assert not list(lab.directory.glob("*:"))
+    for remote in "s3:bucket/north", "me@host:backups/north":
+        assert refuses_url(lab, "init", remote), remote
+    assert not list(lab.directory.glob("*:*"))
 
 
 def test_a_local_path_may_have_colons(lab):
