@@ -49,7 +49,7 @@ SnapshotPtr Connection::current_view(std::optional<Duration> pin) {
   }
   unable_to_read_since_.reset();
   require_reached(view->label(), least_);
-  if (pin) context().node.replica().pin(view, *pin, user()->name);
+  if (pin) context().node.replica().pin(view, *pin, user()->pin_owner());
   return view;
 }
 

@@ -35,6 +35,8 @@ struct User {
   [[nodiscard]] bool sees_fleet() const {
     return has(Right::kOperate) || (has(Right::kRead) && readable.covers(KeyRange{}));
   }
+  // The two passwords are one user's, but a reader must not end a writer's pins. No name has a space.
+  [[nodiscard]] std::string pin_owner() const { return has_read_password ? name + " reader" : name; }
   // Each throws Error(kNoPerm).
   void require(Right right) const;
   void require_readable(Bytes key) const;

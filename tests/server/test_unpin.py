@@ -22,6 +22,17 @@ def test_a_version_stays_until_every_pin_of_it_has_ended(lab):
     assert first.call("AT", version, "READ", "k").startswith("EXPIRED")
 
 
+def test_the_read_password_ends_only_its_own_pins(lab):
+    for name in "full", "read":
+        (lab.directory / name).write_text(name)
+    files = "--password-file", lab.directory / "full", "--read-password-file", lab.directory / "read"
+    node = lab.primary(*files, client_options={"password": "full"})
+    reader = node.client(password="read").execute_command
+    version = node.call("PIN")[0]
+    assert reader("PIN")[0] == version
+    assert [reader("UNPIN", version), reader("UNPIN", version), node.call("UNPIN", version)] == [1, 0, 1]
+
+
 def test_it_ends_no_renewal(primary):
     version = primary.call("PIN")[0]
     primary.call("AT", version, "PIN", 60_000, "HOLDER", 7)

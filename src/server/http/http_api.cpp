@@ -293,8 +293,8 @@ void HttpConnection::post_pin(const HttpHead& head) {
 void HttpConnection::post_unpin(const HttpHead& head) {
   const HttpQuery query(head.target, {"version"});
   const Version version = require_number(query.get("version").value_or(""), "version");
-  respond(
-      {.body = fmt::format("{{\"unpinned\":{}}}\n", context().node.replica().unpin(version, user()->name))});
+  const bool unpinned = context().node.replica().unpin(version, user()->pin_owner());
+  respond({.body = fmt::format("{{\"unpinned\":{}}}\n", unpinned)});
 }
 
 }  // namespace tidemark::server

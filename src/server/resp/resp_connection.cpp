@@ -352,7 +352,7 @@ void RespConnection::pin(Arguments request) { put_label(out(), current_view(pin_
 
 void RespConnection::unpin(Arguments request) {
   const Version version = require_number(request[1], "the version");
-  resp::put_integer(out(), context().node.replica().unpin(version, user()->name) ? 1 : 0);
+  resp::put_integer(out(), context().node.replica().unpin(version, user()->pin_owner()) ? 1 : 0);
 }
 
 void RespConnection::wait_version(Arguments request) {
