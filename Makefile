@@ -161,6 +161,7 @@ asan-build tsan-build: %-build: test-tools
 # Their default exit code is 1, which some tests expect.
 test-asan: export ASAN_OPTIONS = exitcode=66
 test-asan: export UBSAN_OPTIONS = exitcode=66:print_stacktrace=1
+test-tsan: export TSAN_OPTIONS = suppressions=$(CURDIR)/tests/tsan.supp
 # These start no thread, and would take two thirds of its time.
 test-tsan: CTEST += -E '^(Cleaner|Overwrites|PinsOnAShortDisk|Keys/FullDisk|KeepsTallies/WitnessOnAnyDisk)\.'
 test-asan test-tsan: test-%: %-build $(UNPACKED)

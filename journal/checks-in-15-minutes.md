@@ -96,3 +96,6 @@ In two runs of the fault scripts and one of the timed ones, at four to seven tim
 | `surroundings/witness_wears_the_system_disk`, once in seven | A ratio of 3.02, where 3 is allowed and 2.85 is usual. Late versions give a canary's renewal a sync of its own. |
 | `fleet/slow_followers_hold_up_synchronous_commits`, and in a whole run `fleet/slow_followers_that_come_in_turn_hold_up_commits` | Commits of 8 MB took 5.4 and 5.7 s, where 5 is allowed. With no other timed script beside them they take 0.4 to 1.3 s. The likely cause is their three syncs on a disk to which those scripts write 30 GB. That is not proven. |
 | `fleet/outdated_source_is_left_alone` | At `-O1`, release 0.5.0 no longer held the text that the script edits. That source is built at `-O2`. |
+
+Two of the library's tests also failed under ThreadSanitizer, for a leaked thread. They had lasted long enough for a spare thread to retire, and the last to retire
+is joined only when its pool ends, which the library's never does. A program that commits and then sleeps shows it. It costs one stack, so `tests/tsan.supp` allows that report, for the library only.
