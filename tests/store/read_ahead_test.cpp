@@ -27,5 +27,16 @@ TEST(ReadAhead, AFewTrailsGetLargeWindows) { EXPECT_GE(largest_window(8), 128 <<
 
 TEST(ReadAhead, HundredsOfTrailsKeepTheirsSmall) { EXPECT_LE(largest_window(400), 36 << 10); }
 
+TEST(ReadAhead, TakesMoreAroundAParentThanALeafUntilTheCacheHasFilled) {
+  ReadAhead ahead(FileLayout{Geometry()}, 1 << 20);
+  const Extent record{300'000, 3000};
+  EXPECT_EQ(ahead.widen(record).size, 32 << 10);
+  const Extent wide = ahead.widen(record, /*has_pointers=*/true);
+  EXPECT_EQ(wide.offset, 256 << 10);
+  EXPECT_EQ(wide.size, 64 << 10);
+  ahead.use_room(1 << 20);
+  EXPECT_EQ(ahead.widen(record, /*has_pointers=*/true).size, record.size);
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -8,6 +8,8 @@ namespace {
 // A split changes three neighbours, and is no walk.
 constexpr unsigned kShortestTrail = 3;
 constexpr uint64_t kFirstWindow = 32 << 10;
+// It balances a cheap disk's operations against its bytes: journal/cheap-checkpoints.md.
+constexpr uint64_t kAroundParents = 64 << 10;
 constexpr uint64_t kLargestWindow = 128 << 10;
 // A window has to stay in the system's cache until its trail has passed it, and an aged file has hundreds of
 // trails. So it grows only if no more than this was asked for during the last one.
@@ -22,10 +24,10 @@ void ReadAhead::use_room(uint64_t bytes) {
   if (room_.load(std::memory_order_relaxed) > 0) room_ -= static_cast<int64_t>(bytes);
 }
 
-Extent ReadAhead::widen(Extent record) {
+Extent ReadAhead::widen(Extent record, bool has_pointers) {
   if (room_.load(std::memory_order_relaxed) <= 0) return record;
   use_room(record.size / 4);
-  const uint64_t width = std::min(kFirstWindow, layout_.segment_bytes());
+  const uint64_t width = std::min(has_pointers ? kAroundParents : kFirstWindow, layout_.segment_bytes());
   const uint64_t start = record.offset / width * width;
   return {start, (record.end() + width - 1) / width * width - start};
 }

@@ -19,7 +19,8 @@ class ReadAhead {
   std::optional<Extent> note(Extent record);
   // What to read for a record that is no part of a walk. After a start that is its surroundings too: they
   // were written with it, so they are often wanted soon, and the empty cache leaves the system room for them.
-  Extent widen(Extent record);
+  // Those of pages with pointers lie together, and a start needs a good part of them all.
+  Extent widen(Extent record, bool has_pointers = false);
   // A record that was asked for ahead needs neither of those again when it is read. It may be forgotten.
   void note_asked(Extent record) { asked_slot(record).store(record.offset, std::memory_order_relaxed); }
   bool was_asked(Extent record) {

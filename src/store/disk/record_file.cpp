@@ -22,11 +22,11 @@ constexpr uint64_t kMostReadTogether = 128 << 10;
 
 // Returns whether it has read the record too. A hint would come after the record's own read, and so cost the
 // disk two operations.
-bool RecordFile::read_around(Extent record, Access access, std::span<char> into) {
+bool RecordFile::read_around(const Ref& ref, Extent record, Access access, std::span<char> into) {
   if (read_ahead_.was_asked(record)) return false;
   const bool walks = access == Access::kOnce || access == Access::kToAmend || access == Access::kFromFile;
   const std::optional<Extent> window = walks ? read_ahead_.note(record) : std::nullopt;
-  const Extent wide = window ? *window : uses_cache(access) ? widen(record) : record;
+  const Extent wide = window ? *window : uses_cache(access) ? widen(ref, record) : record;
   if (wide.offset >= record.end()) file_.prefetch(wide.offset, wide.size);
   if (wide.offset >= record.end() || wide.size <= record.size) return false;
   const uint64_t start = std::min(wide.offset, record.offset);
@@ -40,11 +40,11 @@ bool RecordFile::read_around(Extent record, Access access, std::span<char> into)
   return true;
 }
 
-bool RecordFile::fill(Extent extent, const Reading& reading, std::span<char> into) {
+bool RecordFile::fill(const Ref& ref, Extent extent, const Reading& reading, std::span<char> into) {
   const Access access = reading.access;
   if (access == Access::kOfferIfFree && !file_.may_be_in_memory(extent.offset, extent.size)) return false;
   if (!waits_for_disk(access)) return file_.read_if_in_memory(extent.offset, into);
-  if (read_around(extent, access, into)) return true;
+  if (read_around(ref, extent, access, into)) return true;
   try {
     if (access != Access::kFromDisk) return file_.read(extent.offset, into) == into.size();
     if (reading.device == nullptr) return file_.read_from_device(extent.offset, into) == into.size();
@@ -64,7 +64,7 @@ bool RecordFile::read(StoredRecord& record, const Reading& reading) {
   const Extent extent = layout_.extent(record.where, reading.copy);
   if (extent.size == 0) return false;
   record.bytes.resize(extent.size);
-  return fill(extent, reading, record.bytes) && is_sound(record);
+  return fill(ref, extent, reading, record.bytes) && is_sound(record);
 }
 
 bool RecordFile::is_sound(const StoredRecord& record) {
@@ -187,7 +187,7 @@ void RecordFile::ask_around(uint64_t where) {
   if (record.size == 0) return;
   read_ahead_.note_asked(record);
   const std::optional<Extent> window = read_ahead_.note(record);
-  const Extent wide = window ? *window : widen(record);
+  const Extent wide = window ? *window : widen({.where = where}, record);
   if (wide.size != 0) file_.prefetch(wide.offset, wide.size);
 }
 

@@ -98,12 +98,14 @@ class RecordFile {
   // The newest version that it has seen, with this one.
   Version now(Version seen);
   // Without a cache of records, misses are few.
-  Extent widen(Extent record) { return has_cache() ? read_ahead_.widen(record) : record; }
+  Extent widen(const Ref& ref, Extent record) {
+    return has_cache() ? read_ahead_.widen(record, !ref.childless()) : record;
+  }
   std::optional<uint64_t> first_uncached(uint64_t where);
   void ask_around(uint64_t where);
   bool is_sound(const StoredRecord& record);
-  bool read_around(Extent record, Access access, std::span<char> into);
-  bool fill(Extent extent, const Reading& reading, std::span<char> into);
+  bool read_around(const Ref& ref, Extent record, Access access, std::span<char> into);
+  bool fill(const Ref& ref, Extent extent, const Reading& reading, std::span<char> into);
 
   File& file_;
   Health& health_;
