@@ -7,17 +7,11 @@ namespace tidemark {
 
 CacheWarmer::CacheWarmer(StoreCore& core) : core_(core) {
   if (!core.options.warms_up || !core.file.records().has_cache()) return;
-  warm_up_ = std::make_unique<WarmUp>(core.file, core.environment.clock, core.tip.current());
+  warm_up_ = std::make_unique<WarmUp>(core.file, core.tip.current());
   running_ = true;
 }
 
 CacheWarmer::~CacheWarmer() = default;
-
-void CacheWarmer::help_replay() {
-  // A short log is quicker without.
-  constexpr uint64_t kManyReads = 256;
-  if (warm_up_ && core_.file.pages_read() >= kManyReads) warm_up_->read_upper_pages();
-}
 
 bool CacheWarmer::step() {
   // Its snapshot holds segments, which a full disk needs more.

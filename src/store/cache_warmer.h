@@ -19,10 +19,6 @@ class CacheWarmer {
   [[nodiscard]] bool running() const { return running_; }
 
  private:
-  friend class LogReplay;
-
-  void help_replay();
-
   StoreCore& core_;
   std::unique_ptr<WarmUp> warm_up_;
   std::atomic<bool> running_ = false;

@@ -1,14 +1,13 @@
 #include "store/log_replay.h"
 
-#include "store/cache_warmer.h"
 #include "store/logged_commits.h"
 #include "store/stager.h"
 #include "store/store_core.h"
 
 namespace tidemark {
 
-LogReplay::LogReplay(StoreCore& core, Stager& stager, CacheWarmer& warmer) : core_(core), stager_(stager) {
-  core_.recovery->replay(core_.checkpointer.manifest().log_start, [&] { warmer.help_replay(); });
+LogReplay::LogReplay(StoreCore& core, Stager& stager) : core_(core), stager_(stager) {
+  core_.recovery->replay(core_.checkpointer.manifest().log_start);
   if (const auto found = gap(); found && !core_.options.keep_log_open) {
     log_abandoned_ = !found->torn;
     if (log_abandoned_ && !core_.options.abandon_damaged_log) throw Error(Code::kCorrupt, found->cause);

@@ -12,14 +12,13 @@
 
 namespace tidemark {
 
-class CacheWarmer;
 class Stager;
 struct StoreCore;
 
 class LogReplay {
  public:
   // Replays as far as it can.
-  LogReplay(StoreCore& core, Stager& stager, CacheWarmer& warmer);
+  LogReplay(StoreCore& core, Stager& stager);
 
   [[nodiscard]] std::optional<LogGap> gap() const;
   // It crosses a hole only if it may, since the records beyond name no epoch. The ids in the hole are lost.

@@ -12,20 +12,19 @@ constexpr int kTriesOfAFailedRead = 3;
 
 }  // namespace
 
-void Recovery::replay(LogOffset start, const std::function<void()>& progress) {
-  replay_once(start, progress);
+void Recovery::replay(LogOffset start) {
+  replay_once(start);
   for (int tries = 1; gap_ && gap_->read_failed && tries < kTriesOfAFailedRead; ++tries)
-    replay_once(log_.end(), progress);
+    replay_once(log_.end());
   if (gap_) survey(*gap_);
 }
 
-void Recovery::replay_once(LogOffset start, const std::function<void()>& progress) {
+void Recovery::replay_once(LogOffset start) {
   gap_.reset();
   FailedReads failed_reads;
   const Version began_at = tip_.current()->version();
   try {
     const uint64_t torn = log_.replay(start, std::nullopt, [&](std::span<const Bytes> records) {
-      progress();
       // Only a tip that was mended can be ahead of the log. Any other has met one version twice.
       if (const Label label = tip_.current()->label();
           label.version != began_at && holds_commits(records.front()))

@@ -12,8 +12,7 @@ class Recovery {
   Recovery(Log& log, Replayer& replayer, Tip& tip, CommitIds& ids, const StoreOptions& options)
       : log_(log), replayer_(replayer), tip_(tip), ids_(ids), options_(options) {}
 
-  // `progress` is called before each few records.
-  void replay(LogOffset start, const std::function<void()>& progress = [] {});
+  void replay(LogOffset start);
   // Goes on beyond the gap if the caller and the tip allow that, and else tries again at the gap.
   void replay_on(bool may_cross);
   // Nothing if the last replay reached a clean end.
@@ -22,7 +21,7 @@ class Recovery {
   [[nodiscard]] Version newest_unlogged(Version target) const;
 
  private:
-  void replay_once(LogOffset start, const std::function<void()>& progress);
+  void replay_once(LogOffset start);
   void survey(LogGap& gap);
 
   Log& log_;

@@ -104,7 +104,7 @@ class Store {
   Repairs repairs_{*core_, stager_};
   CacheWarmer warmer_{*core_};
   // Those above begin at the last checkpoint, and the one below after the replay.
-  LogReplay replay_{*core_, stager_, warmer_};
+  LogReplay replay_{*core_, stager_};
   DamageFinder damage_{*core_};
 };
 

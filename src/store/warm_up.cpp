@@ -8,14 +8,11 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kParentsPerStep = 128;
-constexpr size_t kUpperPagesAtOnce = 16384;
-constexpr std::chrono::seconds kTimeForUpperPages(2);
 
 }  // namespace
 
-WarmUp::WarmUp(PageFile& file, Clock& clock, SnapshotPtr saved)
+WarmUp::WarmUp(PageFile& file, SnapshotPtr saved)
     : file_(file),
-      clock_(clock),
       saved_(std::move(saved)),
       room_(file.records().cache().capacity() / 4 * 3),
       usual_bytes_(file.usual_record_bytes()),
@@ -38,30 +35,7 @@ PageHandle WarmUp::load(const Ref& ref) const try {
   return {};
 }
 
-void WarmUp::read_upper_pages() {
-  if (std::exchange(upper_pages_read_, true)) return;
-  const Instant deadline = clock_.now() + kTimeForUpperPages;
-  const size_t most = room_ / file_.geometry().page_size;
-  for (std::vector<Ref> level{saved_->root()}; !level.empty();) {
-    std::ranges::sort(level, std::greater(), &Ref::birth);
-    std::vector<Ref> below;
-    level.resize(std::min(level.size(), most));
-    for (size_t first = 0; first < level.size(); first += kUpperPagesAtOnce) {
-      const auto group = std::span(level).subspan(first, std::min(kUpperPagesAtOnce, level.size() - first));
-      if (clock_.now() >= deadline) return;
-      read_all(group);
-      for (const Ref& ref : group) {
-        const PageHandle page = load(ref);
-        if (page && page->level() <= 1) break;
-        for (size_t i = 0; page && i < page->count(); ++i) below.push_back(page->ref(i));
-      }
-    }
-    level = std::move(below);
-  }
-}
-
 bool WarmUp::step() {
-  read_upper_pages();
   // Steps and readers go first.
   const PatientReads patient;
   if (!parents_.empty()) {

@@ -12,10 +12,8 @@ namespace tidemark {
 class WarmUp {
  public:
   // The snapshot keeps its records in their places meanwhile, and has no unsaved page.
-  WarmUp(PageFile& file, Clock& clock, SnapshotPtr saved);
+  WarmUp(PageFile& file, SnapshotPtr saved);
 
-  // Reads the pages above the leaves, the newest first, for a few seconds at most. Only its first call does.
-  void read_upper_pages();
   // Reads a bounded piece, and returns whether there is more. Damage is left for others to find.
   bool step();
 
@@ -31,11 +29,9 @@ class WarmUp {
   void look_at_parents();
 
   PageFile& file_;
-  Clock& clock_;
   SnapshotPtr saved_;
   const uint64_t room_;
   const uint64_t usual_bytes_;
-  bool upper_pages_read_ = false;
   std::vector<Ref> parents_;   // the next is last
   std::vector<Wanted> found_;  // a heap
   uint64_t found_bytes_ = 0;

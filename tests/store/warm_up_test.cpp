@@ -51,6 +51,16 @@ TEST_F(WarmingUp, CachesTheLeavesThatChangedLast) {
   EXPECT_LT(reads_for_hot_keys(), cold / 4);
 }
 
+TEST_F(WarmingUp, ReadsNothingBeforeTheLogHasBeenReplayed) {
+  for (int i = 0; i < kKeys / 4; i += 10) store.touch(i);
+  store.crash();
+  const uint64_t read = store->stats().pages_read;
+  store.options.warms_up = false;
+  store.crash();
+  EXPECT_GT(read, 1000);
+  EXPECT_EQ(store->stats().pages_read, read);
+}
+
 TEST_F(WarmingUp, FindsThemAcrossASkip) {
   store.crash();
   const int cold = reads_for_hot_keys();
