@@ -12,23 +12,9 @@ namespace {
 constexpr size_t kLeastBatchEdits = 256;
 constexpr size_t kUsualPageBytes = 4096;
 constexpr size_t kMostEntriesAtOnce = 64;
-constexpr size_t kMostKeysAhead = 4096;
 // Enough to fill a round trip of tens of milliseconds. A dry run reads through all that are ahead of it.
 constexpr size_t kMostProposals = 64;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
-
-bool reads_tree(const Commit& commit) {
-  return commit.has_conditions() || commit.count(Operation::Kind::kErase) != 0;
-}
-
-// So that their leaves are read side by side.
-void prefetch(const Snapshot& snapshot, std::span<const Commit> commits) {
-  size_t keys = 0;
-  for (const Commit& commit : commits) {
-    for (ByteReader reader(commit.encoded()); !reader.done() && ++keys <= kMostKeysAhead;)
-      snapshot.prefetch(read_operation(reader).key);
-  }
-}
 
 Error ask_later() {
   return {Code::kLoading,
@@ -82,12 +68,23 @@ Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& optio
       writer_(scheduler.make_prompt_executor("apply", 1)),
       saver_(scheduler.make_executor("sync", 1)),
       shower_(scheduler.make_prompt_executor("show", 1)),
+      admission_(clock, scheduler, options.store, tuning_.batch_bytes,
+                 {.store = hooks_.store,
+                  .ready =
+                      [this] {
+                        const Lock lock(mutex_);
+                        summon();
+                      },
+                  .refuse = [this](Admission::Part part, const Error& why) { refuse(unpack(std::move(part)), why); }}),
       room_(clock, room),
       room_wait_(clock, std::bind_front(&MemberRoom::ask, &room_)),
       applied_(applied),
-      saved_(applied) {}
+      saved_(applied) {
+  admission_.close(*closed_);
+}
 
 void Applier::stop() {
+  admission_.stop();
   writer_->stop();
   shower_->stop();
   saver_->stop();
@@ -104,21 +101,20 @@ IdReach Applier::ids() {
   return ids_;
 }
 
-void Applier::submit(std::vector<Commit> commits, CommitDone done) {
-  if (commits.empty()) return done({});
-  const auto call =
-      std::make_shared<Call>(std::move(done), std::vector<CommitResult>(commits.size()), commits.size());
-  Lock lock(mutex_);
-  for (size_t place = 0; place < commits.size(); ++place)
-    arrived_.push_back({std::move(commits[place]), call, place});
-  closed_ ? refuse_arrived(lock, *closed_) : summon();
+void Applier::submit(CommitCall call) {
+  admission_.add(std::move(call));
+  const Lock lock(mutex_);
+  summon();
 }
 
-void Applier::refuse_arrived(Lock& lock, Error why) {
-  Batch arrived(std::make_move_iterator(arrived_.begin()), std::make_move_iterator(arrived_.end()));
-  arrived_.clear();
-  lock.unlock();
-  refuse(std::move(arrived), std::move(why));
+Applier::Batch Applier::unpack(Admission::Part part) {
+  std::vector<Commit> commits = std::move(part.commits);
+  part.results.resize(commits.size());
+  const auto call = std::make_shared<Call>(std::move(part), commits.size());
+  Batch batch;
+  batch.reserve(commits.size());
+  for (Commit& commit : commits) batch.push_back({std::move(commit), call, batch.size()});
+  return batch;
 }
 
 // Of a member's refusals only this one says that nothing changed. An earlier send may be waiting in the log.
@@ -126,8 +122,8 @@ void Applier::refuse(Batch batch, Error why) {
   const bool full = why.code() == Code::kNoSpace;
   if (batch.empty() || !(full || answers_resends_)) return end(batch, why);
   writer_->post([this, full, batch = std::move(batch), why = std::move(why)] {
-    for (const auto& [commit, call, place] : batch) {
-      CommitResult& result = call->results[place] = hooks_.store().refuse(commit, why, InDoubt::kAllButShown);
+    for (const Waiting& each : batch) {
+      CommitResult& result = each.result() = hooks_.store().refuse(each.commit, why, InDoubt::kAllButShown);
       if (!full && result.error && result.error->code() == Code::kTimeout) result.error = why;
     }
     end(batch);
@@ -146,6 +142,7 @@ void Applier::skip_first() {
 }
 
 void Applier::open(Term term, uint64_t epoch, Index opening, size_t window_bytes) {
+  admission_.open();
   const Lock lock(mutex_);
   if (std::exchange(term_, term) != term) proposed_.clear();
   epoch_ = epoch;
@@ -182,7 +179,7 @@ void Applier::rehearse_fully(bool fully) {
 
 Applier::Queue Applier::queue() {
   const Lock lock(mutex_);
-  Queue queue{.commits = arrived_.size()};
+  Queue queue{.commits = taken_.size() + admission_.waiting()};
   for (const Proposal& proposal : proposed_) {
     queue.commits += proposal.batch.size();
     queue.bytes += proposal.entry->record.size();
@@ -197,7 +194,11 @@ void Applier::close(const Error& why, bool answers_resends) {
   Batch proposed;
   for (Proposal& proposal : proposed_)
     std::ranges::move(std::exchange(proposal.batch, {}), std::back_inserter(proposed));
-  refuse_arrived(lock, why);
+  Batch taken(std::make_move_iterator(taken_.begin()), std::make_move_iterator(taken_.end()));
+  taken_.clear();
+  lock.unlock();
+  refuse(std::move(taken), why);
+  admission_.close(why);
   end(proposed, may_have_happened(why));
 }
 
@@ -258,7 +259,7 @@ bool Applier::can_rehearse() const {
   if (closed_ || paused_ || held_ || !admitted_ || suspended_ || show_trouble_ || applied_ < opening_)
     return false;
   if (to_skip_ != 0) return proposed_.empty();
-  if (arrived_.empty()) return false;
+  if (taken_.empty() && !admission_.has_ready()) return false;
   if (unsure_) return proposed_.empty();
   // A batch does not wait for a sync, as on a single primary, since each member gathers entries for its own.
   // But a full rehearsal would make every edit of those ahead again.
@@ -271,7 +272,7 @@ bool Applier::can_rehearse() const {
   }
   // Or small batches would use all places early in a long round trip, and the rest wait for its end.
   constexpr size_t kHalf = kMostProposals / 2;
-  if (proposed_.size() >= kHalf && arrived_.size() < commits / kHalf) return false;
+  if (proposed_.size() >= kHalf && taken_.size() + admission_.waiting() < commits / kHalf) return false;
   // With more under way than a standby's window takes, one that is not waited for could never catch up.
   return ahead <= window_bytes_ / 2;
 }
@@ -401,24 +402,23 @@ void Applier::save() {
 void Applier::put_back(Batch& batch, std::vector<Commit>& commits, size_t first) {
   for (; batch.size() > first; batch.pop_back()) {
     batch.back().commit = std::move(commits[batch.size() - 1]);
-    arrived_.push_front(std::move(batch.back()));
+    taken_.push_front(std::move(batch.back()));
   }
 }
 
 bool Applier::rehearse(Lock& lock) {
+  if (taken_.empty()) {
+    for (Admission::Part& part : admission_.take())
+      std::ranges::move(unpack(std::move(part)), std::back_inserter(taken_));
+    if (taken_.empty()) return true;
+  }
   Batch batch;
   std::vector<Commit> commits;
-  bool reads = false;
-  const bool expects_ids = expects_ids_ && !ids_.full && ids_.since != 0;
-  for (size_t bytes = 0, edits = 0; !arrived_.empty() && bytes < tuning_.batch_bytes && edits < batch_edits_;
-       arrived_.pop_front()) {
-    if (singly_ && !batch.empty()) break;
-    Commit& commit = commits.emplace_back(std::move(arrived_.front().commit));
-    bytes += commit.encoded().size();
-    edits += 1 + commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase);
-    reads |= reads_tree(commit);
-    batch.push_back(std::move(arrived_.front()));
+  for (; !taken_.empty() && !(singly_ && !batch.empty()); taken_.pop_front()) {
+    commits.push_back(std::move(taken_.front().commit));
+    batch.push_back(std::move(taken_.front()));
   }
+  const bool expects_ids = expects_ids_ && !ids_.full && ids_.since != 0;
   const Term term = term_;
   const uint64_t epoch = epoch_;
   std::vector<EntryPtr> entries_ahead;
@@ -437,14 +437,13 @@ bool Applier::rehearse(Lock& lock) {
   std::optional<Error> failure;
   DryRun dry_run;
   try {
-    if (reads) prefetch(*store.current(), commits);
     dry_run = store.rehearse(commits, ahead, limit);
   } catch (const Error& error) {
     failure = error;
   }
   const size_t tried = dry_run.results.size();
   for (size_t i = 0; i < tried; ++i) {
-    CommitResult& result = batch[i].call->results[batch[i].place] = std::move(dry_run.results[i]);
+    CommitResult& result = batch[i].result() = std::move(dry_run.results[i]);
     if (result.error && result.error->code() == Code::kUnknown && expects_ids) result.error = ask_later();
   }
   singly_ = !failure && tried == 0 && ahead.empty();
@@ -470,7 +469,7 @@ bool Applier::rehearse(Lock& lock) {
   // The rehearsal has looked its ID up, and has not found it.
   const bool lacks_room = singly_ && !waits && !batch.empty();
   if (lacks_room) {
-    batch.front().call->results[batch.front().place] = {
+    batch.front().result() = {
         .error =
             Error(Code::kNoSpace,
                   "the group's disks have too little room for this commit; free some, or delete data, then "
@@ -484,8 +483,6 @@ bool Applier::rehearse(Lock& lock) {
     lock.lock();
     return true;
   }
-  // The entry has their bytes now, and counts in their place against their senders' memory.
-  for (size_t i = 0; i < batch.size(); ++i) batch[i].commit.attach(commits[i].take_receipt());
 
   // Even if it changes nothing, since only a majority can tell that its answers are not stale.
   EntryPtr entry = std::make_shared<const Entry>(term, dry_run.version, std::move(dry_run.record), epoch);
@@ -516,10 +513,10 @@ void Applier::propose_skip(Lock& lock) {
 }
 
 void Applier::end(const Batch& batch, const std::optional<Error>& error) {
-  for (const auto& [commit, call, place] : batch) {
-    CommitResult& result = call->results[place];
+  for (const Waiting& each : batch) {
+    CommitResult& result = each.result();
     if (error) result = {.version = error->code() == Code::kTimeout ? result.version : 0, .error = error};
-    if (--call->missing == 0) call->done(std::move(call->results));
+    if (--each.call->missing == 0) each.call->part.answer();
   }
 }
 

@@ -1,6 +1,6 @@
 // Takes commits to their acknowledgement on a group's primary, and committed entries into every member's
 // store:
-//   arrived -> rehearsed -> proposed -> synced by a majority -> applied -> shown -> acknowledged
+//   admitted -> rehearsed -> proposed -> synced by a majority -> applied -> shown -> acknowledged
 // A dry run changes nothing, so the store never holds what a majority lacks. The store is synced only now
 // and then, since the group's log has each entry before it is applied. Showing waits for the witness, so it
 // has a thread of its own. Thread-safe.
@@ -13,6 +13,7 @@
 #include "group/member_room.h"
 #include "replica/primary/primary.h"
 #include "replica/room_wait.h"
+#include "store/admission.h"
 
 namespace tidemark::group {
 
@@ -43,7 +44,7 @@ class Applier {
   // Whether another member may soon bring commit ids that this one lacks, so that UNKNOWN would be hasty.
   void expect_ids(bool expected) { expects_ids_ = expected; }
 
-  void submit(std::vector<Commit> commits, CommitDone done);
+  void submit(CommitCall call);
   // Before its next commits, whenever it takes any.
   void skip_past(Version version);
   // Before its next commits, past all that another primary can have given out since the last.
@@ -71,6 +72,8 @@ class Applier {
   [[nodiscard]] Activity activity();
   // A count that rises as pages are read to rehearse or apply, or nothing if neither is under way.
   [[nodiscard]] std::optional<uint64_t> reads();
+  // How long the slowest read for a waiting commit has taken, if one is under way.
+  [[nodiscard]] std::optional<Duration> longest_load() { return admission_.longest_read(); }
   // Whether no batch is being rehearsed or proposed.
   [[nodiscard]] bool settled();
 
@@ -87,14 +90,15 @@ class Applier {
 
  private:
   struct Call {
-    CommitDone done;
-    std::vector<CommitResult> results;
+    Admission::Part part;  // without its commits
     std::atomic<size_t> missing;
   };
   struct Waiting {
     Commit commit;
     std::shared_ptr<Call> call;
     size_t place = 0;
+
+    [[nodiscard]] CommitResult& result() const { return call->part.results[place]; }
   };
   using Batch = std::vector<Waiting>;
   struct Proposal {
@@ -114,11 +118,10 @@ class Applier {
   // Returns false if the next commit waits for the store to free some room.
   bool rehearse(Lock& lock);
   void propose_skip(Lock& lock);
-  // Unlocks.
-  void refuse_arrived(Lock& lock, Error why);
+  static Batch unpack(Admission::Part part);
   // For commits that were not proposed.
   void refuse(Batch batch, Error why);
-  // Those of the batch from `first` on go back to the head of the queue.
+  // Those of the batch from `first` on go back to the head of `taken_`.
   void put_back(Batch& batch, std::vector<Commit>& commits, size_t first);
   void show();
   void save();
@@ -132,6 +135,7 @@ class Applier {
   const std::unique_ptr<Executor> saver_;
   const std::unique_ptr<Executor> shower_;
 
+  Admission admission_;
   MemberRoom room_;
   std::atomic<bool> expects_ids_ = false;
 
@@ -151,7 +155,7 @@ class Applier {
   uint64_t epoch_ = 0;
   Index opening_ = 0;
   size_t window_bytes_ = 0;
-  std::deque<Waiting> arrived_;
+  std::deque<Waiting> taken_;  // from the admission, and not yet proposed
   bool unsure_ = false;
   Version to_skip_ = 0;  // until the store is past it
   bool rehearsing_ = false;

@@ -237,7 +237,9 @@ std::optional<Error> Core::unfit() const {
     return Error(Code::kLoading, "it has yet to copy the group's data");
   if (std::string why = fence(); !why.empty()) return Error(Code::kFenced, std::move(why));
   if (auto trouble = engine.applier().trouble()) return trouble;
-  if (applied_ < committed_ && context.now() - progressed_ > 2 * context.tuning.patience)
+  const Duration longest = 2 * context.tuning.patience;
+  if ((applied_ < committed_ && context.now() - progressed_ > longest) ||
+      engine.applier().longest_load() > longest)
     return Error(Code::kTimeout, "its disk does not answer");
   return std::nullopt;
 }

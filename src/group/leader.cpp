@@ -366,7 +366,8 @@ void Leader::wait_for_those_behind() {
 }
 
 void Leader::watch_disk() {
-  const bool idle = core_.engine.applier().activity() == Applier::Activity::kIdle;
+  Applier& applier = core_.engine.applier();
+  const bool idle = applier.activity() == Applier::Activity::kIdle && !applier.longest_load();
   const Index held = roster_.held(log_.config());
   switch (disk_watch_.take({.busy = !idle || core_.applied() < core_.committed() || log_.synced() < held,
                             .applied = core_.applied(),

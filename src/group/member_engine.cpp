@@ -136,9 +136,9 @@ void MemberEngine::serve_nothing(const std::string& why) {
   leads_ = false;
 }
 
-void MemberEngine::commit(std::vector<Commit> commits, CommitDone done) {
-  disown_foreign_since(commits);
-  applier_->submit(std::move(commits), std::move(done));
+void MemberEngine::submit(CommitCall call) {
+  disown_foreign_since(call.commits);
+  applier_->submit(std::move(call));
 }
 
 Commit MemberEngine::rebuild(const Damage& /*page*/, Bytes /*proof*/) {

@@ -78,10 +78,7 @@ class MemberEngine final : public Primary {
                      bool keeps_ids);
   void count_refill(bool whole) { ++(whole ? snapshots_applied_ : deltas_applied_); }
 
-  void commit(std::vector<Commit> commits, CommitDone done) override;
-  void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) override {
-    commit(std::move(commits), std::move(done));
-  }
+  void submit(CommitCall call) override;
   bool confront(const SignedHeader& header) override;
   bool stands_by() override { return !leads_ || !showing(); }
   bool may_be_replaced() override { return !stands_by() && environment().clock.now() >= sure_until_.load(); }

@@ -18,6 +18,7 @@ struct CommitGroups::Group {
 };
 
 CommitResult CommitGroups::commit(const Commit& commit) try {
+  load(commit);
   // One so large would gain little from company, and without a turn it is written while others are synced.
   if (commit.encoded().size() >= kGroupBytes) return make_durable({&commit, 1}).front();
   const auto [group, index] = join(commit);
@@ -28,6 +29,17 @@ CommitResult CommitGroups::commit(const Commit& commit) try {
   throw;
 } catch (const std::exception& failure) {
   return {.error = may_have_happened({Code::kIo, failure.what()})};
+}
+
+// A thread has one commit under way at most, so there is no order to keep among them.
+void CommitGroups::load(const Commit& commit) {
+  std::vector<Operation> cold = loader_.find_cold(*store_.current(), {&commit, 1});
+  if (cold.empty()) return;
+  std::promise<void> promise;
+  const std::future<void> loaded = promise.get_future();
+  loader_.load(new_sender(), std::move(cold),
+               [promise = std::move(promise)]() mutable { promise.set_value(); });
+  loaded.wait();
 }
 
 std::pair<std::shared_ptr<CommitGroups::Group>, size_t> CommitGroups::join(Commit commit) {

@@ -1,17 +1,18 @@
-// Makes commits from many threads durable together, with no thread of its own. The first caller of a group
-// writes and syncs for all who have joined by its turn, and the others sleep until that is done.
+// Makes commits from many threads durable together. A caller joins a group once its pages are loaded. The
+// first of a group writes and syncs for all who have joined by its turn, and the others sleep until then.
 #pragma once
 
 #include <atomic>
 #include <mutex>
 
 #include "library/local_store.h"
+#include "store/commit_loader.h"
 
 namespace tidemark {
 
 class CommitGroups {
  public:
-  explicit CommitGroups(LocalStore& local) : local_(local) {}
+  CommitGroups(LocalStore& local, CommitLoader& loader) : local_(local), loader_(loader) {}
 
   // Returns once the result is durable, a conflict included. If the store fails, the whole group has its
   // error.
@@ -20,6 +21,7 @@ class CommitGroups {
  private:
   struct Group;
 
+  void load(const Commit& commit);
   // Returns the group, and the commit's index in it.
   std::pair<std::shared_ptr<Group>, size_t> join(Commit commit);
   void lead(Group& group);
@@ -28,6 +30,7 @@ class CommitGroups {
   std::vector<CommitResult> make_durable(std::span<const Commit> commits);
 
   LocalStore& local_;
+  CommitLoader& loader_;
   Store& store_ = local_.store();
   std::mutex turn_mutex_;  // held to write and sync, while the next group fills
   std::mutex open_mutex_;  // guards open_, and the commits of the group that it names

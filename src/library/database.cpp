@@ -170,6 +170,9 @@ class Database::Impl {
  public:
   Impl(const Path& directory, const DatabaseOptions& options)
       : owned_(std::make_shared<OwnedStore>(directory, options)),
+        loader_(std::make_unique<CommitLoader>(system_environment().clock, system_scheduler(),
+                                               StoreOptions{.cache_bytes = options.cache_bytes},
+                                               [this]() -> Store& { return store_; })),
         upkeep_(system_scheduler().make_executor("upkeep", 1)) {
     maintain_after(kMaintenanceInterval);
     review_later();
@@ -177,6 +180,7 @@ class Database::Impl {
 
   ~Impl() {
     if (owned_->inherited()) {
+      std::ignore = loader_.release();
       std::ignore = upkeep_.release();
       return;
     }
@@ -215,7 +219,8 @@ class Database::Impl {
 
   std::shared_ptr<OwnedStore> owned_;
   Store& store_ = owned_->local().store();
-  CommitGroups groups_{owned_->local()};
+  std::unique_ptr<CommitLoader> loader_;
+  CommitGroups groups_{owned_->local(), *loader_};
   std::unique_ptr<Executor> upkeep_;
 };
 

@@ -35,10 +35,7 @@ class FollowerNode final : public ReplicaNode {
     });
   }
 
-  void commit(std::vector<Commit> commits,
-              std::move_only_function<void(std::vector<CommitResult>)> done) override {
-    done(std::vector(commits.size(), CommitResult{.error = read_only()}));
-  }
+  void submit(CommitCall call) override { call.refuse(read_only()); }
   std::string ticket() override {
     return make_ticket(follower_, &token_, uplink_ ? uplink_->source().revocations().encoded() : "");
   }

@@ -88,9 +88,7 @@ class MemberNode final : public RootNode {
   }
   ~MemberNode() override { stop(); }
 
-  void commit(std::vector<Commit> commits, CommitDone done) override {
-    engine_.commit(std::move(commits), std::move(done));
-  }
+  void submit(CommitCall call) override { engine_.submit(std::move(call)); }
 
   std::string ticket() override {
     fail(Code::kInvalid, "this is a member of a group; make the ticket on the follower");

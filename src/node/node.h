@@ -14,6 +14,7 @@
 #include "replica/carried/carried.h"
 #include "replica/replica.h"
 #include "status/token_row.h"
+#include "store/commit_call.h"
 
 namespace tidemark {
 
@@ -24,15 +25,11 @@ class Node {
   // For reads, pins and waits.
   virtual Replica& replica() = 0;
 
-  // Each commit stands alone. They take effect in the order of the calls, and have a result each.
-  // The caller bounds how much it has outstanding.
-  virtual void commit(std::vector<Commit> commits,
-                      std::move_only_function<void(std::vector<CommitResult>)> done) = 0;
-  // The same, for a thread that has nothing else to do and may wait for the disk. If no other commit is under
-  // way, it does the work itself. The node must not be stopped during the call.
-  virtual void commit_on_this_thread(std::vector<Commit> commits,
-                                     std::move_only_function<void(std::vector<CommitResult>)> done) {
-    commit(std::move(commits), std::move(done));
+  // One sender's commits take effect in the order submitted, and any commit after those already answered.
+  // The caller bounds how much it has outstanding. If it may wait, the node must not be stopped meanwhile.
+  virtual void submit(CommitCall call) = 0;
+  void commit(std::vector<Commit> commits, CommitDone done) {
+    submit(CommitCall::whole(std::move(commits), std::move(done)));
   }
 
   // The whole of a sealed version, at or past every commit acknowledged so far, as a backup file.

@@ -18,12 +18,7 @@ class PrimaryNode final : public RootNode {
   }
   ~PrimaryNode() override { stop(); }
 
-  void commit(std::vector<Commit> commits, CommitDone done) override {
-    primary_.commit(std::move(commits), std::move(done));
-  }
-  void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) override {
-    primary_.commit_on_this_thread(std::move(commits), std::move(done));
-  }
+  void submit(CommitCall call) override { primary_.submit(std::move(call)); }
 
   std::string ticket() override {
     fail(Code::kInvalid, "this is the primary; make the ticket on the follower");

@@ -37,7 +37,6 @@ struct ReplicaTuning {
   // Help the writer with a large batch.
   unsigned edit_threads = std::min(4U, usable_cores() / 4);
   size_t edits_per_thread = 10;  // under such a load they stay awake
-  unsigned loader_threads = 16;  // read the leaves that commits will need
 
   // Follower
   Duration ask_patience = Millis(1000);  // how long a plain restart waits for the primary's voucher

@@ -1,6 +1,6 @@
-// The commits of one event loop. Those of one turn go to the node in one call and come back in one
-// wake-up. Each connection gets its results in the order of its commits, whatever order the node reports
-// them in. A commit counts in the budget until the node has freed it, and its bookkeeping until its result.
+// The commits of one event loop. Those of one turn go to the node together, and mostly come back together.
+// Each connection gets its results in the order of its commits, whatever order the node reports them in. A
+// commit counts in the budget until its result.
 #pragma once
 
 #include <map>
@@ -21,8 +21,12 @@ struct CommitLine {
   };
 
   Connection* connection = nullptr;  // null once it has closed
+  Sender sender = new_sender();
   uint64_t added = 0;
+  uint64_t answered = 0;  // by the node
   uint64_t finished = 0;
+  uint64_t submitted = 0;
+  size_t call = 0;  // of this turn, that has the commits which are not yet submitted
   std::map<uint64_t, Result> early;  // by their places in the line
 };
 
@@ -38,9 +42,9 @@ class CommitQueue {
   void abandon(CommitLine& line);
   // With `may_wait`, this thread may write and sync them itself.
   void submit(bool may_wait);
-  [[nodiscard]] bool empty() const { return commits_.empty(); }
-  // Whether the server has so much outstanding that a connection should wait for its own results first.
-  [[nodiscard]] bool crowded() const;
+  [[nodiscard]] bool empty() const { return bytes_ == 0; }
+  // Whether a connection with so much outstanding may add another commit, or must wait for results first.
+  [[nodiscard]] bool has_room(size_t own_bytes) const;
 
  private:
   struct Owner {
@@ -50,24 +54,32 @@ class CommitQueue {
   };
   struct Batch {
     std::vector<Owner> owners;
+    size_t unanswered;
     size_t bytes;
     Claim claim;
     Instant submitted;
+  };
+  struct Call {
+    std::vector<Commit> commits;
+    std::vector<Owner> owners;
   };
 
   // Nothing slows a client that leaves before its result, so only a refusal bounds what such clients leave.
   [[nodiscard]] bool clogged() const;
   void count_as(Batch& batch, size_t bytes);
-  void finish(uint64_t serial, std::vector<CommitResult> results);
+  void submit(Call call, bool may_wait);
+  void finish(uint64_t serial, size_t first, std::vector<CommitResult> results);
   void hand_out(const Owner& owner, CommitResult result);
-  void count(const Batch& batch);
+  void count(size_t commits, Instant submitted);
 
   Context& context_;
   Counters& counters_;
   std::shared_ptr<TaskQueue> task_queue_;
-  std::vector<Commit> commits_;  // of this turn
-  std::vector<Owner> owners_;
+  // Of this turn. A call takes memory until its last result, so a connection that has commits waiting from an
+  // earlier turn gets a call of its own. The others share the first.
+  std::vector<Call> calls_{1};
   size_t bytes_ = 0;
+  size_t new_lines_ = 0;  // which the context does not count yet
   std::map<uint64_t, Batch> submitted_;  // by serial
   uint64_t next_serial_ = 0;
 };

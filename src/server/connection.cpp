@@ -11,8 +11,6 @@ using std::chrono::milliseconds;
 
 // No more requests are taken while this much waits to be sent.
 constexpr size_t kBacklogBytes = 256 * kKiB;
-// Of one connection's commits, so that a bulk load leaves room for others.
-constexpr size_t kOutstandingBytes = 8 * kMiB;
 // While memory is plentiful, buffers up to this size are kept between requests, until the next check().
 // It covers the largest value, since faulting in a fresh buffer costs more than filling it.
 constexpr size_t kKeptBytes = 20 * kMiB;
@@ -214,7 +212,7 @@ bool Connection::backlogged() const {
 bool Connection::can_take() const {
   if (phase_ != Phase::kOpen || tasks_ > 0 || backlogged()) return false;
   return outstanding_bytes_ == 0 ||
-         (!awaits_commits_ && outstanding_bytes_ < kOutstandingBytes && !loop_.commits().crowded());
+         (!awaits_commits_ && loop_.commits().has_room(outstanding_bytes_));
 }
 
 bool Connection::wants_input() const {

@@ -1,5 +1,6 @@
 #include "store/commit.h"
 
+#include <atomic>
 #include <charconv>
 
 #include "page/geometry.h"
@@ -92,6 +93,11 @@ void Commit::set_id(Bytes token) {
   // No more is remembered, and a group's links would have to carry the rest.
   id[1] &= 0xff'ffff;
   id_ = id;
+}
+
+Sender new_sender() {
+  static std::atomic<Sender> last = 0;
+  return ++last;
 }
 
 Error may_have_happened(const Error& why) {

@@ -42,6 +42,10 @@ struct Operation {
 };
 
 using CommitId = std::array<uint64_t, 2>;
+// A connection, or whatever else has its commits take effect in the order sent. 0 is the node itself.
+using Sender = uint64_t;
+// One that this process has not used yet.
+Sender new_sender();
 
 // A value that kAdd can work with: 64 bits in decimal, with no plus sign, space or leading zero.
 std::optional<int64_t> to_integer(Bytes text);
@@ -88,15 +92,13 @@ class Commit {
   // A commit with an id needs this: any version seen before it was first sent. It fails with kUnknown if the
   // store may have forgotten it.
   void set_since(Version version) { since_ = version; }
-  // It is dropped with the commit, so that its sender can tell when the memory is free.
-  void attach(std::shared_ptr<void> receipt) { receipt_ = std::move(receipt); }
-  // For whoever keeps its bytes in another form.
-  std::shared_ptr<void> take_receipt() { return std::move(receipt_); }
+  void set_sender(Sender sender) { sender_ = sender; }
 
   // The same edits, after an operation that tells every replay to call TreeEditor::keep_apart.
   [[nodiscard]] Commit kept_apart() const;
   [[nodiscard]] const std::optional<CommitId>& id() const { return id_; }
   [[nodiscard]] std::optional<Version> since() const { return since_; }
+  [[nodiscard]] Sender sender() const { return sender_; }
   [[nodiscard]] Bytes encoded() const { return encoded_; }
   [[nodiscard]] Procedure* procedure() const { return procedure_.get(); }
   // Whether the log gets the edits that it comes to, and not its operations.
@@ -119,7 +121,7 @@ class Commit {
   std::array<uint32_t, 6> counts_{};
   bool computed_ = false;
   std::shared_ptr<Procedure> procedure_;
-  std::shared_ptr<void> receipt_;
+  Sender sender_ = 0;
 };
 
 // Tells a resend from another commit with its id. Takes Commit::encoded(). A CRC would be the same for all

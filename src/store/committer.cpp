@@ -2,7 +2,6 @@
 
 #include "store/commit_edits.h"
 #include "store/decision.h"
-#include "store/disk/read_count.h"
 #include "store/logged_commits.h"
 #include "store/spliced_record.h"
 #include "store/tip_mover.h"
@@ -74,26 +73,12 @@ bool needs_every_edit(const Commit& commit, size_t most_pages) {
 // A put that is left out of a rehearsal must still be refused if its page is damaged, since a group can take
 // back no commit that it has logged.
 bool can_read_leaves_of_puts(const TreeReader& tree, std::span<const Commit> commits) try {
-  constexpr size_t kMostKeysAhead = 65'536;
-  std::vector<Operation> puts;
-  const auto read_all = [&] {
-    const uint64_t reads = pages_read_by_this_thread;
-    bool cold = false;
-    for (size_t i = 0; i < puts.size(); ++i) {
-      static_cast<void>(tree.leaf_for(puts[i].key));
-      if (pages_read_by_this_thread != reads && !std::exchange(cold, true))
-        tree.prefetch(std::span(puts).subspan(i + 1));
-    }
-    puts.clear();
-  };
   for (const Commit& commit : commits) {
     for (ByteReader reader(commit.encoded()); !reader.done();) {
       if (const Operation operation = read_operation(reader); operation.kind == Kind::kPut)
-        puts.push_back(operation);
-      if (puts.size() == kMostKeysAhead) read_all();
+        static_cast<void>(tree.leaf_for(operation.key));
     }
   }
-  read_all();
   return true;
 } catch (const Error&) {
   return false;

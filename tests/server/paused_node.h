@@ -29,32 +29,27 @@ class PausedNode final : public Node {
   // Reports the newest call first, since the server may not rely on any order.
   void finish_commits() {
     std::unique_lock lock(mutex_);
-    std::vector<Call> calls = std::exchange(calls_, {});
+    std::vector<CommitCall> calls = std::exchange(calls_, {});
     waiting_ = 0;
     changed_.notify_all();
     lock.unlock();
     std::vector<std::vector<CommitResult>> results;
-    for (const Call& call : calls) results.push_back(store->commit(call.commits));
+    for (const CommitCall& call : calls) results.push_back(store->commit(call.commits));
     store->sync();
-    for (size_t i = calls.size(); i-- > 0;) calls[i].done(std::move(results[i]));
+    for (size_t i = calls.size(); i-- > 0;) calls[i].answer(0, std::move(results[i]));
   }
 
-  void commit(std::vector<Commit> commits,
-              std::move_only_function<void(std::vector<CommitResult>)> done) override {
-    const std::scoped_lock lock(mutex_);
-    waiting_ += commits.size();
-    calls_.push_back({std::move(commits), std::move(done)});
-    changed_.notify_all();
-  }
-  [[nodiscard]] size_t views() const { return replica_.views; }
-  NodeStatus status(bool /*with_fleet*/) override { return {}; }
-  void commit_on_this_thread(std::vector<Commit> commits,
-                             std::move_only_function<void(std::vector<CommitResult>)> done) override {
-    commit(std::move(commits), std::move(done));
+  void submit(CommitCall call) override {
     std::unique_lock lock(mutex_);
+    waiting_ += call.commits.size();
+    calls_.push_back(std::move(call));
+    changed_.notify_all();
+    if (!calls_.back().may_wait) return;
     ++threads_held;
     changed_.wait(lock, [&] { return waiting_ == 0; });
   }
+  [[nodiscard]] size_t views() const { return replica_.views; }
+  NodeStatus status(bool /*with_fleet*/) override { return {}; }
 
   void backup(Done<std::unique_ptr<Download>> /*done*/) override { unused(); }
   std::string ticket() override { unused(); }
@@ -67,11 +62,6 @@ class PausedNode final : public Node {
   void revoke_token(std::string /*name*/, Done<void> /*done*/) override { unused(); }
 
  private:
-  struct Call {
-    std::vector<Commit> commits;
-    std::move_only_function<void(std::vector<CommitResult>)> done;
-  };
-
   class StoreViewer final : public Replica {
    public:
     StoreViewer(SimEnvironment& world, TestStore& store)
@@ -101,7 +91,7 @@ class PausedNode final : public Node {
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::vector<Call> calls_;
+  std::vector<CommitCall> calls_;
   size_t waiting_ = 0;
   SimEnvironment world_{1};
   StoreViewer replica_{world_, store};

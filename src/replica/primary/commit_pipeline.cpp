@@ -10,19 +10,11 @@
 namespace tidemark {
 namespace {
 
-// A caller with this many probably has more to read, and probing would take over half of its time.
-constexpr size_t kEditsProbedByLoader = 48;
-// To list more would keep the caller from its other clients for over a millisecond.
-constexpr size_t kOperationsListedByCaller = 100'000;
-constexpr size_t kLeastBatchEdits = 256;
-// A larger batch leaves the processor's cache, and costs more when a split makes the writer do it again
-// alone.
-constexpr size_t kMostBatchEdits = 2048;
 // Of a free caller. With more, it is better off reading the next commits while these are written.
-constexpr size_t kMostEditsOnCaller = 32;
+constexpr size_t kMostOperationsOnCaller = 32;
 // So many commits in one sync show a load several times the usual.
 constexpr size_t kCrowdedSync = 24;
-constexpr size_t kMostEntriesPrefetched = 128;
+constexpr size_t kOperationsPerPreparing = 2048;
 constexpr int kBatchesPerTask = 64;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
 
@@ -38,22 +30,17 @@ Error disk_is_full() {
                               : "the disk is full; free some room, then send the commit again"};
 }
 
-size_t edits_in(const Commit& commit) {
-  return commit.count(Operation::Kind::kPut) + commit.count(Operation::Kind::kErase) +
-         commit.count(Operation::Kind::kEraseRange);
+size_t operations_in(std::span<const Commit> commits) {
+  size_t operations = 0;
+  for (const Commit& commit : commits) operations += commit.size();
+  return operations;
 }
 
-// The results of a call that became several entries.
-struct Gathering {
-  CommitDone done;
-  std::vector<CommitResult> results;
-  std::atomic<size_t> missing;
+bool is_answered(const Admission::Part& entry) { return entry.results.size() == entry.commits.size(); }
 
-  void add(size_t first, std::vector<CommitResult> part) {
-    std::ranges::move(part, results.data() + first);
-    if (missing.fetch_sub(part.size()) == part.size()) done(std::move(results));
-  }
-};
+std::span<Commit> unanswered_of(Admission::Part& entry) {
+  return std::span(entry.commits).subspan(entry.results.size());
+}
 
 }  // namespace
 
@@ -62,93 +49,48 @@ CommitPipeline::CommitPipeline(Store& store, Clock& clock, Scheduler& scheduler,
     : store_(store),
       clock_(clock),
       tuning_(options.tuning),
-      batch_edits_(
-          std::max<size_t>(kLeastBatchEdits, options.store.cache_bytes / store.geometry().page_size / 64)),
-      most_loads_(options.store.most_commit_pages(store.geometry())),
       hooks_(std::move(hooks)),
       writers_(scheduler.make_prompt_executor("commit", 3)),
       editors_(scheduler.make_prompt_executor("edit", std::max(tuning_.edit_threads, 1U))),
-      loaders_(scheduler.make_prompt_executor("load", tuning_.loader_threads)),
+      memory_preparers_(scheduler.make_prompt_executor("memory", 2)),
+      admission_(clock, scheduler, options.store, tuning_.batch_bytes,
+                 {.store = [&store]() -> Store& { return store; },
+                  .ready =
+                      [this] {
+                        Lock lock(mutex_);
+                        summon(lock);
+                      },
+                  .refuse = [this](Entry entry, const Error& why) { end({&entry, 1}, why); }}),
       room_wait_(clock, hooks_.needs_room) {}
 
 void CommitPipeline::stop() {
-  loaders_->stop();
+  admission_.stop();
   writers_->stop();
   editors_->stop();
+  memory_preparers_->stop();
 }
 
-// An entry is written whole, so one with several wide commits would hold the pages of them all in memory.
-void CommitPipeline::submit(std::vector<Commit> commits, CommitDone done, Caller caller) {
-  const auto end_of_entry = [&](size_t first) {
-    size_t next = first;
-    for (size_t edits = 0; next < commits.size(); ++next) {
-      edits += edits_in(commits[next]);
-      if (next > first && edits * kPagesPerEdit > most_loads_) break;
-    }
-    return next;
-  };
-  if (end_of_entry(0) == commits.size()) return enqueue(std::move(commits), std::move(done), caller);
-
-  const auto gathering =
-      std::make_shared<Gathering>(std::move(done), std::vector<CommitResult>(commits.size()), commits.size());
-  for (size_t first = 0, next = 0; first < commits.size(); first = next) {
-    next = end_of_entry(first);
-    enqueue(
-        {std::make_move_iterator(commits.data() + first), std::make_move_iterator(commits.data() + next)},
-        [gathering, first](std::vector<CommitResult> part) { gathering->add(first, std::move(part)); },
-        Caller::kBusy);
-  }
-}
-
-void CommitPipeline::enqueue(std::vector<Commit> commits, CommitDone done, Caller caller) {
-  const auto entry = std::make_shared<Entry>(std::move(commits), std::move(done));
-  entry->count = entry->commits.size();
-  entry->results.reserve(entry->count);  // here, so that the writer shares no allocator lock with callers
-  for (const Commit& commit : entry->commits) {
-    entry->bytes += commit.encoded().size();
-    entry->edits += edits_in(commit);
-    entry->operations += commit.size();
-  }
-  entry->most_cold = std::min(entry->operations, most_loads_);
-  if (entry->operations <= kOperationsListedByCaller) {
-    entry->cold = operations_of(*entry);
-    entry->probed = entry->edits < kEditsProbedByLoader || entry->count == 1;
-    if (entry->probed) drop_warm(entry->cold);
-    entry->most_cold = entry->cold.size();
-  }
-  const size_t loads = entry->loads_left = entry->probed ? loads_for(*entry) : 1;
-
+void CommitPipeline::submit(CommitCall call) {
+  const bool alone = unanswered_ == 0;
+  if (alone) moved_at_ = clock_.now();
+  unanswered_ += call.commits.size();
+  const bool here = alone && call.may_wait && operations_in(call.commits) <= kMostOperationsOnCaller;
+  admission_.add(std::move(call));
   Lock lock(mutex_);
-  if (closed_) {
-    const Error why = *closed_;
-    lock.unlock();
-    end({entry}, why);
-    return;
-  }
-  if (idle()) moved_at_ = clock_.now();
-  const bool here = caller == Caller::kFree && loads == 0 && entry->edits <= kMostEditsOnCaller && idle();
-  arrived_.push_back(entry);
-  if (here) {
+  if (here && idle() && can_write()) {
     write_batch(lock);
     if (can_sync()) return sync_written(lock, 0);
   }
-  if (entry->most_cold > 0) unloaded_.push_back(entry);
-  const Entries loadable = take_loadable();
   summon(lock);
-  load(loadable);
 }
 
 void CommitPipeline::close(const Error& why) {
+  admission_.close(why);
   Lock lock(mutex_);
   closed_ = why;
-  const Entries unwritten = take_all(arrived_);
-  unloaded_.clear();
+  Entries unwritten = std::exchange(retries_, {});
   lock.unlock();
   end(unwritten, why);
-}
-
-bool CommitPipeline::can_write() const {
-  return !writing_ && !arrived_.empty() && arrived_.front()->loads_left == 0;
 }
 
 void CommitPipeline::summon(Lock& lock) {
@@ -198,18 +140,15 @@ void CommitPipeline::write_batch(Lock& lock) {
     hooks_.after_helping();
   }
 
-  lock.lock();
-  Entries batch = take_batch();
-  const Entries loadable = take_loadable();
-  lock.unlock();
-  load(loadable);
+  Entries batch = take_batch(lock);
   try {
     if (!failure && !batch.empty()) write(batch);
   } catch (const Error& error) {
     failure = error;
   }
   if (failure && failure->code() != Code::kNoSpace) {
-    end(std::exchange(batch, {}), failure);
+    end(batch, failure);
+    batch.clear();
   } else if (!failure) {
     room_wait_.end();
   } else if (may_wait_for_room(batch)) {
@@ -218,9 +157,9 @@ void CommitPipeline::write_batch(Lock& lock) {
     hooks_.out_of_space();
     refuse(batch, *failure);
   }
-  if (!batch.empty() && !batch.back()->answered()) {
+  if (!batch.empty() && !is_answered(batch.back())) {
     // Until what was written is synced, the current version keeps the pages that it replaced.
-    batch.insert(batch.begin(), empty_entry());
+    batch.emplace(batch.begin());
     return wait_for_room(lock, std::move(batch));
   }
   lock.lock();
@@ -228,31 +167,19 @@ void CommitPipeline::write_batch(Lock& lock) {
   writing_ = false;
 }
 
-CommitPipeline::Entries CommitPipeline::take_batch() {
-  Entries batch;
-  batch.reserve(std::min(arrived_.size(), batch_edits_));
-  // These come from other cores, and the misses of the processor's cache can overlap.
-  for (const auto& entry : arrived_ | std::views::take(kMostEntriesPrefetched))
-    __builtin_prefetch(&entry->count);
-  size_t bytes = 0;
-  size_t edits = 0;
-  while (bytes < tuning_.batch_bytes && edits < std::min(batch_edits_, kMostBatchEdits) &&
-         !arrived_.empty() && arrived_.front()->loads_left == 0) {
-    bytes += arrived_.front()->bytes;
-    edits += arrived_.front()->edits;
-    loaded_ahead_ -= arrived_.front()->most_cold;
-    batch.push_back(std::move(arrived_.front()));
-    arrived_.pop_front();
-  }
-  return batch;
+CommitPipeline::Entries CommitPipeline::take_batch(Lock& lock) {
+  lock.lock();
+  Entries batch = std::exchange(retries_, {});
+  lock.unlock();
+  return batch.empty() ? admission_.take() : std::move(batch);
 }
 
 // The first use of memory costs up to several seconds a GB, which a load into an empty cache would wait for.
-void CommitPipeline::prepare_memory(const Entries& batch) {
-  for (const auto& entry : batch) edits_since_preparing_ += entry->edits;
-  if (edits_since_preparing_ < kMostBatchEdits) return;
+void CommitPipeline::prepare_memory(std::span<const Commit> batch) {
+  edits_since_preparing_ += operations_in(batch);
+  if (edits_since_preparing_ < kOperationsPerPreparing) return;
   edits_since_preparing_ = 0;
-  loaders_->post([size = store_.geometry().page_size, pages = std::min(batch_edits_, kMostBatchEdits)] {
+  memory_preparers_->post([size = store_.geometry().page_size, pages = admission_.batch_operations()] {
     PagePool::keep_ready(size, uint64_t{size} * pages);
   });
 }
@@ -260,19 +187,19 @@ void CommitPipeline::prepare_memory(const Entries& batch) {
 void CommitPipeline::write(Entries& batch) {
   hooks_.before_write();
   std::vector<Commit>& commits = batch_commits_;
-  for (const auto& entry : batch) __builtin_prefetch(entry->commits.data());
-  for (const auto& entry : batch) std::ranges::move(entry->unanswered(), std::back_inserter(commits));
+  for (const Entry& entry : batch) __builtin_prefetch(entry.commits.data());
+  for (Entry& entry : batch) std::ranges::move(unanswered_of(entry), std::back_inserter(commits));
   for (const Commit& commit : commits) __builtin_prefetch(commit.encoded().data());
-  prepare_memory(batch);
+  prepare_memory(commits);
   std::vector<CommitResult> results;
   // Each commit goes back, to be tried again or freed by the thread that acknowledges it, which has more
   // time.
   const auto hand_back = [&] {
     size_t next = 0;
-    for (const auto& entry : batch) {
-      for (Commit& commit : entry->unanswered()) {
+    for (Entry& entry : batch) {
+      for (Commit& commit : unanswered_of(entry)) {
         commit = std::move(commits[next]);
-        if (next < results.size()) entry->results.push_back(std::move(results[next]));
+        if (next < results.size()) entry.results.push_back(std::move(results[next]));
         ++next;
       }
     }
@@ -289,12 +216,12 @@ void CommitPipeline::write(Entries& batch) {
   hand_back();
 }
 
-bool CommitPipeline::may_wait_for_room(const Entries& batch) {
-  const auto first = std::ranges::find_if_not(batch, &Entry::answered);
+bool CommitPipeline::may_wait_for_room(Entries& batch) {
+  const auto first = std::ranges::find_if_not(batch, is_answered);
   if (first == batch.end()) return room_wait_.goes_on(store_);
   const bool frees = !store_.stats().write_lacked_room && !sync_lacks_room_ &&
-                     RoomWait::only_deletes((*first)->unanswered().front());
-  return room_wait_.goes_on(store_, frees, frees ? Instant::max() : (*first)->held_up);
+                     RoomWait::only_deletes(unanswered_of(*first).front());
+  return room_wait_.goes_on(store_, frees, frees ? Instant::max() : first->held_up);
 }
 
 bool CommitPipeline::needs_no_sync(const Entry& entry) const {
@@ -326,11 +253,11 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
       return store_.refuse(commit, error);
     }
   };
-  for (const auto& entry : batch) {
-    for (const Commit& commit : entry->unanswered()) {
+  for (Entry& entry : batch) {
+    for (const Commit& commit : unanswered_of(entry)) {
       std::optional<CommitResult> result = answer(commit);
       if (!result) return;
-      entry->results.push_back(std::move(*result));
+      entry.results.push_back(std::move(*result));
     }
   }
 }
@@ -338,16 +265,13 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
 void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
   const bool helped = store_.upkeep().maintain();
   helped_ |= helped;
-  lock.lock();
-  for (; !batch.empty() && !batch.back()->answered(); batch.pop_back()) {
-    batch.back()->most_cold = 0;
-    arrived_.push_front(std::move(batch.back()));
-  }
   const Instant now = clock_.now();
-  for (const auto& entry : std::views::reverse(arrived_)) {
-    if (entry->held_up <= now) break;
-    entry->held_up = now;
-  }
+  admission_.note_held_up(now);
+  lock.lock();
+  const auto first = std::ranges::find_if_not(batch, is_answered);
+  retries_.assign(std::make_move_iterator(first), std::make_move_iterator(batch.end()));
+  batch.erase(first, batch.end());
+  for (Entry& entry : retries_) entry.held_up = std::min(entry.held_up, now);
   std::ranges::move(batch, std::back_inserter(written_));
   if (closed_) {
     const Error why = *closed_;
@@ -363,7 +287,7 @@ void CommitPipeline::sync_written(Lock& lock, int more) {
   Entries group = std::exchange(written_, {});
   summon(lock);
   size_t commits = 0;
-  for (const auto& entry : group) commits += entry->count;
+  for (const Entry& entry : group) commits += entry.commits.size();
   if (commits >= kCrowdedSync) writers_->stay_awake();
   std::optional<Error> failure;
   try {
@@ -378,10 +302,10 @@ void CommitPipeline::sync_written(Lock& lock, int more) {
     Entries settled;
     Entries in_tip;
     for (auto& entry : group)
-      (entry->count != 0 && needs_no_sync(*entry) ? settled : in_tip).push_back(std::move(entry));
-    if (in_tip.empty()) in_tip.push_back(empty_entry());
+      (!entry.commits.empty() && needs_no_sync(entry) ? settled : in_tip).push_back(std::move(entry));
+    if (in_tip.empty()) in_tip.emplace_back();
     lock.lock();
-    written_.insert(written_.begin(), in_tip.begin(), in_tip.end());
+    written_.insert(written_.begin(), std::make_move_iterator(in_tip.begin()), std::make_move_iterator(in_tip.end()));
     resume_after(tuning_.retry_interval, syncing_);
     lock.unlock();
     end(settled);
@@ -391,7 +315,7 @@ void CommitPipeline::sync_written(Lock& lock, int more) {
   if (more > 0 && !failure && !written_.empty()) {
     // The disk would stand idle while another thread is woken for the next sync.
     lock.unlock();
-    writers_->post([this, group = std::move(group)] { acknowledge(group); });
+    writers_->post([this, group = std::move(group)]() mutable { acknowledge(group); });
     lock.lock();
     return sync_written(lock, more - 1);
   }
@@ -400,14 +324,13 @@ void CommitPipeline::sync_written(Lock& lock, int more) {
   failure ? end(group, failure) : acknowledge(group);
 }
 
-void CommitPipeline::acknowledge(const Entries& group) {
+void CommitPipeline::acknowledge(Entries& group) {
   end(group);
   hooks_.after_sync();
 }
 
 Duration CommitPipeline::stalled_for() {
-  const Lock lock(mutex_);
-  return idle() ? Duration() : clock_.now() - moved_at_.load();
+  return unanswered_ == 0 ? Duration() : clock_.now() - moved_at_.load();
 }
 
 void CommitPipeline::resume_after(Duration delay, bool& flag) {
@@ -418,20 +341,17 @@ void CommitPipeline::resume_after(Duration delay, bool& flag) {
   });
 }
 
-CommitPipeline::Entries CommitPipeline::take_all(Queue& queue) {
-  const Queue taken = std::exchange(queue, {});
-  return {taken.begin(), taken.end()};
-}
-
-void CommitPipeline::end(const Entries& entries, const std::optional<Error>& error) {
+void CommitPipeline::end(std::span<Entry> entries, const std::optional<Error>& error) {
   if (!entries.empty()) moved_at_ = clock_.now();
-  for (const auto& entry : entries) {
+  for (Entry& entry : entries) {
+    if (entry.commits.empty()) continue;
     if (error) {
       // These have been written.
-      for (CommitResult& result : entry->results) result = {.error = outcome_unknown(*error)};
-      entry->results.resize(entry->count, CommitResult{.error = error});
+      for (CommitResult& result : entry.results) result = {.error = outcome_unknown(*error)};
+      entry.results.resize(entry.commits.size(), CommitResult{.error = error});
     }
-    entry->done(std::move(entry->results));
+    unanswered_ -= entry.commits.size();
+    entry.answer();
   }
 }
 

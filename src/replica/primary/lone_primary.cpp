@@ -52,11 +52,12 @@ class LonePrimary final : public Primary {
   }
   ~LonePrimary() override { halt(); }
 
-  void commit(std::vector<Commit> commits, CommitDone done) override {
-    submit(std::move(commits), std::move(done), CommitPipeline::Caller::kBusy);
-  }
-  void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) override {
-    submit(std::move(commits), std::move(done), CommitPipeline::Caller::kFree);
+  void submit(CommitCall call) override {
+    if (!begun_) return call.refuse(refusal());
+    // Until its first commit, any later version may yet be skipped.
+    if (!has_committed_ && store().current()->version() > began_at_) has_committed_ = true;
+    disown_foreign_since(call.commits, has_committed_ ? kVersionLimit : began_at_);
+    pipeline_->submit(std::move(call));
   }
 
   void repair(Damage damage, std::vector<std::string> chunks, Done<void> done) override {
@@ -174,14 +175,6 @@ class LonePrimary final : public Primary {
     store().sync();
   }
 
-  void submit(std::vector<Commit> commits, CommitDone done, CommitPipeline::Caller caller) {
-    if (!begun_) return done(std::vector(commits.size(), CommitResult{.error = refusal()}));
-    // Until its first commit, any later version may yet be skipped.
-    if (!has_committed_ && store().current()->version() > began_at_) has_committed_ = true;
-    disown_foreign_since(commits, has_committed_ ? kVersionLimit : began_at_);
-    pipeline_->submit(std::move(commits), std::move(done), caller);
-  }
-
   // Left to the first commit, so that a primary starts on a full disk too.
   void log_epoch() {
     const uint64_t wanted = epochs_wanted_;
@@ -200,7 +193,7 @@ class LonePrimary final : public Primary {
       witness().apply(event::VersionsSpent{version});
       ++epochs_wanted_;
     }
-    pipeline_->submit(std::vector<Commit>(1), [](const auto&) {}, CommitPipeline::Caller::kBusy);
+    submit_empty_commit(/*may_wait=*/false);
   } catch (const Error& error) {
     spdlog::warn("cannot skip the versions of a replaced primary yet: {}", error.what());
   }
@@ -246,9 +239,13 @@ class LonePrimary final : public Primary {
     return stats.unsaved_bytes + stats.held_memory_bytes > options().store.cache_bytes;
   }
 
+  void submit_empty_commit(bool may_wait) {
+    pipeline_->submit({std::vector<Commit>(1), [](size_t, const auto&) {}, may_wait});
+  }
+
   void take_an_empty_version() {
     asking_ = false;
-    pipeline_->submit(std::vector<Commit>(1), [](const auto&) {}, CommitPipeline::Caller::kFree);
+    submit_empty_commit(/*may_wait=*/true);
   }
 
   Start follow_decision() {

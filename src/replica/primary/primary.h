@@ -7,13 +7,12 @@
 #include "replica/primary/follower_notes.h"
 #include "replica/primary/seal_pace.h"
 #include "replica/replica.h"
+#include "store/commit_call.h"
 
 namespace tidemark {
 
 class Mending;
 struct MendingStatus;
-
-using CommitDone = std::move_only_function<void(std::vector<CommitResult>)>;
 
 class Primary : public Replica {
  public:
@@ -24,8 +23,10 @@ class Primary : public Replica {
                                        bool asking = false);
 
   // As in Node.
-  virtual void commit(std::vector<Commit> commits, CommitDone done) = 0;
-  virtual void commit_on_this_thread(std::vector<Commit> commits, CommitDone done) = 0;
+  virtual void submit(CommitCall call) = 0;
+  void commit(std::vector<Commit> commits, CommitDone done) {
+    submit(CommitCall::whole(std::move(commits), std::move(done)));
+  }
 
   [[nodiscard]] const PrimaryKey& key() const { return key_; }
   void seal_current(Done<SealedPtr> done) final;

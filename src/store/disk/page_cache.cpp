@@ -134,6 +134,7 @@ void PageCache::shrink(Shard& shard, size_t pages) {
     if (shard.slots[shard.hand].interior && (shard.laps + shard.hand) % kLapsForInterior != 0) continue;
     if (!shard.slots[shard.hand].page->recently_used.exchange(false, std::memory_order_relaxed)) {
       remove(shard, shard.hand);
+      evictions_.fetch_add(1, std::memory_order_relaxed);
     }
   }
 }

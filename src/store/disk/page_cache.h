@@ -31,6 +31,8 @@ class PageCache {
   // After it has lost capacity for good.
   void shrink_index();
   [[nodiscard]] size_t size() const { return size_; }
+  // How many pages have had to make room.
+  [[nodiscard]] uint64_t evictions() const { return evictions_; }
 
  private:
   struct Slot {
@@ -70,6 +72,7 @@ class PageCache {
   // Apart from the above, which every lookup reads.
   alignas(64) std::atomic<size_t> shard_limit_;
   alignas(64) std::atomic<size_t> size_ = 0;
+  std::atomic<uint64_t> evictions_ = 0;
   std::atomic<size_t> prepared_ = SIZE_MAX;  // the size up to which offers fill the room
   std::optional<SpareTask> grower_;
 };

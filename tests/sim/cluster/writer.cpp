@@ -86,8 +86,7 @@ void Writer::send(std::vector<StateId> ids, bool again) {
   }
   ++calls_in_flight_;
   Machine& primary = cluster_.primary();
-  const auto commit = ids.size() == 1 ? &Node::commit_on_this_thread : &Node::commit;
-  ((*primary.node()).*commit)(
+  CommitCall call = CommitCall::whole(
       std::move(commits), [=, this, &primary, life = primary.life()](std::vector<CommitResult> results) {
         if (primary.life() != life || primary.disk.halted()) return;
         // Checked outside the node's own call stack. By then a crash may have ended its disk's faults.
@@ -98,6 +97,8 @@ void Writer::send(std::vector<StateId> ids, bool again) {
           for (size_t i = 0; i < ids.size(); ++i) take(ids[i], results[i], again, failing);
         });
       });
+  call.may_wait = ids.size() == 1;
+  primary.node()->submit(std::move(call));
 }
 
 // Whether a commit in doubt, which this one did not build on, has taken effect after all.

@@ -37,6 +37,7 @@ void Region::begin_commit(Client& client) {
   const bool counts = random.chance(0.3);
   client.token = fmt::format("token/{}{}", counts ? 'c' : 'p', ++tokens_);
   Commit& commit = client.commit = {};
+  commit.set_sender(&client - &clients_.front() + 1);
   commit.set_id(client.token);
   commit.set_since(acknowledged() == 0 ? 1 : acknowledged());
   if (counts) {

@@ -1,0 +1,135 @@
+#include "store/commit_loader.h"
+
+#include <bit>
+#include <ranges>
+
+#include "store/disk/read_count.h"
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kOperationsOfSmallJob = 128;
+constexpr size_t kPagesPerTurn = 4;
+// Looking at siblings, and at every key of a large commit, costs 4% or more if all is in memory. So that ends
+// this many operations after the last cold one.
+constexpr int64_t kCarefulOperations = 100'000;
+
+// Visits `wanted` of their `total` operations, evenly spread.
+void visit_spread(std::span<const Commit> commits, size_t total, size_t wanted, const auto& visit) {
+  size_t owed = 0;
+  for (const Commit& commit : commits) {
+    for (ByteReader reader(commit.encoded()); !reader.done();) {
+      const Operation operation = read_operation(reader);
+      owed += wanted;
+      if (owed < total) continue;
+      owed -= total;
+      visit(operation);
+    }
+  }
+}
+
+}  // namespace
+
+CommitLoader::CommitLoader(Clock& clock, Scheduler& scheduler, StoreOptions options, GetStore store)
+    : clock_(clock),
+      options_(std::move(options)),
+      store_(std::move(store)),
+      threads_(scheduler.make_prompt_executor("load", kThreads)) {}
+
+std::vector<Operation> CommitLoader::find_cold(const Snapshot& current, std::span<const Commit> commits) {
+  size_t total = 0;
+  for (const Commit& commit : commits) total += commit.size();
+  const bool small = total <= kOperationsOfSmallJob;
+  // Asking the system for a page starts its read, and those of a large commit must wait their turn.
+  const Access access = small ? Access::kKeepIfPrompt : Access::kCachedOnly;
+  if (careful_for_.load(std::memory_order_relaxed) > 0) {
+    careful_for_.fetch_sub(static_cast<int64_t>(total), std::memory_order_relaxed);
+  } else {
+    bool warm = true;
+    visit_spread(commits, total, std::min(total, kOperationsOfSmallJob),
+                 [&](const Operation& operation) { warm = warm && current.warm(operation.key, access); });
+    if (warm) return {};
+  }
+  std::vector<Operation> cold;
+  // Beyond that, either they share leaves and a spread finds most, or the commit will be refused.
+  const size_t most = options_.most_commit_pages(current.pages().geometry());
+  visit_spread(commits, total, std::min(total, most), [&](const Operation& operation) {
+    // A miss is slow to report, so many threads should look at the rest.
+    if ((!small && !cold.empty()) || !current.warm(operation, access)) cold.push_back(operation);
+  });
+  return cold;
+}
+
+void CommitLoader::load(Sender sender, std::vector<Operation> cold, Task done) {
+  const size_t size = cold.size();
+  const QueueKey key = size <= kOperationsOfSmallJob
+                           ? QueueKey{.sender = sender}
+                           : QueueKey{.size_bits = static_cast<unsigned>(std::bit_width(size))};
+  auto job = std::make_shared<Job>(std::move(cold), std::move(done));
+  std::unique_lock lock(mutex_);
+  const auto [queue, is_new] = queues_.try_emplace(key);
+  queue->second.push_back(std::move(job));
+  if (is_new) turns_.push_back(queue);
+  const auto more = static_cast<unsigned>(std::min<size_t>(size, kThreads - tasks_));
+  tasks_ += more;
+  lock.unlock();
+  for (unsigned i = 0; i < more; ++i) threads_->post([this] { take_turn(); });
+}
+
+void CommitLoader::take_turn() {
+  std::unique_lock lock(mutex_);
+  if (turns_.empty()) {
+    --tasks_;
+    return;
+  }
+  const Queues::iterator queue = turns_.front();
+  turns_.pop_front();
+  turns_.push_back(queue);
+  const std::shared_ptr<Job> job = queue->second.front();
+  const size_t size = job->cold.size();
+  const auto began = reads_began_.emplace(reads_began_.end(), clock_.now());
+  const uint64_t read_before = pages_read_by_this_thread;
+  bool ends = false;
+  // Operations that turn out to need no read are not counted.
+  while (job->claimed < size && pages_read_by_this_thread - read_before < kPagesPerTurn) {
+    const size_t count = std::clamp<size_t>((size - job->claimed) / kThreads, 1, kPagesPerTurn);
+    const auto operations = std::span(job->cold).subspan(job->claimed, count);
+    job->claimed += count;
+    if (job->claimed == size) drop_first_job(queue);
+    lock.unlock();
+    read(operations, *began);
+    lock.lock();
+    job->loaded += count;
+    ends = job->loaded == size;
+  }
+  reads_began_.erase(began);
+  lock.unlock();
+  careful_for_ = kCarefulOperations;
+  if (ends) job->done();
+  threads_->post([this] { take_turn(); });
+}
+
+void CommitLoader::drop_first_job(Queues::iterator queue) {
+  queue->second.pop_front();
+  if (!queue->second.empty()) return;
+  turns_.erase(std::prev(std::ranges::find(turns_ | std::views::reverse, queue).base()));
+  queues_.erase(queue);
+}
+
+void CommitLoader::read(std::span<const Operation> operations, std::atomic<Instant>& began) {
+  for (const Operation& operation : operations) {
+    began = clock_.now();
+    // A version that is held during a slow read keeps the pages that commits replace meanwhile.
+    store_().current()->warm(operation, Access::kKeep);
+  }
+}
+
+std::optional<Duration> CommitLoader::longest_read() {
+  const std::lock_guard lock(mutex_);
+  if (reads_began_.empty()) return std::nullopt;
+  Instant first = Instant::max();
+  for (const auto& began : reads_began_) first = std::min(first, began.load());
+  return clock_.now() - first;
+}
+
+}  // namespace tidemark
