@@ -75,6 +75,14 @@ class Scenario {
         .with("--disk-mb-s", &Options::disk_mb_per_second, "Likewise")
         .with("--primary-disk-iops", &Options::primary_disk_iops, "Slows the primary's disk too");
   }
+  Scenario& prepared_by(void (*prepare)(Options&)) {
+    prepare_ = prepare;
+    return *this;
+  }
+  Scenario& with_connections(const std::string& help) {
+    app_->add_option("--clients", options_.clients, help)->check(positive());
+    return with_seconds();
+  }
   Scenario& with_field_parts() {
     prepare_ = prepare_field;
     app_->add_option("--parts", options_.parts, "What to measure, joined by commas")
@@ -278,6 +286,21 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--valkey", &Options::valkey_threads,
             "Take turns with valkey-server from PATH, which gets this many I/O threads")
       .with_given_nodes();
+  add("batch-job", "What jobs that insert scattered keys cost the commits beside them. Needs root", batch_job,
+      {.trace = {.size_mb = 3000}, .sampled_keys = 100, .own_computers = true, .cores = 0,
+       .memory_percent = 2, .clients = 6})
+      .with_connections("Connections that share the ordinary load")
+      .with("--jobs", &Options::jobs, "Connections that insert")
+      .with("--job-keys", &Options::job_keys, "Keys in each of their commits")
+      .with("--memory-percent", &Options::memory_percent, "The cache is twice this much of the data")
+      .with("--disk-iops", &Options::disk_iops, "Each member's disk, each way; 0 for no limit")
+      .with_group();
+  add("overload", "How evenly a primary serves connections that offer more than it can take", overload,
+      {.trace = {.size_mb = 200}, .cores = 1, .clients = 64})
+      .prepared_by(prepare_overload)
+      .with_connections("Connections that send all they can")
+      .with("--cores", &Options::cores, "That the members share; 0 for all")
+      .with_group();
   add("crash",
       "How long a primary takes to serve after a kill: after the load, and after --seconds of commits", crash,
       {.seconds = 18})

@@ -74,6 +74,8 @@ struct Options {
   std::string away = "cut";
   unsigned clients = 256;
   unsigned threads = 4;
+  unsigned jobs = 2;
+  uint64_t job_keys = 700;  // in each commit
 
   unsigned returning = 0;
   bool seed_at_once = false;
