@@ -37,7 +37,7 @@ void CommitGroups::load(const Commit& commit) {
   if (cold.empty()) return;
   std::promise<void> promise;
   const std::future<void> loaded = promise.get_future();
-  loader_.load(new_sender(), std::move(cold),
+  loader_.load(new_sender(), {&commit, 1}, std::move(cold),
                [promise = std::move(promise)]() mutable { promise.set_value(); });
   loaded.wait();
 }

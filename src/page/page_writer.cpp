@@ -135,6 +135,11 @@ void PageWriter::copy(const Page& from) {
   std::memcpy(page_.refs(), from.refs(), from.ref_count() * sizeof(Ref));
 }
 
+void PageWriter::copy_beside_settling(const Page& from) {
+  std::memcpy(page_.image(), from.image(), from.layout().end);
+  for (size_t i = 0; i < from.ref_count(); ++i) page_.refs()[i] = from.ref(i);
+}
+
 // Takes out `removed` cells at `index` and opens a gap for `added`, each 0 or 1. Returns the gap.
 char* PageWriter::splice(size_t index, size_t removed, size_t added, size_t added_bytes) {
   const size_t keys = page_.layout().keys;

@@ -16,6 +16,8 @@ class PageWriter {
   void fill(unsigned level, std::span<const Cell> cells);
   void fill_value(std::span<const Ref> parts, Bytes rest);
   void copy(const Page& from);
+  // The same, though settle() may be changing it.
+  void copy_beside_settling(const Page& from);
 
   // Short cuts for fill() on a leaf. They return false, and change nothing, where a page would overflow, its
   // prefix would change, or a large value is involved.

@@ -294,7 +294,7 @@ void Admission::check(const Runs& runs) {
 
 void Admission::load(const RunPtr& run) {
   run->reads += run->cold.size();
-  loader_.load(run->commits().front().sender(), std::exchange(run->cold, {}),
+  loader_.load(run->commits().front().sender(), run->commits(), std::exchange(run->cold, {}),
                [this, run] { note_ready({&run, 1}); });
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "store/disk/read_count.h"
+#include "store/tree/edit_trial.h"
 
 namespace tidemark {
 namespace {
@@ -60,12 +61,12 @@ std::vector<Operation> CommitLoader::find_cold(const Snapshot& current, std::spa
   return cold;
 }
 
-void CommitLoader::load(Sender sender, std::vector<Operation> cold, Task done) {
+void CommitLoader::load(Sender sender, std::span<const Commit> commits, std::vector<Operation> cold, Task done) {
   const size_t size = cold.size();
   const QueueKey key = size <= kOperationsOfSmallJob
                            ? QueueKey{.sender = sender}
                            : QueueKey{.size_bits = static_cast<unsigned>(std::bit_width(size))};
-  auto job = std::make_shared<Job>(std::move(cold), std::move(done));
+  auto job = std::make_shared<Job>(commits, std::move(cold), std::move(done));
   std::unique_lock lock(mutex_);
   const auto [queue, is_new] = queues_.try_emplace(key);
   queue->second.push_back(std::move(job));
@@ -87,8 +88,8 @@ void CommitLoader::take_turn() {
   turns_.push_back(queue);
   const std::shared_ptr<Job> job = queue->second.front();
   const size_t size = job->cold.size();
-  const auto began = reads_began_.emplace(reads_began_.end(), clock_.now());
   const uint64_t read_before = pages_read_by_this_thread;
+  const auto reader = readers_.insert(readers_.end(), {&pages_read_by_this_thread, read_before, clock_.now()});
   bool ends = false;
   // Operations that turn out to need no read are not counted.
   while (job->claimed < size && pages_read_by_this_thread - read_before < kPagesPerTurn) {
@@ -97,12 +98,19 @@ void CommitLoader::take_turn() {
     job->claimed += count;
     if (job->claimed == size) drop_first_job(queue);
     lock.unlock();
-    read(operations, *began);
+    const bool used_disk = read(operations);
     lock.lock();
+    job->used_disk |= used_disk;
     job->loaded += count;
     ends = job->loaded == size;
   }
-  reads_began_.erase(began);
+  // On a disk that is kept busy, the few siblings that were not foreseen would hold the writer up for long.
+  if (ends && job->used_disk) {
+    lock.unlock();
+    try_edits(*store_().current(), job->commits);
+    lock.lock();
+  }
+  readers_.erase(reader);
   lock.unlock();
   careful_for_ = kCarefulOperations;
   if (ends) job->done();
@@ -116,20 +124,26 @@ void CommitLoader::drop_first_job(Queues::iterator queue) {
   queues_.erase(queue);
 }
 
-void CommitLoader::read(std::span<const Operation> operations, std::atomic<Instant>& began) {
+bool CommitLoader::read(std::span<const Operation> operations) {
+  bool used_disk = false;
   for (const Operation& operation : operations) {
-    began = clock_.now();
-    // A version that is held during a slow read keeps the pages that commits replace meanwhile.
-    store_().current()->warm(operation, Access::kKeep);
+    // A version that is held during slow reads keeps the pages that commits replace meanwhile.
+    const SnapshotPtr current = store_().current();
+    used_disk = used_disk || !current->warm(operation, Access::kKeepIfPrompt);
+    if (used_disk) current->warm(operation, Access::kKeep);
   }
+  return used_disk;
 }
 
 std::optional<Duration> CommitLoader::longest_read() {
+  const Instant now = clock_.now();
   const std::lock_guard lock(mutex_);
-  if (reads_began_.empty()) return std::nullopt;
-  Instant first = Instant::max();
-  for (const auto& began : reads_began_) first = std::min(first, began.load());
-  return clock_.now() - first;
+  std::optional<Duration> longest;
+  for (Reader& reader : readers_) {
+    if (const uint64_t pages = *reader.pages; std::exchange(reader.seen, pages) != pages) reader.since = now;
+    longest = std::max(longest.value_or(Duration()), now - reader.since);
+  }
+  return longest;
 }
 
 }  // namespace tidemark

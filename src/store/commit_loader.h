@@ -23,17 +23,25 @@ class CommitLoader {
 
   // The operations for which that version may need the disk. They point into the commits. It never waits.
   [[nodiscard]] std::vector<Operation> find_cold(const Snapshot& current, std::span<const Commit> commits);
-  // Takes some that find_cold() gave. It leaves damage for the writer to find.
-  void load(Sender sender, std::vector<Operation> cold, Task done);
-  // How long the slowest read that is under way has taken, if there is one.
+  // Takes the cold operations of these commits, which must last until `done`. Damage is left to the writer.
+  void load(Sender sender, std::span<const Commit> commits, std::vector<Operation> cold, Task done);
+  // How long the slowest read that is under way has taken, if there is one. Ask often, since it counts from
+  // the last call that saw its thread get on.
   [[nodiscard]] std::optional<Duration> longest_read();
 
  private:
   struct Job {
+    std::span<const Commit> commits;
     std::vector<Operation> cold;
     Task done;
     size_t claimed = 0;
     size_t loaded = 0;
+    bool used_disk = false;  // and not only the system's cache
+  };
+  struct Reader {
+    const std::atomic<uint64_t>* pages;  // that its thread has read
+    uint64_t seen;
+    Instant since;
   };
   // A small job waits in its sender's queue. A large one waits with all others of about its size: loaded side
   // by side, they would push each other out of the cache, and all end late.
@@ -46,7 +54,8 @@ class CommitLoader {
 
   void take_turn();
   void drop_first_job(Queues::iterator queue);
-  void read(std::span<const Operation> operations, std::atomic<Instant>& began);
+  // Returns whether it had to wait for the disk.
+  bool read(std::span<const Operation> operations);
 
   Clock& clock_;
   const StoreOptions options_;
@@ -56,7 +65,7 @@ class CommitLoader {
   std::mutex mutex_;
   Queues queues_;                       // of jobs with operations that no thread has claimed
   std::deque<Queues::iterator> turns_;  // all of those queues
-  std::list<std::atomic<Instant>> reads_began_;
+  std::list<Reader> readers_;
   unsigned tasks_ = 0;
 
   const std::unique_ptr<Executor> threads_;

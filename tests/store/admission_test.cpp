@@ -108,6 +108,17 @@ TEST_F(Admitting, FindsTheFewColdKeysOfALargeCommit) {
   EXPECT_EQ(read_by_writer, 0);
 }
 
+TEST_F(Admitting, LoadsTheSiblingsThatOnlyEarlierEditsMakeNeeded) {
+  Commit commit;
+  for (int key = 1000; key < 30'000; key += 100) {
+    // Each would fit its leaf alone.
+    for (const char last : std::string_view("abcdefghijklmnopqrstuvwxyz")) commit.put(TestStore::key(key) + last, "");
+  }
+  add({commit});
+  write_all();
+  EXPECT_EQ(read_by_writer, 0);
+}
+
 TEST_F(Admitting, AFewReadsDoNotWaitForAnImports) {
   for (int i = 0; i < 3; ++i) add({cold(1, 1500)});
   const uint64_t before = store->stats().pages_read;

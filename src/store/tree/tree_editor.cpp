@@ -28,8 +28,8 @@ Page* TreeEditor::own(const Ref& ref, const Key& key) {
   if (Page* page = change_.own_page(ref)) return page;
   const Page& old = load(ref, key);
   Page* page = change_.make_page();
-  PageWriter(*page).copy(old);
-  if (ref.unsaved() == nullptr) old.recently_used.store(false, std::memory_order_relaxed);
+  trial_ ? PageWriter(*page).copy_beside_settling(old) : PageWriter(*page).copy(old);
+  if (!trial_ && ref.unsaved() == nullptr) old.recently_used.store(false, std::memory_order_relaxed);
   change_.drop(ref);
   return page;
 }

@@ -22,6 +22,8 @@ class TreeEditor {
     version_ = version;
     apart_ = false;
   }
+  // For a change that will be abandoned, and is made without the tip's lock.
+  void only_try() { trial_ = true; }
   // Until the next version, pages split alone and do not merge, so no sibling is read.
   void keep_apart() { apart_ = true; }
   // Whether that would have spared the last exception.
@@ -95,6 +97,7 @@ class TreeEditor {
   Ref root_;
   Version version_ = 0;
   Version backdated_ = 0;
+  bool trial_ = false;
   bool confined_ = false;
   bool apart_ = false;
   bool met_bad_sibling_ = false;
