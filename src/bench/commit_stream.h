@@ -1,4 +1,5 @@
-// One connection that pipelines commits of the caller's making, on a thread of its own. They go in the ledger.
+// One connection that pipelines commits of the caller's making, on a thread of its own. They go in the
+// ledger.
 #pragma once
 
 #include <atomic>

@@ -287,8 +287,12 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
             "Take turns with valkey-server from PATH, which gets this many I/O threads")
       .with_given_nodes();
   add("batch-job", "What jobs that insert scattered keys cost the commits beside them. Needs root", batch_job,
-      {.trace = {.size_mb = 3000}, .sampled_keys = 100, .own_computers = true, .cores = 0,
-       .memory_percent = 2, .clients = 6})
+      {.trace = {.size_mb = 3000},
+       .sampled_keys = 100,
+       .own_computers = true,
+       .cores = 0,
+       .memory_percent = 2,
+       .clients = 6})
       .with_connections("Connections that share the ordinary load")
       .with("--jobs", &Options::jobs, "Connections that insert")
       .with("--job-keys", &Options::job_keys, "Keys in each of their commits")

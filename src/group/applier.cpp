@@ -68,14 +68,15 @@ Applier::Applier(Clock& clock, Scheduler& scheduler, const ReplicaOptions& optio
       writer_(scheduler.make_prompt_executor("apply", 1)),
       saver_(scheduler.make_executor("sync", 1)),
       shower_(scheduler.make_prompt_executor("show", 1)),
-      admission_(clock, scheduler, options.store, tuning_.batch_bytes,
+      admission_(clock, scheduler, options.store,
                  {.store = hooks_.store,
                   .ready =
                       [this] {
                         const Lock lock(mutex_);
                         summon();
                       },
-                  .refuse = [this](Admission::Part part, const Error& why) { refuse(unpack(std::move(part)), why); }}),
+                  .refuse = [this](Admission::Part part,
+                                   const Error& why) { refuse(unpack(std::move(part)), why); }}),
       room_(clock, room),
       room_wait_(clock, std::bind_front(&MemberRoom::ask, &room_)),
       applied_(applied),
@@ -150,7 +151,8 @@ void Applier::open(Term term, uint64_t epoch, Index opening, size_t window_bytes
   window_bytes_ = window_bytes;
   closed_.reset();
   answers_resends_ = false;
-  paused_ = held_ = false;
+  paused_ = false;
+  allowed_bytes_ = UINT64_MAX;
   summon();
 }
 
@@ -159,9 +161,9 @@ void Applier::pause() {
   paused_ = true;
 }
 
-void Applier::hold(bool held) {
+void Applier::allow(uint64_t bytes) {
   const Lock lock(mutex_);
-  held_ = held;
+  allowed_bytes_ = bytes;
   summon();
 }
 
@@ -177,14 +179,17 @@ void Applier::rehearse_fully(bool fully) {
   summon();
 }
 
-Applier::Queue Applier::queue() {
+Admission::Backlog Applier::backlog(Duration round_trip) {
+  Admission::Backlog backlog = admission_.backlog();
+  const Instant due = clock_.now() - round_trip;
   const Lock lock(mutex_);
-  Queue queue{.commits = taken_.size() + admission_.waiting()};
+  backlog.commits += taken_.size();
   for (const Proposal& proposal : proposed_) {
-    queue.commits += proposal.batch.size();
-    queue.bytes += proposal.entry->record.size();
+    if (proposal.made > due) break;
+    backlog.commits += proposal.batch.size();
+    backlog.bytes += proposal.entry->record.size();
   }
-  return queue;
+  return backlog;
 }
 
 void Applier::close(const Error& why, bool answers_resends) {
@@ -256,7 +261,8 @@ std::optional<Error> Applier::trouble() {
 }
 
 bool Applier::can_rehearse() const {
-  if (closed_ || paused_ || held_ || !admitted_ || suspended_ || show_trouble_ || applied_ < opening_)
+  if (closed_ || paused_ || allowed_bytes_ == 0 || !admitted_ || suspended_ || show_trouble_ ||
+      applied_ < opening_)
     return false;
   if (to_skip_ != 0) return proposed_.empty();
   if (taken_.empty() && !admission_.has_ready()) return false;
@@ -408,7 +414,7 @@ void Applier::put_back(Batch& batch, std::vector<Commit>& commits, size_t first)
 
 bool Applier::rehearse(Lock& lock) {
   if (taken_.empty()) {
-    for (Admission::Part& part : admission_.take())
+    for (Admission::Part& part : admission_.take(std::min<uint64_t>(tuning_.batch_bytes, allowed_bytes_)))
       std::ranges::move(unpack(std::move(part)), std::back_inserter(taken_));
     if (taken_.empty()) return true;
   }
@@ -486,7 +492,8 @@ bool Applier::rehearse(Lock& lock) {
 
   // Even if it changes nothing, since only a majority can tell that its answers are not stale.
   EntryPtr entry = std::make_shared<const Entry>(term, dry_run.version, std::move(dry_run.record), epoch);
-  proposed_.push_back({entry, std::move(batch), dry_run.most_bytes});
+  proposed_.push_back({entry, std::move(batch), dry_run.most_bytes, clock_.now()});
+  allowed_bytes_ -= std::min<uint64_t>(allowed_bytes_, entry->record.size());
   lock.unlock();
   commits.clear();
   hooks_.propose(std::move(entry));

@@ -53,8 +53,8 @@ class Applier {
   void open(Term term, uint64_t epoch, Index opening, size_t window_bytes);
   // Takes commits and holds them, until open() or close().
   void pause();
-  // As pause(), but only until the next call.
-  void hold(bool held);
+  // Until the next call, it proposes only about so many bytes more.
+  void allow(uint64_t bytes);
   // Commits also wait while they are not admitted, whatever the other calls say.
   void admit(bool admitted);
   // Whether rehearsals make every edit, since a damaged page that they passed over might have no copy.
@@ -62,12 +62,8 @@ class Applier {
   // Ends every commit that is not known to be committed, and refuses later ones. With `answers_resends`,
   // the resend of one that is shown gets its first answer instead.
   void close(const Error& why, bool answers_resends = false);
-  // What has arrived and is not yet applied.
-  struct Queue {
-    size_t commits = 0;
-    size_t bytes = 0;  // of the proposed ones
-  };
-  [[nodiscard]] Queue queue();
+  // What is not yet applied, but for what waits for the disk, or was proposed within the round trip.
+  [[nodiscard]] Admission::Backlog backlog(Duration round_trip);
   enum class Activity : uint8_t { kIdle, kRehearsing, kApplying };
   [[nodiscard]] Activity activity();
   // A count that rises as pages are read to rehearse or apply, or nothing if neither is under way.
@@ -105,6 +101,7 @@ class Applier {
     EntryPtr entry;
     Batch batch;              // empty once it has been told that its outcome is unknown
     uint64_t most_bytes = 0;  // of the disk
+    Instant made{};
   };
   using Lock = std::unique_lock<std::mutex>;
 
@@ -148,7 +145,7 @@ class Applier {
   std::optional<Error> closed_ = Error(Code::kReadOnly, "this member is starting");
   std::atomic<bool> answers_resends_ = false;
   bool paused_ = false;
-  bool held_ = false;
+  uint64_t allowed_bytes_ = UINT64_MAX;
   bool admitted_ = true;
   IdReach ids_;
   Term term_ = 0;

@@ -338,8 +338,22 @@ void Leader::review_rehearsals() {
   core_.engine.applier().rehearse_fully(roster_.goes_alone() || !core_.engine.damage().empty());
 }
 
+bool Leader::has_standing_queue() const {
+  // Negated, since a quorum has the highest value, and this is the shortest time.
+  const auto minus_round_trip = roster_.by_quorum([&](MemberId id) -> std::optional<Duration> {
+    if (id == core_.self.id) return Duration();
+    if (roster_.hindrance(id)) return std::nullopt;
+    return roster_.others().at(id).round_trip.transform(std::negate());
+  });
+  const auto [commits, bytes] = core_.engine.applier().backlog(-minus_round_trip.value_or(Duration()));
+  // Batches that fill the window go no faster to one that is behind than they are made.
+  return commits >= tuning_.queued_commits ||
+         bytes >= std::min(tuning_.backlog_bytes, tuning_.window_bytes / 2);
+}
+
 void Leader::wait_for_those_behind() {
   unsigned divisor = 1;
+  uint64_t most_behind = 0;
   for (const auto& [id, other] : roster_.others()) {
     const unsigned refills = refills_.in_a_row(id);
     const bool behind = roster_.has_backlog(other.applied, core_.applied()) ||
@@ -349,18 +363,19 @@ void Leader::wait_for_those_behind() {
     if (other.trouble && other.trouble->code() == Code::kNoSpace) continue;
     if (!other.fit && other.room.free == 0) continue;
     refills_.keep_entries_for(id);
-    const bool far = log_.bytes_between(other.applied, core_.applied()) > tuning_.kept_bytes / 4;
-    divisor = std::max({divisor, far ? 4U : 2U, 1U << refills});
+    const uint64_t bytes = log_.bytes_between(other.applied, core_.applied());
+    most_behind = std::max(most_behind, bytes);
+    divisor = std::max({divisor, bytes > tuning_.kept_bytes / 4 ? 4U : 2U, 1U << refills});
   }
   Applier& applier = core_.engine.applier();
-  const Applier::Queue queue = applier.queue();
-  // Batches that fill the window go no faster to one that is behind than they are made.
-  const bool queued = queue.commits >= tuning_.queued_commits ||
-                      queue.bytes >= std::min(tuning_.backlog_bytes, tuning_.window_bytes / 2);
-  const bool throttled = throttle_.holds(
-      {core_.context.now(), log_.bytes_to(log_.last()), queued, divisor, applier.room().lacks()});
+  const uint64_t allowance = throttle_.allowance({.now = core_.context.now(),
+                                                  .logged_bytes = log_.bytes_to(log_.last()),
+                                                  .queued = divisor > 1 && has_standing_queue(),
+                                                  .divisor = divisor,
+                                                  .lacks_room = applier.room().lacks(),
+                                                  .behind_bytes = most_behind});
   const bool outruns = outruns_every_heir();
-  applier.hold(brakes() || throttled || outruns);
+  applier.allow(brakes() || outruns ? 0 : allowance);
   if (throttle_.active() && !std::exchange(told_of_throttle_, true))
     spdlog::info("commits arrive faster than a member can catch up, so they are slowed while it is behind");
 }

@@ -69,6 +69,7 @@ class Leader {
   [[nodiscard]] std::optional<Error> no_quorum() const;
   [[nodiscard]] bool brakes();
   [[nodiscard]] bool outruns_every_heir();
+  [[nodiscard]] bool has_standing_queue() const;
   void wait_for_those_behind();
   void review_rehearsals();
   void watch_disk();
@@ -85,7 +86,7 @@ class Leader {
   LeaderRoom room_{core_, roster_, switchover_};
   LostIds lost_ids_{core_, roster_, ids_};
   RefillOut refills_{core_};
-  Throttle throttle_{tuning_.silence};
+  Throttle throttle_{tuning_.silence, tuning_.tick};
   ApplyPace apply_pace_{tuning_};
   bool told_of_throttle_ = false;
   DiskWatch disk_watch_{tuning_};

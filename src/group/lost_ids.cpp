@@ -55,7 +55,8 @@ void LostIds::review(bool takes_commits) {
   const auto own = ids_.own();
   if (own && own->since > own->tip && roster_.established() && takes_commits && now >= next_empty_commit_) {
     next_empty_commit_ = now + tuning.patience;
-    core_.engine.applier().submit(CommitCall::whole({Commit()}, [](const std::vector<CommitResult>& /*results*/) {}));
+    core_.engine.applier().submit(
+        CommitCall::whole({Commit()}, [](const std::vector<CommitResult>& /*results*/) {}));
   }
 }
 

@@ -143,8 +143,8 @@ void CommitQueue::hand_out(const Owner& owner, CommitResult result) {
 }
 
 void CommitQueue::count(size_t commits, Instant submitted) {
-  const auto micros = static_cast<uint64_t>((std::chrono::steady_clock::now() - submitted) /
-                                            std::chrono::microseconds(1));
+  const auto micros =
+      static_cast<uint64_t>((std::chrono::steady_clock::now() - submitted) / std::chrono::microseconds(1));
   const auto bucket = std::ranges::lower_bound(kCommitLatencyMicros, micros) - kCommitLatencyMicros.begin();
   counters_.add(latency_bucket(static_cast<size_t>(bucket)), commits);
   counters_.add(Count::kCommitMicros, micros * commits);

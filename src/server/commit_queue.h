@@ -26,7 +26,7 @@ struct CommitLine {
   uint64_t answered = 0;  // by the node
   uint64_t finished = 0;
   uint64_t submitted = 0;
-  size_t call = 0;  // of this turn, that has the commits which are not yet submitted
+  size_t call = 0;                   // of this turn, that has the commits which are not yet submitted
   std::map<uint64_t, Result> early;  // by their places in the line
 };
 
@@ -79,7 +79,7 @@ class CommitQueue {
   // earlier turn gets a call of its own. The others share the first.
   std::vector<Call> calls_{1};
   size_t bytes_ = 0;
-  size_t new_lines_ = 0;  // which the context does not count yet
+  size_t new_lines_ = 0;                 // which the context does not count yet
   std::map<uint64_t, Batch> submitted_;  // by serial
   uint64_t next_serial_ = 0;
 };

@@ -211,8 +211,7 @@ bool Connection::backlogged() const {
 
 bool Connection::can_take() const {
   if (phase_ != Phase::kOpen || tasks_ > 0 || backlogged()) return false;
-  return outstanding_bytes_ == 0 ||
-         (!awaits_commits_ && loop_.commits().has_room(outstanding_bytes_));
+  return outstanding_bytes_ == 0 || (!awaits_commits_ && loop_.commits().has_room(outstanding_bytes_));
 }
 
 bool Connection::wants_input() const {

@@ -44,7 +44,7 @@ struct Context {
   std::atomic<size_t> open_connections = 0;
   std::atomic<size_t> outstanding_commit_bytes = 0;
   std::atomic<size_t> committing_connections = 0;  // that have commits outstanding
-  std::atomic<size_t> abandoned_commits = 0;  // without a result, and with no client to get it
+  std::atomic<size_t> abandoned_commits = 0;       // without a result, and with no client to get it
 
   [[nodiscard]] uint64_t total(Count count) const {
     uint64_t sum = 0;

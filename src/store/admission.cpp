@@ -21,7 +21,7 @@ constexpr size_t kMostBatchOperations = 2048;
 constexpr size_t kBatchesAhead = 4;
 // Work counts one for each commit and each operation, and these.
 constexpr size_t kBytesPerWork = 1024;
-constexpr size_t kWorkPerRead = 2;
+constexpr size_t kWorkPerRead = 8;  // with the checkpoint's work for the pages that it then changes
 // A sender's first turn is this far ahead, so that a stream of new senders still moves the clock.
 constexpr uint64_t kLeastWork = 2;
 
@@ -38,10 +38,8 @@ uint64_t Admission::Run::work() const {
   return count + operations + bytes / kBytesPerWork + reads * kWorkPerRead;
 }
 
-Admission::Admission(Clock& clock, Scheduler& scheduler, const StoreOptions& options, size_t batch_bytes,
-                     Hooks hooks)
+Admission::Admission(Clock& clock, Scheduler& scheduler, const StoreOptions& options, Hooks hooks)
     : hooks_(std::move(hooks)),
-      batch_bytes_(batch_bytes),
       batch_operations_(std::min(operations_that_fit(options), kMostBatchOperations)),
       operations_ahead_(kBatchesAhead * operations_that_fit(options)),
       loader_(clock, scheduler, options, hooks_.store),
@@ -99,11 +97,11 @@ void Admission::add(CommitCall call) {
     run.line = &line;
     run.arrival = ++arrivals_;
     line.runs.emplace_back(cut, &run);
-    const bool is_first = line.runs.size() == 1;
-    busy_lines_ += is_first ? 1 : 0;
+    if (line.runs.size() == 1) ++busy_lines_;
     look_ahead(line, pending);
-    if (is_first) queue_if_ready(line);
+    give_turn(line);
   }
+  review_first_turn();
   lock.unlock();
   prepare(std::move(pending));
 }
@@ -124,16 +122,24 @@ void Admission::look_ahead(Line& line, Runs& pending) {
     const RunPtr& run = line.runs[line.begun++];
     line.begun_operations += run->operations;
     if (run->state == Run::State::kReady) continue;
-    run->state = Run::State::kBusy;
+    run->state = run->state == Run::State::kCold ? Run::State::kLoading : Run::State::kChecking;
     pending.push_back(run);
   }
 }
 
-void Admission::queue_if_ready(Line& line) {
+void Admission::give_turn(Line& line) {
   const Run& run = *line.runs.front();
-  if (run.state != Run::State::kReady) return;
+  const bool soon_ready = run.state == Run::State::kChecking && run.operations <= kOperationsPerRun;
+  if ((run.state != Run::State::kReady && !soon_ready) || std::exchange(line.has_turn, true)) return;
   turns_.push({std::max(line.next_turn, work_clock_ + kLeastWork), run.arrival, &line});
-  if (!has_ready_.load(std::memory_order_relaxed)) has_ready_ = true;
+}
+
+void Admission::review_first_turn() {
+  const auto state = [this] { return turns_.top().line->runs.front()->state; };
+  for (; !turns_.empty() && state() == Run::State::kLoading; turns_.pop())
+    turns_.top().line->has_turn = false;
+  const bool ready = !turns_.empty() && state() == Run::State::kReady;
+  if (has_ready_.load(std::memory_order_relaxed) != ready) has_ready_ = ready;
 }
 
 // Returns whether the line's first run has waited so long that its pages may be gone. Each is checked again
@@ -146,14 +152,14 @@ bool Admission::check_again(Line& line, const PageCache& cache, Runs& pending) {
   if (!is_stale(line.runs.front())) return false;
   for (const RunPtr& run : line.runs | std::views::take(line.begun)) {
     if (!is_stale(run)) continue;
-    run->state = Run::State::kBusy;
+    run->state = Run::State::kChecking;
     run->checked_again = true;
     pending.push_back(run);
   }
   return true;
 }
 
-Admission::Parts Admission::take() {
+Admission::Parts Admission::take(size_t most_bytes) {
   const PageCache& cache = hooks_.store().current()->file().cache();
   Runs taken;
   Runs pending;
@@ -162,13 +168,17 @@ Admission::Parts Admission::take() {
   size_t commits = 0;
   Lock lock(mutex_);
   taken.reserve(turns_.size());
-  while (!turns_.empty() && operations < batch_operations_ && bytes < batch_bytes_) {
+  for (; has_ready_ && operations < batch_operations_ && bytes < most_bytes; review_first_turn()) {
     const auto [time, arrival, line] = turns_.top();
     Run& run = *line->runs.front();
     // Those before it can be synced while it is written.
     if (!taken.empty() && run.operations > batch_operations_) break;
     turns_.pop();
-    if (check_again(*line, cache, pending)) continue;
+    line->has_turn = false;
+    if (check_again(*line, cache, pending)) {
+      give_turn(*line);
+      continue;
+    }
     work_clock_ = time;
     line->next_turn = time + run.work();
     last_next_turn_ = std::max(last_next_turn_, line->next_turn);
@@ -183,13 +193,11 @@ Admission::Parts Admission::take() {
       --busy_lines_;
     } else {
       look_ahead(*line, pending);
-      queue_if_ready(*line);
+      give_turn(*line);
     }
   }
-  if (turns_.empty()) {
-    work_clock_ = last_next_turn_;  // Work that kept nobody waiting is not held against its sender.
-    has_ready_ = false;
-  }
+  // Work that kept nobody waiting is not held against its sender.
+  if (turns_.empty()) work_clock_ = last_next_turn_;
   waiting_ -= commits;
   lock.unlock();
   prepare(std::move(pending));
@@ -202,7 +210,8 @@ Admission::Parts Admission::parts_of(const Runs& runs) {
   for (size_t next = 0; next < runs.size();) {
     const RunPtr& first = runs[next];
     Call& call = *first->call;
-    Part& part = parts.emplace_back(Part{.held_up = first->held_up, .call = {first, &call}, .first = first->first});
+    Part& part =
+        parts.emplace_back(Part{.held_up = first->held_up, .call = {first, &call}, .first = first->first});
     size_t end = part.first;
     for (; next < runs.size() && runs[next]->call == &call && runs[next]->first == end; ++next)
       end += runs[next]->count;
@@ -226,7 +235,8 @@ void Admission::close(const Error& why) {
   is_closed_ = true;
   for (auto& [sender, line] : lines_) {
     for (RunPtr& run : line.runs) {
-      if (std::exchange(run->state, Run::State::kGone) != Run::State::kBusy) {
+      const Run::State state = std::exchange(run->state, Run::State::kGone);
+      if (state != Run::State::kChecking && state != Run::State::kLoading) {
         unused.push_back(std::move(run));
         continue;
       }
@@ -262,6 +272,19 @@ void Admission::note_held_up(Instant now) {
   }
 }
 
+Admission::Backlog Admission::backlog() {
+  Backlog backlog;
+  const Lock lock(mutex_);
+  for (const auto& [sender, line] : lines_) {
+    if (!line.has_turn) continue;
+    for (const RunPtr& run : line.runs) {
+      backlog.commits += run->count;
+      backlog.bytes += run->bytes;
+    }
+  }
+  return backlog;
+}
+
 void Admission::prepare(Runs pending) {
   Runs unchecked;
   size_t operations = 0;
@@ -283,13 +306,15 @@ void Admission::prepare(Runs pending) {
 
 void Admission::check(const Runs& runs) {
   Runs warm;
+  Runs cold;
   warm.reserve(runs.size());
   const SnapshotPtr current = hooks_.store().current();
   for (const RunPtr& run : runs) {
     run->cold = loader_.find_cold(*current, run->commits());
-    run->cold.empty() ? warm.push_back(run) : load(run);
+    (run->cold.empty() ? warm : cold).push_back(run);
   }
-  if (!warm.empty()) note_ready(warm);
+  note_ready(warm, cold);
+  for (const RunPtr& run : cold) load(run);
 }
 
 void Admission::load(const RunPtr& run) {
@@ -298,15 +323,19 @@ void Admission::load(const RunPtr& run) {
                [this, run] { note_ready({&run, 1}); });
 }
 
-void Admission::note_ready(std::span<const RunPtr> runs) {
+void Admission::note_ready(std::span<const RunPtr> runs, std::span<const RunPtr> loading) {
   const uint64_t evictions = hooks_.store().current()->file().cache().evictions();
   Lock lock(mutex_);
   for (const RunPtr& run : runs) {
     if (run->state == Run::State::kGone) continue;
     run->state = Run::State::kReady;
     run->evictions = evictions;
-    if (run->line->runs.front() == run) queue_if_ready(*run->line);
+    give_turn(*run->line);
   }
+  for (const RunPtr& run : loading) {
+    if (run->state != Run::State::kGone) run->state = Run::State::kLoading;
+  }
+  review_first_turn();
   lock.unlock();
   if (has_ready_) hooks_.ready();
 }

@@ -39,13 +39,14 @@ class Admission {
     std::function<void(Part, const Error&)> refuse;
   };
 
-  Admission(Clock& clock, Scheduler& scheduler, const StoreOptions& options, size_t batch_bytes, Hooks hooks);
+  Admission(Clock& clock, Scheduler& scheduler, const StoreOptions& options, Hooks hooks);
   void stop();
 
   void add(CommitCall call);
   [[nodiscard]] bool has_ready() const { return has_ready_; }
-  // The next commits in the order. There may be none, if pages have left the cache again.
-  Parts take();
+  // The next commits in the order, up to about so many bytes. There may be none, if pages have left the
+  // cache.
+  Parts take(size_t most_bytes);
   // Refuses all that has not been taken, and whatever is added until open().
   void close(const Error& why);
   void open();
@@ -54,6 +55,12 @@ class Admission {
 
   // The commits that have not been taken.
   [[nodiscard]] size_t waiting() const { return waiting_; }
+  // What waits for the writer, and not for the disk.
+  struct Backlog {
+    size_t commits = 0;
+    size_t bytes = 0;
+  };
+  [[nodiscard]] Backlog backlog();
   // A batch ends once it has so many.
   [[nodiscard]] size_t batch_operations() const { return batch_operations_; }
   [[nodiscard]] std::optional<Duration> longest_read() { return loader_.longest_read(); }
@@ -63,7 +70,7 @@ class Admission {
   struct Call;
   // One turn's commits: consecutive ones of one sender, from one call.
   struct Run {
-    enum class State : uint8_t { kUnchecked, kCold, kBusy /* with other threads */, kReady, kGone };
+    enum class State : uint8_t { kUnchecked, kChecking, kCold, kLoading, kReady, kGone };
 
     Call* call = nullptr;
     size_t first = 0;
@@ -94,6 +101,7 @@ class Admission {
     size_t begun = 0;  // the first so many are being loaded, or are ready
     size_t begun_operations = 0;
     uint64_t next_turn = 0;  // by the clock of work
+    bool has_turn = false;
   };
   struct Turn {
     uint64_t time;
@@ -111,15 +119,15 @@ class Admission {
   // These add to `pending` the runs that the caller must pass to prepare(), once it has unlocked.
   void look_ahead(Line& line, Runs& pending);
   static bool check_again(Line& line, const PageCache& cache, Runs& pending);
-  void queue_if_ready(Line& line);
+  void give_turn(Line& line);
+  void review_first_turn();
 
   void prepare(Runs pending);
   void check(const Runs& runs);
   void load(const RunPtr& run);
-  void note_ready(std::span<const RunPtr> runs);
+  void note_ready(std::span<const RunPtr> runs, std::span<const RunPtr> loading = {});
 
   const Hooks hooks_;
-  const size_t batch_bytes_;
   const size_t batch_operations_;
   const size_t operations_ahead_;  // for all senders
   std::atomic<bool> has_ready_ = false;
@@ -131,7 +139,8 @@ class Admission {
   std::unordered_map<Sender, Line> lines_;
   size_t busy_lines_ = 0;  // those with runs
   size_t lines_kept_ = 0;  // by the last sweep of the others
-  // Of the lines whose first run is ready.
+  // Of the lines whose first run is ready, or small and being checked. That takes only a moment, in which a
+  // heavier sender would otherwise get turn after turn.
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;
   uint64_t work_clock_ = 0;
   uint64_t last_next_turn_ = 0;

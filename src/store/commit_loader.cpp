@@ -61,7 +61,8 @@ std::vector<Operation> CommitLoader::find_cold(const Snapshot& current, std::spa
   return cold;
 }
 
-void CommitLoader::load(Sender sender, std::span<const Commit> commits, std::vector<Operation> cold, Task done) {
+void CommitLoader::load(Sender sender, std::span<const Commit> commits, std::vector<Operation> cold,
+                        Task done) {
   const size_t size = cold.size();
   const QueueKey key = size <= kOperationsOfSmallJob
                            ? QueueKey{.sender = sender}
@@ -89,7 +90,8 @@ void CommitLoader::take_turn() {
   const std::shared_ptr<Job> job = queue->second.front();
   const size_t size = job->cold.size();
   const uint64_t read_before = pages_read_by_this_thread;
-  const auto reader = readers_.insert(readers_.end(), {&pages_read_by_this_thread, read_before, clock_.now()});
+  const auto reader =
+      readers_.insert(readers_.end(), {&pages_read_by_this_thread, read_before, clock_.now()});
   bool ends = false;
   // Operations that turn out to need no read are not counted.
   while (job->claimed < size && pages_read_by_this_thread - read_before < kPagesPerTurn) {

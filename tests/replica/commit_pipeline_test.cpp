@@ -26,7 +26,8 @@ TEST(CommitPipeline, DoesNotHoldThePagesOfAllTheWideCommitsOfOneCall) {
     commits[i / 10 % kCommits].put(TestStore::key(i), std::string(100, 'w'));
   commits[7].put(TestStore::key(1), std::string(1 << 20, 'x'));
   std::vector<std::vector<CommitResult>> answers;
-  pipeline.submit(CommitCall::whole(std::move(commits), [&](auto results) { answers.push_back(std::move(results)); }));
+  pipeline.submit(
+      CommitCall::whole(std::move(commits), [&](auto results) { answers.push_back(std::move(results)); }));
   store.world.scheduler.run_for(10s);
   pipeline.stop();
 
@@ -58,10 +59,11 @@ TEST(CommitPipeline, LeavesNoReadOfAPipelineToItsCallerOrTheWriter) {
       std::vector<Commit> commits(kCommits);
       for (int i = 0; i < kCommits; ++i)
         commits[i].put(TestStore::key(200 * i + 20 * call), std::string(100, 'w'));
-      pipeline.submit(CommitCall::whole(std::move(commits), [&, call](const std::vector<CommitResult>& results) {
-        for (int i = 0; i < kCommits; ++i) EXPECT_EQ(results.at(i).version, first + call * kCommits + i);
-        ++answered;
-      }));
+      pipeline.submit(
+          CommitCall::whole(std::move(commits), [&, call](const std::vector<CommitResult>& results) {
+            for (int i = 0; i < kCommits; ++i) EXPECT_EQ(results.at(i).version, first + call * kCommits + i);
+            ++answered;
+          }));
     }
     EXPECT_EQ(store->stats().pages_read, read_at_first);
     store.world.scheduler.run_for(10s);
@@ -101,7 +103,8 @@ TEST(CommitPipeline, StaysWithinTheCacheUnderOverloadWhileTheFullestVersionIsHel
   for (int i = 0; i < kCommits; ++i) {
     std::vector<Commit> commits(1);
     commits[0].put(TestStore::key(i * 7919 % kKeys), std::string(100, 'w'));
-    pipeline.submit(CommitCall::whole(std::move(commits), [&](auto results) { acknowledged += results[0].error ? 0 : 1; }));
+    pipeline.submit(CommitCall::whole(std::move(commits),
+                                      [&](auto results) { acknowledged += results[0].error ? 0 : 1; }));
   }
   store.world.scheduler.run_for(60s);
   pipeline.stop();

@@ -33,7 +33,8 @@ class ShortDisk {
 
   std::vector<CommitResult> send(std::vector<Commit> commits) {
     std::vector<CommitResult> results;
-    pipeline_->submit(CommitCall::whole(std::move(commits), [&](auto answers) { results = std::move(answers); }));
+    pipeline_->submit(
+        CommitCall::whole(std::move(commits), [&](auto answers) { results = std::move(answers); }));
     for (int waited = 0; results.empty() && waited < 6000; ++waited) {
       store.world.scheduler.run_for(1ms);
       store->upkeep().maintain();

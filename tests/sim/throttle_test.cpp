@@ -9,16 +9,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The share of two minutes for which commits were taken.
-double share_taken(double offered, unsigned divisor) {
+// The share of two minutes for which commits were taken. The member applies `applied` of the most that they
+// could be.
+double share_taken(double offered, unsigned divisor, double applied = 0) {
   constexpr int kTicks = 4800;
   constexpr double kBytesInATick = 1000;
-  Throttle throttle(750ms);
-  Throttle::Reading reading{.divisor = divisor};
+  Throttle throttle(750ms, 25ms);
+  Throttle::Reading reading{.divisor = divisor, .behind_bytes = uint64_t{1} << 30};
   double queue = 0;
   for (int tick = 0; tick < kTicks; ++tick, reading.now += 25ms) {
     queue += offered * kBytesInATick;
-    const double taken = throttle.holds(reading) ? 0 : std::min(queue, kBytesInATick);
+    const double taken = std::min({queue, kBytesInATick, static_cast<double>(throttle.allowance(reading))});
+    EXPECT_GE(taken, std::min(queue, 0.9 * kBytesInATick / divisor)) << "a tick without its share";
+    reading.behind_bytes += static_cast<uint64_t>(taken) - static_cast<uint64_t>(applied * kBytesInATick);
     reading.logged_bytes += static_cast<uint64_t>(taken);
     queue -= taken;
     reading.queued = queue > kBytesInATick;
@@ -27,10 +30,10 @@ double share_taken(double offered, unsigned divisor) {
 }
 
 TEST(Throttle, HoldsNoCommitsThatQueueOnlyForRoom) {
-  Throttle throttle(std::chrono::seconds(1));
+  Throttle throttle(1s, 25ms);
   for (int tick = 0; tick < 400; ++tick) {
     const Instant now = Instant() + tick * std::chrono::milliseconds(25);
-    EXPECT_FALSE(throttle.holds({now, uint64_t{100} * tick, true, 8, /*lacks_room=*/true}));
+    EXPECT_EQ(throttle.allowance({now, uint64_t{100} * tick, true, 8, /*lacks_room=*/true}), UINT64_MAX);
   }
 }
 
@@ -39,6 +42,11 @@ TEST(Throttle, SlowsOnlyASaturatingLoadAndOnlyWhileAMemberIsBehind) {
   EXPECT_DOUBLE_EQ(share_taken(0.9, 8), 0.9);
   EXPECT_NEAR(share_taken(2, 2), 0.6, 0.03);
   EXPECT_NEAR(share_taken(2, 8), 0.18, 0.03);
+}
+
+TEST(Throttle, SlowsNothingWhileTheMemberGainsGround) {
+  EXPECT_DOUBLE_EQ(share_taken(2, 2, 1.5), 1);
+  EXPECT_NEAR(share_taken(2, 2, 1.05), 0.6, 0.03);
 }
 
 // After a minute, the bytes that were logged and that wait. Both rates are for each tick.

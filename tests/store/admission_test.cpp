@@ -21,7 +21,7 @@ class Admitting : public testing::Test {
     store.options.cache_bytes = cache_pages * 512;
     store.crash();
     for (int key = 0; key < kHotKeys + 20; ++key) EXPECT_TRUE(store->current()->get(TestStore::key(key)));
-    admission.emplace(store.world.clock, store.world.scheduler, store.options, size_t{4} << 20,
+    admission.emplace(store.world.clock, store.world.scheduler, store.options,
                       Admission::Hooks{.store = [this]() -> Store& { return *store.operator->(); },
                                        .ready = [] {},
                                        .refuse =
@@ -58,7 +58,7 @@ class Admitting : public testing::Test {
   // Returns the batch's senders.
   std::vector<Sender> write_batch() {
     std::vector<Sender> senders;
-    for (Admission::Part& part : admission->take()) {
+    for (Admission::Part& part : admission->take(size_t{4} << 20)) {
       const uint64_t before = pages_read_by_this_thread;
       part.results = store->commit(part.commits);
       read_by_writer += pages_read_by_this_thread - before;
@@ -112,7 +112,8 @@ TEST_F(Admitting, LoadsTheSiblingsThatOnlyEarlierEditsMakeNeeded) {
   Commit commit;
   for (int key = 1000; key < 30'000; key += 100) {
     // Each would fit its leaf alone.
-    for (const char last : std::string_view("abcdefghijklmnopqrstuvwxyz")) commit.put(TestStore::key(key) + last, "");
+    for (const char last : std::string_view("abcdefghijklmnopqrstuvwxyz"))
+      commit.put(TestStore::key(key) + last, "");
   }
   add({commit});
   write_all();
@@ -152,7 +153,8 @@ TEST_F(Admitting, SendersThatAllHaveMoreGetEqualWork) {
   std::map<Sender, double> share;
   while (share[1] < 0.5) {
     let_threads_finish();
-    for (const Sender sender : write_batch()) share[sender] += 1.0 / (sender == 1 ? 4000 : sender == 2 ? 800 : 40);
+    for (const Sender sender : write_batch())
+      share[sender] += 1.0 / (sender == 1 ? 4000 : sender == 2 ? 800 : 40);
   }
   EXPECT_NEAR(share[2], share[1], 0.1);
   EXPECT_NEAR(share[3], share[1], 0.1);
@@ -238,7 +240,8 @@ TEST_F(AdmittingWithLittleCache, EachSendersCommitsStayInOrder) {
     for (Commit& commit : commits) {
       senders.push_back(senders.empty() || random.chance(0.3) ? random.below(6) : senders.back());
       const auto count = static_cast<int>(random.chance(0.01) ? 300 : random.skewed(0, 5));
-      commit = puts(senders.back(), count, static_cast<int>(random.below(random.chance(0.8) ? 50 : 50'000)), 7);
+      commit =
+          puts(senders.back(), count, static_cast<int>(random.below(random.chance(0.8) ? 50 : 50'000)), 7);
     }
     const auto& results = add(std::move(commits));
     for (size_t i = 0; i < results.size(); ++i) sent[senders[i]].push_back(&results[i]);
@@ -249,7 +252,8 @@ TEST_F(AdmittingWithLittleCache, EachSendersCommitsStayInOrder) {
   write_all();
   for (const auto& [sender, results] : sent) {
     Version last = 0;
-    for (const auto* result : results) EXPECT_LT(std::exchange(last, result->value().version), result->value().version);
+    for (const auto* result : results)
+      EXPECT_LT(std::exchange(last, result->value().version), result->value().version);
   }
 }
 

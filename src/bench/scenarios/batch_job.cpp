@@ -42,8 +42,8 @@ void batch_job(Rig& rig) {
   workload::SplitMix seeds{options.trace.seed};
   std::deque<CommitStream> ordinary;
   for (unsigned client = 0; client < options.clients; ++client) {
-    ordinary.emplace_back(rig.primary().endpoint, rig.ledger, CommitStream::Plan{rig.rate() / options.clients},
-                          account_updates(seeds.next()));
+    ordinary.emplace_back(rig.primary().endpoint, rig.ledger,
+                          CommitStream::Plan{rig.rate() / options.clients}, account_updates(seeds.next()));
   }
   const auto measure = [&](std::string_view phase) {
     take_all(ordinary);
@@ -65,7 +65,8 @@ void batch_job(Rig& rig) {
   rig.report.step("cached commits alone, from {} connections", options.clients);
   measure("alone");
 
-  rig.report.step("beside {} jobs, whose commits each insert {} scattered keys", options.jobs, options.job_keys);
+  rig.report.step("beside {} jobs, whose commits each insert {} scattered keys", options.jobs,
+                  options.job_keys);
   std::deque<CommitStream> jobs;
   for (unsigned job = 0; job < options.jobs; ++job) {
     jobs.emplace_back(rig.primary().endpoint, rig.ledger,

@@ -33,8 +33,8 @@ void overload(Rig& rig) {
   rig.load();
   const std::vector<Ledger::Key> keys = rig.ledger.keys();
   workload::SplitMix seeds{options.trace.seed};
-  rig.report.step("{} connections that send all they can, and one of {:.0f} commits a second", options.clients,
-                  kLightPerSecond);
+  rig.report.step("{} connections that send all they can, and one of {:.0f} commits a second",
+                  options.clients, kLightPerSecond);
   std::deque<CommitStream> floods;
   // Neither coming early nor a deeper pipeline should earn a connection more.
   for (unsigned client = 0; client < options.clients; ++client) {
@@ -59,7 +59,8 @@ void overload(Rig& rig) {
 
   const auto [least, most] = std::ranges::minmax(rates);
   const double total = std::reduce(rates.begin(), rates.end());
-  rig.report.figure("commits a second", "{:.0f} in all; {:.0f} to {:.0f} for each connection", total, least, most);
+  rig.report.figure("commits a second", "{:.0f} in all; {:.0f} to {:.0f} for each connection", total, least,
+                    most);
   rig.report.figure("the light client", "{}", waits.summary());
   rig.report.headline("per_second", total, 0);
   rig.report.headline("most_over_least", most / least);

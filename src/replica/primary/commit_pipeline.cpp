@@ -53,7 +53,7 @@ CommitPipeline::CommitPipeline(Store& store, Clock& clock, Scheduler& scheduler,
       writers_(scheduler.make_prompt_executor("commit", 3)),
       editors_(scheduler.make_prompt_executor("edit", std::max(tuning_.edit_threads, 1U))),
       memory_preparers_(scheduler.make_prompt_executor("memory", 2)),
-      admission_(clock, scheduler, options.store, tuning_.batch_bytes,
+      admission_(clock, scheduler, options.store,
                  {.store = [&store]() -> Store& { return store; },
                   .ready =
                       [this] {
@@ -171,7 +171,7 @@ CommitPipeline::Entries CommitPipeline::take_batch(Lock& lock) {
   lock.lock();
   Entries batch = std::exchange(retries_, {});
   lock.unlock();
-  return batch.empty() ? admission_.take() : std::move(batch);
+  return batch.empty() ? admission_.take(tuning_.batch_bytes) : std::move(batch);
 }
 
 // The first use of memory costs up to several seconds a GB, which a load into an empty cache would wait for.
@@ -305,7 +305,8 @@ void CommitPipeline::sync_written(Lock& lock, int more) {
       (!entry.commits.empty() && needs_no_sync(entry) ? settled : in_tip).push_back(std::move(entry));
     if (in_tip.empty()) in_tip.emplace_back();
     lock.lock();
-    written_.insert(written_.begin(), std::make_move_iterator(in_tip.begin()), std::make_move_iterator(in_tip.end()));
+    written_.insert(written_.begin(), std::make_move_iterator(in_tip.begin()),
+                    std::make_move_iterator(in_tip.end()));
     resume_after(tuning_.retry_interval, syncing_);
     lock.unlock();
     end(settled);
