@@ -32,6 +32,8 @@ void Deployment::start_group() {
     const std::string listen = free_fleet_address();
     addresses.push_back(Address{"127.0.0.1", Address::parse(listen).port}.text());
     node->command.insert(node->command.end(), {"--fleet-listen", listen, "--advertise", addresses.back()});
+    // Their directories would give them all the same.
+    if (node->computer) node->command.insert(node->command.end(), {"--name", node->name()});
     if (options_.member_link.empty()) continue;
     node->link = make_link("");
     node->link->set_shape(parse_link_shape(options_.member_link));

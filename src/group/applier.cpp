@@ -179,9 +179,9 @@ void Applier::rehearse_fully(bool fully) {
   summon();
 }
 
-Admission::Backlog Applier::backlog(Duration round_trip) {
+Admission::Backlog Applier::backlog(Duration usual_wait) {
   Admission::Backlog backlog = admission_.backlog();
-  const Instant due = clock_.now() - round_trip;
+  const Instant due = clock_.now() - usual_wait;
   const Lock lock(mutex_);
   backlog.commits += taken_.size();
   for (const Proposal& proposal : proposed_) {
@@ -290,7 +290,8 @@ void Applier::summon() {
 void Applier::work() {
   const auto again_after = [this](Duration delay) { writer_->post_after(delay, [this] { work(); }); };
   Store& store = hooks_.store();
-  if (store.upkeep().needs_checkpoint_first()) {
+  const Admission::Memory memory = admission_.memory();
+  if (memory == Admission::Memory::kForNone) {
     if (store.upkeep().maintain()) return again_after({});
     const StoreStats stats = store.stats();
     if (!stats.out_of_space && stats.failure.empty()) return again_after(kPoll);
@@ -315,9 +316,15 @@ void Applier::work() {
     lock.lock();
     if (can_rehearse()) propose_skip(lock);
   }
-  if (to_skip_ == 0 && !unsure_ && can_rehearse() && !rehearse(lock)) {
-    lock.unlock();
-    return again_after(store.upkeep().maintain() ? Duration() : kPoll);
+  if (to_skip_ == 0 && !unsure_ && can_rehearse()) {
+    // Asked again, since what has just been applied may have taken the memory.
+    const Admission::Memory left = admission_.memory();
+    if (taken_.empty() && left != Admission::Memory::kForNone) take_batch(left);
+    if (taken_.empty() && left == Admission::Memory::kForLight && !can_apply()) return again_after(kPoll);
+    if (!taken_.empty() && !rehearse(lock)) {
+      lock.unlock();
+      return again_after(store.upkeep().maintain() ? Duration() : kPoll);
+    }
   }
   room_wait_.end();
   summoned_ = false;
@@ -412,12 +419,13 @@ void Applier::put_back(Batch& batch, std::vector<Commit>& commits, size_t first)
   }
 }
 
+void Applier::take_batch(Admission::Memory memory) {
+  for (Admission::Part& part :
+       admission_.take(std::min<uint64_t>(tuning_.batch_bytes, allowed_bytes_), memory))
+    std::ranges::move(unpack(std::move(part)), std::back_inserter(taken_));
+}
+
 bool Applier::rehearse(Lock& lock) {
-  if (taken_.empty()) {
-    for (Admission::Part& part : admission_.take(std::min<uint64_t>(tuning_.batch_bytes, allowed_bytes_)))
-      std::ranges::move(unpack(std::move(part)), std::back_inserter(taken_));
-    if (taken_.empty()) return true;
-  }
   Batch batch;
   std::vector<Commit> commits;
   for (; !taken_.empty() && !(singly_ && !batch.empty()); taken_.pop_front()) {

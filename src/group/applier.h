@@ -62,8 +62,8 @@ class Applier {
   // Ends every commit that is not known to be committed, and refuses later ones. With `answers_resends`,
   // the resend of one that is shown gets its first answer instead.
   void close(const Error& why, bool answers_resends = false);
-  // What is not yet applied, but for what waits for the disk, or was proposed within the round trip.
-  [[nodiscard]] Admission::Backlog backlog(Duration round_trip);
+  // What is not yet applied, but for what waits for the disk, or was proposed within that time.
+  [[nodiscard]] Admission::Backlog backlog(Duration usual_wait);
   enum class Activity : uint8_t { kIdle, kRehearsing, kApplying };
   [[nodiscard]] Activity activity();
   // A count that rises as pages are read to rehearse or apply, or nothing if neither is under way.
@@ -112,6 +112,7 @@ class Applier {
   void summon();
   void work();
   void apply_next(Lock& lock);
+  void take_batch(Admission::Memory memory);
   // Returns false if the next commit waits for the store to free some room.
   bool rehearse(Lock& lock);
   void propose_skip(Lock& lock);

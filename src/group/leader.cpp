@@ -345,7 +345,8 @@ bool Leader::has_standing_queue() const {
     if (roster_.hindrance(id)) return std::nullopt;
     return roster_.others().at(id).round_trip.transform(std::negate());
   });
-  const auto [commits, bytes] = core_.engine.applier().backlog(-minus_round_trip.value_or(Duration()));
+  // Twice, since a long link also has more jitter.
+  const auto [commits, bytes] = core_.engine.applier().backlog(-2 * minus_round_trip.value_or(Duration()));
   // Batches that fill the window go no faster to one that is behind than they are made.
   return commits >= tuning_.queued_commits ||
          bytes >= std::min(tuning_.backlog_bytes, tuning_.window_bytes / 2);
@@ -353,7 +354,8 @@ bool Leader::has_standing_queue() const {
 
 void Leader::wait_for_those_behind() {
   unsigned divisor = 1;
-  uint64_t most_behind = 0;
+  bool gaining = true;
+  std::map<MemberId, Gain> earlier = std::exchange(gains_, {});
   for (const auto& [id, other] : roster_.others()) {
     const unsigned refills = refills_.in_a_row(id);
     const bool behind = roster_.has_backlog(other.applied, core_.applied()) ||
@@ -363,9 +365,11 @@ void Leader::wait_for_those_behind() {
     if (other.trouble && other.trouble->code() == Code::kNoSpace) continue;
     if (!other.fit && other.room.free == 0) continue;
     refills_.keep_entries_for(id);
-    const uint64_t bytes = log_.bytes_between(other.applied, core_.applied());
-    most_behind = std::max(most_behind, bytes);
-    divisor = std::max({divisor, bytes > tuning_.kept_bytes / 4 ? 4U : 2U, 1U << refills});
+    const bool far = log_.bytes_between(other.applied, core_.applied()) > tuning_.kept_bytes / 4;
+    divisor = std::max({divisor, far ? 4U : 2U, 1U << refills});
+    Gain::Reading reading{.logged_bytes = log_.bytes_to(log_.last()), .refill_bytes = refills_.bytes_for(id)};
+    if (other.applied >= log_.base().index) reading.applied_bytes = log_.bytes_to(other.applied);
+    gaining &= (gains_[id] = earlier[id]).take(reading, tuning_.kept_bytes / 4);
   }
   Applier& applier = core_.engine.applier();
   const uint64_t allowance = throttle_.allowance({.now = core_.context.now(),
@@ -373,7 +377,7 @@ void Leader::wait_for_those_behind() {
                                                   .queued = divisor > 1 && has_standing_queue(),
                                                   .divisor = divisor,
                                                   .lacks_room = applier.room().lacks(),
-                                                  .behind_bytes = most_behind});
+                                                  .gaining = gaining});
   const bool outruns = outruns_every_heir();
   applier.allow(brakes() || outruns ? 0 : allowance);
   if (throttle_.active() && !std::exchange(told_of_throttle_, true))

@@ -88,6 +88,7 @@ class Leader {
   RefillOut refills_{core_};
   Throttle throttle_{tuning_.silence, tuning_.tick};
   ApplyPace apply_pace_{tuning_};
+  std::map<MemberId, Gain> gains_;  // of those that are behind
   bool told_of_throttle_ = false;
   DiskWatch disk_watch_{tuning_};
   std::optional<Error> refusal_;

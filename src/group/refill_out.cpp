@@ -155,6 +155,11 @@ bool RefillOut::brakes_for(MemberId member) {
   return false;
 }
 
+uint64_t RefillOut::bytes_for(MemberId member) const {
+  const auto found = refills_.find(member);
+  return found == refills_.end() || !found->second->work ? 0 : found->second->work->raw_bytes.load();
+}
+
 void RefillOut::keep_entries_for(MemberId member) {
   const auto found = refills_.find(member);
   if (found != refills_.end() && found->second->has_its_pages) found->second->asked = core_.context.now();

@@ -23,6 +23,8 @@ class RefillOut {
   // For a primary that commits alone, at each tick. Returns whether commits must wait until the next, so that
   // a refill which follows another leaves less for the next.
   [[nodiscard]] bool brakes_for(MemberId member);
+  // Of the pages that its latest refill has had so far.
+  [[nodiscard]] uint64_t bytes_for(MemberId member) const;
   // How many refills it has lately needed, up to three.
   [[nodiscard]] unsigned in_a_row(MemberId member) const;
 

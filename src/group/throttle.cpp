@@ -4,6 +4,17 @@
 
 namespace tidemark::group {
 
+bool Gain::take(const Reading& reading, uint64_t most_bytes) {
+  const Reading last = std::exchange(last_, reading).value_or(reading);
+  const auto rise = [](uint64_t from, uint64_t to) { return to - std::min(from, to); };
+  lead_bytes_ += rise(last.refill_bytes, reading.refill_bytes);
+  if (last.applied_bytes && reading.applied_bytes)
+    lead_bytes_ += rise(*last.applied_bytes, *reading.applied_bytes);
+  const uint64_t logged = reading.logged_bytes - last.logged_bytes;
+  lead_bytes_ = std::min(rise(logged + logged / 4, lead_bytes_), most_bytes);
+  return lead_bytes_ > 0;
+}
+
 void Throttle::begin(const Reading& reading, double allowed_bytes_per_second) {
   first_ = reading;
   readings_ = queued_readings_ = 0;
@@ -18,20 +29,19 @@ uint64_t Throttle::allowance(const Reading& reading) {
     begin(reading, 0);
     return UINT64_MAX;
   }
-  if (active())
-    return static_cast<uint64_t>(
-        std::max(0.0, allowed_bytes_per_second_ * to_seconds(passed + tick_) - bytes));
+  const auto allowed = [&](Duration since_first, double taken) {
+    const double share = allowed_bytes_per_second_ * to_seconds(since_first + tick_);
+    return active() ? static_cast<uint64_t>(std::max(0.0, share - taken)) : UINT64_MAX;
+  };
+  if (active()) return allowed(passed, bytes);
 
   ++readings_;
   queued_readings_ += reading.queued ? 1 : 0;
   if (passed < probe_) return UINT64_MAX;
   // A load that leaves no standing queue is never slowed, so a slow standby costs it nothing.
   const bool saturated = 4 * queued_readings_ >= 3 * readings_;
-  // One that only just gains would take too long.
-  const bool gains =
-      static_cast<double>(reading.behind_bytes) + bytes / 4 < static_cast<double>(first_.behind_bytes);
-  begin(reading, saturated && !gains ? bytes / to_seconds(passed) / reading.divisor : 0);
-  return UINT64_MAX;
+  begin(reading, saturated && !reading.gaining ? bytes / to_seconds(passed) / reading.divisor : 0);
+  return allowed({}, 0);
 }
 
 }  // namespace tidemark::group

@@ -24,6 +24,9 @@ constexpr size_t kBytesPerWork = 1024;
 constexpr size_t kWorkPerRead = 8;  // with the checkpoint's work for the pages that it then changes
 // A sender's first turn is this far ahead, so that a stream of new senders still moves the clock.
 constexpr uint64_t kLeastWork = 2;
+// A full run of small commits whose pages are cached has less.
+constexpr uint64_t kHeavyWork = 256;
+constexpr Duration kLightSendersLast = std::chrono::seconds(1);
 
 // Each operation may copy a leaf, and several batches' copies are alive at once.
 size_t operations_that_fit(const StoreOptions& options) {
@@ -39,7 +42,8 @@ uint64_t Admission::Run::work() const {
 }
 
 Admission::Admission(Clock& clock, Scheduler& scheduler, const StoreOptions& options, Hooks hooks)
-    : hooks_(std::move(hooks)),
+    : clock_(clock),
+      hooks_(std::move(hooks)),
       batch_operations_(std::min(operations_that_fit(options), kMostBatchOperations)),
       operations_ahead_(kBatchesAhead * operations_that_fit(options)),
       loader_(clock, scheduler, options, hooks_.store),
@@ -74,7 +78,12 @@ void Admission::add(CommitCall call) {
   if (call.commits.empty()) return call.answer(0, {});
   const std::shared_ptr<Call> cut = cut_into_runs(std::move(call));
   size_t operations = 0;
-  for (const Run& run : cut->runs) operations += run.operations;
+  bool has_light = false;
+  for (const Run& run : cut->runs) {
+    operations += run.operations;
+    has_light |= run.work() < kHeavyWork;
+  }
+  if (has_light) light_until_.store(clock_.now() + kLightSendersLast, std::memory_order_relaxed);
   if (operations < kOperationsCheckedElsewhere && !is_closed_) {
     const SnapshotPtr current = hooks_.store().current();
     for (Run& run : cut->runs) {
@@ -159,9 +168,18 @@ bool Admission::check_again(Line& line, const PageCache& cache, Runs& pending) {
   return true;
 }
 
-Admission::Parts Admission::take(size_t most_bytes) {
+Admission::Memory Admission::memory() const {
+  const Upkeep& upkeep = hooks_.store().upkeep();
+  if (!upkeep.needs_checkpoint_first()) return Memory::kForAll;
+  return clock_.now() < light_until_.load() && !upkeep.small_changes_need_checkpoint_first()
+             ? Memory::kForLight
+             : Memory::kForNone;
+}
+
+Admission::Parts Admission::take(size_t most_bytes, Memory memory) {
   const PageCache& cache = hooks_.store().current()->file().cache();
   Runs taken;
+  std::vector<Turn> passed_over;
   Runs pending;
   size_t operations = 0;
   size_t bytes = 0;
@@ -171,6 +189,11 @@ Admission::Parts Admission::take(size_t most_bytes) {
   for (; has_ready_ && operations < batch_operations_ && bytes < most_bytes; review_first_turn()) {
     const auto [time, arrival, line] = turns_.top();
     Run& run = *line->runs.front();
+    if (memory == Memory::kForLight && run.work() >= kHeavyWork) {
+      passed_over.push_back(turns_.top());
+      turns_.pop();
+      continue;
+    }
     // Those before it can be synced while it is written.
     if (!taken.empty() && run.operations > batch_operations_) break;
     turns_.pop();
@@ -179,8 +202,8 @@ Admission::Parts Admission::take(size_t most_bytes) {
       give_turn(*line);
       continue;
     }
-    work_clock_ = time;
-    line->next_turn = time + run.work();
+    work_clock_ = std::max(work_clock_, time);
+    line->next_turn = work_clock_ + run.work();
     last_next_turn_ = std::max(last_next_turn_, line->next_turn);
     operations += run.operations;
     bytes += run.bytes;
@@ -196,6 +219,8 @@ Admission::Parts Admission::take(size_t most_bytes) {
       give_turn(*line);
     }
   }
+  for (const Turn& turn : passed_over) turns_.push(turn);
+  review_first_turn();
   // Work that kept nobody waiting is not held against its sender.
   if (turns_.empty()) work_clock_ = last_next_turn_;
   waiting_ -= commits;

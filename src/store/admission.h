@@ -44,9 +44,12 @@ class Admission {
 
   void add(CommitCall call);
   [[nodiscard]] bool has_ready() const { return has_ready_; }
-  // The next commits in the order, up to about so many bytes. There may be none, if pages have left the
-  // cache.
-  Parts take(size_t most_bytes);
+  // Which commits the store has memory for, until its checkpoint gets further. Heavy ones wait first, if
+  // there are others.
+  enum class Memory : uint8_t { kForAll, kForLight, kForNone };
+  [[nodiscard]] Memory memory() const;
+  // The next commits in the order, up to about so many bytes. There may be none after all.
+  Parts take(size_t most_bytes, Memory memory);
   // Refuses all that has not been taken, and whatever is added until open().
   void close(const Error& why);
   void open();
@@ -127,12 +130,14 @@ class Admission {
   void load(const RunPtr& run);
   void note_ready(std::span<const RunPtr> runs, std::span<const RunPtr> loading = {});
 
+  Clock& clock_;
   const Hooks hooks_;
   const size_t batch_operations_;
   const size_t operations_ahead_;  // for all senders
   std::atomic<bool> has_ready_ = false;
   std::atomic<bool> is_closed_ = false;
   std::atomic<size_t> waiting_ = 0;
+  std::atomic<Instant> light_until_{};  // it has light senders
 
   BriefMutex mutex_;
   std::optional<Error> closed_;

@@ -91,11 +91,12 @@ uint64_t Checkpointer::memory_for_unsaved() const {
   return std::min(shared - std::min(held, shared - least), most);
 }
 
-double Checkpointer::fill() const {
+double Checkpointer::fill(uint64_t excused_memory) const {
   const auto share = [](uint64_t bytes, uint64_t limit) {
     return limit == 0 ? 1.0 : static_cast<double>(bytes) / static_cast<double>(limit);
   };
-  return std::max(share(parts_.tip.unsaved_memory(), memory_for_unsaved()),
+  const uint64_t memory = parts_.tip.unsaved_memory();
+  return std::max(share(memory - std::min(memory, excused_memory), memory_for_unsaved()),
                   share(unsaved_bytes(), cleaner_.most_unsaved_bytes()));
 }
 
@@ -111,8 +112,8 @@ bool Checkpointer::nearly_full() const {
                                              parts_.tip.unsaved_pages());
 }
 
-bool Checkpointer::overdue() const {
-  return fill() >= allowed_fill_ || log_bytes() >= 4 * log_limit() || squeezed();
+bool Checkpointer::overdue(uint64_t excused_memory) const {
+  return fill(excused_memory) >= allowed_fill_ || log_bytes() >= 4 * log_limit() || squeezed();
 }
 
 void Checkpointer::note_behind() { behind_until_ = parts_.environment.clock.now() + kBehindFor; }

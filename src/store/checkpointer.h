@@ -82,7 +82,7 @@ class Checkpointer {
   void ask_ids_for_room(uint64_t bytes) { asked_of_ids_ = bytes; }
   void note_behind();
   [[nodiscard]] bool behind() const { return parts_.environment.clock.now() < behind_until_.load(); }
-  [[nodiscard]] bool overdue() const;
+  [[nodiscard]] bool overdue(uint64_t excused_memory = 0) const;
   // Whether blind changes outrun the disk, and are too scattered for a warm cache to help.
   [[nodiscard]] bool scattered() const { return scattered_; }
   // Whether the disk is all but full, and the cleaner has yet to see what it can do about that.
@@ -112,7 +112,7 @@ class Checkpointer {
 
   [[nodiscard]] uint64_t memory_for_unsaved() const;
   // The share of their limit that unsaved pages take: of memory, or of what the disk has room to save.
-  [[nodiscard]] double fill() const;
+  [[nodiscard]] double fill(uint64_t excused_memory = 0) const;
   // How much log makes a checkpoint due.
   [[nodiscard]] uint64_t log_limit() const;
   [[nodiscard]] uint64_t log_file_bytes() const;

@@ -68,6 +68,7 @@ void Tip::adopt(TreeChange& change) {
     memory -= page->footprint();
   }
   std::ranges::copy(change.dropped().subtrees, std::back_inserter(dropped_.subtrees));
+  if (memory > unsaved_memory_ + largest_change_) largest_change_ = memory - unsaved_memory_;
   unsaved_pages_ = unsaved;
   pending_leaves_ = pending;
   unsaved_memory_ = memory;
@@ -131,6 +132,7 @@ Tip::Capture Tip::begin_checkpoint() {
   file_.note_captured(generation_);
   file_.small_frames().start_afresh();
   replaced_pages_ = 0;
+  largest_earlier_change_ = largest_change_.exchange(0);
   return {snapshot_,
           generation_,
           std::exchange(dropped_, {}),

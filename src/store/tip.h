@@ -78,6 +78,8 @@ class Tip {
   // By changes, of the tree that the last checkpoint captured. It leaves out those that a replay would not
   // read.
   [[nodiscard]] uint64_t replaced_pages() const { return replaced_pages_; }
+  // The most that one change has added to unsaved_memory(), since the checkpoint before the latest began.
+  [[nodiscard]] uint64_t largest_change() const { return std::max(largest_change_, largest_earlier_change_); }
 
   // Counts the moves of the tip that a checkpoint would have to save.
   [[nodiscard]] uint64_t changes() const { return changes_; }
@@ -101,6 +103,8 @@ class Tip {
   std::atomic<uint64_t> pending_leaves_ = 0;
   std::atomic<uint64_t> unsaved_memory_ = 0;
   std::atomic<uint64_t> replaced_pages_ = 0;
+  std::atomic<uint64_t> largest_change_ = 0;
+  std::atomic<uint64_t> largest_earlier_change_ = 0;
 
   uint64_t draft_pages_ = 0;
 

@@ -97,4 +97,12 @@ bool Upkeep::needs_checkpoint_first() const {
   return core_.checkpointer.overdue() || (!tree_staged_ && core_.checkpointer.awaits_review());
 }
 
+bool Upkeep::small_changes_need_checkpoint_first() const {
+  if (!needs_checkpoint_first()) return false;
+  if (core_.health.failed() || core_.health.out_of_space() || core_.checkpointer.awaits_review()) return true;
+  // With some to spare, since the large one may have begun just below the limit.
+  const uint64_t largest = core_.tip.largest_change();
+  return core_.checkpointer.overdue(largest + std::min(largest, core_.file.page_budget_bytes() / 16));
+}
+
 }  // namespace tidemark

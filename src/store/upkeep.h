@@ -21,6 +21,8 @@ class Upkeep {
   [[nodiscard]] Instant at_work_since() const { return at_work_since_; }
   // Whether changes should wait for maintain(), because unsaved pages fill the cache.
   [[nodiscard]] bool needs_checkpoint_first() const;
+  // Whether small ones should too. They need not wait for the memory that a large one has just overdrawn.
+  [[nodiscard]] bool small_changes_need_checkpoint_first() const;
   // Does checkpoint work itself until they need not. Returns whether it did, and so turned maintain() away.
   bool make_room();
   // Frees what it can of the disk for a commit that did not fit. Returns whether there is more room.

@@ -36,6 +36,7 @@ def test_a_follower_comes_back_by_delta(lab, away):
         (("live", "--seconds", 1, "--workload", "churn"), "lag_p99_ms"),
         (("peak", "--seconds", 1, "--hold", 1), "slowest_s"),
         (("commits", "--seconds", 0.5, "--clients", 8, "--workload", "long-keys"), "per_second"),
+        (("overload", "--seconds", 0.5, "--clients", 4), "most_over_least"),
         (("crash", "--seconds", 0.5, "--workload", "uniform"), "after_commits_s"),
         (("wake", "--seconds", 0.2, "--clients", 100), "loaded_p99_ms"),
         (("reads", "--seconds", 0.5, "--clients", 8, "--workload", "purge"), "per_second"),
@@ -143,6 +144,14 @@ def test_the_field_case_counts_at_each_device(lab):
     figures, _ = bench(lab, *BRIEF_FIELD, "--restart-gap=0.2", "--disk-iops=200")
     assert 0 < float(figures["before.ship_writes_s"]) < 250 and float(figures["before.primary_writes_s"]) > 0
     assert {"ship_peak_size", "ship_power_loss_s", "primary_kill_s", "read_p99_ratio"} <= figures.keys()
+
+
+@needs_root
+@pytest.mark.parametrize("members", [1, 2])
+def test_commits_are_timed_beside_a_batch_job(lab, members):
+    figures, _ = bench(lab, "batch-job", *SMALL, "--seconds=1", "--job-keys=20", f"--members={members}")
+    assert float(figures["beside_per_second"]) > 0 and float(figures["job_keys_s"]) > 0
+    assert (figures["wrong"], figures["result"]) == ("0", "ok")
 
 
 @needs_root

@@ -202,6 +202,29 @@ TEST_F(Copy, OfAPieceThatTakesSecondsIsSentOnce) {
   EXPECT_LT(times_sent([](Region& /*region*/, Machine& /*joiner*/) {}), 1.2);
 }
 
+TEST_F(Copy, DoesNotSlowCommitsThatAreOnlyOnTheirWayToAFarMember) {
+  settings.round_trip = 100ms;
+  settings.clients = 40;
+  settings.commit_gap = 1ms;
+  settings.group.queued_commits = 8;
+  settings.group.backlog_bytes = 64 << 10;
+  Region& region = begin();
+  Machine& joiner = load_and_empty_one(region);
+  region.resume_clients();
+  const auto commits_in = [&](Duration time) {
+    const Version before = region.acknowledged();
+    region.run_for(time);
+    return region.acknowledged() - before;
+  };
+  const Version usual = commits_in(10s);
+  region.network.set_conditions(joiner.name, {.bytes_per_second = kDatabaseBytes / 20});
+  region.start(joiner);
+  EXPECT_GT(commits_in(10s), usual * 8 / 10);
+  EXPECT_FALSE(joiner.status().ready);
+  region.run_for(1min);
+  become_whole();
+}
+
 // It is past the region's checks, which know only its own clients.
 TEST_F(Copy, EndsThoughAPrimaryThatIsAloneCommitsFasterThanTheLink) {
   settings.members = 2;

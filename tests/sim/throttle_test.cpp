@@ -15,13 +15,15 @@ double share_taken(double offered, unsigned divisor, double applied = 0) {
   constexpr int kTicks = 4800;
   constexpr double kBytesInATick = 1000;
   Throttle throttle(750ms, 25ms);
-  Throttle::Reading reading{.divisor = divisor, .behind_bytes = uint64_t{1} << 30};
+  Throttle::Reading reading{.divisor = divisor};
+  Gain gain;
   double queue = 0;
   for (int tick = 0; tick < kTicks; ++tick, reading.now += 25ms) {
     queue += offered * kBytesInATick;
     const double taken = std::min({queue, kBytesInATick, static_cast<double>(throttle.allowance(reading))});
     EXPECT_GE(taken, std::min(queue, 0.9 * kBytesInATick / divisor)) << "a tick without its share";
-    reading.behind_bytes += static_cast<uint64_t>(taken) - static_cast<uint64_t>(applied * kBytesInATick);
+    reading.gaining =
+        gain.take({reading.logged_bytes, static_cast<uint64_t>(tick * applied * kBytesInATick)}, 1000);
     reading.logged_bytes += static_cast<uint64_t>(taken);
     queue -= taken;
     reading.queued = queue > kBytesInATick;
@@ -47,6 +49,22 @@ TEST(Throttle, SlowsOnlyASaturatingLoadAndOnlyWhileAMemberIsBehind) {
 TEST(Throttle, SlowsNothingWhileTheMemberGainsGround) {
   EXPECT_DOUBLE_EQ(share_taken(2, 2, 1.5), 1);
   EXPECT_NEAR(share_taken(2, 2, 1.05), 0.6, 0.03);
+}
+
+TEST(Gain, CountsARefillAndOutlastsAPauseButNotALogThatIsOnlyTrimmed) {
+  Gain gain;
+  Gain::Reading reading;
+  const auto tick = [&](uint64_t refilled) {
+    reading.logged_bytes += 100;
+    reading.refill_bytes += refilled;
+    return gain.take(reading, 1000);
+  };
+  tick(0);
+  for (int i = 0; i < 100; ++i) EXPECT_TRUE(tick(300));
+  for (int i = 0; i < 7; ++i) EXPECT_TRUE(tick(0));
+  EXPECT_FALSE(tick(0));
+  reading.applied_bytes = reading.logged_bytes;
+  EXPECT_FALSE(tick(0));
 }
 
 // After a minute, the bytes that were logged and that wait. Both rates are for each tick.

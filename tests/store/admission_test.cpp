@@ -58,7 +58,7 @@ class Admitting : public testing::Test {
   // Returns the batch's senders.
   std::vector<Sender> write_batch() {
     std::vector<Sender> senders;
-    for (Admission::Part& part : admission->take(size_t{4} << 20)) {
+    for (Admission::Part& part : admission->take(size_t{4} << 20, admission->memory())) {
       const uint64_t before = pages_read_by_this_thread;
       part.results = store->commit(part.commits);
       read_by_writer += pages_read_by_this_thread - before;
@@ -73,7 +73,10 @@ class Admitting : public testing::Test {
     return write_batch();
   }
   void write_all() {
-    while (admission->waiting() != 0 && !HasFailure()) write_next_batch();
+    while (admission->waiting() != 0 && !HasFailure()) {
+      store->upkeep().make_room();
+      write_next_batch();
+    }
   }
   void let_threads_finish() { store.world.scheduler.run_for(1s); }
 
@@ -227,6 +230,32 @@ TEST_F(AdmittingWithLittleCache, PagesThatLeftTheCacheAreLoadedAgainButOnlyOnce)
     write_batch();
   }
   EXPECT_TRUE(second[0]);
+}
+
+TEST_F(AdmittingWithLittleCache, OnlyHeavyCommitsWaitForTheMemoryThatOneHasOverdrawn) {
+  add({cold(1, 2000)});
+  write_all();
+  EXPECT_EQ(admission->memory(), Admission::Memory::kForNone);
+  const auto& heavy = add({cold(1, 100)});
+  let_threads_finish();
+  for (int round = 0; round < 3; ++round) {
+    add({hot(2)});
+    store.world.scheduler.run_for(10ms);
+    EXPECT_EQ(admission->memory(), Admission::Memory::kForLight);
+    EXPECT_THAT(write_next_batch(), ElementsAre(2));
+  }
+  // Light ones have their limit too.
+  int light = 0;
+  for (; admission->memory() == Admission::Memory::kForLight && light < 600; ++light) {
+    EXPECT_FALSE(heavy[0]);
+    add({cold(2, 5)});
+    store.world.scheduler.run_for(10ms);
+    if (admission->memory() == Admission::Memory::kForLight) write_batch();
+  }
+  EXPECT_LT(light, 500);
+  store->upkeep().make_room();
+  write_all();
+  EXPECT_TRUE(heavy[0]);
 }
 
 // Whatever the sizes and the order in which threads end.

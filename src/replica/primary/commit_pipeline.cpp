@@ -122,10 +122,11 @@ void CommitPipeline::write_batch(Lock& lock) {
     return resume_after(kPoll, writing_);
   }
   std::optional<Error> failure;
+  const Admission::Memory memory = admission_.memory();
   if (sync_lacks_room_) {
     // Once written, it could be neither acknowledged nor refused.
     failure = disk_is_full();
-  } else if (store_.upkeep().needs_checkpoint_first()) {
+  } else if (memory == Admission::Memory::kForNone) {
     const StoreStats stats = store_.stats();
     if (stats.write_lacked_room && !room_wait_.goes_on(store_)) {
       failure = disk_is_full();
@@ -136,11 +137,15 @@ void CommitPipeline::write_batch(Lock& lock) {
       resume_after(helped ? Duration::zero() : kPoll, writing_);
       return;
     }
-  } else if (std::exchange(helped_, false)) {
-    hooks_.after_helping();
+  } else if (std::exchange(helped_, false) || memory == Admission::Memory::kForLight) {
+    hooks_.needs_upkeep();
   }
 
-  Entries batch = take_batch(lock);
+  Entries batch = take_batch(lock, memory);
+  if (batch.empty() && memory == Admission::Memory::kForLight) {
+    lock.lock();
+    return resume_after(kPoll, writing_);
+  }
   try {
     if (!failure && !batch.empty()) write(batch);
   } catch (const Error& error) {
@@ -167,11 +172,11 @@ void CommitPipeline::write_batch(Lock& lock) {
   writing_ = false;
 }
 
-CommitPipeline::Entries CommitPipeline::take_batch(Lock& lock) {
+CommitPipeline::Entries CommitPipeline::take_batch(Lock& lock, Admission::Memory memory) {
   lock.lock();
   Entries batch = std::exchange(retries_, {});
   lock.unlock();
-  return batch.empty() ? admission_.take(tuning_.batch_bytes) : std::move(batch);
+  return batch.empty() ? admission_.take(tuning_.batch_bytes, memory) : std::move(batch);
 }
 
 // The first use of memory costs up to several seconds a GB, which a load into an empty cache would wait for.

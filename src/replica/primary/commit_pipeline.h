@@ -21,8 +21,8 @@ class CommitPipeline {
     std::function<void()> before_write;  // may throw, which fails the batch
     std::function<void()> after_sync;
     std::function<void()> out_of_space;
-    // The writer has done some of a checkpoint, and so turned away the thread that should do the rest.
-    std::function<void()> after_helping = [] {};
+    // Commits wait for a checkpoint, or the writer has done some of one and so turned its thread away.
+    std::function<void()> needs_upkeep = [] {};
     // Again and again, while commits wait for room on the disk.
     RoomWait::Ask needs_room = [](RoomWish) { return false; };
   };
@@ -52,7 +52,7 @@ class CommitPipeline {
   void work();
   void keep_writing(Lock& lock);
   void write_batch(Lock& lock);
-  Entries take_batch(Lock& lock);
+  Entries take_batch(Lock& lock, Admission::Memory memory);
   void prepare_memory(std::span<const Commit> batch);
   // Each adds to the results of the commits that have none yet. Some may still lack them, and wait for room.
   void write(Entries& batch);

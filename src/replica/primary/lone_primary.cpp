@@ -36,7 +36,7 @@ class LonePrimary final : public Primary {
                 },
             .after_sync = [this] { synced(); },
             .out_of_space = [this] { refused_for_space_ = this->environment().clock.now(); },
-            .after_helping = [this] { hasten_upkeep(); },
+            .needs_upkeep = [this] { hasten_upkeep(); },
             .needs_room = [this](RoomWish wish) { return ask_for_room(wish); }});
 
     asking_ = start_.asking = asking;
