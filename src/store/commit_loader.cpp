@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kOperationsOfSmallJob = 128;
 constexpr size_t kPagesPerTurn = 4;
+constexpr Duration kSlowRead = std::chrono::milliseconds(1);
 // Looking at siblings, and at every key of a large commit, costs 4% or more if all is in memory. So that ends
 // this many operations after the last cold one.
 constexpr int64_t kCarefulOperations = 100'000;
@@ -100,14 +101,14 @@ void CommitLoader::take_turn() {
     job->claimed += count;
     if (job->claimed == size) drop_first_job(queue);
     lock.unlock();
-    const bool used_disk = read(operations);
+    const bool slow = read(operations);
     lock.lock();
-    job->used_disk |= used_disk;
+    job->slow |= slow;
     job->loaded += count;
     ends = job->loaded == size;
   }
   // On a disk that is kept busy, the few siblings that were not foreseen would hold the writer up for long.
-  if (ends && job->used_disk) {
+  if (ends && job->slow) {
     lock.unlock();
     try_edits(*store_().current(), job->commits);
     lock.lock();
@@ -127,14 +128,10 @@ void CommitLoader::drop_first_job(Queues::iterator queue) {
 }
 
 bool CommitLoader::read(std::span<const Operation> operations) {
-  bool used_disk = false;
-  for (const Operation& operation : operations) {
-    // A version that is held during slow reads keeps the pages that commits replace meanwhile.
-    const SnapshotPtr current = store_().current();
-    used_disk = used_disk || !current->warm(operation, Access::kKeepIfPrompt);
-    if (used_disk) current->warm(operation, Access::kKeep);
-  }
-  return used_disk;
+  const Instant began = clock_.now();
+  // A version that is held during slow reads keeps the pages that commits replace meanwhile.
+  for (const Operation& operation : operations) store_().current()->warm(operation, Access::kKeep);
+  return clock_.now() - began >= kSlowRead;
 }
 
 std::optional<Duration> CommitLoader::longest_read() {

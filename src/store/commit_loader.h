@@ -36,7 +36,7 @@ class CommitLoader {
     Task done;
     size_t claimed = 0;
     size_t loaded = 0;
-    bool used_disk = false;  // and not only the system's cache
+    bool slow = false;  // any of its reads
   };
   struct Reader {
     const std::atomic<uint64_t>* pages;  // that its thread has read
@@ -54,7 +54,7 @@ class CommitLoader {
 
   void take_turn();
   void drop_first_job(Queues::iterator queue);
-  // Returns whether it had to wait for the disk.
+  // Returns whether that was slow.
   bool read(std::span<const Operation> operations);
 
   Clock& clock_;

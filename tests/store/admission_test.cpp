@@ -112,6 +112,10 @@ TEST_F(Admitting, FindsTheFewColdKeysOfALargeCommit) {
 }
 
 TEST_F(Admitting, LoadsTheSiblingsThatOnlyEarlierEditsMakeNeeded) {
+  store.world.disk.set_fault_hook([this](const DiskOperation&) {
+    store.world.clock.advance(1ms);
+    return DiskFault::kNone;
+  });
   Commit commit;
   for (int key = 1000; key < 30'000; key += 100) {
     // Each would fit its leaf alone.
