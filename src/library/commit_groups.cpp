@@ -18,7 +18,7 @@ struct CommitGroups::Group {
 };
 
 CommitResult CommitGroups::commit(const Commit& commit) try {
-  load(commit);
+  const CommitLoader::Pin pin = load(commit);
   // One so large would gain little from company, and without a turn it is written while others are synced.
   if (commit.encoded().size() >= kGroupBytes) return make_durable({&commit, 1}).front();
   const auto [group, index] = join(commit);
@@ -32,14 +32,15 @@ CommitResult CommitGroups::commit(const Commit& commit) try {
 }
 
 // A thread has one commit under way at most, so there is no order to keep among them.
-void CommitGroups::load(const Commit& commit) {
+CommitLoader::Pin CommitGroups::load(const Commit& commit) {
   std::vector<Operation> cold = loader_.find_cold(*store_.current(), {&commit, 1});
-  if (cold.empty()) return;
-  std::promise<void> promise;
-  const std::future<void> loaded = promise.get_future();
-  loader_.load(new_sender(), {&commit, 1}, std::move(cold),
-               [promise = std::move(promise)]() mutable { promise.set_value(); });
-  loaded.wait();
+  if (cold.empty()) return nullptr;
+  std::promise<CommitLoader::Pin> promise;
+  std::future<CommitLoader::Pin> loaded = promise.get_future();
+  loader_.load(
+      new_sender(), {&commit, 1}, std::move(cold),
+      [promise = std::move(promise)](CommitLoader::Pin pin) mutable { promise.set_value(std::move(pin)); });
+  return loaded.get();
 }
 
 std::pair<std::shared_ptr<CommitGroups::Group>, size_t> CommitGroups::join(Commit commit) {

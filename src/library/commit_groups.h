@@ -21,7 +21,7 @@ class CommitGroups {
  private:
   struct Group;
 
-  void load(const Commit& commit);
+  CommitLoader::Pin load(const Commit& commit);
   // Returns the group, and the commit's index in it.
   std::pair<std::shared_ptr<Group>, size_t> join(Commit commit);
   void lead(Group& group);

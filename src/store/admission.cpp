@@ -238,8 +238,10 @@ Admission::Parts Admission::parts_of(const Runs& runs) {
     Part& part =
         parts.emplace_back(Part{.held_up = first->held_up, .call = {first, &call}, .first = first->first});
     size_t end = part.first;
-    for (; next < runs.size() && runs[next]->call == &call && runs[next]->first == end; ++next)
+    for (; next < runs.size() && runs[next]->call == &call && runs[next]->first == end; ++next) {
       end += runs[next]->count;
+      std::ranges::move(runs[next]->pins, std::back_inserter(part.pins));
+    }
     if (end - part.first == call.commits.size()) {
       part.commits = std::move(call.commits);
       part.results = std::move(call.results);
@@ -345,7 +347,10 @@ void Admission::check(const Runs& runs) {
 void Admission::load(const RunPtr& run) {
   run->reads += run->cold.size();
   loader_.load(run->commits().front().sender(), run->commits(), std::exchange(run->cold, {}),
-               [this, run] { note_ready({&run, 1}); });
+               [this, run](CommitLoader::Pin pin) {
+                 run->pins.push_back(std::move(pin));
+                 note_ready({&run, 1});
+               });
 }
 
 void Admission::note_ready(std::span<const RunPtr> runs, std::span<const RunPtr> loading) {

@@ -28,6 +28,7 @@ class Admission {
     Instant held_up = Instant::max();   // see note_held_up()
     std::shared_ptr<const CommitCall> call;
     size_t first = 0;
+    std::vector<CommitLoader::Pin> pins;
 
     void answer() { call->answer(first, std::move(results)); }
   };
@@ -84,6 +85,7 @@ class Admission {
     State state = State::kUnchecked;
     bool checked_again = false;
     std::vector<Operation> cold;
+    std::vector<CommitLoader::Pin> pins;
     uint64_t evictions = 0;  // by the cache, when it became ready
     uint64_t arrival = 0;
     Instant held_up = Instant::max();

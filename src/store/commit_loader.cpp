@@ -5,6 +5,7 @@
 
 #include "store/disk/read_count.h"
 #include "store/tree/edit_trial.h"
+#include "store/tree/tree_reader.h"
 
 namespace tidemark {
 namespace {
@@ -63,12 +64,13 @@ std::vector<Operation> CommitLoader::find_cold(const Snapshot& current, std::spa
 }
 
 void CommitLoader::load(Sender sender, std::span<const Commit> commits, std::vector<Operation> cold,
-                        Task done) {
+                        Loaded done) {
   const size_t size = cold.size();
   const QueueKey key = size <= kOperationsOfSmallJob
                            ? QueueKey{.sender = sender}
                            : QueueKey{.size_bits = static_cast<unsigned>(std::bit_width(size))};
-  auto job = std::make_shared<Job>(commits, std::move(cold), std::move(done));
+  auto job = std::make_shared<Job>(commits, std::move(cold), std::move(done),
+                                   std::make_shared<PinnedPages::Pin>(store_().current()->file().pinned()));
   std::unique_lock lock(mutex_);
   const auto [queue, is_new] = queues_.try_emplace(key);
   queue->second.push_back(std::move(job));
@@ -101,7 +103,7 @@ void CommitLoader::take_turn() {
     job->claimed += count;
     if (job->claimed == size) drop_first_job(queue);
     lock.unlock();
-    const bool slow = read(operations);
+    const bool slow = read(operations, *job->pin);
     lock.lock();
     job->slow |= slow;
     job->loaded += count;
@@ -110,13 +112,13 @@ void CommitLoader::take_turn() {
   // On a disk that is kept busy, the few siblings that were not foreseen would hold the writer up for long.
   if (ends && job->slow) {
     lock.unlock();
-    try_edits(*store_().current(), job->commits);
+    try_edits(*store_().current(), job->commits, *job->pin);
     lock.lock();
   }
   readers_.erase(reader);
   lock.unlock();
   careful_for_ = kCarefulOperations;
-  if (ends) job->done();
+  if (ends) job->done(std::move(job->pin));
   threads_->post([this] { take_turn(); });
 }
 
@@ -127,10 +129,18 @@ void CommitLoader::drop_first_job(Queues::iterator queue) {
   queues_.erase(queue);
 }
 
-bool CommitLoader::read(std::span<const Operation> operations) {
+bool CommitLoader::read(std::span<const Operation> operations, PinnedPages::Pin& pin) {
   const Instant began = clock_.now();
-  // A version that is held during slow reads keeps the pages that commits replace meanwhile.
-  for (const Operation& operation : operations) store_().current()->warm(operation, Access::kKeep);
+  LoadedPages pages;
+  for (const Operation& operation : operations) {
+    // A version that is held during slow reads keeps the pages that commits replace meanwhile.
+    const SnapshotPtr current = store_().current();
+    try {
+      TreeReader(current->file(), current->root(), Access::kKeep).listing(pages).warm(operation);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the commit will report it
+    }
+  }
+  pin.add(pages);
   return clock_.now() - began >= kSlowRead;
 }
 

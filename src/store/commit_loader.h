@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "io/executor.h"
+#include "store/disk/pinned_pages.h"
 #include "store/store.h"
 
 namespace tidemark {
@@ -16,6 +17,9 @@ class CommitLoader {
  public:
   // So many reads keep a solid-state disk busy.
   static constexpr unsigned kThreads = 16;
+  // Keep it until the commits are made.
+  using Pin = std::shared_ptr<PinnedPages::Pin>;
+  using Loaded = std::move_only_function<void(Pin)>;
   using GetStore = std::function<Store&()>;
 
   CommitLoader(Clock& clock, Scheduler& scheduler, StoreOptions options, GetStore store);
@@ -24,7 +28,7 @@ class CommitLoader {
   // The operations for which that version may need the disk. They point into the commits. It never waits.
   [[nodiscard]] std::vector<Operation> find_cold(const Snapshot& current, std::span<const Commit> commits);
   // Takes the cold operations of these commits, which must last until `done`. Damage is left to the writer.
-  void load(Sender sender, std::span<const Commit> commits, std::vector<Operation> cold, Task done);
+  void load(Sender sender, std::span<const Commit> commits, std::vector<Operation> cold, Loaded done);
   // How long the slowest read that is under way has taken, if there is one. Ask often, since it counts from
   // the last call that saw its thread get on.
   [[nodiscard]] std::optional<Duration> longest_read();
@@ -33,7 +37,8 @@ class CommitLoader {
   struct Job {
     std::span<const Commit> commits;
     std::vector<Operation> cold;
-    Task done;
+    Loaded done;
+    Pin pin;
     size_t claimed = 0;
     size_t loaded = 0;
     bool slow = false;  // any of its reads
@@ -55,7 +60,7 @@ class CommitLoader {
   void take_turn();
   void drop_first_job(Queues::iterator queue);
   // Returns whether that was slow.
-  bool read(std::span<const Operation> operations);
+  bool read(std::span<const Operation> operations, PinnedPages::Pin& pin);
 
   Clock& clock_;
   const StoreOptions options_;

@@ -218,16 +218,29 @@ class AdmittingWithLittleCache : public Admitting {
   }
 };
 
-TEST_F(AdmittingWithLittleCache, PagesThatLeftTheCacheAreLoadedAgainButOnlyOnce) {
-  const auto& first = add({cold(1, 40)});
+TEST_F(AdmittingWithLittleCache, LoadedPagesOutlastTheCacheUntilTheirCommitIsMade) {
+  const auto& results = add({cold(1, 2500)});
   let_threads_finish();
+  flush_the_cache();
+  write_next_batch();
+  EXPECT_TRUE(results[0]);
+  EXPECT_EQ(read_by_writer, 0);
+}
+
+TEST_F(AdmittingWithLittleCache, PagesThatLeftTheCacheAreLoadedAgainButOnlyOnce) {
+  const auto add_cached = [&]() -> auto& {
+    for (int key = next_cold; key < next_cold + 400; ++key)
+      EXPECT_TRUE(store->current()->get(TestStore::key(key)));
+    return add({cold(1, 40)});
+  };
+  const auto& first = add_cached();
   flush_the_cache();
   EXPECT_THAT(write_batch(), testing::IsEmpty());
   write_next_batch();
   EXPECT_TRUE(first[0]);
   EXPECT_EQ(read_by_writer, 0);
 
-  const auto& second = add({cold(1, 40)});
+  const auto& second = add_cached();
   for (int tries = 0; tries < 2; ++tries) {
     let_threads_finish();
     flush_the_cache();

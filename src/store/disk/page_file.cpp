@@ -225,6 +225,9 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
       page->recently_used.store(true, std::memory_order_relaxed);
     return page;
   }
+  if (PageHandle page = uses_cache(access) ? pinned_->find(place) : PageHandle();
+      page && page->hash() == hash)
+    return page;
   Chain chain;
   const auto [where, patches] = unsaved != nullptr ? recipe_of(*unsaved) : Recipe{ref.where};
   PageHandle page = read_any_copy({ref.birth, hash, where}, access, chain, {patches.data(), patches.size()});

@@ -8,6 +8,7 @@
 #include "page/small_frames.h"
 #include "store/disk/free_space.h"
 #include "store/disk/page_cache.h"
+#include "store/disk/pinned_pages.h"
 #include "store/disk/recipe.h"
 #include "store/disk/record_file.h"
 #include "store/disk/segment_use.h"
@@ -96,6 +97,7 @@ class PageFile final : public PageSource {
   void expect_steps_of(uint64_t pages) { step_pages_ = std::max(step_pages_.load(), pages); }
 
   PageCache& cache() { return cache_; }
+  [[nodiscard]] const std::shared_ptr<PinnedPages>& pinned() const { return pinned_; }
   SmallFrames& small_frames() { return small_frames_; }
   RecordFile& records() { return records_; }
   FreeSpace& space() { return space_; }
@@ -125,6 +127,7 @@ class PageFile final : public PageSource {
   size_t cache_bytes_;
   size_t ample_page_bytes_;  // as in StoreOptions
   mutable PageCache cache_;
+  const std::shared_ptr<PinnedPages> pinned_ = std::make_shared<PinnedPages>();
   mutable RecordFile records_;
   FreeSpace space_;
   NewestSnapshot newest_;

@@ -10,10 +10,11 @@ constexpr size_t kMostTrialBytes = size_t{16} << 20;
 
 }  // namespace
 
-void try_edits(const Snapshot& snapshot, std::span<const Commit> commits) try {
+void try_edits(const Snapshot& snapshot, std::span<const Commit> commits, PinnedPages::Pin& pin) try {
   using Kind = Operation::Kind;
   PageFile& file = snapshot.file();
   const size_t page_size = file.geometry().page_size;
+  LoadedPages needed;
   std::optional<TreeChange> change;
   std::optional<TreeEditor> editor;
   Version version = snapshot.version();
@@ -29,10 +30,12 @@ void try_edits(const Snapshot& snapshot, std::span<const Commit> commits) try {
       if (!change || change->made().size() * page_size >= kMostTrialBytes) {
         editor.reset();
         editor.emplace(file, change.emplace(file, std::numeric_limits<Generation>::max()), snapshot.root());
-        editor->only_try();
+        editor->only_try(needed);
       }
       editor->set_version(version);
       apply_operation(*editor, operation);
+      pin.add(needed);
+      needed.clear();
     }
   }
 } catch (const Error&) {  // NOLINT(bugprone-empty-catch)

@@ -17,7 +17,9 @@ namespace {
 
 const Page& TreeEditor::load(const Ref& ref, const Key& key) {
   try {
-    return *viewed_.emplace_back(file_.load(ref, Access::kKeep));
+    const PageHandle& page = viewed_.emplace_back(file_.load(ref, Access::kKeep));
+    if (trial_ != nullptr && ref.unsaved() == nullptr) trial_->emplace_back(ref.place(), page);
+    return *page;
   } catch (const Error&) {
     file_.suspect(key.str());
     throw;
@@ -28,8 +30,9 @@ Page* TreeEditor::own(const Ref& ref, const Key& key) {
   if (Page* page = change_.own_page(ref)) return page;
   const Page& old = load(ref, key);
   Page* page = change_.make_page();
-  trial_ ? PageWriter(*page).copy_beside_settling(old) : PageWriter(*page).copy(old);
-  if (!trial_ && ref.unsaved() == nullptr) old.recently_used.store(false, std::memory_order_relaxed);
+  trial_ != nullptr ? PageWriter(*page).copy_beside_settling(old) : PageWriter(*page).copy(old);
+  if (trial_ == nullptr && ref.unsaved() == nullptr)
+    old.recently_used.store(false, std::memory_order_relaxed);
   change_.drop(ref);
   return page;
 }

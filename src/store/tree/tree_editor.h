@@ -22,8 +22,9 @@ class TreeEditor {
     version_ = version;
     apart_ = false;
   }
-  // For a change that will be abandoned, and is made without the tip's lock.
-  void only_try() { trial_ = true; }
+  // For a change that will be abandoned, and is made without the tip's lock. It lists the stored pages
+  // that it needs.
+  void only_try(LoadedPages& needed) { trial_ = &needed; }
   // Until the next version, pages split alone and do not merge, so no sibling is read.
   void keep_apart() { apart_ = true; }
   // Whether that would have spared the last exception.
@@ -97,7 +98,7 @@ class TreeEditor {
   Ref root_;
   Version version_ = 0;
   Version backdated_ = 0;
-  bool trial_ = false;
+  LoadedPages* trial_ = nullptr;
   bool confined_ = false;
   bool apart_ = false;
   bool met_bad_sibling_ = false;

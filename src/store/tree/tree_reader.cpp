@@ -65,9 +65,15 @@ bool TreeReader::borrow(const Ref& damaged, Bytes key, const std::function<void(
   return false;
 }
 
+PageHandle TreeReader::load_and_list(const Ref& ref) const {
+  PageHandle page = file_.load(ref, access_);
+  if (listed_ != nullptr && ref.unsaved() == nullptr) listed_->emplace_back(ref.place(), page);
+  return page;
+}
+
 PageHandle TreeReader::load(const Ref& ref, const Key& key) const {
   try {
-    return file_.load(ref, access_);
+    return load_and_list(ref);
   } catch (const Error&) {
     PageHandle page;
     if (borrow(ref, key.str(), [&](const Ref& copy) { page = file_.load(copy, access_); })) return page;
@@ -130,8 +136,7 @@ TreeReader::Siblings TreeReader::siblings_needed(Bytes key, const Operation& ope
 void TreeReader::warm(const Operation& operation) const {
   const auto warm_around = [&](Bytes key) {
     // Not load(), which would blame this key for a sibling's damage.
-    for (const Ref& sibling : siblings_needed(key, operation))
-      static_cast<void>(file_.load(sibling, access_));
+    for (const Ref& sibling : siblings_needed(key, operation)) static_cast<void>(load_and_list(sibling));
   };
   warm_around(operation.key);
   if (operation.kind == Kind::kEraseRange && !operation.value.empty()) warm_around(operation.value);

@@ -21,6 +21,12 @@ class TreeReader {
     return *this;
   }
 
+  // Adds to the list the stored pages that it loads.
+  TreeReader& listing(LoadedPages& pages) {
+    listed_ = &pages;
+    return *this;
+  }
+
   // `key` is one that the page is for. Damage is noted there, for repair.
   [[nodiscard]] PageHandle load(const Ref& ref, const Key& key) const;
   [[nodiscard]] PageHandle leaf_for(Bytes key) const;
@@ -49,6 +55,7 @@ class TreeReader {
   using CellVisitor = std::function<bool(const Cell&)>;
   // Calls `read` with copies of the damaged page or value until it does not throw. Returns whether one did.
   bool borrow(const Ref& damaged, Bytes key, const std::function<void(const Ref&)>& read) const;
+  [[nodiscard]] PageHandle load_and_list(const Ref& ref) const;
   [[nodiscard]] PageHandle load_top(size_t slot, const Ref& ref, Bytes key) const;
   // Loads the leaf that holds `key`.
   [[nodiscard]] Siblings siblings_needed(Bytes key, const Operation& operation) const;
@@ -61,6 +68,7 @@ class TreeReader {
   Access access_;
   TopPages* top_;
   bool uses_repairs_ = false;
+  LoadedPages* listed_ = nullptr;
   mutable std::vector<SnapshotPtr> lenders_;  // which keep the repaired pages
 };
 
