@@ -218,13 +218,13 @@ class AdmittingWithLittleCache : public Admitting {
   }
 };
 
-TEST_F(AdmittingWithLittleCache, LoadedPagesOutlastTheCacheUntilTheirCommitIsMade) {
+TEST_F(AdmittingWithLittleCache, LoadedLeavesOutlastTheCacheUntilTheirCommitIsMade) {
   const auto& results = add({cold(1, 2500)});
   let_threads_finish();
   flush_the_cache();
   write_next_batch();
   EXPECT_TRUE(results[0]);
-  EXPECT_EQ(read_by_writer, 0);
+  EXPECT_LT(read_by_writer, 1000) << "more than the pages above the leaves";
 }
 
 TEST_F(AdmittingWithLittleCache, PagesThatLeftTheCacheAreLoadedAgainButOnlyOnce) {

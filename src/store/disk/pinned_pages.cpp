@@ -24,6 +24,8 @@ void PinnedPages::Pin::add(const LoadedPages& pages) {
   const std::lock_guard lock(table_->mutex_);
   for (const auto& [place, page] : pages) {
     if (table_->pages_.size() * page->size() >= kMostPinnedBytes) break;
+    // Its hash does not cover its pointers, which may differ if its place is used again.
+    if (page->ref_count() != 0) continue;
     ++table_->pages_.try_emplace(place, page).first->second.pins;
     places_.push_back(place);
   }

@@ -4,7 +4,7 @@ Meanwhile a client commits to a few keys that stay in the cache. Those commits m
 on a group's, and the import must be whole. CONTROL=1 has that client read cold keys instead of the import.
 """
 # Needs idle cores
-from faults import CONTROL, own_mounts
+from faults import CONTROL, own_mounts, sh
 
 own_mounts()
 import json
@@ -17,6 +17,7 @@ from rig import TMP, Node, finish
 from scale_rig import Load, fill, slow_down
 
 KEYS, NEW, CACHE = 600_000, 24_000, ("--cache-mb", 48)
+sh("mount", "-t", "tmpfs", "memory", TMP)  # so that no other disk is slow
 new = {f"key/{i:08}/note": f"{i:x}" * 4 for i in random.sample(range(KEYS), NEW)}
 with open(f"{TMP}/new.jsonl", "w") as file:
     file.writelines(json.dumps({"key": key, "value": value}) + "\n" for key, value in new.items())
