@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <set>
 
 #include "replica/alarm.h"
@@ -91,8 +92,8 @@ SnapshotPtr HoldBudget::pinned(Version version, const IsEnough& is_enough, Durat
 std::shared_ptr<void> HoldBudget::hold(Version version, Task let_go, bool transfer) {
   const std::lock_guard lock(mutex_);
   std::erase_if(holds_, [](const auto& hold) { return hold.second.let_go.expired(); });
-  // A pin can last a week, and a backup must not wait for that.
-  if (!transfer && !holds_.empty()) require_room();
+  // A pin can last a week, and transfers may never cease, so a backup waits only for another.
+  if (!transfer && !std::ranges::all_of(holds_ | std::views::values, &Hold::transfer)) require_room();
   auto token = std::make_shared<Task>(std::move(let_go));
   holds_.emplace(version, Hold{token, clock_.now() + (transfer ? kBrief : Duration()), transfer});
   return token;

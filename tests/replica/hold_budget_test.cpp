@@ -65,6 +65,19 @@ TEST_F(HoldsTest, PinsAloneNeverKeepABackupWaitingAndNothingATransfer) {
   }
 }
 
+TEST_F(HoldsTest, ATransferBehindACostlyPinKeepsNoBackupWaiting) {
+  HoldBudget holds(world.clock, head.options);
+  const Version pinned = write();
+  holds.pin(head.node().view(), 1h);
+  const Version later = write();
+  const auto transfer = holds.hold(later, [] {}, true);
+  world.scheduler.run_for(6s);
+  holds.review({}, {{pinned, kPlenty / 16}}, kPlenty);
+  ASSERT_EQ(code_thrown_by([&] { holds.pin(head.node().view(), 1h); }), Code::kNoSpace);
+  const auto backup = holds.hold(later, [] {}, false);
+  EXPECT_EQ(code_thrown_by([&] { holds.hold(later, [] {}, false); }), Code::kNoSpace);
+}
+
 TEST_F(HoldsTest, ABriefHoldEndsALoneTransferOnlyIfItLasts) {
   HoldBudget holds(world.clock, head.options);
   bool ended = false;
