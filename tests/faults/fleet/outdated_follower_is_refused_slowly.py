@@ -35,6 +35,6 @@ if not CONTROL:
 assert upgrade(ship).reaches(last, 30)
 _, restore_id, values = read(ship, "k")
 finish(
-    not ship.status()["snapshots_applied"] and values == [b"after"] and restore_id >= before[1],
+    not ship.status()["snapshots_applied"] and values == [b"after"] and restore_id == before[1],
     f"it read {before}, and once upgraded {read(ship, 'k')}",
 )
