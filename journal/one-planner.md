@@ -69,6 +69,23 @@ It does **not** end `relay-memory`. These are single runs of that script with no
 
 By [the earlier profile](a-relays-memory.md), the rest is the old pages of targets and the relay's own late body. Neither is in the budget.
 
+## A second reading (model-labelled)
+
+By a tester who wrote none of this.
+
+| Changed test | Verdict |
+|---|---|
+| `spool_test` | As strict. Twice the old setting gives chunks the same memory, and no limit moved. |
+| `slow_paced_step_fills_the_primarys_disk` | Stricter. It does not check that the ship gets in step afterwards. In one run it did, in 2 s. |
+| The simulator's settings | The same checks, and the same memory for chunks, prints and edits. But the budget is always 128 chunks, where a small relay has 48. With 16 to 48, 380 new seeds passed. |
+
+Thirty ships with a slice each, at 250 kB/s, loaded from a relay with a cache of 64 MiB and no room for spools. In one run each, the last took 44 s, against 41 s on 0.5.0. The relay's peak was 93 MiB, against 142.
+
+These come from reading, and no run showed harm:
+
+- **Two limits rose.** At the default cache a relay may keep 96 MiB of patches, where it had 48. A primary's chunks and prints grow with a cache of over 2 GiB: at 4,000 MiB they may take about twice as much as before.
+- **A survey that is stopped passes for one of a tree that cannot be read.** Old steps then count as cheaper than a delta, and large values go without patches. It takes a version that must go during one part.
+
 ## Size
 
 I expected the extraction to be about even. It was not: facts that had been read in place must now be declared, gathered and tested.

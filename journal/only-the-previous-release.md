@@ -63,3 +63,19 @@ All others now run 0.5.0 or its outdated copy. These lose the case that they wer
 | `old_program_makes_a_resend_count_twice` | A start of 0.3.0 on a newer directory. |
 | `upgrade_in_the_worst_order`, `outdated_follower_is_refused_slowly`, `test_upgrade.py` | Directories written by the old programs, and the new restore id at an upgrade from them. The golden tests open such directories. |
 | `lying_relay_confirms_commits` | The Confirmations frame, which now ends the link. The relay lies in a report instead. |
+
+## A second reading of the tests (model-labelled)
+
+By a tester who wrote none of them.
+
+| Tests | Verdict |
+|---|---|
+| The scripts that only changed their old program; `test_bad_input`, `revoked_token_still_takes_links_and_memory`, the fuzz samples | As strict |
+| `lying_relay_confirms_commits`, `one_relays_reports_stop_a_groups_commits`, `a_sources_large_frame_aborts_the_relay_below` | As strict. The first two would also pass if their hand-made frames were refused, so I read the logs: the caller joins, and the second's primary lists 16,384 followers. |
+| `archive_of_the_last_release_has_no_revocations`, `test_upgrade.py` on restore ids | Stricter: no refusal is excused, and the id must stay. |
+| The two voucher tests that were turned round | As strict, for the new rule |
+| The three dropped scripts and tests, and the `FrameLayout` tests | Weaker but justified: their programs or code are gone, and the stored ID has a unit test. |
+| The scripts on golden files, and the golden notes | Weaker but justified. `refused_promote_converts_a_witness` would miss a change that keeps a format's number. |
+| The scripts that lose their case | Weaker but justified. The stored forms have unit tests. The three on `--sync-followers` now add little to the other takeover tests. |
+| `test_a_group_with_etcd_goes_on_and_loses_nothing` | Justified. Its limit of 60 s was for a pause that is gone, and commits must now go on after each member. |
+| `outdated_follower_is_refused_slowly` | Wrongly weakened: `>=` took any restore id that did not fall. It now requires the same one. |
