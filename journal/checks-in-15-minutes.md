@@ -99,3 +99,17 @@ In two runs of the fault scripts and one of the timed ones, at four to seven tim
 
 Two of the library's tests also failed under ThreadSanitizer, for a leaked thread. They had lasted long enough for a spare thread to retire, and the last to retire
 is joined only when its pool ends, which the library's never does. A program that commits and then sleeps shows it. It costs one stack, so `tests/tsan.supp` allows that report, for the library only.
+
+## The first whole run
+
+It missed the aim: over 18 minutes, with the plain build cached, beside other work at a load of 70 to 215. No run on an idle machine has been made.
+Besides the timed script and the two leaks above, these failed, and are **open**:
+
+| Test | What is known |
+|---|---|
+| `test_real_size_measures_each_part_and_shows_where_the_time_went` | A follower that had been restarted three times answered `CORRUPT`, and nothing had damaged it. |
+| `group/commit_too_large_for_the_standbys_ends_the_primarys_pin` | The disk stalled for 10 s as the third step began, when all the long scripts load their data at once. Starting them a few seconds apart may cure it. |
+| `test_a_group_keeps_its_promises_under_faults[3-False]` | A switchover timed out, which ended the run. Not traced. |
+| `test_commits_take_turns_with_valkey` | At 2 commits a second, the printed rates are too coarse for its check of their ratio. |
+| `test_real_size_fails_if_the_follower_never_gets_in_step` | The benchmark failed without the figure `in_step`. Not traced. |
+| `full-disks/nospace_takes_many_seconds_with_no_free_segment` | It ran for 400 s, and takes 3 by itself. It overwrites one key until three commits are refused, with no bound. Not traced. |
