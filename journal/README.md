@@ -14,6 +14,17 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [Twelve ways to make 300 deltas](encoding-for-a-crowd.md)
 - [How cheap a follower's page can be](page-costs.md), and [which gains survive irregular records](irregular-data.md)
 
+## Toward 0.6.0
+
+- [Making the real size routine](real-size-benchmark.md)
+- [One planner, and one budget](one-planner.md)
+- [Cheaper checkpoints, and what a start reads](cheap-checkpoints.md)
+- [Admission](admission.md), and [a far group's throttle](a-far-groups-throttle.md)
+- [Rotating the primary's key](key-rotation.md), and [encrypted files](encrypted-files.md)
+- [Speaking only to the previous release](only-the-previous-release.md)
+- [All checks in 15 minutes](checks-in-15-minutes.md)
+- [A second reading: encrypted files, restores, reads and their tests](second-reading-of-files-and-restores.md)
+
 ## Deltas and catching up
 
 - [The baseline: changed pages, shipped whole](baseline.md)

@@ -64,6 +64,14 @@ The two were not measured apart.
 | 256 clients, commits/s | 54,574, 49,407, 77,208 | 62,330, 39,986, 37,237 |
 | One client's median, µs | 51, 51, 54 | 47, 49, 34 |
 
+On an idle EPYC with 32 cores, bc5417f2 against 1dd15c63, alternately, the ranges overlap:
+
+| Commits/s | Before | After |
+|---|---|---|
+| `commits --size-mb 200 --clients 256`, on a disk | 150,023, 116,360, 136,879 | 121,257, 143,722, 156,757 |
+| The same with one client | 1,893, 1,630, 1,740 | 1,784, 1,528, 1,836 |
+| `load --size-mb 600 --shifts 1`, on tmpfs | 386,425, 346,363, 442,124 | 353,448, 439,154, 438,704 |
+
 ## What is left
 
 - Others still wait while the writer applies a large commit: 12 to 45 ms for 3,856 keys.
