@@ -15,15 +15,15 @@ import random
 import subprocess
 import time
 
+from faults import sh
 from rig import NODES, TMP, Client, Node, finish
 
 disk = f"{TMP}/disk"
 os.mkdir(disk)
-subprocess.run(
-    f"truncate -s 400M {disk}.img && mkfs.ext4 -q -b 4096 -m 0 {disk}.img && mount -o loop {disk}.img {disk}",
-    shell=True,
-    check=True,
-)
+sh("truncate", "-s", "400M", f"{disk}.img")
+sh("mkfs.ext4", "-q", "-b", 4096, "-m", 0, f"{disk}.img")
+# The load's syncs must not wait for a busy disk. After 20 s a checkpoint would make room for overwrites.
+sh("mount", "-o", "loop,nobarrier", f"{disk}.img", disk)
 atexit.register(lambda: ([n.kill() for n in NODES], subprocess.run(["umount", "-l", disk])))
 
 p = Node("p", disk)
@@ -34,10 +34,13 @@ for _ in range(130):
 blocks = os.statvfs(disk).f_bavail - (0 if os.environ.get("CONTROL") else 2)
 subprocess.run(["fallocate", "-l", str(blocks * 4096), f"{disk}/other"], stderr=subprocess.DEVNULL)
 p.kill()
+sh("mount", "-o", "remount,barrier", disk)
+sh("sync", f"{disk}.img")
 p.start()
 time.sleep(1)
 waits, refusals = [], 0
 while refusals < 3:
+    assert len(waits) < 1000, "the primary found room, so the disk was not filled in time"
     began = time.time()
     reply = p.call("COMMIT", "PUT", "a", os.urandom(100_000), timeout=35)
     waits.append(time.time() - began)

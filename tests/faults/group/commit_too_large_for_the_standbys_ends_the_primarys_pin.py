@@ -3,7 +3,6 @@ commit of 60 MB can fit on neither of them, so it gets NOSPACE whatever the prim
 
 CONTROL=1 leaves that commit out.
 """
-# Takes minutes
 from faults import CONTROL, Disk, own_mounts, sh, start_group
 
 own_mounts()
@@ -18,6 +17,8 @@ DATA, COMMIT = 85_000_000, 60_000_000
 LEAST_NEEDED = 3 * COMMIT
 AMPLE = LEAST_NEEDED + 30_000_000
 
+# The subject is room. Images on a disk that other scripts keep busy would make the members blame their disks.
+sh("mount", "-t", "tmpfs", "none", TMP)
 disks = [Disk(name, 600) for name in "abc"]
 members = [Node(name, disk.root) for name, disk in zip("abc", disks)]
 for member in members:
