@@ -6,10 +6,10 @@ JOBS ?= $(shell tools/job-count)
 COMPILE_JOBS ?= $(JOBS)
 # An end-to-end test runs several servers, and some need them to answer in time.
 TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
-# A fault script mostly waits.
-FAULT_JOBS ?= $(shell echo $$(($(JOBS) * 2)))
+# A fault script mostly waits, but twice as many keep one disk so busy that syncs take seconds.
+FAULT_JOBS ?= $(JOBS)
 # How many parts of `make test` run at once. On few cores they would starve each other's servers.
-LANES ?= $(shell echo $$(($(JOBS) < 16 ? 1 : 5)))
+LANES ?= $(shell echo $$(($(JOBS) < 16 ? 1 : 4)))
 LANE_JOBS = $(if $(filter 1,$(LANES)),$(JOBS),$(shell echo $$(($(JOBS) / 2))))
 # Only Debian's Python sees Debian's Python packages.
 PYTHON ?= /usr/bin/python3
@@ -53,7 +53,7 @@ lanes = printf '%s\n' $(1) | xargs -P $(LANES) -L 1 \
 .NOTPARALLEL:
 .PHONY: all demo install package clean test check lint format check-format tidy lint-scripts test-build test-unit \
   test-e2e test-faults test-timed test-large test-asan test-tsan build-tools test-tools check-includes programs \
-  asan-build tsan-build builds-and-timed-scripts other-tests
+  asan-build tsan-build step-timed step-e2e step-faults
 
 all: build-tools
 	$(call configure,build)
@@ -72,17 +72,19 @@ package: all
 clean:
 	rm -rf build build-asan build-tsan
 
+# The three large suites of real servers take turns, since the writes of one would stall the syncs of another.
+# Compilers and C++ tests run beside them, at a lower priority.
 test: programs $(UNPACKED)
-	tools/repeat-failures $(MAKE) --no-print-directory --keep-going JOBS=$(JOBS) builds-and-timed-scripts other-tests
+	tools/repeat-failures $(MAKE) --no-print-directory --keep-going JOBS=$(JOBS) step-timed step-e2e step-faults
 
-# Compilers yield to the timed scripts, which the other tests would not.
-builds-and-timed-scripts:
-	$(call lanes,test-timed asan-build 'test-build $(PREVIOUS)' 'tsan-build check-includes' \
-	  'check-format lint-scripts')
+step-timed:
+	$(call lanes,test-timed 'test-build $(PREVIOUS)' check-includes 'check-format lint-scripts')
 
-other-tests:
-	$(call lanes,test-faults test-e2e test-asan 'test-tsan test-unit' tidy, \
-	  test-build asan-build tsan-build $(PREVIOUS))
+step-e2e:
+	$(call lanes,test-e2e asan-build tsan-build tidy,test-build $(PREVIOUS))
+
+step-faults:
+	$(call lanes,test-faults test-asan 'test-tsan test-unit',test-build asan-build tsan-build $(PREVIOUS))
 
 check: check-format lint-scripts test-unit $(UNPACKED)
 	$(PYTEST) -m sanitized

@@ -42,13 +42,16 @@ It therefore misses a source that lacks one of those eleven includes. Delayed pa
 ## The schedule
 
 The fault scripts were thought to use under two cores. 904 of them took 334 minutes by the clock and 52 of processor time, and wrote 150 GB. 64 at once took 6.5 minutes,
-about 10 GB of disk, and had one failure, below. So their sleeps now overlap with other work, and shortening them would gain nothing: **the whole is bound by processor time.**
+about 10 GB of disk, and had one failure, below. So their sleeps now overlap with other work, and shortening them would gain nothing: the whole is bound by processor time, and by the disk.
 
 | Step | What runs |
 |---|---|
 | 1 | The programs are built |
-| 2 | The timed scripts, beside the other builds, which are in the idle scheduling class |
-| 3 | All other tests, and clang-tidy |
+| 2 | The timed scripts, beside the tests' build and `check-includes`, which are in the idle scheduling class |
+| 3 | The end-to-end tests, beside the sanitizers' builds and clang-tidy, in that class too |
+| 4 | The other fault scripts, one for each core, beside the C++ tests, which are niced, and the few end-to-end tests under sanitizers |
+
+At first steps 3 and 4 were one, with two scripts for each core. [The disk could not take that](#the-disk-is-a-limit-too).
 
 The timed scripts used to run last, on an almost idle machine. Beside compilers they cost no time of their own, so none had to be rewritten to count instead.
 
@@ -108,8 +111,38 @@ Besides the timed script and the two leaks above, these failed, and are **open**
 | Test | What is known |
 |---|---|
 | `test_real_size_measures_each_part_and_shows_where_the_time_went` | A follower that had been restarted three times answered `CORRUPT`, and nothing had damaged it. |
-| `group/commit_too_large_for_the_standbys_ends_the_primarys_pin` | The disk stalled for 10 s as the third step began, when all the long scripts load their data at once. Starting them a few seconds apart may cure it. |
-| `test_a_group_keeps_its_promises_under_faults[3-False]` | A switchover timed out, which ended the run. Not traced. |
 | `test_commits_take_turns_with_valkey` | At 2 commits a second, the printed rates are too coarse for its check of their ratio. |
 | `test_real_size_fails_if_the_follower_never_gets_in_step` | The benchmark failed without the figure `in_step`. Not traced. |
-| `full-disks/nospace_takes_many_seconds_with_no_free_segment` | It ran for 400 s, and takes 3 by itself. It overwrites one key until three commits are refused, with no bound. Not traced. |
+
+## The disk is a limit too
+
+Three more failures of that run had one cause: 64 fault scripts and the end-to-end tests wrote to one disk at once, and a sync took tenths of a second or more.
+No latency of the disk was recorded, so that is read from the nodes' logs, and from the trials below. The C++ tests and clang-tidy already ran at a lower priority.
+
+| Test | What happened | Change |
+|---|---|---|
+| `test_a_group_keeps_its_promises_under_faults[3-False]` | The heir stood twice in 1.8 s and did not win. The old primary stood again, and took commits 4.0 s after it had stepped down. The driver stops at a failed command, before its last reads, so `converge` saw -1. **The group had not stalled.** | The schedule |
+| `group/commit_too_large_for_the_standbys_ends_the_primarys_pin` | After 3 minutes it was still loading, and its primary rightly said that its disk did not answer. | Its three ext4 images are on tmpfs, and it takes 29 s. Its subject is room. |
+| `full-disks/nospace_takes_many_seconds_with_no_free_segment` | It must fill its disk before the first checkpoint, which is due after 20 s. With a pause of 35 s there, overwrites find room for ever, on 0.5.0 too. The failed run left no log, so this is the likely cause, not a proven one. | It loads with `nobarrier`, and is timed with barriers, as before. After 1,000 commits it fails and says why. |
+
+The last has not slowed: in 12 runs each, in turn, its three refusals took 0.5 to 0.6 s, and 0.5 s on 0.5.0. It stays on a real disk, since its bug needs an ext4 that is slow to refuse.
+
+**A switchover fails on disks that are slow enough, and that is open.** With each member's syncs delayed by `strace`, three switchovers each, the same on 0.5.0:
+
+| Delay of a sync | A commit | A switchover |
+|---:|---:|---|
+| 50 ms | 0.2 s | 0.8 to 0.9 s |
+| 150 ms | 0.8 s | 2.2 s |
+| 300 ms | 1.4 s | `TIMEOUT` after 4 to 5 s |
+| 600 ms | 2.5 s | `TIMEOUT` after 5 s |
+
+The group took commits again before each next try. An heir waits 0.3 to 0.45 s for its first votes, which wait for the voters' disks, and the old primary waits 0.75 s before it may stand again.
+Waits that follow the measured time of a sync would be the thing to try.
+
+Not taken:
+
+- **The idle class for I/O.** `mq-deadline` can hold such a request for 10 s, and a server may need a block that it has locked. It also does nothing about the scripts' own writes.
+- **Heavy writers apart.** The ten heaviest scripts write only a quarter of the bytes.
+- **All scripts on tmpfs.** Many depend on a page cache, or on a sync that takes time, and might pass without showing anything.
+
+The new schedule should take about 21 minutes, which misses the aim by more. That is reckoned from the lanes' times, and not measured.
