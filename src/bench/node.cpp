@@ -33,6 +33,16 @@ void NodeUnderTest::kill() {
   process.reset();
 }
 
+// SIGKILL marks every thread before it returns, so none comes back from a call that the dead disk has failed.
+// SIGSTOP lets them run until one has taken it. Waiting for either would let a sync under way finish.
+void NodeUnderTest::lose_power() {
+  earlier_peak_memory = peak_memory();
+  process->signal(SIGKILL);
+  computer->disk().cut_power();
+  process.reset();
+  computer->disk().remount();
+}
+
 void NodeUnderTest::stop() {
   earlier_peak_memory = peak_memory();
   process->signal(SIGTERM);

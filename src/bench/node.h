@@ -43,6 +43,8 @@ struct NodeUnderTest {
   }
   void start() { process = std::make_unique<Process>(command, log()); }
   void kill();
+  // Also drops what its computer had not synced, and empties that computer's cache.
+  void lose_power();
   // Throws unless it ends cleanly.
   void stop();
   // Throws if its process has ended by itself.

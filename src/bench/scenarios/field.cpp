@@ -1,7 +1,5 @@
 // The user's proportions: far more data than memory, and a follower with two cores and a slow disk. `field`
 // sets that up step by step, and `real-size` by short cuts.
-#include <csignal>
-
 #include "bench/cleaner_cycles.h"
 #include "bench/kept.h"
 #include "bench/room.h"
@@ -246,14 +244,7 @@ class FieldCase {
     report_.headline("cleaner", whole ? "whole_cycle" : cycles.pages_moved > 0 ? "part_of_a_cycle" : "idle");
   }
 
-  static void crash(NodeUnderTest& node, bool power_loss) {
-    if (power_loss) {
-      node.process->signal(SIGSTOP);
-      node.computer->disk().cut_power();
-    }
-    node.kill();
-    if (power_loss) node.computer->disk().remount();
-  }
+  static void crash(NodeUnderTest& node, bool power_loss) { power_loss ? node.lose_power() : node.kill(); }
 
   // Its watcher would see it come back at an older version.
   void start_follower_again(const std::string& serves_figure, const std::string& in_step_figure,
@@ -273,7 +264,7 @@ class FieldCase {
 
   void switch_off() {
     report_.step("{} loses power for {:.0f} s", node_.name(), options_.off_seconds);
-    crash(node_, true);
+    node_.lose_power();
     rig_.pass_time(options_.off_seconds);
     report_.step("{} starts, with cold caches", node_.name());
     start_follower_again("cold_serves_s", "cold_s", "cold.");
