@@ -17,6 +17,7 @@ constexpr size_t kListedOfEachGroup = 3;
 constexpr size_t kFinalReads = 100'000;
 constexpr size_t kKeysPerFinalRead = 64;
 constexpr double kSettleSeconds = 30;
+constexpr double kLeastSetUpSeconds = 120;
 
 uint64_t one_key_in(const Options& options) {
   if (options.workload == "large-values" || options.workload == "documents") return 1;
@@ -110,9 +111,14 @@ std::vector<NodeUnderTest*> Rig::seed(unsigned count, const std::string& group, 
   return followers;
 }
 
+double Rig::set_up_limit() const {
+  return std::max(options.give_up_seconds, kLeastSetUpSeconds) +
+         static_cast<double>(options.trace.size_mb) / 10;
+}
+
 void Rig::await_caught_up(const std::vector<NodeUnderTest*>& followers) {
   const uint64_t target = timeline.version_at(now());
-  const double limit = options.give_up_seconds + static_cast<double>(options.trace.size_mb) / 10;
+  const double limit = set_up_limit();
   for (const NodeUnderTest* follower : followers) {
     const auto caught_up = [&] {
       primary().check_alive();

@@ -21,6 +21,8 @@ class Rig {
   void hurry(uint64_t commits);
   // Starts this many followers, and returns them once they serve the primary's version.
   std::vector<NodeUnderTest*> seed(unsigned count, const std::string& group, Route route);
+  // The limit on a wait that is not measured. A short --give-up must not end the run before its figures.
+  [[nodiscard]] double set_up_limit() const;
   void await_caught_up(const std::vector<NodeUnderTest*>& followers);
   Watcher& watch(const NodeUnderTest& follower, double interval = 0.005);
   // Throws if a node or the load has failed.

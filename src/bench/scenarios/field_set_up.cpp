@@ -36,7 +36,7 @@ void await_warm_cache(const NodeUnderTest& ship) {
 
 void start_primary_again(Rig& rig) {
   rig.primary().start();
-  rig.primary().await_serving(rig.options.give_up_seconds);
+  rig.primary().await_serving(rig.set_up_limit());
   rig.committer.connect_again();
 }
 
@@ -63,7 +63,7 @@ void start_while_away(Rig& rig, NodeUnderTest& ship) {
   ship.link->set_state(LinkState::kCut);
   if (rig.options.away == "kill") return;
   ship.start();
-  ship.await_serving(rig.options.give_up_seconds);
+  ship.await_serving(rig.set_up_limit());
   await_warm_cache(ship);
 }
 
