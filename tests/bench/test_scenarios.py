@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -14,8 +15,8 @@ from harness import BINARY, wait_until
 SMALL = ("--size-mb", 2, "--rate", 1000)
 
 
-def bench(lab, *words, expect=0):
-    done = lab.run("bench", *words, "--dir", lab.directory, expect=None)
+def bench(lab, *words, expect=0, directory=None):
+    done = lab.run("bench", *words, "--dir", directory or lab.directory, expect=None)
     output = done.stdout
     assert done.returncode == expect, output + done.stderr
     figures = dict(pair.split("=") for pair in output.splitlines()[-1].split()[1:])
@@ -103,9 +104,13 @@ def test_commits_take_turns_with_valkey(lab, tmp_path, monkeypatch):
     # Debian's Redis stands in. Under any other name, this program is the server.
     (tmp_path / "valkey-server").symlink_to(shutil.which("redis-check-rdb"))
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
-    figures, _ = bench(lab, "commits", *SMALL, "--valkey=1", "--seconds=0.4", "--clients=8")
+    # A busy disk's sync can outlast a turn. Over one second the rates are counts, which are not rounded.
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        figures, _ = bench(
+            lab, "commits", *SMALL, "--valkey=1", "--seconds=1", "--clients=8", directory=memory
+        )
     own, valkeys = float(figures["per_second"]), float(figures["valkey_per_second"])
-    assert own > 0 and float(figures["over_valkey"]) == pytest.approx(own / valkeys, rel=0.05, abs=0.01)
+    assert own > 0 and float(figures["over_valkey"]) == pytest.approx(own / valkeys, abs=0.006)
 
 
 def test_the_convoy_says_what_limited_its_slowest_ship(lab):
@@ -195,7 +200,8 @@ def test_real_size_starts_again_from_a_kept_set_up(lab, workload):
 def test_real_size_fails_if_the_follower_never_gets_in_step(lab):
     words = brief_real_size(lab, "--link=0.01/100", "--give-up=2", "--parts=return,cold")
     figures, output = bench(lab, *words, expect=1)
-    assert (figures["in_step"], figures["wrong"]) == ("0", "0") and "| Given up |" in output
+    assert "| Given up |" in output and output.count("FAILED") == 1, output
+    assert (figures["in_step"], figures["wrong"]) == ("0", "0")
 
 
 @needs_root
