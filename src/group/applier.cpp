@@ -425,6 +425,14 @@ void Applier::take_batch(Admission::Memory memory) {
     std::ranges::move(unpack(std::move(part)), std::back_inserter(taken_));
 }
 
+bool Applier::has_another_send(const Commit& commit) {
+  if (!commit.id()) return false;
+  std::map<CommitId, size_t> sends{{*commit.id(), 0}};
+  admission_.count_sends(sends);
+  return sends.begin()->second != 0 ||
+         std::ranges::any_of(taken_, [&](const Waiting& each) { return each.commit.id() == commit.id(); });
+}
+
 bool Applier::rehearse(Lock& lock) {
   Batch batch;
   std::vector<Commit> commits;
@@ -482,14 +490,13 @@ bool Applier::rehearse(Lock& lock) {
   }
   // The rehearsal has looked its ID up, and has not found it.
   const bool lacks_room = singly_ && !waits && !batch.empty();
-  if (lacks_room) {
-    batch.front().result() = {
-        .error =
-            Error(Code::kNoSpace,
-                  "the group's disks have too little room for this commit; free some, or delete data, then "
-                  "send it again")};
-  }
   put_back(batch, commits, lacks_room ? 1 : tried);
+  if (lacks_room) {
+    const Error why(Code::kNoSpace,
+                    "the group's disks have too little room for this commit; free some, or delete data, then "
+                    "send it again");
+    batch.front().result() = {.error = has_another_send(commits.front()) ? may_have_happened(why) : why};
+  }
   if (batch.empty()) return !waits;
   if (lacks_room && !commits.front().id()) {
     lock.unlock();

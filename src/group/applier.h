@@ -113,6 +113,8 @@ class Applier {
   void work();
   void apply_next(Lock& lock);
   void take_batch(Admission::Memory memory);
+  // Whether a commit with its ID has yet to be rehearsed.
+  bool has_another_send(const Commit& commit);
   // Returns false if the next commit waits for the store to free some room.
   bool rehearse(Lock& lock);
   void propose_skip(Lock& lock);

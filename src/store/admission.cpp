@@ -299,6 +299,19 @@ void Admission::note_held_up(Instant now) {
   }
 }
 
+void Admission::count_sends(std::map<CommitId, size_t>& sends) {
+  if (sends.empty()) return;
+  const Lock lock(mutex_);
+  for (const auto& [sender, line] : lines_) {
+    for (const RunPtr& run : line.runs) {
+      for (const Commit& commit : run->commits()) {
+        if (const auto found = commit.id() ? sends.find(*commit.id()) : sends.end(); found != sends.end())
+          ++found->second;
+      }
+    }
+  }
+}
+
 Admission::Backlog Admission::backlog() {
   Backlog backlog;
   const Lock lock(mutex_);

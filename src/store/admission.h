@@ -8,6 +8,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <queue>
 #include <unordered_map>
 
@@ -59,6 +60,9 @@ class Admission {
 
   // The commits that have not been taken.
   [[nodiscard]] size_t waiting() const { return waiting_; }
+  // Adds the commits that have not been taken to the counts of their IDs, where those are listed. A resend
+  // can overtake its first send, and must not get kNoSpace while that may yet be made.
+  void count_sends(std::map<CommitId, size_t>& sends);
   // What waits for the writer, and not for the disk.
   struct Backlog {
     size_t commits = 0;

@@ -232,7 +232,8 @@ bool CommitPipeline::may_wait_for_room(Entries& batch) {
 bool CommitPipeline::needs_no_sync(const Entry& entry) const {
   return std::ranges::all_of(
       entry.results, [shown = store_.current()->version()](const CommitResult& result) {
-        return result.error ? result.error->code() == Code::kNoSpace : result.version <= shown;
+        if (!result.error) return result.version <= shown;
+        return result.error->code() == Code::kNoSpace || result.error->code() == Code::kTimeout;
       });
 }
 
@@ -258,10 +259,20 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
       return store_.refuse(commit, error);
     }
   };
+  std::map<CommitId, size_t> sends;  // that have no answer yet
+  for (Entry& entry : batch) {
+    for (const Commit& commit : unanswered_of(entry)) {
+      if (commit.id()) ++sends[*commit.id()];
+    }
+  }
+  admission_.count_sends(sends);
   for (Entry& entry : batch) {
     for (const Commit& commit : unanswered_of(entry)) {
       std::optional<CommitResult> result = answer(commit);
       if (!result) return;
+      if (commit.id() && --sends[*commit.id()] != 0 && result->error &&
+          result->error->code() == Code::kNoSpace)
+        result->error = may_have_happened(*result->error);
       entry.results.push_back(std::move(*result));
     }
   }
