@@ -24,6 +24,8 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [Speaking only to the previous release](only-the-previous-release.md)
 - [All checks in 15 minutes](checks-in-15-minutes.md)
 - [A second reading: encrypted files, restores, reads and their tests](second-reading-of-files-and-restores.md)
+- [A second reading: checkpoints and admission](second-reading-of-checkpoints-and-admission.md)
+- [Work that has not landed, and open findings](unfinished-work.md)
 
 ## Deltas and catching up
 

@@ -1,0 +1,38 @@
+# Work toward 0.6.0 that has not landed
+
+These commits are in the history, but their changes are not in the tree: a merge kept them without their content. So `git merge` and `git rebase` pass over them.
+Take one up with `git cherry-pick RANGE`. Each range brings its own journal entry, which says what works and what is left. **Nobody but its author has tried to break any of them, and none has had a whole `make test`.**
+
+| Work | Range | Entry | What bars it |
+|---|---|---|---|
+| Blind deltas | `68eb3053..5ae0ae1e` | `blind-deltas.md` | A cold follower of 0.5.0 catches up far more slowly under it, which a rolling upgrade must not cause. The joiner's memory is outside the budget. |
+| Forwarded writes and `LATEST` | `68eb3053..7a34a7e6` | `forwarding.md` | Its send window makes snapshots over thin links 2 to 8% slower for everyone. Only redis-py was tried. |
+| Rotation of keys | `1e7c9827..a39ba851` | `key-rotation.md` | `simulate cluster --seed 71` fails. A thief's fence, fork or slice is not undone. The root key must join `is_secret_key()`. |
+| Two syncs for a reply | `68eb3053..0533dff6`, and `two-syncs.md` from b07b7ab9 | `two-syncs.md` | One corner may narrow promise P6. The gain was within the noise, and the simulator has not run it. |
+| Rarer checkpoints on a follower | 098f6bc8 | `cheap-checkpoints.md` | It has not been built. Try `--replay-pages 30000` at 200 GB first. |
+
+Blind deltas take the fleet's frame kinds 34 and 35, and forwarding takes 9 and 33. Forwarding and rotation must meet: the end of the rotation's entry says how.
+
+Lines for the changelog, once blind deltas land:
+
+- A follower whose data is over three times its cache catches up on up to ten minutes of commits without reading the records that they changed. Status and the metrics count these as `blind_deltas`.
+- For that, a primary with such followers keeps ten minutes of changes in `spool/`: about 600 MB at 15,000 commits a second. They count toward `--spool-mb`, and give way on a full disk.
+
+## Found in what has landed, and not fixed
+
+| Finding | Evidence |
+|---|---|
+| At 50 GB the primary took 240 MiB beyond its cache while it encoded a shift's delta, and the field case's cap killed it. The [one budget](one-planner.md) has since let a large primary keep about twice as many chunks. | One run of `real-size`, not traced |
+| Since [admission](admission.md), wide commits peak at 270 MiB where 0.5.0 took 182, and load 30 to 47% more slowly. | [Single runs](second-reading-of-checkpoints-and-admission.md) |
+| Since admission, a closed connection's waiting write can land after a later one from a new connection. No promise breaks, but 0.5.0 kept that order in the same test. | The same entry |
+| With the [cheaper checkpoints](cheap-checkpoints.md), reads of `manifests` during a catch-up have a p99 of 590 to 810 ms, where they had 380. `churn` reads its disk almost twice as often. | That entry |
+| A survey that is stopped counts as an unreadable tree, so old steps seem cheaper and large values go without patches. | By reading |
+| The simulator never draws a small relay's budget. | By reading |
+| A starved follower took no blind step for 35 s. Its script now runs on idle cores, which hides that. | [Once in four runs](checks-in-15-minutes.md#failures) |
+| On a disk of 120 MB a paced follower stayed in `no_space` with 66 MB used. 0.5.0 does the same. | One seed of two, not traced |
+| A primary that is restored after losing its state directory too forgets earlier promotions, until a second `restore --force`. | The manual says so |
+| `archive ADDR s3:bucket` and `backup ADDR host:file`, with no slash, still write locally. | Tried |
+| `diff` rebuilds an encrypted archive as a plain, nameless file in `--temp-dir`. The archiver of 0.5.0 adds plain files to an encrypted archive. | [Tried](second-reading-of-files-and-restores.md) |
+| `power_loss` in `tests/faults/faults.py` cuts the disk before its SIGSTOP has taken hold, as the benchmark did. | By reading |
+
+A second reading, model-labelled, found the set-up changes of 72a0d633 as strict as before. The tests that 68eb3053 changed, and the move of `import_stops_commits` to tmpfs, have had none.
