@@ -32,6 +32,7 @@ using Targets = std::map<std::string, Target>;
 Targets client_targets();
 Targets fleet_targets();
 Targets link_targets();
+Targets forwarding_targets();
 Targets file_targets();
 Targets store_targets();
 Targets group_targets();
@@ -48,6 +49,7 @@ inline Targets all_targets() {
   Targets all = client_targets();
   all.merge(fleet_targets());
   all.merge(link_targets());
+  all.merge(forwarding_targets());
   all.merge(file_targets());
   all.merge(store_targets());
   all.merge(group_targets());
