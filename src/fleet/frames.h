@@ -414,6 +414,15 @@ struct Scrap {
   std::string bytes;
 };
 
+// These two are for KeyedNetwork alone, from either end.
+struct KeyRank {
+  uint64_t number = 0;
+  uint64_t hash = 0;
+};
+struct LaterKeys {
+  std::string list;  // as KeyList::encode()
+};
+
 // Holds the place of a kind that is not in use.
 template <int>
 struct FreeKind {
@@ -429,7 +438,7 @@ using Frame =
     std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, FreeKind<9>, Question,
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
-                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, FreeKind<33>, FreeKind<34>, FreeKind<35>,
+                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, FreeKind<33>, KeyRank, LaterKeys,
                  NewLimits, SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews,
                  Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap>;
 

@@ -121,6 +121,8 @@ class Network {
                                            std::function<void(std::unique_ptr<Link>)> accepted) = 0;
   // Never throws or waits: a failure, a bad address included, is a `closed` event.
   virtual std::unique_ptr<Link> dial(const std::string& address, Executor& executor) = 0;
+  // For the links that begin from now on.
+  virtual void use_token(const Token& token) = 0;
   // Finds that host in the background, so that a later dial needs no name server.
   virtual void look_up(const std::string& /*address*/) {}
   // Tries a handshake in the background, unless one is under way. False if the last one there failed.

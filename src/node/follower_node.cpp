@@ -1,5 +1,6 @@
 #include "fleet/uplink/peer_catch_up.h"
 #include "fleet/uplink/uplink.h"
+#include "history/key_list.h"
 #include "io/address.h"
 #include "node/replica_node.h"
 #include "replica/node_files.h"
@@ -40,16 +41,36 @@ class FollowerNode final : public ReplicaNode {
     done(std::vector(commits.size(), CommitResult{.error = read_only()}));
   }
   std::string ticket() override {
-    return make_ticket(follower_, &token_, uplink_ ? uplink_->source().revocations().encoded() : "");
+    const Token own = token();
+    return make_ticket(follower_, &own, uplink_ ? uplink_->source().revocations().encoded() : "");
   }
   std::unique_ptr<Upload> apply_delta() override {
+    const Token own = token();
     return accept_delta_file(follower_, context().workers, context().environment.disk, context().directory,
-                             std::bind_front(&FollowerNode::take_lists, this), &token_);
+                             std::bind_front(&FollowerNode::take_lists, this), &own);
   }
   void issue_token(std::string /*name*/, Done<std::string> done) override {
     done(std::unexpected(read_only()));
   }
   void revoke_token(std::string /*name*/, Done<void> done) override { done(std::unexpected(read_only())); }
+
+  void use_token(const Token& next) override {
+    const KeyRing& keys = follower_.keys();
+    if (next.text() == token().text()) return;
+    if (next.database_key() != keys.database_key()) fail(Code::kInvalid, "the token is of another database");
+    if (next.identity().slice != follower_.options().slice)
+      fail(Code::kInvalid, "the token is for other keys, which takes a restart");
+    if (KeyRing(next.database_key(), next.list()).root() != keys.root() &&
+        !supersedes(next.list(), keys.list()))
+      fail(Code::kInvalid, "the token is from before the database's root was replaced");
+    context().network.use_token(next);
+    {
+      const std::lock_guard lock(token_mutex_);
+      token_ = next;
+    }
+    follower_.learn_keys(next.list());
+    close_links();
+  }
 
   void set_limits(const LinkLimits& limits) override {
     if (uplink_) context().loop.post([this, limits] { uplink_->set_limits(limits); });
@@ -78,7 +99,7 @@ class FollowerNode final : public ReplicaNode {
         uplink_ ? uplink_->view()
                 : LinkView{.started = now, .last_contact = now, .trouble = "it is being promoted"};
     NodeStatus status = common_status();
-    if (const Identity& own = token_.identity(); !status.slice && own.slice != kWholeDatabase)
+    if (const Identity own = token().identity(); !status.slice && own.slice != kWholeDatabase)
       status.slice = std::make_shared<const Slice>(own.slice, 0, own.slice_name, SliceRanges());
     add_link_status(status, link, context());
     if (with_fleet && uplink_) status.fleet = by_name(uplink_->source().rows());
@@ -87,6 +108,11 @@ class FollowerNode final : public ReplicaNode {
 
  private:
   Source* source() override { return uplink_ ? &uplink_->source() : nullptr; }
+
+  Token token() {
+    const std::lock_guard lock(token_mutex_);
+    return token_;
+  }
 
   void take_lists(Version version, std::string revocations, std::vector<std::string> definitions,
                   Done<void> done) {
@@ -104,7 +130,8 @@ class FollowerNode final : public ReplicaNode {
   }
 
   Follower& follower_;
-  const Token token_;
+  std::mutex token_mutex_;
+  Token token_;  // under that
   std::optional<Uplink> uplink_;
   std::optional<PeerCatchUp> catch_up_;
 };
@@ -115,6 +142,7 @@ std::unique_ptr<FollowerNode> open_node(Environment environment, Scheduler& sche
   ReplicaOptions replica = replica_options(options);
   if (!options.fleet_listen.empty())
     replica.store.cache_bytes -= kept_for_followers(replica.store.cache_bytes);
+  replica.key_list = token.list();
   replica.slice = token.identity().slice;
   replica.converts =
       options.convert_to == (replica.slice == kWholeDatabase ? "everything" : token.identity().slice_name);

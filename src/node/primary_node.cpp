@@ -15,6 +15,7 @@ class PrimaryNode final : public RootNode {
     context().loop.post(
         [this] { root_.source().slice_file().contest(std::bind_front(&PrimaryNode::is_contested, this)); });
     watch_slices();
+    watch_keys();
   }
   ~PrimaryNode() override { stop(); }
 
@@ -33,6 +34,7 @@ class PrimaryNode final : public RootNode {
   }
 
   void issue_token(std::string name, Done<std::string> done) override {
+    done = once_recorded(std::move(done));
     once_serving(std::move(done), [this, name = std::move(name)](auto& done) { done(root_.issue(name)); });
   }
 

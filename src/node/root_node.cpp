@@ -7,6 +7,7 @@
 namespace tidemark {
 
 void RootNode::issue_slice_token(const std::string& name, const std::string& slice, Done<std::string> done) {
+  done = once_recorded(std::move(done));
   settle_slices(
       [this, name, slice, done = std::move(done)](const std::expected<uint64_t, Error>& term) mutable {
         if (!term) return done(std::unexpected(term.error()));

@@ -1,5 +1,6 @@
 #include "simnet/sim_network.h"
 
+#include "history/key_ring.h"
 #include "net/mailbox.h"
 
 namespace tidemark {
@@ -14,9 +15,11 @@ constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
 struct Station {
   std::string host;
   Identity identity;
-  PublicKey database_key;
+  PublicKey root;
   WireBytes wire_bytes;
 };
+
+PublicKey root_of(const Token& token) { return KeyRing(token.database_key(), token.list()).root(); }
 
 }  // namespace
 
@@ -281,7 +284,7 @@ void SimNetwork::Socket::connect(const std::string& address, const std::string& 
   const auto found = network_.ports_.find(to + address.substr(std::min(address.rfind(':'), address.size())));
   if (found == network_.ports_.end()) return drop(Error(Code::kIo, "cannot connect: Connection refused"));
   Port& port = *found->second;
-  if (port.station->database_key != station_->database_key) {
+  if (port.station->root != station_->root) {
     return drop(Error(Code::kNoAuth, "the two ends do not hold tokens of the same database"));
   }
   const auto accepted = make(network_, port.station, port.executor, {});
@@ -314,6 +317,11 @@ class SimNetwork::Attachment final : public Network {
     return std::make_unique<Socket::UserEnd>(socket);
   }
 
+  void use_token(const Token& token) override {
+    station_->identity = token.identity();
+    station_->root = root_of(token);
+  }
+
   [[nodiscard]] WireBytes wire_bytes() const override { return station_->wire_bytes; }
 
  private:
@@ -328,7 +336,7 @@ SimNetwork::~SimNetwork() {
 
 std::unique_ptr<Network> SimNetwork::attach(const std::string& host, const Token& token) {
   if (!std::exchange(hosts_[host].powered, true)) retry_held_up();
-  return std::make_unique<Attachment>(*this, Station{host, token.identity(), token.database_key()});
+  return std::make_unique<Attachment>(*this, Station{host, token.identity(), root_of(token)});
 }
 
 void SimNetwork::cut(const std::string& host) {

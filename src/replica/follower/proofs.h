@@ -24,6 +24,8 @@ class Proofs {
   bool take(const Position& position, const Position* own);
   bool take(const SignedHeader& header, const Position* own);
   // If anything has changed. A failure is logged, and the next call tries again.
+  // Their key has been retired.
+  void forget();
   void save();
 
  private:
