@@ -35,6 +35,7 @@ std::optional<FileTally> NamedTally::find(const Canary& file) {
     highest = tally_in(name);
     file_ = file;
     name_ = name;
+    has_birth_ = disk_->times(folder_ / name).born == file.stamp;
   }
   return highest;
 }
@@ -49,6 +50,7 @@ Canary NamedTally::file(bool identities_last) try {
   disk_->open(path, Open::kCreate)->sync();
   disk_->sync_directory(folder_);
   const FileTimes times = disk_->times(path);
+  has_birth_ = times.born != 0;
   file_ = {times.born != 0 ? times.born : times.changed, identities_last ? disk_->identity(path) : 0};
   return file_;
 } catch (const Error& error) {
@@ -60,21 +62,25 @@ bool NamedTally::has_gone() const {
   return !file_.none() && !(disk_->exists(folder_ / name_) && is(file_, folder_ / name_));
 }
 
-void NamedTally::raise(const FileTally& tally) try {
-  if (file_.none()) return;
+bool NamedTally::raise(const FileTally& tally) try {
+  if (file_.none()) return false;
   std::string name = name_of(tally);
   disk_->rename(folder_ / name_, folder_ / name);
   name_ = std::move(name);
-  unsynced_ = true;
+  return unsynced_ = true;
 } catch (const Error& error) {
   if (error.code() != Code::kNoSpace && !has_gone()) throw;
+  return false;
 }
 
-void NamedTally::sync() try {
-  if (std::exchange(unsynced_, false)) disk_->sync_directory(folder_);
+bool NamedTally::sync() try {
+  if (!std::exchange(unsynced_, false)) return false;
+  disk_->sync_directory(folder_);
+  return true;
 } catch (const Error& error) {
   // A commit that is in the log must not wait for a free descriptor.
   if (error.code() != Code::kNoSpace && !has_gone()) throw;
+  return false;
 }
 
 void NamedTally::remove_folder() {

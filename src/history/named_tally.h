@@ -22,9 +22,12 @@ class NamedTally {
   void let_go() { file_ = {}; }
   [[nodiscard]] bool has_gone() const;
 
-  // Does nothing without the file, or without room.
-  void raise(const FileTally& tally);
-  void sync();
+  // Whether no other file can pass for it, whatever its name.
+  [[nodiscard]] bool is_known_by_birth() const { return !file_.none() && has_birth_; }
+
+  // Both return whether they did it. They do nothing without the file, or without room.
+  bool raise(const FileTally& tally);
+  bool sync();
   void remove_folder();
 
  private:
@@ -35,6 +38,7 @@ class NamedTally {
   Path folder_;
   Canary file_;
   std::string name_;
+  bool has_birth_ = false;
   bool unsynced_ = false;
 };
 

@@ -318,7 +318,7 @@ bool WitnessFile::move_on(const WitnessRecord& record) try {
   if (!tally || tally <= last_.tally_for(*record_)) return false;
   std::optional<WitnessSlot> slot;
   if (record.header != record_->header) slot = write_slot(record, last_.canary);
-  if (!raise_tally(*tally)) return false;
+  if (!raise_tally(*tally, slot.has_value())) return false;
   note_saved(record, slot);
   return true;
 } catch (const Error& error) {
@@ -327,9 +327,14 @@ bool WitnessFile::move_on(const WitnessRecord& record) try {
 }
 
 // Either may land first. A file system with a journal takes both in the first sync.
-bool WitnessFile::raise_tally(const FileTally& tally) {
+bool WitnessFile::raise_tally(const FileTally& tally, bool with_content) {
   // The name must not pass a deleted witness that is being put back, which no later write reaches.
-  if (disk_.failure().empty()) named_tally_.raise(tally);
+  const bool named = disk_.failure().empty() && named_tally_.raise(tally);
+  // A start finds that name, or else knows the witness for a copy. The attribute is still set, since it goes
+  // along when a deleted witness is put back.
+  const bool name_is_enough =
+      named && !with_content && named_tally_.is_known_by_birth() && !last_.tally_file.none();
+  if (name_is_enough && file_->raise_tally_unsynced(tally) && named_tally_.sync()) return true;
   const bool raised = file_->raise_tally(tally);
   named_tally_.sync();
   return raised;

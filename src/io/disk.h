@@ -59,6 +59,8 @@ class File {
   // nothing on a file system that has no extended attributes. Raising it makes it durable along with the
   // content, in no order. That returns false, and syncs nothing, where there is no room or right for one.
   virtual bool raise_tally(const FileTally& /*tally*/) { return false; }
+  // The same, but a power loss may undo it until the next raise_tally().
+  virtual bool raise_tally_unsynced(const FileTally& tally) { return raise_tally(tally); }
   virtual std::optional<FileTally> tally() { return std::nullopt; }
   // Takes the file's exclusive lock until it is closed. False if another holder has it. Readers share it.
   virtual bool try_lock() = 0;

@@ -197,9 +197,13 @@ class PosixFile final : public AllocatingFile {
   }
 
   bool raise_tally(const FileTally& tally) override {
-    if (!tidemark::raise_tally(fd_, path_, tally)) return false;
+    if (!raise_tally_unsynced(tally)) return false;
     sync_entries();
     return true;
+  }
+
+  bool raise_tally_unsynced(const FileTally& tally) override {
+    return tidemark::raise_tally(fd_, path_, tally);
   }
 
   std::optional<FileTally> tally() override { return tally_of(fd_, path_); }

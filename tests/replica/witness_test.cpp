@@ -207,6 +207,31 @@ TEST_P(WitnessOnAnyDisk, ACopyOfALonePrimarysLastMomentTakesNoVersionBackUntold)
   }
 }
 
+TEST(Witness, ALonePrimarysMovesOnInOneSyncAndIsExactOrACopyAfterAPowerLoss) {
+  for (const bool loses_its_name : {false, true}) {
+    SimEnvironment world;
+    {
+      WitnessFile witness(world.disk, "/state", "/db");
+      witness.save(of_lone_primary(5));
+      witness.look_after();
+      int syncs = 0;
+      world.disk.set_fault_hook([&](const DiskOperation& operation) {
+        using enum DiskOperation::Kind;
+        syncs += operation.kind == kSync || operation.kind == kSyncDirectory ? 1 : 0;
+        return DiskFault::kNone;
+      });
+      for (Version version = 6; version <= 15; ++version) witness.save(of_lone_primary(version));
+      EXPECT_EQ(syncs, 10);
+      world.disk.set_fault_hook({});
+      world.disk.crash(0);
+      if (loses_its_name) world.disk.remove_tree(Path(witness.path()).replace_extension(".tally"));
+    }
+    const WitnessRecord found = WitnessFile(world.disk, "/state", "/db").read().value();
+    EXPECT_EQ(found.copied, loses_its_name);
+    EXPECT_TRUE(found.copied || found.shown.version == 15);
+  }
+}
+
 TEST_P(WitnessOnAnyDisk, NoCrashOrFailedCallMakesALonePrimarysWitnessPassForACopy) {
   for (uint64_t seed = 0; seed < 3000; ++seed) {
     SimEnvironment world(seed);

@@ -102,6 +102,16 @@ class SimDisk::Handle final : public File {
     return true;
   }
 
+  bool raise_tally_unsynced(const FileTally& tally) override {
+    if (!disk_.keeps_tallies_) return false;
+    auto [lock, fault] = begin(Kind::kResize);
+    if (fault == DiskFault::kFull) return false;
+    if ((fault != DiskFault::kError && fault != DiskFault::kHalt) || disk_.random_.chance(0.5))
+      inode_->tally = std::max(inode_->tally, tally);
+    disk_.strike(fault, path_);
+    return true;
+  }
+
   std::optional<FileTally> tally() override {
     const std::scoped_lock lock(disk_.mutex_);
     content();  // throws after a crash
