@@ -72,8 +72,22 @@ On an idle EPYC with 32 cores, bc5417f2 against 1dd15c63, alternately, the range
 | The same with one client | 1,893, 1,630, 1,740 | 1,784, 1,528, 1,836 |
 | `load --size-mb 600 --shifts 1`, on tmpfs | 386,425, 346,363, 442,124 | 353,448, 439,154, 438,704 |
 
+On the shared machine, with a load of 50 to 70, and with other changes in the new build too:
+
+| | Before | After |
+|---|---|---|
+| 256 clients, commits/s | 86,282, 138,994, 175,586 | 113,103, 151,838, 151,488 |
+| One client, commits/s | 7,769, 8,082, 8,625 | 13,160, 7,340, 6,767 |
+| `load --size-mb 300 --shifts 3`, MB/s | 152, 163, 172 | 154, 144, 178 |
+| Its one pipelined connection, commits/s | 353,474, 367,266, 419,647 | 343,538, 355,690, 385,727 |
+
+The last row is 3 to 8% lower in every pair, which the idle machine did not show.
+
 ## What is left
 
+- A group of three in `batch-job --size-mb 1000` kept 14,768 of 15,068 commits/s, but its p99 went from 62 to 519 ms. That is one run, and was not traced. A member applies entries in order and without helpers,
+  and two heavy commits can be proposed before the first has taken its memory. In `overload` on two cores, a group's shares were within 1.01, and the light client's p99 was 150 ms.
+- Pages above the leaves are not pinned. They could be, if `PageFile::forget` also dropped a pinned page.
 - Others still wait while the writer applies a large commit: 12 to 45 ms for 3,856 keys.
 - A range whose ends are cached is not loaded, so the writer reads the pages above its leaves.
 - A standby applied each import commit in 50 ms, where the primary's loaders took 900. Its hints join neighbouring reads, so hints might make a dense import several times faster.
