@@ -52,6 +52,16 @@ So a start now reads 64 KiB around a parent, and that first pass of the warm-up 
 
 Moving it was my first try, and readers then waited behind it. The 35 and 46 s were a delta that read its leaves. No answer was wrong.
 
+Other data, with all the changes, one run each beside the old build:
+
+| Old, new | Cores: follower; primary | MB/s written | Reads/s | Read p99, ms | Serves after a kill, s | After a power loss: serves; in step |
+|---|---:|---:|---:|---:|---:|---:|
+| `manifests`, as above | 0.12, 0.12; 0.30, 0.30 | 1.6, 1.6 | 276, 286 | 86, 85 | 6.3, **1.5** | 6.1, 2.4; 70, 34 |
+| `churn`, 300 MB at 1,000 commits/s, with a cache of 32 MiB and no cap on memory | 0.39, 0.40; 0.41, 0.41 | 5.5, 5.6 | 99, 181 | 4.5, 5.3 | 0.4, 0.4 | 0.5, 0.5; 1.2, 1.5 |
+
+Neither gained processor time, nor did `freight` in these runs, whose checkpoints are rare. `manifests` keeps that disk at its limit in either build, and its reads waited longer while the new one caught up: 590 and 810 ms, against 370 and 380.
+I did not trace `churn`'s reads. No follower went more than 45 MiB beyond its cache.
+
 ## Processor time
 
 With 3,000 pages, which stands for 30,000. Thousandths of a core, from stacks, before and after in the same 15 s:
