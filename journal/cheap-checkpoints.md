@@ -90,7 +90,8 @@ Huge pages for the caches' indexes (glibc's `hugetlb` tunable) changed nothing t
 | 70,000 | 13 | 17,400 | 5.7 |
 | 100,000 | 25 | 13,400 | 4.9 |
 
-A follower's default is still 10,000. By these tables 30,000 would save it about 0.16 cores and 3 MB/s, and serve about 1.5 s later. That is reckoned, and wants a run at 200 GB.
+A follower's default was 10,000, and is now a primary's 30,000. By these tables that saves about 0.16 cores and 3 MB/s, and serves about 1.5 s later. That is reckoned.
+To check it, run `bench real-size --parts following,restarts` at 200 GB with each, by `--follower-option=--replay-pages=N`.
 
 ## The records' share
 

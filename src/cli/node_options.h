@@ -76,7 +76,6 @@ inline void add_following(App& app, FollowerCommand& command) {
                 "The primary's fleet address, and those that it may move to")
       ->required();
   add_path(app, "--token-file", "FILE", command.token_file, "A token from the primary")->required();
-  node.store.replay_pages = kFollowerReplayPages;
   add_serving(app, command.serving, node);
   add_text(app, "--advertise", "ADDR", node.advertise, "Where others reach --fleet-listen");
   add_text(app, "--source", "ADDR", node.source, "Take data only from this fleet address");

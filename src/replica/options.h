@@ -11,9 +11,6 @@
 
 namespace tidemark {
 
-// A follower's disk may read only 3,000 times a second.
-constexpr uint64_t kFollowerReplayPages = 10'000;
-
 struct ReplicaTuning {
   using Millis = std::chrono::milliseconds;
 
