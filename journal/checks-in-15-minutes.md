@@ -146,3 +146,8 @@ Not taken:
 - **All scripts on tmpfs.** Many depend on a page cache, or on a sync that takes time, and might pass without showing anything.
 
 The new schedule should take about 21 minutes, which misses the aim by more. That is reckoned from the lanes' times, and not measured.
+
+## The first run that passed
+
+At 68eb3053, with the three suites of servers in turn, `make test` passed in a fresh clone in 18 minutes. Part of ccache was warm, and other work shared the machine at first.
+The steps took 3, 6 and 8 minutes. In the last, the fault scripts ended about a minute after the tests under ASan.

@@ -35,4 +35,4 @@ Lines for the changelog, once blind deltas land:
 | `diff` rebuilds an encrypted archive as a plain, nameless file in `--temp-dir`. The archiver of 0.5.0 adds plain files to an encrypted archive. | [Tried](second-reading-of-files-and-restores.md) |
 | `power_loss` in `tests/faults/faults.py` cuts the disk before its SIGSTOP has taken hold, as the benchmark did. | By reading |
 
-A second reading, model-labelled, found the set-up changes of 72a0d633 as strict as before. The tests that 68eb3053 changed, and the move of `import_stops_commits` to tmpfs, have had none.
+A second reading, model-labelled, found the tests that 72a0d633 and 68eb3053 changed as strict as before. The move of `import_stops_commits` to tmpfs has had none.
