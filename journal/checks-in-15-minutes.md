@@ -151,3 +151,7 @@ The new schedule should take about 21 minutes, which misses the aim by more. Tha
 
 At 68eb3053, with the three suites of servers in turn, `make test` passed in a fresh clone in 18 minutes. Part of ccache was warm, and other work shared the machine at first.
 The steps took 3, 6 and 8 minutes. In the last, the fault scripts ended about a minute after the tests under ASan.
+
+At 78ba3f75, on an idle machine with an empty ccache, it took 18 minutes too, and failed one test: `slow_pipeline_gets_nospace_within_the_margin` again did not show its known issue.
+That issue is a race between the pipeline and the cleaner, so a strict mark on a single run was wrong. A known issue's script now runs until it gives a wrong verdict, at most five times, and
+five right ones fail the test. A fix is still noticed. No script changed, and one that must pass still runs once.

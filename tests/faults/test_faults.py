@@ -1,10 +1,11 @@
 """Runs each script of the folders beside this file, which shows one bug on the real programs.
 
 A script exits 0 only on the right behaviour. One with a line "# Known issue: NAME" must give the
-verdict WRONG, so that a fix is noticed, and docs/known-issues.md must have a row for that name.
-With CONTROL=1 in the environment every script leaves its trigger out, and must pass.
+verdict WRONG in one of five runs, so that a fix is noticed, and docs/known-issues.md must have a row
+for that name. With CONTROL=1 in the environment every script leaves its trigger out, and must pass.
 """
 
+import contextlib
 import os
 import re
 import subprocess
@@ -41,20 +42,31 @@ def last_words(errors):
     return " ".join([*errors.strip().splitlines()[-1:], *map(":".join, places.items())])
 
 
+def must_be_wrong(script):
+    return script in OPEN and not os.environ.get("CONTROL")
+
+
 def case(script):
     marks = [pytest.mark.large] if script.startswith("large/") else []
     marks += [mark for line, mark in MARKS.items() if f"\n{line}\n" in (HERE / f"{script}.py").read_text()]
-    if script in OPEN and not os.environ.get("CONTROL"):
+    if must_be_wrong(script):
         marks.append(pytest.mark.xfail(reason=OPEN[script], raises=WrongVerdict, strict=True))
     return pytest.param(script, marks=marks)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 @pytest.mark.parametrize("script", map(case, SCRIPTS))
-def test_script(script, scratch, capfd):
+def test_script(script, capfd):
     path = HERE / f"{script}.py"
     if "from previous import" in path.read_text() and not PREVIOUS_RELEASE.exists():
         pytest.skip("needs the previous release, which is built from the git history")
+    # Some issues are races, so one right verdict does not show a fix. Any other outcome ends the runs.
+    for _ in range(5 if must_be_wrong(script) else 1):
+        with scratch_folder() as scratch:
+            run_script(path, scratch, capfd)
+
+
+def run_script(path, scratch, capfd):
     settings = {
         "PYTHONPATH": f"{HERE}:{HERE.parent}",
         "PYTHONUNBUFFERED": "1",
@@ -72,8 +84,8 @@ def test_script(script, scratch, capfd):
     assert done.returncode == 0, last_words(errors)
 
 
-@pytest.fixture
-def scratch():
+@contextlib.contextmanager
+def scratch_folder():
     """Unlike pytest's own folders, this one is open to the other users as whom some scripts run nodes."""
     with tempfile.TemporaryDirectory(prefix="faults-") as folder:
         os.chmod(folder, 0o755)
