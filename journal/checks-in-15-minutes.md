@@ -153,5 +153,6 @@ At 68eb3053, with the three suites of servers in turn, `make test` passed in a f
 The steps took 3, 6 and 8 minutes. In the last, the fault scripts ended about a minute after the tests under ASan.
 
 At 78ba3f75, on an idle machine with an empty ccache, it took 18 minutes too, and failed one test: `slow_pipeline_gets_nospace_within_the_margin` again did not show its known issue.
-That issue is a race between the pipeline and the cleaner, so a strict mark on a single run was wrong. A known issue's script now runs until it gives a wrong verdict, at most five times, and
-five right ones fail the test. A fix is still noticed. No script changed, and one that must pass still runs once.
+That issue is a race between the pipeline and the cleaner, so a strict mark on a single run was wrong. A known issue's script now runs until it gives a wrong verdict, at most 12 times, and
+12 right ones fail the test. Of 16 copies side by side, only 7 showed that issue, so five runs would miss it one time in twenty. No script changed, and one that must pass still runs once.
+A second reading, model-labelled, found that a fix is still noticed, but not an issue that only becomes rarer.

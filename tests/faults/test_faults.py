@@ -1,7 +1,7 @@
 """Runs each script of the folders beside this file, which shows one bug on the real programs.
 
 A script exits 0 only on the right behaviour. One with a line "# Known issue: NAME" must give the
-verdict WRONG in one of five runs, so that a fix is noticed, and docs/known-issues.md must have a row
+verdict WRONG in one of 12 runs, so that a fix is noticed, and docs/known-issues.md must have a row
 for that name. With CONTROL=1 in the environment every script leaves its trigger out, and must pass.
 """
 
@@ -61,7 +61,7 @@ def test_script(script, capfd):
     if "from previous import" in path.read_text() and not PREVIOUS_RELEASE.exists():
         pytest.skip("needs the previous release, which is built from the git history")
     # Some issues are races, so one right verdict does not show a fix. Any other outcome ends the runs.
-    for _ in range(5 if must_be_wrong(script) else 1):
+    for _ in range(12 if must_be_wrong(script) else 1):
         with scratch_folder() as scratch:
             run_script(path, scratch, capfd)
 
