@@ -88,6 +88,7 @@ Target build_step(Draft& draft, Bytes step, const StepHashing& hashing, std::vec
   Target target = build(draft, step, [&](Rebuilder& rebuilder, const Part& part) {
     const bool hashed = part.header.target == part.last_version;
     if (hashed) draft.expect_hashing();
+    rebuilder.trust_patches();
     const bool shared = hashed && !part.patches && part.header.pages >= hashing.shared_pages;
     patches.push_back(
         rebuilder.apply_patched(part.raw, part.raw_patches(), shared ? hashing.threads : SpareThreads()));
@@ -109,6 +110,7 @@ void require_signed_root(const Ref& root, const SignedHeader& header) {
 StoreOptions with_step_replay(StoreOptions options, bool blind) {
   options.replay_step = [blind](Draft& draft, Bytes step) {
     return build(draft, step, [&](Rebuilder& rebuilder, const Part& part) {
+      if (blind) rebuilder.trust_patches();
       if (!blind || !part.patches) return rebuilder.apply(part.raw);
       // Those that the follower made itself can be more than a source may send. They only save reads.
       const auto patches = attempt([&] { return part.raw_patches(); });

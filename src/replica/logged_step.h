@@ -10,7 +10,7 @@
 namespace tidemark {
 
 struct LoggedChunks {
-  std::vector<Bytes> chunks;
+  std::vector<Bytes> chunks;  // any patched leaves in them are trusted
   bool packed = false;
   // Packed leaf patches, for each chunk or for none. They are trusted.
   std::vector<Bytes> patches{};

@@ -1,5 +1,7 @@
 #include "replica/signed_patches.h"
 
+#include "transfer/chunk.h"
+
 namespace tidemark {
 namespace {
 
@@ -16,6 +18,16 @@ std::string signed_bytes(const SignedPatches& patches, const SignedPatches::Step
   return out;
 }
 
+constexpr std::string_view kBlindChunkPurpose = "blind chunk";
+static_assert(sizeof(Signature) == kChunkSignatureBytes);
+
+std::string signed_bytes(const SignedHeader& target, Bytes raw) {
+  std::string out;
+  target.encode(out);
+  put_fixed(out, sha256({raw.substr(0, raw.size() - sizeof(Signature))}));
+  return out;
+}
+
 }  // namespace
 
 void SignedPatches::sign(const PrimaryKey& key, const Step& step) {
@@ -24,6 +36,17 @@ void SignedPatches::sign(const PrimaryKey& key, const Step& step) {
 
 bool SignedPatches::signed_by(const KeyRing& keys, const Step& step) const {
   return packed.size() == step.chunks.size() && keys.verify(kPurpose, signed_bytes(*this, step), signature);
+}
+
+void sign_blind_chunk(const PrimaryKey& key, const SignedHeader& target, std::string& raw) {
+  store_fixed(&raw.at(raw.size() - sizeof(Signature)),
+              key.sign(kBlindChunkPurpose, signed_bytes(target, raw)));
+}
+
+bool is_signed_blind_chunk(const KeyRing& keys, const SignedHeader& target, Bytes raw) {
+  return raw.size() >= sizeof(Signature) &&
+         keys.verify(kBlindChunkPurpose, signed_bytes(target, raw),
+                     load_fixed<Signature>(raw.data() + raw.size() - sizeof(Signature)));
 }
 
 }  // namespace tidemark

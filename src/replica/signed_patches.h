@@ -24,4 +24,8 @@ struct SignedPatches {
   [[nodiscard]] bool signed_by(const KeyRing& keys, const Step& step) const;
 };
 
+// The same for a raw chunk of a blind delta that has patched leaves. It names its bases itself.
+void sign_blind_chunk(const PrimaryKey& key, const SignedHeader& target, std::string& raw);
+[[nodiscard]] bool is_signed_blind_chunk(const KeyRing& keys, const SignedHeader& target, Bytes raw);
+
 }  // namespace tidemark

@@ -81,6 +81,7 @@ class Checkpointer {
   // Once nothing else is left to free, the oldest ids leave the disk for a change that needs so much room.
   void ask_ids_for_room(uint64_t bytes) { asked_of_ids_ = bytes; }
   void note_behind();
+  void note_stacked(uint64_t patches) { cleaner_.note_stacked(patches); }
   [[nodiscard]] bool behind() const { return parts_.environment.clock.now() < behind_until_.load(); }
   [[nodiscard]] bool overdue(uint64_t excused_memory = 0) const;
   // Whether blind changes outrun the disk, and are too scattered for a warm cache to help.

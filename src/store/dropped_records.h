@@ -23,10 +23,14 @@ struct DroppedRecords {
     }
   }
 
-  void add_all(PageFile& file, const DroppedPages& pages, const auto& still_needed) {
+  // `bequeaths` says whether a newer page takes over a page's count of its records, which are then not read.
+  void add_all(
+      PageFile& file, const DroppedPages& pages, const auto& still_needed,
+      const std::function<bool(uint64_t)>& bequeaths = [](uint64_t) { return false; }) {
     constexpr size_t kAtOnce = 4096;
     for (DroppedWalk walk(file, pages); !walk.done(); leaked |= walk.leaked()) {
-      const std::vector<uint64_t> places = walk.next(kAtOnce);
+      std::vector<uint64_t> places = walk.next(kAtOnce);
+      use.add_pages_alone(std::erase_if(places, bequeaths));
       const std::vector<ChainPlaces> chains = file.records().trace_all(places);
       for (size_t i = 0; i < places.size(); ++i) add(file, places[i], still_needed, chains[i]);
     }

@@ -38,14 +38,6 @@ bool is_pooled(const Page& leaf, const Page& parent, size_t child) {
   return 5 * (end - first) < 4 * leaf.count();
 }
 
-// With this patch on top of the one at `below`. It is 0 if a place cannot say so.
-unsigned height_with(uint64_t below, Bytes byte_patch) {
-  const unsigned height = std::max(FileLayout::stack_height(below), 1U) + 1;
-  const bool fits = height <= FileLayout::kHighestStack &&
-                    kPatchHeaderBytes + byte_patch.size() <= FileLayout::kLargestStacked;
-  return Ref{.where = below}.patch() && fits ? height : 0;
-}
-
 }  // namespace
 
 std::optional<Ref> PageSaver::predecessor(const Page& page) const {

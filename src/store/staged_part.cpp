@@ -64,6 +64,22 @@ Ref StagedPart::amend_page(const Ref& held, const Page& page, std::span<const Am
       .amend_page(page, amendments, birth);
 }
 
+// The patch takes the place of the stored ones if those are at hand, and otherwise goes on top of them.
+std::optional<Ref> StagedPart::patch_leaf(PatchedLeaf leaf) {
+  const uint64_t held = leaf.held.where;
+  if (leaf.held.bare() || !leaf.held.childless() || file_.layout().extent(held).size == 0)
+    return std::nullopt;
+  RecordFile& records = file_.records();
+  const Version age = records.age_since(leaf.held.birth, leaf.birth) * RecordFile::kChangesInAge;
+  const unsigned height = file_.has_rot() ? 0 : height_with(held, leaf.patch);
+  std::optional<std::string> record = patch_record(held, leaf.patch);
+  const auto base = PatchBase::of(file_, held, height != 0 ? Access::kCachedOnly : Access::kOnce);
+  if (base) record = base->adapt(std::move(*record), file_.geometry().page_size / 2);
+  if (!record || (!base && height == 0)) return std::nullopt;
+  return Ref{leaf.birth, leaf.hash,
+             sink_.add_leaf_patch(leaf.birth, std::move(*record), base ? 0 : height, made_, age)};
+}
+
 Ref StagedPart::keep(const std::function<void(Page&)>& fill, Version birth, const Amended* held) {
   Page* page = PagePool::take(file_.geometry().page_size);
   PageHandle owner = PageHandle::adopt(page);

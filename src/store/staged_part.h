@@ -39,6 +39,7 @@ class StagedPart final : public Draft {
   }
   Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                  Version birth) override;
+  std::optional<Ref> patch_leaf(PatchedLeaf leaf) override;
   void build_part(const std::function<void(Draft&)>& build) override { whole_.build_part(build); }
   Ref lasting(const Ref& ref) override;
 

@@ -3,6 +3,7 @@
 #include "io/read_pace.h"
 #include "page/page_pool.h"
 #include "page/page_writer.h"
+#include "store/staged_count.h"
 #include "store/tree/tree_diff.h"
 
 namespace tidemark {
@@ -242,33 +243,17 @@ StagedTree::Completion StagedTree::complete(const Ref& root) {
     const PatientReads patient;
     TreeChange change(home_.file, 0);
     Completion part{SegmentUse(geometry()), DroppedRecords(geometry())};
-    boost::unordered_flat_set<uint64_t> built_on;
-    std::vector<uint64_t> places;
-    std::vector<Version> births;
-    const auto count_new = [&] {
-      std::vector<ChainPlaces> chains = home_.file.records().trace_all(places);
-      for (size_t i = 0; ChainPlaces & chain : chains) {
-        if (chain.empty()) chain = home_.file.records().trace(places[i]);
-        home_.file.count(chain, births[i++], part.kept);
-        built_on.insert(chain.begin() + 1, chain.end());
-      }
-      places.clear();
-      births.clear();
-    };
+    StagedCount count(home_.file, part.kept);
     walk(change, [&](const Ref& ref) {
-      constexpr size_t kCountedAtOnce = 4096;
       TIDEMARK_CHECK(ref.unsaved() == nullptr);
       if (!is_staged(ref)) return false;
-      places.push_back(ref.where);
-      births.push_back(ref.birth);
-      if (places.size() == kCountedAtOnce) count_new();
+      count.add(ref);
       return true;
     });
-    count_new();
-    part.dropped.add_all(home_.file, change.dropped(),
-                         [&](uint64_t record) { return built_on.contains(record); });
+    count.finish(change.dropped(), part.dropped);
     const std::lock_guard lock(mutex);
     all.kept.add(part.kept);
+    all.stacked += count.stacked();
     all.dropped.use.add(part.dropped.use);
     all.dropped.leaked |= part.dropped.leaked || change.leaked();
   };

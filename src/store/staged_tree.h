@@ -52,6 +52,7 @@ class StagedTree final : public Staging, private PageSource {
   struct Completion {
     SegmentUse kept;         // the staged pages that the root reaches
     DroppedRecords dropped;  // the base's that it does not
+    uint64_t stacked = 0;    // the kept leaves whose patches lie on top of others
   };
   // Makes the pages durable.
   Completion complete(const Ref& root);

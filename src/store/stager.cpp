@@ -58,7 +58,7 @@ SnapshotPtr Stager::finish(const Target& target, bool keeps_reserve, bool keeps_
         fail(Code::kNoSpace, "the disk is all but full");
     };
     require_room();
-    const auto [kept, dropped] = tree_->complete(target.root);
+    const auto [kept, dropped, stacked] = tree_->complete(target.root);
     unfinished_ = {target.root.hash, core_.room.now().left_by_tree(kept.pages(), dropped.use.pages())};
     require_room();
     core_.mover.cut_log_for(target.label);
@@ -66,6 +66,7 @@ SnapshotPtr Stager::finish(const Target& target, bool keeps_reserve, bool keeps_
     if (core_.recovery) lost_ids = core_.recovery->newest_unlogged(target.label.version);
     if (keeps_ids) lost_ids = lost_ids.value_or(0);
     core_.checkpointer.adopt_staged(target, kept, dropped, lost_ids);
+    core_.checkpointer.note_stacked(stacked);
     core_.checkpointer.note_behind();
     const auto finished = std::move(tree_);
     set_tree(nullptr);

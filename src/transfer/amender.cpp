@@ -45,14 +45,11 @@ bool Amender::open(const Instruction& opening) {
                index + 1 == page.count() ? parent.high : page.key(index + 1));
 }
 
-bool Amender::patch_child(const Instruction& opening, const LeafPatch& patch) {
+std::optional<Ref> Amender::leaf_for(const Instruction& opening) {
+  if (!active() || level() != 1) return std::nullopt;
   const Visit& parent = top();
-  if (patch.source != 0 || parent.next == parent.page->count() || !ends_as_held(parent, opening))
-    return false;
-  const auto leaf =
-      draft_.patch_leaf({parent.page->ref(parent.next), true, patch.birth, patch.bytes, {}, patch.hash});
-  if (leaf) amend(parent.next + 1, Cell{.ref = *leaf});
-  return leaf.has_value();
+  if (parent.next == parent.page->count() || !ends_as_held(parent, opening)) return std::nullopt;
+  return parent.page->ref(parent.next);
 }
 
 bool Amender::ends_as_held(const Visit& parent, const Instruction& opening) {

@@ -32,8 +32,10 @@ class Amender {
   // For the page that was just opened, whose range is that of `held`. Throws LocalDamage, as does open().
   void begin(const Subtree& held);
   bool open(const Instruction& opening);
-  // Opens and closes a leaf, which it does not read.
-  bool patch_child(const Instruction& opening, const LeafPatch& patch);
+  // The held leaf whose place the opening takes, without reading it.
+  [[nodiscard]] std::optional<Ref> leaf_for(const Instruction& opening);
+  // Just after that, in place of opening and closing it.
+  void replace_leaf(const Ref& leaf) { amend(top().next + 1, Cell{.ref = leaf}); }
   // Without a count, the rest.
   bool copy(std::optional<uint64_t> count);
   // These three are for a leaf. The first held cell at or after both `key` and the cursor.

@@ -15,6 +15,8 @@ bool BoundsWalker::follow(const Instruction& instruction) {
     if (level_ > kMaxLevel) fail(Code::kCorrupt, "a body closes a page that is not open");
     if (level_ >= wanted_) cursor_ = highs_[level_];
     ++level_;
+    // A patch needs its leaf's parent, but not the leaf.
+    return instruction.op == Op::kPatchLeaf && wanted_ > 0 && !std::exchange(used_held_, true);
   } else if (instruction.op == Op::kBegin) {
     level_ = std::min<uint64_t>(instruction.number, kMaxLevel) + 1;
     cursor_ = instruction.record.key;

@@ -49,6 +49,8 @@ std::vector<BranchList> find_branch_lists(const ChunkParts& chunk, const Rebuild
       if (!opens_page(instruction.op)) continue;
       const BranchSize extent = extents[openings++];
       if (extent.instructions == 0 || (extent.pages > most_pages && walker.level() > 0)) continue;
+      // It is made as it is opened.
+      if (reader.comes_next(Op::kPatchLeaf)) continue;
 
       const InstructionReader inside = reader.first(extent.instructions);
       for (size_t i = 0; i < extent.instructions; ++i) openings += opens_page(reader.next().op) ? 1 : 0;

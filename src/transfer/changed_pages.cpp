@@ -10,8 +10,8 @@ void ChangedPages::open_root(const Subtree& root) {
   path_[0].page = load_on_path(*pages_, root.ref, Access::kOnce, root.range.low);
   depth_ = 1;
   if (root.level > 1) {
-    lower_.emplace(*pages_, floors_, root);
-  } else {
+    lower_.emplace(*pages_, floors_, root, leaves_ahead_);
+  } else if (leaves_ahead_) {
     prefetch_changed(*pages_, floors_, root, *path_[0].page);
   }
 }
@@ -49,7 +49,7 @@ void ChangedPages::reopen(const Ref& root) {
     subtree.ref = depth == 0 ? root : path_[depth - 1].page->ref(path_[depth - 1].next - 1);
     page = load_on_path(*pages_, subtree.ref, Access::kOnce, subtree.range.low);
   }
-  if (depth_ > 0 && path_[0].subtree.level > 1) lower_.emplace(*pages_, floors_, path());
+  if (depth_ > 0 && path_[0].subtree.level > 1) lower_.emplace(*pages_, floors_, path(), leaves_ahead_);
 }
 
 void ChangedPages::close() { path_[--depth_].page = {}; }

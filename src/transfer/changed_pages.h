@@ -15,6 +15,8 @@ class ChangedPages {
   [[nodiscard]] std::span<const PageVisit> path() const { return {path_.data(), depth_}; }
   PageVisit& top() { return path_[depth_ - 1]; }
 
+  // Before it opens the root, for a walk that will open few leaves.
+  void read_no_leaves_ahead() { leaves_ahead_ = false; }
   void open_root(const Subtree& root);
   // Passes the held children that come next in the top page, and returns how many.
   size_t pass_held();
@@ -34,6 +36,7 @@ class ChangedPages {
   Floors floors_;
   std::vector<PageVisit> path_;
   size_t depth_ = 0;
+  bool leaves_ahead_ = true;
   std::optional<LowerPages> lower_;  // if the root is above them
 };
 

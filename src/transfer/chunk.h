@@ -14,6 +14,9 @@ namespace tidemark {
 // No chunk, raw or packed, is larger. Only one that holds a very large value comes near it.
 constexpr size_t kMaxChunkBytes = kMaxValueBytes + (size_t{8} << 20);
 
+// A raw chunk that has patched leaves ends with the primary's signature, or with as many zeros.
+constexpr size_t kChunkSignatureBytes = 64;
+
 struct ChunkInfo {
   // The pages that it makes, those of large values included. The Rebuilder holds it to this number, so a
   // receiver can decide from it whether a body fits in memory.
@@ -21,11 +24,14 @@ struct ChunkInfo {
   bool last = false;
   uint32_t permille = 1000;  // an estimate of the part of the body that is done after it
   bool borrows = false;      // it has Op::kBorrow
+  uint64_t patched = 0;      // of its pages, the leaves that go as patches, which the primary must sign
 };
 
 struct Chunk : ChunkInfo {
   std::string raw;
   std::string leaf_patches{};  // if its encoder makes them
+  std::string leaf_changes{};  // likewise: a part of a ChangeBlock
+  uint64_t value_bytes = 0;    // about those of the large values that it makes
 };
 
 // Throws Error(kCorrupt).

@@ -35,16 +35,18 @@ ChunkBuilder::ChunkBuilder(Draft& draft, Job& job, RebuildState& state)
       state_(state),
       chunk_(job.chunk),
       held_pages_(draft_, job.base, job.partial_trees),
-      patching_(job.patching),
+      patching_(job.manner.patching),
+      trusts_patches_(job.manner.trusts_patches),
       amender_(draft, state, patching_),
       pages_(job.pages) {}
 
 void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk,
-                       SpareThreads threads, LeafPatching* patching, bool asked_for) {
+                       const Manner& manner) {
+  const auto& [threads, patching, asked_for, trusts_patches] = manner;
   if (state.done || chunk.header.index != state.chunks) {
     fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk.header.index, state.chunks);
   }
-  Job job{chunk, base, state.copied_trees(chunk.header.exact_base), patching};
+  Job job{chunk, base, state.copied_trees(chunk.header.exact_base), manner};
   ChunkBuilder trunk(draft, job, state);
   std::vector<BranchList> branch_lists;
   if (threads.count > 0) {
@@ -163,6 +165,8 @@ void ChunkBuilder::execute(InstructionReader& reader) {
       return change_held_cell(instruction.op, instruction.record);
     case Op::kBorrow:
       return borrow(instruction.record);
+    case Op::kPatchLeaf:
+      return require(false, "has a patch for a page that it has begun");
     case Op::kCount:
       break;
   }
@@ -192,16 +196,49 @@ void ChunkBuilder::skip_leaf(InstructionReader& rest) {
   }
 }
 
+OpenPage ChunkBuilder::child_for(const Instruction& opening) {
+  const OpenPage& parent = open_parent();
+  std::string high = held_pages_.high_bound(opening, parent.level - 1, state_.cursor, parent.range.high);
+  require(ends_within(high, parent.range), "has a page that ends after its parent");
+  return {parent.level - 1, {state_.cursor, std::move(high)}};
+}
+
+void ChunkBuilder::add_patched_leaf(const Instruction& opening, const PatchRecord& record) {
+  // Only a chunk that owns up to them has had its signature checked.
+  require(chunk_.header.patched != 0, "has a patched leaf that it does not claim");
+  require(record.birth() <= chunk_.header.target, "has a page born after its target");
+  count_pages(1);
+  const OwnPatch patch(record, draft_.base().version(), chunk_.header.bases);
+  const auto unread = [&](const Ref& held, bool amends) {
+    return trusts_patches_ ? draft_.patch_leaf(patch.on(held, amends)) : std::nullopt;
+  };
+  if (const auto held = patch.builds_at_low_bound() ? amender_.leaf_for(opening) : std::nullopt) {
+    if (patch.is_already(*held)) return static_cast<void>(amender_.copy(1));
+    if (const auto leaf = unread(*held, true)) return amender_.replace_leaf(*leaf);
+  }
+  OpenPage page = child_for(opening);
+  const Subtree* source = held_pages_.base().find(0, patch.source_key(page.range.low));
+  require(page.level == 0 && source != nullptr, "has a patch for a page that is no leaf");
+  std::optional<Ref> leaf = patch.is_already(source->ref) ? source->ref : unread(source->ref, false);
+  if (!leaf) leaf = patch.add_built(draft_, *held_pages_.base().page(0));
+  state_.open.push_back(std::move(page));
+  attach(*leaf);
+}
+
 void ChunkBuilder::open(const Instruction& instruction, InstructionReader& rest) {
   const std::optional<LeafPatch> patch = next_patch();
-  if (patch && amender_.active() && amender_.patch_child(instruction, *patch)) return skip_leaf(rest);
+  if (rest.comes_next(Op::kPatchLeaf))
+    return add_patched_leaf(instruction, PatchRecord::of(rest.next().record));
+  if (const auto held = patch && patch->source == 0 ? amender_.leaf_for(instruction) : std::nullopt) {
+    if (const auto leaf = draft_.patch_leaf({*held, true, patch->birth, patch->bytes, {}, patch->hash})) {
+      amender_.replace_leaf(*leaf);
+      return skip_leaf(rest);
+    }
+  }
   // A page that takes nothing from the held one must not read it, which may be what a repair replaces.
   const bool amends = may_amend_ && rest.page_uses_held();
   if (amends && !patch && amender_.active() && amender_.open(instruction)) return;
-  const OpenPage& parent = open_parent();
-  std::string high = held_pages_.high_bound(instruction, parent.level - 1, state_.cursor, parent.range.high);
-  require(ends_within(high, parent.range), "has a page that ends after its parent");
-  OpenPage page{parent.level - 1, {state_.cursor, std::move(high)}};
+  OpenPage page = child_for(instruction);
   if (!spare_cells_.empty()) {
     page.cells = std::move(spare_cells_.back());
     spare_cells_.pop_back();

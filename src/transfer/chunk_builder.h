@@ -7,15 +7,22 @@
 #include "transfer/amender.h"
 #include "transfer/branches.h"
 #include "transfer/patch.h"
+#include "transfer/patched_leaf.h"
 
 namespace tidemark {
 
 class ChunkBuilder {
  public:
+  struct Manner {
+    SpareThreads threads;
+    LeafPatching* patching = nullptr;  // only without threads
+    bool asked_for = false;            // the disk has been asked for the held pages already
+    bool trusts_patches = false;       // of Op::kPatchLeaf
+  };
+
   // Advances the state, which then views the chunk. After an Error the state is unusable.
-  // With `asked_for`, the disk has been asked for the held pages already.
   static void run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk,
-                  SpareThreads threads, LeafPatching* patching, bool asked_for);
+                  const Manner& manner);
 
  private:
   // What the threads that build one chunk share.
@@ -23,7 +30,7 @@ class ChunkBuilder {
     const ChunkParts& chunk;
     const Ref& base;
     std::span<const PartialTree> partial_trees;
-    LeafPatching* patching;  // only on one thread
+    const Manner& manner;
     std::atomic<uint64_t> pages = 0;
   };
 
@@ -42,6 +49,9 @@ class ChunkBuilder {
   std::optional<LeafPatch> next_patch();
   // Passes the instructions of a leaf that has been made from its patch.
   void skip_leaf(InstructionReader& rest);
+  // The page that the instruction opens in the top one.
+  OpenPage child_for(const Instruction& opening);
+  void add_patched_leaf(const Instruction& opening, const PatchRecord& record);
   // Without a birth, that of its newest entry.
   void close(std::optional<Version> birth);
   // Ends the top page, which has become `ref`.
@@ -71,6 +81,7 @@ class ChunkBuilder {
   const ChunkParts& chunk_;
   HeldPages held_pages_;
   LeafPatching* patching_;
+  bool trusts_patches_;
   Amender amender_;
   bool may_amend_ = true;
   FieldPatcher field_patcher_;

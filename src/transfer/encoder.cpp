@@ -5,6 +5,8 @@
 #include "transfer/changed_pages.h"
 #include "transfer/leaf_encoder.h"
 #include "transfer/leaf_patches.h"
+#include "transfer/patch_joiner.h"
+#include "transfer/patched_leaf.h"
 
 namespace tidemark {
 namespace {
@@ -45,15 +47,24 @@ class Encoder::Walk {
     std::optional<PatientReads> patient;
     if (!base_) patient.emplace();
     threads_ = threads;
-    pages_ = 0;
+    pages_ = value_pages_ = 0;
     if (std::exchange(moved_, false)) walk_.reopen(target_.root);
     if (chunks_ == 0) begin();
     for (bool first = true; !walk_.path().empty(); first = false) {
       if (!advance(first || !full())) break;
     }
     const ChunkInfo info{pages_, walk_.path().empty(), static_cast<uint32_t>(1000 * progress())};
-    const ChunkHeader header{info, chunks_++, target_.version, base_.has_value(), check()};
-    Chunk chunk{info, out_.take(header), patches_ ? patches_->take() : ""};
+    const ChunkHeader header{info,
+                             chunks_++,
+                             target_.version,
+                             base_.has_value(),
+                             check(),
+                             joiner_ ? joiner_->bases() : BaseRange()};
+    Chunk chunk{info, out_.take(header)};
+    if (patches_) chunk.leaf_patches = patches_->take();
+    if (patches_) chunk.leaf_changes = patches_->take_changes();
+    chunk.value_bytes = value_pages_ * target_.pages->geometry().page_size;
+    if (joiner_) chunk.patched = describe_chunk(chunk.raw).patched;
     limits_.first_bytes = std::max(limits_.first_bytes, (raw_bytes_ += chunk.raw.size()) / 8);
     if (chunk.raw.size() > 2 * limits_.bytes) free_buffers();
     return chunk;
@@ -68,8 +79,15 @@ class Encoder::Walk {
     patches_.emplace(target_.version);
   }
 
+  void join_patches(const ChangeRuns& runs, Version last_base) {
+    TIDEMARK_CHECK(!base_ && walk_.floors().uniform());
+    joiner_.emplace(runs, BaseRange{walk_.floors().lowest(), last_base}, target_.pages->geometry());
+    walk_.read_no_leaves_ahead();
+  }
+
   void rest() {
     walk_.rest();
+    if (joiner_) joiner_->rest();
     free_buffers();
   }
 
@@ -126,7 +144,9 @@ class Encoder::Walk {
       close(visit);
     } else if (visit.page->is_leaf()) {
       if (!has_room && visit.next > 0 && visit.page->ref_count() > 0) return false;
-      pages_ += leaves_->encode(*visit.page, visit.subtree.range, visit.next);
+      const uint64_t pages = leaves_->encode(*visit.page, visit.subtree.range, visit.next, leaf_goes_whole_);
+      pages_ += pages;
+      value_pages_ += pages;
     } else if (const size_t held = walk_.pass_held(); held > 0) {
       copy_pages(visit, held);
     } else {
@@ -164,10 +184,50 @@ class Encoder::Walk {
     }
   }
 
-  void open_child(const PageVisit& parent) {
+  void open_child(PageVisit& parent) {
+    const JoinedPatch* joined = joiner_ && parent.subtree.level == 1 ? &joined_.at(parent.next) : nullptr;
+    if (joined != nullptr && joined->kind == JoinedPatch::Kind::kPatch) return patch_child(parent, *joined);
+    leaf_goes_whole_ = joined != nullptr && joined->kind == JoinedPatch::Kind::kTooMuchChanged;
     walk_.open_child(threads_);
-    const auto& [level, range, ref] = walk_.top().subtree;
-    if (base_page_ends_at(level, range.low, range.high)) {
+    const Subtree& child = walk_.top().subtree;
+    add_opening(parent, child, base_page_ends_at(child.level, child.range.low, child.range.high));
+    note_opened();
+  }
+
+  void patch_child(PageVisit& parent, const JoinedPatch& joined) {
+    enter_child(parent.subtree, *parent.page, parent.next++, child_);
+    const std::string& low = child_.range.low;
+    bool ends_as_held = true;
+    PatchRecord record{hash_of(child_.ref)};
+    sources_.resize(joined.links.size());
+    for (auto source = sources_.begin(); const auto& [birth, patch, source_low, same_high] : joined.links) {
+      const bool at_low = source_low == low || (same_high && source_low < low);
+      ends_as_held &= at_low && same_high;
+      *source = at_low ? "" : PatchLink::source_for(source_low, low);
+      record.links.push_back({birth, *source++, patch});
+    }
+    add_opening(parent, child_, ends_as_held);
+    out_.add({.op = Op::kPatchLeaf, .record = record.to_record(buffer_)});
+    ++pages_;
+  }
+
+  // All at once, so that the leaves which get no patch are read together.
+  void join_children(const PageVisit& parent) {
+    const Page& page = *parent.page;
+    joined_.resize(page.count());
+    std::vector<Ref> unpatched;
+    for (size_t i = 0; (i = next_changed(walk_.floors(), parent.subtree, page, i)) < page.count(); ++i) {
+      i == 0 ? void(buffer_ = parent.subtree.range.low) : assign(buffer_, page.key(i));
+      joined_[i] = joiner_->join({buffer_, page.ref(i).birth});
+      if (joined_[i].kind != JoinedPatch::Kind::kPatch) unpatched.push_back(page.ref(i));
+    }
+    if (unpatched.size() > 1) target_.pages->prefetch_all(unpatched);
+  }
+
+  // The parent has passed the child.
+  void add_opening(const PageVisit& parent, const Subtree& child, bool ends_as_held) {
+    const auto& [level, range, ref] = child;
+    if (ends_as_held) {
       out_.add({Op::kOpenAsHeld});
     } else if (parent.next == parent.page->count()) {
       out_.add({Op::kOpenLast});
@@ -179,12 +239,12 @@ class Encoder::Walk {
     } else {
       out_.add({.op = Op::kOpen, .bound = bound});
     }
-    note_opened();
   }
 
   void note_opened() {
     const auto& [subtree, page, next] = walk_.top();
     if (patches_ && subtree.level == 0) patches_->add(*base_tree_, *page, subtree.range, subtree.ref.birth);
+    if (joiner_ && subtree.level == 1) join_children(walk_.top());
   }
 
   void close(const PageVisit& visit) {
@@ -227,9 +287,16 @@ class Encoder::Walk {
   EditSeries edits_;
   std::optional<LeafEncoder> leaves_;
   std::optional<LeafPatchWriter> patches_;
+  std::optional<PatchJoiner> joiner_;
+  std::vector<JoinedPatch> joined_;  // for the changed children of the open page of level 1
+  bool leaf_goes_whole_ = false;     // the one that is open
+  Subtree child_;
+  std::vector<std::string> sources_;
+  std::string buffer_;
   SpareThreads threads_;
   uint64_t chunks_ = 0;
-  uint64_t pages_ = 0;  // of the present chunk
+  uint64_t pages_ = 0;        // of the present chunk
+  uint64_t value_pages_ = 0;  // of those
 };
 
 Encoder::Encoder(std::unique_ptr<Walk> walk) : walk_(std::move(walk)) {}
@@ -262,6 +329,10 @@ void Encoder::borrow_from(Lender lender) { walk_->borrow_from(std::move(lender))
 void Encoder::patch_with(EditSeries edits) { walk_->patch_with(std::move(edits)); }
 
 void Encoder::make_leaf_patches() { walk_->make_leaf_patches(); }
+
+void Encoder::join_patches(const ChangeRuns& runs, Version last_base) {
+  walk_->join_patches(runs, last_base);
+}
 
 Chunk Encoder::next(SpareThreads threads) {
   Chunk chunk = walk_->next(threads);

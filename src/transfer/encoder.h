@@ -10,6 +10,7 @@
 #include "store/store.h"
 #include "transfer/chunk.h"
 #include "transfer/floors.h"
+#include "transfer/leaf_changes.h"
 #include "transfer/lender.h"
 #include "transfer/value_edits.h"
 
@@ -48,6 +49,9 @@ class Encoder {
   void patch_with(EditSeries edits);
   // Likewise, with an exact base. See transfer/leaf_patches.h.
   void make_leaf_patches();
+  // Likewise, with one floor. It makes a blind delta, which serves only the bases from that to `last_base`: a
+  // leaf goes unread, as its hash and patches, wherever the runs have all its changes.
+  void join_patches(const ChangeRuns& runs, Version last_base);
   // Every body has at least one chunk. After an Error, such as LocalDamage, the encoder is spent.
   // The threads read pages, and do not change the chunk.
   Chunk next(SpareThreads threads = {});

@@ -31,6 +31,7 @@ constexpr Operands operands_of(Op op) {
     case Op::kPatchFields:
     case Op::kPatchBytes:
     case Op::kBorrow:
+    case Op::kPatchLeaf:
       return {.record = true};
     default:
       return {};
@@ -46,10 +47,14 @@ constexpr auto kOperands = [] {
 }  // namespace
 
 void put_header(std::string& out, const ChunkHeader& header) {
-  put_fixed(out, header.borrows ? kBorrowingFormat : kBodyFormat);
+  put_fixed(out, header.patched != 0 ? kBlindFormat : header.borrows ? kBorrowingFormat : kBodyFormat);
   put_varint(out, header.index << 2 | (header.exact_base ? 2 : 0) | (header.last ? 1 : 0));
   put_varint(out, header.pages);
   put_varint(out, header.target);
+  if (header.patched != 0) {
+    for (const uint64_t number : {header.patched, header.bases.first, header.bases.last})
+      put_varint(out, number);
+  }
   if (header.last) return;
   put_fixed(out, header.check);
   put_varint(out, header.permille);
@@ -57,9 +62,9 @@ void put_header(std::string& out, const ChunkHeader& header) {
 
 ChunkHeader read_header(ByteReader& reader) {
   const auto format = reader.fixed<uint8_t>();
-  if (format != kBodyFormat && format != kBorrowingFormat) {
-    fail(Code::kInvalid, "a chunk has format {}, and this release reads formats {} and {}", format,
-         kBodyFormat, kBorrowingFormat);
+  if (format < kBodyFormat || format > kBlindFormat) {
+    fail(Code::kInvalid, "a chunk has format {}, and this release reads formats {} to {}", format,
+         kBodyFormat, kBlindFormat);
   }
   ChunkHeader header;
   header.borrows = format == kBorrowingFormat;
@@ -69,6 +74,12 @@ ChunkHeader read_header(ByteReader& reader) {
   header.last = (position & 1) != 0;
   header.pages = reader.varint();
   header.target = reader.varint();
+  if (format == kBlindFormat) {
+    header.patched = reader.varint();
+    header.bases = {reader.varint(), reader.varint()};
+    if (header.patched == 0 || header.patched > header.pages)
+      fail(Code::kCorrupt, "a chunk claims {} patched leaves", header.patched);
+  }
   if (header.pages > kMaxChunkPages) fail(Code::kCorrupt, "a chunk claims {} pages", header.pages);
   if (header.target >= kVersionLimit) fail(Code::kCorrupt, "a chunk's target is not a version");
   if (header.last) return header;
@@ -106,6 +117,7 @@ ChunkParts ChunkParts::split(Bytes raw) {
   ByteReader reader(raw);
   ChunkParts parts{read_header(reader)};
   for (Bytes& section : parts.sections) section = reader.sized();
+  if (parts.header.patched != 0) parts.signature = reader.take(kChunkSignatureBytes);
   if (!reader.done()) fail(Code::kCorrupt, "a chunk has bytes past its end");
   return parts;
 }
@@ -114,15 +126,17 @@ std::string ChunkParts::join() const {
   std::string raw;
   size_t size = 0;
   for (const Bytes section : sections) size += section.size();
-  raw.reserve(size + 64);
+  raw.reserve(size + 64 + kChunkSignatureBytes);
   put_header(raw, header);
   for (const Bytes section : sections) put_sized(raw, section);
+  if (header.patched != 0) raw.append(signature).append(kChunkSignatureBytes - signature.size(), '\0');
   return raw;
 }
 
 void InstructionWriter::add(const Instruction& instruction) {
   const Operands operands = operands_of(instruction.op);
   borrows_ |= instruction.op == Op::kBorrow;
+  patched_ += instruction.op == Op::kPatchLeaf ? 1 : 0;
   sections_[kOps].push_back(static_cast<char>(instruction.op));
   if (operands.number != kSections) put_varint(sections_[operands.number], instruction.number);
   if (operands.bound) {
@@ -141,6 +155,7 @@ size_t InstructionWriter::bytes() const {
 std::string InstructionWriter::take(const ChunkHeader& header) {
   ChunkParts parts{header};
   parts.header.borrows = std::exchange(borrows_, false);
+  parts.header.patched = std::exchange(patched_, 0);
   std::ranges::copy(sections_, parts.sections.begin());
   std::string raw = parts.join();
   for (std::string& section : sections_) section.clear();
@@ -161,7 +176,7 @@ bool InstructionReader::page_uses_held() const {
   size_t depth = 1;
   for (const char byte : sections_[kOps].rest()) {
     const auto op = static_cast<Op>(byte);
-    if (uses_held(op)) return true;
+    if (uses_held(op) || op == Op::kPatchLeaf) return true;
     if (opens_page(op)) ++depth;
     if (closes_page(op) && --depth == 0) break;
   }

@@ -5,12 +5,14 @@
 #include <array>
 #include <vector>
 
+#include "transfer/base_range.h"
 #include "transfer/chunk.h"
 
 namespace tidemark {
 
 constexpr uint8_t kBodyFormat = 3;
 constexpr uint8_t kBorrowingFormat = 4;  // the same, with Op::kBorrow
+constexpr uint8_t kBlindFormat = 5;      // the same, with Op::kPatchLeaf
 constexpr uint64_t kMaxChunkPages = uint64_t{1} << 16;
 // No chunk has more instructions, nor more fields in its records.
 constexpr size_t kMaxChunkItems = size_t{1} << 22;
@@ -35,13 +37,14 @@ enum class Op : uint8_t {
   kOpenBefore,   // number: hash_tag() of the held page at whose low bound the page ends
   kKeyPrefix,    // number: how many bytes of the cursor go in front of the next record's key
   kBorrow,       // record, whose value is a sized key of the base (empty for its own) and a byte patch
+  kPatchLeaf,    // record: a PatchRecord, which makes and closes the leaf that has just been opened
   kCount,
 };
 
 inline bool opens_page(Op op) {
   return op == Op::kOpen || op == Op::kOpenLast || op == Op::kOpenAsHeld || op == Op::kOpenBefore;
 }
-inline bool closes_page(Op op) { return op == Op::kClose || op == Op::kCloseAged; }
+inline bool closes_page(Op op) { return op == Op::kClose || op == Op::kCloseAged || op == Op::kPatchLeaf; }
 inline bool uses_held(Op op) {
   return (op >= Op::kCopyPages && op <= Op::kCopyRest) || (op >= Op::kRestamp && op <= Op::kPatchBytes);
 }
@@ -79,6 +82,7 @@ struct ChunkHeader : ChunkInfo {
   Version target = 0;
   bool exact_base = false;  // whether it was encoded against the base itself
   uint32_t check = 0;       // of the finished pages whose parents are still open; not in the last chunk
+  BaseRange bases{};        // if it has patched leaves
 };
 
 void put_header(std::string& out, const ChunkHeader& header);
@@ -91,6 +95,7 @@ enum Section : uint8_t { kOps, kPageCounts, kCellCounts, kNumbers, kHashTags, kB
 struct ChunkParts {
   ChunkHeader header;
   std::array<Bytes, kSections> sections;
+  Bytes signature{};  // if it has patched leaves
 
   static ChunkParts split(Bytes raw);
   [[nodiscard]] std::string join() const;
@@ -109,6 +114,7 @@ class InstructionWriter {
  private:
   std::array<std::string, kSections> sections_;
   bool borrows_ = false;
+  uint64_t patched_ = 0;
 };
 
 // Throws Error(kCorrupt).
@@ -118,6 +124,9 @@ class InstructionReader {
   [[nodiscard]] size_t left() const { return sections_[kOps].rest().size(); }
   [[nodiscard]] bool done() const { return left() == 0; }
   Instruction next();
+  [[nodiscard]] bool comes_next(Op op) const {
+    return sections_[kOps].rest().starts_with(static_cast<char>(op));
+  }
   // Likewise, but leaves out the record of a cell, and next() must not follow.
   Instruction skim();
   // Just after an opening: whether that page, or one below it, takes anything from a held page.

@@ -4,8 +4,9 @@
 
 namespace tidemark {
 
-uint64_t LeafEncoder::encode(const Page& leaf, const KeyRange& range, size_t& next) {
-  const auto floor_at = [&](size_t index) {
+uint64_t LeafEncoder::encode(const Page& leaf, const KeyRange& range, size_t& next, bool whole) {
+  const auto floor_at = [&](size_t index) -> Version {
+    if (whole) return 0;
     if (floors_.uniform()) return floors_.at({});
     const Version floor = floors_.at(leaf.key(index).str());
     // A clipped tree's first leaf begins before its slice, where the receiver may hold cells of another.

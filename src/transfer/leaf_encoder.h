@@ -19,8 +19,9 @@ class LeafEncoder {
       : pages_(&pages), floors_(floors), base_(base), lender_(lender), edits_(edits), out_(out) {}
 
   // Encodes cells from `next` on, and advances it. Stops after a large value, since a leaf's values together
-  // can be far larger than a chunk. Returns the pages that the value counts for.
-  uint64_t encode(const Page& leaf, const KeyRange& range, size_t& next);
+  // can be far larger than a chunk. Returns the pages that the value counts for. A leaf that
+  // goes `whole` takes nothing from the receiver's.
+  uint64_t encode(const Page& leaf, const KeyRange& range, size_t& next, bool whole);
   void read_from(const PageSource& pages) { pages_ = &pages; }
   // Frees its copies of large values.
   void rest() {

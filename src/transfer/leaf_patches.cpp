@@ -54,11 +54,16 @@ void make_leaf_patch(const Page& source, const Page& leaf, std::string& patch) {
 void LeafPatchWriter::add(HeldTree& base, const Page& leaf, const KeyRange& range, Version birth) {
   if (leaf.ref_count() > 0) return add(std::nullopt);
   const uint64_t source = choose_source(base, leaf, range);
-  if (find_source(base, range, source) == nullptr) return add(std::nullopt);
+  const Subtree* found = find_source(base, range, source);
+  if (found == nullptr) return add(std::nullopt);
   const Page& held = *base.page(0);
   if (held.ref_count() > 0 || shares_no_key(held, leaf)) return add(std::nullopt);
   make_leaf_patch(held, leaf, patch_);
   add(LeafPatch{source, birth, leaf.hash(), patch_});
+  put_change(changes_, {{range.low, birth},
+                        {found->range.low, found->ref.birth},
+                        found->range.high == range.high,
+                        patch_.size() <= most_joined_bytes(base.pages().geometry()) ? patch_ : Bytes()});
 }
 
 void LeafPatchWriter::add(const std::optional<LeafPatch>& patch) {

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "transfer/held_tree.h"
+#include "transfer/leaf_changes.h"
 
 namespace tidemark {
 
@@ -27,9 +28,12 @@ class LeafPatchWriter {
   void add(const std::optional<LeafPatch>& patch);
   // Those of one chunk.
   std::string take() { return std::exchange(out_, {}); }
+  // The patches that it found itself, as the primary keeps them.
+  std::string take_changes() { return std::exchange(changes_, {}); }
 
  private:
   Version target_;
+  std::string changes_;
   std::string out_;
   std::string patch_;
 };

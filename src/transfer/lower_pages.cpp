@@ -14,14 +14,6 @@ void in_groups(SpareThreads threads, size_t count, const std::function<void(size
   });
 }
 
-std::vector<Ref> changed_children(const Floors& floors, const Subtree& parent, const Page& page,
-                                  size_t from) {
-  std::vector<Ref> children;
-  for (size_t i = from; (i = next_changed(floors, parent, page, i)) < page.count(); ++i)
-    children.push_back(page.ref(i));
-  return children;
-}
-
 }  // namespace
 
 size_t next_changed(const Floors& floors, const Subtree& parent, const Page& page, size_t index) {
@@ -49,21 +41,28 @@ void prefetch_changed(const PageSource& pages, const Floors& floors, const Subtr
   }
 }
 
-LowerPages::LowerPages(const PageSource& pages, const Floors& floors, const Subtree& root)
-    : pages_(pages), floors_(floors) {
+LowerPages::LowerPages(const PageSource& pages, const Floors& floors, const Subtree& root, bool leaves)
+    : pages_(pages), floors_(floors), reads_leaves_(leaves) {
   descend(root);
 }
 
-LowerPages::LowerPages(const PageSource& pages, const Floors& floors, std::span<const PageVisit> path)
-    : pages_(pages), floors_(floors) {
+LowerPages::LowerPages(const PageSource& pages, const Floors& floors, std::span<const PageVisit> path,
+                       bool leaves)
+    : pages_(pages), floors_(floors), reads_leaves_(leaves) {
   for (const PageVisit& visit : path) {
     if (visit.subtree.level > 1) path_.push_back(visit);
     if (visit.subtree.level != 1) continue;
-    families_.push_back(
-        {visit.subtree, visit.page, changed_children(floors, visit.subtree, *visit.page, visit.next)});
+    families_.push_back({visit.subtree, visit.page, leaves_of(visit.subtree, *visit.page, visit.next)});
     begun_ = true;
   }
   rest();
+}
+
+std::vector<Ref> LowerPages::leaves_of(const Subtree& parent, const Page& page, size_t from) const {
+  std::vector<Ref> leaves;
+  for (size_t i = from; reads_leaves_ && (i = next_changed(floors_, parent, page, i)) < page.count(); ++i)
+    leaves.push_back(page.ref(i));
+  return leaves;
 }
 
 void LowerPages::descend(const Subtree& subtree) {
@@ -95,7 +94,7 @@ void LowerPages::read_parents(SpareThreads threads) {
   in_groups(threads, count, [&](size_t index) {
     auto& [subtree, parent, leaves] = families_[parents_read_ + index];
     parent = load_on_path(pages_, subtree.ref, Access::kOnce, subtree.range.low);
-    leaves = changed_children(floors_, subtree, *parent, 0);
+    leaves = leaves_of(subtree, *parent, 0);
   });
   parents_read_ += count;
 }
@@ -146,6 +145,7 @@ void LowerPages::read_leaves(SpareThreads threads) {
 }
 
 PageHandle LowerPages::next_leaf(SpareThreads threads) {
+  if (!reads_leaves_) return {};
   if (leaves_.empty() && threads.count > 0) read_leaves(threads);
   ++leaves_taken_;
   if (leaves_.empty()) return {};

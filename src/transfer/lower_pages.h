@@ -28,10 +28,10 @@ void prefetch_changed(const PageSource& pages, const Floors& floors, const Subtr
 // Throws LocalDamage.
 class LowerPages {
  public:
-  // The root is at level 2 or above.
-  LowerPages(const PageSource& pages, const Floors& floors, const Subtree& root);
+  // The root is at level 2 or above. Without `leaves`, it reads only the parents.
+  LowerPages(const PageSource& pages, const Floors& floors, const Subtree& root, bool leaves);
   // For a walk that has come that far.
-  LowerPages(const PageSource& pages, const Floors& floors, std::span<const PageVisit> path);
+  LowerPages(const PageSource& pages, const Floors& floors, std::span<const PageVisit> path, bool leaves);
 
   // Call it once for each changed page of level 1...
   PageHandle next_parent(SpareThreads threads);
@@ -47,6 +47,8 @@ class LowerPages {
     std::vector<Ref> leaves;
   };
 
+  // Those that it is to read, from that index on.
+  [[nodiscard]] std::vector<Ref> leaves_of(const Subtree& parent, const Page& page, size_t from) const;
   void descend(const Subtree& subtree);
   void find_families();
   void read_parents(SpareThreads threads);
@@ -55,6 +57,7 @@ class LowerPages {
 
   const PageSource& pages_;
   const Floors& floors_;
+  const bool reads_leaves_;
   std::vector<PageVisit> path_;
   // Each waits here twice for the disk: first for its parent, and then for its leaves.
   std::deque<Family> families_;

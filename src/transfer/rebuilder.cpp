@@ -43,7 +43,7 @@ class Rebuilder::Impl {
     const bool asked = std::exchange(asked_for, false);
     RebuildState state = RebuildState::load(saved);
     draft.build_many([&](Draft& part) {
-      ChunkBuilder::run(part, base, state, chunk, threads, patching, asked);
+      ChunkBuilder::run(part, base, state, chunk, {threads, patching, asked, trusts_patches});
       if (!state.done && checks_chunks && check_of(state) != chunk.header.check)
         fail(Code::kCorrupt, "a body rebuilds other pages here than at its source");
       state.for_each_root([&](Ref& each) { each = part.lasting(each); });
@@ -60,6 +60,7 @@ class Rebuilder::Impl {
   size_t bodies_ahead = 0;
   std::optional<Ref> root;
   bool checks_chunks = true;
+  bool trusts_patches = false;
   std::unique_ptr<Scout> scout;  // ends with any change but the next chunk, since pages may then be freed
   bool asked_for = false;        // the next chunk's held pages
 };
@@ -93,6 +94,7 @@ void Rebuilder::read_ahead(Bytes raw, std::span<const Outline> coming, Executor*
 }
 
 void Rebuilder::check_only_the_root() { impl_->checks_chunks = false; }
+void Rebuilder::trust_patches() { impl_->trusts_patches = true; }
 
 uint64_t Rebuilder::chunks() const { return impl_->chunks; }
 bool Rebuilder::done() const { return impl_->root.has_value(); }

@@ -37,6 +37,9 @@ class Rebuilder {
 
   // Leaves out each chunk's check, which hashes its pages, for a body that counts only whole.
   void check_only_the_root();
+  // The patched leaves of a blind delta are then neither read nor checked. So the primary must have signed
+  // each chunk that has any.
+  void trust_patches();
 
   // The number of chunks applied, which is the index of the next.
   [[nodiscard]] uint64_t chunks() const;

@@ -2,5 +2,8 @@ tidemark_test(transfer tidemark_transfer tidemark_test_support tidemark_workload
 target_link_options(transfer_test PRIVATE LINKER:--wrap=ZSTD_decompress,--wrap=ZSTD_createDDict)
 target_compile_definitions(transfer_test PRIVATE TIDEMARK_GOLDEN="${PROJECT_SOURCE_DIR}/tests/golden")
 
+add_executable(blind_measure EXCLUDE_FROM_ALL measure/blind.cpp)
+target_link_libraries(blind_measure PRIVATE tidemark_transfer tidemark_test_support tidemark_workload)
+
 add_executable(transfer_measure EXCLUDE_FROM_ALL measure/main.cpp)
 target_link_libraries(transfer_measure PRIVATE tidemark_transfer tidemark_test_support tidemark_workload)

@@ -72,6 +72,12 @@ Outcome Assembler::take(const OfferPtr& offer, uint64_t index, ArrivedChunk chun
       return {Verdict::kSkipped, "the chunk is not the next of the body that is being received"};
     }
     const ChunkInfo info = describe_chunk(chunk.raw);
+    // From here on, its patches are trusted. Only a delta's base is known to be in the target's history.
+    if (info.patched != 0 &&
+        (offer->base.none() || !is_signed_blind_chunk(keys_, offer->target.header, chunk.raw)))
+      fail(Code::kCorrupt, "its patched leaves are not the primary's");
+    body_->patched += info.patched;
+    body_->blind |= info.patched != 0;
     body_->complete = info.last;
     body_->permille = info.permille;
     body_->pages += info.pages;
@@ -111,8 +117,10 @@ Assembler::Composed Assembler::compose(std::span<const PackedStep> steps, bool m
       if (count > 0 && (shows_base || offer->base != whole.target.point())) break;
       if (count > 0 && may_go_blind && blind != has_signed_patches(steps[count])) break;
       for (const std::string& chunk : chunks) {
+        const ChunkInfo info = describe_chunk(chunk);
+        if (info.patched != 0) fail(Code::kCorrupt, "only take() checks the signature of patched leaves");
         bytes += chunk.size();
-        pages += describe_chunk(chunk).pages;
+        pages += info.pages;
       }
       uint64_t pending = 0;
       for (size_t i = 0; blind && i < chunks.size(); ++i) {
@@ -305,7 +313,7 @@ bool Assembler::fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool
 
 Outcome Assembler::advance(Body& body) {
   const bool small = !building() && !body.must_stage &&
-                     fits_the_log(body.bytes, body.pages, store_.space().room_bytes(), true);
+                     fits_the_log(body.bytes, body.pages, store_.space().room_bytes(), true, body.patched);
   if (!small && build_in_memory(body)) return {body_ ? Verdict::kTaken : Verdict::kApplied};
   if (!small) stage(body);
   if (!body.complete) return {.saved = body.staged && body.staged->saved()};
@@ -324,6 +332,7 @@ Outcome Assembler::advance(Body& body) {
 }
 
 void Assembler::reach(const Offer& offer, uint64_t restore_id) {
+  tip_came_blind_ = body_ && body_->blind;
   body_.reset();
   tip_ = offer.target;
   tip_signed_ = true;
@@ -377,13 +386,14 @@ void Assembler::stage(Body& body) {
   leave_memory(body);
   if (!body.staged && body.waiting.empty()) return;
   if (!body.staged) body.staged = std::make_unique<StagedBody>(store_, *body.offer);
+  body.staged->trust_patches();
   uint64_t save_bytes = options_.tuning.save_bytes;
   for (; !body.waiting.empty(); body.waiting.pop_front()) {
     const auto& [raw, packed, coming] = body.waiting.front();
     body.staged->apply(raw.empty() ? Bytes(unpack(packed)) : raw, threads_, coming);
     if (!coming.empty()) save_bytes = kSavesJoined * options_.tuning.save_bytes;
   }
-  body.bytes = body.pages = 0;
+  body.bytes = body.pages = body.patched = 0;
   body.staged->save(body.complete ? UINT64_MAX : was_in_memory ? 0 : save_bytes - 1);
 }
 

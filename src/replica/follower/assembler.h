@@ -48,6 +48,7 @@ class Assembler {
   // False only for data that a primary left when it crashed.
   [[nodiscard]] bool tip_signed() const { return tip_signed_; }
   [[nodiscard]] bool tip_came_whole() const { return tip_came_whole_; }
+  [[nodiscard]] bool tip_came_blind() const { return tip_came_blind_; }
   [[nodiscard]] uint64_t restore_id() const { return restore_id_; }
   // Changes the tip's. It needs no room and keeps any body, so only the witness makes it durable.
   void set_restore_id(uint64_t restore_id);
@@ -69,8 +70,10 @@ class Assembler {
     std::deque<ArrivedChunk> waiting;  // taken, and not yet rebuilt
     uint64_t bytes = 0;                // of the chunks that are not staged
     uint64_t pages = 0;                // likewise
+    uint64_t patched = 0;              // of those pages
     uint64_t all_pages = 0;
     uint32_t permille = 0;
+    bool blind = false;  // some chunk has had patched leaves
     bool complete = false;
     bool pausing = false;     // pause() has failed, so retry() repeats that
     bool must_stage = false;  // and the waiting chunks may be packed only
@@ -112,6 +115,7 @@ class Assembler {
   std::optional<Position> tip_;
   bool tip_signed_ = false;
   bool tip_came_whole_ = false;
+  bool tip_came_blind_ = false;   // by a blind delta
   Version composing_failed_ = 0;  // on the way to this version
   uint64_t restore_id_ = 0;
   std::unique_ptr<Body> body_;

@@ -3,7 +3,9 @@
 namespace tidemark {
 
 BodyInMemory::BodyInMemory(Store& store, const Offer& offer)
-    : store_(store), target_(offer.target.header), rebuilder_(store.steps().open()) {}
+    : store_(store), target_(offer.target.header), rebuilder_(store.steps().open()) {
+  rebuilder_.trust_patches();
+}
 
 void BodyInMemory::apply(Bytes raw, std::string& packed) {
   store_.steps().reserve(pages_ += describe_chunk(raw).pages);

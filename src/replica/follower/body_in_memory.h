@@ -15,7 +15,7 @@ class BodyInMemory {
   BodyInMemory(const BodyInMemory&) = delete;
   ~BodyInMemory() { store_.steps().discard(); }
 
-  // Takes `packed` unless it throws, as Rebuilder::apply does.
+  // It trusts patched leaves. Takes `packed` unless it throws, as Rebuilder::apply does.
   void apply(Bytes raw, std::string& packed);
   // Logs the step, and moves the tip to it. Throws kCorrupt if the root is not the signed one.
   void finish(const std::function<std::string(const LoggedChunks&)>& encode, const Label& label);

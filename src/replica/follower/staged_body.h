@@ -15,6 +15,8 @@ class StagedBody {
   // As it was last saved. Throws if it never was.
   explicit StagedBody(Store& store);
 
+  // As in Rebuilder.
+  void trust_patches() { rebuilder_.trust_patches(); }
   // Throws as Rebuilder::apply, and kCorrupt if the root is not the signed one.
   void apply(Bytes chunk, SpareThreads threads, std::span<const Outline> coming = {});
   // Saves the progress, if there are more than this many bytes of chunks to lose, or many pages to free.

@@ -59,12 +59,24 @@ uint64_t PageSink::add(Entry entry, bool patch) {
   if (!entry.cold && file_.records().has_cache())
     file_.records().keep(ref.where, entry.record,
                          entry.age ? entry.age : file_.records().age_of(entry.page, entry.birth));
-  file_.count_written(ref);
-  ChainPlaces chain{ref.where};
-  chain.insert(chain.end(), entry.earlier.begin(), entry.earlier.end());
-  const std::lock_guard lock(mutex_);
-  added_.add_page({chain.data(), chain.size()}, entry.birth);
+  count({entry.birth, {}, ref.where}, entry.earlier);
   return ref.where;
+}
+
+uint64_t PageSink::add_leaf_patch(Version birth, std::string record, unsigned stack_height, Generation made,
+                                  Version age) {
+  const uint64_t where = append(Stream::kPatches, record, Ref::kChildless | Ref::kPatch, made, stack_height);
+  if (file_.records().has_cache()) file_.records().keep(where, record, age);
+  count({birth, {}, where}, {});
+  return where;
+}
+
+void PageSink::count(const Ref& added, std::span<const uint64_t> earlier) {
+  file_.count_written(added);
+  ChainPlaces chain{added.where};
+  chain.insert(chain.end(), earlier.begin(), earlier.end());
+  const std::lock_guard lock(mutex_);
+  added_.add_page({chain.data(), chain.size()}, added.birth);
 }
 
 uint64_t PageSink::add_copy(StoredRecord record, Generation made) {

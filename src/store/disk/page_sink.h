@@ -32,6 +32,9 @@ class PageSink {
   uint64_t add_whole(const Page& page, std::span<const Ref> children, Version birth);
   // The records that it builds on are left out of added().
   uint64_t add_patch(const Page& page, Version birth, std::string record, unsigned stack_height = 0);
+  // The same for a leaf that has not been built.
+  uint64_t add_leaf_patch(Version birth, std::string record, unsigned stack_height, Generation made,
+                          Version age);
   // A copy of a childless page's record, which is left out of added().
   uint64_t add_copy(StoredRecord record, Generation made);
   // Writes all that was added. The last block of each run is never written again.
@@ -66,6 +69,7 @@ class PageSink {
 
   [[nodiscard]] Stream stream_for(const Entry& entry, bool patch) const;
   uint64_t add(Entry entry, bool patch);
+  void count(const Ref& added, std::span<const uint64_t> earlier);
   uint64_t append(Stream stream, std::string& record, uint64_t flags, Generation made,
                   unsigned stack_height = 0);
   void pad(Batch& batch) const;

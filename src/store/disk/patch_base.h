@@ -10,6 +10,14 @@ namespace tidemark {
 // Of its whole record, the most that the patches of a leaf should come to.
 constexpr size_t kLeafPatchPercent = 60;
 
+// With this patch on top of the one at `below`. It is 0 if a place cannot say so.
+inline unsigned height_with(uint64_t below, Bytes byte_patch) {
+  const unsigned height = std::max(FileLayout::stack_height(below), 1U) + 1;
+  const bool fits = height <= FileLayout::kHighestStack &&
+                    kPatchHeaderBytes + byte_patch.size() <= FileLayout::kLargestStacked;
+  return Ref{.where = below}.patch() && fits ? height : 0;
+}
+
 struct PatchBase {
   // Of the page at `where`. Nothing if a record is damaged, or needs a wait that the access forbids.
   static std::optional<PatchBase> of(PageFile& file, uint64_t where, Access access) {

@@ -1,6 +1,5 @@
 #include "store/disk/record_file.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <ranges>
 
 #include "base/per_thread.h"
@@ -129,6 +128,22 @@ ChainPlaces RecordFile::trace(uint64_t where, Access access) {
   return places;
 }
 
+boost::unordered_flat_map<uint64_t, uint64_t> RecordFile::earlier_of_all(std::span<const uint64_t> patches) {
+  boost::unordered_flat_map<uint64_t, uint64_t> earlier;
+  std::vector<uint64_t> lacking;
+  for (const uint64_t where : patches) {
+    if (const auto cached = cache_.earlier_of(Ref{.where = where}.place())) {
+      earlier.emplace(where, *cached);
+    } else {
+      lacking.push_back(where);
+    }
+  }
+  read_together(std::move(lacking), [&](const StoredRecord& patch) {
+    earlier.emplace(patch.where, earlier_record(patch.bytes));
+  });
+  return earlier;
+}
+
 std::vector<ChainPlaces> RecordFile::trace_all(std::span<const uint64_t> chains) {
   std::vector<ChainPlaces> traced;
   for (const uint64_t where : chains) traced.push_back({where});
@@ -136,18 +151,9 @@ std::vector<ChainPlaces> RecordFile::trace_all(std::span<const uint64_t> chains)
     return !chain.empty() && Ref{.where = chain.back()}.patch();
   };
   while (std::ranges::any_of(traced, goes_on)) {
-    boost::unordered_flat_map<uint64_t, uint64_t> earlier;
-    std::vector<uint64_t> lacking;
-    for (const ChainPlaces& chain : traced | std::views::filter(goes_on)) {
-      if (const auto cached = cache_.earlier_of(Ref{.where = chain.back()}.place())) {
-        earlier.emplace(chain.back(), *cached);
-      } else {
-        lacking.push_back(chain.back());
-      }
-    }
-    read_together(std::move(lacking), [&](const StoredRecord& patch) {
-      earlier.emplace(patch.where, earlier_record(patch.bytes));
-    });
+    std::vector<uint64_t> patches;
+    for (const ChainPlaces& chain : traced | std::views::filter(goes_on)) patches.push_back(chain.back());
+    const auto earlier = earlier_of_all(patches);
     for (ChainPlaces& chain : traced) {
       if (!goes_on(chain)) continue;
       const auto found = earlier.find(chain.back());

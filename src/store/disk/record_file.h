@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "store/disk/commit_clock.h"
 #include "store/disk/device_reader.h"
@@ -57,6 +58,8 @@ class RecordFile {
   ChainPlaces trace(uint64_t where, Access access = Access::kOnce);
   // The same for many. A chain that cannot be read is left empty.
   std::vector<ChainPlaces> trace_all(std::span<const uint64_t> chains);
+  // The record just below each of these patches, unless the patch cannot be read.
+  boost::unordered_flat_map<uint64_t, uint64_t> earlier_of_all(std::span<const uint64_t> patches);
   // The flat form of the page that the chain's first record makes. Throws kCorrupt.
   void expand(std::span<const StoredRecord> chain, std::string& flat) const;
   // Starts reading the first record of the chain that is not cached.

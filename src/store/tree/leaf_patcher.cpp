@@ -19,18 +19,19 @@ constexpr size_t kPatchesPerPage = 4;
 constexpr Version kPatchVersionsPerCachedPage = 16;
 constexpr size_t kHashedTogether = 4 * kHashLanes;
 
-PageHandle patched(const Page& held, const PatchedLeaf& leaf) {
+}  // namespace
+
+PageHandle patched_leaf(const Page& held, const PatchedLeaf& leaf) {
   Page* page = PagePool::take(held.size());
   PageHandle built = PageHandle::adopt(page);
   auto& [from, to] = per_thread<std::pair<std::string, std::string>, struct Flats>();
+  if (held.ref_count() > 0) fail(Code::kCorrupt, "a patch builds on a leaf with a large value");
   PageImage::flatten(held, from);
   if (!apply_byte_patch(from, leaf.patch, held.size(), to) ||
       !PageImage::from_flat(to, {leaf.birth, leaf.hash}, *page) || !page->is_leaf() || page->ref_count() > 0)
     fail(Code::kCorrupt, "a patch does not make the leaf that it names");
   return built;
 }
-
-}  // namespace
 
 std::optional<Ref> LeafPatcher::add(PatchedLeaf& leaf) {
   if (unhashed_.size() >= kHashedTogether) flush();
@@ -41,7 +42,7 @@ std::optional<Ref> LeafPatcher::add(PatchedLeaf& leaf) {
     file_.cache().erase(held != nullptr ? PageFile::cache_place(*held) : leaf.held.place());
   if (leaf.held.childless() && (held != nullptr || !leaf.held.bare())) made = add_pending(leaf);
   if (!made && !leaf.built && held != nullptr && !held->pending() && held->ref_count() == 0)
-    leaf.built = patched(*held, leaf);
+    leaf.built = patched_leaf(*held, leaf);
   if (!made && leaf.built) made = add_whole(*leaf.built, leaf.birth);
   if (made && leaf.amends && replayed_blind) change_.note_patched();
   return made;

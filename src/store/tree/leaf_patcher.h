@@ -8,6 +8,9 @@
 
 namespace tidemark {
 
+// The leaf that the patch makes of `held`. Throws Error(kCorrupt) unless it has the hash that is given.
+PageHandle patched_leaf(const Page& held, const PatchedLeaf& leaf);
+
 class LeafPatcher {
  public:
   LeafPatcher(PageFile& file, TreeChange& change) : file_(file), change_(change) {}

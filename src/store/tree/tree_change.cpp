@@ -60,10 +60,13 @@ void TreeChange::absorb(TreeChange& part) {
   };
   part.recycle();
   move_all(part.made_, made_);
+  move_all(part.pending_, pending_);
   move_all(part.spare_, spare_);
   move_all(part.dropped_.singles, dropped_.singles);
   move_all(part.dropped_.subtrees, dropped_.subtrees);
   pages_in_subtrees_ += std::exchange(part.pages_in_subtrees_, 0);
+  patched_ += part.patched_;
+  blind_.add(part.blind_);
   leaked_ |= part.leaked_;
 }
 

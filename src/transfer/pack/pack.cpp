@@ -1,4 +1,5 @@
 #include "transfer/instruction.h"
+#include "transfer/pack/blind_chunk.h"
 #include "transfer/pack/op_model.h"
 #include "transfer/pack/records.h"
 #include "transfer/pack/series.h"
@@ -49,6 +50,7 @@ Attempt pack_parts(const ChunkParts& parts, Split split, Effort effort) {
 
 std::string pack(Bytes raw, Effort effort) {
   const ChunkParts parts = ChunkParts::split(raw);
+  if (parts.header.patched != 0) return pack_blind_chunk(parts, effort);
 
   Attempt columns = pack_parts(parts, Split::kIntoFields, effort);
   // Columns lose to whole values where fields repeat together, as a customer's name and address do.
@@ -62,6 +64,7 @@ std::string pack(Bytes raw, Effort effort) {
 std::string unpack(Bytes packed) {
   ByteReader reader(packed);
   ChunkParts parts{read_header(reader)};
+  if (parts.header.patched != 0) return unpack_blind_chunk(parts.header, reader);
   PackedReader in(reader, kMaxChunkBytes);
   std::array<std::string, kSections> sections;
   sections[kOps] = read_ops(in.numbers, kMaxChunkItems);

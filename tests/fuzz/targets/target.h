@@ -29,6 +29,7 @@ struct Target {
 
 using Targets = std::map<std::string, Target>;
 
+Targets blind_targets();
 Targets client_targets();
 Targets fleet_targets();
 Targets link_targets();
@@ -46,6 +47,7 @@ Targets transaction_targets();
 
 inline Targets all_targets() {
   Targets all = client_targets();
+  all.merge(blind_targets());
   all.merge(fleet_targets());
   all.merge(link_targets());
   all.merge(file_targets());
