@@ -7,6 +7,8 @@
 namespace tidemark {
 namespace {
 
+// Named as a spool is, so that a start removes it.
+constexpr const char* kNextInboxFile = "0000000000000000";
 constexpr uint64_t kWritesPerWindow = 8;
 // Of an unfinished chunk, in the file and in memory. Only one with a large value is longer.
 constexpr uint64_t kMostKeptTwice = 1200 << 10;
@@ -21,9 +23,12 @@ struct Inbox::Job {
     std::optional<InboxFile::Extent> extent;
   };
 
-  bool removes = false;
+  bool removes = false;  // the file, unless the next one takes its place
+  bool promotes = false;
   std::shared_ptr<InboxFile> file;
   OfferPtr offer;
+  std::shared_ptr<InboxFile> next_file;
+  OfferPtr next_offer;  // if the writes are for that file
   std::vector<Write> writes;
   bool saves = false;
   std::optional<uint64_t> needed;
@@ -31,7 +36,10 @@ struct Inbox::Job {
 };
 
 Inbox::Inbox(const FleetContext& context, std::function<void(uint64_t)> filed)
-    : context_(context), path_(context.directory / kInboxFile), filed_(std::move(filed)) {}
+    : context_(context),
+      path_(context.directory / kInboxFile),
+      next_path_(context.directory / kSpoolDirectory / kNextInboxFile),
+      filed_(std::move(filed)) {}
 
 void Inbox::recover(Follower& follower, std::move_only_function<void(std::vector<ChunkPtr>)> done) {
   busy_ = true;
@@ -173,25 +181,30 @@ void Inbox::tend() {
   job->offer = chunks_.empty() ? nullptr : chunks_.front()->offer;
   job->removes = file_offer_ && (file_offer_ != job->offer || (short_of_room_ && !chunks_.front()->file));
   job->file = file_;
+  job->next_file = next_file_;
   new_bytes_ = 0;
   if (job->removes) {
     read_failed_ |= file_ && file_->failed_a_read();
     write_failed_ = false;
-    file_.reset();
-    file_offer_.reset();
+    job->promotes = next_file_ != nullptr;
+    file_ = std::exchange(next_file_, nullptr);
+    file_offer_ = std::exchange(next_offer_, nullptr);
+    if (job->promotes) unsaved_since_ = context_.now();
   } else if (writable) {
     gather_parts(*job);
   }
   const bool overdue = unsaved_since_ && context_.now() - *unsaved_since_ >= context_.tuning.inbox_sync;
-  job->saves = file_ && !write_failed_ && unsaved_since_ && (overdue || flushed_ || short_of_room_);
+  job->saves =
+      file_ && !job->removes && !write_failed_ && unsaved_since_ && (overdue || flushed_ || short_of_room_);
   if (job->saves || !file_ || write_failed_) unsaved_since_.reset();
   if (job->offer && chunks_.front()->file) job->needed = chunks_.front()->extent.begin;
+  if (job->next_offer) next_offer_ = job->next_offer;
   if (!job->writes.empty()) file_offer_ = job->offer;
 
   const bool awaits_room = short_of_room_ && job->offer && !flushed_;
   if (!job->removes && job->writes.empty() && !job->saves && !awaits_room) {
     if (unsaved_since_) tend_soon();
-    if (flushed_) std::exchange(flushed_, nullptr)(backlog_in_memory() == 0);
+    if (flushed_) std::exchange(flushed_, nullptr)(backlog_in_memory() == 0 && !next_file_);
     return;
   }
   busy_ = true;
@@ -201,7 +214,13 @@ void Inbox::tend() {
 
 void Inbox::gather_parts(Job& job) const {
   auto next = std::ranges::partition_point(chunks_, [](const ChunkPtr& chunk) { return !chunk->memory; });
-  for (; next != chunks_.end() && (*next)->offer == job.offer; ++next) {
+  if (next == chunks_.end()) return;
+  const OfferPtr offer = (*next)->offer;
+  if (offer != job.offer) {
+    if (!file_ || (next_offer_ && next_offer_ != offer)) return;
+    job.next_offer = offer;
+  }
+  for (; next != chunks_.end() && (*next)->offer == offer; ++next) {
     const InboxChunk& chunk = **next;
     if (!chunk.whole && chunk.written == chunk.size()) break;
     job.writes.push_back({*next,
@@ -215,15 +234,24 @@ void Inbox::gather_parts(Job& job) const {
 void Inbox::run(Job& job) const {
   Disk& disk = context_.environment.disk;
   if (job.removes) {
-    job.file.reset();
-    return disk.remove(path_);
+    job.file = std::exchange(job.next_file, nullptr);
+    // By itself, or a FileGuard would take the file from `spool` for someone else's.
+    disk.remove(path_);
+    if (!job.promotes) return;
+    disk.rename(next_path_, path_);
+    return disk.sync_directory(path_.parent_path());
   }
-  job.short_of_room = (job.file ? job.file->bytes() : 0) + 2 * context_.tuning.window_bytes >
-                      context_.replica.measure_room().spools;
+  uint64_t bytes = 2 * context_.tuning.window_bytes;
+  for (const auto& file : {job.file, job.next_file}) bytes += file ? file->bytes() : 0;
+  job.short_of_room = bytes > context_.replica.measure_room().spools;
   if (job.short_of_room) job.writes.clear();
   for (Job::Write& write : job.writes) {
+    if (job.next_offer && !job.next_file) {
+      disk.make_directory(next_path_.parent_path());
+      job.next_file = std::make_shared<InboxFile>(disk, next_path_, *job.next_offer);
+    }
     if (!job.file) job.file = std::make_shared<InboxFile>(disk, path_, *job.offer);
-    write.extent = job.file->append(write.part);
+    write.extent = (job.next_offer ? job.next_file : job.file)->append(write.part);
     job.needed = job.needed.value_or(write.extent->begin);
   }
   if (job.saves) job.file->save(job.needed);
@@ -232,14 +260,17 @@ void Inbox::run(Job& job) const {
 void Inbox::finish(const Job& job, const std::expected<void, Error>& result) {
   busy_ = false;
   file_ = job.file;
+  next_file_ = job.next_file;
   short_of_room_ = job.short_of_room;
   if (!result) spdlog::warn("cannot keep what arrives in {}: {}", path_.string(), result.error().what());
   write_failed_ |= !result && !job.removes;
   for (const auto& [chunk, mark, part, extent] : job.writes) {
     if (!extent) break;
-    chunk->extent = {std::exchange(chunk->file, file_) ? chunk->extent.begin : extent->begin, extent->end};
+    chunk->extent = {
+        std::exchange(chunk->file, job.next_offer ? next_file_ : file_) ? chunk->extent.begin : extent->begin,
+        extent->end};
     chunk->written += part.bytes.size();
-    if (!job.saves && !unsaved_since_) unsaved_since_ = context_.now();
+    if (!job.saves && !job.next_offer && !unsaved_since_) unsaved_since_ = context_.now();
     if (!chunk->whole && chunk->written - chunk->dropped > kMostKeptTwice) {
       chunk->memory = std::make_shared<std::string>(*chunk->memory, chunk->written - chunk->dropped);
       chunk->dropped = chunk->written;

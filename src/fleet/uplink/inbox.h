@@ -2,7 +2,8 @@
 //
 // It goes to a file at once, and leaves memory. So the link never waits for staging, and a transfer goes on
 // from its last byte after a lost link or a restart. The file holds one body, and only while the disk can
-// spare the room. What it does not take stays in memory, where the source's window limits it.
+// spare the room. The next body waits in a temporary file, which then takes its place. What neither takes
+// stays in memory, where the source's window limits it.
 #pragma once
 
 #include "fleet/context.h"
@@ -81,6 +82,7 @@ class Inbox {
 
   const FleetContext& context_;
   const Path path_;
+  const Path next_path_;
   const std::function<void(uint64_t)> filed_;
   std::deque<ChunkPtr> chunks_;
   uint64_t taken_ = 0;  // these two are marks
@@ -88,7 +90,9 @@ class Inbox {
   uint64_t new_bytes_ = 0;  // since the last job began
 
   std::shared_ptr<InboxFile> file_;
-  OfferPtr file_offer_;        // set while a file may exist
+  OfferPtr file_offer_;  // set while a file may exist
+  std::shared_ptr<InboxFile> next_file_;
+  OfferPtr next_offer_;
   bool write_failed_ = false;  // of this file
   bool read_failed_ = false;   // of any, so none is written again
   bool short_of_room_ = false;
