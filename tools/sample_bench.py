@@ -23,7 +23,8 @@ from pathlib import Path
 from typing import Iterable
 
 STATUS = """ready version lag_ms source depth transfer_kind transfer_target transfer_bytes_done
-    link_round_trip_ms link_loss_permille link_connections deltas_applied blind_steps snapshots_applied
+    link_round_trip_ms link_loss_permille link_connections deltas_applied blind_steps blind_deltas
+    snapshots_applied
     fleet_bytes_received fleet_bytes_sent direct_followers bodies_encoded bodies_copied spool_bytes
     store_pages_read store_unsaved_bytes store_checkpoints""".split()
 COLUMNS = {

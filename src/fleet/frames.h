@@ -334,6 +334,12 @@ struct CopyRequest {
   uint64_t chunk = 0;
   std::optional<Partial> rest;  // asks for a body that builds on this
   bool joins_crowds = false;    // as in Need
+  bool blind = false;           // it travels as a BlindCopyRequest
+};
+
+// For a blind delta that serves that base, or else for nothing.
+struct BlindCopyRequest {
+  CopyRequest request;
 };
 
 struct CopyStart {
@@ -345,6 +351,12 @@ struct CopyStart {
   uint64_t bytes_before = 0;
   std::optional<Partial> builds_on;  // with the body's own floors
   bool for_a_crowd = false;
+};
+
+// Of a blind delta, which serves the bases from its floor to this one.
+struct BlindCopyStart {
+  CopyStart start;
+  Version last_base = 0;
 };
 
 // The relay takes the chunks before this one.
@@ -429,9 +441,9 @@ using Frame =
     std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, FreeKind<9>, Question,
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
-                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, FreeKind<33>, FreeKind<34>, FreeKind<35>,
-                 NewLimits, SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints, SliceNews,
-                 Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap>;
+                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, FreeKind<33>, BlindCopyRequest,
+                 BlindCopyStart, NewLimits, SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints,
+                 SliceNews, Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

@@ -39,7 +39,8 @@ struct FleetTuning {
   size_t ring_bytes = size_t{8} << 20;  // of recent steps
   Duration ring_reach = Millis(4000);   // a follower that is further behind may get a body
   Duration ring_keep = Millis(20'000);  // for followers that may come
-  size_t backlog_bytes = 0;         // of steps that followers have yet to be sent; 0: an eighth of the cache
+  size_t backlog_bytes = 0;  // of steps that followers have yet to be sent; 0: an eighth of the cache
+  Duration patch_keep = Millis(600'000);  // how far back the primary can make a blind delta
   unsigned caches_for_patches = 3;  // a follower takes leaf patches once it stores this many times its cache
 
   // Bodies

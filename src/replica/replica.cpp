@@ -351,8 +351,10 @@ void Replica::keep_up() {
   if (environment_.clock.now() < patient_until_ && applying()) return upkeep_alarm_.ring_within(kApplierPoll);
   published_ = false;
   const bool busy = store_->upkeep().maintain();
-  const bool warms =
-      (!busy || busy_turns_++ % kBusyTurnsPerWarming == 0) && !store_->upkeep().needs_checkpoint_first();
+  // A body that is being staged needs the disk for the pages above its leaves, and outdates many of those.
+  const bool staging = applying() && store_->stager().has_tree();
+  const bool warms = (!busy || busy_turns_++ % kBusyTurnsPerWarming == 0) && !staging &&
+                     !store_->upkeep().needs_checkpoint_first();
   const bool more = (warms && store_->warmer().step()) || busy;
   upkeep_alarm_.ring_within(more ? Duration::zero() : tuning().idle_upkeep_interval);
 

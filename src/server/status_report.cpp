@@ -137,6 +137,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"link", describe(status.link)},
           {"deltas_applied", status.deltas_applied},
           {"blind_steps", status.blind_steps},
+          {"blind_deltas", status.blind_deltas},
           {"snapshots_applied", status.snapshots_applied},
           {"transfers_refused", status.transfers_refused},
           {"repairs_applied", status.repairs_applied},

@@ -49,6 +49,7 @@ struct NodeStatus {
 
   uint64_t deltas_applied = 0;  // live steps included
   uint64_t blind_steps = 0;     // of those
+  uint64_t blind_deltas = 0;    // likewise
   uint64_t snapshots_applied = 0;
   uint64_t transfers_refused = 0;
   uint64_t repairs_applied = 0;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fleet/plan/supply.h"
+#include "transfer/base_range.h"
 
 namespace tidemark {
 namespace {
@@ -50,9 +51,14 @@ struct Facts {
     catalog.bodies.push_back({&body});
     return body;
   }
+  void takes_blind_deltas() { follower.takes_patches = follower.knows_blind_deltas = true; }
+  void store_blind(BaseRange bases, Version target) {
+    store(bases.first, target).last_base = bases.last;
+    catalog.bodies.back().shareable = false;
+  }
   void relay() {
     catalog.on_primary = false;
-    catalog.copies = {.linked = true, .cut_off = false, .last_fed = catalog.now};
+    catalog.copies = {.linked = true, .has_blind_deltas = true, .cut_off = false, .last_fed = catalog.now};
   }
   void ask() {
     opening.want = {follower.position, Floors(1000)};
@@ -91,6 +97,8 @@ struct Facts {
                   .floor_adds_at_most = always(true),
                   .has_large_values = always(false),
                   .has_edits_for = always(false),
+                  .has_patches = always(true),
+                  .step_around = std::identity(),
                   .allows = always(true),
                   .is_redefined = always(false)};
 };
@@ -120,6 +128,11 @@ void check(
 template <Version Floor>
 bool from_floor(const Plan& plan) {
   return plan.encoded->floors == Floors(Floor);
+}
+
+template <Version First, Version Last>
+bool for_bases(const Plan& plan) {
+  return from_floor<First>(plan) && plan.encoded->last_base == Last;
 }
 
 // clang-format off
@@ -173,9 +186,8 @@ TEST(Plan, StepsOrADelta) {
     {"a stuck relay", kSendStep, "source_has_only_steps",
      [](Facts& f) { f.old_steps(1); f.catalog.steps.stuck = always(true); }},
     {"blind, and not long", kSendStep, "blind_steps", [](Facts& f) { f.old_steps(1); f.follower.blind = true; }},
-    {"blind, and long", kSendStep, "blind_steps", [](Facts& f) { f.old_steps(667, 30s); f.follower.blind = true; }},
-    {"blind, and over twelve times the pages", kWeighSteps, "weighing",
-     [](Facts& f) { f.old_steps(666, 30s); f.follower.blind = true; }},
+    {"blind, and older than their patches are kept", kWeighSteps, "weighing",
+     [](Facts& f) { f.old_steps(667, 30s); f.follower.blind = true; }},
     {"in a file", kLoadSteps, "steps_cost_less",
      [](Facts& f) { f.old_steps(1000); f.catalog.steps.next = nullptr; f.catalog.steps.filed = true; }},
     {"in one that cannot be read", kEncode, "no_steps",
@@ -183,6 +195,48 @@ TEST(Plan, StepsOrADelta) {
     {"a gap", kSendStored, "gap_in_steps",
      [](Facts& f) { f.old_steps(1000); f.catalog.steps.next = nullptr; f.store(900, 1010); f.store(1000, 1010); },
      [](const Plan& p) { return p.stored == 1; }},
+  });
+}
+
+TEST(Plan, ABlindDelta) {
+  check({
+    {"alone", kEncode, "blind_delta", [](Facts& f) { f.takes_blind_deltas(); }, for_bases<1000, 1000>},
+    {"with others of its age", kEncode, "blind_delta",
+     [](Facts& f) { f.takes_blind_deltas(); f.store_blind({1200, 1200}, 2000); }, for_bases<896, 1023>},
+    {"from the start of a step", kEncode, "blind_delta",
+     [](Facts& f) { f.takes_blind_deltas(); f.store_blind({1200, 1200}, 2000);
+                    f.catalog.step_around = [](Version version) { return version / 10 * 10; }; },
+     for_bases<890, 1023>},
+    {"with others far younger", kEncode, "blind_delta",
+     [](Facts& f) { f.takes_blind_deltas(); f.store_blind({1600, 1600}, 2000); }, for_bases<1000, 1000>},
+    {"shared", kSendStored, "blind_delta", [](Facts& f) { f.takes_blind_deltas(); f.store_blind({896, 1023}, 1700); }},
+    {"stale", kEncode, "blind_delta", [](Facts& f) { f.takes_blind_deltas(); f.store_blind({896, 1023}, 1600); }},
+    {"for earlier bases", kEncode, "blind_delta", [](Facts& f) { f.takes_blind_deltas(); f.store_blind({896, 999}, 2000); }},
+    {"within a step", kEncode, "blind_delta",
+     [](Facts& f) { f.takes_blind_deltas(); f.store_blind({896, 1023}, 2000); f.catalog.step_around = always(999); },
+     for_bases<1000, 1000>},
+    {"in its turn", kAwaitTurn, "awaiting_encoder",
+     [](Facts& f) { f.takes_blind_deltas(); f.catalog.has_a_turn = always(false); }},
+    {"behind a body", kEncode, "blind_delta",
+     [](Facts& f) { f.takes_blind_deltas(); f.cold(); f.follower.keeps_up = false; }},
+    {"but not behind two", kWait, "follower_busy", [](Facts& f) { f.takes_blind_deltas(); f.follower.in_two_bodies = true; }},
+    {"a relay asks for it", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.takes_blind_deltas(); f.relay(); },
+     [](const Plan& p) { return p.copy->blind; }},
+    {"but not of the release before", kAwaitCopy, "awaiting_copy",
+     [](Facts& f) { f.takes_blind_deltas(); f.relay(); f.catalog.copies.has_blind_deltas = false; },
+     [](const Plan& p) { return !p.copy->blind; }},
+    {"nor again after a refusal", kAwaitCopy, "awaiting_copy",
+     [](Facts& f) { f.takes_blind_deltas(); f.relay(); f.follower.settled.blind_delta.answered = std::make_shared<bool>(true); },
+     [](const Plan& p) { return !p.copy->blind && p.settled.no_blind_delta_until > Instant(1h); }},
+    {"no patches are kept", kEncode, "no_steps", [](Facts& f) { f.takes_blind_deltas(); f.catalog.has_patches = always(false); }},
+    {"a few seconds late", kSendStep, "blind_steps",
+     [](Facts& f) { f.takes_blind_deltas(); f.old_steps(1); f.follower.blind = true;
+                    f.catalog.steps.head = sealed_at(1008); }},
+    {"it is of the release before", kEncode, "no_steps",
+     [](Facts& f) { f.follower.takes_patches = true; f.store_blind({1000, 1000}, 2000); }},
+    {"and has gone back to it", kEncode, "rest_of_body",
+     [](Facts& f) { f.ask_with_part(1900); f.store_blind({1000, 1000}, 1900); f.catalog.resumable = always(0); }},
+    {"it has damage", kEncode, "repair", [](Facts& f) { f.takes_blind_deltas(); f.ask_damaged(); }},
   });
 }
 
@@ -212,7 +266,7 @@ TEST(Plan, TheFirstTransferFitsWhatTheFollowerHas) {
     {"after a bad body", kEncode, "last_body_failed",
      [](Facts& f) { f.ask(); f.opening.fresh = true; f.store(1000, 2000); }},
     {"its body is here", kSendStored, "resumed",
-     [](Facts& f) { f.ask_with_part(1900); f.catalog.resumable = always(0); },
+     [](Facts& f) { f.ask_with_part(1900); f.store(1000, 1900); f.catalog.resumable = always(0); },
      [](const Plan& p) { return p.start->first_chunk == 10; }},
     {"it may be above", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.ask_with_part(1900); f.relay(); },
      [](const Plan& p) { return p.copy->resumed && p.copy->chunk == 10; }},

@@ -138,6 +138,70 @@ TEST_F(WaitingSteps, StopComingIfTheirFileCannotBeWritten) {
   expect_recovery();
 }
 
+class WaitingBodies : public WaitingSteps {
+ protected:
+  // A long delta has arrived, and the blind one after it. Returns the version of that.
+  Version receive_two_bodies_and_apply_none() {
+    stop(first);
+    first.options.fleet.ring_reach = first.options.fleet.costs.longest_blind_steps = 2s;
+    start_primary(first);
+    load(12'000);
+    ship.options.store.cache_bytes = 256 << 10;
+    stop(join(ship));
+    run_for(100ms);
+    load(12'000);
+    churn(10);
+    network.set_conditions(ship.name, {.bytes_per_second = 400'000, .delay = 10ms});
+    tamper<BodyStart>([this](const auto&, const auto&, BodyStart& start) {
+      targets.push_back(start.offer.target.version());
+    });
+    start_ship();
+    EXPECT_TRUE(within(10s, [&] { return ship.status().transfer.bytes_done > 100'000; }));
+    brake->hold();
+    run_for(8s);
+    churn(0);
+    EXPECT_EQ(targets.size(), 2);
+    EXPECT_GT(filed_bytes(), 2 * window);
+    return targets.back();
+  }
+
+  std::vector<Version> targets;
+};
+
+TEST_F(WaitingBodies, GoToAFileOfTheirOwnAndTravelOnce) {
+  receive_two_bodies_and_apply_none();
+  tamper<Ask>([this](const auto&, const auto&, Ask&) { ++asks; });
+  brake->release();
+  expect_all_exact();
+  EXPECT_EQ(asks, 0);
+  run_for(1s);
+  EXPECT_EQ(filed_bytes(), 0);
+  EXPECT_FALSE(ship.disk.exists("/db/inbox"));
+}
+
+TEST_F(WaitingBodies, OutlastAPowerLossAtAnyTimeOrTravelAgain) {
+  const Version second = receive_two_bodies_and_apply_none();
+  brake->release();
+  for (uint64_t operations = 1; !ship.node || ship.version() < second; operations += 7) {
+    ship.disk.fault_after(operations, DiskFault::kHalt);
+    static_cast<void>(within(5s, [&] { return ship.disk.halted(); }));
+    lose_power(ship);
+    ship.disk.fault_after(0, DiskFault::kNone);
+    start(ship);
+  }
+  expect_all_exact();
+  run_for(1s);
+  EXPECT_EQ(filed_bytes(), 0);
+}
+
+TEST_F(WaitingBodies, TravelAgainIfTheirFileIsDamaged) {
+  receive_two_bodies_and_apply_none();
+  ship.disk.ruin(spool / ship.disk.list(spool).front(), filed_bytes() - window);
+  brake->release();
+  expect_all_exact();
+  EXPECT_GT(targets.size(), 2);
+}
+
 TEST_F(WaitingSteps, AreFewForAFollowerThatReadsItsDiskThoughTheyComeWithPatches) {
   stop(first);
   first.options.fleet.window_bytes = ship.options.fleet.window_bytes = 1 << 30;

@@ -193,7 +193,7 @@ def test_a_loading_follower_still_answers_info(lab, primary):
     assert (info["role"], info["state"]) == ("follower", "loading") and "loading" not in info
     promised = """name state_reason database_id version restore_id sealed_version root_hash lag_ms
         last_contact_ms free_disk_bytes transfer_permille deltas_applied snapshots_applied transfers_refused
-        blind_steps
+        blind_steps blind_deltas
         fleet_bytes_received fleet_bytes_sent"""
     assert set(promised.split()) <= set(info)
 

@@ -240,6 +240,28 @@ TEST_F(Takeover, IsAwaitedByAFollowerThatSaysWhy) {
   EXPECT_EQ(region.followers.front().status().state, NodeState::kInStep);
 }
 
+// The new primary has the patches only of its own commits.
+TEST_F(Takeover, IsCrossedByABlindDelta) {
+  settings.members = 3;
+  settings.followers = 2;
+  settings.keys = 1500;
+  settings.fleet.caches_for_patches = 0;
+  Region& region = begin();
+  region.run_for(20s);
+  Machine& away = region.followers.front();
+  region.stop(away, Stop::kKill);
+  region.run_for(3s);
+  Machine& heir = *region.standbys().front();
+  region.stop(*region.primary(), Stop::kPowerLoss);
+  region.run_for(2s);
+  ASSERT_TRUE(take_over(heir));
+  region.run_for(25s);
+  region.start(away);
+  region.converge();
+  EXPECT_EQ(away.status().blind_deltas, 1);
+  EXPECT_EQ(away.status().transfers_refused, 0);
+}
+
 TEST_F(Takeover, FailsWhereItCannotMakeRoomForPuts) {
   settings.members = 3;
   Region& region = begin();

@@ -211,7 +211,7 @@ class SimNetwork::Socket : public std::enable_shared_from_this<Socket> {
     sender_ = peer_ = peer;
     peer_host_ = peer->host();
     mailbox_->open(peer->station_->identity, address, dialled,
-                   peer->host_.outdated ? PeerRelease::kOutdated : PeerRelease::kCurrent);
+                   std::min(std::max(host_.release, PeerRelease::k0_5), peer->host_.release));
     pump();
   }
 

@@ -36,7 +36,10 @@ class SimNetwork {
     hosts_[host].conditions = conditions;
   }
   // As in Link, for the host's later links.
-  void set_outdated(const std::string& host, bool outdated) { hosts_[host].outdated = outdated; }
+  void set_release(const std::string& host, PeerRelease release) { hosts_[host].release = release; }
+  void set_outdated(const std::string& host, bool outdated) {
+    set_release(host, outdated ? PeerRelease::kOutdated : PeerRelease::kCurrent);
+  }
   void set_tamper(Tamper tamper) { tamper_ = std::move(tamper); }
   // Resets the host's links: both ends get `closed`, and what is in flight is lost.
   void cut(const std::string& host);
@@ -63,7 +66,7 @@ class SimNetwork {
   struct Host {
     LinkConditions conditions;
     WireBytes wire_bytes;
-    bool outdated = false;
+    PeerRelease release = PeerRelease::kCurrent;
     bool powered = true;
   };
 

@@ -48,6 +48,7 @@ struct Transfer {
   // Both as in CopyStart.
   std::optional<Partial> builds_on;
   bool for_a_crowd = false;
+  std::optional<Version> last_base;  // of a blind delta, which serves no later one
 };
 
 struct StoredBody {
@@ -61,6 +62,7 @@ struct StoredBody {
 // A relay's way to copies of bodies.
 struct CopyRoute {
   bool linked = false;
+  bool has_blind_deltas = false;  // the source can ask for one, or make it
   bool cut_off = true;
   bool takes_requests = true;  // now, or once the last has been answered
   uint64_t round_trip_ms = 0;  // to the primary
@@ -106,6 +108,9 @@ struct Catalog {
   std::function<bool(const Need&, Version floor, double part)> floor_adds_at_most;
   std::function<bool(const Need&)> has_large_values;  // that its delta would carry
   std::function<bool(const Need&)> has_edits_for;     // as EndedTargets::serve
+  // As PatchHistory::suits_a_delta, and PatchHistory::step_around.
+  std::function<bool(Version base, const Position& head)> has_patches;
+  std::function<Version(Version)> step_around;
   // As in TokenGate, for the follower.
   std::function<bool(const SlicePtr&)> allows;
   std::function<bool(const SlicePtr&)> is_redefined;

@@ -24,8 +24,12 @@ struct CostModel {
 
   // The follower's disk, if its data outgrows its cache
   double seconds_per_read_page = 1e-3;  // of a delta, at 3,000 operations a second and with next to no cache
-  unsigned read_step_pages_per_delta_page = 2;    // steps read at random, and a delta in key order
-  unsigned blind_step_pages_per_delta_page = 12;  // these read nothing, but the link carries their patches
+  unsigned read_step_pages_per_delta_page = 2;  // steps read at random, and a delta in key order
+
+  // Blind deltas: journal/blind-deltas.md
+  std::chrono::milliseconds longest_blind_steps{
+      8000};                                      // a delta has fewer bytes, but may need a checkpoint first
+  double most_missed_by_a_blind_delta = 1.0 / 3;  // of the follower's way, which the next one must then bring
 
   // The source's processor
   uint64_t relay_delta_pages = 32'768;     // a relay asks for a copy of any larger delta

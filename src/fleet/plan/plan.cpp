@@ -14,7 +14,8 @@ class Planner {
   Planner(const FollowerState& follower, const Catalog& catalog) : follower_(follower), catalog_(catalog) {}
 
   Plan choose() && {
-    const bool made = hold_back() || by_steps() || not_yet_a_body() || resume() || build_on_part() || open();
+    const bool made = by_blind_delta() || hold_back() || by_steps() || not_yet_a_body() || resume() ||
+                      build_on_part() || open();
     if (!made) new_body(std::nullopt);
     return std::move(plan_);
   }
@@ -28,6 +29,32 @@ class Planner {
 
   [[nodiscard]] bool reads_its_disk() const {
     return follower_.cache_bytes != 0 && catalog_.data_outgrows(follower_.cache_bytes);
+  }
+
+  // It reads no leaf, so it need not wait for the follower to get through the body before it.
+  bool by_blind_delta() {
+    if (!follower_.takes_patches || !follower_.knows_blind_deltas || !at_ || opening_ != nullptr ||
+        follower_.full_at || follower_.values.stage >= KnownValues::Stage::kAsking || steps_.recent ||
+        catalog_.now < settled_.no_blind_delta_until)
+      return false;
+    const SealedPtr end = signed_end(follower_, head_);
+    Need need = need_of(tuning_, end ? end : head_, at_, follower_.held);
+    if (!need.floors || need.floors->lowest() == 0 ||
+        time_between(*at_, need.head->position) <= costs_.longest_blind_steps)
+      return false;
+    need.only_head = end != nullptr;
+    need.round_trip_ms = to_millis(link_.round_trip);
+    Plan blind{.settled = settled_, .purpose = Plan::Purpose::kBlindDelta, .need = std::move(need)};
+    if (!choose_blind_delta(blind, blind.settled.blind_delta, catalog_)) {
+      settled_.blind_delta = {};
+      settled_.no_blind_delta_until = catalog_.now + costs_.weighed_choice_lasts;
+      return false;
+    }
+    // It would go stale in the follower's queue.
+    if (follower_.in_two_bodies) return decide(kWait, "follower_busy");
+    plan_ = std::move(blind);
+    plan_.start = {.offer = {.base = at_->point()}};
+    return decide(plan_.action, reason_for_body("blind_delta"));
   }
 
   // A follower composes the steps that it is late with, so it gets them for as long as it has room. But one
@@ -74,16 +101,11 @@ class Planner {
   std::string_view why_next_step_will_do() {
     if (steps_.recent) return "recent_steps";
     if (steps_.stuck()) return "source_has_only_steps";
-    if (!follower_.blind) return {};
-    if (catalog_.now < settled_.steps.until) return "blind_steps";
-    const std::optional<Backlog> steps = steps_.backlog();
-    if (!steps || steps->bridged) return {};
-    // The estimate is rough for a short delta, and a cold follower takes many times as long for one.
-    if ((steps->age > tuning_.ring_keep || follower_.loses_ground) &&
-        delta_saves_pages(*steps, as_measured(costs_.blind_step_pages_per_delta_page)))
-      return {};
-    settled_.steps.until = catalog_.now + costs_.choice_lasts;
-    return "blind_steps";
+    // Without a blind delta, they beat any other for as long as their patches are kept.
+    const std::optional<Backlog> steps = follower_.blind ? steps_.backlog() : std::nullopt;
+    return steps && !steps->bridged && steps->age <= tuning_.ring_keep && !follower_.loses_ground
+               ? "blind_steps"
+               : "";
   }
 
   // Nothing until both ways have been weighed.
@@ -197,6 +219,9 @@ class Planner {
         !(head_ && relate(offer.target, head_->position) == Relation::kAbandoned)) {
       const CopyRequest copy{.round_trip_ms = to_millis(link_.round_trip), .resumed = offer, .chunk = chunk};
       const std::optional<size_t> place = catalog_.resumable(offer, chunk);
+      // It has gone back to the release before.
+      if (place && catalog_.bodies[*place].transfer->last_base && !follower_.knows_blind_deltas)
+        return or_nothing && decide(kGiveUp, "body_lost");
       if (place || (chunk > 0 && !offer.target.slice &&
                     awaits_copy(copy, settled_.resumed_body, true, catalog_.copies, tuning_, catalog_.now))) {
         plan_.purpose = Plan::Purpose::kResume;
@@ -294,6 +319,12 @@ class Planner {
     return catalog_.bodies[*place].transfer;
   }
 
+  [[nodiscard]] std::string_view reason_for_body(std::string_view once_sent) const {
+    return plan_.action == kAwaitCopy   ? "awaiting_copy"
+           : plan_.action == kAwaitTurn ? "awaiting_encoder"
+                                        : once_sent;
+  }
+
   // Null if the follower must wait.
   const Transfer* obtain(Need wanted, std::string_view reason) {
     Need& need = plan_.need.emplace(std::move(wanted));
@@ -319,9 +350,7 @@ class Planner {
         catalog_.has_edits_for(need))
       need.rest.reset();
     choose_supply(plan_, catalog_);
-    plan_.reason = plan_.action == kAwaitCopy   ? "awaiting_copy"
-                   : plan_.action == kAwaitTurn ? "awaiting_encoder"
-                                                : reason;
+    plan_.reason = reason_for_body(reason);
     if (plan_.action == kSendStored) return catalog_.bodies[plan_.stored].transfer;
     return plan_.encoded ? &*plan_.encoded : nullptr;
   }

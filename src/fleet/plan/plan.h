@@ -26,6 +26,8 @@ struct Settled {
   Steps steps;
   CopyWait next_body;
   CopyWait resumed_body;
+  CopyWait blind_delta;
+  Instant no_blind_delta_until;  // none could be had
 };
 
 // An Ask whose first transfer has yet to begin. That must fit whatever the follower has staged or lost.
@@ -66,16 +68,19 @@ struct FollowerState {
   SealedPtr signed_version;          // of its slices, which it passes over unless a body ends there
   bool has_its_turn = true;          // by its pace
   bool blind = false;                // its next steps would go with their leaf patches
-  bool awaits_patches = false;       // this relay's own source may yet send those
+  bool takes_patches = false;        // its data outgrows its cache, and its link has room for them
+  bool knows_blind_deltas = false;
+  bool awaits_patches = false;  // this relay's own source may yet send those
 
   // What has been measured.
   LinkSpeed link;
   bool received_any = true;
-  bool keeps_up = true;       // it has applied all that is not recent
-  bool is_the_limit = false;  // so much has arrived and waits that the link's speed is unknown
-  bool in_body = false;       // it has chunks to apply...
-  bool deep_in_body = false;  // ...and two or more have arrived
-  bool loses_ground = false;  // these three as in StepSpeed
+  bool keeps_up = true;        // it has applied all that is not recent
+  bool is_the_limit = false;   // so much has arrived and waits that the link's speed is unknown
+  bool in_body = false;        // it has chunks to apply...
+  bool deep_in_body = false;   // ...and two or more have arrived
+  bool in_two_bodies = false;  // one waits behind another
+  bool loses_ground = false;   // these three as in StepSpeed
   bool has_enough_steps = false;
   double step_pages_per_second = 0;
 
@@ -107,7 +112,7 @@ struct Plan {
     kEncode,
     kSendStored,
   };
-  enum class Purpose : uint8_t { kCatchUp, kResume, kBuildOnPart, kBridge };
+  enum class Purpose : uint8_t { kCatchUp, kResume, kBuildOnPart, kBridge, kBlindDelta };
 
   Action action = Action::kWait;
   std::string_view reason;  // as status shows it

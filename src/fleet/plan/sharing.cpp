@@ -27,10 +27,13 @@ bool leads_to_head(const Need& need, const Position& target) {
 
 }  // namespace
 
+std::chrono::milliseconds time_between(const Position& base, const Position& target) {
+  const uint64_t end_ms = target.header.commit_time_ms;
+  return std::chrono::milliseconds(end_ms - std::min(end_ms, base.header.commit_time_ms));
+}
+
 bool is_recent(const FleetTuning& tuning, const Position& base, const Position& target) {
-  const std::chrono::milliseconds span(target.header.commit_time_ms -
-                                       std::min(target.header.commit_time_ms, base.header.commit_time_ms));
-  return span <= std::chrono::ceil<std::chrono::milliseconds>(tuning.spool_linger) &&
+  return time_between(base, target) <= std::chrono::ceil<std::chrono::milliseconds>(tuning.spool_linger) &&
          commits_between(*target.lineage, base.version(), target.version()) <=
              tuning.costs.most_recent_commits;
 }
@@ -68,6 +71,16 @@ std::optional<double> extra_cost(const CostModel& costs, const Need& need, Versi
   if (target.version() < std::max(newest.lineage->latest_jump(), newest.lineage->latest_skip()))
     return std::nullopt;
   return behind ? churn : 0;
+}
+
+bool is_fresh_enough_blind(const CostModel& costs, const Need& need, Version floor, const Position& target) {
+  if (floor == 0 || !extra_cost(costs, need, floor, target, 0)) return false;
+  if (!need.head || need.head->position.version() <= target.version()) return true;
+  const auto commits_since = [&head = need.head->position](Version from) {
+    return static_cast<double>(commits_between(*head.lineage, from, head.version()));
+  };
+  return commits_since(target.version()) <=
+         costs.most_missed_by_a_blind_delta * commits_since(need.base->version());
 }
 
 bool may_end_at(const CostModel& costs, const Need& need, const Position& target) {

@@ -36,6 +36,8 @@ struct Need {
 // For a delta if the base is in the head's history, and for a snapshot if it is missing, abandoned or of
 // another slice.
 Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> base, Version held);
+// By the times of their commits.
+std::chrono::milliseconds time_between(const Position& base, const Position& target);
 // Whether a delta between the two is short.
 bool is_recent(const FleetTuning& tuning, const Position& base, const Position& target);
 
@@ -44,6 +46,9 @@ bool is_recent(const FleetTuning& tuning, const Position& base, const Position& 
 // `churn` since, as a part of its size.
 std::optional<double> extra_cost(const CostModel& costs, const Need& need, Version floor,
                                  const Position& target, double churn);
+
+// Whether a blind delta from that floor to that target is worth taking, if its bases include the follower's.
+bool is_fresh_enough_blind(const CostModel& costs, const Need& need, Version floor, const Position& target);
 
 // Whether a new body for that need may end at this earlier target instead of the head.
 bool may_end_at(const CostModel& costs, const Need& need, const Position& target);

@@ -1,5 +1,7 @@
 #include "fleet/plan/supply.h"
 
+#include "transfer/base_range.h"
+
 namespace tidemark {
 namespace {
 
@@ -64,16 +66,57 @@ bool choose_stored(Plan& plan, std::optional<size_t> stored) {
   return stored.has_value();
 }
 
-bool choose_copy(Plan& plan, const CopyRequest& request, const Catalog& catalog) {
-  if (!awaits_copy(request, plan.settled.next_body, !plan.need->recent, catalog.copies, catalog.tuning,
-                   catalog.now))
+bool choose_copy(Plan& plan, const CopyRequest& request, CopyWait& wait, const Catalog& catalog) {
+  if (!awaits_copy(request, wait, !plan.need->recent, catalog.copies, catalog.tuning, catalog.now))
     return false;
   plan.action = Plan::Action::kAwaitCopy;
   plan.copy = request;
   return true;
 }
 
+std::optional<size_t> find_blind_delta(const Need& need, const Catalog& catalog) {
+  const Version base = need.base->version();
+  // Each patch leads from one end of a step to the other, so a base within one needs its own.
+  const bool is_within_a_step = catalog.step_around(base) != base;
+  for (size_t place = catalog.bodies.size(); place-- > 0;) {
+    const Transfer& stored = *catalog.bodies[place].transfer;
+    if (catalog.bodies[place].joinable && stored.last_base && base <= *stored.last_base &&
+        (!is_within_a_step || stored.floors.lowest() == base) &&
+        is_fresh_enough_blind(catalog.tuning.costs, need, stored.floors.lowest(), stored.target))
+      return place;
+  }
+  return std::nullopt;
+}
+
+// The first follower of its age gets one of its own, which has the fewest bytes.
+BaseRange bases_to_serve(Version base, Version head, const Catalog& catalog) {
+  const bool has_company = std::ranges::any_of(catalog.bodies, [&](const StoredBody& body) {
+    return body.transfer->last_base && are_about_as_old(body.transfer->floors.lowest(), base, head);
+  });
+  if (!has_company || catalog.step_around(base) != base) return {base, base};
+  const BaseRange cell = grid_cell_of(base, head);
+  return {catalog.step_around(cell.first), cell.last};
+}
+
 }  // namespace
+
+bool choose_blind_delta(Plan& plan, CopyWait& wait, const Catalog& catalog) {
+  const Need& need = *plan.need;
+  if (choose_stored(plan, find_blind_delta(need, catalog))) return true;
+  if (!catalog.on_primary) {
+    const CopyRequest request{
+        .base = need.base, .held = need.held, .round_trip_ms = need.round_trip_ms, .blind = true};
+    return catalog.copies.has_blind_deltas && !need.only_head && choose_copy(plan, request, wait, catalog);
+  }
+  if (!need.floors || need.floors->lowest() == 0 || need.head->position.version() <= need.held ||
+      !catalog.has_patches(need.base->version(), need.head->position))
+    return false;
+  plan.action = catalog.has_a_turn(need.recent) ? Plan::Action::kEncode : Plan::Action::kAwaitTurn;
+  if (plan.action != Plan::Action::kEncode) return true;
+  const BaseRange bases = bases_to_serve(need.base->version(), need.head->position.version(), catalog);
+  plan.encoded = {.floors = Floors(bases.first), .last_base = bases.last};
+  return true;
+}
 
 std::optional<size_t> find_stored(const Need& need, const Catalog& catalog) {
   const CostModel& costs = catalog.tuning.costs;
@@ -141,7 +184,8 @@ void choose_supply(Plan& plan, const Catalog& catalog) {
                             .round_trip_ms = need.round_trip_ms,
                             .rest = shared_part(need, catalog),
                             .joins_crowds = need.joins_crowds};
-  if (!wants_a_copy(need, catalog) || !choose_copy(plan, request, catalog)) choose_encoding(plan, catalog);
+  if (!wants_a_copy(need, catalog) || !choose_copy(plan, request, plan.settled.next_body, catalog))
+    choose_encoding(plan, catalog);
 }
 
 void choose_encoding(Plan& plan, const Catalog& catalog) {
@@ -183,6 +227,10 @@ Plan plan_copy(const CopyRequest& request, const CopyWait& wait, const Catalog& 
   const SealedPtr& head = catalog.newest;
   Plan plan{.action = Plan::Action::kGiveUp, .settled = {.next_body = wait}};
   Need& need = plan.need.emplace(need_of(catalog.tuning, head, request.base, request.held));
+  if (request.blind) {
+    if (request.base) choose_blind_delta(plan, plan.settled.next_body, catalog);
+    return plan;
+  }
   need.narrow = request.narrow;
   need.joins_crowds = request.joins_crowds;
   if (request.rest) {
@@ -195,11 +243,11 @@ Plan plan_copy(const CopyRequest& request, const CopyWait& wait, const Catalog& 
   if (request.resumed) {
     if (head && relate(request.resumed->target, head->position) == Relation::kAbandoned) return plan;
     if (!choose_stored(plan, catalog.resumable(*request.resumed, request.chunk)))
-      choose_copy(plan, request, catalog);
+      choose_copy(plan, request, plan.settled.next_body, catalog);
     return plan;
   }
   if (weigh_sharing(plan, catalog) || choose_stored(plan, find_stored(need, catalog)) ||
-      choose_copy(plan, request, catalog))
+      choose_copy(plan, request, plan.settled.next_body, catalog))
     return plan;
   // The primary has the cores and the cache for it. A relay helps out only when it is idle.
   if (need.floors && (catalog.on_primary || (catalog.encoding() == 0 && !catalog.yielding)))

@@ -16,6 +16,8 @@ std::optional<size_t> find_bridge(const std::vector<StoredBody>& bodies, Version
 bool weigh_sharing(Plan& plan, const Catalog& catalog);
 void choose_supply(Plan& plan, const Catalog& catalog);
 void choose_encoding(Plan& plan, const Catalog& catalog);
+// Likewise, for a need with a base in the head's history. Returns false if no blind delta can be had.
+bool choose_blind_delta(Plan& plan, CopyWait& wait, const Catalog& catalog);
 
 // Whether a relay should wait for that copy. Encoding a `long_body` would make it late, so for that it also
 // waits while the tree above it heals.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fleet/source/encoding.h"
+#include "replica/signed_patches.h"
 #include "transfer/clipped_tree.h"
 
 namespace tidemark {
@@ -31,6 +32,11 @@ BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body
       encoder_(std::make_shared<Encoder>(tree(), body_->floors(), limits)),
       for_a_far_slice_(body_->target().slice && limits.first_bytes <= limits.bytes / 4),
       hold_(context.hold(target_->position().version(), [this] { body_->let_go(); })) {}
+
+void BodyEncoder::join_patches(const ChangeRuns& runs, const PrimaryKey& key) {
+  encoder_->join_patches(runs, body_->transfer().last_base.value());
+  key_ = &key;
+}
 
 void BodyEncoder::rest() {
   if (!walking_ && !std::exchange(rested_, true)) encoder_->rest();
@@ -77,7 +83,11 @@ void BodyEncoder::pack_chunk(Chunk chunk) {
       best ? (hurried ? Effort::kNormal : Effort::kBest) : (hurried ? Effort::kFast : Effort::kNormal);
   const size_t raw_bytes = chunk.raw.size();
   body_->add(chunk, raw_bytes,
-             [raw = std::move(chunk.raw), effort]() mutable { return pack(std::exchange(raw, {}), effort); });
+             [raw = std::move(chunk.raw), effort, key = chunk.patched != 0 ? key_ : nullptr,
+              target = body_->target().header]() mutable {
+               if (key != nullptr) sign_blind_chunk(*key, target, raw);
+               return pack(std::exchange(raw, {}), effort);
+             });
 }
 
 }  // namespace tidemark

@@ -19,6 +19,8 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
   // As in Encoder.
   void borrow_from(Lender lender) { encoder_->borrow_from(std::move(lender)); }
   void patch_with(EditSeries edits) { encoder_->patch_with(std::move(edits)); }
+  // For a blind delta, whose chunks it then signs.
+  void join_patches(const ChangeRuns& runs, const PrimaryKey& key);
   // Walks the tree for one more chunk, with that many threads to help read it.
   void walk(unsigned helpers);
   // As Encoder::rest, unless it is walking.
@@ -41,6 +43,7 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
   const bool for_a_far_slice_;
   const PageSource* pages_ = target_->tree().pages.get();  // that the encoder reads
   const std::shared_ptr<void> hold_;
+  const PrimaryKey* key_ = nullptr;
   bool walking_ = false;
   bool rested_ = true;
 };

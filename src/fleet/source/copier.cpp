@@ -30,6 +30,7 @@ void Copier::set_follow_state(const Pulse& pulse) {
 CopyRoute Copier::route() const {
   CopyRoute route = route_;
   route.linked = link_ != nullptr;
+  route.has_blind_deltas = link_ != nullptr && link_->speaks_0_6();
   route.takes_requests = pending_ || copies_.size() < kMostCopies;
   return route;
 }
@@ -39,7 +40,7 @@ void Copier::ask(CopyRequest request, CopyWait& wait, bool long_body) {
   request.serial = ++serial_;
   wait.answered = pending_ = std::make_shared<bool>(false);
   answer_due_ = context_.now() + patience_for_copy(long_body, route_, context_.tuning);
-  link_->send(encode_frame(std::move(request)));
+  link_->send(request.blind ? encode_frame(BlindCopyRequest{request}) : encode_frame(request));
 }
 
 void Copier::settle() {
@@ -61,7 +62,7 @@ std::shared_ptr<Body> Copier::take_up(const CopyStart& start) {
   return nullptr;
 }
 
-void Copier::take(CopyStart& start) {
+void Copier::take(CopyStart& start, std::optional<Version> last_base) {
   if (link_ == nullptr || copies_.contains(start.serial)) fail(Code::kCorrupt, "a copy begins out of place");
   if (!pending_ || start.serial != serial_) return link_->send(encode_frame(CopyEnd{start.serial}));
   if (!start.target.authentic(context_.replica.keys()))
@@ -74,7 +75,8 @@ void Copier::take(CopyStart& start) {
                   .first_chunk = start.first_chunk,
                   .bytes_before = start.bytes_before,
                   .builds_on = start.builds_on,
-                  .for_a_crowd = start.for_a_crowd},
+                  .for_a_crowd = start.for_a_crowd,
+                  .last_base = last_base},
                  Origin::kCopied);
   }
   copies_[start.serial].body = body;  // without one, review() ends the copy

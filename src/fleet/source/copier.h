@@ -29,7 +29,8 @@ class Copier {
   // One request is out at a time, since its answer often serves the next as well. So this may do nothing yet.
   void ask(CopyRequest request, CopyWait& wait, bool long_body);
   // Each throws Error(kCorrupt) for a frame that is out of place.
-  void take(CopyStart& start);
+  void take(CopyStart& start, std::optional<Version> last_base = {});
+  void take(BlindCopyStart& blind) { take(blind.start, blind.last_base); }
   void take(const CopyPiece& piece);
   void take(const CopyEnd& end);
   // Asks for more chunks as readers move on, ends copies that nobody reads, and gives up on a late answer.

@@ -20,6 +20,15 @@ void CopyFeed::take(CopyRequest request) {
   pump();
 }
 
+void CopyFeed::take(BlindCopyRequest blind) {
+  CopyRequest& asked = blind.request;
+  take({.serial = asked.serial,
+        .base = std::move(asked.base),
+        .held = asked.held,
+        .round_trip_ms = asked.round_trip_ms,
+        .blind = true});
+}
+
 void CopyFeed::take(const CopyCredit& credit) {
   for (Copy& copy : copies_) {
     if (copy.request.serial == credit.serial) copy.until = credit.until;
@@ -59,11 +68,14 @@ void CopyFeed::begin(Copy& copy) {
   if (!body && (plan.action == Plan::Action::kGiveUp || plan.action == Plan::Action::kEncode)) end(copy);
   if (!body) return;
 
+  const Transfer& sent = body->transfer();
+  if (sent.last_base && !link_.speaks_0_6()) return end(copy);
   const uint64_t first = request.resumed ? request.chunk : 0;
   const Body::Part* part = body->part(first);
-  link_.send(encode_frame(CopyStart{request.serial, body->target(), body->id(), body->floors().lowest(),
-                                    first, part != nullptr ? part->bytes_before : 0,
-                                    body->transfer().builds_on, body->transfer().for_a_crowd}));
+  const CopyStart start{request.serial,       sent.target,     sent.id,
+                        sent.floors.lowest(), first,           part != nullptr ? part->bytes_before : 0,
+                        sent.builds_on,       sent.for_a_crowd};
+  link_.send(sent.last_base ? encode_frame(BlindCopyStart{start, *sent.last_base}) : encode_frame(start));
   copy.reader = std::make_unique<BodyReader>(context_, std::move(body), relay_, first, request.narrow);
 }
 

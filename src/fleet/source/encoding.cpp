@@ -16,13 +16,16 @@ Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads) {
 }
 
 std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes,
-                                                   std::vector<std::string>* patches,
-                                                   const std::atomic<bool>& ended) {
+                                                   MadePatches* patches, const std::atomic<bool>& ended) {
   std::vector<std::string> chunks;
   for (size_t bytes = 0; !encoder.done();) {
     Chunk chunk = next_chunk(encoder, replica);
     chunks.push_back(std::move(chunk.raw));
-    if (patches != nullptr) patches->push_back(pack_leaf_patches(chunk.leaf_patches, chunks.back()));
+    if (patches != nullptr) {
+      patches->packed.push_back(pack_leaf_patches(chunk.leaf_patches, chunks.back()));
+      patches->changes.block += chunk.leaf_changes;
+      patches->changes.spared_bytes += chunk.value_bytes - std::min(chunk.value_bytes, chunks.back().size());
+    }
     bytes += chunks.back().size();
     if (bytes > max_raw_bytes || chunks.size() > kMaxListItems || ended) return std::nullopt;
   }

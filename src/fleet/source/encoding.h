@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "fleet/source/patch_history.h"
 #include "replica/sliced.h"
 #include "transfer/encoder.h"
 
@@ -25,10 +26,14 @@ std::optional<Sealed> try_slice(Replica& replica, const Sealed& whole, const Sli
 
 Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads = {});
 
-// The whole body, packed. Nothing if it is over `max_raw_bytes`, or once `ended` is set. `patches` gets its
-// chunks' leaf patches.
+struct MadePatches {
+  std::vector<std::string> packed;  // for each chunk
+  StepChanges changes;
+};
+
+// The whole body, packed. Nothing if it is over `max_raw_bytes`, or once `ended` is set.
 std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes,
-                                                   std::vector<std::string>* patches = nullptr,
+                                                   MadePatches* patches = nullptr,
                                                    const std::atomic<bool>& ended = false);
 
 }  // namespace tidemark

@@ -22,6 +22,7 @@ Feed::Feed(const FleetContext& context, const TokenGate& tokens, MeteredLink& li
       flow_(context.tuning, hello.max_bytes_per_second, from_millis(hello.follower.round_trip_ms)),
       follower_{.slice = link.peer().slice,
                 .cache_bytes = link.peer().slice == context.replica.options().slice ? hello.cache_bytes : 0} {
+  follower_.knows_blind_deltas = link.speaks_0_6();
   take(hello.follower);
   join_chain();
   if (hello.approach == Approach::kPromoting) times_.next_query = Instant::max();
@@ -170,6 +171,7 @@ Catalog Feed::gather_facts() {
   follower_.pace = gate_.pace();
   follower_.has_its_turn = gate_.open(version_sent(), *chain_, now);
   follower_.blind = patches_.covers();
+  follower_.takes_patches = patches_.suits_the_follower();
   follower_.awaits_patches = patches_.awaits_them();
   follower_.link = flow_.speed();
   follower_.received_any = flow_.received() != 0;
@@ -177,6 +179,7 @@ Catalog Feed::gather_facts() {
   follower_.is_the_limit = flow_.waits_to_be_applied();
   follower_.in_body = !unapplied_.empty();
   follower_.deep_in_body = unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
+  follower_.in_two_bodies = follower_.in_body && unapplied_.front().reader != unapplied_.back().reader;
   follower_.loses_ground = speed_->loses_ground();
   follower_.has_enough_steps = speed_->has_enough();
   follower_.step_pages_per_second = speed_->pages_per_second();
@@ -254,7 +257,7 @@ void Feed::advance_to(const Position& target) {
   // As for a new chain.
   if (!chain_->head() || target.version() > chain_->head()->position.version()) gate_.lift();
   follower_.position = target;
-  follower_.settled.next_body = {};
+  follower_.settled.next_body = follower_.settled.blind_delta = {};
 }
 
 void Feed::send_step(const LiveStep& step) {
@@ -274,8 +277,11 @@ void Feed::send_step(const LiveStep& step) {
 
 bool Feed::send_body(const Plan& plan) {
   using enum Plan::Purpose;
-  const std::shared_ptr<Body> body = spools_.carry_out(
-      plan, plan.purpose == kResume ? follower_.settled.resumed_body : follower_.settled.next_body);
+  Settled& settled = follower_.settled;
+  const std::shared_ptr<Body> body =
+      spools_.carry_out(plan, plan.purpose == kResume       ? settled.resumed_body
+                              : plan.purpose == kBlindDelta ? settled.blind_delta
+                                                            : settled.next_body);
   if (plan.action == Plan::Action::kAskForPrints) ask_for_prints(*plan.need);
   if (plan.need && query_) {
     if (query_->target()) chain_->kept().keep_from(query_->target()->position.version());
@@ -300,11 +306,14 @@ bool Feed::send_body(const Plan& plan) {
                  start.first_byte);
   } else if (plan.purpose == kBuildOnPart) {
     spdlog::info("resuming the transfer to {} toward version {}", name_, target);
-  } else if (plan.purpose == kCatchUp) {
+  } else if (plan.purpose == kCatchUp || plan.purpose == kBlindDelta) {
     const bool delta = !start.offer.base.none();
     spdlog::log((plan.need ? plan.need->recent : delta) ? spdlog::level::debug : spdlog::level::info,
                 "sending {} version {} as {}", name_, target,
-                delta ? fmt::format("a delta from version {}", version_sent()) : "a snapshot");
+                delta ? fmt::format("a {}delta from version {}", plan.purpose == kBlindDelta ? "blind " : "",
+                                    version_sent())
+                      : "a snapshot");
+    if (plan.purpose == kBlindDelta) patches_.begin_trial(lateness());
     follower_.last_body = context_.now();
     course_ = Course::kByBodies;
   }
@@ -326,7 +335,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (!token_allows(body->target())) return;
   start.offer.target = body->target();
   start.offer.body_id = body->id();
-  start.own = body->transfer().own;
+  start.own = body->transfer().own || body->transfer().last_base;
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   query_.reset();
   spools_.queries().tries.erase(id_);
@@ -366,6 +375,7 @@ bool Feed::send_piece(const std::shared_ptr<BodyReader>& reader) {
   send_data(encode_frame(std::move(*piece)));
   if (ends_chunk) times_.next_yielded_chunk = context_.now() + context_.tuning.tick;
   if (ends_chunk) unapplied_.push_back({reader, chunk, flow_.sent()});
+  if (ends_body && reader->body().transfer().last_base) patches_.judge_link(lateness());
   if (ends_body) enter(Following{});
   return true;
 }
@@ -379,6 +389,10 @@ bool Feed::yields_to_own_steps() {
     return false;
   wake_at(times_.next_yielded_chunk);
   return true;
+}
+
+Duration Feed::lateness() const {
+  return head() ? from_millis(time_between(*follower_.position, head()->position).count()) : Duration();
 }
 
 void Feed::wake_at(Instant time) {

@@ -122,6 +122,8 @@ class Feed {
   // If not, pump() is called once it does.
   bool link_takes_more();
   bool yields_to_own_steps();
+  // Of the version that has been sent, by the times of the commits.
+  [[nodiscard]] Duration lateness() const;
   void wake_at(Instant time);
   void send_data(Message frame);
 

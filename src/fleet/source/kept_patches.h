@@ -29,7 +29,7 @@ class KeptPatches {
 
   // A follower that takes patches has been heard of. If it crashes, it will need those from before its
   // return.
-  void expect_a_need() { made_until_ = context_.now() + context_.tuning.ring_keep; }
+  void expect_a_need() { made_until_ = context_.now() + context_.tuning.patch_keep; }
   [[nodiscard]] bool worth_making() const { return context_.now() < made_until_; }
 
   // Says from which version on that feed needs them, if at all.
@@ -48,7 +48,7 @@ class KeptPatches {
   std::map<uint64_t, Version> arrivals_;
   uint64_t next_serial_ = 0;
   Charge memory_{budget_.patches};
-  Version lost_before_ = 0;  // for lack of room
+  Version lost_before_ = 0;
   Instant made_until_;
   std::map<const void*, Version> needs_;
 };

@@ -21,6 +21,11 @@ class PatchSender {
   // With each pump: where the follower's next step begins, if it is to get the live chain's.
   void stand_at(std::optional<Point> at);
 
+  // Whether patches are worth their bytes to this follower, once it is cold or late.
+  [[nodiscard]] bool suits_the_follower() const { return takes_patches_ && suits_the_link(); }
+  // Before and after a blind delta. If the follower has not gained enough, it gets no patches for a while.
+  void begin_trial(Duration lateness) { trial_ = {context_.now(), lateness}; }
+  void judge_link(Duration lateness);
   // Whether this relay's own source may yet send the patches for that step.
   [[nodiscard]] bool awaits_them() const;
   // Whether the follower would apply the steps from there blind.
@@ -39,7 +44,6 @@ class PatchSender {
 
   [[nodiscard]] bool suits_the_link() const;
   void hear();
-  void judge_link(Duration lateness);
 
   const FleetContext& context_;
   Link& link_;

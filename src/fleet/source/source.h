@@ -77,7 +77,10 @@ class Source {
   void divert(std::function<void(std::unique_ptr<Link>)> taker) { taker_ = std::move(taker); }
 
   // On the primary. The key outlives the source.
-  void sign_with(const PrimaryKey& key) { chain_home_.key = &key; }
+  void sign_with(const PrimaryKey& key) {
+    chain_home_.key = &key;
+    live_->keep_patches_in(spools_.make_blind_deltas(key));
+  }
 
   void tick();
   // The node has a new version.

@@ -97,7 +97,10 @@ Catalog Spools::catalog(SealedPtr newest) const {
           .knows_floor = [this](const Need& need, Version floor) { return floor_costs_.knows(need, floor); },
           .floor_adds_at_most = [this](auto&&... what) { return floor_costs_.adds_at_most(what...); },
           .has_large_values = ValueQuery::may_help,
-          .has_edits_for = [this](const Need& need) { return ended_.serve(need); }};
+          .has_edits_for = [this](const Need& need) { return ended_.serve(need); },
+          .has_patches = [this](Version base,
+                                const Position& head) { return patches_->suits_a_delta(base, head); },
+          .step_around = [this](Version version) { return patches_->step_around(version); }};
 }
 
 std::shared_ptr<Body> Spools::carry_out(const Plan& plan, CopyWait& wait) {
@@ -141,19 +144,23 @@ bool Spools::has_a_turn(bool recent) const {
 }
 
 std::shared_ptr<Body> Spools::begin(const Need& need, Transfer transfer) {
-  if (!ended_.prepare(need)) return nullptr;
-  auto [end, target] = target_for(need);
+  const std::optional<Version> last_base = transfer.last_base;
+  if (!last_base && !ended_.prepare(need)) return nullptr;
+  auto [end, target] =
+      last_base ? std::pair(need.head->position, std::make_shared<BodyTarget>(context_, *need.head))
+                : target_for(need);
   transfer.id = context_.environment.random.next() | 1U;
   transfer.target = std::move(end);
   const bool builds_on = transfer.builds_on.has_value();
-  const bool shareable = need.shareable || transfer.for_a_crowd;
+  const bool shareable = !last_base && (need.shareable || transfer.for_a_crowd);
   Entry& entry = add(std::move(transfer));
   entry.encoder = std::make_shared<BodyEncoder>(context_, entry.body, std::move(target),
                                                 chunk_limits(context_.tuning, need), [this] { encode(); });
   entry.encoder->borrow_from(need.lender);
   // Others who share it may have come further in the parts of earlier targets.
-  if (ended_.serve(need))
+  if (!last_base && ended_.serve(need))
     entry.encoder->patch_with(ended_.edits(builds_on ? need.built->version() : 0, entry.body->target()));
+  if (last_base) entry.encoder->join_patches(patches_->runs(), *key_);
   entry.shareable = shareable;
   entry.recent = need.recent;
   if (gave_back_at_) review_budget();
@@ -223,7 +230,7 @@ std::shared_ptr<Body> Spools::keep_copy(Transfer transfer, Origin origin) {
   const bool recent = origin == Origin::kReceived && newest && transfer.floors.lowest() != 0 &&
                       is_recent(context_.tuning, newest->position, transfer.target);
   Entry& entry = add(std::move(transfer));
-  entry.shareable = entry.body->floors().uniform();
+  entry.shareable = entry.body->floors().uniform() && !entry.body->transfer().last_base;
   entry.recent = recent;
   entry.origin = origin;
   if (origin == Origin::kCopied) ++bodies_copied_;
@@ -381,6 +388,7 @@ unsigned Spools::encoding() const { return std::ranges::count_if(entries_, &Entr
 void Spools::tick() {
   copier_.review();
   ended_.tick();
+  patches_->tick();
   budget_.trim_files();
   if (entries_.empty()) {
     demand_.next_spill_bytes = room_for_spills_ = 0;

@@ -9,6 +9,7 @@
 #include "fleet/source/ended_targets.h"
 #include "fleet/source/floor_costs.h"
 #include "fleet/source/kept_steps.h"
+#include "fleet/source/patch_history.h"
 #include "fleet/source/roster.h"
 #include "fleet/source/value_query.h"
 
@@ -51,6 +52,11 @@ class Spools {
   void set_yielding(bool yielding);
 
   [[nodiscard]] const CacheBudget& budget() const { return budget_; }
+  // On the primary, from the patches that the result is given.
+  PatchHistory& make_blind_deltas(const PrimaryKey& key) {
+    key_ = &key;
+    return *patches_;
+  }
   [[nodiscard]] StepRoom& step_files() { return step_files_; }
   [[nodiscard]] Surveyor& surveyor() { return surveyor_; }
   [[nodiscard]] QueryHome& queries() { return queries_; }
@@ -126,6 +132,8 @@ class Spools {
   const Roster& roster_;
   CacheBudget budget_{context_};
   StepRoom& step_files_ = budget_.open_files();
+  const std::shared_ptr<PatchHistory> patches_ = std::make_shared<PatchHistory>(context_, budget_);
+  const PrimaryKey* key_ = nullptr;
   Surveyor surveyor_{context_};
   QueryHome queries_{surveyor_, budget_};
   FloorCosts floor_costs_;

@@ -85,6 +85,7 @@ void StepChain::encode_step() {
   due_ = context_.now() + interval_;
   const auto raw_bytes = std::make_shared<uint64_t>();
   const auto patches = std::make_shared<Message>();
+  const auto made = std::make_shared<MadePatches>();
   // A paced step can take a busy source many seconds, in which both of its versions keep their pages.
   const auto ended = std::make_shared<std::atomic<bool>>();
   std::vector<std::shared_ptr<void>> holds;
@@ -94,7 +95,7 @@ void StepChain::encode_step() {
   }
   context_.offload(
       pace_ == Duration::zero() ? context_.steps : context_.workers,
-      [&context = context_, base = head_, target = newest_, raw_bytes, patches, ended,
+      [&context = context_, base = head_, target = newest_, raw_bytes, patches, made, ended,
        key = patches_->worth_making() ? home_.key : nullptr,
        growth = pace_ == Duration::zero() ? 1 : kPacedStepGrowth]() -> std::optional<LiveStep> {
         Encoder encoder = noting_damage(context.replica, [&] {
@@ -105,18 +106,17 @@ void StepChain::encode_step() {
           if (key != nullptr) exact.make_leaf_patches();
           return exact;
         });
-        std::vector<std::string> leaf_patches;
         auto chunks = pack_whole(encoder, context.replica, growth * context.tuning.step_bytes,
-                                 key != nullptr ? &leaf_patches : nullptr, *ended);
+                                 key != nullptr ? made.get() : nullptr, *ended);
         *raw_bytes = encoder.raw_bytes();
         if (!chunks) return std::nullopt;
         const Step step{base->position.point(), target->position.header, std::move(*chunks)};
         Message frame = encode_frame(step);
         if (frame->size() > kMaxMessageBytes) return std::nullopt;
-        if (key != nullptr) *patches = signed_frame(*key, step, std::move(leaf_patches));
+        if (key != nullptr) *patches = signed_frame(*key, step, std::move(made->packed));
         return LiveStep::of(step, target->position.lineage, std::move(frame), target->position.slice);
       },
-      [weak = weak_from_this(), target = newest_, began = context_.now(), raw_bytes, patches, ended,
+      [weak = weak_from_this(), target = newest_, began = context_.now(), raw_bytes, patches, made, ended,
        holds = std::move(holds)](std::expected<std::optional<LiveStep>, Error> step) {
         const auto chain = weak.lock();
         if (!chain) return;
@@ -130,6 +130,8 @@ void StepChain::encode_step() {
         // Without a step the chain has a gap, which followers cross with a body.
         if (step && *step) {
           if (*patches) chain->patches_->add((*step)->base.version, target->position.version(), *patches);
+          if (*patches && chain->history_ != nullptr)
+            chain->history_->add((*step)->base.version, target->position.version(), std::move(made->changes));
           chain->add(std::move(**step));
         } else {
           chain->count_gap(target->position.version());
@@ -167,6 +169,7 @@ void StepChain::count_gap(Version to) {
 void StepChain::forget_steps() {
   kept_->clear();
   patches_->clear();
+  if (history_ != nullptr) history_->clear();
 }
 
 void StepChain::add(const StepPatches& patches) {

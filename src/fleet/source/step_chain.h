@@ -7,6 +7,7 @@
 
 #include "fleet/source/kept_patches.h"
 #include "fleet/source/kept_steps.h"
+#include "fleet/source/patch_history.h"
 
 namespace tidemark {
 
@@ -55,6 +56,8 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   // A follower has got that far by other means. It will join by a delta, so the next step is due now.
   void hurry_to(Version version) { hurried_to_ = std::max(hurried_to_, version); }
   [[nodiscard]] bool hurried() const { return head_ && head_->position.version() < hurried_to_; }
+  // For the chain of the whole database that has no pace.
+  void keep_patches_in(PatchHistory& history) { history_ = &history; }
   void add(LiveStep step);
   void add(const StepPatches& patches);
   void forget_steps();
@@ -85,6 +88,7 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   std::optional<Instant> last_followed_;
   const std::shared_ptr<KeptSteps> kept_ = std::make_shared<KeptSteps>(context_, home_.spools, head_, pace_);
   const std::shared_ptr<KeptPatches> patches_ = std::make_shared<KeptPatches>(context_, home_.budget);
+  PatchHistory* history_ = nullptr;
   uint64_t churn_bytes_ = 0;
   Version counted_ = 0;  // in churn_bytes_
 };

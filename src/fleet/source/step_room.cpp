@@ -14,6 +14,10 @@ constexpr uint64_t kFilesInBudget = 16;
 void StepRoom::write(std::vector<Message> frames, std::move_only_function<void(std::optional<Extent>)> done) {
   std::string joined;
   for (const Message& frame : frames) put_sized(joined, *frame);
+  write_bytes(std::move(joined), std::move(done));
+}
+
+void StepRoom::write_bytes(std::string joined, std::move_only_function<void(std::optional<Extent>)> done) {
   // Files grow with what is kept, so that steps which have gone never take much more than those that stay.
   const uint64_t file_bytes = std::max<uint64_t>(disk_bytes() / 4, context_.tuning.ring_bytes);
   if (segments_.empty() || segments_.back()->bytes >= std::min(file_bytes, budget_ / kFilesInBudget)) {

@@ -30,6 +30,7 @@ class StepRoom {
 
   // Each calls `done` later, on the loop: with nothing if the disk fails.
   void write(std::vector<Message> frames, std::move_only_function<void(std::optional<Extent>)> done);
+  void write_bytes(std::string joined, std::move_only_function<void(std::optional<Extent>)> done);
   void read(const Extent& extent, std::move_only_function<void(std::vector<Message>)> done) const;
   // Whether write() may be given that much more. If not, the next fit_into() tries to make room for it.
   bool admits(uint64_t bytes);

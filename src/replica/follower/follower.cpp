@@ -313,6 +313,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     switch (outcome.verdict) {
       case Verdict::kApplied:
         note_applied(1);
+        blind_deltas_ += assembler_->tip_came_blind() ? 1 : 0;
         break;
       case Verdict::kNoSpace:
         body_stalled_ = true;
@@ -439,6 +440,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     status.unvouched = status.ready && !vouched_;
     status.deltas_applied = deltas_applied_;
     status.blind_steps = blind_steps_;
+    status.blind_deltas = blind_deltas_;
     status.snapshots_applied = snapshots_applied_;
     status.transfers_refused = transfers_refused_;
     const auto [trouble, takes_data, needed_bytes] = stall_.report();
@@ -459,6 +461,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   Coldness coldness_{environment().clock, tuning().step_patience};
   std::atomic<bool> vouched_ = false;
   std::atomic<uint64_t> blind_steps_ = 0;
+  std::atomic<uint64_t> blind_deltas_ = 0;
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<uint64_t> snapshots_applied_ = 0;
   std::atomic<uint64_t> transfers_refused_ = 0;

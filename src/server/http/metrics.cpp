@@ -80,6 +80,7 @@ void add_node(Exposition& out, const NodeStatus& node) {
 void add_transfers(Exposition& out, const NodeStatus& node) {
   out.counter("deltas_applied_total", node.deltas_applied, "Deltas applied, live steps included.");
   out.counter("blind_steps_total", node.blind_steps, "Live steps applied without reading their leaves.");
+  out.counter("blind_deltas_total", node.blind_deltas, "Longer deltas applied in the same way.");
   out.counter("snapshots_applied_total", node.snapshots_applied, "Snapshots applied.");
   out.counter("repairs_applied_total", node.repairs_applied, "Repairs of damaged ranges applied.");
   out.counter("transfers_refused_total", node.transfers_refused,

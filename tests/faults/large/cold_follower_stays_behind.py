@@ -1,6 +1,6 @@
 """A follower with 3 million records, a cache of 36 MB and a disk of 3,000 operations a second keeps in step
-with 4,000 scattered changes a second. It is off for 45 s, so its delta takes longer than leaf patches are
-kept for the absent, and so would each further delta. It must be in step within 200 s of its start.
+with 4,000 scattered changes a second. It is off for 45 s, and an ordinary delta would take it about as long,
+as would each further one. It must be in step within 200 s of its start.
 CONTROL=1 starts it again at once. Needs cc and libfuse3-dev.
 """
 from faults import CONTROL, own_mounts

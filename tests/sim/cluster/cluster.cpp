@@ -207,6 +207,7 @@ void Cluster::stop(Machine& machine, Stop how) {
     expect_no_refusal(machine, status);
     tally["deltas applied"] += status.deltas_applied;
     tally["blind steps"] += status.blind_steps;
+    tally["blind deltas"] += status.blind_deltas;
     tally["snapshots applied"] += status.snapshots_applied;
     tally["repairs applied"] += status.repairs_applied;
     tally["transfers refused"] += status.transfers_refused;

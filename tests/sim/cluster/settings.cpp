@@ -52,6 +52,8 @@ Settings Settings::draw(SeededRandom& random) {
   fleet.max_children = random.pick(std::array{1, 2, 8});
   fleet.workers = random.between(1, 4);
   if (fleet.workers % 2 == 0) fleet.caches_for_patches = 0;
+  fleet.patch_keep = 2 * fleet.spool_keep;
+  fleet.costs.longest_blind_steps = std::chrono::ceil<std::chrono::milliseconds>(fleet.ring_reach / 2);
   replica.rebuild_threads = random.below(4);
   replica.shared_step_pages = random.skewed(1, 100);
   replica.deltas_in_memory = replica.rebuild_threads < 2;
