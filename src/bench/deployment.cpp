@@ -7,6 +7,7 @@
 
 #include "bench/kept.h"
 #include "bench/room.h"
+#include "io/address.h"
 #include "io/free_address.h"
 
 namespace tidemark::bench {
@@ -143,6 +144,11 @@ NodeUnderTest& Deployment::add_follower(const std::string& group, Route route,
     append(node.command, {"--proxy", node.link->address()});
   } else if (route == Route::kRelay) {
     append(node.command, {"--fleet-listen", free_fleet_address()});
+  } else if (route == Route::kRelayBehindLink) {
+    const std::string own = free_address();
+    node.link = make_stream_link(free_fleet_address(), own);
+    append(node.command, {"--fleet-listen", own, "--advertise",
+                          Address{"127.0.0.1", Address::parse(node.link->address()).port}.text()});
   }
   const std::filesystem::path token = node.endpoint.slice.empty() ? token_file_ : slice_token_file(node);
   append(node.command, {"--primary", primary, "--token-file", token, "--name", node.name()});

@@ -11,9 +11,10 @@ namespace tidemark::bench {
 
 enum class Route : uint8_t {
   kDirect,
-  kLinkToPrimary,   // behind a link that leads to the primary
-  kLinkToAnywhere,  // behind a link that every connection of its own takes
-  kRelay,           // direct, and feeds others
+  kLinkToPrimary,    // behind a link that leads to the primary
+  kLinkToAnywhere,   // behind a link that every connection of its own takes
+  kRelay,            // direct, and feeds others
+  kRelayBehindLink,  // the same, and those others call it through a link
 };
 
 class Deployment {

@@ -70,10 +70,42 @@ class Scenario {
                 "The follower gets this much of the data plus 128 MiB, and the primary twice that; 0 for no "
                 "cap")
         .with("--roomy-primary", &Options::roomy_primary, "No such cap for the primary")
+        .with("--spare-mb", &Options::follower_spare_mib, "In place of the follower's 128 MiB")
         .with("--cores", &Options::cores, "The follower's; 0 for all")
         .with("--disk-iops", &Options::disk_iops, "The follower's disk, each way; 0 for no limit")
         .with("--disk-mb-s", &Options::disk_mb_per_second, "Likewise")
         .with("--primary-disk-iops", &Options::primary_disk_iops, "Slows the primary's disk too");
+  }
+  Scenario& with_ships() {
+    prepare_ = prepare_convoy;
+    app_->add_option("--absences", options_.absences,
+                     "In place of --shifts, joined by commas. Ships get these and others between them, so "
+                     "0.028,28 is from ten minutes to a week")
+        ->delimiter(',')
+        ->check(positive());
+    return with("--followers", &Options::followers, "Followers to start; those that stay are relays")
+        .with("--returning", &Options::returning, "How many of them are ships")
+        .with("--shifts", &Options::shifts, "The last ship's time away")
+        .with_lead_in()
+        .with("--return-gap", &Options::return_gap_seconds,
+              "Ships return one by one, this many seconds apart")
+        .with("--kill-relays", &Options::relay_kill_fraction,
+              "Freeze this fraction of them during the return")
+        .with("--kill-primary", &Options::kill_primary, "And the primary of a group")
+        .with("--kill-after", &Options::kill_after_seconds, "Seconds into the return")
+        .with("--slow-relays", &Options::slow_fraction, "Slow this fraction of them during the return")
+        .with(
+            "--slow", &Options::shortage,
+            "How: link:MBIT to all its followers, processor:SHARE of each 0.1 s, processor:SHARE/SECONDS, or "
+            "in a crowd disk:OPERATIONS")
+        .with("--slow-after", &Options::slow_after_seconds, "Seconds into the return")
+        .with_group()
+        .with_hold()
+        .with_seconds();
+  }
+  Scenario& with_shortcuts() {
+    return with("--shortcuts", &Options::shortcuts,
+                "Load in key order, fold hurried commits, and copy the primary's files or seed at rest");
   }
   Scenario& prepared_by(void (*prepare)(Options&)) {
     prepare_ = prepare;
@@ -357,21 +389,13 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_given_nodes();
   add("convoy", "A fleet is seeded, and its ships leave one by one and return together", convoy,
       {.trace = {.size_mb = 100}, .followers = 16, .link = "ship,loss:0.5", .returning = 4})
-      .with("--followers", &Options::followers, "Followers to start; those that stay are relays")
-      .with("--returning", &Options::returning, "How many of them are ships")
-      .with("--shifts", &Options::shifts, "The last ship's time away")
-      .with_lead_in()
-      .with("--kill-relays", &Options::relay_kill_fraction, "Freeze this fraction of them during the return")
-      .with("--kill-primary", &Options::kill_primary, "And the primary of a group")
+      .with_ships()
+      .with_shortcuts()
       .with("--seed-at-once", &Options::seed_at_once,
             "Do not time one follower's seeding first, which takes minutes")
-      .with("--kill-after", &Options::kill_after_seconds, "Seconds into the return")
       .with("--at-sea", &Options::at_sea,
             "Further ships that hold slices, as in at-sea; needs --workload voyages")
-      .with_group()
       .with("--member", &Options::given_members, "With --primary, the running standbys")
-      .with_hold()
-      .with_seconds()
       .with_given_nodes();
   add("crowd", "Ships return together to a few relays, all as in the field case. Needs root", crowd,
       {.trace = {.size_mb = 12'000},
@@ -381,13 +405,9 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
        .own_computers = true,
        .lead_in_seconds = 60,
        .returning = 10})
-      .with("--followers", &Options::followers, "Followers to start; those that stay are relays")
-      .with("--returning", &Options::returning, "How many of them are ships")
-      .with("--shifts", &Options::shifts, "The last ship's time away")
-      .with_lead_in()
+      .with_ships()
+      .with_shortcuts()
       .with_computers()
-      .with_hold()
-      .with_seconds()
       .with_given_nodes();
   add("at-sea", "Ships that each hold one voyage's slice return together over thin links", at_sea,
       {.workload = "voyages",
@@ -397,15 +417,8 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
        .seconds = 60,
        .returning = 300,
        .slices = true})
-      .with("--followers", &Options::followers, "Followers to start; those that stay are relays")
-      .with("--returning", &Options::returning, "How many of them are ships")
-      .with("--pace", &Options::ship_pace, "The ships'")
-      .with("--shifts", &Options::shifts, "The last ship's time away")
-      .with_lead_in()
-      .with("--kill-relays", &Options::relay_kill_fraction, "Freeze this fraction of them during the return")
-      .with_group()
-      .with_hold()
-      .with_seconds();
+      .with_ships()
+      .with("--pace", &Options::ship_pace, "The ships'");
   add("returns", "A running follower's returns after a shift and after faults, until SIGINT", returns,
       {.outlasts_primary = true})
       .with("--shifts", &Options::shifts, "Its time away")

@@ -36,6 +36,7 @@ struct Options {
   double memory_percent = 4;
   bool roomy_primary = false;
   double primary_spare_mib = 256;  // its cap, beyond its cache
+  double follower_spare_mib = 128;
   uint64_t disk_iops = 3000;
   uint64_t disk_mb_per_second = 125;
   uint64_t primary_disk_iops = 0;
@@ -83,6 +84,11 @@ struct Options {
   unsigned at_sea = 0;  // further ships, which do
   std::string sea_link = "0.128/700,loss:0.5,queue:1000";
   std::string ship_pace = "10s";
+  std::vector<double> absences;  // in shifts; the ships get these, and others between them
+  double return_gap_seconds = 0;
+  double slow_fraction = 0;
+  std::string shortage = "link:5";
+  double slow_after_seconds = 0;
   double relay_kill_fraction = 0;
   bool kill_primary = false;
   double kill_after_seconds = 1.5;

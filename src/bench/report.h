@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <string>
 #include <vector>
@@ -31,7 +32,9 @@ class Report {
     headline_ += fmt::format(" {}={}", name, word);
   }
   // Says how the run differs from the case that it stands for. They are listed together at the end.
-  void shortcut(std::string what) { shortcuts_.push_back(std::move(what)); }
+  void shortcut(std::string what) {
+    if (std::ranges::find(shortcuts_, what) == shortcuts_.end()) shortcuts_.push_back(std::move(what));
+  }
   // Makes the run fail, but lets it go on to its figures.
   void problem(std::string_view what) {
     step("FAILED: {}", what);

@@ -16,6 +16,7 @@ constexpr uint64_t kFewestSampledKeys = 20'000;
 constexpr size_t kListedOfEachGroup = 3;
 constexpr size_t kFinalReads = 100'000;
 constexpr size_t kKeysPerFinalRead = 64;
+constexpr uint64_t kLeastFolded = 5000;  // the feed has made nearly as many ahead
 constexpr double kSettleSeconds = 30;
 constexpr double kLeastSetUpSeconds = 120;
 
@@ -88,12 +89,11 @@ double Rig::load() {
 }
 
 void Rig::hurry(uint64_t commits) {
-  if (!works_in_bulk()) {
+  if (!works_in_bulk() || commits < kLeastFolded) {
     committer.start(Committer::kFlatOut, commits);
     return committer.finish();
   }
-  report.shortcut(
-      fmt::format("{} commits were folded into their net effect, and sent in key order", commits));
+  report.shortcut("hurried commits were folded into their net effect, and sent in key order");
   // A fold's tables grow with its steps.
   const uint64_t most = std::min(feed.workload().shift_commits(), workload::kMostFoldedSteps - 1);
   for (const uint64_t end = committer.steps() + commits; committer.steps() < end;)
@@ -147,20 +147,22 @@ void Rig::pass_time(double seconds) {
   } while (now() < end);
 }
 
-std::vector<std::optional<double>> Rig::await_in_step(const std::vector<Watcher*>& watchers, double from) {
+std::vector<std::optional<double>> Rig::await_in_step(const std::vector<Watcher*>& watchers,
+                                                      const std::vector<double>& starts) {
   std::vector<std::optional<double>> seconds(watchers.size());
   for (bool settled = false; !settled;) {
     pass_time(0.25);
-    const double elapsed = now() - from;
     settled = true;
     for (size_t index = 0; index < watchers.size(); ++index) {
+      const double from = starts[index];
       const auto since = watchers[index]->in_step_since(from, now());
       const bool in_time = since && *since - from <= options.give_up_seconds;
       seconds[index] = in_time ? std::optional(*since - from) : std::nullopt;
-      settled &= elapsed >= (in_time ? *seconds[index] + options.hold_seconds : options.give_up_seconds);
+      settled &= now() - from >= (in_time ? *seconds[index] + options.hold_seconds : options.give_up_seconds);
     }
   }
   for (size_t index = 0; index < watchers.size(); ++index) {
+    const double from = starts[index];
     const auto since = watchers[index]->in_step_since(from, now());
     if (seconds[index] || !since) continue;
     report.step("{} was last late {:.1f} s after its return; since --give-up its lag was {}",

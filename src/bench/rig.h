@@ -31,7 +31,11 @@ class Rig {
   void pass_time(double seconds);
   // Waits until the followers have been in step for the hold, or until it is time to give up. Returns how
   // long after `from` each got in step, or nothing for one that did not.
-  std::vector<std::optional<double>> await_in_step(const std::vector<Watcher*>& watchers, double from);
+  std::vector<std::optional<double>> await_in_step(const std::vector<Watcher*>& watchers, double from) {
+    return await_in_step(watchers, std::vector(watchers.size(), from));
+  }
+  std::vector<std::optional<double>> await_in_step(const std::vector<Watcher*>& watchers,
+                                                   const std::vector<double>& starts);
   // Computed in the background.
   [[nodiscard]] std::future<uint64_t> yardstick(uint64_t first_step, uint64_t last_step) const;
   // Stops the load, has the followers that can catch up, compares roots, and judges every answer.

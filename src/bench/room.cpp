@@ -15,7 +15,6 @@ namespace tidemark::bench {
 namespace {
 
 constexpr double kMib = 1 << 20;
-constexpr double kFollowerSpareMib = 128;
 constexpr double kLeastCacheMib = 8;
 // For a node's log and spools, and ext4's journal.
 constexpr double kLeastDiskBytes = 300e6;
@@ -97,7 +96,7 @@ NodeRoom room_for_node(const Options& options, bool primary) {
   const double share_mib = static_cast<double>(options.trace.size_mb) * options.memory_percent / 100;
   room.cache_mib = std::round(std::max(kLeastCacheMib, times * share_mib));
   room.memory_bytes = static_cast<uint64_t>(
-      (times * share_mib + (primary ? options.primary_spare_mib : kFollowerSpareMib)) * kMib);
+      (times * share_mib + (primary ? options.primary_spare_mib : options.follower_spare_mib)) * kMib);
   return room;
 }
 

@@ -24,6 +24,8 @@ StatusSample sample_of(std::map<std::string, std::string>& info) {
           .bytes_sent = number("fleet_bytes_sent"),
           .snapshots = number("snapshots_applied"),
           .bodies_encoded = number("bodies_encoded"),
+          .bodies_copied = number("bodies_copied"),
+          .pages_read = number("store_pages_read"),
           .checkpoints = number("store_checkpoints"),
           .pages_moved = number("store_pages_moved")};
 }

@@ -12,6 +12,9 @@
 
 namespace tidemark::bench {
 
+// A live step is a transfer too.
+constexpr double kLeastBodyBytes = 256'000;
+
 struct StatusSample {
   double time = 0;
   std::string source;  // a fleet address; empty without one
@@ -29,6 +32,8 @@ struct StatusSample {
   double bytes_sent = 0;
   double snapshots = 0;
   double bodies_encoded = 0;
+  double bodies_copied = 0;
+  double pages_read = 0;
   double checkpoints = 0;
   double pages_moved = 0;  // by the cleaner
 };

@@ -177,6 +177,9 @@ class Relay : public std::enable_shared_from_this<Relay> {
   }
 
   awaitable<void> open(ConnectionPtr connection) {
+    // In front of a relay, this end sends over the ship's lossy link, as the relay would.
+    if (!connection->near.remote_endpoint().address().is_loopback())
+      setsockopt(connection->near.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3);
     std::string target = target_;
     if (target_.empty()) {
       std::string request;

@@ -5,12 +5,8 @@
 namespace tidemark::bench {
 namespace {
 
-// A live step is a transfer too.
-constexpr double kLeastBodyBytes = 256'000;
 // More than a handshake.
 constexpr double kFirstBytes = 32'000;
-// TCP's, with timestamps, in a packet of 1,500 bytes.
-constexpr double kPayloadShare = 1448.0 / 1500;
 
 std::string percentages(Shares shares) {
   return fmt::format("{:.0f}, {:.0f}, {:.0f}", 100 * shares.computing, 100 * shares.disk,
@@ -24,7 +20,7 @@ std::optional<double> time_of_version(const StatusLog& status, double from, doub
 
 double print_link_limit(Report& report, const LinkShape& link, double bytes, std::string_view what) {
   if (link.mbit_per_second == 0) return 0;
-  const double rate = link.mbit_per_second * 1e6 / 8 * kPayloadShare * (1 - link.loss_percent / 100);
+  const double rate = link.payload_bytes_per_second();
   report.figure("limit, by the link", "{:.1f} s: {:.1f} MB {}, at {:.2f} MB/s after headers and losses",
                 bytes / rate, bytes / kMb, what, rate / kMb);
   return bytes / rate;

@@ -130,6 +130,34 @@ def test_a_convoy_outlasts_its_groups_primary(lab):
     assert "on 6 of 6 nodes" in output
 
 
+def rows_of(output, first_column):
+    lines = output[output.index(f"\n| {first_column} |") + 1 :].split("\n\n")[0].splitlines()
+    names, _, *rows = ([cell.strip() for cell in line.split("|")[1:-1]] for line in lines)
+    return {row[0]: dict(zip(names, row)) for row in rows}
+
+
+@pytest.mark.parametrize("shortage", ["link:2", "processor:0.5"])
+def test_ships_return_one_by_one_from_scattered_bases_past_a_slow_relay(lab, shortage):
+    fleet = ("--followers=5", "--returning=3", "--slow-relays=0.5", f"--slow={shortage}")
+    away = ("--absences=1,16", "--lead-in=1", "--shortcuts", "--return-gap=0.2")
+    figures, output = bench(
+        lab, "convoy", "--size-mb=10", "--rate=1000", *fleet, *away, "--seconds=1", "--hold=1"
+    )
+    assert (figures["wrong"], figures["result"]) == ("0", "ok") and "commits were folded" in output
+    ships = rows_of(output, "Ship")
+    behind = [float(ships[f"ship-{number}"]["Shifts behind"]) for number in (1, 2, 3)]
+    assert behind == pytest.approx([16, 4, 1], abs=0.5)
+    assert float(ships["ship-1"]["MB"]) > float(ships["ship-3"]["MB"])
+    assert float(figures["over_bound"]) == max(float(ship["Of the bound"]) for ship in ships.values())
+    assert {"slow-1", "depot-1"} < rows_of(output, "Source").keys()
+
+
+@pytest.mark.parametrize("words", ["--slow=link", "--slow=processor:2", "--slow=disk:300", "--slow-relays=2"])
+def test_a_shortage_that_cannot_be_had_is_refused_at_once(lab, words):
+    _, output = bench(lab, "convoy", *SMALL, words, expect=1)
+    assert "FAILED" in output and "loading" not in output
+
+
 def test_ships_at_sea_hold_their_slices_and_their_bytes_are_counted(lab):
     fleet = ("--followers=4", "--returning=3", "--pace=1s", "--link=1/100", "--shifts=3")
     figures, output = bench(lab, "at-sea", *SMALL, *fleet, "--seconds=3", "--hold=2")

@@ -4,10 +4,15 @@
 // At sea, each ship holds a slice, and a convoy may have such ships too.
 #include <cmath>
 #include <csignal>
+#include <numeric>
+#include <random>
+#include <ranges>
 
 #include "bench/scenarios/convoy_report.h"
+#include "bench/scenarios/field_set_up.h"
 #include "bench/scenarios/scenarios.h"
 #include "bench/scenarios/ship_traffic.h"
+#include "bench/slowdown.h"
 #include "workload/voyages.h"
 
 namespace tidemark::bench {
@@ -26,6 +31,21 @@ using Prefixes = std::vector<std::string>;
 
 Prefixes slice_of(unsigned ship) {
   return {std::string(workload::kPortsPrefix), workload::voyage_prefix(ship % workload::kVoyages)};
+}
+
+// Whether this is one of a fraction that is spread evenly over `count`, from the first on.
+bool is_among(double fraction, unsigned index, unsigned count) {
+  const auto chosen = static_cast<unsigned>(std::ceil(fraction * count));
+  return index * chosen % count < chosen;
+}
+
+// Each is the same multiple of the one before it, between two that are given.
+double spread_over(const std::vector<double>& given, size_t index, size_t count) {
+  const double place =
+      static_cast<double>(index * (given.size() - 1)) / static_cast<double>(std::max<size_t>(1, count - 1));
+  const auto below = static_cast<size_t>(place);
+  const double above = given[std::min(below + 1, given.size() - 1)];
+  return given[below] * std::pow(above / given[below], place - std::floor(place));
 }
 
 class Convoy {
@@ -47,12 +67,13 @@ class Convoy {
     if (options_.kill_primary && (rig_.deployment.members().size() < 3 || options_.no_etcd))
       fail(Code::kInvalid, "--kill-primary needs a group of three or more, with etcd");
     rig_.load();
+    if (options_.shortcuts) seed_at_rest();
     if (options_.kill_primary) rig_.follow_the_group();
     rig_.committer.start(rig_.rate());
     observe();
     rig_.pass_time(1);  // so that each watcher has commits to wait for
     seed();
-    limit_disks({options_.disk_iops, options_.disk_mb_per_second * 1'000'000});
+    limit_disks(disk_speed());
     await_links();
     report_.step("steady");
     const double settled = now();
@@ -75,10 +96,18 @@ class Convoy {
  private:
   void add_followers() {
     const unsigned relays = options_.followers - std::min(options_.followers, options_.returning);
-    const auto victims = static_cast<unsigned>(std::ceil(options_.relay_kill_fraction * relays));
+    const bool victims_first = options_.relay_kill_fraction > 0;
     for (unsigned index = 0; index < relays; ++index) {
-      const bool victim = index * victims % relays < victims;
-      rig_.deployment.add_follower(std::string(victim ? kVictimGroup : "depot"), Route::kRelay);
+      if (is_among(options_.relay_kill_fraction, index, relays)) {
+        rig_.deployment.add_follower(std::string(kVictimGroup), Route::kRelay);
+      } else if (is_among(options_.slow_fraction, (index + relays - (victims_first ? 1 : 0)) % relays,
+                          relays)) {
+        const bool by_link = Shortage::parse(options_.shortage).of == Shortage::Of::kLink;
+        rig_.deployment.add_follower(std::string(kSlowGroup),
+                                     by_link ? Route::kRelayBehindLink : Route::kRelay);
+      } else {
+        rig_.deployment.add_follower("depot", Route::kRelay);
+      }
     }
     for (unsigned index = 0; index < options_.returning; ++index)
       add_ship(kShipGroup, options_.slices ? slice_of(index) : Prefixes());
@@ -96,6 +125,10 @@ class Convoy {
     const auto sliced = [](const NodeUnderTest* node) { return !node->endpoint.slice.empty(); };
     if (options_.workload != "voyages" && std::ranges::any_of(rig_.deployment.followers(), sliced))
       fail(Code::kInvalid, "only the workload voyages has slices");
+  }
+
+  [[nodiscard]] DiskSpeed disk_speed() const {
+    return {options_.disk_iops, options_.disk_mb_per_second * 1'000'000};
   }
 
   void limit_disks(DiskSpeed speed) const {
@@ -137,7 +170,7 @@ class Convoy {
   std::pair<double, double> start(std::span<const Observed> nodes) {
     const double asked = now();
     for (const Observed& follower : nodes) {
-      if (own_) follower.node->start();
+      if (own_ && !follower.node->process) follower.node->start();
     }
     double began = INFINITY;
     for (const Observed& follower : nodes) {
@@ -158,6 +191,18 @@ class Convoy {
       ended = std::max(ended, since.value_or(ended));
     }
     return {began, ended};
+  }
+
+  void seed_at_rest() {
+    age_nodes(rig_);
+    if (!own_) return;
+    std::vector<NodeUnderTest*> whole = rig_.deployment.followers();
+    std::erase_if(whole,
+                  [](const auto* node) { return node->group == "member" || !node->endpoint.slice.empty(); });
+    if (options_.members == 1) copy_the_primary(rig_, whole);
+    report_.step("start the followers, with no load");
+    for (NodeUnderTest* follower : whole) follower->start();
+    rig_.await_caught_up(whole);
   }
 
   // The relays run alone first, which shows what the slices add to the primary's work.
@@ -190,7 +235,8 @@ class Convoy {
     for (const Observed& ship : sliced_) {
       if (own_) rig_.deployment.define_slice(*ship.node);
     }
-    if (std::ranges::all_of(all, [](const Observed& each) { return each.log->at(now()).time > 0; })) {
+    if (options_.shortcuts ||
+        std::ranges::all_of(all, [](const Observed& each) { return each.log->at(now()).time > 0; })) {
       report_.step("the followers are running already, so their seeding is not measured");
       start(all);
       return;
@@ -233,41 +279,79 @@ class Convoy {
     rig_.pass_time(sliced_.empty() ? 2 * LagRecord::kInStepLag : options_.seconds / 3);
   }
 
-  void leave() {
-    const double shift = static_cast<double>(rig_.commits_away()) / rig_.rate();
-    const double leaving =
-        std::min(kLongestDeparture, rig_.shift_commits() / rig_.rate() * kDepartureShareOfShift);
-    const bool hurried = options_.lead_in_seconds > 0 && options_.lead_in_seconds < shift;
-    report_.step("{}cut the ships off one by one over {:.0f} s{}", cue(), leaving,
-                 hurried ? "" : fmt::format(", and let all back {:.0f} s after the last", shift));
-    left_ = now();
-    for (const Observed& ship : own_ ? ships_ : std::vector<Observed>()) {
-      rig_.pass_time(leaving / static_cast<double>(ships_.size()));
-      ship.node->link->set_state(LinkState::kSilent);
+  // In seconds of full load, and the longest first.
+  [[nodiscard]] std::vector<double> absences() const {
+    const double shift = rig_.shift_commits() / rig_.rate();
+    const double gap =
+        std::min(kLongestDeparture, shift * kDepartureShareOfShift) / static_cast<double>(ships_.size());
+    std::vector<double> seconds;
+    for (size_t index = 0; index < ships_.size(); ++index) {
+      seconds.push_back(options_.absences.empty()
+                            ? options_.shifts * shift + gap * static_cast<double>(index)
+                            : spread_over(options_.absences, index, ships_.size()) * shift);
     }
+    std::ranges::sort(seconds, std::greater());
+    return seconds;
+  }
+
+  void leave() {
+    const std::vector<double> away = absences();
+    const double lead_in =
+        options_.lead_in_seconds > 0 ? std::min(options_.lead_in_seconds, away[0]) : away[0];
+    report_.step("{}cut the ships off one by one, for {:.0f} to {:.0f} s of load", cue(), away.front(),
+                 away.back());
+    left_at_step_.clear();
     if (!own_) {
       wait_until(kOperatorSeconds, "every ship to be away", [&] {
         return std::ranges::all_of(ships_,
                                    [](const Observed& ship) { return ship.log->at(now()).source.empty(); });
       });
       report_.step("every ship is away");
+      left_at_step_.assign(ships_.size(), rig_.committer.steps());
     }
-    if (hurried) commit_flat_out(shift - options_.lead_in_seconds);
-    if (own_) rig_.pass_time(hurried ? options_.lead_in_seconds : shift);
+    if (lead_in < away[0]) hurry_until_lead_in(away, lead_in);
+    report_.step("{}let all ships back in {:.0f} s", cue(), lead_in);
+    left_ = now();
+    if (!own_) return;
+    while (left_at_step_.size() < ships_.size()) {
+      rig_.pass_time(left_ + lead_in - away[left_at_step_.size()] - now());
+      cut_off_next_ship();
+    }
+    rig_.pass_time(left_ + lead_in - now());
   }
 
-  // The relays catch up before the ordinary load goes on.
-  void commit_flat_out(double seconds_of_load) {
-    rig_.committer.start(Committer::kFlatOut, static_cast<uint64_t>(seconds_of_load * rig_.rate()));
-    rig_.committer.finish();
-    std::vector<NodeUnderTest*> relays;
-    for (const Observed& follower : followers_) {
-      if (!follower.is_ship()) relays.push_back(follower.node);
+  void cut_off_next_ship() {
+    ships_[left_at_step_.size()].node->link->set_state(LinkState::kSilent);
+    left_at_step_.push_back(rig_.committer.steps());
+  }
+
+  // On fast disks and links. Those that are there catch up before a ship leaves, and before the load goes on.
+  void hurry_until_lead_in(const std::vector<double>& away, double lead_in) {
+    rig_.committer.stop();
+    limit_disks({});
+    for (const Observed& ship : own_ ? ships_ : std::vector<Observed>()) ship.node->link->set_shape({});
+    const uint64_t first = rig_.committer.steps();
+    const auto hurry_until = [&](double seconds_left) {
+      const uint64_t end = first + static_cast<uint64_t>((away[0] - seconds_left) * rig_.rate());
+      rig_.hurry(end - std::min(end, rig_.committer.steps()));
+      std::vector<NodeUnderTest*> there;
+      for (const Observed& each : followers_) {
+        if (!each.is_ship()) there.push_back(each.node);
+      }
+      for (const Observed& ship : ships_ | std::views::drop(left_at_step_.size())) there.push_back(ship.node);
+      rig_.await_caught_up(there);
+    };
+    while (left_at_step_.size() < ships_.size() && away[left_at_step_.size()] > lead_in) {
+      hurry_until(away[left_at_step_.size()]);
+      // Its source would have given the connection up, in the time that this stands for.
+      ships_[left_at_step_.size()].node->link->set_state(LinkState::kCut);
+      cut_off_next_ship();
     }
-    rig_.await_caught_up(relays);
+    hurry_until(lead_in);
+    for (const Observed& ship : own_ ? ships_ : std::vector<Observed>())
+      ship.node->link->set_shape(ship.link(options_));
+    limit_disks(disk_speed());
     rig_.committer.start(rig_.rate());
-    left_ = now();
-    report_.step("{}let all ships back in {:.0f} s", cue(), options_.lead_in_seconds);
   }
 
   // Ships dial all the time, so the first of a crowd joins as soon as the round trips allow.
@@ -286,48 +370,71 @@ class Convoy {
     return joined - kRoundTripsToJoin * parse_link_shape(options_.link).round_trip_ms / 1e3;
   }
 
+  // What happens at each time from the start of the return.
+  std::multimap<double, std::function<void()>> events_of_return(std::vector<Returner>& returners) {
+    std::multimap<double, std::function<void()>> events;
+    std::vector<size_t> order(ships_.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::shuffle(order, std::mt19937_64(options_.trace.seed));
+    for (double turn = 0; const size_t index : order) {
+      events.emplace(options_.return_gap_seconds * turn++, [this, index, &returner = returners[index]] {
+        if (own_) returner.ship.node->link->set_state(LinkState::kUp);
+        if (own_) returner.start = now();
+        returner.shifts =
+            static_cast<double>(rig_.committer.steps() - left_at_step_[index]) / rig_.shift_commits();
+      });
+    }
+    if (!own_) return events;
+    // A machine that loses power closes no connection, and its followers are slow to notice that.
+    std::vector<NodeUnderTest*> lost = rig_.deployment.followers(kVictimGroup);
+    if (options_.kill_primary) lost.push_back(&rig_.primary());
+    for (const NodeUnderTest* node : lost)
+      events.emplace(options_.kill_after_seconds, [node] { node->process->signal(SIGSTOP); });
+    for (const NodeUnderTest* relay : rig_.deployment.followers(kSlowGroup)) {
+      events.emplace(options_.slow_after_seconds,
+                     [this, relay] { slowdowns_.emplace_back(*relay, Shortage::parse(options_.shortage)); });
+    }
+    return events;
+  }
+
   void come_back() {
     const double from = own_ ? now() : await_return();
-    std::vector<Watcher*> watchers;
-    double least_away = INFINITY;
-    double most_away = 0;
-    for (const Observed& ship : ships_) {
-      if (own_) ship.node->link->set_state(LinkState::kUp);
-      watchers.push_back(ship.watcher);
-      const double missed = static_cast<double>(rig_.timeline.version_at(from)) - ship.log->at(from).version;
-      least_away = std::min(least_away, missed / rig_.shift_commits());
-      most_away = std::max(most_away, missed / rig_.shift_commits());
-    }
+    std::vector<Returner> returners;
+    for (const Observed& ship : ships_) returners.push_back({.ship = ship, .start = from});
     rig_.committer.take_latencies();
     figures_.forget_reads();
-    figures_.bystanders("away", left_, from);
-    report_.step("the ships returned at {:.2f} s, {:.2f} to {:.2f} shifts behind", from, least_away,
-                 most_away);
-    if (own_ && (!victims_.empty() || options_.kill_primary)) {
-      rig_.pass_time(from + options_.kill_after_seconds - now());
-      // A machine that loses power closes no connection, and its followers are slow to notice that.
-      for (const Observed& victim : victims_) victim.node->process->signal(SIGSTOP);
-      if (options_.kill_primary) rig_.primary().process->signal(SIGSTOP);
+    report_.step("the ships returned, or begin to");
+    for (const auto& [time, happen] : events_of_return(returners)) {
+      if (from + time > now()) rig_.pass_time(from + time - now());
+      happen();
     }
-    const auto seconds = rig_.await_in_step(watchers, from);
-    const auto seconds_of = [&](const std::vector<Observed>& some) {
-      Seconds found;
-      for (const Observed& ship : some)
-        found.push_back(seconds.at(std::ranges::find(watchers, ship.watcher) - watchers.begin()));
-      return found;
-    };
-    for (const std::string_view group : {kShipGroup, kSeaGroup}) {
-      std::vector<Observed> alike = ships_;
-      std::erase_if(alike, [&](const Observed& ship) { return ship.node->group != group; });
-      figures_.returned(from, alike, seconds_of(alike));
+    if (!slowdowns_.empty()) rig_.pass_time(options_.hold_seconds);  // or all may seem in step still
+    std::vector<Watcher*> watchers;
+    std::vector<double> starts;
+    for (const Returner& each : returners) {
+      watchers.push_back(each.ship.watcher);
+      starts.push_back(each.start);
+    }
+    const Seconds seconds = rig_.await_in_step(watchers, starts);
+    Seconds of_sliced;
+    for (size_t index = 0; index < returners.size(); ++index) {
+      returners[index].seconds = seconds[index];
+      if (ships_[index].has_slice()) of_sliced.push_back(seconds[index]);
     }
     const Histogram commits = rig_.committer.take_latencies();
+    figures_.bystanders("away", left_, from);
+    for (const std::string_view group : {kShipGroup, kSeaGroup}) {
+      std::vector<Returner> alike = returners;
+      std::erase_if(alike, [&](const Returner& each) { return each.ship.node->group != group; });
+      figures_.returned(from, alike);
+    }
     report_.figure("commits, with the hold", "{}", commits.summary());
     report_.headline("return.commit_max_ms", commits.max() * 1e3, 0);
     figures_.reads();
     figures_.bystanders("return", from, now());
     figures_.tree("end");
-    if (own_ && !sliced_.empty()) traffic_.compare_with_logs(from, seconds_of(sliced_));
+    slowdowns_.clear();
+    if (own_ && !sliced_.empty() && !options_.shortcuts) traffic_.compare_with_logs(from, of_sliced);
   }
 
   void revive_primary() {
@@ -363,9 +470,22 @@ class Convoy {
   ShipTraffic traffic_{rig_, sliced_};
   double cores_without_slices_ = 0;
   double left_ = 0;
+  std::vector<uint64_t> left_at_step_;  // of each ship that has
+  std::deque<Slowdown> slowdowns_;
 };
 
 }  // namespace
+
+void prepare_convoy(Options& options) {
+  if (options.relay_kill_fraction > 1 || options.slow_fraction > 1)
+    fail(Code::kInvalid, "--kill-relays and --slow-relays take a fraction, from 0 to 1");
+  if (Shortage::parse(options.shortage).of == Shortage::Of::kDisk && !options.own_computers)
+    fail(Code::kInvalid, "only the relays of a crowd have disks that can be slowed");
+  if (!options.shortcuts) return;
+  // As in real-size.
+  options.age_shifts = 0.1;
+  options.primary_spare_mib = 1024;
+}
 
 void convoy(Rig& rig) { Convoy(rig, Convoy::Seeding::kMeasured).run(); }
 void crowd(Rig& rig) { Convoy(rig, Convoy::Seeding::kAtOnce).run(); }

@@ -14,8 +14,23 @@ namespace {
 constexpr size_t kShipsExplained = 3;
 constexpr size_t kNamesListed = 8;
 constexpr double kLinkBound = 1.3;  // a body that takes at most this multiple of the link's time
+constexpr size_t kRowsListed = 12;
+// A ship should be in step within this multiple of its link's time, and these seconds.
+constexpr double kBoundTimesLink = 1.25;
+constexpr double kBoundSeconds = 15;
 
 }  // namespace
+
+struct ConvoyReport::Row {
+  const Returner* returner;
+  ShipReturn found;
+  double link_seconds;
+
+  [[nodiscard]] const StatusLog& log() const { return *returner->ship.log; }
+  [[nodiscard]] double over_bound() const {
+    return returner->seconds.value_or(INFINITY) / (kBoundTimesLink * link_seconds + kBoundSeconds);
+  }
+};
 
 void ConvoyReport::steady(double from, double to) {
   Histogram lags;
@@ -79,7 +94,7 @@ void ConvoyReport::bystanders(std::string_view stretch, double from, double to) 
   unsigned count = 0;
   unsigned moves = 0;
   for (const Observed& follower : followers_) {
-    if (follower.is_ship() || follower.is_victim()) continue;
+    if (follower.is_ship() || follower.is_victim() || follower.node->group == kSlowGroup) continue;
     ++count;
     moves += follower.log->changes_of_source(from, to);
     const LagRecord record = follower.watcher->record();
@@ -96,34 +111,54 @@ void ConvoyReport::bystanders(std::string_view stretch, double from, double to) 
   report_.headline(fmt::format("{}.others_longest_s", stretch), late.empty() ? 0 : late.begin()->first, 1);
 }
 
-void ConvoyReport::returned(double from, const std::vector<Observed>& ships,
-                            const std::vector<std::optional<double>>& seconds) {
+void ConvoyReport::returned(double from, const std::vector<Returner>& ships) {
+  if (ships.empty()) return;
+  find_relays();
   Spread times;
   Spread megabytes;
   double snapshots = 0;
-  std::multimap<double, const Observed*, std::greater<>> slowest;
-  auto next = seconds.begin();
-  for (const Observed& ship : ships) {
-    const std::optional<double> taken = *next++;
-    if (!taken) report_.problem(fmt::format("{} did not get in step", ship.log->name()));
-    const double to = taken ? from + *taken : now();
-    times.add(taken.value_or(INFINITY), ship.log->name());
-    megabytes.add(ship.log->growth(&StatusSample::bytes_received, from, to) / kMb, ship.log->name());
-    snapshots += ship.log->growth(&StatusSample::snapshots, from, now());
-    slowest.emplace(to, &ship);
+  double thrown = 0;
+  double to = from;
+  std::vector<Row> rows;
+  for (const Returner& each : ships) {
+    const StatusLog& log = *each.ship.log;
+    if (!each.seconds) report_.problem(fmt::format("{} did not get in step", log.name()));
+    const double end = each.seconds ? each.start + *each.seconds : now();
+    const auto missed = static_cast<double>(rig_.timeline.version_at(each.start));
+    const ShipReturn found = ShipReturn::from(log.between(each.start, end), each.start, end, missed);
+    const double rate = each.ship.link(rig_.options).payload_bytes_per_second();
+    rows.push_back({&each, found, rate > 0 ? found.kept_bytes / rate : 0});
+    times.add(each.seconds.value_or(INFINITY), log.name());
+    megabytes.add(log.growth(&StatusSample::bytes_received, each.start, end) / kMb, log.name());
+    snapshots += log.growth(&StatusSample::snapshots, each.start, now());
+    thrown += found.thrown_bytes;
+    to = std::max(to, end);
   }
-  if (slowest.empty()) return;
-  const double to = slowest.begin()->first;
-  const std::string& group = ships.front().node->group;
+  std::ranges::sort(rows, std::greater(), &Row::over_bound);
+  list_ships(rows);
+  list_sources(from, to);
+
+  const std::string& group = ships.front().ship.node->group;
   const std::string prefix = group == kShipGroup ? "" : group + ".";
   report_.figure(prefix + "seconds to get in step", "{}", times.summary(2));
+  report_.figure("worst against the bound", "{:.2f} of {} times its link's time plus {} s, on {}",
+                 rows[0].over_bound(), kBoundTimesLink, kBoundSeconds, rows[0].log().name());
   report_.figure("MB to a ship", "{}", megabytes.summary(2));
+  report_.figure("thrown away", "{:.1f} MB", thrown / kMb);
   report_.figure("snapshots to ships", "{}", snapshots);
+  if (rig_.options.slow_fraction > 0) {
+    const double after = std::max(0.0, to - from - rig_.options.slow_after_seconds);
+    report_.figure("all in step", "{:.1f} s after the relays were slowed", after);
+    report_.headline(prefix + "after_slowing_s", after, 1);
+  }
   report_.headline(prefix + "median_s", times.quantile(0.5));
   report_.headline(prefix + "slowest_s", times.quantile(1));
+  report_.headline(prefix + "over_bound", rows[0].over_bound());
   report_.headline(prefix + "most_mb", megabytes.quantile(1));
+  report_.headline(prefix + "thrown_mb", thrown / kMb, 1);
   report_.headline(prefix + "snapshots", snapshots, 0);
-  for (const auto& [end, ship] : slowest | std::views::take(kShipsExplained)) explain(*ship, from, end);
+  std::ranges::sort(rows, std::greater(), [](const Row& row) { return row.found.seconds(); });
+  for (const Row& row : rows | std::views::take(kShipsExplained)) explain(row);
 
   Spread cores;
   for (const Observed& relay : followers_) {
@@ -133,63 +168,96 @@ void ConvoyReport::returned(double from, const std::vector<Observed>& ships,
   primary_cost(prefix + "return", from, to);
 }
 
-// Splits the ship's time where its status changed, and names the part that took longest.
-void ConvoyReport::explain(const Observed& ship, double from, double to) {
-  const StatusLog& log = *ship.log;
-  const auto when = [&](double after, const StatusLog::Condition& holds) {
-    return std::min(to, log.first(after, holds).value_or(StatusSample{.time = to}).time);
-  };
-  const double left_at = log.at(from).version;
-  const double joined = when(from, [](const StatusSample& s) { return !s.source.empty(); });
-  const double began =
-      when(joined, [&](const StatusSample& s) { return s.in_transfer || s.version > left_at; });
-  const double applied = when(began, [&](const StatusSample& s) { return s.version > left_at; });
-  const StatusSample first = log.at(began);
-  double bytes = 0;
-  double arrived = began;
-  for (auto sample = std::optional(first); sample && sample->time <= applied;
-       sample = log.first(sample->time, [&](const StatusSample& s) { return s.transfer_bytes > bytes; })) {
-    if (sample->transfer_target != first.transfer_target) break;
-    bytes = sample->transfer_bytes;
-    arrived = std::max(began, sample->time);
+void ConvoyReport::list_ships(const std::vector<Row>& rows) const {
+  Report::print(
+      "\n| Ship | Shifts behind | MB | Thrown away | Fed by | Encoded by | Its link, s | In step, s | Of the "
+      "bound |\n"
+      "|---|---:|---:|---:|---|---|---:|---:|---:|");
+  for (const Row& row : rows | std::views::take(kRowsListed)) {
+    Report::print(fmt::format("| {} | {:.2f} | {:.1f} | {:.1f} | {} | {} | {:.1f} | {:.1f} | {:.2f} |",
+                              row.log().name(), row.returner->shifts, row.found.kept_bytes / kMb,
+                              row.found.thrown_bytes / kMb, source_at(row.found.source).name(),
+                              encoder_of(row.found), row.link_seconds, row.found.seconds(),
+                              row.over_bound()));
   }
+}
 
-  const double rate = ship.link(rig_.options).mbit_per_second;
-  const double link_seconds = rate > 0 ? bytes * 8 / 1e6 / rate : 0;
-  const bool at_link_speed = arrived - began <= kLinkBound * link_seconds;
-  const std::pair<double, std::string_view> parts[] = {
-      {joined - from, "finding a source"},
-      {began - joined, "waiting for its source's first byte"},
-      {arrived - began, at_link_speed ? "its link" : "a body that came slower than its link could carry"},
-      {applied - arrived, "applying the body"},
-      {to - applied, "the commits since"}};
-  report_.figure(log.name(), "{:.2f} s, limited by {}", to - from, std::ranges::max(parts).second);
+void ConvoyReport::list_sources(double from, double to) const {
+  std::multimap<double, const StatusLog*, std::greater<>> busiest{{INFINITY, &primary_}};
+  for (const Observed& relay : followers_) {
+    if (!relay.is_ship()) busiest.emplace(relay.log->cores(from, to), relay.log);
+  }
+  Report::print(
+      "\n| Source | Processor, s | Cores | Pages read | A second | MB sent | Bodies encoded | Copied |\n"
+      "|---|---:|---:|---:|---:|---:|---:|---:|");
+  for (const StatusLog* log : busiest | std::views::values | std::views::take(kRowsListed)) {
+    const auto grown = [&](StatusLog::Field counter) { return log->growth(counter, from, to); };
+    Report::print(
+        fmt::format("| {} | {:.1f} | {:.2f} | {:.0f} | {:.0f} | {:.1f} | {} | {} |", log->name(),
+                    grown(&StatusSample::cpu_seconds), log->cores(from, to), grown(&StatusSample::pages_read),
+                    grown(&StatusSample::pages_read) / (to - from), grown(&StatusSample::bytes_sent) / kMb,
+                    grown(&StatusSample::bodies_encoded), grown(&StatusSample::bodies_copied)));
+  }
+  Report::print("");
+}
+
+// Status does not say it, so this goes up the tree for as long as a relay only copied meanwhile.
+std::string ConvoyReport::encoder_of(const ShipReturn& found) const {
+  const double received = found.ends[ShipReturn::kReceived];
+  const StatusLog* log = &source_at(found.source);
+  for (size_t hops = 0; hops <= relays_.size(); ++hops) {
+    const bool encoded = log->growth(&StatusSample::bodies_encoded, found.start, received) > 0;
+    const bool copied = log->growth(&StatusSample::bodies_copied, found.start, received) > 0;
+    if (encoded) return log->name() + (copied ? " or above" : "");
+    if (!copied) break;
+    log = &source_at(log->at(received).source);
+  }
+  return "nobody, meanwhile";
+}
+
+// Names the phase that took longest.
+void ConvoyReport::explain(const Row& row) {
+  const ShipReturn& found = row.found;
+  std::array<double, ShipReturn::kPhases.size()> took{};
+  for (size_t phase = 0; phase < took.size(); ++phase)
+    took.at(phase) = found.ends.at(phase) - found.begin_of(phase);
+  const bool at_link_speed = took[ShipReturn::kReceived] <= kLinkBound * row.link_seconds;
+  const std::array<std::string_view, took.size()> causes{
+      "finding a source", "waiting for its source's first byte",
+      at_link_speed ? "its link" : "a body that came slower than its link could carry", "applying the body",
+      "the commits since"};
+  const StatusLog& log = row.log();
+  report_.figure(log.name(), "{:.2f} s, limited by {}", found.seconds(),
+                 causes.at(std::ranges::max_element(took) - took.begin()));
   report_.figure(
       "  its time",
       "{:.1f} s to join, {:.1f} to a first byte, {:.1f} for {:.2f} MB (the link needs {:.1f}), {:.1f} "
       "to apply, {:.1f} for the rest",
-      parts[0].first, parts[1].first, parts[2].first, bytes / kMb, link_seconds, parts[3].first,
-      parts[4].first);
-  const StatusLog* relay = relay_at(first.source);
-  const StatusLog& source = relay != nullptr ? *relay : primary_;
+      took[0], took[1], took[2], found.kept_bytes / kMb, row.link_seconds, took[3], took[4]);
+  const StatusLog& source = source_at(found.source);
+  const double began = found.ends[ShipReturn::kFirstByte];
+  const double to = found.ends[ShipReturn::kInStep];
   report_.figure(
       "  meanwhile",
       "it took {:.2f} cores at depth {} and changed source {} times; {} took {:.2f} and lagged up to "
       "{:.2f} s",
-      log.cores(began, to), first.depth, log.changes_of_source(joined, to),
-      relay != nullptr ? relay->name() : "the primary", source.cores(began, to),
-      source.highest(&StatusSample::lag_seconds, began, to));
+      log.cores(began, to), log.at(began).depth, log.changes_of_source(found.ends[ShipReturn::kJoined], to),
+      source.name(), source.cores(began, to), source.highest(&StatusSample::lag_seconds, began, to));
 }
 
-const StatusLog* ConvoyReport::relay_at(const std::string& address) const {
+void ConvoyReport::find_relays() {
   const auto status = boost::json::parse(rig_.leader().connect().call({"STATUS", "FLEET"}).text);
   for (const boost::json::value& row : status.at("fleet").as_array()) {
-    if (address.empty() || row.at("relay").as_string() != address) continue;
     for (const Observed& follower : followers_) {
-      if (row.at("name").as_string() == follower.log->name()) return follower.log;
+      if (row.at("name").as_string() == follower.log->name() && !row.at("relay").as_string().empty())
+        relays_[std::string(row.at("relay").as_string())] = follower.log;
     }
   }
-  return nullptr;
+}
+
+const StatusLog& ConvoyReport::source_at(const std::string& address) const {
+  const auto relay = relays_.find(address);
+  return relay == relays_.end() ? primary_ : *relay->second;
 }
 
 }  // namespace tidemark::bench

@@ -18,13 +18,6 @@ void describe_computers(Rig& rig) {
     rig.report.shortcut(fmt::format("the primary's disk lies in {}", rig.options.primary_directory.string()));
 }
 
-void age_nodes(Rig& rig) {
-  const auto commits = static_cast<uint64_t>(rig.options.age_shifts * rig.shift_commits());
-  if (commits == 0) return;
-  rig.report.step("ageing by {} commits", commits);
-  rig.hurry(commits);
-}
-
 // A follower fills its cache when it starts, which is quick while its disk is fast.
 void await_warm_cache(const NodeUnderTest& ship) {
   constexpr double kLeastGrowth = 4e6;  // in a second, which is more than the benchmark's own reads add
@@ -40,17 +33,10 @@ void start_primary_again(Rig& rig) {
   rig.committer.connect_again();
 }
 
-NodeUnderTest& copy_the_primary(Rig& rig) {
-  rig.report.shortcut("the follower began as a copy of the primary's files");
+NodeUnderTest& start_as_a_copy(Rig& rig) {
   NodeUnderTest& ship = rig.deployment.add_follower("ship", Route::kLinkToPrimary);
-  rig.primary().stop();
-  rig.report.step("copying the primary's files for the follower");
-  copy_sparse(rig.primary().directory, ship.directory, rig.deployment.scratch() / "cp.log");
-  std::filesystem::remove(ship.directory / "primary.key");
-  // Or they would read from the cache that the copy has filled, which is outside their caps.
-  for (const NodeUnderTest& node : rig.deployment.nodes()) node.computer->disk().remount();
-  rig.report.step("starting both, and waiting for the follower's cache to fill");
-  start_primary_again(rig);
+  copy_the_primary(rig, {&ship});
+  rig.report.step("waiting for the follower's cache to fill");
   ship.start();
   rig.await_caught_up({&ship});
   await_warm_cache(ship);
@@ -69,11 +55,33 @@ void start_while_away(Rig& rig, NodeUnderTest& ship) {
 
 }  // namespace
 
+void age_nodes(Rig& rig) {
+  const auto commits = static_cast<uint64_t>(rig.options.age_shifts * rig.shift_commits());
+  if (commits == 0) return;
+  rig.report.step("ageing by {} commits", commits);
+  rig.hurry(commits);
+}
+
+void copy_the_primary(Rig& rig, const std::vector<NodeUnderTest*>& followers) {
+  rig.report.shortcut("each follower began as a copy of the primary's files");
+  rig.primary().stop();
+  rig.report.step("copying the primary's files");
+  for (const NodeUnderTest* follower : followers) {
+    copy_sparse(rig.primary().directory, follower->directory, rig.deployment.scratch() / "cp.log");
+    std::filesystem::remove(follower->directory / "primary.key");
+  }
+  // Or they would read from the cache that the copy has filled, which is outside their caps.
+  for (const NodeUnderTest& node : rig.deployment.nodes()) {
+    if (node.computer) node.computer->disk().remount();
+  }
+  start_primary_again(rig);
+}
+
 NodeUnderTest& set_up_field(Rig& rig) {
   rig.load();
   const bool copies = rig.options.shortcuts;
   if (copies) age_nodes(rig);
-  NodeUnderTest& ship = copies ? copy_the_primary(rig) : *rig.seed(1, "ship", Route::kLinkToPrimary).front();
+  NodeUnderTest& ship = copies ? start_as_a_copy(rig) : *rig.seed(1, "ship", Route::kLinkToPrimary).front();
   if (!copies) age_nodes(rig);
   rig.await_caught_up({&ship});
   describe_computers(rig);

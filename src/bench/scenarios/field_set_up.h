@@ -5,6 +5,10 @@
 
 namespace tidemark::bench {
 
+void age_nodes(Rig& rig);
+// With the load stopped, and before they start. It restarts the primary.
+void copy_the_primary(Rig& rig, const std::vector<NodeUnderTest*>& followers);
+
 // Loads, ages and seeds, and returns the follower, caught up on a fast disk and link.
 NodeUnderTest& set_up_field(Rig& rig);
 // Once the follower has missed all but the lead-in. Keeps both disks for later runs, if it is asked to.

@@ -31,6 +31,7 @@ void keep_archive(Rig& rig);
 void other_requests(Rig& rig);
 void fleet(Rig& rig);
 void takeover(Rig& rig);
+void prepare_convoy(Options& options);
 void convoy(Rig& rig);
 void crowd(Rig& rig);
 void at_sea(Rig& rig);
