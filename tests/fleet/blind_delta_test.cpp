@@ -96,6 +96,41 @@ TEST_F(BlindDeltas, FollowALongBody) {
   expect_all_exact();
 }
 
+// Its own link is of 0.5.0, or its relay's is.
+class NoBlindDelta : public BlindDeltas, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(BelowARelay, NoBlindDelta, testing::Bool());
+
+TEST_P(NoBlindDelta, BlindStepsFollowABodyHoweverLongItTook) {
+  restart_primary([](FleetTuning& tuning) {
+    tuning.ring_keep = 5s;
+    tuning.backlog_bytes = 8 << 20;
+  });
+  const Host* source = &first;
+  if (GetParam()) {
+    Host& relay = add_relay("relay");
+    relay.options.fleet.ring_keep = 5s;
+    network.set_release(relay.name, PeerRelease::k0_5);
+    source = &join(relay);
+  }
+  Host& ship = add_ship(*source);
+  if (!GetParam()) network.set_release(ship.name, PeerRelease::k0_5);
+  leave(ship, 2s);
+  load(2 * kAllKeys);
+  load_for(25s);
+  network.set_conditions(ship.name, {.bytes_per_second = 400'000, .delay = 20ms});
+  unsigned bodies = 0;
+  tamper<BodyStart>([&](const auto&, const auto&, BodyStart&) { ++bodies; });
+  start(ship);
+  load_for(8s);
+  ASSERT_EQ(ship.status().deltas_applied, 0);
+  load_for(30s);
+  EXPECT_EQ(ship.state(), NodeState::kInStep);
+  EXPECT_EQ(bodies, 1);
+  EXPECT_GT(ship.status().blind_steps, 40);
+  network.set_tamper({});
+  expect_all_exact();
+}
+
 TEST_F(BlindDeltas, AreKeptForNoLongerThanSaidAndThenTakeNoRoom) {
   restart_primary([](FleetTuning& tuning) { tuning.patch_keep = 60s; });
   Host& ship = leave(add_ship(first), 50s);

@@ -24,7 +24,8 @@ struct CostModel {
 
   // The follower's disk, if its data outgrows its cache
   double seconds_per_read_page = 1e-3;  // of a delta, at 3,000 operations a second and with next to no cache
-  unsigned read_step_pages_per_delta_page = 2;  // steps read at random, and a delta in key order
+  unsigned read_step_pages_per_delta_page = 2;    // steps read at random, and a delta in key order
+  unsigned blind_step_pages_per_delta_page = 12;  // these read nothing, but the link carries their patches
 
   // Blind deltas: journal/blind-deltas.md
   std::chrono::milliseconds longest_blind_steps{

@@ -101,11 +101,17 @@ class Planner {
   std::string_view why_next_step_will_do() {
     if (steps_.recent) return "recent_steps";
     if (steps_.stuck()) return "source_has_only_steps";
-    // Without a blind delta, they beat any other for as long as their patches are kept.
-    const std::optional<Backlog> steps = follower_.blind ? steps_.backlog() : std::nullopt;
-    return steps && !steps->bridged && steps->age <= tuning_.ring_keep && !follower_.loses_ground
-               ? "blind_steps"
-               : "";
+    // A long backlog comes to this only if no blind delta can be had, as with a node of 0.5.0 on the way.
+    if (!follower_.blind) return {};
+    if (catalog_.now < settled_.steps.until) return "blind_steps";
+    const std::optional<Backlog> steps = steps_.backlog();
+    if (!steps || steps->bridged) return {};
+    // The estimate is rough for a short delta, and a cold follower takes many times as long for one.
+    if ((steps->age > tuning_.ring_keep || follower_.loses_ground) &&
+        delta_saves_pages(*steps, as_measured(costs_.blind_step_pages_per_delta_page)))
+      return {};
+    settled_.steps.until = catalog_.now + costs_.choice_lasts;
+    return "blind_steps";
   }
 
   // Nothing until both ways have been weighed.

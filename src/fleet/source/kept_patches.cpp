@@ -21,11 +21,14 @@ void KeptPatches::erase(Version base) {
 
 void KeptPatches::trim() {
   const FleetTuning& tuning = context_.tuning;
+  const Version needed = needed_from().value_or(kVersionLimit);
   for (; !entries_.empty(); erase(entries_.begin()->first)) {
     const auto& [base, entry] = *entries_.begin();
-    if (memory_.bytes() <= budget_.memory_for_patches() && context_.now() - entry.added <= tuning.ring_keep)
+    if (memory_.bytes() > budget_.memory_for_patches()) {
+      lost_before_ = base + 1;
+    } else if (base >= needed || context_.now() - entry.added <= tuning.ring_keep) {
       return;
-    lost_before_ = base + 1;
+    }
   }
 }
 

@@ -48,7 +48,7 @@ class KeptPatches {
   std::map<uint64_t, Version> arrivals_;
   uint64_t next_serial_ = 0;
   Charge memory_{budget_.patches};
-  Version lost_before_ = 0;
+  Version lost_before_ = 0;  // for lack of room
   Instant made_until_;
   std::map<const void*, Version> needs_;
 };
