@@ -91,6 +91,8 @@ class Encoder::Walk {
     free_buffers();
   }
 
+  [[nodiscard]] uint64_t joining_bytes() const { return joiner_ ? joiner_->memory_bytes() : 0; }
+
   void move_to(TargetTree copy) {
     walk_.leave_for(*copy.pages);
     if (leaves_) leaves_->read_from(*copy.pages);
@@ -341,6 +343,7 @@ Chunk Encoder::next(SpareThreads threads) {
 }
 
 void Encoder::rest() { walk_->rest(); }
+uint64_t Encoder::joining_bytes() const { return walk_->joining_bytes(); }
 void Encoder::move_to(TargetTree copy) { walk_->move_to(std::move(copy)); }
 bool Encoder::done() const { return walk_->done(); }
 double Encoder::progress() const { return walk_->progress(); }

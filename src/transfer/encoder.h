@@ -57,6 +57,8 @@ class Encoder {
   Chunk next(SpareThreads threads = {});
   // Frees its buffers and the pages that it has read ahead, which are some megabytes. No chunk changes.
   void rest();
+  // What rest() would free of the runs' blocks.
+  [[nodiscard]] uint64_t joining_bytes() const;
   // Releases its target, and reads the same version from `copy` instead. No chunk changes. Not for the body
   // of a subtree.
   void move_to(TargetTree copy);

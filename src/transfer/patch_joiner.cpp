@@ -71,4 +71,16 @@ void PatchJoiner::rest() {
   for (Run& run : runs_) run.blocks = {};
 }
 
+uint64_t PatchJoiner::memory_bytes() const {
+  uint64_t bytes = 0;
+  for (const Run& run : runs_) {
+    for (const Block& block : run.blocks) {
+      // A step's block is shared with its run.
+      if (block.bytes.use_count() == 1) bytes += block.bytes->capacity();
+      bytes += block.changes.capacity() * sizeof(LeafChange);
+    }
+  }
+  return bytes;
+}
+
 }  // namespace tidemark

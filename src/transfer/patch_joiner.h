@@ -38,6 +38,8 @@ class PatchJoiner {
   JoinedPatch join(LeafName leaf);
   // Frees the blocks that it holds.
   void rest();
+  // Of those blocks.
+  [[nodiscard]] uint64_t memory_bytes() const;
 
  private:
   struct Block {

@@ -27,10 +27,11 @@ TEST_F(Budgeting, EachUseAtItsMostAddsUpToTheBudgetAndTheRings) {
     for (const uint64_t halves : {0, 1, 3}) {
       const Charge of_prints(budget.prints, prints);
       const Charge edits(budget.edits, budget.memory_for_edits());
+      const Charge joins(budget.joins, budget.memory_for_joins());
       const Charge chunks(budget.chunks, budget.memory_for_chunks() / 2 * halves);
       const Charge steps(budget.steps, 2 * budget.memory_for_steps());
-      const uint64_t all =
-          prints + edits.bytes() + chunks.bytes() + steps.bytes() + budget.memory_for_patches();
+      const uint64_t all = prints + edits.bytes() + joins.bytes() + chunks.bytes() + steps.bytes() +
+                           budget.memory_for_patches();
       EXPECT_GE(all, kMemory);
       EXPECT_LE(all, kMemory + kRing);
     }

@@ -33,13 +33,22 @@ BodyEncoder::BodyEncoder(const FleetContext& context, std::shared_ptr<Body> body
       for_a_far_slice_(body_->target().slice && limits.first_bytes <= limits.bytes / 4),
       hold_(context.hold(target_->position().version(), [this] { body_->let_go(); })) {}
 
-void BodyEncoder::join_patches(const ChangeRuns& runs, const PrimaryKey& key) {
+void BodyEncoder::join_patches(const ChangeRuns& runs, const PrimaryKey& key, const CacheBudget& budget) {
   encoder_->join_patches(runs, body_->transfer().last_base.value());
   key_ = &key;
+  budget_ = &budget;
+  joins_.emplace(budget.joins);
 }
 
 void BodyEncoder::rest() {
-  if (!walking_ && !std::exchange(rested_, true)) encoder_->rest();
+  if (walking_ || std::exchange(rested_, true)) return;
+  encoder_->rest();
+  if (joins_) joins_->set(0);
+}
+
+void BodyEncoder::charge_joins() {
+  joins_->set(joining_bytes_ = encoder_->joining_bytes());
+  if (budget_->joins.bytes() > budget_->memory_for_joins()) rest();
 }
 
 void BodyEncoder::follow_target() {
@@ -50,6 +59,7 @@ void BodyEncoder::follow_target() {
 void BodyEncoder::walk(unsigned helpers) {
   rested_ = false;
   walking_ = true;
+  if (joins_) joins_->set(joining_bytes_);
   context_.offload(
       context_.workers,
       [&replica = context_.replica, encoder = encoder_, threads = SpareThreads{&context_.workers, helpers},
@@ -62,6 +72,7 @@ void BodyEncoder::walk(unsigned helpers) {
         if (!self) return;
         self->walking_ = false;
         self->follow_target();
+        if (self->joins_) self->charge_joins();
         if (chunk) {
           self->pack_chunk(std::move(*chunk));
         } else {

@@ -4,6 +4,7 @@
 
 #include "fleet/source/body.h"
 #include "fleet/source/body_target.h"
+#include "fleet/source/cache_budget.h"
 #include "transfer/encoder.h"
 #include "transfer/stoppable_tree.h"
 
@@ -20,7 +21,7 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
   void borrow_from(Lender lender) { encoder_->borrow_from(std::move(lender)); }
   void patch_with(EditSeries edits) { encoder_->patch_with(std::move(edits)); }
   // For a blind delta, whose chunks it then signs.
-  void join_patches(const ChangeRuns& runs, const PrimaryKey& key);
+  void join_patches(const ChangeRuns& runs, const PrimaryKey& key, const CacheBudget& budget);
   // Walks the tree for one more chunk, with that many threads to help read it.
   void walk(unsigned helpers);
   // As Encoder::rest, unless it is walking.
@@ -32,6 +33,7 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
 
  private:
   [[nodiscard]] TargetTree tree() const { return stoppable(target_->tree(), stopped_); }
+  void charge_joins();
   void pack_chunk(Chunk chunk);
 
   const FleetContext& context_;
@@ -44,6 +46,9 @@ class BodyEncoder : public std::enable_shared_from_this<BodyEncoder> {
   const PageSource* pages_ = target_->tree().pages.get();  // that the encoder reads
   const std::shared_ptr<void> hold_;
   const PrimaryKey* key_ = nullptr;
+  std::optional<Charge> joins_;
+  const CacheBudget* budget_ = nullptr;
+  uint64_t joining_bytes_ = 0;  // after the last walk, and so likely during the next
   bool walking_ = false;
   bool rested_ = true;
 };

@@ -11,12 +11,11 @@ uint64_t what_is_left(uint64_t of, uint64_t taken) { return of - std::min(of, ta
 
 // The lanes take one and a half times this, and the rest is for packing.
 uint64_t CacheBudget::memory_for_chunks() const {
-  return what_is_left(context_.tuning.memory_bytes, prints.bytes() + edits.bytes()) / 2;
+  return what_is_left(context_.tuning.memory_bytes, input_bytes()) / 2;
 }
 
 uint64_t CacheBudget::memory_left() const {
-  return what_is_left(context_.tuning.memory_bytes,
-                      chunks.bytes() + packing.bytes() + prints.bytes() + edits.bytes());
+  return what_is_left(context_.tuning.memory_bytes, chunks.bytes() + packing.bytes() + input_bytes());
 }
 
 // The ring always stays, or followers that are in step would need bodies too.

@@ -1,5 +1,5 @@
 // The memory and the disk that a source may take for all its transfers. What links are waiting for comes
-// first: chunks, and the prints and edits that they are made from. Steps and patches take what is left.
+// first: chunks, and the prints, edits and joins that they are made from. Steps and patches take the rest.
 #pragma once
 
 #include "fleet/source/charge.h"
@@ -21,7 +21,7 @@ class CacheBudget {
   CacheBudget(const CacheBudget&) = delete;
 
   // In memory
-  const Account chunks, packing, prints, edits, steps, patches;
+  const Account chunks, packing, prints, edits, joins, steps, patches;
   const Account chains;  // how many keep steps
   // On the disk. The first is the part of `packing` that will go there.
   const Account packing_for_files, chunk_files, spills, unreturned;
@@ -30,6 +30,8 @@ class CacheBudget {
   [[nodiscard]] uint64_t memory_for_chunks() const;
   [[nodiscard]] uint64_t memory_for_prints() const { return context_.tuning.memory_bytes / 2; }
   [[nodiscard]] uint64_t memory_for_edits() const { return context_.tuning.memory_bytes / 8; }
+  // Beyond this, a blind delta's encoder frees its blocks of patches after each chunk.
+  [[nodiscard]] uint64_t memory_for_joins() const { return context_.tuning.memory_bytes / 4; }
   // Beyond this the oldest steps go to files, and beyond twice this they are dropped.
   [[nodiscard]] uint64_t memory_for_steps() const;
   [[nodiscard]] uint64_t memory_for_each_chain() const;
@@ -61,6 +63,7 @@ class CacheBudget {
   }
 
  private:
+  [[nodiscard]] uint64_t input_bytes() const { return prints.bytes() + edits.bytes() + joins.bytes(); }
   [[nodiscard]] uint64_t memory_left() const;
   [[nodiscard]] uint64_t body_file_bytes() const { return chunk_files.bytes() + unreturned.bytes(); }
   [[nodiscard]] uint64_t step_file_bytes() const;

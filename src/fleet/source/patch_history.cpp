@@ -20,29 +20,43 @@ auto block_reader(auto fetch, std::vector<uint64_t> ends) {
 
 }  // namespace
 
+std::shared_ptr<const ChangeRun> PatchHistory::charged(ChangeRun run, uint64_t memory_bytes) const {
+  struct Charged {
+    Charged(ChangeRun kept, const Account& account, uint64_t bytes)
+        : run(std::move(kept)), charge(account, bytes) {}
+    const ChangeRun run;
+    const Charge charge;
+  };
+  for (const auto& start : run.starts) memory_bytes += sizeof start + start.low.size();
+  memory_bytes += run.steps.size() * sizeof(ChangeRun::Step);
+  const auto both = std::make_shared<Charged>(std::move(run), budget_.patches, memory_bytes);
+  return {both, &both->run};
+}
+
 void PatchHistory::add(Version base, Version target, StepChanges changes) {
   const uint64_t bytes = changes.block.size();
   const auto block = std::make_shared<const std::string>(std::move(changes.block));
-  steps_.push_back({std::make_shared<ChangeRun>(ChangeRun::of_step(base, target, block)), context_.now(),
-                    bytes, changes.spared_bytes, block->capacity() + kBookkeepingPerStep});
-  step_memory_.add(steps_.back().memory_bytes);
+  const uint64_t memory_bytes = block->capacity() + kBookkeepingPerStep;
+  steps_.push_back({charged(ChangeRun::of_step(base, target, block), memory_bytes), context_.now(), bytes,
+                    changes.spared_bytes, memory_bytes});
+  step_memory_ += memory_bytes;
   tick();
 }
 
 void PatchHistory::tick() {
   const FleetTuning& tuning = context_.tuning;
-  const auto trim = [&](std::deque<Kept>& all, Charge& memory, const auto& are_too_many) {
+  const auto trim = [&](std::deque<Kept>& all, uint64_t& memory, const auto& are_too_many) {
     for (; !all.empty() && (context_.now() - all.front().added > tuning.patch_keep || all.front().dropped() ||
                             are_too_many());
          all.pop_front())
-      memory.remove(all.front().memory_bytes);
+      memory -= all.front().memory_bytes;
   };
-  if (!busy_ && step_memory_.bytes() >= tuning.ring_bytes) merge_steps();
+  if (!busy_ && step_memory_ >= tuning.ring_bytes) merge_steps();
   // The disk may hang.
-  trim(steps_, step_memory_, [&] { return step_memory_.bytes() > 2 * tuning.ring_bytes; });
+  trim(steps_, step_memory_, [&] { return step_memory_ > 2 * tuning.ring_bytes; });
   trim(merged_, merged_memory_, [&] {
-    return merged_.size() > kMostRuns || (merged_memory_.bytes() > tuning.ring_bytes &&
-                                          budget_.patches.bytes() > budget_.memory_for_patches());
+    return merged_.size() > kMostRuns ||
+           (merged_memory_ > tuning.ring_bytes && budget_.patches.bytes() > budget_.memory_for_patches());
   });
 }
 
@@ -50,8 +64,7 @@ void PatchHistory::clear() {
   merged_.clear();
   merging_.clear();
   steps_.clear();
-  merged_memory_.set(0);
-  step_memory_.set(0);
+  merged_memory_ = step_memory_ = 0;
 }
 
 void PatchHistory::merge_steps() {
@@ -59,8 +72,8 @@ void PatchHistory::merge_steps() {
   steps_.clear();
   busy_ = true;
   // So that the next tick finds the room.
-  files_.admits(step_memory_.bytes());
-  step_memory_.set(0);
+  files_.admits(step_memory_);
+  step_memory_ = 0;
   ChangeRuns steps;
   for (const Kept& step : merging_) steps.push_back(step.run);
   context_.offload(
@@ -108,7 +121,7 @@ void PatchHistory::store(MergedChanges merged) {
 void PatchHistory::end_merging(ChangeRun run, uint64_t memory_bytes, std::optional<StepRoom::Extent> file) {
   busy_ = false;
   if (merging_.empty()) return;
-  Kept& kept = merged_.emplace_back(Kept{.run = std::make_shared<ChangeRun>(std::move(run)),
+  Kept& kept = merged_.emplace_back(Kept{.run = charged(std::move(run), memory_bytes),
                                          .added = merging_.back().added,
                                          .memory_bytes = memory_bytes,
                                          .file = std::move(file)});
@@ -116,7 +129,7 @@ void PatchHistory::end_merging(ChangeRun run, uint64_t memory_bytes, std::option
     kept.raw_bytes += step.raw_bytes;
     kept.spared_bytes += step.spared_bytes;
   }
-  merged_memory_.add(memory_bytes);
+  merged_memory_ += memory_bytes;
 }
 
 void PatchHistory::for_each_kept(const auto& visit) const {

@@ -43,6 +43,8 @@ class PatchHistory : public std::enable_shared_from_this<PatchHistory> {
     [[nodiscard]] bool dropped() const { return file && file->dropped(); }
   };
 
+  // The run counts in the budget for as long as it is kept here or by a joiner.
+  [[nodiscard]] std::shared_ptr<const ChangeRun> charged(ChangeRun run, uint64_t memory_bytes) const;
   void for_each_kept(const auto& visit) const;
   void merge_steps();
   void store(MergedChanges merged);
@@ -55,8 +57,8 @@ class PatchHistory : public std::enable_shared_from_this<PatchHistory> {
   std::deque<Kept> merged_;
   std::vector<Kept> merging_;
   std::deque<Kept> steps_;
-  Charge merged_memory_{budget_.patches};
-  Charge step_memory_{budget_.patches};
+  uint64_t merged_memory_ = 0;
+  uint64_t step_memory_ = 0;
   bool busy_ = false;
 };
 

@@ -160,7 +160,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need, Transfer transfer) {
   // Others who share it may have come further in the parts of earlier targets.
   if (!last_base && ended_.serve(need))
     entry.encoder->patch_with(ended_.edits(builds_on ? need.built->version() : 0, entry.body->target()));
-  if (last_base) entry.encoder->join_patches(patches_->runs(), *key_);
+  if (last_base) entry.encoder->join_patches(patches_->runs(), *key_, budget_);
   entry.shareable = shareable;
   entry.recent = need.recent;
   if (gave_back_at_) review_budget();
