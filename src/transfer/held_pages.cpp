@@ -1,5 +1,7 @@
 #include "transfer/held_pages.h"
 
+#include "store/disk/file_layout.h"
+
 namespace tidemark {
 namespace {
 
@@ -88,6 +90,13 @@ const Subtree* HeldPages::same_range(unsigned level, const KeyRange& range) {
 
 void HeldPages::expect(unsigned level, Bytes key) {
   if (HeldTree* held = tree_with(level, key)) expected_.push_back(held->found(level).ref);
+}
+
+void HeldPages::expect_if_stack_is_full(Bytes key) {
+  const Subtree* leaf = base().find(0, key);
+  if (leaf != nullptr && leaf->ref.unsaved() == nullptr &&
+      FileLayout::stack_height(leaf->ref.where) == FileLayout::kHighestStack)
+    expected_.push_back(leaf->ref);
 }
 
 void HeldPages::prefetch_expected() { draft_.pages().prefetch_all(std::exchange(expected_, {})); }

@@ -31,6 +31,8 @@ class HeldPages {
   const Subtree* same_range(unsigned level, const KeyRange& range);
   // Notes that the page at `level` whose range holds `key` will be needed.
   void expect(unsigned level, Bytes key);
+  // Likewise for a leaf that gets a patch, which is read only if no more can be stacked on its own.
+  void expect_if_stack_is_full(Bytes key);
   // Starts reading those, all together.
   void prefetch_expected();
 

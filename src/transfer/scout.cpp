@@ -65,7 +65,10 @@ void Scout::walk() try {
     for (BoundsWalker& walker : walkers_) {
       for (const Outline& outline : batch) {
         for (InstructionReader reader(ChunkParts::split(*outline)); !reader.done();) {
-          if (walker.follow(reader.skim())) held_pages_.expect(walker.wanted(), walker.cursor());
+          const Instruction instruction = reader.skim();
+          if (instruction.op == Op::kPatchLeaf && walker.wanted() == 0)
+            held_pages_.expect_if_stack_is_full(walker.cursor());
+          if (walker.follow(instruction)) held_pages_.expect(walker.wanted(), walker.cursor());
         }
       }
       held_pages_.prefetch_expected();

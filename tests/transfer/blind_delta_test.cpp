@@ -189,6 +189,48 @@ TEST_F(BlindDeltaOfALargeTree, StaysReadableThoughTheCleanerNeverRuns) {
   follower.expect_equal(newest());
 }
 
+TEST_F(BlindDeltaOfALargeTree, AsksAheadForTheLeavesWhoseStacksAreFullAndNoOthers) {
+  const auto leaf_of = [&](int number) { return page_of(*follower->current(), key(number)).where; };
+  const auto next_delta = [&](int first, int step) {
+    const Version base = newest().version();
+    for (int number = first; number < kKeys; number += step) kept.step_to(change(number));
+    follower.crash_and_reopen();
+    return kept.delta(base, base);
+  };
+  for (unsigned round = 0; round < FileLayout::kHighestStack; ++round) {
+    const Body body = next_delta(0, 1000);
+    stage_blind(follower, body, newest());
+  }
+  const Body body = next_delta(0, 500);
+  ASSERT_EQ(body.size(), 1);
+  std::vector<Extent> asked;
+  follower.disk().set_prefetch_hook([&](uint64_t offset, uint64_t size) { asked.push_back({offset, size}); });
+  Rebuilder(follower->stager().stage()).read_ahead(body[0], {}, nullptr);
+  follower.disk().set_prefetch_hook({});
+  for (int number = 0; number < kKeys; number += 500) {
+    const bool full = FileLayout::stack_height(leaf_of(number)) == FileLayout::kHighestStack;
+    const uint64_t offset = FileLayout({4096}).extent(leaf_of(number)).offset;
+    EXPECT_EQ(full, number % 1000 == 0);
+    EXPECT_EQ(std::ranges::any_of(asked, [&](Extent each) { return offset - each.offset < each.size; }), full)
+        << number;
+  }
+}
+
+TEST_F(BlindDeltaOfALargeTree, JoinsTheSameWhetherOrNotItFreesItsBlocksBetweenChunks) {
+  const Version base = scatter(3);
+  Encoder encoder = kept.blind_delta(kept.versions.back(), {base, base}, {.bytes = 2000});
+  uint64_t most_bytes = 0;
+  for (const std::string& chunk : kept.delta(base, base, {.bytes = 2000})) {
+    EXPECT_EQ(encoder.next().raw, chunk);
+    most_bytes = std::max(most_bytes, encoder.joining_bytes());
+    encoder.rest();
+    EXPECT_EQ(encoder.joining_bytes(), 0);
+  }
+  // Of each of three runs, a block or two.
+  EXPECT_GE(most_bytes, 3 * 1000);
+  EXPECT_LT(most_bytes, 3 * 2 * 3000);
+}
+
 TEST_F(BlindDeltaOfALargeTree, SendsALeafWholeOnceMuchOfItHasChanged) {
   const Version base = newest().version();
   for (uint64_t number = 0; number < 20; ++number) kept.step_to(change(number));
