@@ -38,6 +38,8 @@ std::string_view code_name(Code code) {
       return "OUTSIDE";
     case Code::kNoPerm:
       return "NOPERM";
+    case Code::kOffline:
+      return "OFFLINE";
     case Code::kInvalid:
     case Code::kIo:
       break;

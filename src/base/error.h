@@ -28,8 +28,9 @@ enum class Code : uint8_t {
   kUnknown,  // whether a commit was made before
   kOutside,  // of the node's slice
   kNoPerm,
+  kOffline,  // a request for the primary was not sent
 };
-constexpr Code kLastCode = Code::kNoPerm;
+constexpr Code kLastCode = Code::kOffline;
 
 // The word that begins an error reply, such as CORRUPT.
 std::string_view code_name(Code code);

@@ -119,6 +119,8 @@ auto fields(Is<SigningStart> auto& v) { return std::tie(v.point); }
 auto fields(Is<SliceSignature> auto& v) { return std::tie(v.slice, v.number, v.signature); }
 auto fields(Is<SliceSignatures> auto& v) { return std::tie(v.whole, v.signatures); }
 auto fields(Is<RevokedRun> auto& v) { return std::tie(v.last, v.sum); }
+auto fields(Is<Tunnelled> auto& v) { return std::tie(v.number, v.signal, v.bytes); }
+auto fields(Is<Receipt> auto& v) { return std::tie(v.mark); }
 auto fields(Is<Part> auto& v) { return std::tie(v.last, v.bytes); }
 auto fields(Is<ParcelManifest> auto& v) { return std::tie(v.names); }
 auto fields(Is<Lacking> auto& v) { return std::tie(v.places); }
@@ -136,6 +138,8 @@ template <>
 constexpr auto kLargest<Approach> = Approach::kPromoting;
 template <>
 constexpr auto kLargest<FollowState> = FollowState::kCutOff;
+template <>
+constexpr auto kLargest<TunnelSignal> = TunnelSignal::kEnd;
 
 template <class T>
 concept Number = std::is_integral_v<T> || std::is_enum_v<T>;

@@ -426,6 +426,22 @@ struct Scrap {
   std::string bytes;
 };
 
+// Requests that a follower forwards, and what lets them go ahead of its data.
+
+enum class TunnelSignal : uint8_t { kBegin, kData, kEnd };
+
+// Bytes of a tunnel, or with kEnd the reason in words. The follower's end of each link numbers them.
+struct Tunnelled {
+  uint64_t number = 0;
+  TunnelSignal signal = TunnelSignal::kData;
+  std::string bytes;
+};
+
+// A mark of a SendWindow, which the follower sends back at once.
+struct Receipt {
+  uint64_t mark = 0;
+};
+
 // Holds the place of a kind that is not in use.
 template <int>
 struct FreeKind {
@@ -438,10 +454,10 @@ struct FreeKind {
 // A frame's kind is its place in this list. The fields of a kind that 0.5.0 knows cannot change, and any
 // other kind goes only to a link that speaks_0_6().
 using Frame =
-    std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, FreeKind<9>, Question,
+    std::variant<Hello, Refusal, Welcome, Redirect, Ask, Answer, Ack, Report, Ping, Receipt, Question,
                  Voucher, Pulse, NewLineage, Step, BodyStart, Piece, BodyLost, RepairRequest, RepairReply,
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
-                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, FreeKind<33>, BlindCopyRequest,
+                 CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, Tunnelled, BlindCopyRequest,
                  BlindCopyStart, NewLimits, SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints,
                  SliceNews, Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap>;
 

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "fleet/tunnel/secure_session.h"
 #include "history/credentials.h"
 #include "io/executor.h"
 #include "status/link_figures.h"
@@ -121,6 +122,8 @@ class Network {
                                            std::function<void(std::unique_ptr<Link>)> accepted) = 0;
   // Never throws or waits: a failure, a bad address included, is a `closed` event.
   virtual std::unique_ptr<Link> dial(const std::string& address, Executor& executor) = 0;
+  // One end of a session with this node's token, for a tunnel. Destroy it before the Network.
+  virtual std::unique_ptr<SecureSession> secure(bool dials) = 0;
   // Finds that host in the background, so that a later dial needs no name server.
   virtual void look_up(const std::string& /*address*/) {}
   // Tries a handshake in the background, unless one is under way. False if the last one there failed.

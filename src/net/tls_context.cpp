@@ -9,6 +9,7 @@ namespace {
 // it would report that this node is the outdated one.
 constexpr Bytes kLinkNames = "\x0atidemark/6\x0atidemark/5\x0atidemark/3";
 constexpr Bytes kSideName = "\x0ftidemark/2/side";
+constexpr Bytes kTunnelName = "\x11tidemark/6/tunnel";
 
 const unsigned char* list_of(Bytes names) { return reinterpret_cast<const unsigned char*>(names.data()); }
 
@@ -21,7 +22,7 @@ Bytes agreed_name(const SSL* tls) {
 
 int choose_protocol(SSL* /*tls*/, const unsigned char** chosen, unsigned char* chosen_size,
                     const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
-  static const std::string known = std::string(kLinkNames).append(kSideName);
+  static const std::string known = std::string(kLinkNames).append(kSideName).append(kTunnelName);
   unsigned char* match = nullptr;
   if (SSL_select_next_proto(&match, chosen_size, list_of(known), known.size(), offered, offered_size) !=
       OPENSSL_NPN_NEGOTIATED) {
@@ -117,5 +118,11 @@ void offer_as_side(SSL* tls) {
 }
 
 bool agreed_on_side(const SSL* tls) { return agreed_name(tls) == kSideName.substr(1); }
+
+void offer_as_tunnel(SSL* tls) {
+  require_openssl(SSL_set_alpn_protos(tls, list_of(kTunnelName), kTunnelName.size()) == 0, "open a tunnel");
+}
+
+bool agreed_on_tunnel(const SSL* tls) { return agreed_name(tls) == kTunnelName.substr(1); }
 
 }  // namespace tidemark

@@ -17,5 +17,8 @@ PeerRelease peer_release(const SSL* tls);
 // A side connection joins a link that is open already. See Spreader.
 void offer_as_side(SSL* tls);
 bool agreed_on_side(const SSL* tls);
+// A tunnel runs within links. See SecureSession.
+void offer_as_tunnel(SSL* tls);
+bool agreed_on_tunnel(const SSL* tls);
 
 }  // namespace tidemark

@@ -14,6 +14,7 @@
 #include "net/spreader.h"
 #include "net/tls_context.h"
 #include "net/tls_link.h"
+#include "net/tls_session.h"
 
 namespace tidemark {
 namespace {
@@ -212,6 +213,10 @@ class TlsNetwork final : public Network {
 
   std::unique_ptr<Link> dial(const std::string& address, Executor& executor) override {
     return dial_tls_link(dialer_for(address), executor, address);
+  }
+
+  std::unique_ptr<SecureSession> secure(bool dials) override {
+    return make_secure_session(context_.tls.native_handle(), context_.keys, dials);
   }
 
   void look_up(const std::string& address) override try {

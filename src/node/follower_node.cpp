@@ -43,10 +43,19 @@ class FollowerNode final : public ReplicaNode {
     return accept_delta_file(follower_, context().workers, context().environment.disk, context().directory,
                              std::bind_front(&FollowerNode::take_lists, this), &token_);
   }
-  void issue_token(std::string /*name*/, Done<std::string> done) override {
+  void issue_token(TokenOrder /*order*/, Done<std::string> done) override {
     done(std::unexpected(read_only()));
   }
   void revoke_token(std::string /*name*/, Done<void> done) override { done(std::unexpected(read_only())); }
+
+  const Identity* token() override { return &token_.identity(); }
+  std::unique_ptr<TunnelChannel> open_channel(std::string greeting) override {
+    const auto state = std::make_shared<ChannelState>();
+    context().loop.post([this, state, greeting = std::move(greeting)]() mutable {
+      uplink_ ? uplink_->tunnels().open(state, std::move(greeting)) : state->end("it is being promoted");
+    });
+    return std::make_unique<TunnelChannel>(state);
+  }
 
   void set_limits(const LinkLimits& limits) override {
     if (uplink_) context().loop.post([this, limits] { uplink_->set_limits(limits); });

@@ -97,12 +97,6 @@ class MemberNode final : public RootNode {
     fail(Code::kInvalid, "this is a member of a group; apply the delta on the follower that made the ticket");
   }
 
-  void issue_token(std::string name, Done<std::string> done) override {
-    context().loop.post([this, name = std::move(name), done = std::move(done)]() mutable {
-      if (const auto why = member_.not_primary()) return done(std::unexpected(*why));
-      done(attempt([&] { return root_.issue(name); }));
-    });
-  }
   void revoke_token(std::string name, Done<void> done) override {
     context().loop.post([this, name = std::move(name), done = std::move(done)]() mutable {
       member_.revoke(name, std::move(done));
@@ -186,6 +180,12 @@ class MemberNode final : public RootNode {
 
  private:
   Root& root() override { return root_; }
+  void require_primary(Done<void> done) override {
+    context().loop.post([this, done = std::move(done)]() mutable {
+      if (const auto why = member_.not_primary()) return done(std::unexpected(*why));
+      done({});
+    });
+  }
   void settle_slices(Done<uint64_t> done) override {
     context().loop.post([this, done = std::move(done)]() mutable { member_.settle_slices(std::move(done)); });
   }

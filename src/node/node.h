@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "fleet/link_limits.h"
+#include "fleet/tunnel/channel.h"
+#include "history/credentials.h"
 #include "io/environment.h"
 #include "replica/carried/carried.h"
 #include "replica/replica.h"
@@ -17,6 +19,12 @@
 #include "store/commit_call.h"
 
 namespace tidemark {
+
+struct TokenOrder {
+  std::string name;
+  std::optional<std::string> slice;
+  std::vector<std::string> write_prefixes;
+};
 
 class Node {
  public:
@@ -45,11 +53,19 @@ class Node {
   // Throws kInvalid on a primary.
   virtual std::unique_ptr<Upload> apply_delta() = 0;
 
+  // A follower's token, which says what it may forward. Null on any other node. Cheap.
+  virtual const Identity* token() { return nullptr; }
+  // On a follower: a way to the primary's server, which gets the greeting first. With no link it soon ends.
+  // Destroy it before the node.
+  virtual std::unique_ptr<TunnelChannel> open_channel(std::string /*greeting*/) { throw no_primary(); }
+  // On any other node. `server` is called, on the fleet's loop, with each channel that a follower opens.
+  virtual void serve_channels(const std::function<void(ChannelCall)>& /*server*/) {}
+
   // Only a follower has any.
   virtual void set_limits(const LinkLimits& /*limits*/) {}
 
   // Both need a primary, and otherwise end with kReadOnly. The first gives the content of a token file.
-  virtual void issue_token(std::string name, Done<std::string> done) = 0;
+  virtual void issue_token(TokenOrder order, Done<std::string> done) = 0;
   // Ends once the revocation is durable here. It then spreads, and cuts the links that used such a token.
   virtual void revoke_token(std::string name, Done<void> done) = 0;
   // The hold that keeps it from feeding followers, or 0: see replica/token_hold.h.
@@ -58,11 +74,7 @@ class Node {
   virtual void confirm_tokens(Done<void> done) { done(std::unexpected(no_primary())); }
   virtual void list_tokens(Done<std::vector<TokenRow>> done) { done(std::unexpected(no_primary())); }
 
-  // These three need a primary too. A change ends once it is as durable as a commit.
-  virtual void issue_slice_token(const std::string& /*name*/, const std::string& /*slice*/,
-                                 Done<std::string> done) {
-    done(std::unexpected(no_primary()));
-  }
+  // These two need a primary too. A change ends once it is as durable as a commit.
   virtual void define_slice(const std::string& /*name*/, const SliceRanges& /*ranges*/, Done<void> done) {
     done(std::unexpected(no_primary()));
   }

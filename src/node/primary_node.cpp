@@ -27,10 +27,6 @@ class PrimaryNode final : public RootNode {
     fail(Code::kInvalid, "this is the primary; apply the delta on the follower that made the ticket");
   }
 
-  void issue_token(std::string name, Done<std::string> done) override {
-    once_serving(std::move(done), [this, name = std::move(name)](auto& done) { done(root_.issue(name)); });
-  }
-
   void revoke_token(std::string name, Done<void> done) override {
     once_serving(std::move(done), [this, name = std::move(name)](auto& done) {
       root_.revoke(name);
@@ -59,6 +55,9 @@ class PrimaryNode final : public RootNode {
 
  private:
   Root& root() override { return root_; }
+  void require_primary(Done<void> done) override {
+    once_serving(std::move(done), [](auto& done) { done({}); });
+  }
   void settle_slices(Done<uint64_t> done) override {
     once_serving(std::move(done), [](auto& done) { done(1); });
   }

@@ -6,12 +6,20 @@
 
 namespace tidemark {
 
-void RootNode::issue_slice_token(const std::string& name, const std::string& slice, Done<std::string> done) {
-  settle_slices(
-      [this, name, slice, done = std::move(done)](const std::expected<uint64_t, Error>& term) mutable {
-        if (!term) return done(std::unexpected(term.error()));
-        done(attempt([&] { return root().issue(name, require_slice(context().slices, slice).get()); }));
-      });
+void RootNode::serve_channels(const std::function<void(ChannelCall)>& server) {
+  context().loop.post([this, server] { root().tunnels().serve(server); });
+}
+
+void RootNode::issue_token(TokenOrder order, Done<std::string> done) {
+  const bool has_slice = order.slice.has_value();
+  auto issue = [this, order = std::move(order), done = std::move(done)](const auto& ready) mutable {
+    if (!ready) return done(std::unexpected(ready.error()));
+    done(attempt([&] {
+      const SlicePtr slice = order.slice ? require_slice(context().slices, *order.slice) : nullptr;
+      return root().issue(order.name, slice.get(), order.write_prefixes);
+    }));
+  };
+  has_slice ? settle_slices(std::move(issue)) : require_primary(std::move(issue));
 }
 
 void RootNode::list_tokens(Done<std::vector<TokenRow>> done) {

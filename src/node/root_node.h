@@ -10,7 +10,8 @@ namespace tidemark {
 
 class RootNode : public ReplicaNode {
  public:
-  void issue_slice_token(const std::string& name, const std::string& slice, Done<std::string> done) final;
+  void serve_channels(const std::function<void(ChannelCall)>& server) final;
+  void issue_token(TokenOrder order, Done<std::string> done) final;
   void list_tokens(Done<std::vector<TokenRow>> done) final;
   Version token_hold() final { return source()->token_gate().hold(); }
   void confirm_tokens(Done<void> done) final;
@@ -25,6 +26,8 @@ class RootNode : public ReplicaNode {
   // Ends on the fleet's loop, once this node is the primary, and has just the definitions that any later
   // primary will have. It gives the term, which is 1 without a group.
   virtual void settle_slices(Done<uint64_t> done) = 0;
+  // Ends on the fleet's loop, once this node is the primary.
+  virtual void require_primary(Done<void> done) = 0;
   // Puts it in force, but only once it is as durable as a commit. On the fleet's loop.
   virtual void enact(SignedSlice definition, Done<void> done) = 0;
   // A derived constructor calls this last.

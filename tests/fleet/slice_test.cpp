@@ -22,7 +22,7 @@ class Slices : public Fleet {
     ship.options.pace = pace;
     ship.options.token = world
                              .await<std::expected<std::string, Error>>(
-                                 [&](auto done) { primary->node->issue_slice_token(name, slice, done); })
+                                 [&](auto done) { primary->node->issue_token({name, slice}, done); })
                              .value();
     slice_of_[name] = slice;
     return ship;

@@ -332,7 +332,7 @@ TEST_F(Chain, ARevocationCutsALinkAtARelayAndHoldsThereWithoutThePrimary) {
   write();
   ASSERT_TRUE(in_step(relay));
   EXPECT_FALSE((world.await<std::expected<std::string, Error>>(
-      [&](auto done) { primary->node->issue_token("ship", done); })));
+      [&](auto done) { primary->node->issue_token({"ship"}, done); })));
   stop(first);
   stop(relay);
   start(relay);

@@ -58,7 +58,7 @@ class PausedNode final : public Node {
     unused();
   }
   std::unique_ptr<Upload> apply_delta() override { unused(); }
-  void issue_token(std::string /*name*/, Done<std::string> /*done*/) override { unused(); }
+  void issue_token(TokenOrder /*order*/, Done<std::string> /*done*/) override { unused(); }
   void revoke_token(std::string /*name*/, Done<void> /*done*/) override { unused(); }
 
  private:

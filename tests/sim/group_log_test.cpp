@@ -16,6 +16,7 @@ struct NoNetwork final : Network {
     return nullptr;
   }
   [[nodiscard]] WireBytes wire_bytes() const override { return {}; }
+  std::unique_ptr<SecureSession> secure(bool /*dials*/) override { return {}; }
 };
 
 TEST_F(Group, TinyEntriesKeepWithinTheirMemory) {

@@ -268,8 +268,8 @@ TEST_F(Group, RevocationsAndAbsentFollowersOutliveThePrimary) {
   time_to_resume(old);
 
   Node& next = *region.primary()->node();
-  EXPECT_FALSE(await<std::string>([&](auto done) { next.issue_token("lost", std::move(done)); }));
-  EXPECT_TRUE(await<std::string>([&](auto done) { next.issue_token("other", std::move(done)); }));
+  EXPECT_FALSE(await<std::string>([&](auto done) { next.issue_token({"lost"}, std::move(done)); }));
+  EXPECT_TRUE(await<std::string>([&](auto done) { next.issue_token({"other"}, std::move(done)); }));
   EXPECT_THAT(next.status(true).fleet, testing::ElementsAre(testing::Field(&FollowerRow::name, "f0")));
 }
 

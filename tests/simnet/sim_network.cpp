@@ -1,6 +1,7 @@
 #include "simnet/sim_network.h"
 
 #include "net/mailbox.h"
+#include "net/tls_session.h"
 
 namespace tidemark {
 namespace {
@@ -293,8 +294,16 @@ void SimNetwork::Socket::connect(const std::string& address, const std::string& 
 
 class SimNetwork::Attachment final : public Network {
  public:
-  Attachment(SimNetwork& network, Station station)
-      : network_(network), station_(std::make_shared<Station>(std::move(station))) {}
+  Attachment(SimNetwork& network, Station station, Token token)
+      : network_(network),
+        station_(std::make_shared<Station>(std::move(station))),
+        token_(std::move(token)) {}
+
+  // Real TLS. Its random bytes do not follow the seed, but its sizes and outcomes do.
+  std::unique_ptr<SecureSession> secure(bool dials) override {
+    if (!tls_) tls_ = make_tls_context(token_);
+    return make_secure_session(tls_.get(), keys_, dials);
+  }
 
   std::unique_ptr<Listener> listen(const std::string& address, Executor& executor,
                                    Port::Accepted accepted) override {
@@ -319,6 +328,9 @@ class SimNetwork::Attachment final : public Network {
  private:
   SimNetwork& network_;
   std::shared_ptr<Station> station_;
+  const Token token_;
+  const KeyRing keys_{token_.database_key()};
+  Owned<SSL_CTX, SSL_CTX_free> tls_;
 };
 
 SimNetwork::~SimNetwork() {
@@ -328,7 +340,7 @@ SimNetwork::~SimNetwork() {
 
 std::unique_ptr<Network> SimNetwork::attach(const std::string& host, const Token& token) {
   if (!std::exchange(hosts_[host].powered, true)) retry_held_up();
-  return std::make_unique<Attachment>(*this, Station{host, token.identity(), token.database_key()});
+  return std::make_unique<Attachment>(*this, Station{host, token.identity(), token.database_key()}, token);
 }
 
 void SimNetwork::cut(const std::string& host) {

@@ -123,6 +123,7 @@ void Source::admit(Child& child, Hello& hello) {
   }
 
   child.link->send(encode_frame(Welcome{.name = context_.name, .revoked = summarize(context_.revoked)}));
+  child.link->keep_to_a_window(from_millis(hello.follower.round_trip_ms));
   child.link->set_limits(hello.max_bytes_per_second, hello.credit);
   if (child.short_contact) child.link->send_parcels();
   Pulse pulse = full_pulse();

@@ -8,6 +8,8 @@ constexpr double kWireOverhead = 1.05;
 constexpr double kPulseBytesPerSecond = 800;
 constexpr uint64_t kLeastPart = 3 << 10;
 constexpr uint64_t kPartsPerSecond = 4;
+// A mark and its return take about 200 bytes of a budget.
+constexpr uint64_t kLeastMarked = 32 << 10;
 
 bool is_routine(const Message& message) { return is_one_of<Pulse, Ping, Proof, Waiting>(message); }
 
@@ -37,36 +39,92 @@ void MeteredLink::set_limits(uint64_t bytes_per_second, std::optional<uint64_t> 
 
 void MeteredLink::give_up_waiting() {
   revocations_.clear();
+  tunnelled_.clear();
   waiting_.clear();
+  window_.reset();
   offset_ = waiting_bytes_ = 0;
   sends_parcels_ = false;
   parcel_.reset();
   set_limits(0, std::nullopt);
 }
 
-void MeteredLink::pass_on(Message message) {
-  sent_ += message->size();
-  link_->send(std::move(message));
+void MeteredLink::keep_to_a_window(Duration round_trip) {
+  if (speaks_0_6()) window_.emplace(kLeastMarked, std::max(age(), round_trip));
+}
+
+// The window allows for what losses hold up, and on a thin link most of that would wait in the link's own
+// queue.
+bool MeteredLink::link_is_backed_up() const {
+  return window_ && window_->is_thin() && link_->unsent_bytes() > window_->part_bytes();
+}
+
+bool MeteredLink::fits_window(size_t bytes) const {
+  return !window_ || (window_->is_open() && bytes <= window_->part_bytes() && !link_is_backed_up());
+}
+
+// A tunnel has a window of its own.
+bool MeteredLink::may_go_on() const {
+  return !revocations_.empty() ||
+         (credit_left() > 0 && (!tunnelled_.empty() || (!parcel_ && fits_window(0))));
+}
+
+void MeteredLink::pass_on(std::vector<Message> messages) {
+  const uint64_t before = sent_;
+  for (const Message& message : messages) sent_ += message->size();
+  if (window_) window_->count(sent_ - before);
+  if (const auto mark = window_ ? window_->take_mark(context_.now()) : std::nullopt)
+    sent_ += messages.emplace_back(encode_frame(Receipt{*mark}))->size();
+  if (!messages.empty()) link_->send_together(std::move(messages));
+}
+
+void MeteredLink::take(const Receipt& receipt) {
+  if (!window_) return;
+  window_->confirm(receipt.mark, context_.now(), link_->figures());
+  pass_on({});
+  if (waiting_bytes_ > 0) send_what_is_due();
 }
 
 void MeteredLink::send(Message message) {
-  if (!queues() || is_routine(message)) return pass_on(std::move(message));
+  if (is_routine(message) || (!queues() && fits_window(message->size())))
+    return pass_on({std::move(message)});
+  if (rate_ != 0 && message->size() > kLeastPart && is_one_of<Tunnelled>(message)) return send_cut(message);
   if (waiting_bytes_ == 0) next_excuse_ = context_.now() + context_.tuning.excuse_interval;
   waiting_bytes_ += message->size();
-  std::deque<Message>& queue = is_one_of<Revoked>(message) ? revocations_ : waiting_;
+  std::deque<Message>& queue = is_one_of<Revoked>(message)     ? revocations_
+                               : is_one_of<Tunnelled>(message) ? tunnelled_
+                                                               : waiting_;
   queue.push_back(std::move(message));
   send_what_is_due();
 }
 
+// Parts of two frames cannot mix, but a tunnel's bytes may be cut anywhere.
+void MeteredLink::send_cut(const Message& tunnelled) {
+  constexpr size_t kCut = kLeastPart - 32;
+  const auto whole = std::get<Tunnelled>(decode_frame(*tunnelled));
+  for (size_t at = 0; at < whole.bytes.size(); at += kCut)
+    send(encode_frame(Tunnelled{whole.number, whole.signal, whole.bytes.substr(at, kCut)}));
+}
+
 void MeteredLink::send_together(std::vector<Message> messages) {
-  if (queues() && !std::ranges::all_of(messages, is_routine)) return Link::send_together(std::move(messages));
-  for (const Message& message : messages) sent_ += message->size();
-  link_->send_together(std::move(messages));
+  const auto may_pass = [this](const Message& each) {
+    return is_routine(each) || (!queues() && fits_window(each->size()));
+  };
+  if (!std::ranges::all_of(messages, may_pass)) return Link::send_together(std::move(messages));
+  pass_on(std::move(messages));
 }
 
 void MeteredLink::notify_when_drained(size_t bytes) {
-  if (waiting_bytes_ == 0) return link_->notify_when_drained(bytes);
   drain_at_ = bytes;
+  if (waiting_bytes_ == 0) link_->notify_when_drained(bytes);
+}
+
+void MeteredLink::start(LinkEvents events) {
+  events.drained = [this, drained = std::move(events.drained)] {
+    if (!drain_at_ || waiting_bytes_ > 0 || link_->unsent_bytes() > *drain_at_) return send_what_is_due();
+    drain_at_.reset();
+    drained();
+  };
+  link_->start(std::move(events));
 }
 
 void MeteredLink::take(const Lacking& lacking) {
@@ -79,7 +137,9 @@ void MeteredLink::take(const Lacking& lacking) {
 }
 
 Message MeteredLink::take_next() {
-  std::deque<Message>& queue = revocations_.empty() ? waiting_ : revocations_;
+  std::deque<Message>& queue = !revocations_.empty() ? revocations_
+                               : !tunnelled_.empty() ? tunnelled_
+                                                     : waiting_;
   Message message = queue.front();
   if (sends_parcels_ && &queue == &waiting_ && offset_ == 0) {
     parcel_ = Parcel::of(message);
@@ -89,9 +149,10 @@ Message MeteredLink::take_next() {
       return parcel_->manifest();
     }
   }
-  const uint64_t most = rate_ == 0 ? kMaxMessageBytes / 2
-                                   : std::max(kLeastPart, std::min(rate_ / kPartsPerSecond, credit_left()));
-  if (&queue == &revocations_ || (offset_ == 0 && message->size() <= most)) {
+  uint64_t most = rate_ == 0 ? kMaxMessageBytes / 2
+                             : std::max(kLeastPart, std::min(rate_ / kPartsPerSecond, credit_left()));
+  if (window_) most = std::min<uint64_t>(most, window_->part_bytes());
+  if (&queue != &waiting_ || (offset_ == 0 && message->size() <= most)) {
     queue.pop_front();
     waiting_bytes_ -= message->size();
     return message;
@@ -107,22 +168,31 @@ Message MeteredLink::take_next() {
   return encode_frame(std::move(part));
 }
 
+// A tunnel's first request takes two round trips. The link works off its queue during the first.
+void MeteredLink::shorten_queue_for_handshake(Instant now) {
+  const bool may_be_handshake = now - std::exchange(last_tunnelled_, now) > std::chrono::seconds(10);
+  if (may_be_handshake && window_ && window_->is_thin() && !window_->is_open())
+    next_send_ = std::max(next_send_, now + std::chrono::milliseconds(300));
+}
+
 void MeteredLink::send_what_is_due() {
   const Instant now = context_.now();
   timer_.reset();
   while (waiting_bytes_ > 0 && next_send_ <= now && may_go_on()) {
     Message message = take_next();
     next_send_ = std::max(next_send_, now - context_.tuning.tick) + time_for(message->size());
-    pass_on(std::move(message));
+    if (is_one_of<Tunnelled>(message)) shorten_queue_for_handshake(now);
+    pass_on({std::move(message)});
   }
   if (waiting_bytes_ == 0) {
-    if (const auto bytes = std::exchange(drain_at_, {})) link_->notify_when_drained(*bytes);
+    if (drain_at_) link_->notify_when_drained(*drain_at_);
     return;
   }
+  if (link_is_backed_up()) link_->notify_when_drained(window_->part_bytes());
   // Or the follower would leave a source that has newer versions and sends none.
   if (now >= next_excuse_) {
     next_excuse_ = now + context_.tuning.excuse_interval;
-    if (!is_stalled(*link_)) pass_on(encode_frame(Waiting{}));
+    if (!is_stalled(*link_)) pass_on({encode_frame(Waiting{})});
   }
   timer_ = std::make_shared<bool>();
   const Instant next = may_go_on() ? std::min(next_send_, next_excuse_) : next_excuse_;

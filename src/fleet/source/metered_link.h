@@ -1,5 +1,6 @@
 // A source's link to one follower, which holds whatever is sent on it to that follower's rate and credit.
-// Frames wait here for their turn, and long ones go in parts. Pulses and the like have a share of their own,
+// Frames wait here for their turn, and not in buffers further on, so that forwarded requests' replies can go
+// first. Long ones go in parts. Pulses and the like have a share of their own,
 // and never wait.
 #pragma once
 
@@ -7,6 +8,7 @@
 
 #include "fleet/context.h"
 #include "fleet/parcel.h"
+#include "fleet/send_window.h"
 
 namespace tidemark {
 
@@ -20,10 +22,13 @@ class MeteredLink final : public Link {
   [[nodiscard]] uint64_t rate() const { return rate_; }
   // From when a frame would not have to wait.
   [[nodiscard]] Instant next_send() const { return next_send_ + time_for(waiting_bytes_); }
+  // From now on, little more is under way than the link can soon carry.
+  void keep_to_a_window(Duration round_trip);
   // From now on a long frame goes as a parcel, and those behind it wait for the follower's answer.
   void send_parcels() { sends_parcels_ = true; }
   // Throws Error(kCorrupt) if it is out of place.
   void take(const Lacking& lacking);
+  void take(const Receipt& receipt);
   // Drops what is waiting, so that a last frame leaves at once.
   void give_up_waiting();
 
@@ -32,7 +37,7 @@ class MeteredLink final : public Link {
   [[nodiscard]] size_t unsent_bytes() const override { return link_->unsent_bytes() + waiting_bytes_; }
   void notify_when_drained(size_t bytes) override;
 
-  void start(LinkEvents events) override { link_->start(std::move(events)); }
+  void start(LinkEvents events) override;
   void pause_reading() override { link_->pause_reading(); }
   void resume_reading() override { link_->resume_reading(); }
   void set_stalled(bool stalled) override { link_->set_stalled(stalled); }
@@ -47,9 +52,13 @@ class MeteredLink final : public Link {
   [[nodiscard]] double seconds_per_byte() const;
   [[nodiscard]] Duration time_for(size_t bytes) const;
   [[nodiscard]] uint64_t credit_left() const { return credit_ - std::min(credit_, sent_); }
-  [[nodiscard]] bool may_go_on() const { return (credit_left() > 0 && !parcel_) || !revocations_.empty(); }
-  [[nodiscard]] bool queues() const { return rate_ != 0 || sends_parcels_; }
-  void pass_on(Message message);
+  [[nodiscard]] bool may_go_on() const;
+  [[nodiscard]] bool queues() const { return rate_ != 0 || sends_parcels_ || waiting_bytes_ > 0; }
+  [[nodiscard]] bool link_is_backed_up() const;
+  [[nodiscard]] bool fits_window(size_t bytes) const;
+  void pass_on(std::vector<Message> messages);
+  void send_cut(const Message& tunnelled);
+  void shorten_queue_for_handshake(Instant now);
   void send_what_is_due();
   Message take_next();
 
@@ -60,14 +69,17 @@ class MeteredLink final : public Link {
   uint64_t sent_ = 0;
   Instant next_send_;
   std::deque<Message> revocations_;  // they go first
+  std::deque<Message> tunnelled_;    // and these next
   std::deque<Message> waiting_;
   size_t offset_ = 0;  // into the first of those
   size_t waiting_bytes_ = 0;
+  std::optional<SendWindow> window_;  // from when the follower is admitted, unless it runs 0.5.0
   bool sends_parcels_ = false;
   std::optional<Parcel> parcel_;  // until its manifest is answered
   Instant next_excuse_;
-  std::optional<size_t> drain_at_;
-  std::shared_ptr<bool> timer_;  // only the newest counts, and none outlives the link
+  Instant last_tunnelled_;
+  std::optional<size_t> drain_at_;  // as the user has asked
+  std::shared_ptr<bool> timer_;     // only the newest counts, and none outlives the link
 };
 
 }  // namespace tidemark

@@ -45,6 +45,7 @@ void Root::feed(const std::string& address) {
   context_.repeat(context_.tuning.tick, [this] {
     source_.tick();
     mender_.tick();
+    tunnels_.tick();
   });
 }
 

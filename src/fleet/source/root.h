@@ -6,6 +6,7 @@
 #include "fleet/source/roll_call.h"
 #include "fleet/source/slice_signer.h"
 #include "fleet/source/start_mender.h"
+#include "fleet/tunnel/tunnel_exit.h"
 #include "replica/primary/primary.h"
 #include "status/token_row.h"
 
@@ -16,7 +17,7 @@ class Root final : private Upstream {
   Root(const FleetContext& context, Primary& primary, const std::string& address);
 
   // The content of a token file. Throws kInvalid for a name that is bad or revoked.
-  std::string issue(std::string_view name, const Slice* slice = nullptr);
+  std::string issue(std::string_view name, const Slice* slice, std::span<const std::string> write_prefixes);
   // Those that it has issued, that followers have used, and that are revoked.
   [[nodiscard]] std::vector<TokenRow> tokens();
   [[nodiscard]] const PrimaryKey& key() const { return primary_.key(); }
@@ -27,6 +28,7 @@ class Root final : private Upstream {
   [[nodiscard]] bool revoked(const Identity& identity) const { return revocations_.covers(identity); }
   [[nodiscard]] const Revocations& revocations() const { return revocations_.list(); }
   [[nodiscard]] Mender& mender() { return mender_; }
+  [[nodiscard]] TunnelExit& tunnels() { return tunnels_; }
   // As in Node.
   void hand_over(std::move_only_function<void(HandOver::Lacking)> done);
   [[nodiscard]] Source& source() { return source_; }
@@ -43,6 +45,8 @@ class Root final : private Upstream {
   void take(const FollowerReport& follower) override;
   void take(const SignRequest& request) override { slice_signer_.take(request); }
   void take(RepairReply reply) override { mender_.take(std::move(reply)); }
+  void take(Link& from, Tunnelled frame) override { tunnels_.take(from, frame); }
+  void follower_left(Link& link) override { tunnels_.forget(link); }
   std::optional<Refusal> refusal() override;
   void seek_proof() override;
   void beat();
@@ -71,6 +75,9 @@ class Root final : private Upstream {
   Mender mender_;
   SliceNames slice_names_{context_.slices, context_.revoked, primary_.key()};
   SliceSigner slice_signer_{context_, primary_.key(), slice_names_, source_};
+  TunnelExit tunnels_{context_, [this](const Identity& follower) {
+                        return refusal().or_else([&] { return source_.token_gate().refusal(follower); });
+                      }};
   std::optional<RollCall> roll_call_;
   std::map<uint64_t, Challenge> unanswered_;  // by follower id, until the roll call ends
   std::optional<RivalProbe> rival_probe_;     // for the primary that this one replaced

@@ -4,8 +4,9 @@
 
 namespace tidemark {
 
-std::string Root::issue(std::string_view name, const Slice* slice) {
-  const Token token = primary_.key().issue(name, context_.environment.random, slice);
+std::string Root::issue(std::string_view name, const Slice* slice,
+                        std::span<const std::string> write_prefixes) {
+  const Token token = primary_.key().issue(name, context_.environment.random, slice, write_prefixes);
   const Identity& identity = token.identity();
   if (revoked(identity)) fail(Code::kInvalid, "the name {} has been revoked for good; choose another", name);
   source_.fleet_list().note_issued({{identity.name, identity.slice, identity.slice_name}});

@@ -278,6 +278,7 @@ void Source::close(Child& child, const std::optional<Frame>& farewell) {
     if (const auto absent =
             back || !reporters_.believes(child.follower) ? std::nullopt : roster_.mark_absent(id))
       upstream_.take(*absent);
+    upstream_.follower_left(*child.link);
     child.feed.reset();
     child.copies.reset();
     count_followers();

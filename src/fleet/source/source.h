@@ -43,6 +43,9 @@ class Upstream {
   // After the roster has taken it.
   virtual void take(const FollowerReport& /*follower*/) {}
   virtual void take(RepairReply /*reply*/) {}
+  // The link stays valid until follower_left().
+  virtual void take(Link& from, Tunnelled frame) = 0;
+  virtual void follower_left(Link& link) = 0;
   // Before take(), with what a follower has shown.
   virtual void keep_evidence(const Question& /*question*/) {}
   // In place of both, when a primary has called.
@@ -194,6 +197,8 @@ class Source {
   void handle(Child& child, NewLimits& limits);
   void handle(Child& child, Question& question);
   static void handle(Child& child, Lacking& lacking) { child.link->take(lacking); }
+  static void handle(Child& child, Receipt& receipt) { child.link->take(receipt); }
+  void handle(Child& child, Tunnelled& frame) { upstream_.take(*child.link, std::move(frame)); }
   [[nodiscard]] Answer answer(const Ask& ask) const;
   void take_evidence(const Ask& ask, Question& question);
   void note(Child& child, FollowerReport follower, Duration age);

@@ -6,6 +6,8 @@ namespace {
 void receive(Call& call, Message message) {
   call.received_bytes += message->size();
   Frame frame = decode_frame(*message);
+  if (std::holds_alternative<Receipt>(frame) && !call.address.empty())
+    return send_unless_stalled(*call.link, std::move(message));
   if (const auto* part = std::get_if<Part>(&frame); part != nullptr && !call.address.empty()) {
     if (call.parts.size() + part->bytes.size() > kMaxMessageBytes)
       fail(Code::kCorrupt, "a frame has too many parts");

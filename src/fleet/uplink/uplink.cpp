@@ -95,6 +95,8 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   spdlog::info("following {} at {}", printable(welcome.name), call->address);
   requests_.end_link();
   if (call_ && call_->address != call->address) reporter_.say_farewell();
+  tunnels_.set_way_up(std::unexpected("it has a new link"));
+  silent_ = false;
   call_ = std::move(call);
   call_->owner = this;
   paused_ = false;
@@ -113,6 +115,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   definitions_ = source_.slice_file().exchange_on(*call_->link, /*pushes=*/false);
   source_.slice_file().tell(definitions_, *call_->link);
   call_->send(status_.ping());
+  review_way_up();
   await_saved_list();
 }
 
@@ -277,6 +280,7 @@ void Uplink::closed(Call& call, const Error& error) {
 
 void Uplink::drop_source(const std::string& why, bool at_fault) {
   const CallPtr lost = std::exchange(call_, nullptr);
+  review_way_up();
   requests_.end_link();
   status_.end_link(lost->address, why);
   follower_.ask_again();
@@ -314,6 +318,8 @@ void Uplink::transfer_failed(const Outcome& outcome) {
 void Uplink::tick() {
   review_ration();
   if (call_) review_source();
+  review_way_up();
+  tunnels_.tick();
   const NodeStatus status = status_.publish();
   step_check_.review(status.state == NodeState::kInStep);
   if (call_) {
@@ -352,7 +358,7 @@ void Uplink::review_source() {
   const SourceVerdict verdict =
       watch_.judge(facts, now, receiver_.last_progress(), above_.heartbeat.has_value());
   // While it greets another it does not read, so it cannot tell.
-  if (!paused_) call_->link->set_stalled(verdict.course == Course::kSearch);
+  if (!paused_) call_->link->set_stalled(silent_ = verdict.course == Course::kSearch);
   if (verdict.course == Course::kDrop) return drop_source(std::string(verdict.reason), false);
   if (verdict.course == Course::kSearch) {
     if (paused_) return;  // it is not reading, since it is greeting another
@@ -380,6 +386,17 @@ void Uplink::set_limits(const LinkLimits& limits) {
 // Copies for others would pass by every limit.
 void Uplink::attach_copier() {
   source_.copier().attach(allowance_.limits().any() ? nullptr : call_->link.get());
+}
+
+void Uplink::review_way_up() {
+  const auto bar = [this](std::string why) { tunnels_.set_way_up(std::unexpected(std::move(why))); };
+  if (!call_) return bar("it has no link");
+  if (!call_->link->speaks_0_6())
+    return bar(fmt::format("its source, {}, runs release 0.5.0, which forwards nothing; upgrade it",
+                           call_->address));
+  if (silent_) return bar("its source has gone silent");
+  if (!allowance_.ration().takes_data()) return bar(std::string(allowance_.ration().reason()));
+  tunnels_.set_way_up(call_->link.get());
 }
 
 void Uplink::review_ration() {

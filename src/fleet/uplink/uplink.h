@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fleet/source/source.h"
+#include "fleet/tunnel/tunnel_entrance.h"
 #include "fleet/uplink/allowance.h"
 #include "fleet/uplink/asker.h"
 #include "fleet/uplink/chatter.h"
@@ -35,6 +36,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void set_limits(const LinkLimits& limits);
   // As in Node.
   void confirm_step(Task done) { step_check_.await(std::move(done)); }
+  [[nodiscard]] TunnelEntrance& tunnels() { return tunnels_; }
 
   // Both from any thread.
   [[nodiscard]] LinkView view() const { return status_.shared_view(); }
@@ -62,9 +64,12 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(SliceNews& news);
   void handle(const SigningStart& start) { source_.deliver(start); }
   void handle(const SliceSignatures& signatures) { source_.deliver(signatures); }
+  void handle(Tunnelled& frame) { tunnels_.take_from_above(std::move(frame)); }
 
   void take(const Question& question) override;
   void take(const SignRequest& request) override;
+  void take(Link& from, Tunnelled frame) override { tunnels_.take_from_below(from, std::move(frame)); }
+  void follower_left(Link& link) override { tunnels_.forget(link); }
   bool lift_pace() override;
   void seek_proof() override { chatter_.want_proof(); }
   void hear_of(const Position& position) override { history_.hear_of(position); }
@@ -84,6 +89,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void review_source();
   void review_ration();
   void attach_copier();
+  void review_way_up();
   void sealed();
   void take_new_id();
 
@@ -101,6 +107,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   Chatter chatter_{context_};
   SourceWatch watch_{context_};
   SliceMessenger slice_messenger_{context_};
+  TunnelEntrance tunnels_{context_};
 
   // The parts below read these two, and only this class changes them.
   CallPtr call_;
@@ -109,6 +116,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   RevocationExchange revoked_{context_.revoked};
   std::optional<SliceExchange> definitions_;
   bool paused_ = false;
+  bool silent_ = false;
   uint64_t list_waits_ = 0;
   bool list_overdue_ = false;
   bool new_id_taken_ = false;

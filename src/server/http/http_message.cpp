@@ -37,6 +37,7 @@ HttpStatus status_of(const Error& error) {
       return HttpStatus::kGone;
     case Code::kLoading:
     case Code::kFenced:
+    case Code::kOffline:
       return HttpStatus::kUnavailable;
     case Code::kTimeout:
       return HttpStatus::kGatewayTimeout;

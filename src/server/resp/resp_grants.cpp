@@ -25,6 +25,21 @@ SliceRanges parse_ranges(Arguments words) {
   return SliceRanges(ranges);
 }
 
+std::optional<TokenOrder> parse_token_order(Arguments request) {
+  if (request.size() % 2 == 0 || !is_word(request[1], "ISSUE")) return std::nullopt;
+  TokenOrder order{std::string(request[2])};
+  for (size_t i = 3; i < request.size(); i += 2) {
+    if (is_word(request[i], "WRITE")) {
+      order.write_prefixes.emplace_back(request[i + 1]);
+    } else if (is_word(request[i], "SLICE") && !order.slice) {
+      order.slice = request[i + 1];
+    } else {
+      return std::nullopt;
+    }
+  }
+  return order;
+}
+
 }  // namespace
 
 void RespConnection::token(Arguments request) {
@@ -36,10 +51,8 @@ void RespConnection::token(Arguments request) {
     return resume_with<std::string>(
         or_error<std::string>([this](const std::string& token) { resp::put_bulk(out(), token); }));
   };
-  if (asks(request, "ISSUE", 1)) {
-    node.issue_token(std::string(request[2]), reply_with_token());
-  } else if (asks(request, "ISSUE", 3) && is_word(request[3], "SLICE")) {
-    node.issue_slice_token(std::string(request[2]), std::string(request[4]), reply_with_token());
+  if (auto order = parse_token_order(request)) {
+    node.issue_token(std::move(*order), reply_with_token());
   } else if (asks(request, "REVOKE", 1)) {
     node.revoke_token(std::string(request[2]), reply_ok());
   } else if (asks(request, "CONFIRM", 0)) {
@@ -49,9 +62,9 @@ void RespConnection::token(Arguments request) {
     node.list_tokens(resume_with<Rows>(
         or_error<Rows>([this](const Rows& tokens) { resp::put_bulk(out(), tokens_json(tokens)); })));
   } else {
-    fail(
-        Code::kInvalid,
-        "syntax error; write TOKEN ISSUE name [SLICE slice], TOKEN REVOKE name, TOKEN LIST or TOKEN CONFIRM");
+    fail(Code::kInvalid,
+         "syntax error; write TOKEN ISSUE name [SLICE slice] [WRITE prefix]..., TOKEN REVOKE name, TOKEN "
+         "LIST or TOKEN CONFIRM");
   }
 }
 

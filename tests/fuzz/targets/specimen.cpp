@@ -41,6 +41,8 @@ void collect_slices(Specimen& specimen, sim::Cluster& cluster) {
   specimen.slice_upward.clear();
   cluster.start(ship);
   cluster.run_for(500ms);
+  const auto channel = ship.node()->open_channel("");
+  cluster.run_for(10ms);
   cluster.network.set_tamper({});
 }
 

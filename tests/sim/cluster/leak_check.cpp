@@ -75,6 +75,12 @@ void LeakCheck::look_at(const std::string& link, Bytes frame) {
   search(link, frame);
   auto decoded = attempt([&] { return decode_frame(frame); });
   if (!decoded) return;
+  if (const auto* part = std::get_if<Part>(&*decoded)) {
+    parts_[link] += part->bytes;
+    if (part->last) decoded = attempt([&] { return decode_frame(std::exchange(parts_[link], {})); });
+    if (!decoded) return;
+  }
+  if (std::holds_alternative<Welcome>(*decoded)) parts_[link].clear();
   std::vector<std::string> packed;
   if (auto* step = std::get_if<Step>(&*decoded)) packed = std::move(step->chunks);
   if (std::holds_alternative<BodyStart>(*decoded)) chunks_[link].clear();

@@ -27,6 +27,7 @@ class LeakCheck {
   std::unordered_set<uint64_t> marks_;  // eight bytes of each secret that is long and random enough
   StateId noted_ = 0;
   std::map<std::string, std::string> chunks_;  // that are on their way, by link
+  std::map<std::string, std::string> parts_;   // likewise, of a frame
   std::string leak_;
 };
 

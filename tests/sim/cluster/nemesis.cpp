@@ -54,7 +54,14 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
 Nemesis::Nemesis(uint64_t seed) : Nemesis(seed, draw_plan(seed)) {}
 
 Nemesis::Nemesis(uint64_t seed, Plan plan)
-    : faults_(std::move(plan.faults)), cluster_(seed, std::move(plan.settings)) {}
+    : faults_(std::move(plan.faults)), cluster_(seed, std::move(plan.settings)) {
+  if (seed % 3 != 0) return;
+  tunnel_check_.emplace(cluster_.scheduler, seed, cluster_.tally, [this] {
+    std::vector<Machine*> all;
+    for (Machine& machine : cluster_.machines) all.push_back(&machine);
+    return all;
+  });
+}
 
 Tally Nemesis::run() try {
   if (random_.chance(0.8)) cluster_.writer.load(0.8);
@@ -70,6 +77,8 @@ Tally Nemesis::run() try {
   cluster_.run_for(random_.between({}, longest_gap));
   settle();
   if (leak_check_) settle_slices();
+  expect(!tunnel_check_ || cluster_.run_until([this] { return tunnel_check_->all_are_answered(); }),
+         "a follower cannot reach the primary through a tunnel");
   for (Machine& machine : cluster_.machines) {
     const uint64_t taken = machine.extra_snapshots();
     expect(snapshots_excused_ || cluster_.auditor.has_jumped() || taken == 0,

@@ -4,6 +4,7 @@
 #include "sim/cluster/cluster.h"
 #include "sim/cluster/lag_check.h"
 #include "sim/cluster/leak_check.h"
+#include "sim/cluster/tunnel_check.h"
 
 namespace tidemark::sim {
 
@@ -99,6 +100,7 @@ class Nemesis {
   std::map<const Machine*, Record> records_;
   std::vector<std::string> backups_;
   std::optional<LeakCheck> leak_check_;
+  std::optional<TunnelCheck> tunnel_check_;
   std::map<std::string, SliceRanges> slices_;  // as last asked for
   bool calm_ = false;
   bool snapshots_excused_ = false;

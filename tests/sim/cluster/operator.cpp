@@ -204,7 +204,7 @@ bool define_slice(Cluster& cluster, const std::string& name, const SliceRanges& 
 Token issue_token(Cluster& cluster, const std::string& slice) {
   Machine& primary = cluster.primary();
   const auto token = await<std::string>(
-      cluster, primary, [&](auto done) { primary.node()->issue_slice_token(slice, slice, std::move(done)); });
+      cluster, primary, [&](auto done) { primary.node()->issue_token({slice, slice}, std::move(done)); });
   return Token::parse(token.value().value());
 }
 

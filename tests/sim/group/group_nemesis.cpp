@@ -1,6 +1,7 @@
 // Random faults for a region. Any number of members may crash, but only as many are suspect as it tolerates.
 #include "group/codec.h"
 #include "group/messages.h"
+#include "sim/cluster/tunnel_check.h"
 #include "sim/group/drills.h"
 #include "sim/seeds.h"
 #include "support/page_offset.h"
@@ -483,6 +484,15 @@ Tally run_group_seed(uint64_t seed) {
   Suspects suspects(region);
   Drills drills(region, suspects);
   GroupNemesis nemesis(region, suspects, drills);
+  std::optional<TunnelCheck> tunnel_check;
+  if (seed % 3 == 0) {
+    tunnel_check.emplace(region.scheduler, seed, region.tally, [&] {
+      std::vector<Machine*> all;
+      for (Machine& machine : region.members) all.push_back(&machine);
+      for (Machine& machine : region.followers) all.push_back(&machine);
+      return all;
+    });
+  }
   region.resume_clients();
   suspects.allow_strangers(true);
   region.run_for(std::chrono::milliseconds(random.skewed(1, 1500)));
@@ -530,6 +540,9 @@ Tally run_group_seed(uint64_t seed) {
   suspects.allow_strangers(false);
   drills.run_any();
   region.converge();
+  if (tunnel_check)
+    region.await("a follower cannot reach the primary through a tunnel",
+                 [&] { return tunnel_check->all_are_answered(); });
   for (Machine& machine : region.followers)
     expect(machine.extra_snapshots() == 0, "{} took a snapshot", machine.name);
   for (Machine& machine : region.members) region.stop(machine, Stop::kKill);
