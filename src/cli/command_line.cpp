@@ -316,6 +316,12 @@ void add_token_commands(App& root) {
   add_shared(issue, issued);
   add_path(issue, "-o,--output", "FILE", issued.output, "The token file to write (default standard output)");
   add_slice(issue, issued.slice, "Its follower holds this slice, and can get nothing else");
+  issue
+      .add_option("--write", issued.write_prefixes,
+                  "Its follower may forward writes to keys with this prefix")
+      ->type_name("PREFIX")
+      ->allow_extra_args(false);
+  issue.add_flag("--write-all", issued.write_all, "The same for every key");
   auto [list, listed] = add_command(token, "list", run_list_tokens,
                                     "Show the tokens that the primary knows of", "tidemark token list");
   add_primary(list, listed.remote);

@@ -156,6 +156,8 @@ struct TokenCommand {
   Remote remote{.address = kPrimaryAddress};
   std::string name;
   std::optional<std::string> slice;
+  std::vector<std::string> write_prefixes;
+  bool write_all = false;
   Path output = "-";
   bool json = false;
 };

@@ -64,6 +64,8 @@ inline void add_serving(App& app, Serving& serving, NodeOptions& node) {
   add_count(app, "--max-connections", server.limits.max_connections, 1, "Clients at once");
   add_megabytes(app, "--max-buffer-mb", server.limits.max_buffered_bytes, 1,
                 "Memory for requests and replies");
+  add_count(app, "--max-forwarded", server.limits.forwarded_per_second, 1,
+            "Requests a second that the primary takes from each token's followers");
   add_time(app, "--idle-timeout", server.limits.idle_timeout, "Closes an idle client; 0 never does");
   add_time(app, "--stall-timeout", server.limits.stall_timeout, "Closes a client that stalls in a request");
   add_count(app, "--network-threads", server.network_threads, 0, "Threads for clients; 0 goes by the cores");

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/listener.h"
-
 namespace tidemark::server {
 namespace {
 
@@ -29,12 +27,12 @@ constexpr int kHolderPatience = 20;
 
 }  // namespace
 
-Connection::Connection(Loop& loop, Stream stream)
+Connection::Connection(Loop& loop, StreamPtr stream)
     : loop_(loop),
       stream_(std::move(stream)),
       input_(loop.context().budget),
       output_claim_(loop.context().budget),
-      peer_(peer_address(stream_.fd())) {}
+      peer_(stream_->peer()) {}
 
 // A failure that no reply was made for, such as a lack of memory, costs this client its connection.
 template <class Work>
@@ -54,7 +52,7 @@ void Connection::start() {
       may_follow_sentinels() && opened_ < settled)
     misled_from_ = settled;
   guarded([&] {
-    loop_.poller().add(stream_.fd(), *this, interest_);
+    stream_->watch(loop_, *this, interest_);
     if (!turned_away_) return;
     refuse(
         {Code::kInvalid, fmt::format("max number of clients reached: the server allows {} connections; close "
@@ -74,7 +72,7 @@ void Connection::on_ready(Interest ready, bool broken) {
 
 void Connection::serve_scheduled() {
   scheduled_ = false;
-  guarded([&] { serve(stream_.has_decrypted() || short_of_memory_since_); });
+  guarded([&] { serve(stream_->has_buffered() || short_of_memory_since_); });
 }
 
 void Connection::schedule() {
@@ -82,6 +80,7 @@ void Connection::schedule() {
 }
 
 void Connection::serve(bool readable) {
+  if (forwarder_) take_answers();
   const Bytes unbuffered = readable && wants_input() ? receive() : Bytes();
   if (!unbuffered.empty()) {
     input_.assign(unbuffered.substr(take_requests(unbuffered)));
@@ -109,7 +108,7 @@ Bytes Connection::receive() {
   short_of_memory_since_.reset();
   if (input_.empty() && backlog() == 0 && phase_ == Phase::kOpen && !in_request()) note_progress();
 
-  const auto [size, stop] = stream_.read(space);
+  const auto [size, stop] = stream_->read(space);
   counters().add(Count::kBytesReceived, size);
   note_moved(size);
   read_needs_write_ = stop == Stream::Stop::kNeedsWrite;
@@ -117,7 +116,7 @@ Bytes Connection::receive() {
   peer_ending_ |= peer_ended_;
   if (stop == Stream::Stop::kBroken) close();
   if (stop == Stream::Stop::kNotTls) {
-    stream_.drop_tls();
+    stream_->drop_tls();
     refuse({Code::kInvalid, "this address speaks only TLS; connect with TLS"}, Count::kProtocolErrors);
   }
   if (size == 0 || phase_ != Phase::kOpen) return {};
@@ -141,6 +140,7 @@ size_t Connection::take_requests(Bytes input) {
       break;
     }
     taken += size;
+    charge_guest(1 + static_cast<double>(size) / TokenRate::kBytes);
   }
   end_round();
   if (taken > 0 && !in_request() && !backlogged()) note_progress();
@@ -148,10 +148,11 @@ size_t Connection::take_requests(Bytes input) {
 }
 
 void Connection::send() {
+  if (is_guest()) frame_replies();
   if (backlog() == 0) return;
   // A client's pool then finds the connection closed before it sends another request, which would be lost.
-  if (phase_ == Phase::kClosing && outstanding_bytes_ == 0 && tasks_ == 0) stream_.hold_for_end();
-  const auto [size, stop] = stream_.write(Bytes(output_).substr(sent_));
+  if (phase_ == Phase::kClosing && outstanding_bytes_ == 0 && tasks_ == 0) stream_->hold_for_end();
+  const auto [size, stop] = stream_->write(Bytes(output_).substr(sent_));
   counters().add(Count::kBytesSent, size);
   note_moved(size);
   sent_ += size;
@@ -164,6 +165,7 @@ void Connection::send() {
     close();
   } else if (sent_ >= backlog() && backlog() < kBacklogBytes) {
     output_.erase(0, std::exchange(sent_, 0));
+    framed_ = output_.size();
   }
 }
 
@@ -179,7 +181,7 @@ void Connection::settle() {
     short_of_memory_since_.reset();
     if (backlog() == 0 && outstanding_bytes_ == 0 && tasks_ == 0) {
       if (std::exchange(phase_, Phase::kLingering) == Phase::kClosing) {
-        stream_.end_writing();
+        stream_->end_writing();
         opened_ = progressed_ = loop_.now();
       }
       if (peer_ended_) {
@@ -191,12 +193,16 @@ void Connection::settle() {
   release_spare_memory(context().budget.used() > context().budget.limit() / 4 ? kAllowanceBytes : kKeptBytes);
 
   const bool reading = wants_input() && !short_of_memory_since_;
-  if ((!input_.empty() && !starved_ && can_take()) || (reading && stream_.has_decrypted())) schedule();
+  const bool has_request = !input_.empty() && !starved_;
+  if ((has_request && can_take()) || (reading && stream_->has_buffered())) schedule();
+  waits_for_rate_ = has_request && is_over_rate();
+  if (waits_for_rate_) loop_.check_soon();
+  if (forwarder_ && answers_wait_ && !backlogged()) schedule();
   const bool writing = backlog() > 0;
   const Interest interest{.read = (reading && !read_needs_write_) || (writing && write_needs_read_),
                           .write = (writing && !write_needs_read_) || (reading && read_needs_write_),
                           .end = !peer_ending_};
-  if (interest != interest_) loop_.poller().change(stream_.fd(), *this, interest_ = interest);
+  if (interest != interest_) stream_->change_interest(*this, interest_ = interest);
 }
 
 void Connection::release_spare_memory(size_t kept_bytes) {
@@ -210,7 +216,7 @@ bool Connection::backlogged() const {
 }
 
 bool Connection::can_take() const {
-  if (phase_ != Phase::kOpen || tasks_ > 0 || backlogged()) return false;
+  if (phase_ != Phase::kOpen || tasks_ > 0 || backlogged() || is_over_rate()) return false;
   return outstanding_bytes_ == 0 || (!awaits_commits_ && loop_.commits().has_room(outstanding_bytes_));
 }
 
@@ -264,10 +270,11 @@ void Connection::refuse(const Error& error, Count reason) {
 
 void Connection::close() {
   if (std::exchange(phase_, Phase::kClosed) == Phase::kClosed) return;
-  loop_.poller().remove(stream_.fd());
+  forwarder_.reset();
+  kept_view_.reset();
   loop_.forget(*this);
   if (commit_line_) loop_.commits().abandon(*commit_line_);
-  stream_.close();
+  stream_->close();
 }
 
 void Connection::commit(Commit commit, size_t reply_bytes) {
@@ -282,6 +289,8 @@ void Connection::commit(Commit commit, size_t reply_bytes) {
   }
   user()->require_operations(commit.encoded());
   log_erased_ranges(commit);
+  charge_guest(static_cast<double>(commit.size() - std::min<size_t>(commit.size(), 1)) /
+               TokenRate::kOperations);
   if (!commit_line_) commit_line_ = std::make_shared<CommitLine>(this);
   outstanding_bytes_ += loop_.commits().add(std::move(commit), commit_line_, reply_bytes);
 }
@@ -292,6 +301,7 @@ void Connection::finish_commit(const CommitResult& result, size_t bytes) {
   if (result.error && result.error->code() == Code::kTimeout)
     open_version_ = std::max(open_version_, result.version);
   guarded([&] {
+    if (is_guest()) note_guests_commit(result);
     reply_to_commit(result);
     note_progress();
     schedule();
@@ -371,7 +381,7 @@ void Connection::note_progress() {
 // The kernel takes more only once much of its queue is gone, which on a narrow link takes longer than a
 // stall.
 void Connection::note_what_peer_took() {
-  const size_t queued = stream_.queued_bytes();
+  const size_t queued = stream_->queued_bytes();
   if (queued < queued_at_check_) {
     note_moved(queued_at_check_ - queued);
     peer_took_ = loop_.now();
@@ -407,7 +417,10 @@ void Connection::check() {
       close_after_replies();
       schedule();
     }
-    if (backlog() > 0) note_what_peer_took();
+    if (forwarder_) check_forwarder();
+    if (waits_for_rate_) schedule();
+    review_kept_view();
+    if (backlog() > 0 || (phase_ == Phase::kLingering && is_guest())) note_what_peer_took();
     if (backlogged() && phase_ == Phase::kOpen) check_deaf_peer();
     const ServerLimits& limits = context().limits;
     const Duration age = loop_.now() - opened_;
@@ -418,10 +431,13 @@ void Connection::check() {
     };
     release_spare_memory(kAllowanceBytes);
 
-    if (phase_ == Phase::kLingering) {
+    if (phase_ == Phase::kLingering && is_guest()) {
+      // No kernel sends the rest after a close. The channel ends by itself once all has left.
+      if (still > limits.stall_timeout) close();
+    } else if (phase_ == Phase::kLingering) {
       if (still > kLinger || age > limits.stall_timeout) close();
-    } else if (stream_.in_handshake() ? age > limits.stall_timeout
-                                      : backlog() > 0 && still > limits.stall_timeout) {
+    } else if (stream_->in_handshake() ? age > limits.stall_timeout
+                                       : backlog() > 0 && still > limits.stall_timeout) {
       counters().add(Count::kTimedOut);
       close();
     } else if (awaits_password_check()) {

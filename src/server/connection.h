@@ -5,6 +5,8 @@
 #include <memory>
 #include <string>
 
+#include "server/forwarding/forwarder.h"
+#include "server/forwarding/guest.h"
 #include "server/group_watch.h"
 #include "server/input_buffer.h"
 #include "server/jobs.h"
@@ -16,10 +18,12 @@ namespace tidemark::server {
 
 class Connection : public Watcher, public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Loop& loop, Stream stream);
+  Connection(Loop& loop, StreamPtr stream);
 
   // Before it is adopted: the client is only told that the server is full.
   void turn_away() { turned_away_ = true; }
+  // Likewise: it stands for a follower's client.
+  void serve_as_guest(const Greeting& greeting, std::shared_ptr<TokenRate> rate);
 
   // For the loop.
   void start();
@@ -27,6 +31,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void serve_scheduled();
   void finish_commit(const CommitResult& result, size_t bytes);
   void check();
+  void close();
   void hear_of(const PrimaryChange& change);
 
  protected:
@@ -51,6 +56,10 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   [[nodiscard]] virtual bool may_follow_sentinels() const { return false; }
   virtual void announce(const PrimaryChange& /*change*/) {}
   virtual void reply_to_commit(const CommitResult& result) = 0;
+  virtual void reply_with_answer(const Forwarder::Answer& answer) = 0;
+  // These two are for a guest.
+  virtual void greeted(Dialect /*dialect*/) {}
+  virtual void describe_replies(RepliesHead& /*head*/) {}
   // The last reply of a connection that the server ends.
   virtual void reply_with_refusal(const Error& error, Count reason) = 0;
 
@@ -67,6 +76,9 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   SnapshotPtr current_view(std::optional<Duration> pin = {});
   // For the present request. An epoch of 0 stands for any.
   void demand(Point least) { least_ = least; }
+  // Likewise. Any other read of a guest binds its later ones.
+  void demand_latest(bool latest) { wants_latest_ = latest; }
+  void drop_kept_view() { kept_view_.reset(); }
   [[nodiscard]] Point least() const { return least_; }
   void note_role_told() { misled_from_.reset(); }
 
@@ -92,8 +104,25 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
 
   // `reply_bytes` are what the connection keeps to reply with. Throws if the user may not make it.
   void commit(Commit commit, size_t reply_bytes = 0);
-  // If commits are outstanding, returns true, and no request is taken until they have finished.
+  // If commits or forwarded requests are outstanding, returns true, and no request is taken until they have
+  // finished.
   bool wait_for_commits() { return awaits_commits_ = outstanding_bytes_ > 0; }
+
+  [[nodiscard]] bool is_guest() const { return rate_ != nullptr; }
+  [[nodiscard]] bool on_follower() const { return token_ != nullptr; }
+  [[nodiscard]] bool forwards_writes() const { return on_follower() && !token_->write_prefixes.empty(); }
+  // Whether it has forwarded a write that this follower may lack.
+  bool lacks_own_writes();
+  [[nodiscard]] Point newest_own_write() const { return own_writes_.newest; }
+  // As wait_for_commits(), if what is outstanding is not in the channel that the next request would take.
+  bool wait_to_forward(Dialect dialect);
+  // As Forwarder::send().
+  void forward(Dialect dialect, Errand errand, Bytes requests, size_t replies);
+  [[nodiscard]] bool awaits_answers() const { return forwarder_ && !forwarder_->idle(); }
+  // Channels count from 1. The first gives 0 if the next request would open another.
+  uint64_t channel_for(Dialect dialect);
+  [[nodiscard]] uint64_t channels_opened() const { return channels_opened_; }
+  void retire_channel() { channel_user_.reset(); }
 
   // Takes no more requests until the returned callback has been called, on any thread, and `then` has run
   // with its argument on the loop. If the connection closes first, `then` is dropped.
@@ -147,9 +176,17 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void resume(const std::function<void()>& then);
   void run_job(ReadTier tier, Job job, Done<void> then);
   void schedule();
-  void close();
   void wait_until(Point wanted, Instant deadline, Done<Label> then);
   void watch_until(const ChangesQuery& query, Instant deadline, Done<void> then);
+  void take_answers();
+  void check_forwarder();
+  void require_own_writes(const Label& label);
+  SnapshotPtr bind_guest_to(SnapshotPtr current);
+  void review_kept_view();
+  void charge_guest(double requests);
+  void note_guests_commit(const CommitResult& result);
+  void frame_replies();
+  [[nodiscard]] bool is_over_rate() const { return rate_ && !rate_->allows(loop_.now()); }
   bool leave_if_demoted();
   bool should_leave_to_read();
   [[nodiscard]] bool finishes_transaction() const;
@@ -170,7 +207,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   [[nodiscard]] bool wants_input() const;
 
   Loop& loop_;
-  Stream stream_;
+  const StreamPtr stream_;
   InputBuffer input_;
   std::string output_;
   size_t sent_ = 0;  // of output_
@@ -190,6 +227,21 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   bool turned_away_ = false;
   bool read_needs_write_ = false;
   bool write_needs_read_ = false;
+
+  const Identity* const token_ = loop_.context().node.token();
+  OwnWrites own_writes_;
+  std::unique_ptr<Forwarder> forwarder_;
+  UserPtr channel_user_;
+  Dialect channel_dialect_ = Dialect::kResp2;
+  uint64_t channels_opened_ = 0;
+  bool answers_wait_ = false;  // for the client to read
+  // These are a guest's.
+  std::shared_ptr<TokenRate> rate_;
+  bool waits_for_rate_ = false;
+  bool wants_latest_ = false;
+  SnapshotPtr kept_view_;
+  Instant kept_since_;
+  size_t framed_ = 0;  // of output_, the bytes that have their RepliesHead
 
   const uint64_t demotions_ = loop_.context().node.demotions();
   // Set if it came so soon after a demotion that another member may have sent it here for the primary. From

@@ -48,7 +48,9 @@ SnapshotPtr Connection::current_view(std::optional<Duration> pin) {
         "resend it with the same ID, and read on another connection");
   }
   unable_to_read_since_.reset();
+  if (own_writes_.any()) require_own_writes(view->label());
   require_reached(view->label(), least_);
+  if (is_guest() && !wants_latest_) return bind_guest_to(std::move(view));
   if (pin) context().node.replica().pin(view, *pin, user()->pin_owner());
   return view;
 }

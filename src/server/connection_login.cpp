@@ -15,7 +15,7 @@ std::optional<Login> Connection::check_password(Bytes user, Bytes password, Task
   if (!login && given == proven_password_) login = context().passwords.check(given);
   proven_password_.reset();
   if (!login) {
-    const std::string origin = stream_.origin();
+    const std::string origin = stream_->origin();
     login = context().guess_limit.check_now(origin, given);
     if (!login) {
       auto resume = [this, again = std::move(again)](const std::expected<Login, Error>& checked) mutable {

@@ -23,6 +23,10 @@ class Login {
  public:
   using Time = std::chrono::steady_clock::time_point;
 
+  Login() = default;
+  // One that no reload touches.
+  explicit Login(UserPtr user) : user_(std::move(user)) {}
+
   [[nodiscard]] bool valid() const { return user_ != nullptr; }
   [[nodiscard]] bool ended(Time now) const {
     return grant_ && now >= grant_->until.load(std::memory_order_relaxed);

@@ -9,6 +9,7 @@
 #include "server/http/starting_server.h"
 #include "server/listener.h"
 #include "server/resp/resp_connection.h"
+#include "server/socket_stream.h"
 
 namespace tidemark {
 namespace {
@@ -87,6 +88,9 @@ class Server::Impl {
     if (http_) first.poller().add(http_->fd(), *http_, {.read = true});
     first_ = &first;
     first.start();
+    node.serve_channels([this, queue = first.task_queue()](ChannelCall call) {
+      queue->post([this, call = std::move(call)]() mutable { accept(std::move(call)); });
+    });
     if (http_) context_.long_pool->post([this] { sample_lag(); });
     if (node.status(false).group) group_watch_.emplace(node, [this](const auto& change) { spread(change); });
   }
@@ -117,15 +121,40 @@ class Server::Impl {
     if (open >= allowed) warn_of_full_server();
     if (open >= allowed + most_turned_away_ || is_kept_for_files(socket.get())) {
       first_->counters().add(Count::kRefusedAtConnectionLimit);
-      if (!tls) Stream(std::move(socket), nullptr).write(Protocol::kServerFull);
+      if (!tls) SocketStream(std::move(socket), nullptr).write(Protocol::kServerFull);
       return;
     }
+    adopt([&](Loop& loop) {
+      auto connection =
+          std::make_shared<Protocol>(loop, std::make_unique<SocketStream>(std::move(socket), tls));
+      if (open >= allowed) connection->turn_away();
+      return connection;
+    });
+  }
+
+  // Followers leave a quarter of the connections to the primary's own clients.
+  void accept(ChannelCall call) {
+    const bool full = context_.open_connections >= context_.limits.max_connections * 3 / 4;
+    if (full) warn_of_full_server();
+    adopt([&](Loop& loop) {
+      auto [greeting, rate, stream] = guests_.admit(std::move(call));
+      std::shared_ptr<Connection> connection;
+      if (greeting.dialect == Dialect::kHttp) {
+        connection = std::make_shared<HttpConnection>(loop, std::move(stream));
+      } else {
+        connection = std::make_shared<RespConnection>(loop, std::move(stream));
+      }
+      connection->serve_as_guest(greeting, std::move(rate));
+      if (full) connection->turn_away();
+      return connection;
+    });
+  }
+
+  void adopt(const std::function<std::shared_ptr<Connection>(Loop&)>& make) {
     Loop* loop = &least_loaded_loop();
     if (!loop->make_room()) (loop = first_)->make_room();
     try {
-      auto connection = std::make_shared<Protocol>(*loop, Stream(std::move(socket), tls));
-      if (open >= allowed) connection->turn_away();
-      loop->adopt(std::move(connection));
+      loop->adopt(make(*loop));
     } catch (const std::exception& error) {
       loop->give_room_back();
       spdlog::error("dropped a new client: {}", error.what());
@@ -181,6 +210,7 @@ class Server::Impl {
   Listener resp_;
   Loop* first_ = nullptr;  // also accepts
   Instant next_warning_;
+  GuestBook guests_{context_.limits.forwarded_per_second};
   std::optional<GroupWatch> group_watch_;
 };
 

@@ -24,6 +24,8 @@ struct ServerLimits {
   std::chrono::milliseconds idle_timeout = std::chrono::hours(1);
   // The longest that a peer may take to log in, or stall within a request or a reply.
   std::chrono::milliseconds stall_timeout = std::chrono::seconds(30);
+  // For the followers of each token together. A large request or reply counts as several.
+  size_t forwarded_per_second = 50'000;
 };
 
 struct ServerOptions {

@@ -1,18 +1,16 @@
-// A client's non-blocking socket, with or without TLS.
+// What a client's bytes come and go by. It never blocks.
 #pragma once
 
 #include <memory>
 #include <span>
 
 #include "base/bytes.h"
-#include "io/descriptor.h"
-
-struct ssl_ctx_st;
-struct ssl_st;
+#include "server/poller.h"
 
 namespace tidemark::server {
 
-using TlsContext = std::shared_ptr<ssl_ctx_st>;
+class Connection;
+class Loop;
 
 class Stream {
  public:
@@ -23,35 +21,31 @@ class Stream {
     Stop stop = Stop::kNone;
   };
 
-  // `tls` is null for plain TCP.
-  Stream(Descriptor socket, const TlsContext& tls);
+  virtual ~Stream() = default;
 
-  [[nodiscard]] int fd() const { return socket_.get(); }
+  // From then until close(), the loop tells the connection when the stream is ready.
+  virtual void watch(Loop& loop, Connection& connection, Interest interest) = 0;
+  virtual void change_interest(Connection& /*connection*/, Interest /*interest*/) {}
+  // For the log.
+  [[nodiscard]] virtual std::string peer() const = 0;
   // Equal for peers that are likely to be one party.
-  [[nodiscard]] std::string origin() const;
-  Moved read(std::span<char> into);
+  [[nodiscard]] virtual std::string origin() const { return peer(); }
+  virtual Moved read(std::span<char> into) = 0;
   // After a partial write, the next must begin with the bytes that were left.
-  Moved write(Bytes bytes);
-  // Whether read() has bytes that the socket will not announce.
-  [[nodiscard]] bool has_decrypted() const;
-  [[nodiscard]] bool in_handshake() const;
+  virtual Moved write(Bytes bytes) = 0;
+  // Whether read() has bytes that the loop will not announce.
+  [[nodiscard]] virtual bool has_buffered() const = 0;
+  [[nodiscard]] virtual bool in_handshake() const { return false; }
   // Written, and not yet acknowledged by the peer's machine.
-  [[nodiscard]] size_t queued_bytes() const;
+  [[nodiscard]] virtual size_t queued_bytes() const = 0;
   // Goes on in plain text, to tell a peer that it should have spoken TLS.
-  void drop_tls() { tls_.reset(); }
+  virtual void drop_tls() {}
   // Keeps the last, partly filled packet until end_writing(), so that the peer gets both at once.
-  void hold_for_end() const;
-  void end_writing();
-  void close();
-
- private:
-  struct FreeTls {
-    void operator()(ssl_st* tls) const;
-  };
-  [[nodiscard]] Stop tls_stop() const;
-
-  Descriptor socket_;
-  std::unique_ptr<ssl_st, FreeTls> tls_;
+  virtual void hold_for_end() const {}
+  virtual void end_writing() = 0;
+  virtual void close() = 0;
 };
+
+using StreamPtr = std::unique_ptr<Stream>;
 
 }  // namespace tidemark::server

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <optional>
 
-#include "server/stream.h"
+#include "server/socket_stream.h"
 
 namespace tidemark::server {
 

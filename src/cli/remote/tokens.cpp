@@ -8,9 +8,14 @@
 namespace tidemark::cli {
 
 void run_issue_token(const TokenCommand& command) {
+  // As an unset variable of a script gives.
+  if (std::ranges::count(command.write_prefixes, "") != 0)
+    fail(Code::kInvalid, "a prefix of --write is empty; for every key, give --write-all");
   Client client = connect_to_primary(command.remote);
   std::vector<Bytes> words{"TOKEN", "ISSUE", command.name};
   if (command.slice) words.insert(words.end(), {"SLICE", *command.slice});
+  for (const std::string& prefix : command.write_prefixes) words.insert(words.end(), {"WRITE", prefix});
+  if (command.write_all) words.insert(words.end(), {"WRITE", ""});
   write_whole_file(command.output, client.call(words).text);
   fmt::print(stderr, "Issued the token {}{}. Keep it secret, and give it to a follower with --token-file.\n",
              command.name, command.slice ? " for the slice " + *command.slice : "");

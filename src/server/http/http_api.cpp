@@ -77,7 +77,10 @@ void HttpConnection::authorize(const HttpHead& head) {
   const Bytes path = head.path();
   const bool posts = path == "/v1/commit" || path == "/v1/pin" || path == "/v1/unpin";
   // Probes carry no password and any Host, and learn only the node's state.
-  if (path != "/healthz" && path != "/readyz" && path != "/primaryz") {
+  const bool probes = path == "/healthz" || path == "/readyz" || path == "/primaryz";
+  if (is_guest()) {
+    require_open_to_guests(head);
+  } else if (!probes) {
     refuse_other_origins(head, context());
     const Passwords& passwords = context().passwords;
     std::optional<Login> login = passwords.without_password();
@@ -134,7 +137,7 @@ void HttpConnection::route(const HttpHead& head, std::string body) {
     get_changes(head);
   } else if (path == "/v1/commit") {
     refuse_parameters(head.target);
-    post_commit(std::move(body));
+    forwards_writes() ? send_to_primary(Errand::kWrite, head, body) : post_commit(std::move(body));
   } else if (path == "/v1/pin" || path == "/v1/unpin") {
     if (!body.empty() && body != "{}")
       fail(Code::kInvalid, "this path takes no body; write /v1/pin?ttl_ms=N or /v1/unpin?version=N");
@@ -181,32 +184,32 @@ void HttpConnection::get_readiness() {
 void HttpConnection::get_key(const HttpHead& head) {
   const std::string key = percent_decode(head.path().substr(kKeysPath.size()), false);
   read_when_ready(
-      HttpQuery(head.target, {"at", "min_version", "epoch", "timeout_ms"}),
+      head, HttpQuery(head.target, {"at", "latest", "min_version", "epoch", "timeout_ms"}),
       [&](const SliceRanges& held) { return held.contains(key); },
       [key](const Snapshot& snapshot, Reader& reader) { return read_key(snapshot, reader, key); });
 }
 
 void HttpConnection::get_keys(const HttpHead& head) {
-  const HttpQuery query(head.target, {"key", "at", "min_version", "epoch", "timeout_ms"}, "key");
+  const HttpQuery query(head.target, {"key", "at", "latest", "min_version", "epoch", "timeout_ms"}, "key");
   const std::vector<std::string> keys = query.all("key");
   if (keys.empty()) fail(Code::kInvalid, "no key is given; write /v1/read?key=KEY&key=KEY");
   const auto is_enough = [&](const SliceRanges& held) {
     return std::ranges::all_of(keys, [&](Bytes key) { return held.contains(key); });
   };
-  read_when_ready(query, is_enough, [keys](const Snapshot& snapshot, Reader& reader) {
+  read_when_ready(head, query, is_enough, [keys](const Snapshot& snapshot, Reader& reader) {
     return read_keys(snapshot, reader, keys);
   });
 }
 
 void HttpConnection::get_range(const HttpHead& head) {
-  const HttpQuery query(head.target,
-                        {"start", "end", "limit", "rev", "at", "min_version", "epoch", "timeout_ms"});
+  const HttpQuery query(
+      head.target, {"start", "end", "limit", "rev", "at", "latest", "min_version", "epoch", "timeout_ms"});
   RangeQuery range{
       .range = {std::string(query.get("start").value_or("")), std::string(query.get("end").value_or(""))},
       .direction = query.flag("rev", false) ? Direction::kBackward : Direction::kForward};
   if (const auto limit = query.get("limit")) range.limit = require_number(*limit, "limit");
   const auto is_enough = [&](const SliceRanges& held) { return held.covers(range.range); };
-  read_when_ready(query, is_enough, [range](const Snapshot& snapshot, Reader& reader) {
+  read_when_ready(head, query, is_enough, [range](const Snapshot& snapshot, Reader& reader) {
     return read_range(snapshot, reader, range);
   });
 }
@@ -219,8 +222,9 @@ void HttpConnection::once_reached(const HttpQuery& query, std::function<void()> 
   const auto timeout = query.get("timeout_ms");
   const auto patience = timeout ? require_milliseconds(*timeout, "timeout_ms") : kDefaultWait;
   demand({epoch ? require_epoch(*epoch) : 0, version ? require_number(*version, "min_version") : 0});
-  if (!version) return then();
-  wait_for_version(least(), patience,
+  const Point own = on_follower() && !query.get("at") ? newest_own_write() : Point();
+  if (!version && own.none()) return then();
+  wait_for_version(own.version > least().version ? own : least(), patience,
                    [this, then = std::move(then)](const std::expected<Label, Error>& reached) {
                      or_error([&] {
                        if (!reached) throw Error(reached.error());
@@ -229,8 +233,11 @@ void HttpConnection::once_reached(const HttpQuery& query, std::function<void()> 
                    });
 }
 
-void HttpConnection::read_when_ready(const HttpQuery& query, const IsEnough& is_enough, Read read) {
+void HttpConnection::read_when_ready(const HttpHead& head, const HttpQuery& query, const IsEnough& is_enough,
+                                     Read read) {
+  if (query.flag("latest", false) || is_guest()) return read_latest(head, query, std::move(read));
   const auto at = query.get("at");
+  if (!at && lacks_own_writes()) return send_to_primary(Errand::kReadOfOwnWrite, head, {});
   const SnapshotPtr pinned = at && !query.get("min_version")
                                  ? context().node.replica().pinned(require_number(*at, "at"), is_enough)
                                  : nullptr;

@@ -50,7 +50,7 @@ void HttpConnection::get_changes(const HttpHead& head) {
     return read_changes(snapshot, reader, asked);
   };
   const auto is_enough = [&](const SliceRanges& held) { return held.covers(request.query.range); };
-  if (query.get("at")) return read_when_ready(query, is_enough, std::move(read));
+  if (query.get("at")) return read_when_ready(head, query, is_enough, std::move(read));
   once_reached(query, [this, request, read = std::move(read)] {
     wait_for_changes(request, [this, read](const std::expected<void, Error>& waited) {
       or_error([&] {

@@ -39,7 +39,7 @@ struct HttpConnection::Incoming {
   Claim claim;
 };
 
-HttpConnection::HttpConnection(Loop& loop, Stream stream) : Connection(loop, std::move(stream)) {}
+HttpConnection::HttpConnection(Loop& loop, StreamPtr stream) : Connection(loop, std::move(stream)) {}
 
 HttpConnection::~HttpConnection() = default;
 

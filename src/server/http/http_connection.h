@@ -11,7 +11,7 @@ class HttpConnection final : public Connection {
   static constexpr Bytes kServerFull =
       "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\nmax number of clients reached\n";
 
-  HttpConnection(Loop& loop, Stream stream);
+  HttpConnection(Loop& loop, StreamPtr stream);
   ~HttpConnection() override;
 
  private:
@@ -20,8 +20,9 @@ class HttpConnection final : public Connection {
 
   size_t take_request(Bytes input) override;
   [[nodiscard]] bool in_request() const override { return incoming_ != nullptr; }
-  [[nodiscard]] bool logged_in() const override { return logged_in_; }
+  [[nodiscard]] bool logged_in() const override { return logged_in_ || is_guest(); }
   void reply_to_commit(const CommitResult& result) override;
+  void reply_with_answer(const Forwarder::Answer& answer) override;
   void reply_with_refusal(const Error& error, Count reason) override;
 
   // In http_connection.cpp.
@@ -58,8 +59,13 @@ class HttpConnection final : public Connection {
   void get_readiness();
   // Runs `then` once the node has the query's min_version, if any, and demands that of its views.
   void once_reached(const HttpQuery& query, std::function<void()> then);
-  void read_when_ready(const HttpQuery& query, const IsEnough& is_enough, Read read);
+  void read_when_ready(const HttpHead& head, const HttpQuery& query, const IsEnough& is_enough, Read read);
   void read_now(const SnapshotPtr& snapshot, Read read);
+
+  // In http_forwarding.cpp.
+  static void require_open_to_guests(const HttpHead& head);
+  void send_to_primary(Errand errand, const HttpHead& head, Bytes body);
+  void read_latest(const HttpHead& head, const HttpQuery& query, Read read);
 
   // In http_group.cpp.
   void route_once_confirmed(const HttpHead& head, std::string body);

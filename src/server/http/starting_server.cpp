@@ -26,7 +26,7 @@ HttpResponse response_at_start(const HttpHead& head) {
 // One request, and then the end of the connection.
 class StartingServer::Caller final : public Watcher {
  public:
-  Caller(Poller& poller, Stream stream) : poller_(poller), stream_(std::move(stream)) {
+  Caller(Poller& poller, SocketStream stream) : poller_(poller), stream_(std::move(stream)) {
     parser_.header_limit(kLongestHeadAtStart);
     parser_.body_limit(boost::none);
     poller_.add(stream_.fd(), *this, {.read = true});
@@ -69,7 +69,7 @@ class StartingServer::Caller final : public Watcher {
   }
 
   Poller& poller_;
-  Stream stream_;
+  SocketStream stream_;
   const std::chrono::steady_clock::time_point deadline_ =
       std::chrono::steady_clock::now() + kCallersTimeAtStart;
   HttpParser parser_;
@@ -95,7 +95,7 @@ std::unique_ptr<Listener> StartingServer::release_listener() {
 }
 
 void StartingServer::accept(Descriptor socket) try {
-  callers_.emplace_back(poller_, Stream(std::move(socket), tls_));
+  callers_.emplace_back(poller_, SocketStream(std::move(socket), tls_));
 } catch (const std::exception& error) {
   spdlog::error("dropped a new client: {}", error.what());
 }

@@ -8,7 +8,7 @@
 
 #include "server/listener.h"
 #include "server/server.h"
-#include "server/stream.h"
+#include "server/socket_stream.h"
 
 namespace tidemark::server {
 

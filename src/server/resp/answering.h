@@ -2,6 +2,7 @@
 #pragma once
 
 #include "resp/writer.h"
+#include "server/last_read.h"
 #include "server/passwords.h"
 #include "server/reader.h"
 #include "server/resp_arguments.h"
@@ -19,14 +20,12 @@ struct Session {
 
 using SessionPtr = std::shared_ptr<const Session>;
 
-// Of a read between a transaction's writes, which sees a state that no version has.
-constexpr Version kNoVersion = UINT64_MAX;
-
-struct LastRead {
-  Version version = 0;  // none yet
-  uint64_t restore_id = 0;
-  uint64_t epoch = 0;
-};
+// Begins an array of that many elements with the version and the restore id.
+inline void put_read_head(std::string& out, size_t elements, LastRead read, resp::Protocol protocol) {
+  resp::put_array(out, elements);
+  read.version == kNoVersion ? resp::put_nil(out, protocol) : resp::put_integer(out, read.version);
+  resp::put_integer(out, read.restore_id);
+}
 
 struct Answering {
   const Readable& from;
@@ -39,11 +38,8 @@ struct Answering {
   [[nodiscard]] LastRead source() const {
     return {between_writes ? kNoVersion : from.label().version, from.label().restore_id};
   }
-  // Begins an array of that many elements with the version and the restore id.
   void put_head(size_t elements, LastRead read) const {
-    resp::put_array(out, elements);
-    read.version == kNoVersion ? put_nil() : resp::put_integer(out, read.version);
-    resp::put_integer(out, read.restore_id);
+    put_read_head(out, elements, read, session.protocol);
   }
   void put_nil() const { resp::put_nil(out, session.protocol); }
   // Returns whether the key is there, and otherwise appends nothing.

@@ -33,6 +33,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
       {"PIN", "[ttl_ms]", 0, 1, kReader, kOther, &Self::pin},
       {"UNPIN", "version", 1, 1, kReader, kOther, &Self::unpin},
       {"ATLEAST", "version epoch [BLOCK ms] read ...", 3, kAny, kAnyUser, kPrefix, nullptr},
+      {"LATEST", "READ|RANGE ...", 1, kAny, kAnyUser, kPrefix, nullptr},
       {"MULTI", "", 0, 0, kAnyUser, kSession, &Self::multi},
       {"EXEC", "", 0, 0, kAnyUser, kSession, &Self::exec},
       {"DISCARD", "", 0, 0, kAnyUser, kSession, &Self::discard},
@@ -56,7 +57,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
       {"PTTL", "key", 1, 1, kReader, kRead, &Self::plain_read},
       {"SCAN", "cursor [MATCH pattern] [COUNT n] [TYPE type]", 1, kAny, kReader, kRead, &Self::plain_read},
       {"KEYS", "pattern", 1, 1, kReader, kRead, &Self::plain_read},
-      {"LASTREAD", "[EPOCH]", 0, 1, kAnyUser, kRead, &Self::read},
+      {"LASTREAD", "[EPOCH]", 0, 1, kAnyUser, kRead, &Self::last_read},
       {"WATCH", "key [key ...]", 1, kAny, kReader, kOther, &Self::watch},
       {"UNWATCH", "", 0, 0, kAnyUser, kConstant, &Self::unwatch},
 
@@ -92,7 +93,8 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
       {"DAMAGE", "", 0, 0, kOperator, kOther, &Self::damage},
       {"GIVEUP", "page ...", 1, kAny, kOperator, kOther, &Self::give_up},
       {"FORGET", "FOLLOWER name|OLD-PRIMARY", 1, 2, kOperator, kOther, &Self::forget},
-      {"TOKEN", "ISSUE name [SLICE slice]|REVOKE name|LIST|CONFIRM", 1, 4, kOperator, kOther, &Self::token},
+      {"TOKEN", "ISSUE name [SLICE slice] [WRITE prefix]...|REVOKE name|LIST|CONFIRM", 1, kAny, kOperator,
+       kOther, &Self::token},
       {"SLICE", "SET name ...|GET name|REMOVE name|LIST", 1, kAny, kOperator, kOther, &Self::slice},
   });
 

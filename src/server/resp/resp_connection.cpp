@@ -35,7 +35,7 @@ bool has_form_of_phpredis_scan(Arguments request) {
 
 }  // namespace
 
-RespConnection::RespConnection(Loop& loop, Stream stream)
+RespConnection::RespConnection(Loop& loop, StreamPtr stream)
     : Connection(loop, std::move(stream)),
       deferred_claim_(loop.context().budget),
       download_claim_(loop.context().budget) {}
@@ -76,44 +76,22 @@ size_t RespConnection::parse(Bytes input) {
   }
 }
 
-bool RespConnection::handle(Arguments request) {
-  using Kind = Command::Kind;
+bool RespConnection::handle(Arguments whole) {
   const size_t reply_start = out().size();
   exec_came_last_ = false;
   may_be_phpredis_scan_ = came_alone_ && !transaction_ && library_.empty() &&
-                          protocol_ == resp::Protocol::kResp2 && has_form_of_phpredis_scan(request);
+                          protocol_ == resp::Protocol::kResp2 && has_form_of_phpredis_scan(whole);
   try {
-    const Command* outer = &find_command(request);
-    const Least least = outer->kind == Kind::kPrefix ? take_least(request) : Least();
-    const Command& command = outer->kind == Kind::kPrefix ? find_command(request) : *outer;
-    if (outer->kind == Kind::kPrefix && command.kind != Kind::kRead && command.run != &RespConnection::pin)
-      fail(Code::kInvalid, "{} must be followed by a read, and {} is none", outer->name, command.name);
-    demand(least.point);
+    const Prefixed prefixed = parse_prefix(whole);
+    const auto& [command, request, least, latest] = prefixed;
+    if (is_guest()) require_open_to_guests(command, request);
     exec_came_last_ = command.run == &RespConnection::exec && transaction_;
-    const bool queued = transaction_ && command.kind != Kind::kSession;
-    const bool plain = command.run == &RespConnection::plain_read;
-    if (plain) require_plain_reads(command.name);
-    const bool looks_at_node =
-        command.run == &RespConnection::exec
-            ? transaction_ &&
-                  (transaction_->waits_for_commits() || !is_little(transaction_->likely_reply_bytes()))
-            : !queued && (command.kind == Kind::kRead || command.kind == Kind::kOther) &&
-                  !(plain && least.point.none() && reads_in_line(request));
-    if (looks_at_node && (wait_for_commits() || wait_for_confirmation(command) || wait_for(least)))
-      return false;
-    if (queued) transaction_->expect_in_reply(bytes_piled_up_by(command, request));
-    if (!queued && command.kind == Kind::kWrite && !is_little(bytes_piled_up_by(command, request)) &&
-        wait_for_commits())
-      return false;
-    // PIN and INFO may show a later version, and no read after them may go back.
-    if (command.kind == Kind::kOther) view_.reset();
-    if (queued) {
-      queue(command, request);
-    } else {
-      if (command.needs == Command::Needs::kOperator) log_operators_request(command, request);
-      (this->*command.run)(request);
-      if (awaits_password_check()) return false;
-    }
+    const std::optional<Errand> errand = errand_of(command, request, latest);
+    // Whether a transaction will run on the primary is known only at its end.
+    const bool may_run_on_primary = errand == Errand::kLatestRead || (transaction_ && forwards_writes());
+    if (command.run == &RespConnection::plain_read && !may_run_on_primary) require_plain_reads(command.name);
+    if (exec_came_last_ && forwards_writes()) require_runnable(errand);
+    if (!(errand ? send_to_primary(*errand, whole) : run(prefixed, whole))) return false;
   } catch (const Error& error) {
     out().resize(reply_start);
     reply_with_error(error);
@@ -124,11 +102,67 @@ bool RespConnection::handle(Arguments request) {
   return true;
 }
 
-bool RespConnection::wait_for_confirmation(const Command& command) {
+RespConnection::Prefixed RespConnection::parse_prefix(Arguments request) {
+  const Command& first = find_command(request);
+  if (first.kind != Command::Kind::kPrefix) return {first, request};
+  const bool latest = first.name == "LATEST";
+  const Least least = latest ? Least() : take_least(request);
+  if (latest) request = request.subspan(1);
+  const Command& command = find_command(request);
+  if (latest ? !can_be_forwarded(command, request)
+             : command.kind != Command::Kind::kRead && command.run != &RespConnection::pin)
+    fail(Code::kInvalid, "{} cannot be followed by {}; write {} {}", first.name, command.name, first.name,
+         first.usage);
+  if (latest && transaction_)
+    fail(Code::kInvalid, "LATEST cannot be part of a transaction; LATEST READ takes many keys");
+  return {command, request, least, latest};
+}
+
+bool RespConnection::run(const Prefixed& prefixed, Arguments whole) {
+  using Kind = Command::Kind;
+  const auto& [command, request, least, latest] = prefixed;
+  if (latest && !on_primary())
+    fail(Code::kReadOnly, "this member is not the primary; ask the primary, or a follower");
+  demand(least.point);
+  if (is_guest()) {
+    demand_latest(latest || watching() || command.run == &RespConnection::watch);
+    view_.reset();
+    // Its client may have read a later version on the follower before it wrote.
+    if (command.kind == Kind::kWrite) drop_kept_view();
+  }
+  const bool queued = transaction_ && command.kind != Kind::kSession;
+  const bool may_go_in_line = command.run == &RespConnection::plain_read && request.size() == whole.size();
+  const bool looks_at_node = command.run == &RespConnection::exec
+                                 ? transaction_ && (transaction_->waits_for_commits() ||
+                                                    !is_little(transaction_->likely_reply_bytes()))
+                                 : !queued && (command.kind == Kind::kRead || command.kind == Kind::kOther) &&
+                                       !(may_go_in_line && reads_in_line(request));
+  if (looks_at_node &&
+      (wait_for_commits() || wait_for_confirmation(command, latest) || wait_for(least_of(prefixed))))
+    return false;
+  // Its refusal must not overtake the primary's answers.
+  if (awaits_answers() && (exec_came_last_ || (!queued && command.kind == Kind::kWrite)))
+    return !wait_for_commits();
+  if (queued) transaction_->expect_in_reply(bytes_piled_up_by(command, request));
+  if (!queued && command.kind == Kind::kWrite && !is_little(bytes_piled_up_by(command, request)) &&
+      wait_for_commits())
+    return false;
+  // PIN and INFO may show a later version, and no read after them may go back.
+  if (command.kind == Kind::kOther || latest) view_.reset();
+  if (queued) {
+    queue(command, request, whole);
+    return true;
+  }
+  if (command.needs == Command::Needs::kOperator) log_operators_request(command, request);
+  (this->*command.run)(request);
+  return !awaits_password_check();
+}
+
+bool RespConnection::wait_for_confirmation(const Command& command, bool latest) {
   const bool exec = command.run == &RespConnection::exec;
   const bool reads = command.kind == Command::Kind::kRead || exec || command.run == &RespConnection::pin ||
                      command.run == &RespConnection::wait_version;
-  if (!reads || !(told_of_lead_ || context().node.doubts_lead())) return false;
+  if (!reads || !(latest || told_of_lead_ || context().node.doubts_lead())) return false;
   if (!confirmation_) {
     confirmed_bytes_ = arrived_bytes_;
     context().node.confirm_lead(
@@ -227,7 +261,7 @@ size_t RespConnection::likely_reply_bytes(Arguments request) try {
 }
 
 size_t RespConnection::bytes_piled_up_by(const Command& command, Arguments request) {
-  if (pending_.empty() || request.size() < 2) return 0;
+  if (pending_.empty() || request.size() < 2 || on_follower()) return 0;
   const bool gives_values = command.kind == Command::Kind::kRead ||
                             (command.kind == Command::Kind::kWrite && write_gives_value(request));
   return gives_values ? likely_reply_bytes(request) : 0;
@@ -290,9 +324,13 @@ void RespConnection::reply_to_commit(const CommitResult& result) {
     Bytes erased = result.erased;
     put_write_reply(output(), finished.reply, result.version, erased);
   }
+  release_deferred(finished.deferred_before);
+}
+
+void RespConnection::release_deferred(size_t from) {
   if (deferred_.empty()) return;
   const size_t end = pending_.empty() ? deferred_.size() : pending_.front().deferred_before;
-  output().append(deferred_, finished.deferred_before, end - finished.deferred_before);
+  output().append(deferred_, from, end - from);
   if (pending_.empty()) std::string().swap(deferred_);
   deferred_claim_.set(deferred_.capacity());
 }
@@ -362,7 +400,13 @@ void RespConnection::wait_version(Arguments request) {
                    or_error<Label>([this](const Label& label) { put_label(out(), label); }));
 }
 
+void RespConnection::last_read(Arguments request) {
+  put_last_read(out(), last_read_, request.subspan(1), protocol_);
+}
+
 void RespConnection::last_commit(Arguments /*request*/) {
+  if (forwards_writes())
+    return put_point(out(), last_write_submitted_ ? forwarded_commit_ : Point(), protocol_);
   const uint64_t epoch = epoch_at(context().node.replica().view()->label(), last_commit_);
   put_point(out(), {last_write_submitted_ ? epoch : 0, last_commit_}, protocol_);
 }
@@ -371,14 +415,16 @@ void RespConnection::multi(Arguments /*request*/) {
   if (transaction_) fail(Code::kInvalid, "MULTI calls can not be nested");
   multi_came_alone_ = came_alone_;
   // If the primary steps down later, only EXEC is refused. An earlier error makes some clients connect again.
-  refuses_queued_writes_ = came_alone_ && !on_primary();
+  refuses_queued_writes_ = came_alone_ && !forwards_writes() && !on_primary();
   transaction_ = std::make_shared<Transaction>(Transaction::Form::kMulti, session(), std::move(watches_));
   resp::put_status(out(), "OK");
 }
 
-void RespConnection::queue(const Command& command, Arguments request) {
+void RespConnection::queue(const Command& command, Arguments request, Arguments whole) {
   try {
     add_to_transaction(command, request);
+    if (forwards_writes())
+      transaction_->add_to_script(whole, command.run == &RespConnection::plain_read ? command.name : "");
   } catch (const Error& error) {
     if (error.code() != Code::kNoSpace) throw;
     transaction_->starve(error);
@@ -407,6 +453,7 @@ void RespConnection::add_to_transaction(const Command& command, Arguments reques
 void RespConnection::exec(Arguments /*request*/) {
   if (!transaction_) fail(Code::kInvalid, "EXEC without MULTI");
   std::shared_ptr<Transaction> transaction = std::move(transaction_);
+  end_watch();
   if (transaction->spoiled()) {
     note_refused_exec();
     return resp::put_error(out(), "EXECABORT", "Transaction discarded because of previous errors.");
@@ -465,12 +512,13 @@ void RespConnection::watch(Arguments request) {
 }
 
 void RespConnection::unwatch(Arguments /*request*/) {
-  watches_.reset();
+  if (!transaction_) end_watch();
   resp::put_status(out(), "OK");
 }
 
 void RespConnection::discard(Arguments /*request*/) {
   if (!transaction_) fail(Code::kInvalid, "DISCARD without MULTI");
+  end_watch();
   transaction_.reset();
   resp::put_status(out(), "OK");
 }

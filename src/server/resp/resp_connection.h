@@ -2,6 +2,7 @@
 // fsyncs. Any request that looks at the node first waits for the connection's own commits.
 // resp_connection.cpp holds the data path, resp_commands.cpp the table of commands,
 // resp_session.cpp what stock clients send to connect,
+// resp_forwarding.cpp what a follower sends on to the primary,
 // resp_operator.cpp what operators' tools ask for, and resp_group.cpp what concerns a group.
 #pragma once
 
@@ -18,7 +19,7 @@ class RespConnection final : public Connection {
  public:
   static constexpr Bytes kServerFull = "-ERR max number of clients reached\r\n";
 
-  RespConnection(Loop& loop, Stream stream);
+  RespConnection(Loop& loop, StreamPtr stream);
 
  private:
   struct Command {
@@ -41,6 +42,15 @@ class RespConnection final : public Connection {
     void (RespConnection::*run)(Arguments);
   };
 
+  // A request without its ATLEAST or LATEST, and what that asks.
+  struct Prefixed {
+    const Command& command;
+    Arguments request;
+    Least least{};
+    bool latest = false;
+  };
+
+  // A commit's, or a forwarded request's.
   struct PendingCommit {
     WriteReply reply;
     std::shared_ptr<Transaction> transaction;
@@ -57,23 +67,31 @@ class RespConnection final : public Connection {
   [[nodiscard]] bool told_of_lead() const override { return told_of_lead_; }
   [[nodiscard]] bool in_transaction() const override { return static_cast<bool>(transaction_); }
   [[nodiscard]] bool watching() const override {
-    return watches_ || (transaction_ && transaction_->watches());
+    return watches_ || watched_in_ || (transaction_ && transaction_->watches());
   }
   [[nodiscard]] bool may_follow_sentinels() const override { return true; }
   void announce(const PrimaryChange& change) override;
   void reply_to_commit(const CommitResult& result) override;
+  void reply_with_answer(const Forwarder::Answer& answer) override;
+  void greeted(Dialect dialect) override;
+  void describe_replies(RepliesHead& head) override;
   void reply_with_refusal(const Error& error, Count reason) override;
 
   // Where the next reply goes: behind those of outstanding commits.
   std::string& out() { return pending_.empty() ? output() : deferred_; }
   void reply_with_error(const Error& error);
   void note_refused_exec();
+  // Once the first pending reply is in the output: those that waited for it.
+  void release_deferred(size_t from);
   size_t parse(Bytes input);
   // Returns false if the request must wait.
-  bool handle(Arguments request);
+  bool handle(Arguments whole);
+  Prefixed parse_prefix(Arguments request);
+  // The same, for a request that this node answers.
+  bool run(const Prefixed& prefixed, Arguments whole);
   // On a connection that was told that this is a group's primary, a majority must say so again for each read.
   // Returns whether the request must wait for that. Throws if it did not.
-  bool wait_for_confirmation(const Command& command);
+  bool wait_for_confirmation(const Command& command, bool latest);
   // Returns whether the request must wait for the node to get there.
   bool wait_for(const Least& least);
   // Throws unless the user may send it.
@@ -91,7 +109,7 @@ class RespConnection final : public Connection {
   size_t likely_reply_bytes(Arguments request);
   // Of the values that the writer may put into its reply while those to earlier commits are unsent.
   size_t bytes_piled_up_by(const Command& command, Arguments request);
-  void queue(const Command& command, Arguments request);
+  void queue(const Command& command, Arguments request, Arguments whole);
   void add_to_transaction(const Command& command, Arguments request);
   void submit(std::shared_ptr<Transaction> transaction);
   void read_then_check_watches(const std::shared_ptr<Transaction>& transaction);
@@ -105,6 +123,19 @@ class RespConnection final : public Connection {
   bool log_in(Bytes user, Bytes password);
   void end_download();
   void start_download(const std::function<void(Done<std::unique_ptr<Download>>)>& start);
+
+  static bool can_be_forwarded(const Command& command, Arguments request);
+  static void require_open_to_guests(const Command& command, Arguments request);
+  // Nothing if this node answers it.
+  std::optional<Errand> errand_of(const Command& command, Arguments request, bool latest);
+  std::optional<Errand> errand_of_reads();
+  // With the transaction that it ends, if any. Returns false if it must wait.
+  bool send_to_primary(Errand errand, Arguments request);
+  // Throws, and ends the transaction, if it cannot run where it would.
+  void require_runnable(std::optional<Errand> errand);
+  // What a request that stays here waits for.
+  Least least_of(const Prefixed& prefixed);
+  void end_watch();
 
   // Passes the value to `reply`, or replies with the error.
   template <class T, class Reply>
@@ -127,6 +158,7 @@ class RespConnection final : public Connection {
   void pin(Arguments request);
   void unpin(Arguments request);
   void wait_version(Arguments request);
+  void last_read(Arguments request);
   void last_commit(Arguments request);
   void multi(Arguments request);
   void exec(Arguments request);
@@ -197,7 +229,10 @@ class RespConnection final : public Connection {
   size_t computed_pending_ = 0;  // likewise, but their sum, since appends add up
   std::string deferred_;         // replies that are ready but come after a pending commit's
   Claim deferred_claim_;
-  std::unique_ptr<Watches> watches_;  // until MULTI takes them
+  std::unique_ptr<Watches> watches_;    // until MULTI takes them
+  std::optional<uint64_t> watched_in_;  // the channel whose guest keeps the watch
+  size_t writes_forwarded_ = 0;         // and not yet answered
+  Point forwarded_commit_;
   std::shared_ptr<Transaction> transaction_;
   std::unique_ptr<Download> download_;
   Claim download_claim_;

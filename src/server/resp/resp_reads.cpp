@@ -62,11 +62,7 @@ void answer_version(const Answering& to, Arguments /*words*/) {
 }
 
 void answer_last_read(const Answering& to, Arguments words) {
-  if (!words.empty() && !is_word(words[0], "EPOCH")) throw RequestError::syntax();
-  if (!words.empty())
-    return put_point(to.out, {to.last_read.epoch, to.last_read.version}, to.session.protocol);
-  if (to.last_read.version == 0) return resp::put_nil_array(to.out, to.session.protocol);
-  to.put_head(2, to.last_read);
+  put_last_read(to.out, to.last_read, words, to.session.protocol);
 }
 
 RangeQuery parse_range(Arguments words) {
@@ -214,6 +210,12 @@ void put_point(std::string& out, Point point, resp::Protocol protocol) {
   resp::put_array(out, 2);
   resp::put_integer(out, point.version);
   resp::put_bulk(out, epoch_text(point.epoch));
+}
+
+void put_last_read(std::string& out, LastRead read, Arguments words, resp::Protocol protocol) {
+  if (!words.empty() && !is_word(words[0], "EPOCH")) throw RequestError::syntax();
+  if (!words.empty()) return put_point(out, {read.epoch, read.version}, protocol);
+  read.version == 0 ? resp::put_nil_array(out, protocol) : put_read_head(out, 2, read, protocol);
 }
 
 void put_label(std::string& out, const Label& label) {

@@ -35,6 +35,9 @@ Least take_least(Arguments& request);
 // The reply of LASTCOMMIT and LASTREAD EPOCH. It is nil without an epoch.
 void put_point(std::string& out, Point point, resp::Protocol protocol);
 
+// `words` follow LASTREAD.
+void put_last_read(std::string& out, LastRead read, Arguments words, resp::Protocol protocol);
+
 // The reply of VERSION, WAITVERSION and PIN.
 void put_label(std::string& out, const Label& label);
 

@@ -106,7 +106,7 @@ void RespConnection::quit(Arguments /*request*/) {
 
 void RespConnection::reset(Arguments /*request*/) {
   transaction_.reset();
-  watches_.reset();
+  end_watch();
   subscriptions_.clear();
   name_.clear();
   protocol_ = resp::Protocol::kResp2;

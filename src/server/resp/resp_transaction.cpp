@@ -74,6 +74,13 @@ void Transaction::queue_reply(std::string reply) {
   queued_.emplace_back(std::move(reply));
 }
 
+void Transaction::add_to_script(Arguments request, Bytes plain_read) {
+  if (dropped()) return;
+  claim_.require(memory() + OwnedArguments::memory_for(request));
+  resp::put_request(script_, request);
+  if (!plain_read.empty()) plain_read_ = plain_read;
+}
+
 void Transaction::make_room(size_t bytes) {
   queued_bytes_ += sizeof(Queued) + bytes;
   if (queued_bytes_ > kMaxRequestBytes) {
@@ -125,6 +132,8 @@ std::optional<Error> Transaction::starvation() const {
 void Transaction::drop_all() {
   queued_.clear();
   queued_.shrink_to_fit();
+  std::string().swap(script_);
+  plain_read_ = {};
   queued_bytes_ = 0;
   watches_.reset();
   std::ignore = std::exchange(commit_, {});  // an assignment would keep its buffer

@@ -39,12 +39,22 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   void queue_read(Arguments request, Point least = {});
   // For a request whose reply is known already, such as PING.
   void queue_reply(std::string reply);
+  // On a follower that may forward it: each request as it came, with its name if it is one of Redis's reads.
+  void add_to_script(Arguments request, Bytes plain_read);
   // Drops what is queued and what comes later, so that EXEC does nothing.
   void spoil();
   // The same for a lack of buffers. EXEC reports that, since only then is it known whether there is an ID.
   void starve(const Error& why);
 
   [[nodiscard]] bool spoiled() const { return spoiled_; }
+  [[nodiscard]] bool can_run(const SessionPtr& session) const { return !dropped() && session == session_; }
+  [[nodiscard]] size_t size() const { return queued_.size(); }
+  [[nodiscard]] Bytes script() const { return script_; }
+  [[nodiscard]] Bytes plain_read() const { return plain_read_; }
+  // Whether it asks for what only the node that queued it has.
+  [[nodiscard]] bool needs_this_node() const {
+    return reach_ == Reach::kOtherVersions || asks_for_earlier_read_;
+  }
   // What EXEC says after starve().
   [[nodiscard]] std::optional<Error> starvation() const;
   [[nodiscard]] const SessionPtr& session() const { return session_; }
@@ -105,7 +115,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   // Of the operations from that byte on, and of the whole.
   void check_from(size_t first) const;
   [[nodiscard]] bool is_procedure() const { return watches_ || (is_commit() && reads_); }
-  [[nodiscard]] size_t memory() const { return queued_bytes_ + commit_.encoded().size(); }
+  [[nodiscard]] size_t memory() const { return queued_bytes_ + commit_.encoded().size() + script_.size(); }
   std::optional<Error> run(const Write& write, Decision& decision);
 
   const Form form_;
@@ -116,6 +126,8 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   Claim claim_;
   Commit commit_;
   boost::container::small_vector<Queued, 1> queued_;
+  std::string script_;
+  Bytes plain_read_;  // a literal
   size_t queued_bytes_ = 0;
   size_t likely_reply_bytes_ = 0;
   size_t computed_bytes_ = 0;

@@ -33,6 +33,7 @@ Targets blind_targets();
 Targets client_targets();
 Targets fleet_targets();
 Targets link_targets();
+Targets forwarding_targets();
 Targets file_targets();
 Targets store_targets();
 Targets group_targets();
@@ -50,6 +51,7 @@ inline Targets all_targets() {
   all.merge(blind_targets());
   all.merge(fleet_targets());
   all.merge(link_targets());
+  all.merge(forwarding_targets());
   all.merge(file_targets());
   all.merge(store_targets());
   all.merge(group_targets());

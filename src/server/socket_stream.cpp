@@ -1,4 +1,4 @@
-#include "server/stream.h"
+#include "server/socket_stream.h"
 
 #include <linux/sockios.h>
 #include <netinet/in.h>
@@ -10,6 +10,8 @@
 #include <sys/socket.h>
 
 #include "history/openssl.h"
+#include "server/connection.h"
+#include "server/listener.h"
 
 namespace tidemark::server {
 namespace {
@@ -29,16 +31,27 @@ void report_now_and_then(unsigned long code) {
 
 }  // namespace
 
-void Stream::FreeTls::operator()(ssl_st* tls) const { SSL_free(tls); }
+void SocketStream::FreeTls::operator()(ssl_st* tls) const { SSL_free(tls); }
 
-Stream::Stream(Descriptor socket, const TlsContext& tls) : socket_(std::move(socket)) {
+SocketStream::SocketStream(Descriptor socket, const TlsContext& tls) : socket_(std::move(socket)) {
   if (!tls) return;
   tls_.reset(SSL_new(tls.get()));
   require_openssl(tls_ && SSL_set_fd(tls_.get(), fd()) == 1, "use TLS");
   SSL_set_accept_state(tls_.get());
 }
 
-Stream::Moved Stream::read(std::span<char> into) {
+void SocketStream::watch(Loop& loop, Connection& connection, Interest interest) {
+  poller_ = &loop.poller();
+  poller_->add(fd(), connection, interest);
+}
+
+void SocketStream::change_interest(Connection& connection, Interest interest) {
+  poller_->change(fd(), connection, interest);
+}
+
+std::string SocketStream::peer() const { return peer_address(fd()); }
+
+Stream::Moved SocketStream::read(std::span<char> into) {
   if (!tls_) return socket_result(::recv(fd(), into.data(), into.size(), 0), Stop::kNeedsRead);
   size_t total = 0;
   for (size_t got = 0; total < into.size(); total += got) {
@@ -49,7 +62,7 @@ Stream::Moved Stream::read(std::span<char> into) {
   return {total};
 }
 
-Stream::Moved Stream::write(Bytes bytes) {
+Stream::Moved SocketStream::write(Bytes bytes) {
   if (!tls_) return socket_result(::send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL), Stop::kNeedsWrite);
   size_t total = 0;
   for (size_t put = 0; total < bytes.size(); total += put) {
@@ -58,7 +71,7 @@ Stream::Moved Stream::write(Bytes bytes) {
   return {total};
 }
 
-Stream::Stop Stream::tls_stop() const {
+Stream::Stop SocketStream::tls_stop() const {
   const int error = SSL_get_error(tls_.get(), 0);
   if (error == SSL_ERROR_WANT_READ) return Stop::kNeedsRead;
   if (error == SSL_ERROR_WANT_WRITE) return Stop::kNeedsWrite;
@@ -71,11 +84,11 @@ Stream::Stop Stream::tls_stop() const {
   return plain_text && SSL_get_current_cipher(tls_.get()) == nullptr ? Stop::kNotTls : Stop::kBroken;
 }
 
-bool Stream::has_decrypted() const { return tls_ && SSL_pending(tls_.get()) > 0; }
+bool SocketStream::has_buffered() const { return tls_ && SSL_pending(tls_.get()) > 0; }
 
-bool Stream::in_handshake() const { return tls_ && SSL_is_init_finished(tls_.get()) != 1; }
+bool SocketStream::in_handshake() const { return tls_ && SSL_is_init_finished(tls_.get()) != 1; }
 
-std::string Stream::origin() const {
+std::string SocketStream::origin() const {
   sockaddr_in6 peer{};
   socklen_t size = sizeof peer;
   if (getpeername(fd(), reinterpret_cast<sockaddr*>(&peer), &size) != 0) return {};
@@ -92,18 +105,18 @@ std::string Stream::origin() const {
   return std::string(unusual_loopback ? address.substr(0, 1) : address);
 }
 
-size_t Stream::queued_bytes() const {
+size_t SocketStream::queued_bytes() const {
   int bytes = 0;
   checked(ioctl(fd(), SIOCOUTQ, &bytes), "look at a socket's queue");
   return static_cast<size_t>(bytes);
 }
 
-void Stream::hold_for_end() const {
+void SocketStream::hold_for_end() const {
   const int on = 1;
   checked(setsockopt(fd(), IPPROTO_TCP, TCP_CORK, &on, sizeof on), "hold back a socket's last bytes");
 }
 
-void Stream::end_writing() {
+void SocketStream::end_writing() {
   if (tls_) {
     SSL_shutdown(tls_.get());
     ERR_clear_error();
@@ -112,7 +125,8 @@ void Stream::end_writing() {
   ::shutdown(fd(), SHUT_WR);
 }
 
-void Stream::close() {
+void SocketStream::close() {
+  if (poller_ != nullptr) poller_->remove(fd());
   tls_.reset();
   socket_ = Descriptor();
 }
