@@ -155,6 +155,12 @@ NodeUnderTest& Deployment::add_follower(const std::string& group, Route route,
   return node;
 }
 
+void Deployment::let_write(NodeUnderTest& follower) {
+  const std::filesystem::path token = scratch_ / (follower.name() + ".token");
+  run_tool({"token", "issue", follower.name(), primary().endpoint.address, "--write-all", "--output", token});
+  *std::next(std::ranges::find(follower.command, "--token-file")) = token;
+}
+
 void Deployment::define_slice(const NodeUnderTest& follower) {
   std::vector<Bytes> words{"SLICE", "SET", follower.name()};
   for (const std::string& prefix : follower.endpoint.slice) words.insert(words.end(), {"PREFIX", prefix});

@@ -39,6 +39,9 @@ class Deployment {
   // On the primary, under the follower's name. It then has a token, and can start.
   void define_slice(const NodeUnderTest& follower);
 
+  // Gives it, before it starts, a token with which it forwards writes to any key.
+  void let_write(NodeUnderTest& follower);
+
   // Runs a command of the binary under test to its end, and throws if it fails.
   void run_tool(std::vector<std::string> arguments) const;
   [[nodiscard]] const std::filesystem::path& scratch() const { return scratch_; }

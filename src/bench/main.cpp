@@ -341,6 +341,10 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       "How long a primary takes to serve after a kill: after the load, and after --seconds of commits", crash,
       {.seconds = 18})
       .with_seconds();
+  add("forward", "Requests through a follower beside the primary, and through one whose link is full",
+      forwarding, {.trace = {.size_mb = 100}, .link = "0.128/700,loss:0.5,queue:1000", .seconds = 20})
+      .with_link()
+      .with_clients();
   add("wake", "How soon a commit wakes one of many clients that are blocked in CHANGES", wake,
       {.trace = {.size_mb = 200}, .seconds = 5, .clients = 8000})
       .with("--clients", &Options::clients, "Blocked connections")

@@ -39,6 +39,7 @@ def test_a_follower_comes_back_by_delta(lab, away):
         (("commits", "--seconds", 0.5, "--clients", 8, "--workload", "long-keys"), "per_second"),
         (("overload", "--seconds", 0.5, "--clients", 4), "most_over_least"),
         (("crash", "--seconds", 0.5, "--workload", "uniform"), "after_commits_s"),
+        (("forward", "--seconds", 1, "--clients", 4, "--link", "0.128/20"), "sea_max_s"),
         (("wake", "--seconds", 0.2, "--clients", 100), "loaded_p99_ms"),
         (("reads", "--seconds", 0.5, "--clients", 8, "--workload", "purge"), "per_second"),
         (("import", "--workload", "uniform"), "unsorted_mb_s"),

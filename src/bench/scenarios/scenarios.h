@@ -22,6 +22,7 @@ void batch_job(Rig& rig);
 void prepare_overload(Options& options);
 void overload(Rig& rig);
 void crash(Rig& rig);
+void forwarding(Rig& rig);
 void wake(Rig& rig);
 void point_reads(Rig& rig);
 void neighbours(Rig& rig);
@@ -37,6 +38,8 @@ void crowd(Rig& rig);
 void at_sea(Rig& rig);
 void returns(Rig& rig);
 
+// A part of forwarding, which sends the workload's commits to that node.
+void measure_commits_through(Rig& rig, const NodeUnderTest& follower);
 // A part of other_requests.
 void time_http_requests(Rig& rig, const std::string& address);
 

@@ -143,6 +143,14 @@ void commit_rate(Rig& rig) {
   if (!rig.options.etcd_leader.empty()) compare_with_etcd(rig, rig.options.etcd_leader);
 }
 
+void measure_commits_through(Rig& rig, const NodeUnderTest& follower) {
+  std::vector<FeedCursor> cursors(rig.options.threads, FeedCursor(rig.feed));
+  const Meter before = rig.primary().meter();
+  measure(rig, follower, "forwarded commits",
+          [&](unsigned thread) { return std::make_unique<Committing>(cursors[thread], rig.ledger); });
+  rig.report.figure(rig.primary().name(), "{:.2f} cores", (rig.primary().meter() - before).cores());
+}
+
 void point_reads(Rig& rig) {
   rig.load();
   if (rig.deployment.followers().empty()) rig.seed(1, "follower", Route::kDirect);
