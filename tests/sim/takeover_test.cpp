@@ -244,10 +244,11 @@ TEST_F(Takeover, IsAwaitedByAFollowerThatSaysWhy) {
 TEST_F(Takeover, IsCrossedByABlindDelta) {
   settings.members = 3;
   settings.followers = 2;
-  settings.keys = 1500;
+  settings.keys = 15000;
   settings.fleet.caches_for_patches = 0;
   Region& region = begin();
-  region.run_for(20s);
+  // Long enough that many leaves then change only a little. The others go whole.
+  region.run_for(120s);
   Machine& away = region.followers.front();
   region.stop(away, Stop::kKill);
   region.run_for(3s);
