@@ -73,6 +73,29 @@ bool PageImage::unflatten(Bytes flat, Page& page) {
   return true;
 }
 
+bool PageImage::append_leaf_cells(Bytes flat, Cells& out) {
+  if (flat.size() < kFlatHeader) return false;
+  const auto [keys, refs, prefix] = load_fixed<FlatCounts>(flat.data() + 1);
+  const size_t cells_start = kFlatHeader + prefix + size_t{2} * keys;
+  if (flat[0] != 0 || refs != 0 || cells_start > flat.size()) return false;
+  Bytes rest = flat.substr(cells_start);
+  for (size_t i = 0; i < keys; ++i) {
+    const auto slot = load_fixed<uint16_t>(&flat[kFlatHeader + prefix + 2 * i]);
+    const size_t size = slot & (Page::kWrittenFlag - 1);
+    if ((slot & Page::kLargeFlag) != 0 || size > rest.size() || size < sizeof(uint64_t)) return false;
+    const auto word = load_fixed<uint64_t>(rest.data());
+    const size_t key_end = sizeof word + (word >> Page::kStampBits);
+    const size_t value_start = key_end + ((slot & Page::kWrittenFlag) != 0 ? sizeof(Version) : 0);
+    if (value_start > size) return false;
+    out.push_back({.key = {flat.substr(kFlatHeader, prefix), rest.substr(sizeof word, key_end - sizeof word)},
+                   .value = rest.substr(value_start, size - value_start),
+                   .stamp = word & (kVersionLimit - 1),
+                   .written = value_start > key_end ? load_fixed<Version>(&rest[key_end]) : 0});
+    rest.remove_prefix(size);
+  }
+  return rest.empty();
+}
+
 bool PageImage::from_bare(Bytes image, const Ref& ref, Page& page) {
   if (image.size() != page.size()) return false;
   image.copy(page.image(), image.size());

@@ -21,6 +21,9 @@ class PageImage {
   static bool from_flat(Bytes flat, const Ref& ref, Page& page);
   // Without that check, for a flat form that is known to be some page's. False if it does not fit.
   static bool unflatten(Bytes flat, Page& page);
+  // The cells of a leaf's flat form, which may come from anyone, and which they view. False if it is
+  // malformed or has a large value.
+  static bool append_leaf_cells(Bytes flat, Cells& out);
   // From the image of a whole page, which is what 0.1.0 stored.
   static bool from_bare(Bytes image, const Ref& ref, Page& page);
 

@@ -24,6 +24,13 @@ struct PatchedLeaf {
   Digest hash{};
 };
 
+// A leaf as another node has compressed it.
+struct StoredLeaf {
+  Bytes flat;        // what the content expands to
+  Bytes content;     // a zstd frame, unless it is as long as that
+  Bytes dictionary;  // empty if it needs none
+};
+
 // New pages may point to the draft's own pages and to the base's, each from one parent. A Ref taken from the
 // base keeps its birth and its key range. The store works out which pages the finished tree leaves unused.
 class Draft {
@@ -37,6 +44,10 @@ class Draft {
   // returned in place of a new one if it is sound and the same in every way.
   virtual Ref add_page(unsigned level, std::span<const Cell> cells, Version birth,
                        const Ref* held = nullptr) = 0;
+  // As add_page, for the cells of that leaf. A draft that stores it can keep the content as it is.
+  virtual Ref add_stored_leaf(std::span<const Cell> cells, Version birth, const StoredLeaf& /*leaf*/) {
+    return add_page(0, cells, birth);
+  }
   // The pages of a value for which Geometry::is_large holds. `held` is as above.
   virtual Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) = 0;
   // Says whose value add_value is about to get, and which cells come before it in its leaf.

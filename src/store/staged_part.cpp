@@ -53,6 +53,21 @@ StagedPart::StagedPart(Draft& whole, PageFile& file, PageSink& sink, Generation 
       builder_(whole.pages(),
                [this](const auto& fill, Version birth) { return keep(fill, birth, nullptr); }) {}
 
+Ref StagedPart::add_stored_leaf(std::span<const Cell> cells, Version birth, const StoredLeaf& leaf) {
+  return TreeBuilder(pages(), [this, &leaf](const auto& fill,
+                                            Version born) { return keep(fill, born, nullptr, &leaf); })
+      .add_page(0, cells, birth, nullptr);
+}
+
+// The page was made from the cells, and is what gets hashed. So the given content must expand to just that.
+std::string StagedPart::record_of(const Page& page, const StoredLeaf* given) {
+  PageCodec& codec = file_.records().codec();
+  if (given != nullptr && given->flat == flat_ && given->content.size() < flat_.size()) {
+    if (const auto method = codec.adopt(given->dictionary)) return whole_record(*method, given->content);
+  }
+  return whole_record(codec, page, flat_);
+}
+
 Ref StagedPart::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                            Version birth) {
   if (held.bare() || is_written_twice(page) ||
@@ -80,7 +95,8 @@ std::optional<Ref> StagedPart::patch_leaf(PatchedLeaf leaf) {
              sink_.add_leaf_patch(leaf.birth, std::move(*record), base ? 0 : height, made_, age)};
 }
 
-Ref StagedPart::keep(const std::function<void(Page&)>& fill, Version birth, const Amended* held) {
+Ref StagedPart::keep(const std::function<void(Page&)>& fill, Version birth, const Amended* held,
+                     const StoredLeaf* given) {
   Page* page = PagePool::take(file_.geometry().page_size);
   PageHandle owner = PageHandle::adopt(page);
   fill(*page);
@@ -89,7 +105,7 @@ Ref StagedPart::keep(const std::function<void(Page&)>& fill, Version birth, cons
   PageImage::flatten(*page, flat_);
   std::optional<std::string> patch = held != nullptr ? patch_on(*held, *page, birth) : std::nullopt;
   page->saved_where = patch ? sink_.add_patch(*page, birth, std::move(*patch))
-                            : sink_.add({*page, birth, whole_record(file_.records().codec(), *page, flat_)});
+                            : sink_.add({*page, birth, record_of(*page, given)});
   const Ref unsaved = Ref::to_unsaved(page, birth);
   if (page->ref_count() == 0) {
     without_parent_.emplace(page, std::move(owner));

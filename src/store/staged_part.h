@@ -34,6 +34,7 @@ class StagedPart final : public Draft {
   Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held) override {
     return builder_.add_page(level, cells, birth, held);
   }
+  Ref add_stored_leaf(std::span<const Cell> cells, Version birth, const StoredLeaf& leaf) override;
   Ref add_value(Bytes value, Version birth, const Ref* held) override {
     return builder_.add_value(value, birth, held);
   }
@@ -49,7 +50,9 @@ class StagedPart final : public Draft {
     const Page& page;
   };
 
-  Ref keep(const std::function<void(Page&)>& fill, Version birth, const Amended* held);
+  Ref keep(const std::function<void(Page&)>& fill, Version birth, const Amended* held,
+           const StoredLeaf* given = nullptr);
+  std::string record_of(const Page& page, const StoredLeaf* given);
   std::optional<std::string> patch_on(const Amended& held, const Page& page, Version birth);
 
   Draft& whole_;

@@ -23,18 +23,20 @@ size_t ChangedPages::pass_held() {
   return visit.next - first;
 }
 
-void ChangedPages::open_child(SpareThreads threads) {
+std::string ChangedPages::open_child(SpareThreads threads, StoredLeafWriter* writer) {
   give_way();
   PageVisit& parent = top();
   auto& [subtree, page, next] = path_[depth_];
   enter_child(parent.subtree, *parent.page, parent.next, subtree);
-  if (lower_ && subtree.level <= 1)
-    page = subtree.level == 1 ? lower_->next_parent(threads) : lower_->next_leaf(threads);
+  ReadLeaf ahead = lower_ && subtree.level == 0 ? lower_->next_leaf(threads, writer) : ReadLeaf();
+  page = lower_ && subtree.level == 1 ? lower_->next_parent(threads) : std::move(ahead.page);
   if (!page) page = load_on_path(*pages_, subtree.ref, Access::kOnce, subtree.range.low);
   if (subtree.level == 0) prefetch_changed(*pages_, floors_, subtree, *page);
   next = 0;
   ++parent.next;
   ++depth_;
+  if (writer == nullptr || subtree.level != 0 || !can_go_stored(*page)) return {};
+  return ahead.record.empty() ? writer->record_of(*page) : std::move(ahead.record);
 }
 
 void ChangedPages::leave_for(const PageSource& pages) {

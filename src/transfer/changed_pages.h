@@ -20,8 +20,9 @@ class ChangedPages {
   void open_root(const Subtree& root);
   // Passes the held children that come next in the top page, and returns how many.
   size_t pass_held();
-  // Opens the top page's next child, which is not held.
-  void open_child(SpareThreads threads);
+  // Opens the top page's next child, which is not held. With a writer, it returns the record of a leaf that
+  // can go stored, and otherwise nothing.
+  std::string open_child(SpareThreads threads, StoredLeafWriter* writer = nullptr);
   void close();
   // Lets go of every page. After reopen() the walk goes on from the same place, in this copy of the tree.
   void leave_for(const PageSource& pages);

@@ -25,6 +25,7 @@ struct ChunkInfo {
   uint32_t permille = 1000;  // an estimate of the part of the body that is done after it
   bool borrows = false;      // it has Op::kBorrow
   uint64_t patched = 0;      // of its pages, the leaves that go as patches, which the primary must sign
+  bool has_stored_leaves = false;
 };
 
 struct Chunk : ChunkInfo {

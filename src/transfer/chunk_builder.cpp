@@ -34,6 +34,7 @@ ChunkBuilder::ChunkBuilder(Draft& draft, Job& job, RebuildState& state)
       geometry_(draft_.pages().geometry()),
       state_(state),
       chunk_(job.chunk),
+      stored_leaves_(job.stored_leaves),
       held_pages_(draft_, job.base, job.partial_trees),
       patching_(job.manner.patching),
       trusts_patches_(job.manner.trusts_patches),
@@ -47,6 +48,7 @@ void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const
     fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk.header.index, state.chunks);
   }
   Job job{chunk, base, state.copied_trees(chunk.header.exact_base), manner};
+  if (chunk.header.has_stored_leaves) job.stored_leaves.emplace(draft.pages().geometry(), chunk.dictionaries);
   ChunkBuilder trunk(draft, job, state);
   std::vector<BranchList> branch_lists;
   if (threads.count > 0) {
@@ -143,8 +145,9 @@ void ChunkBuilder::execute(InstructionReader& reader) {
     case Op::kClose:
       return close(std::nullopt);
     case Op::kCloseAged:
-      require(instruction.number <= chunk_.header.target, "has a page born after its target");
-      return close(chunk_.header.target - instruction.number);
+      return close(birth_by(instruction));
+    case Op::kStoredLeaf:
+      return add_stored_leaf(instruction.record.value, birth_by(instruction));
     case Op::kCopyPages:
     case Op::kCopyCells:
       return copy(instruction.number);
@@ -256,7 +259,27 @@ void ChunkBuilder::open(const Instruction& instruction, InstructionReader& rest)
   if (held != nullptr) amender_.begin(*held);
 }
 
-void ChunkBuilder::close(std::optional<Version> birth) {
+void ChunkBuilder::add_stored_leaf(Bytes record, Version birth) {
+  OpenPage& leaf = open_leaf();
+  require(stored_leaves_.has_value() && leaf.cells.empty(), "has a stored leaf with no place in the tree");
+  const StoredLeaf stored = stored_leaves_->read(record, stored_flat_, leaf.cells);
+  for (const Cell& cell : leaf.cells) {
+    require(cell.stamp <= chunk_.header.target && cell.written < cell.stamp, "has an impossible stamp");
+    require(!geometry_.is_large(cell.key.size(), cell.value.size()), "has an oversized cell");
+  }
+  // The draft checks the order of those between.
+  require(!leaf.cells.empty() && leaf.cells.front().key.compare(leaf.range.low) >= 0 &&
+              (leaf.range.high.empty() || leaf.cells.back().key.compare(leaf.range.high) < 0),
+          "has a key out of order");
+  close(birth, &stored);
+}
+
+Version ChunkBuilder::birth_by(const Instruction& closing) const {
+  require(closing.number <= chunk_.header.target, "has a page born after its target");
+  return chunk_.header.target - closing.number;
+}
+
+void ChunkBuilder::close(std::optional<Version> birth, const StoredLeaf* stored) {
   count_pages(1);
   if (amender_.active() && amender_.close(birth)) {
     if (!amender_.active()) attach(amender_.result());
@@ -274,6 +297,7 @@ void ChunkBuilder::close(std::optional<Version> birth) {
     if (const auto leaf = patching_->add_leaf(held_pages_.base(), page, *birth)) return attach(*leaf);
   }
   const auto twin = held_pages_.twin_page(page.level, page.range, *birth);
+  if (stored != nullptr && !twin) return attach(draft_.add_stored_leaf(page.cells, *birth, *stored));
   attach(draft_.add_page(page.level, page.cells, *birth, pointer_to(twin)));
 }
 

@@ -8,6 +8,7 @@
 #include "transfer/branches.h"
 #include "transfer/patch.h"
 #include "transfer/patched_leaf.h"
+#include "transfer/stored_leaves.h"
 
 namespace tidemark {
 
@@ -32,6 +33,7 @@ class ChunkBuilder {
     std::span<const PartialTree> partial_trees;
     const Manner& manner;
     std::atomic<uint64_t> pages = 0;
+    std::optional<StoredLeafReader> stored_leaves{};
   };
 
   ChunkBuilder(Draft& draft, Job& job, RebuildState& state);
@@ -52,8 +54,10 @@ class ChunkBuilder {
   // The page that the instruction opens in the top one.
   OpenPage child_for(const Instruction& opening);
   void add_patched_leaf(const Instruction& opening, const PatchRecord& record);
+  void add_stored_leaf(Bytes record, Version birth);
+  [[nodiscard]] Version birth_by(const Instruction& closing) const;
   // Without a birth, that of its newest entry.
-  void close(std::optional<Version> birth);
+  void close(std::optional<Version> birth, const StoredLeaf* stored = nullptr);
   // Ends the top page, which has become `ref`.
   void attach(const Ref& ref);
   // Without a count, the rest of the held page.
@@ -79,6 +83,8 @@ class ChunkBuilder {
   Geometry geometry_;
   RebuildState& state_;
   const ChunkParts& chunk_;
+  const std::optional<StoredLeafReader>& stored_leaves_;
+  std::string stored_flat_;
   HeldPages held_pages_;
   LeafPatching* patching_;
   bool trusts_patches_;

@@ -60,7 +60,8 @@ class Encoder::Walk {
                              base_.has_value(),
                              check(),
                              joiner_ ? joiner_->bases() : BaseRange()};
-    Chunk chunk{info, out_.take(header)};
+    Chunk chunk{info, out_.take(header, stored_ ? stored_->take_dictionaries() : "")};
+    chunk.has_stored_leaves = describe_chunk(chunk.raw).has_stored_leaves;
     if (patches_) chunk.leaf_patches = patches_->take();
     if (patches_) chunk.leaf_changes = patches_->take_changes();
     chunk.value_bytes = value_pages_ * target_.pages->geometry().page_size;
@@ -83,6 +84,12 @@ class Encoder::Walk {
     TIDEMARK_CHECK(!base_ && walk_.floors().uniform());
     joiner_.emplace(runs, BaseRange{walk_.floors().lowest(), last_base}, target_.pages->geometry());
     walk_.read_no_leaves_ahead();
+  }
+
+  void send_stored_leaves(bool on) {
+    TIDEMARK_CHECK(!on || (!base_ && !joiner_));
+    if (on && !stored_) stored_.emplace(target_.pages->geometry());
+    sends_stored_ = on;
   }
 
   void rest() {
@@ -190,10 +197,19 @@ class Encoder::Walk {
     const JoinedPatch* joined = joiner_ && parent.subtree.level == 1 ? &joined_.at(parent.next) : nullptr;
     if (joined != nullptr && joined->kind == JoinedPatch::Kind::kPatch) return patch_child(parent, *joined);
     leaf_goes_whole_ = joined != nullptr && joined->kind == JoinedPatch::Kind::kTooMuchChanged;
-    walk_.open_child(threads_);
+    const std::string record = walk_.open_child(threads_, sends_stored_ ? &*stored_ : nullptr);
     const Subtree& child = walk_.top().subtree;
     add_opening(parent, child, base_page_ends_at(child.level, child.range.low, child.range.high));
-    note_opened();
+    record.empty() ? note_opened() : close_stored(record);
+  }
+
+  void close_stored(Bytes record) {
+    stored_->note_sent(record);
+    out_.add({.op = Op::kStoredLeaf,
+              .number = target_.version - walk_.top().subtree.ref.birth,
+              .record = {.value = record}});
+    ++pages_;
+    walk_.close();
   }
 
   void patch_child(PageVisit& parent, const JoinedPatch& joined) {
@@ -292,6 +308,8 @@ class Encoder::Walk {
   std::optional<PatchJoiner> joiner_;
   std::vector<JoinedPatch> joined_;  // for the changed children of the open page of level 1
   bool leaf_goes_whole_ = false;     // the one that is open
+  std::optional<StoredLeafWriter> stored_;
+  bool sends_stored_ = false;
   Subtree child_;
   std::vector<std::string> sources_;
   std::string buffer_;
@@ -335,6 +353,8 @@ void Encoder::make_leaf_patches() { walk_->make_leaf_patches(); }
 void Encoder::join_patches(const ChangeRuns& runs, Version last_base) {
   walk_->join_patches(runs, last_base);
 }
+
+void Encoder::send_stored_leaves(bool on) { walk_->send_stored_leaves(on); }
 
 Chunk Encoder::next(SpareThreads threads) {
   Chunk chunk = walk_->next(threads);

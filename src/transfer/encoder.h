@@ -52,6 +52,9 @@ class Encoder {
   // Likewise, with one floor. It makes a blind delta, which serves only the bases from that to `last_base`: a
   // leaf goes unread, as its hash and patches, wherever the runs have all its changes.
   void join_patches(const ChangeRuns& runs, Version last_base);
+  // Between any two chunks of a body that has neither an exact base nor patched leaves. While it is on,
+  // leaves go as transfer/stored_leaves.h describes, and the chunks depend on how the threads ran.
+  void send_stored_leaves(bool on);
   // Every body has at least one chunk. After an Error, such as LocalDamage, the encoder is spent.
   // The threads read pages, and do not change the chunk.
   Chunk next(SpareThreads threads = {});

@@ -18,6 +18,7 @@ constexpr Operands operands_of(Op op) {
     case Op::kCloseAged:
     case Op::kWritten:
     case Op::kKeyPrefix:
+    case Op::kStoredLeaf:
       return {.number = kNumbers};
     case Op::kOpenBefore:
       return {.number = kHashTags};
@@ -44,10 +45,16 @@ constexpr auto kOperands = [] {
   return table;
 }();
 
+uint8_t format_of(const ChunkHeader& header) {
+  if (header.patched != 0) return kBlindFormat;
+  if (header.has_stored_leaves) return kStoredFormat;
+  return header.borrows ? kBorrowingFormat : kBodyFormat;
+}
+
 }  // namespace
 
 void put_header(std::string& out, const ChunkHeader& header) {
-  put_fixed(out, header.patched != 0 ? kBlindFormat : header.borrows ? kBorrowingFormat : kBodyFormat);
+  put_fixed(out, format_of(header));
   put_varint(out, header.index << 2 | (header.exact_base ? 2 : 0) | (header.last ? 1 : 0));
   put_varint(out, header.pages);
   put_varint(out, header.target);
@@ -62,12 +69,13 @@ void put_header(std::string& out, const ChunkHeader& header) {
 
 ChunkHeader read_header(ByteReader& reader) {
   const auto format = reader.fixed<uint8_t>();
-  if (format < kBodyFormat || format > kBlindFormat) {
+  if (format < kBodyFormat || format > kStoredFormat) {
     fail(Code::kInvalid, "a chunk has format {}, and this release reads formats {} to {}", format,
-         kBodyFormat, kBlindFormat);
+         kBodyFormat, kStoredFormat);
   }
   ChunkHeader header;
   header.borrows = format == kBorrowingFormat;
+  header.has_stored_leaves = format == kStoredFormat;
   const uint64_t position = reader.varint();
   header.index = position >> 2;
   header.exact_base = (position & 2) != 0;
@@ -118,18 +126,26 @@ ChunkParts ChunkParts::split(Bytes raw) {
   ChunkParts parts{read_header(reader)};
   for (Bytes& section : parts.sections) section = reader.sized();
   if (parts.header.patched != 0) parts.signature = reader.take(kChunkSignatureBytes);
+  if (parts.header.has_stored_leaves) {
+    parts.dictionaries = reader.sized();
+    parts.stored_leaves = reader.sized();
+  }
   if (!reader.done()) fail(Code::kCorrupt, "a chunk has bytes past its end");
   return parts;
 }
 
 std::string ChunkParts::join() const {
   std::string raw;
-  size_t size = 0;
+  size_t size = dictionaries.size() + stored_leaves.size();
   for (const Bytes section : sections) size += section.size();
   raw.reserve(size + 64 + kChunkSignatureBytes);
   put_header(raw, header);
   for (const Bytes section : sections) put_sized(raw, section);
   if (header.patched != 0) raw.append(signature).append(kChunkSignatureBytes - signature.size(), '\0');
+  if (format_of(header) == kStoredFormat) {
+    put_sized(raw, dictionaries);
+    put_sized(raw, stored_leaves);
+  }
   return raw;
 }
 
@@ -144,27 +160,31 @@ void InstructionWriter::add(const Instruction& instruction) {
     put_sized(sections_[kBounds], instruction.bound.rest);
   }
   if (operands.record) put_record(sections_[kRecords], instruction.record);
+  if (instruction.op == Op::kStoredLeaf) put_sized(stored_leaves_, instruction.record.value);
 }
 
 size_t InstructionWriter::bytes() const {
-  size_t total = 0;
+  size_t total = stored_leaves_.size();
   for (const std::string& section : sections_) total += section.size();
   return total;
 }
 
-std::string InstructionWriter::take(const ChunkHeader& header) {
-  ChunkParts parts{header};
+std::string InstructionWriter::take(const ChunkHeader& header, Bytes dictionaries) {
+  ChunkParts parts{.header = header, .dictionaries = dictionaries, .stored_leaves = stored_leaves_};
+  parts.header.has_stored_leaves = !stored_leaves_.empty();
   parts.header.borrows = std::exchange(borrows_, false);
   parts.header.patched = std::exchange(patched_, 0);
   std::ranges::copy(sections_, parts.sections.begin());
   std::string raw = parts.join();
   for (std::string& section : sections_) section.clear();
+  stored_leaves_.clear();
   return raw;
 }
 
 InstructionReader::InstructionReader(const ChunkParts& parts)
     : sections_(
-          std::apply([](auto... section) { return std::array{ByteReader(section)...}; }, parts.sections)) {}
+          std::apply([](auto... section) { return std::array{ByteReader(section)...}; }, parts.sections)),
+      stored_leaves_(parts.stored_leaves) {}
 
 InstructionReader InstructionReader::first(size_t count) const {
   InstructionReader part = *this;
@@ -191,6 +211,7 @@ inline Instruction InstructionReader::read(bool cell_records) {
   if (operands.bound) instruction.bound = {sections_[kBounds].varint(), sections_[kBounds].sized()};
   if (cell_records ? operands.record : instruction.op == Op::kBegin)
     instruction.record = read_record(sections_[kRecords]);
+  if (cell_records && instruction.op == Op::kStoredLeaf) instruction.record.value = stored_leaves_.sized();
   return instruction;
 }
 

@@ -13,6 +13,7 @@ namespace tidemark {
 constexpr uint8_t kBodyFormat = 3;
 constexpr uint8_t kBorrowingFormat = 4;  // the same, with Op::kBorrow
 constexpr uint8_t kBlindFormat = 5;      // the same, with Op::kPatchLeaf
+constexpr uint8_t kStoredFormat = 6;     // the same, with Op::kStoredLeaf
 constexpr uint64_t kMaxChunkPages = uint64_t{1} << 16;
 // No chunk has more instructions, nor more fields in its records.
 constexpr size_t kMaxChunkItems = size_t{1} << 22;
@@ -38,13 +39,16 @@ enum class Op : uint8_t {
   kKeyPrefix,    // number: how many bytes of the cursor go in front of the next record's key
   kBorrow,       // record, whose value is a sized key of the base (empty for its own) and a byte patch
   kPatchLeaf,    // record: a PatchRecord, which makes and closes the leaf that has just been opened
+  kStoredLeaf,   // number: as for kCloseAged. It gives all the cells of the open leaf, as its record's value.
   kCount,
 };
 
 inline bool opens_page(Op op) {
   return op == Op::kOpen || op == Op::kOpenLast || op == Op::kOpenAsHeld || op == Op::kOpenBefore;
 }
-inline bool closes_page(Op op) { return op == Op::kClose || op == Op::kCloseAged || op == Op::kPatchLeaf; }
+inline bool closes_page(Op op) {
+  return op == Op::kClose || op == Op::kCloseAged || op == Op::kPatchLeaf || op == Op::kStoredLeaf;
+}
 inline bool uses_held(Op op) {
   return (op >= Op::kCopyPages && op <= Op::kCopyRest) || (op >= Op::kRestamp && op <= Op::kPatchBytes);
 }
@@ -96,6 +100,9 @@ struct ChunkParts {
   ChunkHeader header;
   std::array<Bytes, kSections> sections;
   Bytes signature{};  // if it has patched leaves
+  // If it has stored leaves: see transfer/stored_leaves.h.
+  Bytes dictionaries{};
+  Bytes stored_leaves{};
 
   static ChunkParts split(Bytes raw);
   [[nodiscard]] std::string join() const;
@@ -106,13 +113,15 @@ class InstructionWriter {
   void add(const Instruction& instruction);
   [[nodiscard]] size_t bytes() const;
   // Returns the raw chunk, and starts another.
-  std::string take(const ChunkHeader& header);
+  std::string take(const ChunkHeader& header, Bytes dictionaries = {});
   void shrink() {
     for (std::string& section : sections_) section.shrink_to_fit();
+    stored_leaves_.shrink_to_fit();
   }
 
  private:
   std::array<std::string, kSections> sections_;
+  std::string stored_leaves_;
   bool borrows_ = false;
   uint64_t patched_ = 0;
 };
@@ -138,6 +147,7 @@ class InstructionReader {
   Instruction read(bool cell_records);
 
   std::array<ByteReader, kSections> sections_;
+  ByteReader stored_leaves_;
 };
 
 // What a large value counts for in ChunkInfo::pages.

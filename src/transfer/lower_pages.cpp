@@ -129,7 +129,7 @@ void LowerPages::prefetch_leaves() {
   pages_.prefetch_all(refs);
 }
 
-void LowerPages::read_leaves(SpareThreads threads) {
+void LowerPages::read_leaves(SpareThreads threads, StoredLeafWriter* writer) {
   std::vector<const Ref*> refs;
   for (size_t i = 0; i < std::min(parents_read_, kParentsAtOnce) && refs.size() < kLeavesAtOnce; ++i) {
     for (const Ref& leaf : std::span(families_[i].leaves).subspan(i == 0 ? leaves_taken_ : 0))
@@ -138,20 +138,22 @@ void LowerPages::read_leaves(SpareThreads threads) {
   leaves_.resize(refs.size());
   in_groups(threads, refs.size(), [&](size_t index) {
     try {
-      leaves_[index] = pages_.load(*refs[index], Access::kOnce);
+      auto& [page, record] = leaves_[index];
+      page = pages_.load(*refs[index], Access::kOnce);
+      if (writer != nullptr && can_go_stored(*page)) record = writer->record_of(*page);
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the walk meets it again, and knows the key
     }
   });
 }
 
-PageHandle LowerPages::next_leaf(SpareThreads threads) {
+ReadLeaf LowerPages::next_leaf(SpareThreads threads, StoredLeafWriter* writer) {
   if (!reads_leaves_) return {};
-  if (leaves_.empty() && threads.count > 0) read_leaves(threads);
+  if (leaves_.empty() && threads.count > 0) read_leaves(threads, writer);
   ++leaves_taken_;
   if (leaves_.empty()) return {};
-  PageHandle leaf = std::move(leaves_.front());
+  ReadLeaf leaf = std::move(leaves_.front());
   leaves_.pop_front();
-  if (!leaves_.empty() && leaves_.front()) warm(*leaves_.front());
+  if (!leaves_.empty() && leaves_.front().page && writer == nullptr) warm(*leaves_.front().page);
   return leaf;
 }
 

@@ -7,6 +7,7 @@
 #include "io/spare_threads.h"
 #include "transfer/floors.h"
 #include "transfer/held_tree.h"
+#include "transfer/stored_leaves.h"
 
 namespace tidemark {
 
@@ -15,6 +16,11 @@ struct PageVisit {
   Subtree subtree;
   PageHandle page;
   size_t next = 0;  // the first entry not yet passed
+};
+
+struct ReadLeaf {
+  PageHandle page;       // null if the caller should read the leaf itself
+  std::string record{};  // empty unless that has been made too
 };
 
 inline bool is_held(const Subtree& subtree, const Floors& floors) {
@@ -35,8 +41,8 @@ class LowerPages {
 
   // Call it once for each changed page of level 1...
   PageHandle next_parent(SpareThreads threads);
-  // ...and then this for each of its changed leaves. Null if the caller should read the leaf itself.
-  PageHandle next_leaf(SpareThreads threads);
+  // ...and then this for each of its changed leaves. With a writer, the threads also make their records.
+  ReadLeaf next_leaf(SpareThreads threads, StoredLeafWriter* writer);
   // Lets go of all that it has read ahead.
   void rest();
 
@@ -53,7 +59,7 @@ class LowerPages {
   void find_families();
   void read_parents(SpareThreads threads);
   void prefetch_leaves();
-  void read_leaves(SpareThreads threads);
+  void read_leaves(SpareThreads threads, StoredLeafWriter* writer);
 
   const PageSource& pages_;
   const Floors& floors_;
@@ -66,7 +72,7 @@ class LowerPages {
   size_t leaves_ahead_ = 0;  // ...which are this many
   bool begun_ = false;       // the first family's parent has been taken
   size_t leaves_taken_ = 0;  // of the first family
-  std::deque<PageHandle> leaves_;
+  std::deque<ReadLeaf> leaves_;
 };
 
 }  // namespace tidemark

@@ -14,6 +14,7 @@ Outline outline_of(Bytes raw) try {
   ChunkParts parts = ChunkParts::split(raw);
   // The first has the root's bounds among its records.
   if (parts.header.index > 0) parts.sections[kRecords] = {};
+  parts.dictionaries = parts.stored_leaves = {};
   return std::make_shared<const std::string>(parts.join());
 } catch (const Error&) {
   return nullptr;

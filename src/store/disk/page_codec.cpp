@@ -14,11 +14,9 @@ namespace {
 
 constexpr PageCodec::Method kNone = 0;
 constexpr PageCodec::Method kPlain = 1;
-constexpr PageCodec::Method kFirstDictionary = 2;
 
-// Higher levels and larger dictionaries are slower and no better on single pages: journal/stored-pages.md.
+// Higher levels are slower and no better on single pages: journal/stored-pages.md.
 constexpr int kLevel = 1;
-constexpr size_t kLargestDictionary = 8192;
 // A small table is cheap to copy for each page, which then needs one search and not two:
 // journal/cheap-staging.md.
 constexpr int kHashLog = 10;
@@ -28,6 +26,8 @@ constexpr size_t kMostSamples = 160;
 constexpr size_t kEveryNthIsTested = 5;
 // Text enters a dictionary only if this many different leaves have it: journal/text-in-dictionaries.md.
 constexpr size_t kLeastLeaves = 8;
+// Other nodes' dictionaries leave room for this many of its own.
+constexpr size_t kRoomForOwn = 8;
 // A trial takes as long as compressing a few thousand pages.
 constexpr uint64_t kShortestPause = 8192;
 constexpr uint64_t kLongestPackingPause = 1 << 20;
@@ -287,6 +287,25 @@ std::vector<std::string> PageCodec::dictionaries() const {
   std::vector<std::string> all(count_);
   for (size_t i = 0; i < all.size(); ++i) all[i] = dictionaries_.at(i)->bytes;
   return all;
+}
+
+Bytes PageCodec::dictionary_for(Method method) const {
+  const Dictionary* dictionary = dictionary_of(method);
+  return dictionary != nullptr ? dictionary->bytes : Bytes();
+}
+
+std::optional<PageCodec::Method> PageCodec::adopt(Bytes dictionary) {
+  if (dictionary.empty()) return kPlain;
+  Method method = kFirstDictionary;
+  const auto find = [&] {
+    while (dictionary_of(method) != nullptr && dictionary_for(method) != dictionary) ++method;
+    return dictionary_of(method) != nullptr && dictionary_for(method) == dictionary;
+  };
+  if (find()) return method;
+  const std::lock_guard lock(mutex_);
+  if (find()) return method;
+  if (count_ >= kMostDictionaries - kRoomForOwn) return std::nullopt;
+  return add(std::make_unique<Dictionary>(std::string(dictionary)));
 }
 
 void PageCodec::learn(const std::vector<std::string>& dictionaries) {

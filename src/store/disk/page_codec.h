@@ -8,6 +8,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "page/page.h"
@@ -18,7 +19,10 @@ class PageCodec {
  public:
   // 0 is no compression, 1 is zstd alone, and the others are zstd with a dictionary.
   using Method = uint8_t;
+  static constexpr Method kFirstDictionary = 2;
   static constexpr size_t kMostDictionaries = 32;
+  // A larger one is slower and no better on single pages: journal/stored-pages.md.
+  static constexpr size_t kLargestDictionary = 8192;
 
   explicit PageCodec(Geometry geometry);
   ~PageCodec();
@@ -29,6 +33,11 @@ class PageCodec {
   [[nodiscard]] bool expand(Method method, Bytes content, std::string& flat) const;
 
   [[nodiscard]] std::vector<std::string> dictionaries() const;
+  // Empty if the method has none.
+  [[nodiscard]] Bytes dictionary_for(Method method) const;
+  // The method for frames that were made elsewhere with this dictionary, which may be empty. Nothing if it is
+  // new here, and there is no room for it.
+  std::optional<Method> adopt(Bytes dictionary);
   // Takes those that it lacks from a longer list. Throws kCorrupt for one that zstd refuses.
   void learn(const std::vector<std::string>& dictionaries);
 

@@ -48,6 +48,15 @@ std::string whole_record(PageCodec& codec, const Page& page, Bytes flat) {
   return record;
 }
 
+std::string whole_record(PageCodec::Method method, Bytes content) {
+  std::string record;
+  record.reserve(kWholeHeader + content.size());
+  put_fixed(record, Checksum());
+  put_fixed(record, method);
+  record.append(content);
+  return record;
+}
+
 void expand_whole(const PageCodec& codec, Bytes record, std::string& flat) {
   ByteReader reader = after_checksum(record);
   const auto method = reader.fixed<PageCodec::Method>();

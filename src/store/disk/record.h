@@ -15,6 +15,8 @@ constexpr size_t kPatchHeaderBytes = 12;
 
 // Never larger than a page.
 std::string whole_record(PageCodec& codec, const Page& page, Bytes flat);
+// Of content that has been compressed that way.
+std::string whole_record(PageCodec::Method method, Bytes content);
 // Nothing if it would have more than `most_bytes`.
 std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_flat, Bytes flat,
                                         size_t most_bytes);

@@ -3,6 +3,7 @@
 #include "transfer/pack/op_model.h"
 #include "transfer/pack/records.h"
 #include "transfer/pack/series.h"
+#include "transfer/pack/stored_chunk.h"
 
 namespace tidemark {
 namespace {
@@ -51,6 +52,7 @@ Attempt pack_parts(const ChunkParts& parts, Split split, Effort effort) {
 std::string pack(Bytes raw, Effort effort) {
   const ChunkParts parts = ChunkParts::split(raw);
   if (parts.header.patched != 0) return pack_blind_chunk(parts, effort);
+  if (parts.header.has_stored_leaves) return pack_stored_chunk(parts, effort);
 
   Attempt columns = pack_parts(parts, Split::kIntoFields, effort);
   // Columns lose to whole values where fields repeat together, as a customer's name and address do.
@@ -65,6 +67,7 @@ std::string unpack(Bytes packed) {
   ByteReader reader(packed);
   ChunkParts parts{read_header(reader)};
   if (parts.header.patched != 0) return unpack_blind_chunk(parts.header, reader);
+  if (parts.header.has_stored_leaves) return unpack_stored_chunk(parts.header, reader);
   PackedReader in(reader, kMaxChunkBytes);
   std::array<std::string, kSections> sections;
   sections[kOps] = read_ops(in.numbers, kMaxChunkItems);

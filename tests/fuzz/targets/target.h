@@ -36,6 +36,7 @@ Targets link_targets();
 Targets forwarding_targets();
 Targets file_targets();
 Targets store_targets();
+Targets stored_leaf_targets();
 Targets group_targets();
 Targets member_targets();
 Targets etcd_targets();
@@ -54,6 +55,7 @@ inline Targets all_targets() {
   all.merge(forwarding_targets());
   all.merge(file_targets());
   all.merge(store_targets());
+  all.merge(stored_leaf_targets());
   all.merge(group_targets());
   all.merge(member_targets());
   all.merge(etcd_targets());

@@ -25,6 +25,7 @@ struct Options {
   std::vector<unsigned> composed{1};
   unsigned live_seconds = 10;
   bool values_from_base = true;
+  bool stored_leaves = false;
   bool cold = false;
   bool other_ways = false;
 };
@@ -171,7 +172,8 @@ class Run {
     static_cast<void>(target->root_hash());
     Cost cost;
     Rebuilder rebuilder(follower_->stager().stage());
-    for (Encoder encoder(target, Floors(floor), options_.limits); !encoder.done();) {
+    Encoder encoder(target, Floors(floor), options_.limits);
+    for (encoder.send_stored_leaves(options_.stored_leaves); !encoder.done();) {
       const std::string raw = next_chunk(encoder, cost);
       timed(cost.rebuild, [&] { return rebuilder.apply(raw), true; });
     }
@@ -257,6 +259,7 @@ int main(int argc, char** argv) {
   app.add_option("--compose", options.composed, "Steps that are applied as one")->check(CLI::PositiveNumber);
   app.add_option("--live-seconds", options.live_seconds);
   app.add_flag("!--no-base", options.values_from_base, "Encode live steps by stamps alone");
+  app.add_flag("--stored-leaves", options.stored_leaves, "Send bodies as for a fast link");
   app.add_flag("--cold", options.cold, "Read the catch-up's pages from the disk, and report elapsed time");
   app.add_flag("--other-ways", options.other_ways,
                "Also size the catch-up by a sample, with its base, and by prints");
