@@ -181,4 +181,38 @@ A second reader, a model, attacked the first draft on paper. The text above has 
 
 ## What is built
 
-The key ring, which has the one key. Nothing of the rotation yet.
+`docs/internals/keys.md` describes it: `key rotate` for a primary, a pair or a group, with `--new-root`; `key recover`; `init --root-key-file`; a new token on reload;
+and the list in tokens, backups, archives and delta files. `tests/e2e/test_rotation.py` runs these on real nodes, with an absent ship, a primary on the retired key, and a follower
+of 0.5.0. `tests/sim/rotation_test.cpp` adds a power loss at each write, a member's death at each step, and random faults of links and processes. The `cluster` runs mix rotations with all other faults.
+
+The longest gap between two commits of one client, in five rotations each, on loopback and a busy machine:
+
+| | Gap | Errors | Until a follower had the next commit |
+|---|---|---|---|
+| Lone primary | 12 to 28 ms | 0 | 0.2 to 0.4 s |
+| Pair | 101 to 124 ms | 0 | 0.2 to 1.2 s |
+| Group of three | 102 to 151 ms | 0 | 0.04 to 0.3 s |
+
+Tests found two faults. A promotion just after a rotation passed over a follower that was ahead, since that refused all callers until it had a version of the new key. And a list that met a full disk was not saved again.
+
+The first plan was a field in each hello and greeting, and a check wherever a link is used. One layer under all links, `KeyedNetwork`, took 250 lines and changed neither protocol.
+
+## What is left
+
+The first three bar a release.
+
+1. **Undoing a thief's work.** `--force` only passes over followers of 0.5.0. It does not yet mark a list as a restore. So a primary that the thief has fenced needs `restore --force` first, which
+   fails if he has used up the numbers, and a follower that he has fed needs `restore --from --force`. Add a flag to `KeyList`, and an event to `Standing` that drops fences and floors under a new restore id.
+2. **`simulate cluster --seed 71` fails,** for the same reason with no thief. The primary is restored from an old disk, and forgets an earlier jump. A follower has that jump under a retired key, so it
+   can fence nobody, no later restore learns of it, and it stays `diverged` with its data. A restore under the current key should abandon what retired keys signed and it lacks. Only the `cluster` runs rotate at random; add `slices` and `group`.
+3. **Slices.** A definition that the thief gave a cut-off relay stays there, and outranks the true one. Drop those that are not carried when a list is adopted. Slices' own chains of steps are not cleared
+   in `Source::awaits_the_new_key`; one end-to-end test passes without that.
+4. `promote` fetches no version of a retired key. It refuses, and names the node to promote in its place. A relay may count a transfer that was in flight as refused.
+5. Status does not show which list a node has, so an operator cannot see who has yet to hear. Nor is the primary told of revocations that are not carried, or of tokens that are not on record.
+6. A node knows only its latest list's keys. After rival rotations, `verify` can fail on a follower until its next version, and revocations that the unknown key signed read as damaged.
+7. `promote --new-root` is missing, so if the root and every current key are lost, the way on is an export.
+8. A node that has not heard of a rotation calls a ticket from a later token "changed". A ticket should carry the list.
+9. The switch rewrites `primary.key`, whose time of change the witness knows. Until the next start, a primary that has lost its log's end may then be fenced where it would have mended itself.
+10. `tidemark followers` was not tried with a new token. There are no golden files of the new formats yet, and the manual's pages on groups and
+    promotions do not mention a rotation.
+11. Whatever else opens a session with the primary, as forwarded writes will, must ask `KeyRing::admits`, and every way to issue a token must pass `RootNode::once_recorded`.

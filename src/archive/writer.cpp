@@ -29,7 +29,9 @@ void require_no_older(const Position& target, const Position& newest, bool was_p
 
 // What the writer must be able to read of its own file. An empty list stands for any that the file has.
 std::string label_of(const BodyHeader& header, const FileLists& lists) {
-  return header.encode() + (lists.revocations.empty() ? "" : Revocations().encode());
+  return header.encode() +
+         FileLists{.revocations = lists.revocations.empty() ? "" : Revocations().encode(), .keys = lists.keys}
+             .encode();
 }
 
 }  // namespace

@@ -89,6 +89,8 @@ void add_node_commands(App& root) {
     auto [app, command] =
         add_command(root, "init", run_init, "Create a database", "tidemark init /srv/freight");
     add_local(app, command.local);
+    add_path(app, "--root-key-file", "FILE", command.root_key_file,
+             "Write the root there, and give the primary a key that it can replace");
     app.add_option("--page-size", command.page_size, "Bytes in a page (default 4096)")
         ->transform(as_decimal)
         ->check(CLI::IsMember({4096, 8192, 16384}))
@@ -337,13 +339,34 @@ void add_token_commands(App& root) {
 }
 
 void add_key_commands(App& root) {
-  App& key =
-      *root.add_subcommand("key", "Make a key for encrypted backups and archives")->require_subcommand(1);
+  App& key = *root.add_subcommand("key", "Rotate the primary's key, or make one for encrypted files")
+                  ->require_subcommand(1);
   auto [generate, generated] =
       add_command(key, "generate", run_generate_key, "Write a secret key and its public key",
                   "tidemark key generate --output vault");
   add_path(generate, "-o,--output", "NAME", generated.output, "Writes NAME, which is secret, and NAME.pub")
       ->required();
+  auto [rotate, rotated] =
+      add_command(key, "rotate", run_rotate_key, "Give a running primary, pair or group a new signing key",
+                  "tidemark key rotate --root-key-file /media/safe/root.key");
+  add_primary(rotate, rotated.remote);
+  add_path(rotate, "--root-key-file", "FILE", rotated.root_key_file,
+           "The first rotation writes it, and later ones need it")
+      ->required();
+  add_path(rotate, "--key-file", "FILE", rotated.key_file,
+           "Your copy of primary.key, to write a root from another machine");
+  rotate.add_flag("--new-root", rotated.new_root,
+                  "Replace a stolen or lost root; every follower then needs a new token");
+  add_addresses(rotate, "--without", rotated.without, "Client addresses of members that are down");
+  rotate.add_flag("--force", rotated.force, "Go on although some followers run release 0.5.0");
+  auto [recover, recovered] =
+      add_command(key, "recover", run_recover_key, "Write the present primary.key from the root",
+                  "tidemark key recover /srv/copy --root-key-file /media/safe/root.key --output primary.key");
+  add_path(recover, "dir", "DIR", recovered.directory, "Of a node that has heard of the last rotation")
+      ->required();
+  add_path(recover, "--root-key-file", "FILE", recovered.root_key_file, "From 'key rotate' or 'init'")
+      ->required();
+  add_path(recover, "-o,--output", "FILE", recovered.output, "The key to write")->required();
 }
 
 void add_group_commands(App& root) {

@@ -91,6 +91,7 @@ struct ClusterCommand {
 struct InitCommand {
   Local local;
   uint32_t page_size = Geometry{}.page_size;
+  Path root_key_file;
 };
 
 struct SuccessionCommand {
@@ -144,6 +145,21 @@ struct MakeDeltaCommand : FileCommand {
 };
 
 struct GenerateKeyCommand {
+  Path output;
+};
+
+struct RotateKeyCommand {
+  Remote remote{.address = kPrimaryAddress};
+  Path root_key_file;
+  Path key_file;
+  bool new_root = false;
+  bool force = false;
+  std::vector<std::string> without;  // members' client addresses
+};
+
+struct RecoverKeyCommand {
+  Path directory;
+  Path root_key_file;
   Path output;
 };
 
@@ -250,6 +266,8 @@ void run_issue_token(const TokenCommand& command);
 void run_revoke_token(const TokenCommand& command);
 void run_list_tokens(const TokenCommand& command);
 void run_generate_key(const GenerateKeyCommand& command);
+void run_rotate_key(const RotateKeyCommand& command);
+void run_recover_key(const RecoverKeyCommand& command);
 void run_set_slice(const SliceCommand& command);
 void run_list_slices(const SliceCommand& command);
 void run_remove_slice(const SliceCommand& command);

@@ -96,6 +96,8 @@ auto fields(Is<PrintRequest> auto& v) {
   return std::tie(v.serial, v.base, v.ranges, v.most_bytes, v.least_grain);
 }
 auto fields(Is<Prints> auto& v) { return std::tie(v.serial, v.prints, v.last); }
+auto fields(Is<KeyRank> auto& v) { return std::tie(v.number, v.hash); }
+auto fields(Is<LaterKeys> auto& v) { return std::tie(v.list); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
 auto fields(Is<ListRevision> auto& v) { return std::tie(v.edition, v.serial); }
 auto fields(Is<ListChanges> auto& v) { return std::tie(v.since, v.fleet); }

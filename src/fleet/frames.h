@@ -442,6 +442,15 @@ struct Receipt {
   uint64_t mark = 0;
 };
 
+// These two are for KeyedNetwork alone, from either end.
+struct KeyRank {
+  uint64_t number = 0;
+  uint64_t hash = 0;
+};
+struct LaterKeys {
+  std::string list;  // as KeyList::encode()
+};
+
 // Holds the place of a kind that is not in use.
 template <int>
 struct FreeKind {
@@ -459,7 +468,8 @@ using Frame =
                  Revoked, Waiting, ListChanges, Proof, MendRequest, MendReply, CopyRequest, CopyStart,
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, Tunnelled, BlindCopyRequest,
                  BlindCopyStart, NewLimits, SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints,
-                 SliceNews, Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap>;
+                 SliceNews, Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap, KeyRank,
+                 LaterKeys>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

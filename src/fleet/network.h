@@ -124,6 +124,8 @@ class Network {
   virtual std::unique_ptr<Link> dial(const std::string& address, Executor& executor) = 0;
   // One end of a session with this node's token, for a tunnel. Destroy it before the Network.
   virtual std::unique_ptr<SecureSession> secure(bool dials) = 0;
+  // For the links that begin from now on.
+  virtual void use_token(const Token& token) = 0;
   // Finds that host in the background, so that a later dial needs no name server.
   virtual void look_up(const std::string& /*address*/) {}
   // Tries a handshake in the background, unless one is under way. False if the last one there failed.

@@ -28,6 +28,7 @@ class FleetPort final : public Network {
   std::unique_ptr<Listener> listen(const std::string& address, Executor& executor,
                                    std::function<void(std::unique_ptr<Link>)> accepted) override;
   std::unique_ptr<SecureSession> secure(bool dials) override { return network_.secure(dials); }
+  void use_token(const Token& token) override { network_.use_token(token); }
   void look_up(const std::string& address) override { network_.look_up(address); }
   bool probe(const std::string& address) override { return network_.probe(address); }
   std::unique_ptr<Link> dial(const std::string& address, Executor& executor) override {

@@ -7,6 +7,7 @@
 #include "group/member_files.h"
 #include "history/witness.h"
 #include "replica/logged_step.h"
+#include "replica/saved_keys.h"
 #include "replica/saved_revocations.h"
 #include "replica/saved_slices.h"
 #include "replica/stored_history.h"
@@ -138,11 +139,14 @@ class SyncedLog {
     const Label label = Store(environment_, options_.directory, store_options()).current()->label();
     const auto history = StoredHistory::of(label);
     if (!history || has_jumped(*history)) return std::nullopt;
-    JumpPlan survivor{.keys = KeyRing(history->key),
+    JumpPlan survivor{.keys = SavedKeys(environment_.disk, options_, history->key).ring(),
                       .kept = {history->lineage, label.version, label.version},
                       .fetching = Fetching::kOwnHistory,
                       .known = read_known_fleet(disk, options_.directory),
-                      .revoked = SavedRevocations(disk, options_, KeyRing(history->key)).read().list};
+                      .revoked = SavedRevocations(disk, options_,
+                                                  SavedKeys(environment_.disk, options_, history->key).ring())
+                                     .read()
+                                     .list};
     if (base_.version > label.version && !follow_on(past_damage_, label.version)) return survivor;
     for (const EntryPtr& entry : follow_on(past_damage_, label.version) ? past_damage_ : entries_)
       survivor.logged[entry->epoch] = entry->version;
@@ -177,7 +181,7 @@ class SyncedLog {
     };
     if (!tie_to_group_.empty()) refuse(tie_to_group_);
     apply(false);
-    Witness witness(*witness_, database_id_of(key.public_key()));
+    Witness witness(*witness_, database_id_of(key.database_key()));
     const Label label = Store(environment_, directory, store_options()).current()->label();
     // A single primary would not see the group's fence.
     if (const StartDecision start = witness.standing().as_member(place_of(label));
@@ -193,15 +197,15 @@ class SyncedLog {
     for (const std::string& name : revoked_) {
       if (!is_slice_slot(name)) revoked.revoke(name, key);
     }
-    SavedRevocations(environment_.disk, options_, KeyRing(key.public_key())).add(revoked);
+    SavedRevocations(environment_.disk, options_, KeyRing(key.database_key(), key.list())).add(revoked);
     SliceCatalog slices;
     for (const auto* entries : {&entries_, &past_damage_}) {
       for (const EntryPtr& entry : *entries) {
         if (const auto& config = entry->config; config && !logged_slice(*config).empty())
-          slices.take(logged_slice(*config), KeyRing(key.public_key()));
+          slices.take(logged_slice(*config), KeyRing(key.database_key(), key.list()));
       }
     }
-    SavedSlices(environment_.disk, options_, KeyRing(key.public_key())).add(slices);
+    SavedSlices(environment_.disk, options_, KeyRing(key.database_key(), key.list())).add(slices);
     remove_leaving(environment_.disk, options_.directory);
   }
 

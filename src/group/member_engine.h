@@ -55,6 +55,7 @@ class MemberEngine final : public Primary {
 
   // These are for the fleet's loop too, and in member_engine_fence.cpp.
   // Why it must serve nothing and never be the primary, or nothing.
+  void retire(const std::string& why) override;
   [[nodiscard]] std::string fence();
   [[nodiscard]] std::optional<SignedHeader> fencing_header();
   // As confront() on a primary, for a header that one has judged already.

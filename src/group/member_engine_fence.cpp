@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "group/member_engine.h"
+#include "replica/saved_keys.h"
 
 namespace tidemark::group {
 namespace {
@@ -20,10 +21,17 @@ StartDecision MemberEngine::decide_as_member() {
 }
 
 std::optional<SignedHeader> MemberEngine::fencing_header() {
-  return fence().empty() ? std::nullopt : witness().standing().record().header;
+  return decide_as_member().action != Start::kFence ? std::nullopt : witness().standing().record().header;
+}
+
+void MemberEngine::retire(const std::string& why) {
+  applier_->admit(false);
+  serve_nothing(why);
+  spdlog::error("this member serves nothing: {}", why);
 }
 
 std::string MemberEngine::fence() {
+  if (is_retired()) return fmt::format("its key has been retired by a rotation; {}", kRetiredKeyRemedy);
   StartDecision decision = decide_as_member();
   return decision.action == Start::kFence ? std::move(decision.reason) : "";
 }
@@ -64,7 +72,7 @@ bool MemberEngine::may_serve(Instant lease) {
 }
 
 bool MemberEngine::admit_if_clear() {
-  const bool clear = !asking_ && unjudged_.empty() && !fencing_header();
+  const bool clear = !asking_ && unjudged_.empty() && fence().empty();
   applier_->admit(clear);
   return clear;
 }

@@ -153,7 +153,7 @@ void MemberEngine::become_member() {
   const Path key_file = options().directory / kKeyFile;
   if (disk.exists(key_file)) {
     try {
-      if (read_primary_key(disk, key_file).public_key() == database_key()) return;
+      if (read_primary_key(disk, key_file).public_key() == key().public_key()) return;
     } catch (const Error& error) {
       spdlog::error("{}; writing it again from --key-file", error.what());
     }

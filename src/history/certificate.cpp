@@ -1,8 +1,10 @@
 #include "history/certificate.h"
 
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include "history/key_list.h"
 #include "history/slice.h"
 
 namespace tidemark {
@@ -12,6 +14,8 @@ using OwnedBio = Owned<BIO, BIO_free>;
 
 // It has a space, so no token can have this name.
 constexpr std::string_view kAuthorityName = "Tidemark primary";
+constexpr std::string_view kSigningKeyName = "Tidemark signing key";
+constexpr const char* kKeyListBlock = "TIDEMARK KEY LIST";
 
 // Under the arc for UUIDs. Its value is the slice's id, and then its name.
 const ASN1_OBJECT* slice_oid() {
@@ -113,7 +117,7 @@ bool set_name(X509_NAME* field, std::string_view name) {
 
 OwnedCertificate certify(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority,
                          const char* constraints, const Slice* slice = nullptr,
-                         std::span<const std::string> write_prefixes = {}) {
+                         std::span<const std::string> write_prefixes = {}, const X509* issuer = nullptr) {
   static OpensslWork work("sign a token");
   OwnedCertificate owned;
   work.insist([&] {
@@ -123,7 +127,8 @@ OwnedCertificate certify(std::string_view name, uint64_t id, EVP_PKEY* holder, E
         X509V3_EXT_nconf_nid(nullptr, nullptr, NID_basic_constraints, constraints));
     // The last date is RFC 5280's for "never expires".
     return owned && extension && set_name(X509_get_subject_name(certificate), name) &&
-           set_name(X509_get_issuer_name(certificate), kAuthorityName) &&
+           (issuer != nullptr ? X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) == 1
+                              : set_name(X509_get_issuer_name(certificate), kAuthorityName)) &&
            X509_set_version(certificate, X509_VERSION_3) == 1 &&
            ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), id) == 1 &&
            ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), "19700101000000Z") == 1 &&
@@ -153,7 +158,8 @@ bool are_all_there(const TokenParts& parts) { return parts.certificate && parts.
 
 bool belong_together(const TokenParts& parts) {
   return are_all_there(parts) &&
-         X509_verify(parts.certificate.get(), X509_get0_pubkey(parts.authority.get())) == 1 &&
+         X509_verify(parts.certificate.get(),
+                     X509_get0_pubkey((parts.issuer ? parts.issuer : parts.authority).get())) == 1 &&
          X509_verify(parts.authority.get(), X509_get0_pubkey(parts.authority.get())) == 1 &&
          X509_check_private_key(parts.certificate.get(), parts.key.get()) == 1;
 }
@@ -194,21 +200,61 @@ OwnedKey key_from_pem(Bytes text) {
   return key;
 }
 
-OwnedCertificate certificate_from_pem(Bytes text, const KeyRing& keys) {
-  const PublicKey& issuer = keys.database_key();
-  static OpensslWork work("read a certificate");
-  const OwnedKey key = work.make([&] {
-    return OwnedKey(
-        EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, issuer.bytes.data(), issuer.bytes.size()));
+std::string to_pem(const KeyList& list) {
+  const std::string bytes = list.encode();
+  return written_by([&](BIO* bio) {
+    return PEM_write_bio(bio, kKeyListBlock, "", unsigned_data(bytes), static_cast<long>(bytes.size())) > 0
+               ? 1
+               : 0;
   });
+}
+
+KeyListPtr list_from_pem(Bytes text) try {
+  const OwnedBio bio(BIO_new_mem_buf(text.data(), static_cast<int>(std::min<size_t>(text.size(), 1 << 20))));
+  unsigned char* data = nullptr;
+  long size = 0;
+  if (!bio ||
+      PEM_bytes_read_bio(&data, &size, nullptr, kKeyListBlock, bio.get(), no_password, nullptr) != 1) {
+    ERR_clear_error();
+    fail(Code::kCorrupt, "its list of keys is cut short or damaged");
+  }
+  const std::string bytes(reinterpret_cast<const char*>(data), size);
+  OPENSSL_free(data);
+  return KeyList::decode(bytes);
+} catch (const Error& error) {
+  fail(Code::kInvalid, "{}: copy the whole file again", error.what());
+}
+
+std::optional<Identity> identity_in_pem(Bytes text, const KeyRing& keys) {
+  static OpensslWork work("read a certificate");
+  const auto works = [] { return belong_together(read_parts(a_good_token())); };
   OwnedCertificate certificate;
-  const bool sound = work.ask(
-      [&] {
-        certificate = read_parts(text).certificate;
-        return certificate && X509_verify(certificate.get(), key.get()) == 1;
-      },
-      [] { return belong_together(read_parts(a_good_token())); });
-  return sound ? std::move(certificate) : nullptr;
+  if (!work.ask([&] { return (certificate = read_parts(text).certificate) != nullptr; }, works))
+    return std::nullopt;
+  for (const PublicKey& issuer : {keys.current(), keys.root()}) {
+    const OwnedKey key = work.make([&] {
+      return OwnedKey(
+          EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, issuer.bytes.data(), issuer.bytes.size()));
+    });
+    if (!work.ask([&] { return X509_verify(certificate.get(), key.get()) == 1; }, works)) continue;
+    Identity identity = identity_of(certificate.get(), issuer, keys.root());
+    return keys.admits(identity) ? std::optional(std::move(identity)) : std::nullopt;
+  }
+  if (!keys.list()) return std::nullopt;
+  // A carried hash covers the whole certificate, whichever key signed it.
+  Identity identity = identity_of(certificate.get(), {}, keys.root());
+  return keys.admits(identity) ? std::optional(std::move(identity)) : std::nullopt;
+}
+
+KeyCertificates KeyCertificates::parse(const KeyList& list) {
+  TokenParts parts = read_parts(list.certificates);
+  ERR_clear_error();  // it has no private key
+  if (!parts.certificate || !parts.authority) fail(Code::kInvalid, "the list of keys lacks its certificates");
+  return {std::move(parts.certificate), std::move(parts.authority)};
+}
+
+OwnedCertificate signing_certificate(uint64_t number, EVP_PKEY* key, EVP_PKEY* root) {
+  return certify(kSigningKeyName, number, key, root, "critical,CA:TRUE,pathlen:0");
 }
 
 OwnedCertificate authority_certificate(EVP_PKEY* authority) {
@@ -216,8 +262,9 @@ OwnedCertificate authority_certificate(EVP_PKEY* authority) {
 }
 
 OwnedCertificate token_certificate(std::string_view name, uint64_t id, EVP_PKEY* holder, EVP_PKEY* authority,
-                                   const Slice* slice, std::span<const std::string> write_prefixes) {
-  return certify(name, id, holder, authority, "critical,CA:FALSE", slice, write_prefixes);
+                                   const Slice* slice, std::span<const std::string> write_prefixes,
+                                   const X509* issuer) {
+  return certify(name, id, holder, authority, "critical,CA:FALSE", slice, write_prefixes, issuer);
 }
 
 bool is_limited_only_by_slice(const X509* certificate) {
@@ -230,14 +277,20 @@ bool is_limited_only_by_slice(const X509* certificate) {
   return slice_id_in(extension_of(certificate, slice_oid())) != kWholeDatabase;
 }
 
-Identity identity_of(const X509* certificate, const KeyRing& keys) {
+Identity identity_of(const X509* certificate, const PublicKey& issuer, const PublicKey& root) {
   const PublicKey key = public_key_of(X509_get0_pubkey(certificate));
-  if (key == keys.database_key()) return {.name = "primary", .is_primary = true, .key = key};
+  const bool can_issue = (X509_get_extension_flags(const_cast<X509*>(certificate)) & EXFLAG_CA) != 0;
+  if (can_issue && issuer == root)
+    return {.name = "primary", .is_primary = true, .key = key, .issuer = issuer};
   std::array<char, 128> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
   Identity identity{.name = name.data(),
                     .write_prefixes = write_prefixes_in(extension_of(certificate, write_prefixes_oid())),
-                    .key = key};
+                    .key = key,
+                    .issuer = issuer};
+  const Digest hash = sha256({to_pem(certificate)});
+  identity.record = fmt::format("{}{}.{}", kRecordPrefix, identity.name,
+                                to_hex(bytes_of(hash).substr(0, sizeof(CarriedHash))));
   ASN1_INTEGER_get_uint64(&identity.token_id, X509_get0_serialNumber(certificate));
   const Bytes slice = extension_of(certificate, slice_oid());
   identity.slice = slice_id_in(slice);
@@ -248,8 +301,15 @@ Identity identity_of(const X509* certificate, const KeyRing& keys) {
 TokenParts TokenParts::parse(Bytes text) {
   static OpensslWork work("read a token");
   TokenParts parts;
-  const bool sound = work.ask([&] { return belong_together(parts = read_parts(text)); },
-                              [] { return belong_together(read_parts(a_good_token())); });
+  const KeyListPtr list = text.contains(kKeyListBlock) ? list_from_pem(text) : nullptr;
+  const auto read = [&] {
+    parts = read_parts(text);
+    if (!list || !are_all_there(parts)) return belong_together(parts);
+    parts.list = list;
+    if (public_key_of(parts.key.get()) != list->current) parts.issuer = KeyCertificates::parse(*list).current;
+    return belong_together(parts) && public_key_of(X509_get0_pubkey(parts.authority.get())) == list->root;
+  };
+  const bool sound = work.ask(read, [] { return belong_together(read_parts(a_good_token())); });
   if (!are_all_there(parts))
     fail(Code::kInvalid, "the token is cut short or damaged: copy the whole file again");
   if (!sound) fail(Code::kInvalid, "the token's parts do not belong together: copy the whole file again");

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "history/certificate.h"
+#include "history/key_list.h"
 #include "history/slice.h"
 #include "page/geometry.h"
 
@@ -15,7 +16,9 @@ constexpr std::string_view kFileFormat = "1.";
 // So that a release that knows no slices refuses the file in words.
 constexpr std::string_view kSliceTokenFormat = "2.";
 constexpr uint8_t kRevocationsFormat = 1;
-constexpr std::string_view kRevocationPurpose = "revocation";
+// With a list of keys, in both kinds of file.
+constexpr std::string_view kRotatedFormat = "3.";
+constexpr size_t kLongestRecord = 128;
 constexpr std::string_view kRemovalPrefix = ".slice.";
 
 // Neither a certificate nor a TLS handshake, which the same key signs, can begin like this.
@@ -29,7 +32,8 @@ void require_title(Bytes text, std::string_view title, std::string_view kind) {
   const size_t at = text.find(title);
   if (at != Bytes::npos) {
     const Bytes format = text.substr(at + title.size());
-    if (format.starts_with(kFileFormat) || (title == kTokenTitle && format.starts_with(kSliceTokenFormat)))
+    if (format.starts_with(kFileFormat) || format.starts_with(kRotatedFormat) ||
+        (title == kTokenTitle && format.starts_with(kSliceTokenFormat)))
       return;
     fail(Code::kInvalid, "the {} has an unknown format: use a newer Tidemark", kind);
   }
@@ -41,10 +45,20 @@ void require_title(Bytes text, std::string_view title, std::string_view kind) {
   fail(Code::kInvalid, "this is not a Tidemark {}, or its first line is missing", kind);
 }
 
-Token assemble(const X509* certificate, const X509* authority, const EVP_PKEY* key,
+std::string list_as_text(const KeyListPtr& list) { return list ? to_pem(*list) : ""; }
+
+// The certificate and the key are the holder's.
+Token assemble(const X509* certificate, const X509* authority, const EVP_PKEY* key, const KeyListPtr& list,
                std::string_view format = kFileFormat) {
-  return Token::parse(fmt::format("{}{} Keep it secret.\n{}{}{}", kTokenTitle, format, to_pem(certificate),
-                                  to_pem(authority), to_pem(key)));
+  return Token::parse(fmt::format("{}{} Keep it secret.\n{}{}{}{}", kTokenTitle,
+                                  list ? kRotatedFormat : format, to_pem(certificate), to_pem(authority),
+                                  to_pem(key), list_as_text(list)));
+}
+
+// The primary's own, and the root's. They are the same until the first rotation.
+KeyCertificates certificates_of(const KeyListPtr& list, EVP_PKEY* key) {
+  return list ? KeyCertificates::parse(*list)
+              : KeyCertificates{authority_certificate(key), authority_certificate(key)};
 }
 
 void require_valid_prefixes(std::span<const std::string> prefixes) {
@@ -57,6 +71,15 @@ void require_valid_prefixes(std::span<const std::string> prefixes) {
     fail(Code::kInvalid, "a token may write under at most {} prefixes, of {} bytes in all",
          kMostWritePrefixes, kMostWritePrefixBytes);
   }
+}
+
+bool is_in_force(const KeyRing& keys, Bytes name, const Signature& signature) {
+  return keys.carries(kRevocationPurpose, name) || keys.verify(kRevocationPurpose, name, signature);
+}
+
+std::pair<Bytes, Signature> parts_of_entry(Bytes entry) {
+  ByteReader reader(entry);
+  return {reader.sized(), reader.fixed<Signature>()};
 }
 
 void put_entry(std::string& out, std::string_view name, const Signature& signature) {
@@ -86,8 +109,10 @@ Token Token::parse(Bytes text) {
   const TokenParts parts = TokenParts::parse(text);
   Token token;
   token.text_ = text;
-  token.database_key_ = public_key_of(X509_get0_pubkey(parts.authority.get()));
-  token.identity_ = identity_of(parts.certificate.get(), KeyRing(token.database_key_));
+  const PublicKey root = public_key_of(X509_get0_pubkey(parts.authority.get()));
+  token.list_ = parts.list;
+  token.database_key_ = parts.list ? parts.list->database_key : root;
+  token.identity_ = identity_of(parts.certificate.get(), parts.issuer ? parts.list->current : root, root);
   return token;
 }
 
@@ -104,14 +129,17 @@ std::optional<Identity> signer_of(Bytes attestation, std::string_view purpose, B
                                   const KeyRing& keys) {
   ByteReader reader(attestation);
   const auto signature = reader.fixed<Signature>();
-  const OwnedCertificate certificate = certificate_from_pem(reader.rest(), keys);
-  if (!certificate || !public_key_of(X509_get0_pubkey(certificate.get())).verify(purpose, message, signature))
-    return std::nullopt;
-  return identity_of(certificate.get(), keys);
+  std::optional<Identity> signer = identity_in_pem(reader.rest(), keys);
+  return signer && signer->key.verify(purpose, message, signature) ? signer : std::nullopt;
 }
 
-PrimaryKey::PrimaryKey(const Secret& secret)
-    : secret_(secret), public_key_(public_key_of(key_from_secret(secret).get())) {}
+PrimaryKey::PrimaryKey(const Secret& secret, KeyListPtr list)
+    : secret_(secret), public_key_(public_key_of(key_from_secret(secret).get())), list_(std::move(list)) {
+  if (list_ && list_->current != public_key_)
+    fail(Code::kInvalid, "the key is not the one that its list names");
+}
+
+const PublicKey& PrimaryKey::database_key() const { return list_ ? list_->database_key : public_key_; }
 
 PrimaryKey PrimaryKey::generate(Random& random) { return PrimaryKey(random.next<Secret>()); }
 
@@ -119,12 +147,15 @@ PrimaryKey PrimaryKey::parse(Bytes text) {
   require_title(text, kKeyTitle, "primary key");
   const OwnedKey key = key_from_pem(text);
   if (!key) fail(Code::kInvalid, "the primary's key is cut short or damaged: use your copy of it");
-  return PrimaryKey(secret_of(key.get()));
+  return PrimaryKey(secret_of(key.get()), text.contains(fmt::format("{}{}", kKeyTitle, kRotatedFormat))
+                                              ? list_from_pem(text)
+                                              : nullptr);
 }
 
 std::string PrimaryKey::text() const {
-  return fmt::format("{}{} Keep it secret, and keep a copy on another machine.\n{}", kKeyTitle, kFileFormat,
-                     to_pem(key_from_secret(secret_).get()));
+  return fmt::format("{}{} Keep it secret, and keep a copy on another machine.\n{}{}", kKeyTitle,
+                     list_ ? kRotatedFormat : kFileFormat, to_pem(key_from_secret(secret_).get()),
+                     list_as_text(list_));
 }
 
 Signature PrimaryKey::sign(std::string_view purpose, Bytes message) const {
@@ -138,21 +169,23 @@ Token PrimaryKey::issue(std::string_view name, Random& random, const Slice* slic
   const OwnedKey authority = key_from_secret(secret_);
   const OwnedKey holder = key_from_secret(random.next<Secret>());
   const uint64_t id = 2 + (random.next() >> 12);  // the authority's is 1, and JSON holds 53 bits
-  return assemble(token_certificate(name, id, holder.get(), authority.get(), slice, write_prefixes).get(),
-                  authority_certificate(authority.get()).get(), holder.get(),
+  const KeyCertificates own = certificates_of(list_, authority.get());
+  const OwnedCertificate certificate =
+      token_certificate(name, id, holder.get(), authority.get(), slice, write_prefixes, own.current.get());
+  return assemble(certificate.get(), own.root.get(), holder.get(), list_,
                   slice == nullptr ? kFileFormat : kSliceTokenFormat);
 }
 
 Token PrimaryKey::own_token() const {
   const OwnedKey key = key_from_secret(secret_);
-  const OwnedCertificate authority = authority_certificate(key.get());
-  return assemble(authority.get(), authority.get(), key.get());
+  const KeyCertificates own = certificates_of(list_, key.get());
+  return assemble(own.current.get(), own.root.get(), key.get(), list_);
 }
 
 std::string removal_of(uint64_t slice) { return fmt::format("{}{:x}", kRemovalPrefix, slice); }
 
 void Revocations::revoke(std::string_view name, const PrimaryKey& key) {
-  require_valid_name(name);
+  if (!name.starts_with(kRecordPrefix) || name.size() > kLongestRecord) require_valid_name(name);
   if (names_.emplace(name).second) put_entry(entries_, name, key.sign(kRevocationPurpose, name));
 }
 
@@ -165,15 +198,36 @@ bool Revocations::merge(Bytes encoded, const KeyRing& keys) {
   while (!reader.done()) {
     const Bytes name = reader.sized();
     const auto signature = reader.fixed<Signature>();
-    if (names_.contains(name) || !added.names_.emplace(name).second) continue;
-    if (!keys.verify(kRevocationPurpose, name, signature)) {
+    if (names_.contains(name) || added.names_.contains(name)) continue;
+    if (!is_in_force(keys, name, signature)) {
+      if (keys.list()) continue;  // the peer may have had it from a key that is now retired
       fail(Code::kCorrupt, "a revocation is not signed by this database's primary");
     }
+    added.names_.emplace(name);
     put_entry(added.entries_, name, signature);
   }
   names_.merge(added.names_);
   entries_ += added.entries_;
   return !added.entries_.empty();
+}
+
+void Revocations::sign_again(const PrimaryKey& key, const KeyRing& keys) {
+  std::string renewed;
+  for (const Bytes entry : entries()) {
+    const auto [name, signature] = parts_of_entry(entry);
+    const bool stays = name.starts_with(kRecordPrefix) || is_in_force(keys, name, signature);
+    put_entry(renewed, name, stays ? signature : key.sign(kRevocationPurpose, name));
+  }
+  entries_ = std::move(renewed);
+}
+
+std::vector<std::string> Revocations::names_in_force(const KeyRing& keys) const {
+  std::vector<std::string> names;
+  for (const Bytes entry : entries()) {
+    if (const auto [name, signature] = parts_of_entry(entry); is_in_force(keys, name, signature))
+      names.emplace_back(name);
+  }
+  return names;
 }
 
 Revocations Revocations::salvage(Bytes encoded, const KeyRing& keys) {
@@ -183,7 +237,7 @@ Revocations Revocations::salvage(Bytes encoded, const KeyRing& keys) {
     for (reader.take(sizeof(kRevocationsFormat)); !reader.done();) {
       const Bytes name = reader.sized();
       const auto signature = reader.fixed<Signature>();
-      if (keys.verify(kRevocationPurpose, name, signature) && sound.names_.emplace(name).second)
+      if (is_in_force(keys, name, signature) && sound.names_.emplace(name).second)
         put_entry(sound.entries_, name, signature);
     }
   } catch (const Error& error) {

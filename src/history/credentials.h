@@ -1,8 +1,9 @@
-// Who may sign versions, and who may join the fleet. The primary's key is the only authority. Nothing here
+// Who may sign versions, and who may join the fleet. A KeyRing says which key is the authority. Nothing here
 // expires or reads a clock. All of it is cheap to copy, and thread-safe while unchanged.
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
@@ -30,6 +31,8 @@ constexpr size_t kLongestTokenName = 64;
 constexpr size_t kMostWritePrefixes = 64;
 constexpr size_t kMostWritePrefixBytes = 2048;  // of all together
 
+struct KeyList;
+using KeyListPtr = std::shared_ptr<const KeyList>;
 class KeyRing;
 class Slice;
 
@@ -40,12 +43,14 @@ void require_valid_name(std::string_view name, std::string_view kind = "token");
 struct Identity {
   std::string name;         // of its token, which a group of followers may share
   uint64_t token_id = 0;    // tells apart tokens of one name
-  bool is_primary = false;  // it holds the primary's key itself, which no token can claim
+  bool is_primary = false;  // it holds the primary's key itself, or once did. No token can claim that.
   uint64_t slice = 0;       // the id of the slice that is all it may hold, or 0 for the whole database
   std::string slice_name;
   // It may forward writes to the keys that begin with one of these, and to no others.
   std::vector<std::string> write_prefixes;
-  PublicKey key;  // of which it has the private half
+  PublicKey key;       // of which it has the private half
+  PublicKey issuer;    // of its certificate
+  std::string record;  // the name under which a rotated primary notes a token among the revocations
 };
 
 // The content of a token file: a certificate from the primary, its private key, and the database's key.
@@ -54,9 +59,12 @@ class Token {
   // Throws kInvalid, with the cause, unless the parts are whole and belong together.
   static Token parse(Bytes text);
 
-  // Secret. PEM blocks: this node's certificate, the authority's certificate, this node's key.
+  // Secret. PEM blocks: this node's certificate, the authority's certificate, this node's key, and any list
+  // of keys.
   [[nodiscard]] const std::string& text() const { return text_; }
   [[nodiscard]] const PublicKey& database_key() const { return database_key_; }
+  // Null if it was issued before the first rotation.
+  [[nodiscard]] const KeyListPtr& list() const { return list_; }
   [[nodiscard]] const Identity& identity() const { return identity_; }
   // Its certificate and a signature, for signer_of().
   [[nodiscard]] std::string attest(std::string_view purpose, Bytes message) const;
@@ -66,6 +74,7 @@ class Token {
 
   std::string text_;
   PublicKey database_key_;
+  KeyListPtr list_;
   Identity identity_;
 };
 
@@ -76,13 +85,21 @@ std::optional<Identity> signer_of(Bytes attestation, std::string_view purpose, B
 // The content of primary.key.
 class PrimaryKey {
  public:
+  using Secret = std::array<uint8_t, 32>;
+
+  // Throws kInvalid unless the list, if any, names it as the current key.
+  explicit PrimaryKey(const Secret& secret, KeyListPtr list = {});
   static PrimaryKey generate(Random& random);
   // Throws kInvalid.
   static PrimaryKey parse(Bytes text);
 
   // Secret.
   [[nodiscard]] std::string text() const;
+  [[nodiscard]] const Secret& secret() const { return secret_; }
   [[nodiscard]] const PublicKey& public_key() const { return public_key_; }
+  // The same, until the first rotation.
+  [[nodiscard]] const PublicKey& database_key() const;
+  [[nodiscard]] const KeyListPtr& list() const { return list_; }
   [[nodiscard]] Signature sign(std::string_view purpose, Bytes message) const;
 
   // Throws as require_valid_name(). With a slice, the token is good for nothing else.
@@ -93,15 +110,17 @@ class PrimaryKey {
   [[nodiscard]] Token own_token() const;
 
  private:
-  using Secret = std::array<uint8_t, 32>;
-  explicit PrimaryKey(const Secret& secret);
-
   Secret secret_;
   PublicKey public_key_;
+  KeyListPtr list_;
 };
 
 // The name whose revocation removes the slice with that id, and so covers all its tokens.
 std::string removal_of(uint64_t slice);
+
+constexpr std::string_view kRevocationPurpose = "revocation";
+// Begins each Identity::record, which goes on with the token's name, a dot and its certificate's hash.
+constexpr std::string_view kRecordPrefix = ".issued.";
 
 // The token names that may no longer join. Each entry is signed by itself and the list only grows, so lists
 // merge in any order, and neither a relay nor a primary restored from an old backup can take an entry back.
@@ -110,8 +129,12 @@ class Revocations {
   // Covers every token of that name, for good. Throws kInvalid for a name that no token can have.
   void revoke(std::string_view name, const PrimaryKey& key);
   // Takes in another list's encode(), and returns whether this one grew. Throws kCorrupt, having changed
-  // nothing, if any entry is malformed or not signed by the primary.
+  // nothing, if any entry is malformed or not signed by the primary. After a rotation it passes over those.
   bool merge(Bytes encoded, const KeyRing& keys);
+  // Replaces the signatures that no peer would take, but for those of records.
+  void sign_again(const PrimaryKey& key, const KeyRing& keys);
+  // Those whose entries a peer would take.
+  [[nodiscard]] std::vector<std::string> names_in_force(const KeyRing& keys) const;
   // Those entries of a saved list that are still sound.
   static Revocations salvage(Bytes encoded, const KeyRing& keys);
 

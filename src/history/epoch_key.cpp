@@ -17,7 +17,7 @@ SignedHeader attest(const EpochKey& key, const DatabaseId& database, const Point
 
 bool is_attested(const SignedHeader& header, const PrimaryKey& key) {
   return header ==
-         attest(epoch_key_of(key, header.point.epoch), database_id_of(key.public_key()), header.point);
+         attest(epoch_key_of(key, header.point.epoch), database_id_of(key.database_key()), header.point);
 }
 
 }  // namespace tidemark

@@ -6,7 +6,7 @@ namespace tidemark {
 namespace {
 
 std::string flag_of(const PrimaryKey& key) {
-  return "/tidemark-new-" + to_hex(bytes_of(sha256({bytes_of(key.public_key())})).substr(0, 16));
+  return "/tidemark-new-" + to_hex(bytes_of(sha256({bytes_of(key.database_key())})).substr(0, 16));
 }
 
 }  // namespace

@@ -12,7 +12,10 @@ SignedSlice SignedSlice::sign(SlicePtr slice, const PrimaryKey& key) {
   return {std::move(slice), signature};
 }
 
+CarriedHash SignedSlice::carried() const { return carried_hash(kPurpose, bytes_of(slice->hash())); }
+
 bool SignedSlice::signed_by(const KeyRing& keys) const {
+  if (keys.carries(kPurpose, bytes_of(slice->hash()))) return true;
   if (const auto* header = std::get_if<SignedHeader>(&proof))
     return header->slice_hash == slice->hash() && header->signed_by(keys);
   return keys.verify(kPurpose, bytes_of(slice->hash()), std::get<Signature>(proof));
@@ -94,9 +97,10 @@ std::optional<SignedSlice> SliceCatalog::news_in(Bytes encoded, const KeyRing& k
                                                  const Revocations& revoked) const {
   SignedSlice read = SignedSlice::decode(encoded);
   if (!lacks(read) || revoked.removes(read.slice->id())) return std::nullopt;
-  if (!read.signed_by(keys))
-    fail(Code::kCorrupt, "a slice's definition is not signed by this database's primary");
-  return read;
+  if (read.signed_by(keys)) return read;
+  // After a rotation, a peer may have had it from a key that is now retired.
+  if (!keys.list()) fail(Code::kCorrupt, "a slice's definition is not signed by this database's primary");
+  return std::nullopt;
 }
 
 std::optional<SignedSlice> SliceCatalog::news_in(const Position& position, const Revocations& revoked) const {

@@ -5,7 +5,7 @@
 #include <map>
 #include <variant>
 
-#include "history/credentials.h"
+#include "history/key_list.h"
 #include "history/position.h"
 
 namespace tidemark {
@@ -21,6 +21,8 @@ struct SignedSlice {
 
   static SignedSlice sign(SlicePtr slice, const PrimaryKey& key);
   [[nodiscard]] bool signed_by(const KeyRing& keys) const;
+  // What a list of keys has for it.
+  [[nodiscard]] CarriedHash carried() const;
   [[nodiscard]] Rank rank() const { return slice->rank(); }
 
   [[nodiscard]] std::string encode() const;

@@ -61,6 +61,7 @@ TlsConnection::TlsConnection(Tcp::socket socket, ConnectionContext& context,
 }
 
 void TlsConnection::begin_tls() {
+  const std::scoped_lock lock(context_.mutex);
   stream_ = std::make_unique<asio::ssl::stream<Tcp::socket&>>(
       tcp_, make_tls_session(context_.tls.native_handle()).release());
 }
@@ -132,9 +133,7 @@ void TlsConnection::choose_congestion_control(const std::string& name) {
   congestion_control_ = tidemark::choose_congestion_control(tcp_.native_handle(), name);
 }
 
-Identity TlsConnection::peer() {
-  return identity_of(SSL_get0_peer_certificate(stream_->native_handle()), context_.keys);
-}
+Identity TlsConnection::peer() { return peer_identity(stream_->native_handle()); }
 
 PeerRelease TlsConnection::release() { return peer_release(stream_->native_handle()); }
 bool TlsConnection::is_side() { return agreed_on_side(stream_->native_handle()); }

@@ -7,7 +7,6 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <map>
 
-#include "history/key_ring.h"
 #include "net/address_order.h"
 #include "net/connect_race.h"
 #include "net/framing.h"
@@ -25,8 +24,7 @@ class Spreader;
 struct ConnectionContext {
   [[nodiscard]] size_t accepted() const { return places.use_count() - 1; }
 
-  asio::ssl::context tls;
-  KeyRing keys;
+  asio::ssl::context tls;  // under mutex
   TlsOptions options;
   std::atomic<uint64_t> bytes_sent = 0;
   std::atomic<uint64_t> bytes_received = 0;

@@ -46,11 +46,13 @@ bool fix_algorithms(SSL_CTX* context) {
 }
 
 // OpenSSL then goes on with its other checks, the signature among them.
-int allow_slices(int verified, X509_STORE_CTX* check) {
+// A token from before the first rotation has a root's certificate that allows no signing key below it.
+int allow_slices_and_signing_keys(int verified, X509_STORE_CTX* check) {
   if (verified == 1) return 1;
-  if (X509_STORE_CTX_get_error(check) != X509_V_ERR_UNHANDLED_CRITICAL_EXTENSION ||
-      !is_limited_only_by_slice(X509_STORE_CTX_get_current_cert(check)))
-    return 0;
+  const int error = X509_STORE_CTX_get_error(check);
+  const bool is_slice = error == X509_V_ERR_UNHANDLED_CRITICAL_EXTENSION &&
+                        is_limited_only_by_slice(X509_STORE_CTX_get_current_cert(check));
+  if (!is_slice && error != X509_V_ERR_PATH_LENGTH_EXCEEDED) return 0;
   X509_STORE_CTX_set_error(check, X509_V_OK);
   return 1;
 }
@@ -72,13 +74,14 @@ bool shakes_hands_with_itself(SSL_CTX* context) {
 Owned<SSL_CTX, SSL_CTX_free> try_tls_context(const TokenParts& parts) {
   Owned<SSL_CTX, SSL_CTX_free> owned(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owned.get();
-  // The database's key is the only authority, and a ship's clock may be years off.
+  // The root is the only authority, and a ship's clock may be years off.
   if (!owned || SSL_CTX_set0_verify_cert_store(context, nullptr) != 1 ||
       X509_STORE_add_cert(SSL_CTX_get_cert_store(context), parts.authority.get()) != 1 ||
       X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME) != 1)
     return nullptr;
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, allow_slices);
-  SSL_CTX_set_verify_depth(context, 0);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     allow_slices_and_signing_keys);
+  SSL_CTX_set_verify_depth(context, 1);
   // The peer has the authority's certificate already. With no resumption, every link proves a token afresh.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
@@ -87,6 +90,7 @@ Owned<SSL_CTX, SSL_CTX_free> try_tls_context(const TokenParts& parts) {
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
   const bool works = fix_algorithms(context) && SSL_CTX_set_num_tickets(context, 0) == 1 &&
                      SSL_CTX_use_certificate(context, parts.certificate.get()) == 1 &&
+                     (!parts.issuer || SSL_CTX_add1_chain_cert(context, parts.issuer.get()) == 1) &&
                      SSL_CTX_use_PrivateKey(context, parts.key.get()) == 1 &&
                      SSL_CTX_set_alpn_protos(context, list_of(kLinkNames), kLinkNames.size()) == 0 &&
                      shakes_hands_with_itself(context);
@@ -104,6 +108,13 @@ Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token) {
 Owned<SSL, SSL_free> make_tls_session(SSL_CTX* context) {
   static OpensslWork work("begin a TLS connection");
   return Owned<SSL, SSL_free>(work.make([&] { return SSL_new(context); }));
+}
+
+Identity peer_identity(const SSL* tls) {
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(tls);
+  const int last = sk_X509_num(chain) - 1;
+  const auto key_at = [&](int place) { return public_key_of(X509_get0_pubkey(sk_X509_value(chain, place))); };
+  return identity_of(sk_X509_value(chain, 0), key_at(std::min(1, last)), key_at(last));
 }
 
 PeerRelease peer_release(const SSL* tls) {

@@ -12,6 +12,7 @@ Owned<SSL_CTX, SSL_CTX_free> make_tls_context(const Token& token);
 Owned<SSL, SSL_free> make_tls_session(SSL_CTX* context);
 
 // After a handshake.
+Identity peer_identity(const SSL* tls);
 PeerRelease peer_release(const SSL* tls);
 
 // A side connection joins a link that is open already. See Spreader.

@@ -194,9 +194,7 @@ class TlsListener final : public Listener {
 class TlsNetwork final : public Network {
  public:
   TlsNetwork(const Token& token, const TlsOptions& options)
-      : context_{asio::ssl::context(make_tls_context(token).release()), KeyRing(token.database_key()),
-                 options},
-        threads_(options.threads) {}
+      : context_{asio::ssl::context(make_tls_context(token).release()), options}, threads_(options.threads) {}
 
   std::unique_ptr<Listener> listen(const std::string& address, Executor& executor,
                                    Acceptor::Accepted accepted) override {
@@ -216,7 +214,14 @@ class TlsNetwork final : public Network {
   }
 
   std::unique_ptr<SecureSession> secure(bool dials) override {
-    return make_secure_session(context_.tls.native_handle(), context_.keys, dials);
+    const std::scoped_lock lock(context_.mutex);
+    return make_secure_session(context_.tls.native_handle(), dials);
+  }
+
+  void use_token(const Token& token) override {
+    asio::ssl::context tls(make_tls_context(token).release());
+    const std::scoped_lock lock(context_.mutex);
+    context_.tls = std::move(tls);
   }
 
   void look_up(const std::string& address) override try {

@@ -2,8 +2,6 @@
 
 #include <openssl/err.h>
 
-#include "history/certificate.h"
-
 namespace tidemark {
 namespace {
 
@@ -11,8 +9,7 @@ constexpr uint64_t kSessionKeyBytes = uint64_t{256} << 20;
 
 class TlsSession final : public SecureSession {
  public:
-  TlsSession(SSL_CTX* context, const KeyRing& keys, bool dials)
-      : tls_(make_tls_session(context)), keys_(keys) {
+  TlsSession(SSL_CTX* context, bool dials) : tls_(make_tls_session(context)) {
     SSL_set_bio(tls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     require_openssl(SSL_get_rbio(tls_.get()) != nullptr && SSL_get_wbio(tls_.get()) != nullptr,
                     "open a tunnel");
@@ -62,7 +59,7 @@ class TlsSession final : public SecureSession {
     if (result != 1) return require_only_starved(result);
     // Or a relay could join a follower's dial to a tunnel, or its tunnel to a fleet address.
     if (!agreed_on_tunnel(tls_.get())) fail(Code::kCorrupt, "the peer's handshake was not for a tunnel");
-    peer_ = identity_of(SSL_get0_peer_certificate(tls_.get()), keys_);
+    peer_ = peer_identity(tls_.get());
   }
 
   void require_only_starved(int result) {
@@ -71,15 +68,14 @@ class TlsSession final : public SecureSession {
   }
 
   const Owned<SSL, SSL_free> tls_;
-  const KeyRing& keys_;
   std::optional<Identity> peer_;
   uint64_t sent_with_key_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<SecureSession> make_secure_session(SSL_CTX* context, const KeyRing& keys, bool dials) {
-  return std::make_unique<TlsSession>(context, keys, dials);
+std::unique_ptr<SecureSession> make_secure_session(SSL_CTX* context, bool dials) {
+  return std::make_unique<TlsSession>(context, dials);
 }
 
 }  // namespace tidemark

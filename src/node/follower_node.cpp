@@ -1,5 +1,9 @@
+#include <atomic>
+#include <list>
+
 #include "fleet/uplink/peer_catch_up.h"
 #include "fleet/uplink/uplink.h"
+#include "history/key_list.h"
 #include "io/address.h"
 #include "node/replica_node.h"
 #include "replica/node_files.h"
@@ -24,7 +28,7 @@ class FollowerNode final : public ReplicaNode {
                const FollowerNodeOptions& options, const std::shared_ptr<Follower>& follower)
       : ReplicaNode(environment, scheduler, network, options, follower, follower->progress().follower_id),
         follower_(*follower),
-        token_(Token::parse(options.token)) {}
+        tokens_{Token::parse(options.token)} {}
   ~FollowerNode() override { stop(); }
 
   // Call one of these two, once.
@@ -37,24 +41,39 @@ class FollowerNode final : public ReplicaNode {
 
   void submit(CommitCall call) override { call.refuse(read_only()); }
   std::string ticket() override {
-    return make_ticket(follower_, &token_, uplink_ ? uplink_->source().revocations().encoded() : "");
+    return make_ticket(follower_, &own_token(), uplink_ ? uplink_->source().revocations().encoded() : "");
   }
   std::unique_ptr<Upload> apply_delta() override {
     return accept_delta_file(follower_, context().workers, context().environment.disk, context().directory,
-                             std::bind_front(&FollowerNode::take_lists, this), &token_);
+                             std::bind_front(&FollowerNode::take_lists, this), &own_token());
   }
   void issue_token(TokenOrder /*order*/, Done<std::string> done) override {
     done(std::unexpected(read_only()));
   }
   void revoke_token(std::string /*name*/, Done<void> done) override { done(std::unexpected(read_only())); }
 
-  const Identity* token() override { return &token_.identity(); }
+  const Identity* token() override { return &own_token().identity(); }
   std::unique_ptr<TunnelChannel> open_channel(std::string greeting) override {
     const auto state = std::make_shared<ChannelState>();
     context().loop.post([this, state, greeting = std::move(greeting)]() mutable {
       uplink_ ? uplink_->tunnels().open(state, std::move(greeting)) : state->end("it is being promoted");
     });
     return std::make_unique<TunnelChannel>(state);
+  }
+
+  void use_token(const Token& next) override {
+    const KeyRing& keys = follower_.keys();
+    if (next.text() == own_token().text()) return;
+    if (next.database_key() != keys.database_key()) fail(Code::kInvalid, "the token is of another database");
+    if (next.identity().slice != follower_.options().slice)
+      fail(Code::kInvalid, "the token is for other keys, which takes a restart");
+    if (KeyRing(next.database_key(), next.list()).root() != keys.root() &&
+        !supersedes(next.list(), keys.list()))
+      fail(Code::kInvalid, "the token is from before the database's root was replaced");
+    context().network.use_token(next);
+    token_ = &tokens_.emplace_back(next);
+    follower_.learn_keys(next.list());
+    close_links();
   }
 
   void set_limits(const LinkLimits& limits) override {
@@ -84,7 +103,7 @@ class FollowerNode final : public ReplicaNode {
         uplink_ ? uplink_->view()
                 : LinkView{.started = now, .last_contact = now, .trouble = "it is being promoted"};
     NodeStatus status = common_status();
-    if (const Identity& own = token_.identity(); !status.slice && own.slice != kWholeDatabase)
+    if (const Identity& own = own_token().identity(); !status.slice && own.slice != kWholeDatabase)
       status.slice = std::make_shared<const Slice>(own.slice, 0, own.slice_name, SliceRanges());
     add_link_status(status, link, context());
     if (with_fleet && uplink_) status.fleet = by_name(uplink_->source().rows());
@@ -93,6 +112,8 @@ class FollowerNode final : public ReplicaNode {
 
  private:
   Source* source() override { return uplink_ ? &uplink_->source() : nullptr; }
+
+  [[nodiscard]] const Token& own_token() const { return *token_; }
 
   void take_lists(Version version, std::string revocations, std::vector<std::string> definitions,
                   Done<void> done) {
@@ -110,7 +131,8 @@ class FollowerNode final : public ReplicaNode {
   }
 
   Follower& follower_;
-  const Token token_;
+  std::list<Token> tokens_;  // other threads may still use the earlier ones
+  std::atomic<const Token*> token_ = &tokens_.front();
   std::optional<Uplink> uplink_;
   std::optional<PeerCatchUp> catch_up_;
 };
@@ -121,6 +143,7 @@ std::unique_ptr<FollowerNode> open_node(Environment environment, Scheduler& sche
   ReplicaOptions replica = replica_options(options);
   if (!options.fleet_listen.empty())
     replica.store.cache_bytes -= kept_for_followers(replica.store.cache_bytes);
+  replica.key_list = token.list();
   replica.slice = token.identity().slice;
   replica.converts =
       options.convert_to == (replica.slice == kWholeDatabase ? "everything" : token.identity().slice_name);

@@ -4,6 +4,7 @@
 #include "group/group_member.h"
 #include "io/address.h"
 #include "node/root_node.h"
+#include "replica/saved_keys.h"
 
 namespace tidemark {
 namespace {
@@ -70,10 +71,10 @@ std::vector<std::string> checked_members(const MemberNodeOptions& options) {
 
 class MemberNode final : public RootNode {
  public:
-  MemberNode(Environment environment, Scheduler& scheduler, std::unique_ptr<FleetPort> port,
-             Coordinator* coordinator, const MemberNodeOptions& options,
+  MemberNode(Environment environment, Scheduler& scheduler, const std::shared_ptr<KeyedNetwork>& keyed,
+             std::unique_ptr<FleetPort> port, Coordinator* coordinator, const MemberNodeOptions& options,
              const std::shared_ptr<MemberEngine>& engine)
-      : RootNode(environment, scheduler, *port, options, engine, 0),
+      : RootNode(environment, scheduler, keyed, port.get(), options, engine, 0),
         engine_(*engine),
         has_coordinator_(coordinator != nullptr),
         port_(std::move(port)),
@@ -85,6 +86,7 @@ class MemberNode final : public RootNode {
     const Duration interval = options.group_tuning.fleet_interval;
     context().repeat(interval, [this] { forget_followers_that_joined(); }, interval);
     watch_slices();
+    watch_keys();
   }
   ~MemberNode() override { stop(); }
 
@@ -223,9 +225,12 @@ std::unique_ptr<Node> open_member(Environment environment, Scheduler& scheduler,
   if (!options.advertise.empty()) options.advertise = Address::parse(options.advertise).text();
   if (options.name.empty()) options.name = options.advertise;
   if (coordinator == nullptr || !options.members.empty()) options.members = checked_members(options);
-  const auto engine = std::make_shared<MemberEngine>(environment, scheduler, replica_options(options),
-                                                     PrimaryKey::parse(options.key));
-  return std::make_unique<MemberNode>(environment, scheduler, std::make_unique<FleetPort>(network),
+  const ReplicaOptions replica = replica_options(options);
+  const auto engine = std::make_shared<MemberEngine>(
+      environment, scheduler, replica,
+      require_current_key(environment.disk, replica, PrimaryKey::parse(options.key)));
+  const auto keyed = keyed_network(network, environment.clock, *engine);
+  return std::make_unique<MemberNode>(environment, scheduler, keyed, std::make_unique<FleetPort>(*keyed),
                                       coordinator, options, engine);
 }
 

@@ -20,6 +20,8 @@
 
 namespace tidemark {
 
+struct RotationStep;
+
 struct TokenOrder {
   std::string name;
   std::optional<std::string> slice;
@@ -68,6 +70,12 @@ class Node {
   virtual void issue_token(TokenOrder order, Done<std::string> done) = 0;
   // Ends once the revocation is durable here. It then spreads, and cuts the links that used such a token.
   virtual void revoke_token(std::string name, Done<void> done) = 0;
+  // Needs a primary or a member. The first step ends with a RotationOffer.
+  virtual void rotate_key(const RotationStep& /*step*/, Done<std::string> done) {
+    done(std::unexpected(no_primary()));
+  }
+  // Only a follower has one. Throws kInvalid, having changed nothing, if that one cannot take its place.
+  virtual void use_token(const Token& /*token*/) {}
   // The hold that keeps it from feeding followers, or 0: see replica/token_hold.h.
   virtual Version token_hold() { return 0; }
   // Ends that hold, and any doubt about its list. Otherwise as revoke_token().

@@ -15,6 +15,7 @@ class PrimaryNode final : public RootNode {
     context().loop.post(
         [this] { root_.source().slice_file().contest(std::bind_front(&PrimaryNode::is_contested, this)); });
     watch_slices();
+    watch_keys();
   }
   ~PrimaryNode() override { stop(); }
 

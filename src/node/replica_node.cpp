@@ -43,7 +43,18 @@ ReplicaOptions replica_options(const NodeOptions& options) {
   return {options.directory, options.state_directory, options.store, options.replica};
 }
 
+std::shared_ptr<KeyedNetwork> keyed_network(Network& network, Clock& clock, Replica& replica) {
+  return std::make_shared<KeyedNetwork>(network, clock, replica.keys(),
+                                        [&replica](const KeyListPtr& list) { replica.learn_keys(list); });
+}
+
 ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network& network,
+                         const NodeOptions& options, const std::shared_ptr<Replica>& replica, uint64_t id)
+    : ReplicaNode(environment, scheduler, keyed_network(network, environment.clock, *replica), nullptr,
+                  options, replica, id) {}
+
+ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler,
+                         const std::shared_ptr<KeyedNetwork>& keyed, Network* network,
                          const NodeOptions& options, std::shared_ptr<Replica> replica, uint64_t id)
     : replica_(std::move(replica)),
       tuning_(fleet_tuning(options, id == 0)),
@@ -51,8 +62,20 @@ ReplicaNode::ReplicaNode(Environment environment, Scheduler& scheduler, Network&
       steps_(scheduler.make_executor("fleet-steps", 1)),
       workers_(scheduler.make_executor("fleet-work", tuning_.workers)),
       saves_(scheduler.make_executor("fleet-save", 4)),
-      context_{environment, tuning_, network,           *replica_, *loop_,      *steps_,
-               *workers_,   *saves_, options.directory, id,        options.name} {}
+      keyed_(keyed),
+      context_{environment, tuning_,     network != nullptr ? *network : *keyed_,
+               *replica_,   *loop_,      *steps_,
+               *workers_,   *saves_,     options.directory,
+               id,          options.name} {
+  after_new_keys([] {});
+}
+
+void ReplicaNode::after_new_keys(std::function<void()> work) {
+  replica_->on_new_keys([this, work = std::move(work)] {
+    loop_->post(work);
+    keyed_->close_links();
+  });
+}
 
 FileSource ReplicaNode::file_source() {
   return {context_.revoked, context_.slices,
@@ -138,6 +161,7 @@ void ReplicaNode::list_slices(Done<std::vector<SlicePtr>> done) {
 }
 
 void ReplicaNode::stop() {
+  replica_->on_new_keys({});
   loop_->stop();
   steps_->stop();
   workers_->stop();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fleet/context.h"
+#include "fleet/keyed_network.h"
 #include "fleet/source/source.h"
 #include "node/open.h"
 
@@ -10,6 +11,8 @@ namespace tidemark {
 
 // Throws kInvalid for options that no node can use.
 ReplicaOptions replica_options(const NodeOptions& options);
+
+std::shared_ptr<KeyedNetwork> keyed_network(Network& network, Clock& clock, Replica& replica);
 
 class ReplicaNode : public Node {
  public:
@@ -22,7 +25,14 @@ class ReplicaNode : public Node {
 
  protected:
   ReplicaNode(Environment environment, Scheduler& scheduler, Network& network, const NodeOptions& options,
-              std::shared_ptr<Replica> replica, uint64_t id);
+              const std::shared_ptr<Replica>& replica, uint64_t id);
+  // For a node whose `network` is built on that one.
+  ReplicaNode(Environment environment, Scheduler& scheduler, const std::shared_ptr<KeyedNetwork>& keyed,
+              Network* network, const NodeOptions& options, std::shared_ptr<Replica> replica, uint64_t id);
+
+  // It runs on the loop once the ring has a new list, before any link is dialled again.
+  void after_new_keys(std::function<void()> work);
+  void close_links() { keyed_->close_links(); }
 
   // A derived destructor calls this first, so that no task uses its members.
   void stop();
@@ -47,6 +57,7 @@ class ReplicaNode : public Node {
   const std::unique_ptr<Executor> steps_;
   const std::unique_ptr<Executor> workers_;
   const std::unique_ptr<Executor> saves_;
+  const std::shared_ptr<KeyedNetwork> keyed_;
   const FleetContext context_;
 };
 

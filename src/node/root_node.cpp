@@ -12,7 +12,8 @@ void RootNode::serve_channels(const std::function<void(ChannelCall)>& server) {
 
 void RootNode::issue_token(TokenOrder order, Done<std::string> done) {
   const bool has_slice = order.slice.has_value();
-  auto issue = [this, order = std::move(order), done = std::move(done)](const auto& ready) mutable {
+  auto issue = [this, order = std::move(order),
+                done = once_recorded(std::move(done))](const auto& ready) mutable {
     if (!ready) return done(std::unexpected(ready.error()));
     done(attempt([&] {
       const SlicePtr slice = order.slice ? require_slice(context().slices, *order.slice) : nullptr;

@@ -5,6 +5,7 @@
 
 #include "fleet/source/root.h"
 #include "node/replica_node.h"
+#include "node/rotation.h"
 
 namespace tidemark {
 
@@ -17,6 +18,7 @@ class RootNode : public ReplicaNode {
   void confirm_tokens(Done<void> done) final;
   void define_slice(const std::string& name, const SliceRanges& ranges, Done<void> done) final;
   void remove_slice(const std::string& name, Done<void> done) final;
+  void rotate_key(const RotationStep& step, Done<std::string> done) final;
 
  protected:
   using ReplicaNode::ReplicaNode;
@@ -30,8 +32,11 @@ class RootNode : public ReplicaNode {
   virtual void require_primary(Done<void> done) = 0;
   // Puts it in force, but only once it is as durable as a commit. On the fleet's loop.
   virtual void enact(SignedSlice definition, Done<void> done) = 0;
-  // A derived constructor calls this last.
+  // A derived constructor calls these last.
   void watch_slices();
+  void watch_keys();
+  // For the content of a token file.
+  Done<std::string> once_recorded(Done<std::string> done);
 
  private:
   // It is given the term, and ends the Done.
@@ -40,6 +45,11 @@ class RootNode : public ReplicaNode {
   void remove_by_name(const std::string& name, uint64_t term, Done<void> done);
   void revoke_all(std::vector<std::string> names, Done<void> done);
   void align_slices();
+  // In root_node_keys.cpp, and for the loop.
+  std::string prepare_rotation();
+  void stage_key(Bytes sealed);
+  void switch_key(const RotationStep& step);
+  void make_a_version(Task done);
   void queue(Change change, Done<void> done);
   void begin_first();
   void finish_first(const std::expected<void, Error>& so_far);
@@ -51,6 +61,11 @@ class RootNode : public ReplicaNode {
 
   std::deque<std::pair<Change, Done<void>>> changes_;  // one at a time, so that each has the last to go by
   bool aligning_ = false;
+  std::optional<FileKey> one_time_key_;
+  std::optional<std::pair<size_t, uint64_t>> offered_;  // how many revocations, and changes of slices
+  std::optional<PublicKey> staged_;
+  bool has_version_of_key_ = false;
+  bool makes_versions_ = false;
 };
 
 }  // namespace tidemark

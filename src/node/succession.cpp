@@ -10,6 +10,7 @@
 #include "group/member_files.h"
 #include "node/replica_node.h"
 #include "node/running_members.h"
+#include "replica/saved_keys.h"
 #include "replica/saved_slices.h"
 
 namespace tidemark {
@@ -22,10 +23,17 @@ class Succession {
  public:
   Succession(const FleetAccess& fleet, const NodeOptions& node, const PrimaryKey& key,
              const SuccessionOptions& options)
-      : fleet_(fleet), node_(node), key_(key), options_(options) {}
+      : fleet_(fleet),
+        node_(node),
+        key_(require_current_key(fleet.environment.disk, replica_options(node), key)),
+        options_(options) {
+    if (!key_.list()) return;
+    saved_keys().add(key_.list());
+    fleet_.network.use_token(key_.own_token());
+  }
 
   Succeeded promote() {
-    const auto inspect = [&] { return plan_promotion(fleet_.environment, replica_, key_.public_key()); };
+    const auto inspect = [&] { return plan_promotion(fleet_.environment, replica_, key_.database_key()); };
     const Approval approval = approve(inspect(), inspect);
     keep_list();
     return announce(promote_directory(fleet_.environment, replica_, key_, approval), "promotion");
@@ -56,6 +64,10 @@ class Succession {
   }
 
  private:
+  [[nodiscard]] SavedKeys saved_keys() const {
+    return {fleet_.environment.disk, replica_options(node_), key_.database_key()};
+  }
+
   Succeeded announce(const Restored& jumped, std::string_view what) {
     Succeeded done = result(jumped);
     Findings told = ask_again(jumped.jump);
@@ -74,7 +86,7 @@ class Succession {
     began_at_ = plan_.kept.version;
     std::set<Sought> named;
     for (const std::string& address : options_.peers) named.insert({.address = address});
-    const SavedSlices saved_slices(disk_, replica_, KeyRing(key_.public_key()));
+    const SavedSlices saved_slices(disk_, replica_, saved_keys().ring());
     findings_.slices = saved_slices.read().catalog;
     findings_ = ask({.plan = plan_, .sought = named, .seeks_listed = true, .patience = fleet_.patience});
 
@@ -113,15 +125,24 @@ class Succession {
     struct Running {
       ~Running() { loop->stop(); }
       std::unique_ptr<Executor> loop;
+      std::optional<KeyedNetwork> network;
       std::optional<Survey> survey;
     } running{fleet_.scheduler.make_executor("fleet", 1)};
-    running.survey.emplace(fleet_.environment, fleet_.network, *running.loop, std::move(errand),
+    KeyRing keys = errand.plan.keys;
+    running.network.emplace(fleet_.network, fleet_.environment.clock, keys, [&](const KeyListPtr& list) {
+      keys.adopt(list);
+      finished = true;
+    });
+    running.survey.emplace(fleet_.environment, *running.network, *running.loop, std::move(errand),
                            [&](Findings found) {
                              findings = std::move(found);
                              finished = true;
                            });
     fleet_.wait_until([&] { return finished.load(); });
-    return findings;
+    running.loop->stop();
+    if (keys.current() == key_.public_key()) return findings;
+    saved_keys().add(keys.list());
+    fail(Code::kInvalid, "a node has heard that this primary.key was retired; {}", kRetiredKeyRemedy);
   }
 
   // Briefly, and only those that have answered.
@@ -194,7 +215,7 @@ class Succession {
 
   const FleetAccess& fleet_;
   const NodeOptions& node_;
-  const PrimaryKey& key_;
+  const PrimaryKey key_;
   const SuccessionOptions& options_;
   Disk& disk_ = fleet_.environment.disk;
   const ReplicaOptions replica_ = replica_options(node_);

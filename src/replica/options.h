@@ -5,6 +5,7 @@
 #include <chrono>
 #include <string>
 
+#include "history/credentials.h"
 #include "history/slice.h"
 #include "io/cores.h"
 #include "store/store.h"
@@ -65,6 +66,7 @@ struct ReplicaOptions {
   ReplicaTuning tuning;
   SliceId slice = kWholeDatabase;  // that a follower's token names
   bool converts = false;           // whether a copy that is not for that token may be erased
+  KeyListPtr key_list;             // in its token or its key
 };
 
 }  // namespace tidemark

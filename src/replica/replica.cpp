@@ -7,6 +7,7 @@
 #include "replica/follower/abandoned_records.h"
 #include "replica/repair_body.h"
 #include "replica/saved_jumps.h"
+#include "replica/saved_keys.h"
 #include "replica/stored_history.h"
 #include "replica/version_gaps.h"
 
@@ -59,7 +60,7 @@ void try_to_save(const std::function<void()>& save) {
 Replica::Replica(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PublicKey& key)
     : environment_(environment),
       options_(with_gaps(std::move(options))),
-      keys_(key),
+      keys_(SavedKeys(environment.disk, options_, key).ring_with(options_.key_list)),
       witness_file_(environment.disk, options_.state_directory, options_.directory),
       witness_(witness_file_, database_id_of(key)),
       upkeep_(scheduler.make_executor("upkeep", 1)),
@@ -98,7 +99,10 @@ void Replica::stop() {
     witness_.look_after();
     witness_file_.close();
   });
-  try_to_save([this] { save_notes(); });
+  try_to_save([this] {
+    save_notes();
+    save_keys_again();
+  });
   try_to_save([this] { save_jumps(); });
 }
 
@@ -225,7 +229,36 @@ void Replica::replace_store(const std::function<std::unique_ptr<Store>()>& open)
   store_ = open();
 }
 
+void Replica::save_keys(const KeyListPtr& list) try {
+  if (list) SavedKeys(environment_.disk, options_, database_key()).add(list);
+  keys_unsaved_ = false;
+} catch (const Error& error) {
+  if (!keys_unsaved_.exchange(true)) spdlog::error("the list of keys cannot be saved yet: {}", error.what());
+}
+
+void Replica::save_keys_again() {
+  if (!keys_unsaved_) return;
+  const std::lock_guard lock(keys_mutex_);
+  save_keys(keys_.list());
+}
+
+void Replica::learn_keys(const KeyListPtr& list) {
+  const std::lock_guard lock(keys_mutex_);
+  if (!supersedes(list, keys_.list())) return;
+  save_keys(list);
+  if (!keys_.adopt(list)) return;
+  spdlog::info("the database's key has been rotated, and is now number {}", list->number);
+  follow_keys();
+  if (keys_listener_) keys_listener_();
+}
+
+void Replica::on_new_keys(std::function<void()> listener) {
+  const std::lock_guard lock(keys_mutex_);
+  keys_listener_ = std::move(listener);
+}
+
 void Replica::start_upkeep() {
+  save_keys(keys_.list());
   if (witness_.standing().state() != Standing::State::kUnknown) witness_file_.adopt_directory();
   for (const char* left_by_0_3 : {"shared-ids", "fleet.ids"})
     try_to_save([&] { environment_.disk.remove(options_.directory / left_by_0_3); });
@@ -241,7 +274,10 @@ void Replica::start_upkeep() {
       savers_->post_after(grace, [this] { try_to_save([this] { witness_file_.sync_renewal(); }); });
     save_jumps();
   });
-  keep_saving(first, tuning().note_interval, [this] { save_notes(); });
+  keep_saving(first, tuning().note_interval, [this] {
+    save_notes();
+    save_keys_again();
+  });
 }
 
 void Replica::save_jumps() {

@@ -59,6 +59,11 @@ class Replica {
 
   [[nodiscard]] const PublicKey& database_key() const { return keys_.database_key(); }
   [[nodiscard]] const KeyRing& keys() const { return keys_; }
+  // Saves the list and goes by it, if it supersedes the ring's. A peer's must be one that the ring lacks().
+  // It waits for the disk.
+  void learn_keys(const KeyListPtr& list);
+  // Called after each such change, one call at a time. There is one listener.
+  void on_new_keys(std::function<void()> listener);
   [[nodiscard]] const ReplicaOptions& options() const { return options_; }
   void limit_cache(size_t bytes) {
     const std::shared_lock lock(store_mutex_);
@@ -101,6 +106,8 @@ class Replica {
   virtual void halt_role() = 0;
   // The role's last writes, once no task runs.
   virtual void prepare_to_stop() = 0;
+  // Once the ring has a new list.
+  virtual void follow_keys() {}
   // At each note interval, on a thread of its own.
   virtual void save_notes() {}
   // The role's share of upkeep, at each idle interval.
@@ -154,6 +161,8 @@ class Replica {
   void note_repairs(const SnapshotPtr& mended, const std::vector<Damage>& pages);
   // Returns how many pages are left.
   size_t strike_off(const Damage& mended);
+  void save_keys(const KeyListPtr& list);
+  void save_keys_again();
   void keep_up();
   void refresh_newest();
   void scrub(Instant now);
@@ -191,6 +200,10 @@ class Replica {
   std::vector<Damage> damage_;
   Path abandoned_file_;
   std::mutex looking_;  // for that file, so that no older finding replaces a newer one
+
+  std::mutex keys_mutex_;
+  std::function<void()> keys_listener_;
+  std::atomic<bool> keys_unsaved_ = false;
 
   std::mutex listener_mutex_;
   std::function<void(SealedPtr)> listener_;

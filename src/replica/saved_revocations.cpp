@@ -17,7 +17,9 @@ std::string encode(const SavedRevocations::Content& content) {
 }  // namespace
 
 SavedRevocations::SavedRevocations(Disk& disk, const ReplicaOptions& options, const KeyRing& keys)
-    : disk_(disk), keys_(keys), files_(both_copies(disk, options, keys.database_key(), kRevocationsFile)) {}
+    : disk_(disk),
+      keys_(keys.with_retired()),
+      files_(both_copies(disk, options, keys.database_key(), kRevocationsFile)) {}
 
 SavedRevocations::Content SavedRevocations::read() const {
   Content content;

@@ -16,7 +16,9 @@ std::string name_of(SliceId id) { return fmt::format("{:016x}", id); }
 }  // namespace
 
 SavedSlices::SavedSlices(Disk& disk, const ReplicaOptions& options, const KeyRing& keys)
-    : disk_(disk), keys_(keys), folders_(both_copies(disk, options, keys.database_key(), kSlicesDirectory)) {}
+    : disk_(disk),
+      keys_(keys.with_retired()),
+      folders_(both_copies(disk, options, keys.database_key(), kSlicesDirectory)) {}
 
 std::vector<std::string> SavedSlices::names_in(const Path& folder) const {
   return disk_.exists(folder) ? disk_.list(folder) : std::vector<std::string>();

@@ -109,8 +109,10 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   bool wait_for_commits() { return awaits_commits_ = outstanding_bytes_ > 0; }
 
   [[nodiscard]] bool is_guest() const { return rate_ != nullptr; }
-  [[nodiscard]] bool on_follower() const { return token_ != nullptr; }
-  [[nodiscard]] bool forwards_writes() const { return on_follower() && !token_->write_prefixes.empty(); }
+  [[nodiscard]] bool on_follower() const { return loop_.context().node.token() != nullptr; }
+  [[nodiscard]] bool forwards_writes() const {
+    return on_follower() && !loop_.context().node.token()->write_prefixes.empty();
+  }
   // Whether it has forwarded a write that this follower may lack.
   bool lacks_own_writes();
   [[nodiscard]] Point newest_own_write() const { return own_writes_.newest; }
@@ -228,7 +230,6 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   bool read_needs_write_ = false;
   bool write_needs_read_ = false;
 
-  const Identity* const token_ = loop_.context().node.token();
   OwnWrites own_writes_;
   std::unique_ptr<Forwarder> forwarder_;
   UserPtr channel_user_;

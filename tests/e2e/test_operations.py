@@ -399,3 +399,12 @@ def test_a_bad_backup_or_key_changes_nothing(lab, primary, follower):
         lab.run_on(follower, "promote", "--force", "--key-file", bad, expect=2)
     follower.start().wait_state("offline")
     assert follower.contents() == records(2000) and follower.restore_id() == restore_id
+
+
+@procedure("A stolen key")
+def test_a_stolen_key(lab, primary, steps):
+    follower = lab.follower(primary)
+    first = primary.key_file.read_text().partition("\n")[2]
+    assert "Rotated" in follow(lab, steps, {"primary": primary}, SAFE=lab.directory)
+    assert first in (lab.directory / "root.key").read_text() and first not in primary.key_file.read_text()
+    follower.wait_version(primary.put({"after": "the rotation"}))

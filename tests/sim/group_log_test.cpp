@@ -8,6 +8,7 @@ namespace tidemark::sim {
 namespace {
 
 struct NoNetwork final : Network {
+  void use_token(const Token& /*token*/) override {}
   std::unique_ptr<Listener> listen(const std::string& /*address*/, Executor& /*executor*/,
                                    std::function<void(std::unique_ptr<Link>)> /*accepted*/) override {
     return nullptr;

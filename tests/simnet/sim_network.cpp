@@ -1,5 +1,6 @@
 #include "simnet/sim_network.h"
 
+#include "history/key_ring.h"
 #include "net/mailbox.h"
 #include "net/tls_session.h"
 
@@ -15,9 +16,11 @@ constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
 struct Station {
   std::string host;
   Identity identity;
-  PublicKey database_key;
+  PublicKey root;
   WireBytes wire_bytes;
 };
+
+PublicKey root_of(const Token& token) { return KeyRing(token.database_key(), token.list()).root(); }
 
 }  // namespace
 
@@ -282,7 +285,7 @@ void SimNetwork::Socket::connect(const std::string& address, const std::string& 
   const auto found = network_.ports_.find(to + address.substr(std::min(address.rfind(':'), address.size())));
   if (found == network_.ports_.end()) return drop(Error(Code::kIo, "cannot connect: Connection refused"));
   Port& port = *found->second;
-  if (port.station->database_key != station_->database_key) {
+  if (port.station->root != station_->root) {
     return drop(Error(Code::kNoAuth, "the two ends do not hold tokens of the same database"));
   }
   const auto accepted = make(network_, port.station, port.executor, {});
@@ -302,7 +305,7 @@ class SimNetwork::Attachment final : public Network {
   // Real TLS. Its random bytes do not follow the seed, but its sizes and outcomes do.
   std::unique_ptr<SecureSession> secure(bool dials) override {
     if (!tls_) tls_ = make_tls_context(token_);
-    return make_secure_session(tls_.get(), keys_, dials);
+    return make_secure_session(tls_.get(), dials);
   }
 
   std::unique_ptr<Listener> listen(const std::string& address, Executor& executor,
@@ -323,13 +326,19 @@ class SimNetwork::Attachment final : public Network {
     return std::make_unique<Socket::UserEnd>(socket);
   }
 
+  void use_token(const Token& token) override {
+    station_->identity = token.identity();
+    station_->root = root_of(token);
+    token_ = token;
+    tls_.reset();
+  }
+
   [[nodiscard]] WireBytes wire_bytes() const override { return station_->wire_bytes; }
 
  private:
   SimNetwork& network_;
   std::shared_ptr<Station> station_;
-  const Token token_;
-  const KeyRing keys_{token_.database_key()};
+  Token token_;
   Owned<SSL_CTX, SSL_CTX_free> tls_;
 };
 
@@ -340,7 +349,7 @@ SimNetwork::~SimNetwork() {
 
 std::unique_ptr<Network> SimNetwork::attach(const std::string& host, const Token& token) {
   if (!std::exchange(hosts_[host].powered, true)) retry_held_up();
-  return std::make_unique<Attachment>(*this, Station{host, token.identity(), token.database_key()}, token);
+  return std::make_unique<Attachment>(*this, Station{host, token.identity(), root_of(token)}, token);
 }
 
 void SimNetwork::cut(const std::string& host) {

@@ -121,8 +121,13 @@ void restore_for_library(const RestoreCommand& command) {
 void run_init(const InitCommand& command) {
   create_files_as_owner(command.local);
   const Path& directory = command.local.directory;
+  const Path& root_file = command.root_key_file;
+  if (!root_file.empty() && (std::filesystem::exists(root_file) || !OutputFile::is_regular(root_file)))
+    fail(Code::kInvalid, "--root-key-file must name a new file");
+  std::function<void(const RootKey&)> keep_root;
+  if (!root_file.empty()) keep_root = [&](const RootKey& root) { write_whole_file(root_file, root.text()); };
   const DatabaseId id =
-      init_database(system_environment(), replica_options(command.local), {command.page_size});
+      init_database(system_environment(), replica_options(command.local), {command.page_size}, keep_root);
   fmt::print(
       "Created database {} in {}.\n"
       "Keep a copy of {} somewhere else: without it, no follower can become the primary.\n"

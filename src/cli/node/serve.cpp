@@ -27,11 +27,19 @@ ServerOptions with_passwords(const Serving& serving) {
   return options;
 }
 
+// By itself, since a follower of 0.5.0 could reload with its token's file gone.
+void take_token(Node& node, const std::function<Token()>& reread) try {
+  node.use_token(reread());
+} catch (const Error& error) {
+  spdlog::warn("this follower keeps its token: {}", error.what());
+}
+
 void reload(Server& server, Node& node, const Serving& serving,
-            const std::function<LinkLimits()>& reread_limits) {
+            const std::function<LinkLimits()>& reread_limits, const std::function<Token()>& reread_token) {
   try {
     const LinkLimits limits = reread_limits ? reread_limits() : LinkLimits();
     server.reload(with_passwords(serving));
+    if (reread_token) take_token(node, reread_token);
     if (reread_limits) node.set_limits(limits);
     spdlog::info("reloaded the passwords and the certificate{}",
                  reread_limits ? ", and the link's limits" : "");
@@ -63,6 +71,7 @@ struct Duties {
   std::function<void(Node&)> before_serving = [](Node& /*node*/) {};
   std::function<void(Node&)> before_trim = [](Node& /*node*/) {};
   std::function<LinkLimits()> reread_limits;
+  std::function<Token()> reread_token;
   bool supervised = false;
 };
 
@@ -92,8 +101,9 @@ void serve(ServerProcess& process, const Serving& serving, const Token& token, T
     node->replica().prepare_for_put_back();
   };
   duties.supervised ? review() : tell_systemd_ready();
-  const int signal = process.attend([&] { reload(*server, *node, serving, duties.reread_limits); }, review,
-                                    [&] { duties.before_trim(*node); });
+  const int signal =
+      process.attend([&] { reload(*server, *node, serving, duties.reread_limits, duties.reread_token); },
+                     review, [&] { duties.before_trim(*node); });
   spdlog::info("stopping");
   give_way(*node);
   server.reset();  // so that nothing is acknowledged after the hand-over
@@ -187,6 +197,7 @@ void run_follower(const FollowerCommand& command) {
         },
         {.before_trim = [was_offline = false](Node& node) mutable { prepare_for_a_delta(node, was_offline); },
          .reread_limits = command.supervised ? nullptr : command.reread_limits,
+         .reread_token = [&] { return read_token(command.token_file); },
          .supervised = command.supervised});
 }
 

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/attempt.h"
+#include "history/root_key.h"
 #include "io/environment.h"
 #include "io/local_path.h"
 #include "io/state_directory.h"
@@ -66,7 +67,8 @@ bool has_name(int descriptor, const Path& path) {
 // Any other file that a command writes can be made again.
 bool is_secret_key(const Path& path) {
   const auto text = attempt([&] { return read_small_file(path); });
-  return text && (attempt([&] { FileKey::parse(*text); }) || attempt([&] { PrimaryKey::parse(*text); }));
+  return text && (attempt([&] { FileKey::parse(*text); }) || attempt([&] { PrimaryKey::parse(*text); }) ||
+                  attempt([&] { RootKey::parse(*text); }));
 }
 
 }  // namespace

@@ -113,7 +113,6 @@ void Source::admit(Child& child, Hello& hello) {
                child.link->peer_address(), hello.follower.row.version);
   child.run = hello.run;
   child.tied = hello.approach >= Approach::kTied;
-  child.promoting = hello.approach == Approach::kPromoting;
   child.list_held = hello.list_held;
   child.short_contact = !child.promoting && joins_where_it_did(hello.follower.row);
   if (child.promoting) {

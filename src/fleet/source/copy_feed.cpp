@@ -14,7 +14,7 @@ bool is_authentic(const CopyRequest& request, const KeyRing& keys) {
 
 void CopyFeed::take(CopyRequest request) {
   if (link_.unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the relay asks but does not read");
-  if (copies_.size() >= kMostCopies || !is_authentic(request, context_.replica.keys()))
+  if (copies_.size() >= kMostCopies || !is_authentic(request, context_.replica.keys().for_hints()))
     return link_.send(encode_frame(CopyEnd{request.serial}));
   copies_.push_back({std::move(request)});
   pump();

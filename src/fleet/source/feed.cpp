@@ -68,7 +68,7 @@ void Feed::take(Ask ask) {
   enter(Idle{});
   if (ask.want) {
     // These travel up in a CopyRequest, and only a signature bounds a lineage.
-    const KeyRing& keys = context_.replica.keys();
+    const KeyRing keys = context_.replica.keys().for_hints();
     std::optional<Partial>& part = ask.want->partial;
     if (part &&
         (slice_id_of(part->offer.target.slice) != follower_.slice || !part->offer.target.authentic(keys)))

@@ -67,6 +67,15 @@ void RevocationFile::revoke(std::string_view name, const PrimaryKey& key) {
   save();
 }
 
+void RevocationFile::sign_again(const PrimaryKey& key) {
+  const std::string before = list_.encode();
+  list_.sign_again(key, context_.replica.keys());
+  if (list_.encode() == before) return;
+  ++changes_;
+  publish();
+  save();
+}
+
 void RevocationFile::when_saved(Done<void> done) {
   if (saved_changes_ == changes_) return done({});
   awaiting_save_.emplace_back(changes_, std::move(done));

@@ -23,6 +23,8 @@ class RevocationFile {
   void on_growth(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
   // It holds at once, and is saved soon. Throws kInvalid for a bad name.
   void revoke(std::string_view name, const PrimaryKey& key);
+  // As Revocations::sign_again(). A group may have revoked more after the list of keys was made.
+  void sign_again(const PrimaryKey& key);
   // Ends when the present list is durable, or a try to make it so has failed.
   void when_saved(Done<void> done);
   // Throws Error(kCorrupt) for a list that the primary did not sign.

@@ -21,6 +21,9 @@ class Root final : private Upstream {
   // Those that it has issued, that followers have used, and that are revoked.
   [[nodiscard]] std::vector<TokenRow> tokens();
   [[nodiscard]] const PrimaryKey& key() const { return primary_.key(); }
+  [[nodiscard]] Primary& primary() { return primary_; }
+  // After a rotation, and at each later start.
+  void take_new_key();
   [[nodiscard]] SliceNames& slice_names() { return slice_names_; }
   // As RevocationFile::revoke.
   void revoke(std::string_view name) { revocations_.revoke(name, primary_.key()); }
@@ -74,7 +77,7 @@ class Root final : private Upstream {
   Source source_;
   Mender mender_;
   SliceNames slice_names_{context_.slices, context_.revoked, primary_.key()};
-  SliceSigner slice_signer_{context_, primary_.key(), slice_names_, source_};
+  SliceSigner slice_signer_{context_, primary_, slice_names_, source_};
   TunnelExit tunnels_{context_, [this](const Identity& follower) {
                         return refusal().or_else([&] { return source_.token_gate().refusal(follower); });
                       }};

@@ -14,6 +14,11 @@ std::string Root::issue(std::string_view name, const Slice* slice,
   return token.text();
 }
 
+void Root::take_new_key() {
+  source_.sign_with(primary_.key());
+  revocations_.sign_again(primary_.key());
+}
+
 std::vector<FollowerRow> Root::rows() {
   std::vector<FollowerRow> rows = source_.rows();
   const std::lock_guard lock(revoked_mutex_);

@@ -1,6 +1,7 @@
 #include "fleet/source/slice_signer.h"
 
 #include "fleet/source/encoding.h"
+#include "replica/primary/primary.h"
 
 namespace tidemark {
 namespace {
@@ -41,7 +42,7 @@ void SliceSigner::sign() {
     for (const SlicePtr& slice : slices) {
       auto sliced = try_slice(context_.replica, *whole, slice);
       if (!sliced) continue;
-      sliced->position.header.sign(key_);
+      sliced->position.header.sign(primary_.key());
       made.signatures.push_back({slice->id(), slice->number(), sliced->position.header.signature});
     }
     context_.loop.post([this, made = std::move(made), cost = context_.now() - began] { finish(made, cost); });

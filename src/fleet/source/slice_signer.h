@@ -8,10 +8,12 @@
 
 namespace tidemark {
 
+class Primary;
+
 class SliceSigner {
  public:
-  SliceSigner(const FleetContext& context, const PrimaryKey& key, SliceNames& names, Source& source)
-      : context_(context), key_(key), names_(names), source_(source) {}
+  SliceSigner(const FleetContext& context, const Primary& primary, SliceNames& names, Source& source)
+      : context_(context), primary_(primary), names_(names), source_(source) {}
 
   void take(const SignRequest& request);
 
@@ -21,7 +23,7 @@ class SliceSigner {
   void finish(const SliceSignatures& signed_slices, Duration cost);
 
   const FleetContext& context_;
-  const PrimaryKey& key_;
+  const Primary& primary_;
   SliceNames& names_;
   Source& source_;
   std::set<SliceId> requested_;

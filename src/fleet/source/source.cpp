@@ -113,6 +113,7 @@ void Source::receive(Child& child, const Message& arrived) try {
 }
 
 void Source::handle(Child& child, Hello& hello) {
+  child.promoting = hello.approach == Approach::kPromoting;
   take_evidence(hello.ask, hello.question);
   handle(child, hello.question);
   // An Inquiry gets only a position, which a replaced primary must hear of even during a hold.
@@ -150,7 +151,27 @@ void Source::handle(Child& child, Ask& ask) {
   child.feed->take(std::move(ask));
 }
 
+// No follower would take what it has, or has ready to send.
+bool Source::awaits_the_new_key() {
+  const KeyRing& keys = context_.replica.keys();
+  const KeyListPtr list = keys.list();
+  if (list == fed_under_) return false;
+  const SealedPtr newest = context_.replica.newest();
+  if (!newest) return false;
+  if (!newest->position.authentic(keys)) return true;
+  fed_under_ = list;
+  forget_forwarded();
+  for (auto& [pace, chain] : paced_) chain->forget_steps();
+  heartbeats_.clear();
+  announced_.reset();
+  if (pulse_.heartbeat && !pulse_.heartbeat->signed_by(keys)) pulse_.heartbeat.reset();
+  return false;
+}
+
 std::optional<Refusal> Source::refusal_of(const Child& child) {
+  // A promotion must hear how far it has got all the same.
+  if (awaits_the_new_key() && !child.promoting && !upstream_.refusal())
+    return Refusal{Code::kLoading, "it has no version yet that the database's new key has signed"};
   return upstream_.refusal().or_else([&] { return token_gate_.refusal(child.link->peer()); });
 }
 
@@ -163,7 +184,7 @@ Answer Source::answer(const Ask& ask) const {
 void Source::take_evidence(const Ask& ask, Question& question) {
   if (!ask.want || !ask.want->base) return;
   const Position& base = *ask.want->base;
-  if (!base.authentic(context_.replica.keys())) {
+  if (!base.authentic(context_.replica.keys().for_hints())) {
     fail(Code::kCorrupt, "the follower's base is not signed by this database's key");
   }
   learn_slice_from(base);

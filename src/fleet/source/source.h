@@ -209,6 +209,7 @@ class Source {
   void note_if_ahead(const Child& caller, FollowerReport follower);
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
   [[nodiscard]] Pulse full_pulse() const;
+  bool awaits_the_new_key();
   std::optional<Refusal> refusal_of(const Child& child);
   void hear_bytes(Child& child);
   [[nodiscard]] bool is_silent(const Child& child) const;
@@ -276,6 +277,7 @@ class Source {
                        .request = [this](const SignRequest& request) { sign_requests_.take(request); }}};
   Signings signings_{context_, slices_};
   StepBridge bridge_{context_.tuning};
+  KeyListPtr fed_under_;
   Point withheld_;
   Message announced_;
   Pulse pulse_;

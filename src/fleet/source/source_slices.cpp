@@ -33,6 +33,8 @@ std::optional<Refusal> Source::slice_refusal(const Child& child, const Hello& he
 
 // What is ready for the earlier definition must go before that follower is fed.
 void Source::learn_slice_from(const Position& base) {
+  const KeyRing& keys = context_.replica.keys();
+  if (base.slice && keys.list() && !SignedSlice{base.slice, base.header}.signed_by(keys)) return;
   if (slice_file_.learn_from(base)) slices_.review(head());
   if (base.slice) upstream_.hear_of_slice(base);
 }

@@ -115,7 +115,10 @@ void Survey::take(Peer& peer, Frame& frame) {
 
 void Survey::take(SurveyedNode& node, const Position& position) const {
   if (node.position && node.position->header == position.header) return;
-  if (!position.authentic(errand_.plan.keys)) fail(Code::kCorrupt, "its version is not signed");
+  // The primary may have died before it signed anything with its new key. Such a version cannot be fetched,
+  // but it must not be abandoned without a word.
+  if (!position.authentic(errand_.plan.keys.with_retired()))
+    fail(Code::kCorrupt, "its version is not signed");
   node.position = position;
   node.highest_signed = std::max(node.highest_signed, position.version());
 }

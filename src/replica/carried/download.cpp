@@ -205,8 +205,9 @@ std::unique_ptr<Download> open_export(Replica& replica, Executor& workers, BodyF
                                       const Sealed& target) try {
   const SliceCatalog none;
   const SliceCatalog& slices = target.position.slice ? none : source.slices;
-  const std::string lists =
-      FileLists{source.revocations.encode(), slices.all().size(), slices.digest(), source.in_doubt}.encode();
+  const std::string lists = FileLists{source.revocations.encode(), slices.all().size(), slices.digest(),
+                                      source.in_doubt, replica.keys().list()}
+                                .encode();
   const Want want = want_for(asked, target.position);
   // A follower that signs no ticket cannot read them.
   const bool with_lists = kind == BodyFileKind::kBackup || asked.signer ||
@@ -216,8 +217,8 @@ std::unique_ptr<Download> open_export(Replica& replica, Executor& workers, BodyF
   if (asked.encrypt) recipients.push_back(Recipient::holder_of(asked.signer.value()));
   return std::make_unique<ExportDownload>(
       std::make_shared<Export>(replica, workers, target, kind, base, want.floors,
-                               with_lists ? lists : Bytes(), with_lists ? slices : none,
-                               effort_for(kind, asked), recipients),
+                               with_lists ? lists : FileLists{.keys = replica.keys().list()}.encode(),
+                               with_lists ? slices : none, effort_for(kind, asked), recipients),
       target.position);
 } catch (const LocalDamage& damage) {
   replica.suspect(damage.key());

@@ -39,7 +39,7 @@ Ticket Ticket::decode(Bytes file, const KeyRing& keys) {
     fail(Code::kInvalid, "the ticket is from a follower of another database");
   }
   Ticket ticket{Want::decode(reader)};
-  if (const auto& base = ticket.want.base; base && !base->authentic(keys))
+  if (const auto& base = ticket.want.base; base && !base->authentic(keys.for_hints()))
     fail(Code::kInvalid, "the ticket's base is not signed");
   if (content->format == kSliceTicketEnvelope.format) ticket.slice = reader.fixed<SliceId>();
   if (const Bytes rest = reader.rest(); rest.size() == sizeof(Digest)) {

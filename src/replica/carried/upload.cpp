@@ -87,6 +87,7 @@ class Import : public std::enable_shared_from_this<Import> {
     ByteReader fields(reader_->header());
     offer_ = std::make_shared<const Offer>(BodyHeader::decode(fields).offer);
     FileLists lists = FileLists::decode(fields.rest());
+    if (lists.keys && follower_.keys().lacks(lists.keys)) follower_.learn_keys(lists.keys);
     std::vector<std::string> definitions;
     while (definitions.size() < lists.slices) {
       auto definition = reader_->next();

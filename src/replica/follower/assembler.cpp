@@ -52,7 +52,8 @@ Assembler::Assembler(Disk& disk, Store& store, const KeyRing& keys, const Replic
 void Assembler::resume_staging() {
   try {
     hold(std::make_unique<StagedBody>(store_));
-    if (const auto refusal = refusal_of(*body_->offer)) fail(Code::kInvalid, "{}", refusal->reason);
+    if (const auto refusal = refusal_of(*body_->offer, /*is_begun=*/true))
+      fail(Code::kInvalid, "{}", refusal->reason);
   } catch (const Error& error) {
     spdlog::info("dropped a transfer that cannot be resumed: {}", error.what());
     drop_body();
@@ -72,6 +73,9 @@ Outcome Assembler::take(const OfferPtr& offer, uint64_t index, ArrivedChunk chun
       return {Verdict::kSkipped, "the chunk is not the next of the body that is being received"};
     }
     const ChunkInfo info = describe_chunk(chunk.raw);
+    // What it has of the body stays, for one with the current key to build on.
+    if ((info.last || info.patched != 0) && index > 0 && keys_.list() && !offer->target.authentic(keys_))
+      return {Verdict::kBadHeader, "its key was retired while it arrived"};
     // From here on, its patches are trusted. Only a delta's base is known to be in the target's history.
     if (info.patched != 0 &&
         (offer->base.none() || !is_signed_blind_chunk(keys_, offer->target.header, chunk.raw)))
@@ -181,12 +185,13 @@ Obstacle Assembler::obstacle() const {
   return staged_by_it > way_pages_ / 4 ? Obstacle::kYieldingParts : Obstacle::kEarlierParts;
 }
 
-std::optional<Outcome> Assembler::refusal_of(const Offer& offer) const {
+std::optional<Outcome> Assembler::refusal_of(const Offer& offer, bool is_begun) const {
   const Position& target = offer.target;
   if (target.header.database != database_id_of(keys_.database_key())) {
     return Outcome{Verdict::kOtherDatabase, "it is of another database"};
   }
-  if (!target.authentic(keys_)) return Outcome{Verdict::kBadHeader, "its header is not the primary's"};
+  if (!target.authentic(is_begun ? keys_.with_retired() : keys_))
+    return Outcome{Verdict::kBadHeader, "its header is not the primary's"};
   if (slice_id_of(target.slice) != options_.slice) {
     return Outcome{Verdict::kOtherDatabase,
                    fmt::format("it is of {}, and this follower's token is not",

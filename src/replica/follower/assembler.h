@@ -41,7 +41,7 @@ class Assembler {
   void make_way();
   [[nodiscard]] Obstacle obstacle() const;
   // Why the offer cannot be taken, or nothing.
-  [[nodiscard]] std::optional<Outcome> refusal_of(const Offer& offer) const;
+  [[nodiscard]] std::optional<Outcome> refusal_of(const Offer& offer, bool is_begun = false) const;
   [[nodiscard]] Want want() const;
 
   [[nodiscard]] const std::optional<Position>& tip() const { return tip_; }

@@ -217,13 +217,16 @@ class FollowerEngine final : public Follower, private Applier::Work {
     const auto header = witness().standing().record().header;
     if (!history || history->header || !header || header->point.version != current->version()) return;
     Position position = position_of(*current, database_key(), *history->lineage);
-    if (std::exchange(position.header, *header).root_hash != header->root_hash || !position.authentic(keys()))
+    if (std::exchange(position.header, *header).root_hash != header->root_hash ||
+        !position.authentic(keys().with_retired()))
       return;
     store().relabel(label_for(database_key(), position, current->label().restore_id, current->label()));
     store().sync();
   } catch (const Error& error) {
     if (error.code() != Code::kNoSpace) throw;
   }
+
+  void follow_keys() override { proofs_.forget(); }
 
   void recover_store() {
     open_store([&] {

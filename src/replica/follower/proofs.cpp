@@ -75,6 +75,13 @@ bool Proofs::take(const SignedHeader& header, const Position* own) {
   return changed_ = true;
 }
 
+void Proofs::forget() {
+  const std::lock_guard lock(mutex_);
+  changed_ |= jump_ || header_;
+  jump_.reset();
+  header_.reset();
+}
+
 void Proofs::save() {
   const std::lock_guard saving(saving_);
   std::string content;

@@ -23,6 +23,8 @@ class Proofs {
   // Each keeps what is authentic and news to a node at `own`, and returns whether it was.
   bool take(const Position& position, const Position* own);
   bool take(const SignedHeader& header, const Position* own);
+  // Their key has been retired.
+  void forget();
   // If anything has changed. A failure is logged, and the next call tries again.
   void save();
 

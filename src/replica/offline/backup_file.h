@@ -19,6 +19,7 @@ class BackupFile {
              std::unique_ptr<File> copy = {});
 
   [[nodiscard]] const PublicKey& key() const { return files_.back().header().key; }
+  [[nodiscard]] KeyListPtr key_list() const { return files_.back().signers().list(); }
   [[nodiscard]] const Position& position() const { return files_.back().target(); }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
   [[nodiscard]] const SliceCatalog& slices() const { return slices_; }

@@ -11,10 +11,11 @@ namespace tidemark {
 namespace {
 
 // Only a node can mend damage, and for that it needs the logs that a compaction erases.
-void require_sound(Store& store, bool may_be_torn, const RestoreProgress& progress) {
+void require_sound(Store& store, Disk& disk, const ReplicaOptions& options, bool may_be_torn,
+                   const RestoreProgress& progress) {
   if (const auto gap = store.replay().gap(); gap && !(gap->torn && may_be_torn))
     throw Error(Code::kCorrupt, gap->cause);
-  const DirectoryReport report = verify_store(store, progress);
+  const DirectoryReport report = verify_store(store, disk, options, progress);
   if (!report.problems.empty()) throw Error(Code::kCorrupt, report.problems.front());
 }
 
@@ -56,7 +57,7 @@ Compacted compact_directory(Environment environment, const ReplicaOptions& optio
     done.lacks_witness = !record;
   }
   const Version reach = witness && role.reach ? role.reach(witness->path(), label) : 0;
-  require_sound(*store, reach != 0, report(0, 1));
+  require_sound(*store, disk, options, reach != 0, report(0, 1));
   done.root_hash = store->current()->root_hash();
   done.bytes_before = occupied_by_store(disk, directory);
   // A log that was cut between two records looks whole, and the right one could not be put back afterwards.

@@ -6,6 +6,7 @@
 #include "history/witness.h"
 #include "io/read_only_disk.h"
 #include "replica/logged_step.h"
+#include "replica/saved_keys.h"
 #include "replica/stored_history.h"
 #include "store/directory.h"
 #include "store/disk/manifest.h"
@@ -15,7 +16,7 @@ namespace {
 
 // Of a directory that has the primary's key. Empty if it is that database's.
 std::string key_problem(Disk& disk, const Path& file, const PublicKey& key) try {
-  if (read_primary_key(disk, file).public_key() == key) return {};
+  if (read_primary_key(disk, file).database_key() == key) return {};
   return fmt::format("{} is damaged, or is another database's: use your copy of it", file.string());
 } catch (const Error& error) {
   return error.what();
@@ -23,7 +24,8 @@ std::string key_problem(Disk& disk, const Path& file, const PublicKey& key) try 
 
 }  // namespace
 
-DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry) {
+DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry,
+                         const std::function<void(const RootKey&)>& keep_root) {
   Disk& disk = environment.disk;
   const Path& directory = options.directory;
   if (disk.exists(directory) && store_exists(disk, directory)) {
@@ -37,17 +39,21 @@ DatabaseId init_database(Environment environment, const ReplicaOptions& options,
   }
   require_no_remains(disk, directory);
   WitnessFile witness(disk, options.state_directory, directory);
-  const PrimaryKey key = PrimaryKey::generate(environment.random);
-  const DatabaseId database = database_id_of(key.public_key());
+  const PrimaryKey first = PrimaryKey::generate(environment.random);
+  if (keep_root) keep_root(RootKey(first));
+  const PrimaryKey key =
+      keep_root ? RootKey(first).rotate(first.public_key(), nullptr, {}, environment) : first;
+  const DatabaseId database = database_id_of(key.database_key());
   const auto lineage = std::make_shared<const Lineage>(Lineage().with({environment.random.next(), 0, 1}));
 
   disk.make_directory(directory);
   create_store(environment, directory, geometry,
                {.version = 1,
                 .commit_time_ms = environment.clock.unix_micros() / 1000,
-                .history = StoredHistory{key.public_key(), lineage}.encode()});
+                .history = StoredHistory{key.database_key(), lineage}.encode()});
   replace_file(disk, directory / kKeyFile, key.text());
-  replace_file(disk, directory / kFirstTokenFile, key.issue("join", environment.random).text());
+  replace_file(disk, directory / kFirstTokenFile, first.issue("join", environment.random).text());
+  SavedKeys(disk, options, key.database_key()).add(key.list());
   Witness(witness, database).apply(event::Created{lineage->point_at(1)});
   mark_as_new(disk, key);
   return database;
@@ -86,7 +92,7 @@ DirectoryReport verify_directory(Environment environment, const ReplicaOptions& 
     if (!gap->torn) fail(Code::kCorrupt, "{}", gap->cause);
     spdlog::warn("{}, which a power loss would explain; the node asks the fleet when it starts", gap->cause);
   }
-  DirectoryReport report = verify_store(store, progress);
+  DirectoryReport report = verify_store(store, *disk, options, progress);
   report.damaged_header = damaged_manifest_copy(environment.disk, options.directory);
   const Label label = store.current()->label();
   if (const Path file = options.directory / kKeyFile; !label.history->empty() && disk->exists(file)) {
@@ -96,7 +102,8 @@ DirectoryReport verify_directory(Environment environment, const ReplicaOptions& 
   return report;
 }
 
-DirectoryReport verify_store(Store& store, const RestoreProgress& progress) {
+DirectoryReport verify_store(Store& store, Disk& disk, const ReplicaOptions& options,
+                             const RestoreProgress& progress) {
   const SnapshotPtr current = store.current();
   const uint64_t page_size = store.geometry().page_size;
   const StoreStats stats = store.stats();
@@ -108,7 +115,7 @@ DirectoryReport verify_store(Store& store, const RestoreProgress& progress) {
   const auto history = current->label().history->empty() ? std::nullopt : StoredHistory::of(current->label());
   if (history) report.database = database_id_of(history->key);
   if (history && history->header) {
-    if (!history->position().authentic(KeyRing(history->key))) {
+    if (!history->position().authentic(SavedKeys(disk, options, history->key).ring().with_retired())) {
       report.problems.emplace_back("the header is not signed by the database's key");
     }
     if (history->header->root_hash != report.root_hash) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "history/root_key.h"
 #include "replica/node_files.h"
 #include "replica/offline/backup_source.h"
 #include "replica/offline/jump_plan.h"
@@ -12,7 +13,8 @@
 namespace tidemark {
 
 // Makes an empty database at version 1, its key, its first token and its witness.
-DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry = {});
+DatabaseId init_database(Environment environment, const ReplicaOptions& options, Geometry geometry = {},
+                         const std::function<void(const RootKey&)>& keep_root = {});
 
 using RestoreProgress = std::function<void(uint64_t bytes_done, uint64_t bytes_total)>;
 
@@ -25,7 +27,8 @@ struct DirectoryReport : VerifyReport {
 };
 
 // Checks the store, and that its root is the one that was signed.
-DirectoryReport verify_store(Store& store, const RestoreProgress& progress);
+DirectoryReport verify_store(Store& store, Disk& disk, const ReplicaOptions& options,
+                             const RestoreProgress& progress);
 DirectoryReport verify_directory(Environment environment, const ReplicaOptions& options,
                                  const RestoreProgress& progress = {});
 

@@ -15,6 +15,7 @@
 #include "replica/offline/offline.h"
 #include "replica/primary/follower_notes.h"
 #include "replica/saved_jumps.h"
+#include "replica/saved_keys.h"
 #include "replica/saved_revocations.h"
 #include "replica/saved_slices.h"
 #include "replica/slice_bounds.h"
@@ -80,7 +81,8 @@ class StoppedNode {
   }
 
   void require_sound(const RestoreProgress& progress) {
-    const std::vector<std::string> problems = verify_store(*store_, progress).problems;
+    const std::vector<std::string> problems =
+        verify_store(*store_, environment_.disk, options_, progress).problems;
     if (problems.empty()) return;
     fail(Code::kCorrupt,
          "{} is damaged, or is a copy that was made while its node ran: {}. Nothing was restored. Restore a "
@@ -103,7 +105,8 @@ class StoppedNode {
   [[nodiscard]] bool only_adds_unshown_commits(const Position& backup) const {
     return !backup.slice && standing().record().shown == backup.point() && led_to(Kept::all_of(backup)) &&
            held_.version > backup.version() && lineage_->contains(backup.point()) &&
-           lineage_->latest_jump() <= backup.version() && verify_store(*store_, {}).problems.empty();
+           lineage_->latest_jump() <= backup.version() &&
+           verify_store(*store_, environment_.disk, options_, {}).problems.empty();
   }
 
   // For going on from the data.
@@ -140,7 +143,7 @@ class StoppedNode {
   // Takes in the witness, once it is clear which database this is.
   void identify(const PublicKey& key) {
     key_ = key;
-    heard_of_ = Proofs(environment_.disk, options_.directory, KeyRing(key)).jump_after(*lineage_);
+    heard_of_ = Proofs(environment_.disk, options_.directory, ring()).jump_after(*lineage_);
     if (heard_of_) highest_ = std::max(highest_, heard_of_->version());
     witness_ = std::make_unique<Witness>(witness_file_, database_id_of(key));
     last_restore_id_ = std::max(last_restore_id_, standing().record().restore_id);
@@ -172,7 +175,7 @@ class StoppedNode {
     if (approval.hold_tokens && hold_on(label, standing_holds(approval.revoked)) == 0)
       approval.revoked.revoke(start_of_hold(label.version + (skip_to_ == 0 ? 0 : 1)), key);
     // Without a jump, an earlier restore of the same copy had the same hold, and may have ended it.
-    SavedRevocations(environment_.disk, options_, KeyRing(key_))
+    SavedRevocations(environment_.disk, options_, ring())
         .add(approval.revoked, approval.hold_tokens && skip_to_ != 0);
   }
 
@@ -253,10 +256,12 @@ class StoppedNode {
   }
 
   // Before the data, so that no interruption leaves a node that serves revoked tokens.
+  [[nodiscard]] KeyRing ring() const { return SavedKeys(environment_.disk, options_, key_).ring(); }
+
   void take_lists(const BackupFile& backup) {
-    SavedRevocations(environment_.disk, options_, KeyRing(key_))
-        .add(backup.revocations(), backup.lists_in_doubt());
-    SavedSlices(environment_.disk, options_, KeyRing(key_)).add(backup.slices());
+    SavedKeys(environment_.disk, options_, key_).add(backup.key_list());
+    SavedRevocations(environment_.disk, options_, ring()).add(backup.revocations(), backup.lists_in_doubt());
+    SavedSlices(environment_.disk, options_, ring()).add(backup.slices());
   }
 
   Restored tell_witness(const std::optional<PrimaryKey>& key, Version from) {
@@ -337,14 +342,14 @@ class StoppedNode {
     const WitnessRecord witnessed = standing().record();
     // A jump that no commit has followed is an earlier try's. It has nothing to lose, and may have told
     // nobody.
-    JumpPlan plan{.keys = KeyRing(key_),
+    JumpPlan plan{.keys = ring(),
                   .kept = kept,
                   .own_id = witnessed.node_id,
                   .had = {lineage_->before_jumps(held_), lineage_->before_jumps(witnessed.shown)},
                   .own_try = own_try(),
                   .last_history = lineage_,
                   .known = read_known_fleet(disk, options_.directory),
-                  .revoked = SavedRevocations(disk, options_, KeyRing(key_)).read().list};
+                  .revoked = SavedRevocations(disk, options_, ring()).read().list};
     for (const Point& point : plan.had) plan.kept.note_reached(point);
     if (heard_of_ && kept.lineage->latest_jump() < heard_of_->lineage->latest_jump())
       plan.heard_of = heard_of_->point();
@@ -384,8 +389,8 @@ class StoppedNode {
 std::optional<PrimaryKey> key_in(const Path& directory, Disk& disk, const PublicKey& database) {
   const Path file = directory / kKeyFile;
   if (!disk.exists(file)) return std::nullopt;
-  const PrimaryKey key = read_primary_key(disk, file);
-  require_same_database(key.public_key(), file.string(), database, "the data");
+  PrimaryKey key = read_primary_key(disk, file);
+  require_same_database(key.database_key(), file.string(), database, "the data");
   // The operator may have copied it in a moment ago.
   disk.open(file, Open::kRead)->sync();
   return key;
@@ -438,6 +443,25 @@ std::unique_ptr<File> file_for_a_pipe(Disk& disk, const Path& directory) {
   return open_nameless(disk, directory / "copy-of-the-pipe");
 }
 
+// A backup brings its own list of keys, which anyone can make with a root of his own, or with none.
+void require_known_signer(Disk& disk, const ReplicaOptions& options, const BackupFile& backup,
+                          const std::optional<PrimaryKey>& key, bool force) {
+  const KeyListPtr theirs = backup.key_list();
+  if (key && supersedes(theirs, key->list()) && theirs->current != key->public_key())
+    fail(Code::kInvalid, "the backup has heard that {} was retired; {}", kKeyFile, kRetiredKeyRemedy);
+  const KeyRing own = SavedKeys(disk, options, backup.key()).ring();
+  if (!own.list() || supersedes(theirs, own.list())) return;
+  if (theirs && theirs->root != own.root() && !supersedes(own.list(), theirs))
+    fail(Code::kInvalid, "the backup names a root that this database never had; nothing was changed");
+  if (backup.position().authentic(own)) return;
+  if (!force && std::ranges::count(own.list()->epochs, backup.position().point().epoch) == 0) {
+    fail(Code::kConflict,
+         "a retired key signed the backup, for a history that the primary did not have at the last rotation. "
+         "If you know where it is from, give --force");
+  }
+  spdlog::warn("a key that is now retired signed this backup, so whoever has that key could have made it");
+}
+
 // Filling would give those commits up, which takes --force.
 Restored keep_data_beyond(const BackupFile& backup, StoppedNode& stopped, const PrimaryKey& key,
                           const RestoreChecks& checks) {
@@ -461,6 +485,7 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
                       const RestoreChecks& checks) {
   const Position& position = backup.position();
   const auto key = key_in(options.directory, environment.disk, backup.key());
+  require_known_signer(environment.disk, options, backup, key, checks.abandon);
   StoppedNode stopped(environment, options, checks.accept_member);
   stopped.open_if_possible(backup.key(), "the backup");
   stopped.identify(backup.key());
@@ -531,7 +556,7 @@ Restored promote_directory(Environment environment, const ReplicaOptions& option
   require_database(environment.disk, options.directory);
   StoppedNode stopped(environment, options);
   const StoredHistory history = open_with_data(stopped, options.directory);
-  require_same_database(key.public_key(), "the key", history.key, options.directory.string());
+  require_same_database(key.database_key(), "the key", history.key, options.directory.string());
   require_whole(history.slice, options.directory.string());
   stopped.end_replay();
   const Version from = stopped.version();

@@ -30,7 +30,7 @@ class SignedFile {
   // A pipe's is known after check().
   [[nodiscard]] uint64_t size() const { return size_; }
   [[nodiscard]] const BodyHeader& header() const { return header_; }
-  [[nodiscard]] KeyRing signers() const { return KeyRing(header_.key); }
+  [[nodiscard]] KeyRing signers() const { return KeyRing(header_.key, lists_.keys).with_retired(); }
   [[nodiscard]] const Position& target() const { return header_.offer.target; }
   // As Revocations::encode() gave them, or empty.
   [[nodiscard]] const std::string& revocations() const { return lists_.revocations; }

@@ -9,6 +9,7 @@
 #include "replica/primary/mending.h"
 #include "replica/primary/primary.h"
 #include "replica/primary/spare_header.h"
+#include "replica/saved_keys.h"
 #include "replica/slice_bounds.h"
 #include "replica/stored_history.h"
 
@@ -263,8 +264,10 @@ class LonePrimary final : public Primary {
     return decision.action;
   }
 
-  void fence(std::string_view cause) {
-    const Error why(Code::kFenced, fmt::format("this primary serves nothing: {}; {}", cause, kRemedy));
+  void fence(std::string_view cause) { retire(fmt::format("{}; {}", cause, kRemedy)); }
+
+  void retire(const std::string& cause) override {
+    const Error why(Code::kFenced, "this primary serves nothing: " + cause);
     spdlog::error("{}", why.what());
     fenced_ = true;
     pipeline_->close(why);
@@ -345,7 +348,8 @@ std::unique_ptr<Primary> Primary::open(Environment environment, Scheduler& sched
          "{} is missing: put the key back, or use `tidemark promote` on a follower's directory",
          key_file.string());
   }
-  const PrimaryKey key = read_primary_key(environment.disk, key_file);
+  const PrimaryKey key =
+      require_current_key(environment.disk, options, read_primary_key(environment.disk, key_file));
   return std::make_unique<LonePrimary>(environment, scheduler, std::move(options), key, asking);
 }
 

@@ -3,16 +3,33 @@
 #include <spdlog/spdlog.h>
 
 #include "history/new_database.h"
+#include "replica/saved_keys.h"
 #include "replica/stored_history.h"
 
 namespace tidemark {
+namespace {
+
+ReplicaOptions with_list_of(const PrimaryKey& key, ReplicaOptions options) {
+  options.key_list = key.list();
+  return options;
+}
+
+}  // namespace
 
 Primary::Primary(Environment environment, Scheduler& scheduler, ReplicaOptions options, const PrimaryKey& key)
-    : Replica(environment, scheduler, std::move(options), key.public_key()),
-      key_(key),
+    : Replica(environment, scheduler, with_list_of(key, std::move(options)), key.database_key()),
+      keys_held_{key},
       notes_(environment, this->options().directory),
       sealer_(scheduler.make_executor("seal", 1)),
       seal_alarm_(environment.clock, *sealer_, [this] { seal(); }) {}
+
+void Primary::follow_keys() {
+  if (const auto current = current_primary_key(environment().disk, options().directory, key(), keys())) {
+    key_ = &keys_held_.emplace_back(*current);
+  } else if (!retired_.exchange(true)) {
+    retire(fmt::format("its key has been retired by a rotation; {}", kRetiredKeyRemedy));
+  }
+}
 
 std::optional<Position> Primary::current_place() {
   return has_data_ ? place_at(store().current()->label()) : std::nullopt;
@@ -34,7 +51,7 @@ Skip Primary::skip_at_start(const Label& label) {
   constexpr Version kBeyondTheNew = Version{1} << 49;
   const Standing standing = witness().standing();
   const bool first = label.version == 1;
-  new_database_ = first && (new_database_ || claim_as_new(environment().disk, key_));
+  new_database_ = first && (new_database_ || claim_as_new(environment().disk, key()));
   if (new_database_) return standing.skip_after(label.version).value_or(Skip());
   return standing.skip_at_start(first ? kBeyondTheNew : label.version, label.commit_time_ms,
                                 Draw::from(environment()));
@@ -82,7 +99,7 @@ std::optional<Heartbeat> Primary::unsigned_heartbeat() {
 
 std::optional<Heartbeat> Primary::heartbeat() {
   auto beat = unsigned_heartbeat();
-  if (beat) beat->sign(key_);
+  if (beat) beat->sign(key());
   return beat;
 }
 
@@ -90,7 +107,7 @@ std::optional<Voucher> Primary::vouch(const Challenge& challenge) {
   if (nonce_asks(challenge.nonce, Asks::kUptime)) {
     return unsigned_heartbeat().transform([&](const Heartbeat& beat) {
       Voucher voucher = Voucher::of(challenge.nonce, beat);
-      voucher.sign(key_);
+      voucher.sign(key());
       return voucher;
     });
   }
@@ -107,7 +124,7 @@ std::optional<Voucher> Primary::vouch(const Challenge& challenge) {
     voucher.noted = note->shown;
     voucher.noted_restore_id = note->restore_id;
   }
-  voucher.sign(key_);
+  voucher.sign(key());
   return voucher;
 }
 
@@ -129,7 +146,7 @@ bool Primary::explains(const Point& point) {
 
 // A jump that no primary has signed was never served or announced, so it may have been a trial.
 bool Primary::proves_a_version(const SignedHeader& header) const {
-  return header.signed_by(keys()) || (!is_a_jump(header.point) && is_attested(header, key_));
+  return header.signed_by(keys()) || (!is_a_jump(header.point) && is_attested(header, key()));
 }
 
 bool Primary::contradicted_by(const SignedHeader& header) {
@@ -142,7 +159,7 @@ Version Primary::skip_called_for(const SignedHeader& header) {
   const auto current = current_place();
   const bool beyond = current && header.point.version >= current->version() &&
                       current->lineage->abandons(header.point) &&
-                      (header.signed_by(keys()) || is_attested(header, key_));
+                      (header.signed_by(keys()) || is_attested(header, key()));
   return beyond ? header.point.version + kUnsigned : 0;
 }
 
@@ -166,7 +183,7 @@ Position Primary::sign(const Snapshot& snapshot) {
   const auto place = place_at(snapshot.label());
   TIDEMARK_CHECK(place);
   Position position = position_of(snapshot, database_key(), *place->lineage);
-  position.header.sign(key_);
+  position.header.sign(key());
   return position;
 }
 

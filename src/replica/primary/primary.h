@@ -2,6 +2,7 @@
 // heartbeats, vouchers, judging the headers of others, and the rule for SINCE.
 #pragma once
 
+#include <list>
 #include <optional>
 
 #include "replica/primary/follower_notes.h"
@@ -28,7 +29,10 @@ class Primary : public Replica {
     submit(CommitCall::whole(std::move(commits), std::move(done)));
   }
 
-  [[nodiscard]] const PrimaryKey& key() const { return key_; }
+  // The reference stays good after a rotation, but is then to the retired key.
+  [[nodiscard]] const PrimaryKey& key() const { return *key_; }
+  // Whether it has heard of a later key, whose secret it lacks. It then serves nothing, and will not start.
+  [[nodiscard]] bool is_retired() const { return retired_; }
   void seal_current(Done<SealedPtr> done) final;
   // Both give nothing unless it serves as the primary. For the fleet's loop.
   std::optional<Heartbeat> heartbeat();
@@ -63,6 +67,9 @@ class Primary : public Replica {
 
   // Whether it may sign its current version now.
   virtual bool may_seal() = 0;
+
+  // On the thread that called learn_keys(), which is the fleet's loop.
+  virtual void retire(const std::string& why) = 0;
 
   // Once the store has a version. Until then it may be replaced, so nothing here looks at it.
   void note_data() { has_data_ = true; }
@@ -100,10 +107,13 @@ class Primary : public Replica {
   void stop_sealing() { sealer_->stop(); }
 
  private:
+  void follow_keys() final;
   bool speaks() { return showing() && !stands_by(); }
   std::optional<Heartbeat> unsigned_heartbeat();
 
-  const PrimaryKey key_;
+  std::list<PrimaryKey> keys_held_;
+  std::atomic<const PrimaryKey*> key_ = &keys_held_.front();
+  std::atomic<bool> retired_ = false;
   FollowerNotes notes_;
   bool new_database_ = false;
   uint64_t run_ = 0;

@@ -90,6 +90,7 @@ const RespConnection::Command& RespConnection::find_command(Arguments request) {
       {"TICKET", "", 0, 0, kOperator, kOther, &Self::ticket},
       {"DELTA", "MAKE ticket [SLICE name | TRUST] [FOR token] [PLAIN] | BEGIN | WRITE bytes | FINISH", 1, 7,
        kOperator, kOther, &Self::delta},
+      {"KEY", "PREPARE | STAGE box | SWITCH list consent", 1, 3, kOperator, kOther, &Self::key},
       {"DAMAGE", "", 0, 0, kOperator, kOther, &Self::damage},
       {"GIVEUP", "page ...", 1, kAny, kOperator, kOther, &Self::give_up},
       {"FORGET", "FOLLOWER name|OLD-PRIMARY", 1, 2, kOperator, kOther, &Self::forget},
@@ -133,7 +134,8 @@ void RespConnection::log_operators_request(const Command& command, Arguments req
   constexpr size_t kMostBytes = 64;
   // These go on with a transfer whose start was logged.
   if (command.name == "NEXT" || (command.name == "DELTA" && is_word(request[1], "WRITE"))) return;
-  const size_t words = command.name == "DELTA" ? 1 : std::min(request.size() - 1, kMostWords);
+  const size_t words =
+      command.name == "DELTA" || command.name == "KEY" ? 1 : std::min(request.size() - 1, kMostWords);
   std::string text(command.name);
   for (const Bytes word : request.subspan(1, words)) text += ' ' + printable(word.substr(0, kMostBytes));
   // An archive sends this every few seconds.

@@ -193,6 +193,7 @@ class RespConnection final : public Connection {
   void ticket(Arguments request);
   void delta(Arguments request);
   void token(Arguments request);
+  void key(Arguments request);
   void slice(Arguments request);
   void forget(Arguments request);
   void damage(Arguments request);

@@ -1,6 +1,7 @@
 // The RESP commands that say who may follow, and which keys they get: tokens and slices.
 #include <boost/json/serialize.hpp>
 
+#include "node/rotation.h"
 #include "server/resp/resp_connection.h"
 #include "server/slice_report.h"
 #include "status/node_status.h"
@@ -66,6 +67,19 @@ void RespConnection::token(Arguments request) {
          "syntax error; write TOKEN ISSUE name [SLICE slice] [WRITE prefix]..., TOKEN REVOKE name, TOKEN "
          "LIST or TOKEN CONFIRM");
   }
+}
+
+void RespConnection::key(Arguments request) {
+  RotationStep step;
+  if (asks(request, "STAGE", 1)) {
+    step = {RotationStep::Kind::kStage, std::string(request[2])};
+  } else if (asks(request, "SWITCH", 2)) {
+    step = {RotationStep::Kind::kSwitch, std::string(request[2]), std::string(request[3])};
+  } else if (!asks(request, "PREPARE", 0)) {
+    fail(Code::kInvalid, "syntax error; use 'tidemark key rotate'");
+  }
+  context().node.rotate_key(step, resume_with<std::string>(or_error<std::string>(
+                                      [this](const std::string& answer) { resp::put_bulk(out(), answer); })));
 }
 
 void RespConnection::slice(Arguments request) {

@@ -1,6 +1,7 @@
 // What nodes read from disk. Each target puts the input in place of one file, and starts an engine there.
 #include "fleet/uplink/inbox_file.h"
 #include "fuzz/targets/specimen.h"
+#include "node/rotation.h"
 #include "replica/carried/carried.h"
 #include "replica/carried/ticket.h"
 #include "replica/node_files.h"
@@ -135,6 +136,11 @@ void open_inbox(Bytes input) {
   for (const auto& [part, extent] : found.chunks) file.read(extent);
 }
 
+PrimaryKey rotated() {
+  SimEnvironment world;
+  return RootKey(founding().key).rotate(founding().key.public_key(), nullptr, {CarriedHash()}, world);
+}
+
 auto sample(std::string Specimen::* file) {
   return [=] { return Samples{Specimen::get().*file}; };
 }
@@ -174,7 +180,15 @@ Targets file_targets() {
       {"token",
        {[] { return Samples{founding().follower_token.text(), Specimen::get().slice_token.value().text()}; },
         Token::parse}},
-      {"key", {[] { return Samples{founding().key.text()}; }, PrimaryKey::parse}},
+      {"key", {[] { return Samples{founding().key.text(), rotated().text()}; }, PrimaryKey::parse}},
+      {"rotated_token", {[] { return Samples{rotated().own_token().text()}; }, Token::parse}},
+      {"key_list", {[] { return Samples{rotated().list()->encode()}; }, KeyList::decode}},
+      {"root_key", {[] { return Samples{RootKey(founding().key).text()}; }, RootKey::parse}},
+      {"rotation_offer",
+       {[] {
+          return Samples{RotationOffer{.list = rotated().list(), .names = {"ship"}, .slices = {{}}}.encode()};
+        },
+        RotationOffer::decode}},
   };
 }
 

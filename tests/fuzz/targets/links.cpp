@@ -23,7 +23,7 @@ void reassemble(Bytes input) {
   Taker taker(mailbox);
   taker.start({.received = [&](const Message& message) { received.push_back(*message); }});
 
-  ConnectionContext context{asio::ssl::context(asio::ssl::context::tls), KeyRing(PublicKey())};
+  ConnectionContext context{asio::ssl::context(asio::ssl::context::tls)};
   asio::io_context never_run;  // so that no side connection is dialled
   const auto main = std::make_shared<TlsConnection>(Tcp::socket(never_run), context,
                                                     std::make_shared<Patience>(Duration()));

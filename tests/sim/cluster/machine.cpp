@@ -63,6 +63,16 @@ void Machine::boot() {
   options.token = token.text();
 }
 
+const PrimaryKey& Machine::primary_key() const {
+  return rotated_key ? *rotated_key : Founding::of(settings_.geometry).key;
+}
+
+void Machine::put_key_back() {
+  const Path file = kDataDirectory / kKeyFile;
+  if (rotated_key && disk.exists(file) && read_file(disk, file) != rotated_key->text())
+    replace_file(disk, file, rotated_key->text());
+}
+
 void Machine::start() {
   boot();
   if (coordinator != nullptr || !members.empty()) {
@@ -71,6 +81,7 @@ void Machine::start() {
                          name + ":7400", "", group_tuning, members});
     return;
   }
+  put_key_back();
   node_ = is_primary ? open_primary(environment(), *process_, *attachment_, options)
                      : open_follower(environment(), *process_, *attachment_, options);
   began_with_copy_ |= !is_primary && status().label.version != 0;

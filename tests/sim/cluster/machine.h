@@ -58,6 +58,9 @@ class Machine {
   [[nodiscard]] ReplicaOptions replica_options() const {
     return {kDataDirectory, kStateDirectory, settings_.store, settings_.replica};
   }
+  [[nodiscard]] const PrimaryKey& primary_key() const;
+  // As an operator would, where an old copy of the directory has brought a retired one back.
+  void put_key_back();
   // As when the kernel has had time to write everything out.
   void flush(const Path& directory);
 
@@ -69,7 +72,8 @@ class Machine {
   // With either, it is a member of a group, and has the primary's key.
   Coordinator* coordinator = nullptr;
   std::vector<std::string> members;
-  std::optional<Token> slice_token;  // in place of the usual follower's
+  std::optional<Token> slice_token;       // in place of the usual follower's
+  std::optional<PrimaryKey> rotated_key;  // the operator's copy, in place of the founding one
   GroupTuning group_tuning;
   FollowerNodeOptions options;  // the directories, sizes and intervals come from the settings
 

@@ -48,7 +48,13 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
   if (std::ranges::count(plan.faults, &Nemesis::damage_what_no_follower_holds) > 0)
     plan.settings.replica.unshipped_log_share = 1e6;
   add_some({&Nemesis::copy_the_primary_back, &Nemesis::lose_a_restored_primary});
+  add_some({&Nemesis::rotate_key, &Nemesis::rotate_key});
   return plan;
+}
+
+// A restored primary could forget a ship's token, which the ships' checks do not allow for.
+void Nemesis::rotate_key(Machine& /*machine*/) {
+  if (!leak_check_) sim::rotate_key(cluster_);
 }
 
 Nemesis::Nemesis(uint64_t seed) : Nemesis(seed, draw_plan(seed)) {}

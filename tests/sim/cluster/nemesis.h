@@ -70,6 +70,7 @@ class Nemesis {
   void restore_a_backup(Machine& machine);
   void replace_primary(Machine& machine);
   void lose_a_restored_primary(Machine& machine);
+  void rotate_key(Machine& machine);
   // Slices.
   void change_a_slice(Machine& machine);
   void move_on_board(Machine& machine);

@@ -1,6 +1,7 @@
 #include "sim/cluster/operator.h"
 
 #include "history/standing.h"
+#include "node/rotation.h"
 #include "replica/offline/offline.h"
 #include "support/witnessed.h"
 
@@ -110,6 +111,7 @@ bool restore(Cluster& cluster, Machine& machine, const std::optional<std::string
       machine.disk.make_directory(file.parent_path());
       replace_file(machine.disk, file, *backup);
     }
+    machine.put_key_back();
     const Restored restored = restore_directory(machine.environment(), machine.replica_options(),
                                                 backup ? std::optional(file) : std::nullopt);
     // A copy of a running directory can hold commits that were never durable, under numbers since used again.
@@ -133,8 +135,8 @@ std::optional<Version> vouch_for_primary(Cluster& cluster) {
   std::optional<Version> kept;
   cluster.excusing(primary, [&] {
     try {
-      const Succeeded done = restore_primary(primary.start_command(wait_until), primary.options,
-                                             Founding::of(cluster.settings.geometry).key, {});
+      const Succeeded done =
+          restore_primary(primary.start_command(wait_until), primary.options, primary.primary_key(), {});
       cluster.note(done.fetched ? "restores that fetched" : "restores without force", primary.name);
       kept = done.from;
     } catch (const Error& error) {
@@ -155,7 +157,7 @@ bool confirm_tokens(Cluster& cluster) {
 }
 
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers) {
-  const PrimaryKey& key = Founding::of(cluster.settings.geometry).key;
+  const PrimaryKey& key = successor.primary_key();
   const auto wait_until = [&](const std::function<bool()>& condition) {
     expect(cluster.run_until(condition, 10min), "a promotion never ended:{}", cluster.describe());
   };
@@ -190,6 +192,26 @@ bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vect
   cluster.auditor.history_jumped(promoted->from, promoted->jump.value(), std::max(knew, promoted->from),
                                  clock);
   return true;
+}
+
+void rotate_key(Cluster& cluster) {
+  Machine& primary = cluster.primary();
+  const auto ask = [&](const RotationStep& step) {
+    return primary.node() == nullptr ? std::nullopt : await<std::string>(cluster, primary, [&](auto done) {
+      primary.node()->rotate_key(step, std::move(done));
+    });
+  };
+  const auto answer = ask({RotationStep::Kind::kPrepare});
+  if (!answer) return;
+  const RotationOffer offer = RotationOffer::decode(**answer);
+  const PrimaryKey next =
+      offer.next_key(RootKey(Founding::of(cluster.settings.geometry).key), primary.environment());
+  if (!ask({RotationStep::Kind::kStage, offer.sealed_for(offer, next)})) return;
+  cluster.note("rotations", primary.name);
+  cluster.excuses_refusals = true;  // of what was on its way
+  for (Machine& machine : cluster.machines) machine.rotated_key = next;
+  // If it is in doubt, the operator finishes it by hand.
+  if (!ask({RotationStep::Kind::kSwitch, next.list()->encode()})) cluster.restart(primary, Stop::kKill, 10ms);
 }
 
 bool define_slice(Cluster& cluster, const std::string& name, const SliceRanges& ranges) {

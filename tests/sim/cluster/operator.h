@@ -22,6 +22,9 @@ bool confirm_tokens(Cluster& cluster);
 // Without `peers`, not even an empty list, nobody is asked and nothing is refused for what others hold.
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers);
 
+// Unless a fault gets in the way before the last step.
+void rotate_key(Cluster& cluster);
+
 bool define_slice(Cluster& cluster, const std::string& name, const SliceRanges& ranges);
 Token issue_token(Cluster& cluster, const std::string& slice);
 // Whether the primary has heard of the slice of that ship's token.

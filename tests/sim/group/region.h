@@ -99,6 +99,8 @@ class Region {
   std::deque<Machine> followers;
   std::deque<Machine> clones;  // also those that have been stopped
   Tally tally;
+  // After a rotation, each member makes one as it first leads in a run.
+  size_t most_empty_versions = 0;
 
  private:
   // Sends one commit again and again, with the same id, until it has an answer.

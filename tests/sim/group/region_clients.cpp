@@ -126,7 +126,8 @@ void Region::check_content(const Snapshot& snapshot) {
     if (const Epoch& epoch = lineage.epochs()[next - 1]; epoch.id == Epoch::kSkipped)
       taken -= lineage.epochs()[next].first - epoch.after;
   }
-  expect(taken == made.size(), "{} commits took {} versions", made.size(), taken);
+  expect(taken >= made.size() && taken <= made.size() + most_empty_versions, "{} commits took {} versions",
+         made.size(), taken);
 }
 
 }  // namespace tidemark::sim
