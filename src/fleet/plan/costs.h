@@ -39,11 +39,11 @@ struct CostModel {
 
   // What sharing may add to a follower's bytes, as a part of a body of its own
   double most_extra = 0.2;
-  double most_extra_in_a_crowd = 1.5;  // where each further body would cross every link of the tree
+  double most_extra_in_a_crowd = 0.5;  // where each further body would cross every link of the tree
   double kept_for_staleness = 0.05;    // of those two, so that a new body's floor leaves others time to join
   double staleness_weight = 3;         // missed commits come in a short delta, where fewer overwrite others
-  unsigned least_crowd = 2;
-  double most_spread_of_a_crowd = 1.00;  // with what a nearby floor adds, this stays within the most
+  unsigned least_crowd = 4;
+  double most_spread_of_a_crowd = 0.25;  // with what a nearby floor adds, this stays within the most
 
   // What the part of a broken body is worth, in chunks
   uint64_t few_chunks = 16;            // beyond these, the loss of a part of one is small beside the rest

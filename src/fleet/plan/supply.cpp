@@ -208,7 +208,6 @@ void choose_encoding(Plan& plan, const Catalog& catalog) {
 
 // A silence is noticed, a group chooses a primary, and the relay that was cut off finds it.
 Duration patience_for_copy(bool long_body, const CopyRoute& route, const FleetTuning& tuning) {
-  if (long_body && route.linked && !route.cut_off) return tuning.spool_keep;  // it may be in a queue
   return (long_body ? 3 : 1) * tuning.silence_limit + 4 * from_millis(route.round_trip_ms);
 }
 
@@ -253,6 +252,8 @@ Plan plan_copy(const CopyRequest& request, const CopyWait& wait, const Catalog& 
   // The primary has the cores and the cache for it. A relay helps out only when it is idle.
   if (need.floors && (catalog.on_primary || (catalog.encoding() == 0 && !catalog.yielding)))
     choose_encoding(plan, catalog);
+  // With every turn taken, the relay makes it itself.
+  if (plan.action == Plan::Action::kAwaitTurn) plan.action = Plan::Action::kGiveUp;
   // A primary that is starting will soon have a version to make one of.
   if (catalog.on_primary && !head) plan.action = Plan::Action::kWait;
   return plan;
