@@ -332,8 +332,8 @@ struct CopyRequest {
   uint64_t round_trip_ms = 0;  // of the link of the follower that needs it
   std::optional<Offer> resumed;
   uint64_t chunk = 0;
-  std::optional<Partial> rest;  // asks for a body that builds on this
-  bool joins_crowds = false;    // as in Need
+  std::optional<Partial> rest;  // only 0.5.0 asks for a body that builds on this, and is turned down
+  bool joins_crowds = false;  // only 0.5.0 sets or reads it
   bool blind = false;           // it travels as a BlindCopyRequest
 };
 
@@ -349,7 +349,8 @@ struct CopyStart {
   Version floor = 0;
   uint64_t first_chunk = 0;
   uint64_t bytes_before = 0;
-  std::optional<Partial> builds_on;  // with the body's own floors
+  // Only 0.5.0 sets these two.
+  std::optional<Partial> builds_on;
   bool for_a_crowd = false;
 };
 

@@ -48,7 +48,7 @@ TEST_F(Convoy, ShipsThatLeftOneByOneShareAFewBodiesAndNoRelayEncodes) {
 }
 
 // As at 200 GB. Ships come back over a minute, and one relay loses power meanwhile.
-TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
+TEST_F(Convoy, DeltasThatTakeMinutesToEncodeComeFromRelaysAndNoShipStartsOver) {
   settings.relays = 6;
   settings.followers = 14;
   settings.store.cache_bytes = 64 << 10;
@@ -73,12 +73,14 @@ TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
   Machine& primary = cluster.primary();
   const uint64_t by_primary = primary.status().bodies_encoded;
   const uint64_t pages = primary.status().store.used_bytes / settings.geometry.page_size;
-  primary.audited = false;
-  primary.disk.set_fault_hook([&](const DiskOperation& operation) {
-    if (operation.kind == DiskOperation::Kind::kRead && operation.path.ends_with("/data"))
-      cluster.scheduler.sleep(Duration(10min) / pages);
-    return DiskFault::kNone;
-  });
+  for (size_t i = 0; i < settings.relays; ++i) {
+    cluster.follower(i).audited = false;
+    cluster.follower(i).disk.set_fault_hook([&](const DiskOperation& operation) {
+      if (operation.kind == DiskOperation::Kind::kRead && operation.path.ends_with("/data"))
+        cluster.scheduler.sleep(Duration(10min) / pages);
+      return DiskFault::kNone;
+    });
+  }
   for (Machine* ship : ships) {
     cluster.start(*ship);
     cluster.run_for(8s);

@@ -45,9 +45,6 @@ struct Transfer {
   uint64_t first_chunk = 0;   // that this node has
   uint64_t bytes_before = 0;  // that chunk
   bool own = false;           // as in BodyStart
-  // Both as in CopyStart.
-  std::optional<Partial> builds_on;
-  bool for_a_crowd = false;
   std::optional<Version> last_base;  // of a blind delta, which serves no later one
 };
 
@@ -87,27 +84,23 @@ struct Catalog {
   const FleetTuning& tuning;
   Instant now;
   bool on_primary = false;
-  uint64_t cache_bytes = 0;
   bool yielding = false;  // this relay needs its processor for its own steps
   SealedPtr newest;       // of the receiver's keys; may be null
   StepsAhead steps;
   std::vector<StoredBody> bodies;  // oldest first
   CopyRoute copies;
-  std::vector<Version> callers;  // the bases of those who have just asked for a long delta, ascending
 
   // The place in `bodies` of one that can go on from that chunk.
   std::function<std::optional<size_t>(const Offer&, uint64_t chunk)> resumable;
   std::function<unsigned()> encoding;                       // bodies, apart from those that wait for a link
   std::function<bool(bool recent)> has_a_turn;              // for another short or long one
   std::function<bool(uint64_t cache_bytes)> data_outgrows;  // as in FleetContext
-  std::function<std::vector<Version>()> fleet_versions;
   // As estimate_delta_pages.
   std::function<std::optional<uint64_t>(const Sealed& head, Version floor)> delta_pages;
   // As in FloorCosts.
   std::function<bool(const Need&, Version floor)> knows_floor;
   std::function<bool(const Need&, Version floor, double part)> floor_adds_at_most;
   std::function<bool(const Need&)> has_large_values;  // that its delta would carry
-  std::function<bool(const Need&)> has_edits_for;     // as EndedTargets::serve
   // As PatchHistory::suits_a_delta, and PatchHistory::step_around.
   std::function<bool(Version base, const Position& head)> has_patches;
   std::function<Version(Version)> step_around;

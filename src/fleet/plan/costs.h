@@ -1,6 +1,6 @@
 // The model by which a source chooses what to send. A transfer takes as long as the slowest of three things:
 // the link for its bytes, the follower's processor for its pages, and the follower's disk for the pages that
-// it must read. The measurements are in journal/steps-or-a-delta.md and journal/one-body-for-a-crowd.md.
+// it must read. The measurements are in journal/steps-or-a-delta.md and journal/who-encodes.md.
 #pragma once
 
 #include <chrono>
@@ -33,24 +33,16 @@ struct CostModel {
   double most_missed_by_a_blind_delta = 1.0 / 3;  // of the follower's way, which the next one must then bring
 
   // The source's processor
-  uint64_t relay_delta_pages = 32'768;     // a relay asks for a copy of any larger delta
   uint64_t most_recent_commits = 250'000;  // in a short delta: about a quarter of a second of encoding
   uint64_t round_trip_slack_ms = 20;       // by which a relay's own link may be longer than the follower's
 
   // What sharing may add to a follower's bytes, as a part of a body of its own
   double most_extra = 0.2;
-  double most_extra_in_a_crowd = 0.5;  // where each further body would cross every link of the tree
-  double kept_for_staleness = 0.05;    // of those two, so that a new body's floor leaves others time to join
+  double kept_for_staleness = 0.05;    // of that, for ending at a version that is held already
   double staleness_weight = 3;         // missed commits come in a short delta, where fewer overwrite others
-  unsigned least_crowd = 4;
-  double most_spread_of_a_crowd = 0.25;  // with what a nearby floor adds, this stays within the most
 
   // What the part of a broken body is worth, in chunks
   uint64_t few_chunks = 16;            // beyond these, the loss of a part of one is small beside the rest
-  uint64_t most_chunks_repeated = 64;  // two seconds of a ship's link, and less than a second body would cost
-  // A ship rebuilds about this much in memory. To go on toward another target it must stage it all afresh,
-  // which takes a slow one longer than its link takes to bring it again.
-  uint64_t most_chunks_started_over = 192;
   uint64_t most_chunks_waited_for = 2400;  // at a heartbeat each, ten minutes
 
   // Time

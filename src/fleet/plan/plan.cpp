@@ -228,7 +228,10 @@ class Planner {
       // It has gone back to the release before.
       if (place && catalog_.bodies[*place].transfer->last_base && !follower_.knows_blind_deltas)
         return or_nothing && decide(kGiveUp, "body_lost");
-      if (place || (chunk > 0 && !offer.target.slice &&
+      // Only snapshots and blind deltas come from above.
+      const bool may_be_above =
+          offer.base.none() || (follower_.takes_patches && follower_.knows_blind_deltas && !catalog_.copies.cut_off);
+      if (place || (may_be_above && chunk > 0 && !offer.target.slice &&
                     awaits_copy(copy, settled_.resumed_body, true, catalog_.copies, tuning_, catalog_.now))) {
         plan_.purpose = Plan::Purpose::kResume;
         if (place)
@@ -252,17 +255,9 @@ class Planner {
     Floors floors = floors_for_the_rest(opening_->want);
     floors.set_all(ranges_unlike(part.offer.target, head_->position), 0);
     plan_.purpose = Plan::Purpose::kBuildOnPart;
-    const Transfer* body =
-        obtain({.head = head_,
-                .floors = std::move(floors),
-                .built = part.offer.target,
-                .rest = fresh || part.offer.body_id == kNoBodyId ? std::nullopt : std::optional(part),
-                .shareable = false,
-                .fresh = fresh},
-               "rest_of_body");
-    if (body == nullptr) return true;
-    const bool starts_over = body->builds_on && body->floors.serve(Floors(part.offer.base.version));
-    plan_.start = {.offer = {.base = part.offer.base, .builds_on_partial = !starts_over}};
+    if (obtain({.head = head_, .floors = std::move(floors), .built = part.offer.target, .shareable = false, .fresh = fresh},
+               "rest_of_body") != nullptr)
+      plan_.start = {.offer = {.base = part.offer.base, .builds_on_partial = true}};
     return true;
   }
 
@@ -315,7 +310,6 @@ class Planner {
   // With nothing newer here, there may still be a body that this relay is receiving.
   const Transfer* passing_body(Need need) {
     need.slice = follower_.slice;
-    need.joins_crowds = !link_.narrow;
     const auto place = steps_.pace == Duration() ? find_stored(need, catalog_) : std::nullopt;
     if (!place || catalog_.is_redefined(catalog_.bodies[*place].transfer->target.slice)) {
       decide(kNothingNewer, "up_to_date");
@@ -341,7 +335,6 @@ class Planner {
     }
     need.slice = follower_.slice;
     need.narrow = link_.narrow;
-    need.joins_crowds = !link_.narrow;
     need.lost_a_part = follower_.lost_a_part;
     need.round_trip_ms = to_millis(link_.round_trip);
     // An answer about values takes long, and other bodies may begin meanwhile.
@@ -352,9 +345,6 @@ class Planner {
       decide(kAwaitSurveys, "weighing");
       return nullptr;
     }
-    if (follower_.full_at || need.narrow || need.lender || need.slice != kWholeDatabase ||
-        catalog_.has_edits_for(need))
-      need.rest.reset();
     choose_supply(plan_, catalog_);
     plan_.reason = reason_for_body(reason);
     if (plan_.action == kSendStored) return catalog_.bodies[plan_.stored].transfer;

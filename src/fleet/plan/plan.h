@@ -11,7 +11,6 @@ namespace tidemark {
 struct CopyWait {
   std::optional<Instant> since;
   std::shared_ptr<const bool> answered;  // of the last request that went out for it
-  std::optional<Version> floor;          // the earliest that a body made here might have
 };
 
 // What earlier plans have settled, so that choices do not flap.
@@ -122,7 +121,6 @@ struct Plan {
 
   Purpose purpose = Purpose::kCatchUp;
   std::optional<Need> need;           // if a body is to be obtained
-  std::optional<Version> calls_from;  // its base, if it counts toward a crowd
   std::vector<Version> surveys;       // floors whose cost it waits for
   std::optional<CopyRequest> copy;
   std::optional<Transfer> encoded;  // but for its id and target

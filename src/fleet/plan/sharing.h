@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
 #include "fleet/tuning.h"
 #include "replica/offer.h"
@@ -20,8 +19,6 @@ struct Need {
   Version held = 0;                // no earlier target is of use
   std::optional<Floors> floors;    // of a body that is made here; nothing if the head is of no use
   std::optional<Position> built;   // the target of the part that those floors build on
-  std::optional<Partial> rest;     // that part, if a body that others have asked for may build on it
-  bool joins_crowds = true;        // its bytes are not so dear that it must keep to the lower extra cost
   bool shareable = true;           // the floors are just the base, or 0, and any stored body will do
   bool recent = false;             // the base is so new that the body is short
   bool fresh = false;              // its last body did not rebuild
@@ -52,20 +49,5 @@ bool is_fresh_enough_blind(const CostModel& costs, const Need& need, Version flo
 
 // Whether a new body for that need may end at this earlier target instead of the head.
 bool may_end_at(const CostModel& costs, const Need& need, const Position& target);
-
-// The part to build on, so that the rest also serves others who were reading that body, whose floor is given.
-// They have come unequally far, so if this one has little and `may_start_over`, it is nothing at all.
-Partial widened(const CostModel& costs, Partial part, Version floor, bool may_start_over);
-// Whether a body that ends at `target`, and builds on that part of another, serves a need for the rest.
-bool serves_the_rest(const CostModel& costs, const Need& need, const Partial& builds_on,
-                     const Position& target);
-
-// If enough of those who have just asked were away about as long as this one, the earliest of their bases.
-std::optional<Version> crowds_base(const CostModel& costs, Version base, const Position& target,
-                                   std::span<const Version> callers);
-
-// The other followers' versions that are few commits before `base`, earliest first.
-std::vector<Version> nearby_floors(const CostModel& costs, Version base, const Position& target,
-                                   std::vector<Version> others);
 
 }  // namespace tidemark

@@ -9,61 +9,29 @@ bool is_a_shared_delta(const Need& need) {
   return need.shareable && need.floors && need.floors->lowest() != 0;
 }
 
-// As extra_cost, and nothing if that is too much even in a crowd.
+// As extra_cost, and nothing if that is too much.
 std::optional<double> cost_of_sharing(const Need& need, const StoredBody& body, const CostModel& costs) {
   if (!body.shareable || !body.joinable) return std::nullopt;
   const auto cost =
       extra_cost(costs, need, body.transfer->floors.lowest(), body.transfer->target, body.churn);
-  return cost <= costs.most_extra_in_a_crowd ? cost : std::nullopt;
+  return cost <= costs.most_extra ? cost : std::nullopt;
 }
 
-// Returns the earliest base of the crowd that the need is in.
-std::optional<Version> join_crowd(Plan& plan, const Catalog& catalog) {
-  const Need& need = *plan.need;
-  if (!is_a_shared_delta(need) || need.recent || !need.joins_crowds || need.slice != kWholeDatabase)
-    return std::nullopt;
-  plan.calls_from = need.floors->lowest();
-  return crowds_base(catalog.tuning.costs, *plan.calls_from, need.head->position, catalog.callers);
-}
-
-// Those that a new delta might have, earliest first. The last is its base.
-std::vector<Version> floors_to_share(const Need& need, std::optional<Version> crowd, const Catalog& catalog) {
-  const Version base = need.floors->lowest();
-  std::vector<Version> floors = nearby_floors(catalog.tuning.costs, crowd.value_or(base), need.head->position,
-                                              catalog.fleet_versions());
-  for (const Version other : catalog.callers) {
-    if (other >= crowd.value_or(base) && other < base) floors.push_back(other);
-  }
-  floors.push_back(base);
-  return floors;
-}
-
-void survey_floor(Plan& plan, Version floor, const Catalog& catalog) {
-  if (!catalog.knows_floor(*plan.need, floor)) plan.surveys.push_back(floor);
-}
-
-// The part to build on, so that the rest also serves others who were reading that body.
-std::optional<Partial> shared_part(const Need& need, const Catalog& catalog) {
-  for (const StoredBody& body : catalog.bodies) {
-    const Transfer& broken = *body.transfer;
-    if (need.rest && broken.id == need.rest->offer.body_id)
-      return widened(catalog.tuning.costs, *need.rest, broken.floors.lowest(),
-                     broken.for_a_crowd && !broken.builds_on);
-  }
-  return need.rest;
-}
-
-// A short body costs less to make here than to wait for. But a few seconds of a heavy load can change as many
-// pages as minutes of a light one.
-bool wants_a_copy(const Need& need, const Catalog& catalog) {
-  if (need.only_head || (!need.rest && (!need.shareable || need.slice != kWholeDatabase))) return false;
-  return (!need.rest && !need.recent) || catalog.data_outgrows(catalog.cache_bytes) ||
-         catalog.delta_pages(*need.head, need.floors->lowest()) > catalog.tuning.costs.relay_delta_pages;
+// It is the same for all who need one, so the primary makes it once. Deltas differ, and each source makes its
+// own: journal/who-encodes.md.
+bool is_a_shared_snapshot(const Need& need) {
+  return need.shareable && need.slice == kWholeDatabase && (need.floors ? need.floors->lowest() == 0 : !need.base);
 }
 
 bool choose_stored(Plan& plan, std::optional<size_t> stored) {
   if (stored) std::tie(plan.action, plan.stored) = std::pair(Plan::Action::kSendStored, *stored);
   return stored.has_value();
+}
+
+void choose_encoding(Plan& plan, const Catalog& catalog) {
+  const Need& need = *plan.need;
+  plan.action = catalog.has_a_turn(need.recent) ? Plan::Action::kEncode : Plan::Action::kAwaitTurn;
+  if (plan.action == Plan::Action::kEncode) plan.encoded = {.floors = *need.floors, .own = need.lender != nullptr};
 }
 
 bool choose_copy(Plan& plan, const CopyRequest& request, CopyWait& wait, const Catalog& catalog) {
@@ -111,8 +79,8 @@ bool choose_blind_delta(Plan& plan, CopyWait& wait, const Catalog& catalog) {
   if (!need.floors || need.floors->lowest() == 0 || need.head->position.version() <= need.held ||
       !catalog.has_patches(need.base->version(), need.head->position))
     return false;
-  plan.action = catalog.has_a_turn(need.recent) ? Plan::Action::kEncode : Plan::Action::kAwaitTurn;
-  if (plan.action != Plan::Action::kEncode) return true;
+  choose_encoding(plan, catalog);
+  if (!plan.encoded) return true;
   const BaseRange bases = bases_to_serve(need.base->version(), need.head->position.version(), catalog);
   plan.encoded = {.floors = Floors(bases.first), .last_base = bases.last};
   return true;
@@ -121,22 +89,15 @@ bool choose_blind_delta(Plan& plan, CopyWait& wait, const Catalog& catalog) {
 std::optional<size_t> find_stored(const Need& need, const Catalog& catalog) {
   const CostModel& costs = catalog.tuning.costs;
   std::optional<size_t> cheapest;
-  // A crowd's body comes first, or one that its first follower was given alone would spread beside it.
-  std::pair<bool, double> least_cost(true, costs.most_extra);
+  double least_cost = costs.most_extra;
   for (size_t place = 0; place < catalog.bodies.size(); ++place) {
     const StoredBody& body = catalog.bodies[place];
-    const Transfer& stored = *body.transfer;
-    if (body.joinable && stored.builds_on && serves_the_rest(costs, need, *stored.builds_on, stored.target))
-      return place;
     const auto cost = cost_of_sharing(need, body, costs);
-    if (!cost) continue;
-    const std::pair rank(!(stored.for_a_crowd && need.joins_crowds), *cost);
     // A relay that has nothing newer than the base cannot tell the bytes, and has nothing else to offer.
-    if (rank <= least_cost &&
+    if (cost && *cost <= least_cost &&
         (!is_a_shared_delta(need) ||
-         catalog.floor_adds_at_most(need, stored.floors.lowest(),
-                                    rank.first ? costs.most_extra : costs.most_extra_in_a_crowd)))
-      std::tie(cheapest, least_cost) = std::pair(place, rank);
+         catalog.floor_adds_at_most(need, body.transfer->floors.lowest(), costs.most_extra)))
+      std::tie(cheapest, least_cost) = std::pair(place, *cost);
   }
   return cheapest;
 }
@@ -144,7 +105,7 @@ std::optional<size_t> find_stored(const Need& need, const Catalog& catalog) {
 // A relay may not yet have applied the body that it is receiving.
 bool leads_toward(const StoredBody& body, const Position& head) {
   const Transfer& stored = *body.transfer;
-  return body.shareable && body.joinable && !stored.builds_on && stored.floors.lowest() != 0 &&
+  return body.shareable && body.joinable && stored.floors.lowest() != 0 &&
          stored.target.header.slice_hash == head.header.slice_hash &&
          (head.includes(stored.target.point()) || stored.target.includes(head.point()));
 }
@@ -160,50 +121,20 @@ bool weigh_sharing(Plan& plan, const Catalog& catalog) {
   const Need& need = *plan.need;
   if (!is_a_shared_delta(need) || find_stored(need, catalog)) return false;
   for (const StoredBody& body : catalog.bodies) {
-    if (cost_of_sharing(need, body, catalog.tuning.costs))
-      survey_floor(plan, body.transfer->floors.lowest(), catalog);
+    const Version floor = body.transfer->floors.lowest();
+    if (cost_of_sharing(need, body, catalog.tuning.costs) && !catalog.knows_floor(need, floor))
+      plan.surveys.push_back(floor);
   }
-  if (!need.recent) {
-    // It is chosen once, since other followers keep moving.
-    std::optional<Version>& floor = plan.settled.next_body.floor;
-    if (!floor) floor = floors_to_share(need, join_crowd(plan, catalog), catalog).front();
-    survey_floor(plan, *floor, catalog);
-  }
-  if (plan.surveys.empty()) return false;
-  join_crowd(plan, catalog);
-  plan.action = Plan::Action::kAwaitSurveys;
-  return true;
+  return !plan.surveys.empty();
 }
 
 void choose_supply(Plan& plan, const Catalog& catalog) {
   const Need& need = *plan.need;
   if (choose_stored(plan, find_stored(need, catalog))) return;
-  const CopyRequest request{.base = need.base,
-                            .held = need.held,
-                            .narrow = need.narrow,
-                            .round_trip_ms = need.round_trip_ms,
-                            .rest = shared_part(need, catalog),
-                            .joins_crowds = need.joins_crowds};
-  if (!wants_a_copy(need, catalog) || !choose_copy(plan, request, plan.settled.next_body, catalog))
+  const CopyRequest request{
+      .base = need.base, .held = need.held, .narrow = need.narrow, .round_trip_ms = need.round_trip_ms};
+  if (!is_a_shared_snapshot(need) || !choose_copy(plan, request, plan.settled.next_body, catalog))
     choose_encoding(plan, catalog);
-}
-
-void choose_encoding(Plan& plan, const Catalog& catalog) {
-  const Need& need = *plan.need;
-  const CostModel& costs = catalog.tuning.costs;
-  plan.action = catalog.has_a_turn(need.recent) ? Plan::Action::kEncode : Plan::Action::kAwaitTurn;
-  if (plan.action != Plan::Action::kEncode) return;
-  const std::optional<Partial> part = shared_part(need, catalog);
-  const std::optional<Version> crowd = join_crowd(plan, catalog);
-  plan.encoded = {.floors = part ? part->floors : *need.floors,
-                  .own = need.lender != nullptr,
-                  .builds_on = part,
-                  .for_a_crowd = crowd || (part && part->chunks == 0 && part->floors.uniform())};
-  if (!is_a_shared_delta(need) || need.recent) return;
-  const double most = (crowd ? costs.most_extra_in_a_crowd : costs.most_extra) - costs.kept_for_staleness;
-  const std::vector<Version> floors = floors_to_share(need, crowd, catalog);
-  plan.encoded->floors = Floors(*std::ranges::find_if(
-      floors, [&](Version each) { return catalog.floor_adds_at_most(need, each, most); }));
 }
 
 // A silence is noticed, a group chooses a primary, and the relay that was cut off finds it.
@@ -232,21 +163,14 @@ Plan plan_copy(const CopyRequest& request, const CopyWait& wait, const Catalog& 
     return plan;
   }
   need.narrow = request.narrow;
-  need.joins_crowds = request.joins_crowds;
-  if (request.rest) {
-    const bool in_history = head && head->position.includes(request.rest->offer.target.point());
-    need.floors = in_history ? std::optional(request.rest->floors) : std::nullopt;
-    need.built = request.rest->offer.target;
-    need.rest = request.rest;
-    need.shareable = need.recent = false;
-  }
   if (request.resumed) {
     if (head && relate(request.resumed->target, head->position) == Relation::kAbandoned) return plan;
     if (!choose_stored(plan, catalog.resumable(*request.resumed, request.chunk)))
       choose_copy(plan, request, plan.settled.next_body, catalog);
     return plan;
   }
-  if (weigh_sharing(plan, catalog) || choose_stored(plan, find_stored(need, catalog)) ||
+  // A relay of 0.5.0 asks for deltas too, and makes them itself when it is turned down.
+  if (!is_a_shared_snapshot(need) || choose_stored(plan, find_stored(need, catalog)) ||
       choose_copy(plan, request, plan.settled.next_body, catalog))
     return plan;
   // The primary has the cores and the cache for it. A relay helps out only when it is idle.
@@ -256,28 +180,6 @@ Plan plan_copy(const CopyRequest& request, const CopyWait& wait, const Catalog& 
   if (plan.action == Plan::Action::kAwaitTurn) plan.action = Plan::Action::kGiveUp;
   // A primary that is starting will soon have a version to make one of.
   if (catalog.on_primary && !head) plan.action = Plan::Action::kWait;
-  return plan;
-}
-
-Plan plan_ahead(Need need, const Catalog& catalog) {
-  const CostModel& costs = catalog.tuning.costs;
-  Plan plan{.need = need};
-  const std::optional<Version> earliest = join_crowd(plan, catalog);
-  if (!earliest) return plan;
-  // The first of a crowd may have been given one before the others called.
-  const auto stored = std::ranges::find_if(catalog.bodies, [&](const StoredBody& body) {
-    return cost_of_sharing(need, body, costs) && body.transfer->floors.lowest() <= *earliest;
-  });
-  if (stored != catalog.bodies.end()) {
-    choose_stored(plan, stored - catalog.bodies.begin());
-    return plan;
-  }
-  // If that takes a survey, the next of the crowd to call begins it.
-  survey_floor(plan, floors_to_share(need, earliest, catalog).front(), catalog);
-  if (plan.surveys.empty() &&
-      catalog.floor_adds_at_most(need, *earliest, costs.most_extra_in_a_crowd - costs.kept_for_staleness) &&
-      catalog.encoding() < catalog.tuning.max_encoders)
-    choose_encoding(plan, catalog);
   return plan;
 }
 

@@ -15,7 +15,6 @@ std::optional<size_t> find_bridge(const std::vector<StoredBody>& bodies, Version
 // These add to a plan that has its need. The first returns whether the cost of sharing has yet to be found.
 bool weigh_sharing(Plan& plan, const Catalog& catalog);
 void choose_supply(Plan& plan, const Catalog& catalog);
-void choose_encoding(Plan& plan, const Catalog& catalog);
 // Likewise, for a need with a base in the head's history. Returns false if no blind delta can be had.
 bool choose_blind_delta(Plan& plan, CopyWait& wait, const Catalog& catalog);
 
@@ -27,7 +26,5 @@ Duration patience_for_copy(bool long_body, const CopyRoute& route, const FleetTu
 
 // For a relay's request, on behalf of its followers.
 Plan plan_copy(const CopyRequest& request, const CopyWait& wait, const Catalog& catalog);
-// For a follower that has called the primary, and may ask through a relay. A crowd's body is begun at once.
-Plan plan_ahead(Need need, const Catalog& catalog);
 
 }  // namespace tidemark

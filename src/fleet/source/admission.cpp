@@ -71,8 +71,6 @@ std::optional<Redirect> Source::turn_away(const Child& child, const Hello& hello
     if (spools_.resumable(rest->offer, rest->chunk)) applicant.resumes_at = context_.id;
   }
 
-  if (context_.id == 0 && applicant.needs_a_body) expect_body(child, hello);
-
   const FleetTree tree = subtree(row.id);
   const Placement placement = place(tree, applicant);
   if (placement.taken) return std::nullopt;
@@ -80,17 +78,6 @@ std::optional<Redirect> Source::turn_away(const Child& child, const Hello& hello
   for (const PlacedNode* relay : placement.relays) redirect.addresses.emplace_back(relay->address);
   if (!placement.relays.empty()) roster_.promise(placement.relays.front()->id);
   return redirect;
-}
-
-// The primary sees a crowd three round trips before the relays that it sends them to can ask for a body.
-void Source::expect_body(const Child& child, const Hello& hello) {
-  const std::optional<Want>& want = hello.ask.want;
-  if (!want || want->partial || want->damaged() || hello.pace_ms != 0 || hello.max_bytes_per_second != 0)
-    return;
-  Need need = need_of(context_.tuning, live_->head(), want->base, hello.ask.held);
-  need.slice = child.slice();
-  need.round_trip_ms = hello.follower.round_trip_ms;
-  spools_.expect(need);
 }
 
 bool Source::is_clone_in_path(const Hello& hello) {

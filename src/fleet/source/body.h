@@ -66,7 +66,6 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] const Position& target() const { return transfer_.target; }
   [[nodiscard]] const Floors& floors() const { return transfer_.floors; }
   [[nodiscard]] const Transfer& transfer() const { return transfer_; }
-  void open_to_a_crowd() { transfer_.for_a_crowd = true; }
   // Of all its chunks. Nothing while too few are ready to tell.
   [[nodiscard]] std::optional<uint64_t> estimated_bytes() const;
 

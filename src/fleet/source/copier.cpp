@@ -74,12 +74,10 @@ void Copier::take(CopyStart& start, std::optional<Version> last_base) {
                   .floors = start.builds_on ? start.builds_on->floors : Floors(start.floor),
                   .first_chunk = start.first_chunk,
                   .bytes_before = start.bytes_before,
-                  .builds_on = start.builds_on,
-                  .for_a_crowd = start.for_a_crowd,
                   .last_base = last_base},
                  Origin::kCopied);
   }
-  copies_[start.serial].body = body;  // without one, review() ends the copy
+  copies_[start.serial].body = body;
   *std::exchange(pending_, nullptr) = true;
   review();
   answered_();

@@ -15,7 +15,7 @@ enum class Origin : uint8_t { kEncoded, kCopied, kReceived /* for this node itse
 
 class Copier {
  public:
-  // `keep` makes an empty body among the node's spools, or null if it is there already. `answered` is called
+  // `keep` makes an empty body among the node's spools. `answered` is called
   // when a wait for a copy may be over.
   using Keep = std::function<std::shared_ptr<Body>(Transfer, Origin)>;
   Copier(const FleetContext& context, Keep keep, std::function<void()> answered);

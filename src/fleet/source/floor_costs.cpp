@@ -82,9 +82,4 @@ bool FloorCosts::adds_at_most(const Need& need, Version floor, double part) cons
   return nearest->profile->bytes_after(floor) - own <= part * own + trifle;
 }
 
-bool FloorCosts::surveys(Version floor) const {
-  return std::ranges::any_of(entries_,
-                             [&](const Entry& entry) { return entry.survey && entry.floor == floor; });
-}
-
 }  // namespace tidemark

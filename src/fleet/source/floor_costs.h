@@ -22,7 +22,6 @@ class FloorCosts {
   void survey(const Need& need, Version floor);
   // Whether it is known to add at most that part.
   [[nodiscard]] bool adds_at_most(const Need& need, Version floor, double part) const;
-  [[nodiscard]] bool surveys(Version floor) const;
 
  private:
   struct Entry {

@@ -226,12 +226,4 @@ std::vector<FollowerRow> Roster::rows() const {
   return rows;
 }
 
-std::vector<Version> Roster::versions() const {
-  std::vector<Version> versions;
-  for (const auto& [id, entry] : entries_) {
-    if (!has_left(entry)) versions.push_back(entry.follower.row.version);
-  }
-  return versions;
-}
-
 }  // namespace tidemark

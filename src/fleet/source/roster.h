@@ -41,7 +41,6 @@ class Roster {
   // The follower with the highest version that is not absent, other than that one.
   [[nodiscard]] std::optional<FollowerReport> furthest(uint64_t except) const;
   [[nodiscard]] std::vector<FollowerRow> rows() const;
-  [[nodiscard]] std::vector<Version> versions() const;
 
  private:
   struct Entry {

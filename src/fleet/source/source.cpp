@@ -18,7 +18,7 @@ Source::Source(const FleetContext& context, RevocationFile& revocations, Upstrea
       upstream_(upstream),
       roster_(context),
       fleet_list_(context, [this] { spread_list(); }),
-      spools_(context, roster_, [this] { pump_all(); }),
+      spools_(context, [this] { pump_all(); }),
       live_(std::make_shared<StepChain>(chain_home_, Duration::zero(), context.id != 0,
                                         [this] { pump_all(); })) {
   revocations.on_growth([this] { refuse_revoked(); });

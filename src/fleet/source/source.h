@@ -224,7 +224,6 @@ class Source {
 
   // In admission.cpp.
   [[nodiscard]] std::optional<Redirect> turn_away(const Child& child, const Hello& hello);
-  void expect_body(const Child& child, const Hello& hello);
   // One that has the id of this relay, or of one above it, cannot be fed and so is never reported.
   [[nodiscard]] bool is_clone_in_path(const Hello& hello);
   [[nodiscard]] bool joins_where_it_did(const FollowerRow& follower);

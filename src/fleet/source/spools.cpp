@@ -13,8 +13,6 @@ namespace {
 
 // Beyond this many, bodies are kept only for followers that are connected.
 constexpr size_t kManyBodies = 256;
-// A sample of this many tells as much of a crowd as all would.
-constexpr size_t kMostCallers = 256;
 // What a slow reader keeps: one chunk that it applies, one that it is sent, and two ahead.
 constexpr uint64_t kChunksPerBody = 4;
 constexpr uint64_t kMostHeldMemory = uint64_t{64} << 20;
@@ -36,9 +34,8 @@ ChunkLimits chunk_limits(const FleetTuning& tuning, const Need& need) {
 
 }  // namespace
 
-Spools::Spools(const FleetContext& context, const Roster& roster, std::function<void()> changed)
+Spools::Spools(const FleetContext& context, std::function<void()> changed)
     : context_(context),
-      roster_(roster),
       floor_costs_(context, surveyor_, changed),
       ended_(context, budget_, changed),
       space_{.directory = context.directory / kSpoolDirectory,
@@ -74,54 +71,32 @@ std::vector<StoredBody> Spools::listings() const {
 }
 
 Catalog Spools::catalog(SealedPtr newest) const {
-  std::vector<Version> callers;
-  for (const auto& [base, until] : callers_) {
-    if (until > context_.now()) callers.push_back(base);
-  }
   return {.tuning = context_.tuning,
           .now = context_.now(),
           .on_primary = context_.id == 0,
-          .cache_bytes = context_.replica.options().store.cache_bytes,
           .yielding = yielding_,
           .newest = std::move(newest),
           .bodies = listings(),
           .copies = copier_.route(),
-          .callers = std::move(callers),
           .resumable = [this](const Offer& offer, uint64_t chunk) { return resumable(offer, chunk); },
           .encoding = [this] { return encoding(); },
           .has_a_turn = [this](bool recent) { return has_a_turn(recent); },
           .data_outgrows = [this](uint64_t cache_bytes) { return context_.data_outgrows(cache_bytes); },
-          .fleet_versions = [this] { return roster_.versions(); },
           .delta_pages = [](const Sealed& head,
                             Version floor) { return estimate_delta_pages(*head.snapshot, floor); },
           .knows_floor = [this](const Need& need, Version floor) { return floor_costs_.knows(need, floor); },
           .floor_adds_at_most = [this](auto&&... what) { return floor_costs_.adds_at_most(what...); },
           .has_large_values = ValueQuery::may_help,
-          .has_edits_for = [this](const Need& need) { return ended_.serve(need); },
           .has_patches = [this](Version base,
                                 const Position& head) { return patches_->suits_a_delta(base, head); },
           .step_around = [this](Version version) { return patches_->step_around(version); }};
 }
 
 std::shared_ptr<Body> Spools::carry_out(const Plan& plan, CopyWait& wait) {
-  std::erase_if(callers_, [&](const auto& each) { return each.second <= context_.now(); });
-  if (plan.calls_from && callers_.size() < kMostCallers)
-    callers_.emplace(*plan.calls_from, context_.now() + context_.tuning.in_step_lag);
   for (const Version floor : plan.surveys) floor_costs_.survey(*plan.need, floor);
   if (plan.copy) copier_.ask(*plan.copy, wait, !plan.need || !plan.need->recent);
   if (plan.encoded) return begin(*plan.need, *plan.encoded);
   return plan.action == Plan::Action::kSendStored ? body(plan.stored) : nullptr;
-}
-
-void Spools::expect(const Need& need) {
-  const Plan plan = plan_ahead(need, catalog(need.head));
-  CopyWait none;
-  const std::shared_ptr<Body> body = carry_out(plan, none);
-  if (body) body->open_to_a_crowd();
-  if (!body || !plan.encoded) return;
-  entries_.back().readers_due =
-      context_.now() + context_.tuning.in_step_lag + 4 * from_millis(need.round_trip_ms);
-  encode();
 }
 
 void Spools::make_bridge(Version base, const SealedPtr& end) {
@@ -151,17 +126,14 @@ std::shared_ptr<Body> Spools::begin(const Need& need, Transfer transfer) {
                 : target_for(need);
   transfer.id = context_.environment.random.next() | 1U;
   transfer.target = std::move(end);
-  const bool builds_on = transfer.builds_on.has_value();
-  const bool shareable = !last_base && (need.shareable || transfer.for_a_crowd);
   Entry& entry = add(std::move(transfer));
   entry.encoder = std::make_shared<BodyEncoder>(context_, entry.body, std::move(target),
                                                 chunk_limits(context_.tuning, need), [this] { encode(); });
   entry.encoder->borrow_from(need.lender);
-  // Others who share it may have come further in the parts of earlier targets.
   if (!last_base && ended_.serve(need))
-    entry.encoder->patch_with(ended_.edits(builds_on ? need.built->version() : 0, entry.body->target()));
+    entry.encoder->patch_with(ended_.edits(need.built->version(), entry.body->target()));
   if (last_base) entry.encoder->join_patches(patches_->runs(), *key_, budget_);
-  entry.shareable = shareable;
+  entry.shareable = !last_base && need.shareable;
   entry.recent = need.recent;
   if (gave_back_at_) review_budget();
   room_for_spills_ = room_for_spills();
@@ -221,11 +193,6 @@ std::pair<Position, std::shared_ptr<BodyTarget>> Spools::target_for(const Need& 
 }
 
 std::shared_ptr<Body> Spools::keep_copy(Transfer transfer, Origin origin) {
-  for (const Entry& entry : entries_) {
-    if (!transfer.for_a_crowd || entry.body->id() != transfer.id || !entry.takes_readers()) continue;
-    entry.body->open_to_a_crowd();
-    return nullptr;
-  }
   const SealedPtr newest = context_.replica.newest();
   const bool recent = origin == Origin::kReceived && newest && transfer.floors.lowest() != 0 &&
                       is_recent(context_.tuning, newest->position, transfer.target);
@@ -504,9 +471,7 @@ void Spools::drop_unused() {
     // Followers may yet come for what this node receives anyway, for what is all there, and for as much of a
     // copy as there is.
     const bool ended = !entry.body->open() && (entry.body->whole() || entry.origin == Origin::kCopied);
-    const bool may_serve =
-        entry.origin == Origin::kReceived || ended || now < entry.readers_due ||
-        (entry.origin == Origin::kCopied && floor_costs_.surveys(entry.body->floors().lowest()));
+    const bool may_serve = entry.origin == Origin::kReceived || ended;
     return since && (pressed || entry.retired || !may_serve || now - *since > entry.extended(linger));
   });
 }

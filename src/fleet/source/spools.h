@@ -10,7 +10,6 @@
 #include "fleet/source/floor_costs.h"
 #include "fleet/source/kept_steps.h"
 #include "fleet/source/patch_history.h"
-#include "fleet/source/roster.h"
 #include "fleet/source/value_query.h"
 
 namespace tidemark {
@@ -18,14 +17,12 @@ namespace tidemark {
 class Spools {
  public:
   // Removes what an earlier run left. `changed` is called when a waiting follower may be able to go on.
-  Spools(const FleetContext& context, const Roster& roster, std::function<void()> changed);
+  Spools(const FleetContext& context, std::function<void()> changed);
 
   // All but what depends on the receiver, whose newest version is given.
   [[nodiscard]] Catalog catalog(SealedPtr newest) const;
   // Does what a plan for a body asks, with the catalog unchanged since. Null if the receiver must wait.
   std::shared_ptr<Body> carry_out(const Plan& plan, CopyWait& wait);
-  // As plan_ahead.
-  void expect(const Need& need);
   // A ValueQuery has shown that patches would not improve on that body.
   void note_unpatchable(const std::shared_ptr<Body>& body);
   // As EndedTargets::outrun.
@@ -82,7 +79,6 @@ class Spools {
     uint64_t front = 0;               // the chunk that its reader was at...
     Instant front_since;              // ...and since when the link has had it to carry
     std::optional<Instant> admitted;  // to the memory of its lane
-    Instant readers_due;              // if it was begun before any had asked
     Instant bridges_until;
 
     // In the fast lane, its own reader would have to wait for a slower one.
@@ -129,7 +125,6 @@ class Spools {
   void fit_the_disk();
 
   const FleetContext& context_;
-  const Roster& roster_;
   CacheBudget budget_{context_};
   StepRoom& step_files_ = budget_.open_files();
   const std::shared_ptr<PatchHistory> patches_ = std::make_shared<PatchHistory>(context_, budget_);
@@ -141,7 +136,6 @@ class Spools {
   SpoolSpace space_;
   std::vector<Entry> entries_;  // oldest first
   Copier copier_;
-  std::map<Version, Instant> callers_;  // as in Catalog, each until then
   uint64_t bodies_begun_ = 0;
   uint64_t bodies_copied_ = 0;
   uint64_t churn_bytes_ = 0;
