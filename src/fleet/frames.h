@@ -333,7 +333,7 @@ struct CopyRequest {
   std::optional<Offer> resumed;
   uint64_t chunk = 0;
   std::optional<Partial> rest;  // only 0.5.0 asks for a body that builds on this, and is turned down
-  bool joins_crowds = false;  // only 0.5.0 sets or reads it
+  bool joins_crowds = false;    // only 0.5.0 sets or reads it
   bool blind = false;           // it travels as a BlindCopyRequest
 };
 

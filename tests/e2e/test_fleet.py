@@ -108,14 +108,14 @@ def test_a_trial_cluster_keeps_its_nodes_up_until_it_is_stopped(lab):
             assert "cannot connect" in lab.run("status", address, expect=1).stderr
 
 
-def test_a_relay_copies_a_long_delta_from_the_primary(lab, primary):
+def test_a_relay_makes_a_long_delta_itself(lab, primary):
     expected = records(3000)
     relay = lab.follower(primary, relay=True)
     ship = lab.follower(primary, "--source", relay.fleet_address)
     ship.wait_version(primary.put(expected))
     ship.stop()
 
-    # More commits than a relay encodes for itself.
+    # More commits than a short delta has.
     with primary.client() as client:
         for batch in range(26):
             pipeline = client.pipeline(transaction=False)
@@ -124,8 +124,8 @@ def test_a_relay_copies_a_long_delta_from_the_primary(lab, primary):
             version = pipeline.execute()[-1]
     relay.wait_version(version)
     time.sleep(5)  # until the relay has no steps left from the ship's version
-    encoded = relay.info()["bodies_encoded"]
+    before = [int(node.info()["bodies_encoded"]) for node in (primary, relay)]
     ship.start().wait_version(version)
 
     assert ship.contents() == primary.contents()
-    assert relay.info()["bodies_copied"] == "1" and relay.info()["bodies_encoded"] == encoded
+    assert [int(node.info()["bodies_encoded"]) for node in (primary, relay)] == [before[0], before[1] + 1]

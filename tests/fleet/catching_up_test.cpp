@@ -120,7 +120,7 @@ TEST_P(ShortHolds, LeaveEachBodyOfASnapshotFurtherThanTheLast) {
   Host& source = GetParam() ? add_relay("relay") : first;
   if (GetParam()) {
     source.options.fleet.spool_budget_bytes = 64 << 10;
-    source.options.fleet.costs.relay_delta_pages = 0;
+    source.options.replica.hold_budget_bytes = 1;
     join(source);
   }
   Host& ship = add("ship");
@@ -128,7 +128,7 @@ TEST_P(ShortHolds, LeaveEachBodyOfASnapshotFurtherThanTheLast) {
   network.set_conditions(ship.name, {.bytes_per_second = 25'000, .delay = 10ms});
   start(ship);
   EXPECT_TRUE(count_until(5min, [&] { return ship.version() != 0; })) << ship.status().transfer.permille;
-  EXPECT_GT(first.status().bodies_encoded, 5);
+  EXPECT_GT(source.status().bodies_encoded, 5);
   expect_all_exact();
 }
 

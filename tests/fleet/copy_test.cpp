@@ -1,4 +1,5 @@
-// Bodies that are encoded once, and reach many followers through relays as the same bytes.
+// Who encodes. Each source makes its own followers' deltas. A snapshot is made once, and reaches many
+// followers through relays as the same bytes.
 #include "fleet/fleet_rig.h"
 
 namespace tidemark::fleet_test {
@@ -24,6 +25,13 @@ class Copies : public Fleet {
     ships.push_back(&join(add_below(fmt::format("ship{}", ships.size()), source)));
     return *ships.back();
   }
+  // Not started yet.
+  Host& add_empty_ship(const Host& source) {
+    ships.push_back(&add_below(fmt::format("ship{}", ships.size()), source));
+    network.set_conditions(ships.back()->name, kSlowLink);
+    rest();
+    return *ships.back();
+  }
   void commit(int count) {
     for (int i = 0; i < count; ++i) write(4, kCopiedKeys);
     run_for(1200ms);
@@ -42,6 +50,10 @@ class Copies : public Fleet {
       network.set_conditions(ship->name, kSlowLink);
     }
     commit(1000);
+    rest();
+  }
+  // Until no body is left.
+  void rest() {
     run_for(2min);
     write();
     run_for(1s);
@@ -70,30 +82,31 @@ class Copies : public Fleet {
 
 using Encoded = std::pair<uint64_t, uint64_t>;
 
-TEST_F(Copies, ACrowdSharesOneBodyThatCrossesEachLinkOnce) {
+TEST_F(Copies, ACrowdSharesOneSnapshotThatCrossesEachLinkOnce) {
+  grow();
+  for (int i = 0; i < 6; ++i) add_empty_ship(i % 2 == 0 ? *left : *right);
+  const uint64_t to_upper = received(*upper);
+  start_ships();
+  ASSERT_TRUE(all_in_step(20s));
+  EXPECT_EQ(encoded(), Encoded(1, 0));
+  EXPECT_LT(received(*upper) - to_upper, 1.1 * received(*ships.back()));
+  expect_all_exact();
+}
+
+TEST_F(Copies, ShipsThatReturnToRelaysCostTheNodesAboveNothing) {
   grow();
   for (int i = 0; i < 6; ++i) add_ship(i % 2 == 0 ? *left : *right);
   send_ships_away();
   const uint64_t to_upper = received(*upper);
-  const uint64_t to_ship = received(*ships.back());
-  // The last to leave asks first, and the others' bases are all earlier.
-  start(*ships.back());
-  run_for(500ms);
+  const uint64_t to_ship = received(*ships.front());
+  // The first to leave asks first, so the others' bases are all a little later.
   for (Host* ship : ships) {
-    if (!ship->node) start(*ship);
+    start(*ship);
+    run_for(200ms);
   }
   ASSERT_TRUE(all_in_step());
-  EXPECT_EQ(encoded(), Encoded(1, 0));
-  EXPECT_LT(received(*upper) - to_upper, 1.1 * (received(*ships.back()) - to_ship));
-  expect_all_exact();
-}
-
-TEST_F(Copies, ShipsThatLeftFarApartShareOneBodyIfTheyReturnTogether) {
-  add_free_ships(8);
-  send_ships_away(320);
-  start_ships();
-  ASSERT_TRUE(all_in_step());
-  EXPECT_EQ(encoded(), Encoded(1, 0));
+  EXPECT_EQ(encoded(), Encoded(0, 2)) << "each relay makes one for all its ships";
+  EXPECT_LT(received(*upper) - to_upper, 0.2 * (received(*ships.front()) - to_ship));
   expect_all_exact();
 }
 
@@ -109,7 +122,7 @@ TEST_F(Copies, AShipThatReturnsAloneDoesNotPayForTheOthers) {
   };
   const uint64_t latest = bytes_to_return(*ships.back());
   EXPECT_LT(latest, 0.95 * bytes_to_return(*ships.front()));
-  EXPECT_EQ(encoded(), Encoded(2, 0));
+  EXPECT_EQ(encoded().first + encoded().second, 2);
 }
 
 TEST_F(Copies, AShipsDataComesBeforeTheChangesToTheList) {
@@ -144,10 +157,9 @@ TEST_F(Copies, ASnapshotFlowsThroughEveryLevelAtOnce) {
   expect_all_exact();
 }
 
-TEST_F(Copies, AShipWhoseRelayDiesGoesOnInTheSameBodyAtAnother) {
+TEST_F(Copies, AShipWhoseRelayDiesGoesOnInTheSameSnapshotAtAnother) {
   grow();
-  Host& ship = add_ship(*left);
-  send_ships_away();
+  Host& ship = add_empty_ship(*left);
   start(ship);
   ASSERT_TRUE(within(10s, [&] { return ship.status().transfer.permille > 500; }));
   lose_power(*left);
@@ -160,10 +172,26 @@ TEST_F(Copies, AShipWhoseRelayDiesGoesOnInTheSameBodyAtAnother) {
   expect_all_exact();
 }
 
-TEST_F(Copies, ACopyThatBreaksOffIsTakenUpWhereItStopped) {
+TEST_F(Copies, AShipWhoseRelayDiesGetsOnlyTheRestOfItsDeltaFromAnother) {
   grow();
   Host& ship = add_ship(*left);
   send_ships_away();
+  start(ship);
+  ASSERT_TRUE(within(10s, [&] { return ship.status().transfer.permille > 500; }));
+  const uint64_t whole = left->status().spool_bytes;
+  lose_power(*left);
+  stop(ship);
+  ship.options.source = right->address();
+  start(ship);
+  ASSERT_TRUE(in_step(ship));
+  EXPECT_EQ(encoded().first, 0);
+  EXPECT_LT(ship.status().fleet_bytes_received, 0.6 * whole);
+  expect_all_exact();
+}
+
+TEST_F(Copies, ACopyThatBreaksOffIsTakenUpWhereItStopped) {
+  grow();
+  Host& ship = add_empty_ship(*left);
   network.set_conditions("left", {.bytes_per_second = 60'000});
   start(ship);
   ASSERT_TRUE(within(10s, [&] { return ship.status().transfer.permille > 400; }));
@@ -175,8 +203,7 @@ TEST_F(Copies, ACopyThatBreaksOffIsTakenUpWhereItStopped) {
 
 TEST_F(Copies, NobodyBelowARelayNoticesThatItsCopyBrokeOff) {
   grow();
-  Host& ship = add_ship(*left);
-  send_ships_away();
+  Host& ship = add_empty_ship(*left);
   network.set_conditions("upper", {.bytes_per_second = 60'000});
   int lost = 0;
   tamper<BodyLost>([&](const auto&, const auto&, BodyLost&) { ++lost; });
@@ -192,32 +219,45 @@ TEST_F(Copies, NobodyBelowARelayNoticesThatItsCopyBrokeOff) {
 
 TEST_F(Copies, ARelayThatHasJustBeenCutOffWaitsForACopyButNotForEver) {
   grow();
-  add_ship(*left);
-  add_ship(*right);
-  send_ships_away();
+  add_empty_ship(*left);
+  add_empty_ship(*right);
   network.isolate("primary");
   run_for(2s);
   start(*ships[0]);
   run_for(1s);
   network.rejoin("primary");
-  ASSERT_TRUE(in_step(*ships[0]));
+  ASSERT_TRUE(in_step(*ships[0], 20s));
   EXPECT_EQ(encoded(), Encoded(1, 0));
 
   run_for(2min);
   network.isolate("primary");
   start(*ships[1]);
-  EXPECT_TRUE(within(15s, [&] { return ships[1]->version() == first.version(); }));
+  EXPECT_TRUE(within(25s, [&] { return ships[1]->version() == first.version(); }));
 }
 
-TEST_F(Copies, TheRestOfABodyThatWentWithThePrimaryIsMadeOnceForAll) {
+TEST_F(Copies, TheLossOfThePrimaryBreaksNoShipsDelta) {
   grow();
-  for (Host* relay : {upper, left, right}) {
-    stop(*relay);
-    relay->options.fleet.costs.relay_delta_pages = 100;
-    join(*relay);
-  }
   for (int i = 0; i < 4; ++i) add_ship(i % 2 == 0 ? *left : *right);
   send_ships_away();
+  int broken = 0;
+  tamper<BodyLost>([&](const auto&, const auto&, BodyLost&) { ++broken; });
+  start_ships();
+  ASSERT_TRUE(within(10s, [&] { return ships[0]->status().transfer.permille > 100; }));
+  const uint64_t whole = left->status().spool_bytes;
+  const Version version = first.version();
+  lose_power(first);
+  for (const Host* ship : ships) {
+    EXPECT_TRUE(within(10s, [&] { return ship->version() == version; }));
+    EXPECT_LT(ship->status().fleet_bytes_received, 1.2 * whole);
+  }
+  EXPECT_EQ(broken, 0);
+  start_primary(first);
+  expect_all_exact();
+}
+
+TEST_F(Copies, ShipsKeepWhatTheyHaveOfASnapshotThatWentWithThePrimary) {
+  grow();
+  for (int i = 0; i < 4; ++i) add_empty_ship(i % 2 == 0 ? *left : *right);
   network.set_conditions("upper", {.bytes_per_second = 60'000});
   start_ships();
   ASSERT_TRUE(within(10s, [&] { return ships[0]->status().transfer.permille > 500; }));
@@ -228,33 +268,7 @@ TEST_F(Copies, TheRestOfABodyThatWentWithThePrimaryIsMadeOnceForAll) {
   start_primary(first);
   write(4, kCopiedKeys);
   ASSERT_TRUE(all_in_step(20s));
-  EXPECT_EQ(encoded().second, 0);
-  EXPECT_LE(first.status().bodies_encoded, 2) << "one is for the relays";
   for (const Host* ship : ships) EXPECT_LT(ship->status().fleet_bytes_received, 1.2 * whole);
-  expect_all_exact();
-}
-
-TEST_F(Copies, ACrowdWhoseBodyHadHardlyBegunWhenThePrimaryWentSharesOneNewOne) {
-  add_free_ships(8);
-  for (Host& host : hosts) {
-    if (host.options.fleet_listen.empty()) continue;
-    stop(host);
-    host.options.fleet.costs.relay_delta_pages = 100;
-    join(host);
-  }
-  run_for(30s);
-  send_ships_away(320);
-  // So that they have come unequally far.
-  for (int i = 0; i < 3; ++i)
-    network.set_conditions(fmt::format("relay{}", i), {.bytes_per_second = uint64_t{90'000} - 20'000 * i});
-  start_ships();
-  run_for(1500ms);
-  ASSERT_EQ(encoded(), Encoded(1, 0));
-  lose_power(first);
-  start_primary(first);
-  ASSERT_TRUE(all_in_step(20s));
-  EXPECT_EQ(encoded().second, 0);
-  EXPECT_LE(first.status().bodies_encoded, 2) << "one is for the relays";
   expect_all_exact();
 }
 
@@ -316,15 +330,14 @@ TEST_F(Copies, ARelaysStepsLeadAcrossARestartOfThePrimary) {
   commit(10);
   ASSERT_LT(ship.status().transfer.permille, 500);
   ASSERT_TRUE(in_step(ship, 20s));
-  EXPECT_EQ(encoded().second, 0);
+  EXPECT_EQ(encoded().second, 1) << "that is the ship's first";
   EXPECT_EQ(first.status().bodies_encoded, 1);
   expect_all_exact();
 }
 
 TEST_F(Copies, ARelaysStepsDoNotWaitBehindACopy) {
   grow();
-  Host& ship = add_ship(*left);
-  send_ships_away();
+  Host& ship = add_empty_ship(*left);
   network.set_conditions("left", {.bytes_per_second = 100'000});
   start(ship);
   ASSERT_TRUE(within(5s, [&] { return ship.status().transfer.permille > 100; }));
@@ -338,11 +351,10 @@ TEST_F(Copies, ARelayWithoutRoomPassesACopyOnThroughMemory) {
   load(kCopiedKeys);
   add_relay("relay").options.fleet.spool_budget_bytes = 1;
   Host& relay = join(hosts.back());
-  Host& ship = add_ship(relay);
-  send_ships_away();
+  Host& ship = add_empty_ship(relay);
   start(ship);
   uint64_t most = 0;
-  ASSERT_TRUE(within(10s, [&] {
+  ASSERT_TRUE(within(20s, [&] {
     most = std::max(most, relay.status().spool_bytes);
     return ship.state() == NodeState::kInStep;
   }));
@@ -351,49 +363,12 @@ TEST_F(Copies, ARelayWithoutRoomPassesACopyOnThroughMemory) {
   expect_all_exact();
 }
 
-TEST_F(Copies, ARecentDeltaIsCopiedOnlyIfItIsLarge) {
-  load(kCopiedKeys);
-  add_relay("relay").options.fleet.costs.relay_delta_pages = 200;
-  Host& ship = add_ship(join(hosts.back()));
-  const auto return_after = [&](unsigned keys) {
-    stop(ship);
-    encoded_before = {first.status().bodies_encoded, encoded_by_followers()};
-    for (int i = 0; i < 10; ++i, run_for(100ms)) write(keys / 10, kCopiedKeys);
-    run_for(5s);
-    start(ship);
-    EXPECT_TRUE(in_step(ship));
-    return encoded();
-  };
-  EXPECT_EQ(return_after(50), Encoded(0, 1));
-  run_for(10s);
-  write();
-  run_for(1s);
-  EXPECT_EQ(return_after(600), Encoded(1, 0));
-  expect_all_exact();
-}
-
-TEST_F(Copies, ARelayThatReadsItsDiskEncodesNoDeltaHoweverSmall) {
-  load(kCopiedKeys);
-  add_relay("relay").options.store.cache_bytes = 128 << 10;
-  // Or it would send the step that it had kept.
-  hosts.back().options.fleet.ring_bytes = hosts.back().options.fleet.backlog_bytes = 1;
-  Host& ship = add_ship(join(hosts.back()));
-  stop(ship);
-  encoded_before = {first.status().bodies_encoded, encoded_by_followers()};
-  write();
-  run_for(6s);
-  start(ship);
-  EXPECT_TRUE(in_step(ship));
-  EXPECT_EQ(encoded(), Encoded(1, 0));
-  expect_all_exact();
-}
-
 TEST_F(Copies, ARelayOnAShipEncodesForThoseOnBoard) {
   load(kCopiedKeys);
   network.set_conditions("primary", kSlowLink);
   Host& relay = join(add_relay("relay"));
-  Host& cabin = add_ship(relay);
-  send_ships_away();
+  ASSERT_TRUE(in_step(relay, 20s));
+  Host& cabin = add_empty_ship(relay);
   network.set_conditions(cabin.name, {});
   start(cabin);
   EXPECT_TRUE(in_step(cabin, 1s));
@@ -402,44 +377,26 @@ TEST_F(Copies, ARelayOnAShipEncodesForThoseOnBoard) {
 
 TEST_F(Copies, ARequestThatIsNeverAnsweredCostsOnlyTime) {
   grow();
-  add_ship(*left);
-  send_ships_away();
+  add_empty_ship(*left);
   network.set_tamper([](const auto&, const auto&, const Message& message) {
     return std::holds_alternative<CopyRequest>(decode_frame(*message)) ? std::vector<Message>()
                                                                        : std::vector{message};
   });
   start_ships();
-  ASSERT_TRUE(all_in_step(10s));
+  ASSERT_TRUE(all_in_step(20s));
   EXPECT_EQ(encoded(), Encoded(0, 1));
 }
 
-TEST_F(Copies, ASpoiltCopyCostsNoSnapshot) {
+TEST_F(Copies, ASpoiltCopyCostsOnlyTime) {
   expects_refusals = true;
   grow();
-  Host& ship = add_ship(*left);
-  send_ships_away();
+  Host& ship = add_empty_ship(*left);
   tamper<CopyPiece>([](const auto&, const std::string& to, CopyPiece& copy) {
     if (to == "left") copy.piece.bytes.back() ^= 1;
   });
   start_ships();
   expect_all_exact();
-  EXPECT_EQ(ship.status().snapshots_applied, 0);
   EXPECT_GT(ship.status().transfers_refused, 0);
-}
-
-TEST(Floors, ServeOnlyWhereNoneIsHigher) {
-  const auto built_up_to = [](const char* key, Version base) {
-    Floors floors(base);
-    floors.set({"", key}, 9);
-    return floors;
-  };
-  EXPECT_TRUE(built_up_to("c", 3).serve(built_up_to("c", 3)));
-  EXPECT_TRUE(built_up_to("c", 3).serve(built_up_to("d", 4)));
-  EXPECT_FALSE(built_up_to("d", 3).serve(built_up_to("c", 4)));
-  EXPECT_FALSE(built_up_to("c", 4).serve(built_up_to("d", 3)));
-  Floors damaged(3);
-  damaged.set({"e", "f"}, 0);
-  EXPECT_FALSE(Floors(3).serve(damaged));
 }
 
 }  // namespace

@@ -71,6 +71,11 @@ struct Facts {
     opening.want.partial = {offer, chunks, Floors(1000)};
     opening.rest = {offer, chunks};
   }
+  void ask_with_part_of_a_snapshot() {
+    ask_with_part(1900);
+    opening.rest->offer.base = {};
+  }
+  void empty() { follower.position.reset(); }
   void ask_damaged() {
     ask();
     opening.want.floors.set({"a", "b"}, 0);
@@ -91,12 +96,10 @@ struct Facts {
                   .encoding = always(0U),
                   .has_a_turn = always(true),
                   .data_outgrows = always(false),
-                  .fleet_versions = always(std::vector<Version>()),
                   .delta_pages = always(std::nullopt),
                   .knows_floor = always(true),
                   .floor_adds_at_most = always(true),
                   .has_large_values = always(false),
-                  .has_edits_for = always(false),
                   .has_patches = always(true),
                   .step_around = std::identity(),
                   .allows = always(true),
@@ -223,12 +226,11 @@ TEST(Plan, ABlindDelta) {
     {"but not behind two", kWait, "follower_busy", [](Facts& f) { f.takes_blind_deltas(); f.follower.in_two_bodies = true; }},
     {"a relay asks for it", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.takes_blind_deltas(); f.relay(); },
      [](const Plan& p) { return p.copy->blind; }},
-    {"but not of the release before", kAwaitCopy, "awaiting_copy",
-     [](Facts& f) { f.takes_blind_deltas(); f.relay(); f.catalog.copies.has_blind_deltas = false; },
-     [](const Plan& p) { return !p.copy->blind; }},
-    {"nor again after a refusal", kAwaitCopy, "awaiting_copy",
+    {"but not of the release before", kEncode, "no_steps",
+     [](Facts& f) { f.takes_blind_deltas(); f.relay(); f.catalog.copies.has_blind_deltas = false; }},
+    {"nor again after a refusal", kEncode, "no_steps",
      [](Facts& f) { f.takes_blind_deltas(); f.relay(); f.follower.settled.blind_delta.answered = std::make_shared<bool>(true); },
-     [](const Plan& p) { return !p.copy->blind && p.settled.no_blind_delta_until > Instant(1h); }},
+     [](const Plan& p) { return p.settled.no_blind_delta_until > Instant(1h); }},
     {"no patches are kept", kEncode, "no_steps", [](Facts& f) { f.takes_blind_deltas(); f.catalog.has_patches = always(false); }},
     {"a few seconds late", kSendStep, "blind_steps",
      [](Facts& f) { f.takes_blind_deltas(); f.old_steps(1); f.follower.blind = true;
@@ -269,10 +271,13 @@ TEST(Plan, TheFirstTransferFitsWhatTheFollowerHas) {
     {"its body is here", kSendStored, "resumed",
      [](Facts& f) { f.ask_with_part(1900); f.store(1000, 1900); f.catalog.resumable = always(0); },
      [](const Plan& p) { return p.start->first_chunk == 10; }},
-    {"it may be above", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.ask_with_part(1900); f.relay(); },
+    {"a snapshot may be above", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.ask_with_part_of_a_snapshot(); f.relay(); },
      [](const Plan& p) { return p.copy->resumed && p.copy->chunk == 10; }},
+    {"and a blind delta", kAwaitCopy, "awaiting_copy",
+     [](Facts& f) { f.ask_with_part(1900); f.relay(); f.takes_blind_deltas(); }},
+    {"but no other", kEncode, "rest_of_body", [](Facts& f) { f.ask_with_part(1900); f.relay(); }},
     {"it is gone", kEncode, "rest_of_body", [](Facts& f) { f.ask_with_part(1900); },
-     [](const Plan& p) { return p.encoded->builds_on->offer.body_id == 99; }},
+     [](const Plan& p) { return p.start->offer.builds_on_partial; }},
     {"and no other will do", kGiveUp, "awaiting_request",
      [](Facts& f) { f.ask_with_part(1900); f.opening.rest->or_nothing = true; }},
     {"its target is ahead", kWait, "source_behind", [](Facts& f) { f.ask_with_part(2100); }},
@@ -299,34 +304,23 @@ TEST(Plan, WhereABodyComesFrom) {
     {"partly gone", kEncode, "no_steps", [](Facts& f) { f.store(1000, 2000); f.catalog.bodies[0].joinable = false; }},
     {"the cheapest", kSendStored, "no_steps", [](Facts& f) { f.store(900, 2000); f.store(950, 2000); f.store(850, 2000); },
      [](const Plan& p) { return p.stored == 1; }},
-    {"a crowd's comes first", kSendStored, "no_steps",
-     [](Facts& f) { f.store(600, 2000).for_a_crowd = true; f.store(1000, 2000); },
-     [](const Plan& p) { return p.stored == 0; }},
-    {"but not on a narrow link", kEncode, "no_steps",
-     [](Facts& f) { f.store(600, 2000).for_a_crowd = true; f.follower.link.narrow = true; }},
     {"one that the relay is receiving", kSendStored, "passed_on",
      [](Facts& f) { f.follower.position = position_at(2000); f.store(2000, 3000); }},
-    {"a floor for others nearby", kEncode, "no_steps",
-     [](Facts& f) { f.catalog.fleet_versions = always(std::vector<Version>{500, 900, 1100}); }, from_floor<900>},
-    {"which must be surveyed", kAwaitSurveys, "weighing",
-     [](Facts& f) { f.catalog.fleet_versions = always(std::vector<Version>{900}); f.catalog.knows_floor = always(false); },
+    {"an earlier floor must be surveyed", kAwaitSurveys, "weighing",
+     [](Facts& f) { f.store(900, 2000);
+                    f.catalog.knows_floor = always(false); f.catalog.floor_adds_at_most = always(false); },
      [](const Plan& p) { return p.surveys == std::vector<Version>{900}; }},
-    {"four are a crowd", kEncode, "no_steps", [](Facts& f) { f.catalog.callers = {800, 900, 1100}; },
-     [](const Plan& p) { return p.encoded->for_a_crowd && from_floor<800>(p); }},
-    {"three are not", kEncode, "no_steps", [](Facts& f) { f.catalog.callers = {800, 900, 1000}; },
-     [](const Plan& p) { return !p.encoded->for_a_crowd && from_floor<1000>(p); }},
     {"every turn is taken", kAwaitTurn, "awaiting_encoder", [](Facts& f) { f.catalog.has_a_turn = always(false); }},
-    {"a relay asks for a long one", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.relay(); }},
-    {"and makes a short one", kEncode, "no_steps", [](Facts& f) { f.relay(); f.follower.position = position_at(1990); }},
-    {"unless it has many pages", kAwaitCopy, "awaiting_copy",
-     [](Facts& f) { f.relay(); f.follower.position = position_at(1990); f.catalog.delta_pages = always(40'000); }},
-    {"a relay on a ship", kEncode, "no_steps", [](Facts& f) { f.relay(); f.catalog.copies.round_trip_ms = 600; }},
-    {"one that was turned down", kEncode, "no_steps",
-     [](Facts& f) { f.relay(); f.follower.settled.next_body.answered = std::make_shared<bool>(true); }},
+    {"a relay makes a delta itself", kEncode, "no_steps", [](Facts& f) { f.relay(); f.cold(); }, from_floor<1000>},
+    {"and asks for a snapshot", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.empty(); f.relay(); }},
+    {"but not a relay on a ship", kEncode, "no_common_version",
+     [](Facts& f) { f.empty(); f.relay(); f.catalog.copies.round_trip_ms = 600; }},
+    {"nor one that was turned down", kEncode, "no_common_version",
+     [](Facts& f) { f.empty(); f.relay(); f.follower.settled.next_body.answered = std::make_shared<bool>(true); }},
     {"one that has just lost its source", kAwaitCopy, "awaiting_copy",
-     [](Facts& f) { f.relay(); f.catalog.copies.linked = false; f.catalog.now += 4s; }},
-    {"or did so long ago", kEncode, "no_steps",
-     [](Facts& f) { f.relay(); f.catalog.copies.linked = false; f.catalog.now += 5s; }},
+     [](Facts& f) { f.empty(); f.relay(); f.catalog.copies.linked = false; f.catalog.now += 4s; }},
+    {"or did so long ago", kEncode, "no_common_version",
+     [](Facts& f) { f.empty(); f.relay(); f.catalog.copies.linked = false; f.catalog.now += 5s; }},
     {"large values", kAskForPrints, "comparing_values",
      [](Facts& f) { f.follower.values.stage = kUnasked; f.catalog.has_large_values = always(true); }},
     {"that others could not patch", kSendStored, "no_steps",
@@ -339,26 +333,17 @@ TEST(Plan, WhereABodyComesFrom) {
 
 TEST(Plan, ARelaysRequestForACopy) {
   check({
-    {"stored", kSendStored, "", [](Facts& f) { f.store(1000, 2000); }},
-    {"the primary makes it", kEncode, "", [](Facts& f) { f.catalog.encoding = always(3U); }},
-    {"unless every turn is taken", kGiveUp, "", [](Facts& f) { f.catalog.has_a_turn = always(false); }},
-    {"or it is starting", kWait, "", [](Facts& f) { f.catalog.newest = nullptr; }},
-    {"it climbs", kAwaitCopy, "", [](Facts& f) { f.relay(); }},
-    {"an idle relay makes it", kEncode, "", [](Facts& f) { f.catalog.on_primary = false; }},
-    {"a busy one does not", kGiveUp, "", [](Facts& f) { f.catalog.on_primary = false; f.catalog.yielding = true; }},
+    {"stored", kSendStored, "", [](Facts& f) { f.empty(); f.store(0, 2000); }},
+    {"the primary makes it", kEncode, "", [](Facts& f) { f.empty(); f.catalog.encoding = always(3U); }},
+    {"unless every turn is taken", kGiveUp, "", [](Facts& f) { f.empty(); f.catalog.has_a_turn = always(false); }},
+    {"or it is starting", kWait, "", [](Facts& f) { f.empty(); f.catalog.newest = nullptr; }},
+    {"it climbs", kAwaitCopy, "", [](Facts& f) { f.empty(); f.relay(); }},
+    {"an idle relay makes it", kEncode, "", [](Facts& f) { f.empty(); f.catalog.on_primary = false; }},
+    {"a busy one does not", kGiveUp, "",
+     [](Facts& f) { f.empty(); f.catalog.on_primary = false; f.catalog.yielding = true; }},
+    {"nobody makes another's delta", kGiveUp, "", [](Facts&) {}},
+    {"or asks for it", kGiveUp, "", [](Facts& f) { f.relay(); }},
   }, [](const Facts& f) { return plan_copy({.base = f.follower.position}, {}, f.catalog); });
-}
-
-TEST(Plan, ACrowdsBodyIsBegunBeforeAnyRelayAsks) {
-  check({
-    {"alone", kWait, "", [](Facts&) {}, [](const Plan& p) { return p.calls_from == 1000U; }},
-    {"a crowd", kEncode, "", [](Facts& f) { f.catalog.callers = {800, 900, 1100}; }, from_floor<800>},
-    {"that has one", kSendStored, "", [](Facts& f) { f.catalog.callers = {800, 900, 1100}; f.store(700, 2000); }},
-    {"with no encoder free", kWait, "",
-     [](Facts& f) { f.catalog.callers = {800, 900, 1100}; f.catalog.encoding = always(4U); }},
-  }, [](const Facts& f) {
-    return plan_ahead(need_of(f.tuning, f.catalog.newest, f.follower.position, 0), f.catalog);
-  });
 }
 // clang-format on
 

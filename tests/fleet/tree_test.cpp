@@ -341,7 +341,7 @@ TEST_F(Tree, AReturningCrowdIsFedByRelays) {
   const uint64_t direct = primary->status().direct_followers;
   for (Host& host : hosts | std::views::drop(12)) start(host);
   EXPECT_TRUE(all_in_step(4s));
-  EXPECT_EQ(primary->status().bodies_encoded, bodies + 1);
+  EXPECT_EQ(primary->status().bodies_encoded, bodies);
   EXPECT_EQ(primary->status().direct_followers, direct);
   for (Host& host : hosts | std::views::drop(12)) EXPECT_EQ(host.status().snapshots_applied, 0);
   expect_all_exact();

@@ -42,9 +42,9 @@ struct Transfer {
   uint64_t id = 0;
   Position target;
   Floors floors;
-  uint64_t first_chunk = 0;   // that this node has
-  uint64_t bytes_before = 0;  // that chunk
-  bool own = false;           // as in BodyStart
+  uint64_t first_chunk = 0;          // that this node has
+  uint64_t bytes_before = 0;         // that chunk
+  bool own = false;                  // as in BodyStart
   std::optional<Version> last_base;  // of a blind delta, which serves no later one
 };
 

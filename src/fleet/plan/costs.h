@@ -38,11 +38,11 @@ struct CostModel {
 
   // What sharing may add to a follower's bytes, as a part of a body of its own
   double most_extra = 0.2;
-  double kept_for_staleness = 0.05;    // of that, for ending at a version that is held already
-  double staleness_weight = 3;         // missed commits come in a short delta, where fewer overwrite others
+  double kept_for_staleness = 0.05;  // of that, for ending at a version that is held already
+  double staleness_weight = 3;       // missed commits come in a short delta, where fewer overwrite others
 
   // What the part of a broken body is worth, in chunks
-  uint64_t few_chunks = 16;            // beyond these, the loss of a part of one is small beside the rest
+  uint64_t few_chunks = 16;                // beyond these, the loss of a part of one is small beside the rest
   uint64_t most_chunks_waited_for = 2400;  // at a heartbeat each, ten minutes
 
   // Time

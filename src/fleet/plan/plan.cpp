@@ -230,7 +230,8 @@ class Planner {
         return or_nothing && decide(kGiveUp, "body_lost");
       // Only snapshots and blind deltas come from above.
       const bool may_be_above =
-          offer.base.none() || (follower_.takes_patches && follower_.knows_blind_deltas && !catalog_.copies.cut_off);
+          offer.base.none() ||
+          (follower_.takes_patches && follower_.knows_blind_deltas && !catalog_.copies.cut_off);
       if (place || (may_be_above && chunk > 0 && !offer.target.slice &&
                     awaits_copy(copy, settled_.resumed_body, true, catalog_.copies, tuning_, catalog_.now))) {
         plan_.purpose = Plan::Purpose::kResume;
@@ -255,7 +256,11 @@ class Planner {
     Floors floors = floors_for_the_rest(opening_->want);
     floors.set_all(ranges_unlike(part.offer.target, head_->position), 0);
     plan_.purpose = Plan::Purpose::kBuildOnPart;
-    if (obtain({.head = head_, .floors = std::move(floors), .built = part.offer.target, .shareable = false, .fresh = fresh},
+    if (obtain({.head = head_,
+                .floors = std::move(floors),
+                .built = part.offer.target,
+                .shareable = false,
+                .fresh = fresh},
                "rest_of_body") != nullptr)
       plan_.start = {.offer = {.base = part.offer.base, .builds_on_partial = true}};
     return true;

@@ -120,8 +120,8 @@ struct Plan {
   const LiveStep* step = nullptr;
 
   Purpose purpose = Purpose::kCatchUp;
-  std::optional<Need> need;           // if a body is to be obtained
-  std::vector<Version> surveys;       // floors whose cost it waits for
+  std::optional<Need> need;      // if a body is to be obtained
+  std::vector<Version> surveys;  // floors whose cost it waits for
   std::optional<CopyRequest> copy;
   std::optional<Transfer> encoded;  // but for its id and target
   size_t stored = 0;                // a place in the catalog

@@ -20,7 +20,8 @@ std::optional<double> cost_of_sharing(const Need& need, const StoredBody& body, 
 // It is the same for all who need one, so the primary makes it once. Deltas differ, and each source makes its
 // own: journal/who-encodes.md.
 bool is_a_shared_snapshot(const Need& need) {
-  return need.shareable && need.slice == kWholeDatabase && (need.floors ? need.floors->lowest() == 0 : !need.base);
+  return need.shareable && need.slice == kWholeDatabase &&
+         (need.floors ? need.floors->lowest() == 0 : !need.base);
 }
 
 bool choose_stored(Plan& plan, std::optional<size_t> stored) {
@@ -31,7 +32,8 @@ bool choose_stored(Plan& plan, std::optional<size_t> stored) {
 void choose_encoding(Plan& plan, const Catalog& catalog) {
   const Need& need = *plan.need;
   plan.action = catalog.has_a_turn(need.recent) ? Plan::Action::kEncode : Plan::Action::kAwaitTurn;
-  if (plan.action == Plan::Action::kEncode) plan.encoded = {.floors = *need.floors, .own = need.lender != nullptr};
+  if (plan.action == Plan::Action::kEncode)
+    plan.encoded = {.floors = *need.floors, .own = need.lender != nullptr};
 }
 
 bool choose_copy(Plan& plan, const CopyRequest& request, CopyWait& wait, const Catalog& catalog) {

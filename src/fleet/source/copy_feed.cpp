@@ -73,8 +73,8 @@ void CopyFeed::begin(Copy& copy) {
   if (sent.last_base && !link_.speaks_0_6()) return end(copy);
   const uint64_t first = request.resumed ? request.chunk : 0;
   const Body::Part* part = body->part(first);
-  const CopyStart start{request.serial,       sent.target,     sent.id,
-                        sent.floors.lowest(), first,           part != nullptr ? part->bytes_before : 0};
+  const CopyStart start{request.serial,       sent.target, sent.id,
+                        sent.floors.lowest(), first,       part != nullptr ? part->bytes_before : 0};
   link_.send(sent.last_base ? encode_frame(BlindCopyStart{start, *sent.last_base}) : encode_frame(start));
   copy.reader = std::make_unique<BodyReader>(context_, std::move(body), relay_, first, request.narrow);
 }
