@@ -48,7 +48,12 @@ enum class Effort : uint8_t {
   kBest,    // for slower links, and files to be carried
 };
 
-std::string pack(Bytes raw, Effort effort = Effort::kNormal);
+enum class Packing : uint8_t {
+  kTables,   // every release unpacks it
+  kColumns,  // smaller, above all for irregular records, but 0.5.0 cannot unpack it
+};
+
+std::string pack(Bytes raw, Effort effort = Effort::kNormal, Packing packing = Packing::kTables);
 // Throws Error(kCorrupt) for bad bytes, and Error(kInvalid) for an unknown format.
 std::string unpack(Bytes packed);
 

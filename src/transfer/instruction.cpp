@@ -3,12 +3,6 @@
 namespace tidemark {
 namespace {
 
-struct Operands {
-  Section number = kSections;  // kSections if there is none
-  bool bound = false;
-  bool record = false;
-};
-
 constexpr Operands operands_of(Op op) {
   switch (op) {
     case Op::kBegin:
@@ -53,6 +47,8 @@ uint8_t format_of(const ChunkHeader& header) {
 
 }  // namespace
 
+const Operands& operands_for(Op op) { return kOperands[static_cast<size_t>(op)]; }
+
 void put_header(std::string& out, const ChunkHeader& header) {
   put_fixed(out, format_of(header));
   put_varint(out, header.index << 2 | (header.exact_base ? 2 : 0) | (header.last ? 1 : 0));
@@ -68,7 +64,7 @@ void put_header(std::string& out, const ChunkHeader& header) {
 }
 
 ChunkHeader read_header(ByteReader& reader) {
-  const auto format = reader.fixed<uint8_t>();
+  const uint8_t format = reader.fixed<uint8_t>() & ~kPackedInColumns;
   if (format < kBodyFormat || format > kStoredFormat) {
     fail(Code::kInvalid, "a chunk has format {}, and this release reads formats {} to {}", format,
          kBodyFormat, kStoredFormat);

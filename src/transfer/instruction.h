@@ -11,9 +11,10 @@
 namespace tidemark {
 
 constexpr uint8_t kBodyFormat = 3;
-constexpr uint8_t kBorrowingFormat = 4;  // the same, with Op::kBorrow
-constexpr uint8_t kBlindFormat = 5;      // the same, with Op::kPatchLeaf
-constexpr uint8_t kStoredFormat = 6;     // the same, with Op::kStoredLeaf
+constexpr uint8_t kBorrowingFormat = 4;   // the same, with Op::kBorrow
+constexpr uint8_t kBlindFormat = 5;       // the same, with Op::kPatchLeaf
+constexpr uint8_t kStoredFormat = 6;      // the same, with Op::kStoredLeaf
+constexpr uint8_t kPackedInColumns = 16;  // added to the format of a chunk in Packing::kColumns
 constexpr uint64_t kMaxChunkPages = uint64_t{1} << 16;
 // No chunk has more instructions, nor more fields in its records.
 constexpr size_t kMaxChunkItems = size_t{1} << 22;
@@ -94,6 +95,15 @@ void put_header(std::string& out, const ChunkHeader& header);
 ChunkHeader read_header(ByteReader& reader);
 
 enum Section : uint8_t { kOps, kPageCounts, kCellCounts, kNumbers, kHashTags, kBounds, kRecords, kSections };
+
+struct Operands {
+  Section number = kSections;  // kSections if there is none
+  bool bound = false;
+  bool record = false;
+};
+
+// `op` is below Op::kCount.
+const Operands& operands_for(Op op);
 
 // Views of a raw chunk's parts.
 struct ChunkParts {

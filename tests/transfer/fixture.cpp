@@ -1,7 +1,9 @@
 #include "transfer/fixture.h"
 
 #include <cstdlib>
+
 #include "support/page_offset.h"
+#include "transfer/pack/columns/chunk.h"
 
 namespace tidemark {
 namespace {
@@ -23,6 +25,10 @@ Body drain(Encoder encoder) {
     EXPECT_EQ(describe_chunk(chunk.raw).pages, chunk.pages);
     body.push_back(unpack(pack(chunk.raw)));
     EXPECT_TRUE(body.back() == chunk.raw);
+    if (const ChunkParts parts = ChunkParts::split(chunk.raw);
+        chunk.patched == 0 && !parts.header.has_stored_leaves) {
+      EXPECT_TRUE(unpack(columns::pack_chunk(parts, Effort::kFast).value()) == chunk.raw);
+    }
   }
   return body;
 }

@@ -5,23 +5,12 @@
 #include <random>
 
 #include "base/byte_patch.h"
-#include "transfer/instruction.h"
+#include "support/mixed_records.h"
 #include "transfer/pack/digits.h"
 #include "transfer/pack/series.h"
 
 namespace tidemark {
 namespace {
-
-using Maker = std::function<std::pair<std::string, std::string>(uint64_t row)>;
-
-std::string chunk_of(size_t rows, const Maker& make) {
-  InstructionWriter writer;
-  for (uint64_t row = 0; row < rows; ++row) {
-    const auto [key, value] = make(row);
-    writer.add({.op = Op::kLiteral, .record = {1000 + row, key, value}});
-  }
-  return writer.take({});
-}
 
 size_t zstd_size(Bytes raw) {
   std::string out(ZSTD_compressBound(raw.size()), '\0');
@@ -56,11 +45,13 @@ size_t peak_kib() {
 TEST(Pack, ALargeValueTakesUnderSixTimesItsSizeAtTheBestEffort) {
   constexpr size_t kValueBytes = 8 << 20;
   const std::string raw = chunk_of(1, [](uint64_t) { return std::pair("key", noise(kValueBytes, 1)); });
-  std::ofstream("/proc/self/clear_refs") << "5";  // forgets the peak so far
-  const size_t before = peak_kib();
-  const std::string packed = pack(raw, Effort::kBest);
-  EXPECT_LT((peak_kib() - before) << 10, 6 * kValueBytes);
-  EXPECT_EQ(unpack(packed), raw);
+  for (const Packing packing : {Packing::kTables, Packing::kColumns}) {
+    std::ofstream("/proc/self/clear_refs") << "5";  // forgets the peak so far
+    const size_t before = peak_kib();
+    const std::string packed = pack(raw, Effort::kBest, packing);
+    EXPECT_LT((peak_kib() - before) << 10, 6 * kValueBytes);
+    EXPECT_EQ(unpack(packed), raw);
+  }
 }
 #endif
 

@@ -16,7 +16,7 @@ std::string pack_blind_chunk(const ChunkParts& parts, Effort effort) {
   std::string packed;
   put_header(packed, parts.header);
   packed.append(parts.signature);
-  put_sized(packed, pack(rest.take(parts.header), effort));
+  put_sized(packed, pack(rest.take(parts.header), effort, Packing::kColumns));
   put_patch_columns(packed, leaves, parts.header.target, effort);
   return packed;
 }

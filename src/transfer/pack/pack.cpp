@@ -1,5 +1,6 @@
 #include "transfer/instruction.h"
 #include "transfer/pack/blind_chunk.h"
+#include "transfer/pack/columns/chunk.h"
 #include "transfer/pack/op_model.h"
 #include "transfer/pack/records.h"
 #include "transfer/pack/series.h"
@@ -10,6 +11,7 @@ namespace {
 
 static_assert(static_cast<size_t>(Op::kCount) <= kOpSymbols);
 
+constexpr size_t kShortChunkBytes = 200 << 10;
 constexpr std::array kNumberSections{kPageCounts, kCellCounts, kNumbers, kHashTags};
 
 int zstd_level(Effort effort) { return effort == Effort::kFast ? 1 : effort == Effort::kNormal ? 3 : 15; }
@@ -47,13 +49,7 @@ Attempt pack_parts(const ChunkParts& parts, Split split, Effort effort) {
   return attempt;
 }
 
-}  // namespace
-
-std::string pack(Bytes raw, Effort effort) {
-  const ChunkParts parts = ChunkParts::split(raw);
-  if (parts.header.patched != 0) return pack_blind_chunk(parts, effort);
-  if (parts.header.has_stored_leaves) return pack_stored_chunk(parts, effort);
-
+std::string pack_in_tables(const ChunkParts& parts, Bytes raw, Effort effort) {
   Attempt columns = pack_parts(parts, Split::kIntoFields, effort);
   // Columns lose to whole values where fields repeat together, as a customer's name and address do.
   const bool sure =
@@ -63,11 +59,30 @@ std::string pack(Bytes raw, Effort effort) {
   return std::move(whole.packed.size() < columns.packed.size() ? whole.packed : columns.packed);
 }
 
+}  // namespace
+
+std::string pack(Bytes raw, Effort effort, Packing packing) {
+  const ChunkParts parts = ChunkParts::split(raw);
+  if (parts.header.patched != 0) return pack_blind_chunk(parts, effort);
+  if (parts.header.has_stored_leaves) return pack_stored_chunk(parts, effort);
+
+  if (packing == Packing::kTables) return pack_in_tables(parts, raw, effort);
+
+  // Columns take some milliseconds to choose and some bytes to describe, which a short chunk may not repay.
+  const bool is_short = raw.size() < kShortChunkBytes;
+  std::optional<std::string> packed;
+  if (!is_short || effort == Effort::kBest) packed = columns::pack_chunk(parts, effort);
+  if (packed && !is_short) return std::move(*packed);
+  std::string tables = pack_in_tables(parts, raw, effort);
+  return std::move(packed && packed->size() < tables.size() ? *packed : tables);
+}
+
 std::string unpack(Bytes packed) {
   ByteReader reader(packed);
   ChunkParts parts{read_header(reader)};
   if (parts.header.patched != 0) return unpack_blind_chunk(parts.header, reader);
   if (parts.header.has_stored_leaves) return unpack_stored_chunk(parts.header, reader);
+  if ((packed.front() & kPackedInColumns) != 0) return columns::unpack_chunk(parts.header, reader);
   PackedReader in(reader, kMaxChunkBytes);
   std::array<std::string, kSections> sections;
   sections[kOps] = read_ops(in.numbers, kMaxChunkItems);

@@ -1,12 +1,11 @@
 // The patched leaves of a blind delta's chunk, in columns. Like changes to like records make like pieces, so
-// each number of a patch goes in a column that the piece before chooses, and new bytes go by their length.
+// each number of a patch goes in a column that the piece before chooses.
 // journal/blind-deltas.md has the other ways that were tried.
 #pragma once
 
 #include <deque>
 
-#include "transfer/pack/histogram.h"
-#include "transfer/pack/streams.h"
+#include "transfer/pack/fresh_bytes.h"
 #include "transfer/patched_leaf.h"
 
 namespace tidemark {
@@ -22,19 +21,16 @@ class PatchColumnReader {
   PatchRecord next();
 
  private:
-  struct Column {
-    Numbers numbers;
-    size_t next = 0;
-  };
-
-  uint64_t number(size_t column);
   std::string next_patch(Version birth);
 
   const Version target_;
   ByteReader hashes_;
-  PackedReader in_;
-  std::vector<Column> columns_;
-  std::vector<ByteReader> texts_;
+  columns::Reader in_;
+  PackedReader text_;
+  NumberColumnsReader numbers_;
+  ByteReader sources_;
+  FreshReader fresh_;
+  std::string piece_;
   std::deque<std::string> patches_;
 };
 

@@ -31,6 +31,7 @@ using Targets = std::map<std::string, Target>;
 
 Targets blind_targets();
 Targets client_targets();
+Targets column_targets();
 Targets fleet_targets();
 Targets link_targets();
 Targets forwarding_targets();
@@ -50,6 +51,7 @@ Targets transaction_targets();
 inline Targets all_targets() {
   Targets all = client_targets();
   all.merge(blind_targets());
+  all.merge(column_targets());
   all.merge(fleet_targets());
   all.merge(link_targets());
   all.merge(forwarding_targets());

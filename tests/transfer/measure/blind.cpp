@@ -160,7 +160,10 @@ class Run {
                             : Encoder(primary_->current(), Floors(bases.first));
     while (!encoder.done()) {
       const Chunk chunk = timed(made.encode, [&] { return encoder.next(); });
-      made.bytes += made.chunks.emplace_back(timed(made.pack, [&] { return pack(chunk.raw); })).size();
+      made.bytes += made.chunks
+                        .emplace_back(timed(
+                            made.pack, [&] { return pack(chunk.raw, Effort::kNormal, Packing::kColumns); }))
+                        .size();
       made.pages += chunk.pages;
       made.patched += chunk.patched;
     }

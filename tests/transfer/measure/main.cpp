@@ -20,6 +20,7 @@ struct Options {
   Geometry geometry;
   ChunkLimits limits;
   Effort effort = Effort::kNormal;
+  Packing packing = Packing::kColumns;
   double shifts = 1;
   std::vector<unsigned> step_ms{50, 1000};
   std::vector<unsigned> composed{1};
@@ -67,6 +68,7 @@ class Run {
     }
     if (options_.other_ways) compare_ways(commit_group(), follower_->current());
     stage("catch-up", base);
+    packing_ = Packing::kTables;
     for (const unsigned step_ms : options_.step_ms) {
       for (const unsigned composed : options_.composed) follow(step_ms, composed);
     }
@@ -123,7 +125,7 @@ class Run {
 
   std::string next_chunk(Encoder& encoder, Cost& cost) const {
     const Chunk chunk = timed(cost.encode, [&] { return encoder.next(); });
-    const std::string packed = timed(cost.pack, [&] { return pack(chunk.raw, options_.effort); });
+    const std::string packed = timed(cost.pack, [&] { return pack(chunk.raw, options_.effort, packing_); });
     cost.pages += chunk.pages;
     cost.raw_bytes += chunk.raw.size();
     cost.packed_bytes += packed.size();
@@ -231,6 +233,7 @@ class Run {
   }
 
   const Options& options_;
+  Packing packing_ = options_.packing;
   std::unique_ptr<workload::Workload> workload_;
   std::unique_ptr<Store> primary_;
   std::unique_ptr<Store> follower_;
@@ -254,6 +257,7 @@ int main(int argc, char** argv) {
   app.add_option("--page-size", options.geometry.page_size);
   app.add_option("--chunk-bytes", options.limits.bytes);
   app.add_option("--effort", options.effort, "0 fast, 1 normal, 2 best");
+  app.add_option("--packing", options.packing, "Of the snapshot and the catch-up: 0 tables, 1 columns");
   app.add_option("--shifts", options.shifts);
   app.add_option("--step-ms", options.step_ms);
   app.add_option("--compose", options.composed, "Steps that are applied as one")->check(CLI::PositiveNumber);

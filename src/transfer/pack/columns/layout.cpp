@@ -1,0 +1,196 @@
+#include "transfer/pack/columns/layout.h"
+
+#include "base/give_way.h"
+#include "transfer/pack/columns/text_hash.h"
+
+namespace tidemark::columns {
+namespace {
+
+constexpr size_t kRowsPerTurn = 64;
+// Keys of many looks, in short runs, are names or paths, whose looks say nothing of their records.
+constexpr size_t kFewLooks = 8;
+constexpr size_t kShortestRuns = 12;
+constexpr size_t kChoicesTried = 6;
+constexpr size_t kLongestKeyLooked = 100;
+
+struct KeyLook {
+  uint64_t scope = 0;  // a hash of its punctuation
+  uint64_t table = 0;  // and of its first words in small letters
+  size_t parent = 0;   // the size up to its last punctuation
+};
+
+KeyLook look_of(Bytes key) {
+  enum Kind : uint8_t { kOther, kSmall, kPunctuation, kBinary };
+  static constexpr auto kKinds = [] {
+    std::array<Kind, 256> kinds{};
+    for (size_t byte = 0; byte < ' '; ++byte) kinds[byte] = kBinary;
+    for (size_t byte = 'a'; byte <= 'z'; ++byte) kinds[byte] = kSmall;
+    for (const char byte : Bytes("/:|#")) kinds[byte] = kPunctuation;
+    return kinds;
+  }();
+  if (key.size() > kLongestKeyLooked) return {};
+  KeyLook look;
+  for (size_t at = 0, words = 0; at < key.size(); ++at) {
+    const Kind kind = kKinds[static_cast<uint8_t>(key[at])];
+    if (kind < kPunctuation) continue;
+    if (kind == kBinary) return {};
+    look.scope = look.scope * 131 + static_cast<uint8_t>(key[at]);
+    const Bytes word = key.substr(look.parent, at - look.parent);
+    if (words < 2 && std::ranges::all_of(word, [](char byte) { return byte > '9' || byte == '-'; }))
+      look.table = mix(look.table, TextHash()(word)), ++words;
+    look.parent = at + 1;
+  }
+  look.table = mix(look.table, look.scope);
+  return look;
+}
+
+// Among binary values, some look like text or a message by chance.
+Syntax syntax_in(Layout::Table& table, Bytes value) {
+  const Syntax syntax = syntax_of(value);
+  table.binary = std::clamp(table.binary + (syntax >= Syntax::kWords ? 2 : -1), 0, 32);
+  return table.binary > 8 && syntax < Syntax::kWords ? binary_syntax_of(value) : syntax;
+}
+
+Column::Content content_of(Context::Ending ending) {
+  switch (ending) {
+    case Context::kAllLeft:
+      return Column::kOpaque;
+    case Context::kVarint:
+      return Column::kVarints;
+    case Context::kFourBytes:
+    case Context::kEightBytes:
+      return Column::kFixed;
+    default:
+      return Column::kText;
+  }
+}
+
+}  // namespace
+
+Layout::Layout(Bytes bytes, std::span<const RowNote> notes, bool whole) {
+  std::vector<Record> records(notes.size());
+  ByteReader reader(bytes);
+  for (Record& record : records) record = read_record(reader);
+  TIDEMARK_CHECK(reader.done());
+  add_tables(records);
+  for (size_t i = 0; i < records.size(); ++i) {
+    if (i % kRowsPerTurn == 0) give_way();
+    const auto& [stamp, key, value] = records[i];
+    Row& row = rows[i];
+    Table& table = tables[row.table];
+    row.position |= static_cast<Position>(visits.size()) * kPositionsPerField;
+    columns[table.keys].fields.push_back({key.data(), static_cast<uint32_t>(key.size()), row.position + 2});
+    visits.push_back({UINT16_MAX});
+    row.written = stamp - notes[i].age;
+    if (notes[i].op == Op::kRestamp) {
+      TIDEMARK_CHECK(value.empty());
+      continue;
+    }
+    const bool is_patch = notes[i].op == Op::kPatchBytes || notes[i].op == Op::kBorrow;
+    add_value(table, value, whole || is_patch ? Syntax::kOpaque : syntax_in(table, value), row.position & 1);
+  }
+}
+
+uint32_t Layout::add_column(Column::Content content) {
+  columns.push_back({content});
+  return static_cast<uint32_t>(columns.size() - 1);
+}
+
+void Layout::add_tables(std::span<const Record> records) {
+  std::vector<KeyLook> looks;
+  looks.reserve(records.size());
+  rows.reserve(records.size());
+  size_t runs = 0;
+  std::vector<uint64_t> distinct;
+  Bytes last_parent;
+  for (const Record& record : records) {
+    const KeyLook& look = looks.emplace_back(look_of(record.key));
+    if (looks.size() == 1 || look.table != (&look)[-1].table) {
+      ++runs;
+      if (distinct.size() <= kFewLooks && !std::ranges::count(distinct, look.table))
+        distinct.push_back(look.table);
+    }
+    const Bytes parent = record.key.substr(0, look.parent);
+    rows.push_back({0, same_text(parent, std::exchange(last_parent, parent)) ? 1U : 0U});
+  }
+  const bool alike = distinct.size() > kFewLooks && runs > records.size() / kShortestRuns;
+  boost::unordered_flat_map<uint64_t, uint32_t> table_with;
+  for (size_t i = 0; i < records.size(); ++i) {
+    if (i > 0 && (alike || looks[i].table == looks[i - 1].table)) {
+      rows[i].table = rows[i - 1].table;
+      continue;
+    }
+    const bool full = tables.size() == kMostTables;
+    rows[i].table = table_with.try_emplace(looks[i].table, tables.size() - (full ? 1 : 0)).first->second;
+    if (rows[i].table < tables.size()) continue;
+    tables.push_back({add_column(Column::kKeys), static_cast<uint32_t>(nodes.size()), looks[i].scope});
+    nodes.emplace_back();
+  }
+}
+
+void Layout::add_value(Table& table, Bytes value, Syntax syntax, Position sibling) {
+  const char* at = value.data();
+  const char* const end = at + value.size();
+  for (uint32_t current = table.start;;) {
+    const char* field = nullptr;
+    const char* after = nullptr;
+    const auto fits = [&](uint32_t choice) {
+      const Node& next = nodes[nodes[current].next[choice]];
+      if (next.syntax != syntax || next.filler.size() > static_cast<size_t>(end - at) ||
+          !same_text(next.filler, {at, next.filler.size()}))
+        return false;
+      after = field_end(next.context.ending, field = at + next.filler.size(), end);
+      return after != nullptr && (after != at || next.context.ending == Context::kNoField);
+    };
+    uint32_t choice = nodes[current].last_choice;
+    const size_t known = std::min(nodes[current].next.size(), kChoicesTried);
+    if (known == 0 || !fits(choice)) {
+      for (choice = 0; choice < known && (choice == nodes[current].last_choice || !fits(choice));) ++choice;
+      if (choice == known) {
+        choice = add_choice(current, table.scope, syntax, {at, end});
+        const Node& next = nodes[nodes[current].next[choice]];
+        syntax = next.syntax;
+        after = field_end(next.context.ending, field = at + next.filler.size(), end);
+      }
+      nodes[current].last_choice = choice;
+    }
+    visits.push_back({static_cast<uint16_t>(current), static_cast<uint16_t>(choice)});
+    current = nodes[current].next[choice];
+    if (nodes[current].column == kNoColumn) return;
+    columns[nodes[current].column].fields.push_back(
+        {field, static_cast<uint32_t>(after - field),
+         static_cast<Position>(visits.size()) * kPositionsPerField + sibling});
+    at = after;
+  }
+}
+
+uint32_t Layout::add_choice(uint32_t from, uint64_t scope, Syntax syntax, Bytes rest) {
+  Node node{{}, nodes[from].context, syntax};
+  node.filler = {rest.data(), pass_filler(syntax, node.context, rest.data(), rest.data() + rest.size())};
+  const auto& [name, parent, depth, index, part, ending] = node.context;
+  if (ending == Context::kNoField) node.context = {};
+  const uint64_t column = mix(mix(scope, name), depth << 24 | index << 16 | part << 8 | ending);
+  uint64_t hash = mix(mix(mix(column, parent), TextHash()(node.filler)), static_cast<uint64_t>(syntax));
+  auto found = node_with_.find(hash);
+  // Hashes may meet by chance, and only these must be the same for the bytes to come back.
+  const auto same = [&](const Node& other) {
+    return other.filler == node.filler && other.context.ending == ending && other.syntax == syntax;
+  };
+  while (found != node_with_.end() && !same(nodes[found->second])) found = node_with_.find(++hash);
+  if (found == node_with_.end()) {
+    if (nodes.size() >= kMostNodes - 2 * kMostTables && syntax != Syntax::kOpaque)
+      return add_choice(from, scope, Syntax::kOpaque, rest);
+    if (ending != Context::kNoField) {
+      const auto [entry, added] = column_with_.try_emplace(column << 4 | ending, columns.size());
+      node.column = added ? add_column(content_of(ending)) : entry->second;
+    }
+    found = node_with_.emplace(hash, nodes.size()).first;
+    nodes.push_back(std::move(node));
+  }
+  const auto [entry, added] =
+      choice_between_.try_emplace(from << 16 | found->second, nodes[from].next.size());
+  if (added) nodes[from].next.push_back(found->second);
+  return entry->second;
+}
+
+}  // namespace tidemark::columns

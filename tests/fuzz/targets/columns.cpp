@@ -1,0 +1,57 @@
+// Chunks that are packed in columns, and the records that go into them.
+#include <ranges>
+
+#include "base/attempt.h"
+#include "fuzz/targets/target.h"
+#include "support/mixed_records.h"
+#include "transfer/pack/columns/chunk.h"
+
+namespace tidemark::fuzz {
+namespace {
+
+constexpr char kSeparator = '\x1e';
+
+std::string in_columns(Bytes raw) {
+  return columns::pack_chunk(ChunkParts::split(raw), Effort::kFast).value();
+}
+
+Samples records() {
+  Samples samples(6);
+  for (uint64_t row = 0; row < 4 * samples.size(); ++row)
+    samples[row / 4] += mixed_key(row / 4, row) + kSeparator + mixed_value(row / 4, row) + kSeparator;
+  return samples;
+}
+
+// Each text comes many times with other digits, since it takes many rows to make a pattern or a guess.
+void pack_records(Bytes input) {
+  std::vector<std::string> texts;
+  for (const auto text : input.substr(0, 4096) | std::views::split(kSeparator))
+    texts.emplace_back(text.begin(), text.end());
+  const size_t pairs = texts.size() / 2;
+  if (pairs == 0) return;
+  const auto varied = [](std::string text, uint64_t round) {
+    for (workload::SplitMix random{round / 2}; char& byte : text) {
+      if (round > 0 && byte >= '0' && byte <= '9' && random.below(4) == 0)
+        byte = static_cast<char>('0' + random.below(10));
+    }
+    return text;
+  };
+  const std::string raw = chunk_of(pairs + 60, [&](uint64_t row) {
+    return std::pair(varied(texts[row % pairs * 2], row / pairs),
+                     varied(texts[row % pairs * 2 + 1], row / pairs));
+  });
+  const auto unpacked = attempt([&] { return unpack(in_columns(raw)); });
+  TIDEMARK_CHECK(unpacked && *unpacked == raw);
+}
+
+}  // namespace
+
+Targets column_targets() {
+  return {
+      {"columns_packed",
+       {[] { return Samples{in_columns(mixed_chunk(3)), in_columns(mixed_chunk(60))}; }, unpack}},
+      {"columns_records", {records, pack_records}},
+  };
+}
+
+}  // namespace tidemark::fuzz
