@@ -38,6 +38,9 @@ struct Chunk : ChunkInfo {
 // Throws Error(kCorrupt).
 ChunkInfo describe_chunk(Bytes raw);
 
+// By the first bytes of a chunk, raw or packed.
+bool has_stored_leaves(Bytes start);
+
 // A raw chunk without its cells, which still tells what held pages it needs. Null for a malformed one.
 using Outline = std::shared_ptr<const std::string>;
 Outline outline_of(Bytes raw);

@@ -117,6 +117,8 @@ ChunkInfo describe_chunk(Bytes raw) {
   return read_header(reader);
 }
 
+bool has_stored_leaves(Bytes start) { return start.starts_with(static_cast<char>(kStoredFormat)); }
+
 ChunkParts ChunkParts::split(Bytes raw) {
   ByteReader reader(raw);
   ChunkParts parts{read_header(reader)};

@@ -52,7 +52,8 @@ TEST_F(Seeds, Slices) {
     SCOPED_TRACE(seed);
     for (const auto& [event, count] : run_slices_seed(seed)) all[event] += count;
   }
-  for (const char* event : {"slices checked", "chunks searched for secrets", "ships fed by another"})
+  for (const char* event : {"slices checked", "chunks searched for secrets",
+                            "chunks of stored leaves searched for secrets", "ships fed by another"})
     EXPECT_GT(all[event], 0) << event;
 }
 

@@ -13,6 +13,10 @@ struct CostModel {
   double usual_link = 6e6;           // until it has shown its speed
   double usual_paced_link = 100e3;   // a pace is a sign of a thin one
   uint64_t narrow_link = 256 << 10;  // one core packs at the best effort a few times faster than this
+  // Stored leaves repay their bytes on a link this fast, and are tried on an idle one that has shown a part
+  // of that: journal/stored-leaves.md.
+  double fast_link = 50e6;
+  double least_tried_link = 8e6;
   int least_link_lead = 4;  // one that carries old steps so many times as fast as they were made is no limit
   double doubt = 1.2;       // a delta's size is known only to about this factor
   std::chrono::seconds longest_burst{1};  // a frame holds up all behind it, and is lost with the link
@@ -49,6 +53,7 @@ struct CostModel {
   std::chrono::seconds choice_lasts{1};          // before steps are compared with a delta again
   std::chrono::seconds weighed_choice_lasts{5};  // if that took a survey
   std::chrono::seconds patience{1};              // for a repair or for patches, while steps could go
+  std::chrono::milliseconds link_sample{1000};   // of a snapshot, before it may turn to stored leaves
   std::chrono::seconds speed_sample{1};          // of the steps that a follower applies
 };
 

@@ -17,6 +17,10 @@ struct LinkSpeed {
   [[nodiscard]] uint64_t bytes_in(Duration time) const {
     return static_cast<uint64_t>(lately * to_seconds(time));
   }
+  // `idle` says that it is waiting for the source, so that it could carry more than it has.
+  [[nodiscard]] bool suits_stored_leaves(const CostModel& costs, bool idle) const {
+    return cap == 0 && lately >= (idle ? costs.least_tried_link : costs.fast_link);
+  }
   // Until data has had to queue for it, it is taken to carry at least the `usual`.
   [[nodiscard]] double likely(double usual) const {
     return std::min(std::max(full > 0 ? full : usual, lately), static_cast<double>(most()));

@@ -68,7 +68,7 @@ std::optional<Redirect> Source::turn_away(const Child& child, const Hello& hello
   // One that has nothing of its body yet loses nothing elsewhere, and a crowd of them must not settle here.
   if (const std::optional<Rest> rest = hello.ask.resumed(); rest && (rest->chunk > 0 || rest->byte > 0)) {
     if (const auto last = roster_.source_of(row.id); last != context_.id) applicant.resumes_at = last;
-    if (spools_.resumable(rest->offer, rest->chunk)) applicant.resumes_at = context_.id;
+    if (spools_.resumable(rest->offer, rest->chunk, true)) applicant.resumes_at = context_.id;
   }
 
   const FleetTree tree = subtree(row.id);

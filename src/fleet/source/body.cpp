@@ -125,6 +125,13 @@ bool Body::narrow() const {
   return !bookmarks_.empty() && std::ranges::all_of(bookmarks_, &Bookmark::narrow);
 }
 
+bool Body::choose_stored_leaves() {
+  const bool wanted = floors().lowest() == 0 && !bookmarks_.empty() &&
+                      std::ranges::all_of(bookmarks_, &Bookmark::wants_stored_leaves);
+  has_stored_leaves_ |= wanted;
+  return wanted;
+}
+
 const Body::Part* Body::part(uint64_t chunk) const {
   const auto found = parts_.find(chunk);
   return found == parts_.end() ? nullptr : &found->second;

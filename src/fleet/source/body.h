@@ -53,6 +53,7 @@ class Body : public std::enable_shared_from_this<Body> {
     bool narrow = false;
     uint64_t best_speed =
         0;  // in bytes a second, that its link might reach. 0 keeps it out of the fast lane.
+    bool wants_stored_leaves = false;
     bool evicted = false;
     std::optional<Instant> left;
   };
@@ -92,6 +93,10 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] bool has_room() const { return !space_.budget.spent(space_.reserved) && !disk_full_; }
   // Whether the slowest packing saves every reader time.
   [[nodiscard]] bool narrow() const;
+  // Whether the next chunk is to have stored leaves, which every reader must want.
+  bool choose_stored_leaves();
+  // It then takes no new reader, whose link may be slow, or whose release may not know them.
+  [[nodiscard]] bool has_stored_leaves() const { return has_stored_leaves_; }
   // Whether a link has been idle for want of chunks since the last call.
   bool take_hurry() { return std::exchange(hurried_, false); }
 
@@ -162,6 +167,7 @@ class Body : public std::enable_shared_from_this<Body> {
   bool let_go_ = false;
   bool complete_ = false;
   bool hurried_ = false;
+  bool has_stored_leaves_ = false;
   bool disk_full_ = false;
   bool ends_ = false;  // the last chunk has been added
   std::list<BookmarkPtr> bookmarks_;

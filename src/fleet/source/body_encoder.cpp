@@ -59,6 +59,7 @@ void BodyEncoder::follow_target() {
 void BodyEncoder::walk(unsigned helpers) {
   rested_ = false;
   walking_ = true;
+  encoder_->send_stored_leaves(body_->choose_stored_leaves());
   if (joins_) joins_->set(joining_bytes_);
   context_.offload(
       context_.workers,

@@ -18,6 +18,8 @@ class BodyReader {
   void skip(uint64_t bytes) { offset_ = bytes; }
   // What the follower has of a lost body is left out, if one of the next chunks has it.
   void reuse(LeftoverPrint leftover);
+  // For the chunks that are yet to be made.
+  void want_stored_leaves(bool wanted) { bookmark_->wants_stored_leaves = wanted; }
   // Nothing if the chunk is not ready yet, or is lost(). `idle` says that the link has nothing else to carry.
   std::optional<Piece> next(size_t most_bytes, bool idle);
   [[nodiscard]] bool lost() const { return !body_->has_or_awaits(bookmark_->next); }

@@ -145,6 +145,7 @@ void Copier::receive(const Piece& piece) {
   // This node does not hold itself back for its followers.
   if (piece.ends_chunk && !body->has_room() && body->added() >= body->wanted() + 2)
     return body->cut("this relay has no room for it");
+  if (own_.chunk.empty() && has_stored_leaves(piece.bytes)) return body->cut("it suits only a fast link");
   add_piece(own_, *body, piece);
 }
 

@@ -120,7 +120,7 @@ void Feed::set_silent(bool silent) {
     if (const auto* sending = std::get_if<Sending>(&state_)) enter(SetAside{sending->reader->rest()});
   } else if (const auto* aside = std::get_if<SetAside>(&state_)) {
     reason_ = "resumed";
-    if (const auto place = spools_.resumable(aside->rest.offer, aside->rest.chunk)) {
+    if (const auto place = spools_.resumable(aside->rest.offer, aside->rest.chunk, link_.speaks_0_6())) {
       read_from(spools_.body(*place), aside->rest.chunk, aside->rest.byte);
     } else {
       lose_body();
@@ -188,6 +188,9 @@ Catalog Feed::gather_facts() {
 
   Catalog catalog = spools_.catalog(live_.head());
   catalog.steps = old_steps_->ahead_of(follower_.position);
+  catalog.resumable = [this](const Offer& offer, uint64_t chunk) {
+    return spools_.resumable(offer, chunk, link_.speaks_0_6());
+  };
   catalog.allows = [this](const SlicePtr& keys) { return tokens_.allows(link_.peer(), keys); };
   catalog.is_redefined = [this](const SlicePtr& keys) { return tokens_.is_redefined(keys); };
   return catalog;
@@ -335,6 +338,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (!token_allows(body->target())) return;
   start.offer.target = body->target();
   start.offer.body_id = body->id();
+  times_.snapshot_began = start.offer.base.none() ? context_.now() : Instant::max();
   start.own = body->transfer().own || body->transfer().last_base;
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   query_.reset();
@@ -366,6 +370,7 @@ bool Feed::send_piece(const std::shared_ptr<BodyReader>& reader) {
   const uint64_t chunk = reader->chunk();
   std::optional<Piece> piece = reader->next(flow_.piece_bytes(), flow_.underfed());
   if (!piece && reader->lost()) return lose_body();
+  if (!piece || piece->ends_chunk) review_stored_leaves(*reader, !piece);
   if (!piece) {
     if (flow_.underfed()) reader->body().hurry();
     return wait_for_body();
@@ -378,6 +383,17 @@ bool Feed::send_piece(const std::shared_ptr<BodyReader>& reader) {
   if (ends_body && reader->body().transfer().last_base) patches_.judge_link(lateness());
   if (ends_body) enter(Following{});
   return true;
+}
+
+// A delta's leaf can be forty times as large that way. A relay could not pass such a body on, and one that
+// ends at once had better be shared.
+void Feed::review_stored_leaves(BodyReader& reader, bool idle) {
+  const CostModel& costs = context_.tuning.costs;
+  const bool may = link_.speaks_0_6() && !follower_.has_followers && gate_.pace() == Duration() &&
+                   times_.snapshot_began <= context_.now() - costs.link_sample;
+  // While the follower is the limit, nothing new is known of its link.
+  if (!may || !reader.body().has_stored_leaves() || !flow_.waits_to_be_applied())
+    reader.want_stored_leaves(may && flow_.speed().suits_stored_leaves(costs, idle));
 }
 
 // Sending takes processor time too. A relay that is about to fall out of step sends a chunk a tick, unless it

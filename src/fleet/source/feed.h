@@ -107,6 +107,7 @@ class Feed {
   bool send_next();
   bool send_body(const Plan& plan);
   bool send_piece(const std::shared_ptr<BodyReader>& reader);
+  void review_stored_leaves(BodyReader& reader, bool idle);
   bool lose_body();
 
   void send_step(const LiveStep& step);
@@ -158,7 +159,8 @@ class Feed {
   std::deque<SentChunk> unapplied_;
 
   struct {
-    Instant last_in_body;  // the follower had chunks to apply
+    Instant last_in_body;                     // the follower had chunks to apply
+    Instant snapshot_began = Instant::max();  // if that is what it is being sent
     Instant signed_until;
     Instant slow_until;  // its link has held up the fast lane
     Instant next_query;

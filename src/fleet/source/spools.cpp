@@ -338,10 +338,11 @@ void Spools::clear_fast_lane() {
   }
 }
 
-std::optional<size_t> Spools::resumable(const Offer& offer, uint64_t chunk) const {
+std::optional<size_t> Spools::resumable(const Offer& offer, uint64_t chunk, bool knows_stored_leaves) const {
   const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
     return !entry.retired && entry.body->id() == offer.body_id &&
-           entry.body->target().header == offer.target.header && entry.body->has_or_awaits(chunk);
+           entry.body->target().header == offer.target.header && entry.body->has_or_awaits(chunk) &&
+           (knows_stored_leaves || !entry.body->has_stored_leaves());
   });
   return found == entries_.end() ? std::nullopt : std::optional<size_t>(found - entries_.begin());
 }

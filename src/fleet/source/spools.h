@@ -36,7 +36,8 @@ class Spools {
   // The step as a body, which goes in pieces and can be resumed.
   std::shared_ptr<Body> body_of(const LiveStep& step);
   // As in Catalog.
-  [[nodiscard]] std::optional<size_t> resumable(const Offer& offer, uint64_t chunk) const;
+  [[nodiscard]] std::optional<size_t> resumable(const Offer& offer, uint64_t chunk,
+                                                bool knows_stored_leaves = false) const;
   [[nodiscard]] const std::shared_ptr<Body>& body(size_t place) const { return entries_.at(place).body; }
   // The follower has moved on from whatever was kept for it.
   void forget_absent(uint64_t follower);
@@ -82,7 +83,9 @@ class Spools {
     Instant bridges_until;
 
     // In the fast lane, its own reader would have to wait for a slower one.
-    [[nodiscard]] bool takes_readers() const { return !overtaking && !retired && body->whole(); }
+    [[nodiscard]] bool takes_readers() const {
+      return !overtaking && !retired && body->whole() && !body->has_stored_leaves();
+    }
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
     [[nodiscard]] bool making() const { return body->packing() > 0 || (encoder && encoder->walking()); }

@@ -2,7 +2,8 @@
 
 #include "base/attempt.h"
 #include "fleet/frames.h"
-#include "transfer/chunk.h"
+#include "transfer/instruction.h"
+#include "transfer/stored_leaves.h"
 
 namespace tidemark::sim {
 namespace {
@@ -10,6 +11,19 @@ namespace {
 constexpr size_t kMarkBytes = sizeof(uint64_t);
 
 uint64_t mark_at(Bytes bytes, size_t offset) { return load_fixed<uint64_t>(bytes.substr(offset).data()); }
+
+// Their flat forms, one after another.
+std::string expand_stored_leaves(Bytes raw) {
+  const ChunkParts parts = ChunkParts::split(raw);
+  const StoredLeafReader leaves({Geometry::kLargestPage}, parts.dictionaries);
+  std::string all;
+  for (ByteReader reader(parts.stored_leaves); !reader.done();) {
+    std::string flat;
+    Cells cells;
+    all += leaves.read(reader.sized(), flat, cells).flat;
+  }
+  return all;
+}
 
 bool is_varied(uint64_t mark) {
   const Bytes bytes = bytes_of(mark);
@@ -93,6 +107,9 @@ void LeakCheck::look_at(const std::string& link, Bytes frame) {
     if (!raw) continue;
     ++cluster_.tally["chunks searched for secrets"];
     search(link, *raw);
+    if (!has_stored_leaves(*raw)) continue;
+    ++cluster_.tally["chunks of stored leaves searched for secrets"];
+    search(link, attempt([&] { return expand_stored_leaves(*raw); }).value_or(""));
   }
 }
 

@@ -54,6 +54,11 @@ Settings Settings::draw(SeededRandom& random) {
   if (fleet.workers % 2 == 0) fleet.caches_for_patches = 0;
   fleet.patch_keep = 2 * fleet.spool_keep;
   fleet.costs.longest_blind_steps = std::chrono::ceil<std::chrono::milliseconds>(fleet.ring_reach / 2);
+  if (fleet.max_encoders % 2 == 0) {
+    fleet.costs.link_sample = {};
+    fleet.costs.least_tried_link = 0;
+    fleet.costs.fast_link = static_cast<double>(fleet.window_bytes);
+  }
   replica.rebuild_threads = random.below(4);
   replica.shared_step_pages = random.skewed(1, 100);
   replica.deltas_in_memory = replica.rebuild_threads < 2;
