@@ -48,6 +48,7 @@ def _parse() -> argparse.Namespace:
     run.add_argument("--only-primary", action="store_true", help="name no relay in followers' --primary")
     run.add_argument("--no-etcd", action="store_true", help="give the group a list of members, as a pair has")
     run.add_argument("--ship", action="store_true", help="add a follower whose slice keeps changing")
+    run.add_argument("--forwarders", type=int, default=0, help="writers that go through a follower each")
     run.add_argument("--page-size", type=int, default=4096)
     run.add_argument("--hold", type=float, default=2, help="seconds that a typical fault lasts")
     run.add_argument("--gap", type=float, default=0.5, help="seconds between faults")
@@ -71,6 +72,10 @@ def _parse() -> argparse.Namespace:
     options = parser.parse_args()
     if options.command == "run" and options.quiet_points and not options.quiet_every:
         parser.error("--quiet-points needs --quiet-every")
+    if options.command == "run" and not 0 <= options.forwarders <= min(
+        options.followers, options.writers - 1
+    ):
+        parser.error("--forwarders needs a follower for each, and one more writer")
     return options
 
 
@@ -81,6 +86,9 @@ def _keyspace(options: argparse.Namespace) -> Keyspace:
 def _run(options: argparse.Namespace) -> Record:
     possible = list(driver.SCENARIOS) if options.disk_mb else driver.UNPRIVILEGED
     known = driver.GROUP_SCENARIOS if options.members > 1 else driver.SCENARIOS
+    if options.forwarders and options.members == 1:
+        possible = driver.FOR_FORWARDERS
+        known = {name: known[name] for name in possible}
     if options.members > 1:
         possible = list(known) if options.disk_mb else driver.GROUP_UNPRIVILEGED
     if options.members == 2 or options.no_etcd:
@@ -97,6 +105,7 @@ def _run(options: argparse.Namespace) -> Record:
         relays=options.relays,
         followers=options.followers,
         ship=options.ship,
+        forwarders=options.forwarders,
         names_relays=not options.only_primary,
         keyspace=_keyspace(options),
         commits_per_s=options.rate,

@@ -73,6 +73,7 @@ class StateCheck:
         self._doubts: dict[int, list[Doubt]] = defaultdict(list)
         self._faults = record.faults()
         self._has_group = record.setup().members > 1
+        self._forwards = record.setup().forwarder_of(writer) is not None
         self._own_reads: list[Read] = []
         self._report = Report()
         self._acknowledged = Acknowledgements()
@@ -126,6 +127,8 @@ class StateCheck:
 
     def _check_refusal(self, refused: Refused) -> None:
         self._report.checked[f"refusals of commits: {refused.code}"] += 1
+        if self._forwards and refused.code in ("OFFLINE", "TIMEOUT", "LOADING"):
+            return  # The run expects its commits to go on after each fault.
         if self._has_group and refused.code in ("READONLY", "LOADING", "TIMEOUT"):
             return  # The primary is changing. What became of the commit shows when it is resent.
         if refused.code == "FENCED" and passed_over(self._faults, refused.time):
@@ -136,6 +139,8 @@ class StateCheck:
 
     def _replay(self, commit: Commit) -> None:
         self._report.checked[f"commits: {commit.outcome}"] += 1
+        if self._forwards:
+            self._report.checked["forwarded commits"] += 1
         settled_on = None if commit.outcome == "unknown" else commit.eras[-1]
         era = self._lineage.era_of(commit.version) if commit.outcome == "ok" else settled_on
         previous = self._lane_versions[commit.head]

@@ -21,6 +21,7 @@ from . import (
     faults_relays,
     faults_runtime,
     faults_surroundings,
+    forwarding,
     refusals,
 )
 from .fleet import Fleet, Unexpected
@@ -107,6 +108,10 @@ SCENARIOS = {
     scenario.__name__: scenario for scenario in [*_UNPRIVILEGED, *_PRIVILEGED, faults_recovery.lost_ids]
 }
 UNPRIVILEGED = [scenario.__name__ for scenario in _UNPRIVILEGED]
+# For a run with forwarders and a single primary. Every fault of a group will do.
+FOR_FORWARDERS = (
+    "kill kill_all stop pause pause_followers cut bad_link restart_offline storm lost_relay".split()
+)
 GROUP_SCENARIOS = {
     scenario.__name__: scenario for scenario in faults_group.UNPRIVILEGED + faults_group.PRIVILEGED
 }
@@ -124,6 +129,7 @@ class Plan:
     relays: int = 2
     followers: int = 2
     ship: bool = False  # Whether a slice has a follower too. Not every fault allows for one.
+    forwarders: int = 0  # So many writers go through the last followers. Not every fault allows for that.
     names_relays: bool = True  # Whether --primary has every relay too.
     keyspace: Keyspace = Keyspace(2, 200, 32)
     commits_per_s: int = 500
@@ -159,6 +165,7 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
         *rates,
         plan.patience_s,
         members=plan.members,
+        forwarders=list(addresses)[len(addresses) - plan.forwarders :],
     )
     record.begin(setup._replace(http={node.name: node.http_address for node in fleet.nodes}, logs_read=True))
     recorder = Recorder(record)  # It forks, so it comes before any thread.
@@ -171,6 +178,8 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
         threading.Thread(target=_note_ended_pins, args=(fleet, record, done), daemon=True).start()
         if ship:
             ship.start()
+        if plan.forwarders:
+            _let_forward(stage, setup.forwarders)
         _inflict(stage, plan)
         recorder.finish(plan.patience_s)
         if ship:
@@ -187,6 +196,22 @@ def run(binary: Path, root: Path, plan: Plan) -> Record:
         fleet.destroy()
         recorder.stop()
     return record
+
+
+def _let_forward(stage: Stage, names: list[str]) -> None:
+    fleet = stage.fleet
+    if stage.record.setup().members > 1:
+        faults_group.expect_whole(stage)
+    stage.expect_commits("at the primary")
+    rights = [word for prefix in forwarding.PREFIXES for word in ("--write", prefix)]
+    token = fleet.token(forwarding.TOKEN)
+    fleet.run("token", "issue", forwarding.TOKEN, fleet.primary.address, "--output", token, *rights)
+    for node in fleet.nodes:
+        if node.name in names:
+            stage.expect_caught_up(node)
+            node.stop()
+            node.token_name = forwarding.TOKEN
+            fleet.start(node)
 
 
 def _note_ended_pins(fleet: Fleet, record: Record, done: threading.Event) -> None:
@@ -208,6 +233,7 @@ def _inflict(stage: Stage, plan: Plan) -> None:
         if plan.members > 1:
             faults_group.expect_whole(stage)
         stage.expect_commits("with every node up")
+        stage.expect_forwarding()
         stage.expect_caught_up(*stage.fleet.nodes)
         for node in stage.fleet.nodes:
             if node.proxy and node.name in stage.fleet.network.direct_callers:

@@ -17,7 +17,7 @@ def json_field(row: dict[str, str], name: str) -> bytes:
     return row[name].encode() if name in row else base64.b64decode(row[f"{name}_base64"])
 
 
-def get_key(address: str, key: int, parameters: dict[str, int]) -> list[Any] | None:
+def get_key(address: str, key: int, parameters: dict[str, Any]) -> list[Any] | None:
     if got := _get(address, "/v1/keys/" + quote(key_bytes(key), safe=""), parameters):
         version, restore_id, body = got
         return [version, restore_id, [body]]

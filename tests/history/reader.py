@@ -131,8 +131,8 @@ class Reader:
                 self._survey.note_primary(self._node, link)
             if self._setup.members == 2 and self._role != "primary":
                 raise ConnectionError("it has taken over, so fresh reads must be asked for")
-        elif self._setup.in_group(self._node):
-            pass  # It may take over before a probe arrives.
+        elif self._setup.in_group(self._node) or self._node in self._setup.forwarders:
+            pass  # It may take over before a probe arrives, or pass that on.
         elif not isinstance(link.call("COMMIT", "PUT", PROBE_KEY, "follower"), Refusal):
             self._note(Finding(time.monotonic(), "P2", f"follower {self._node} took a commit"))
 

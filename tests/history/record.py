@@ -29,6 +29,11 @@ class Setup(NamedTuple):
     http: dict[str, str] = {}  # Name to HTTP address, for nodes that have one and need no password.
     logs_read: bool = False  # Whether each logged end of pins is in the record, as the fault "pin-budget".
     members: int = 1  # How many of the first nodes are a group.
+    forwarders: list[str] = []  # The last writers go through these followers, one through each.
+
+    def forwarder_of(self, writer: int) -> str | None:
+        place = writer - self.keyspace.writers + len(self.forwarders)
+        return self.forwarders[place] if place >= 0 else None
 
     def in_group(self, node: str) -> bool:
         return self.members > 1 and node in list(self.nodes)[: self.members]

@@ -4,6 +4,7 @@ import multiprocessing
 import time
 from collections.abc import Callable
 
+from .forwarding import ForwardingWriter
 from .reader import Reader
 from .record import Finding, Record
 from .resp import Connection, Refusal
@@ -37,10 +38,10 @@ class Recorder:
         self.survey = Survey(record, list(self._setup.nodes), self._setup.keyspace.writers)
         self._stop_writing = multiprocessing.Event()
         self._stop = multiprocessing.Event()
-        self._writers = [
-            self._start(Writer(record, self.survey, index, self._stop_writing).run)
-            for index in range(self._setup.keyspace.writers)
-        ]
+        self._writers = []
+        for index in range(self._setup.keyspace.writers):
+            kind = ForwardingWriter if self._setup.forwarder_of(index) else Writer
+            self._writers.append(self._start(kind(record, self.survey, index, self._stop_writing).run))
         self._readers = [self._start(Reader(record, self.survey, node).run) for node in self._setup.nodes]
 
     def finish(self, patience_s: float) -> None:

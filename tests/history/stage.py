@@ -76,6 +76,13 @@ class Stage:
         goal = self.survey.commit_count() + 200
         self.expect("P7", f"commits go on {why}", lambda: self.survey.commit_count() >= goal)
 
+    def expect_forwarding(self) -> None:
+        setup = self.record.setup()
+        for writer in filter(setup.forwarder_of, range(setup.keyspace.writers)):
+            goal = self.survey.commit_count_of(writer) + 50
+            text = f"commits go through {setup.forwarder_of(writer)}"
+            self.expect("forwarding", text, lambda: self.survey.commit_count_of(writer) >= goal)
+
     def expect_serving(self, node: Node, promise: str, why: str) -> None:
         self.expect(promise, f"{node.name} serves {why}", lambda: served_version(node.address) is not None)
 

@@ -58,6 +58,9 @@ class Survey:
     def commit_count(self) -> int:
         return sum(self._counts[:])
 
+    def commit_count_of(self, writer: int) -> int:
+        return int(self._counts[writer])
+
     def set_resting(self, resting: bool) -> None:
         self._resting.value = resting
 

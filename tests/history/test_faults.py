@@ -6,6 +6,7 @@ import pytest
 from harness import BINARY
 from history import driver
 from history.checker import check
+from history.keyspace import Keyspace
 
 pytestmark = pytest.mark.long
 
@@ -40,6 +41,19 @@ def test_a_slice_that_changes_keeps_the_promises_under_faults(tmp_path, members)
     report = check(driver.run(BINARY, tmp_path, plan))
     assert not report.broken, f"{report}\nThe record and the nodes' logs are in {tmp_path}"
     assert report.checked["reads of a slice"] > 50 and report.checked["faults: slice-change"] > 1
+    shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("members", [1, 2, 3])
+def test_forwarded_requests_keep_the_promises_under_faults(tmp_path, members):
+    faults = "kill_members kill_group pause_members partition switchover".split()
+    plan = driver.Plan(faults if members > 1 else driver.FOR_FORWARDERS, seed=60 + members, members=members)
+    plan.etcd, plan.forwarders, plan.keyspace = False, 2, Keyspace(3, 130, 32)
+    report = check(driver.run(BINARY, tmp_path, plan))
+    assert not report.broken, f"{report}\nThe record and the nodes' logs are in {tmp_path}"
+    assert report.checked["forwarded commits"] > 500 and report.checked["refusals of commits: OFFLINE"] > 0
+    for request in "READ after a forwarded write", "LATEST READ", "LATEST RANGE", "latest over HTTP":
+        assert report.checked[f"reads: {request}"] > 20
     shutil.rmtree(tmp_path)
 
 

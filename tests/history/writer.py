@@ -59,15 +59,26 @@ class Writer:
         lingers = self._index == 0 and time.monotonic() < self._era_was_newest + _LINGER_S
         return self._era if lingers else newest
 
+    def _node_for(self, era: int) -> str | None:
+        return self._survey.primary_of(era)
+
+    def _greet(self, link: Connection) -> None:
+        """Before the first commit on a connection."""
+
+    def _least_read(self, floor: int, own: int) -> int:
+        """The version that a read must have, behind everyone's acknowledged commits and its own."""
+        return floor
+
     def _write_to_primary(self, give_up: Flag) -> None:
         era = self._wanted_era()
-        node = self._survey.primary_of(era)
+        node = self._node_for(era)
         if node is None:
             raise ConnectionError("no primary yet")
         with self._setup.connect(node, _REPLY_TIMEOUT_S) as link:
             reply = link.call("VERSION")
             if isinstance(reply, Refusal) or max(jumps_of(link), default=0) != era:
                 raise ConnectionError("not the primary of this era")
+            self._greet(link)
             harms = sum(f.kind == "damage-files" and f.node == node for f in self._record.faults())
             if era != self._era:
                 self._counter.forget()
@@ -135,6 +146,7 @@ class Writer:
         extras += [self._counter.requests()] if counts else []
         newest = self._survey.newest_version()
         floor = newest if self._survey.era_of(newest) == self._era else 0
+        own = 0
         link.send(b"".join([draft.request for draft in batch] + extras))
         if self._survey.wait_while_deaf(self._stop) or self._random.random() < 0.001:
             raise ConnectionError("the replies are dropped on purpose")
@@ -144,7 +156,7 @@ class Writer:
                 if draft.sends == 1 and reply <= floor:
                     text = f"a commit that came after version {floor} got version {reply}"
                     self._events.append(Finding(time.monotonic(), "order", text))
-                floor = max(floor, reply)
+                floor, own = max(floor, reply), max(own, reply)
                 self._seen = max(self._seen, reply)
                 self._conclude(draft, node, "ok", reply)
             elif reply.code == "CONFLICT":
@@ -157,6 +169,7 @@ class Writer:
                 self._events.append(Refused(time.monotonic(), "COMMIT", *reply))
                 raise ConnectionError("outcome unknown")
             self._pending.popleft()
+        least = self._least_read(floor, own)
         if rival:
             rival_reply, copy_reply = link.receive(), _outcome(link, batch[-1])
             if isinstance(reply, int):
@@ -165,7 +178,7 @@ class Writer:
                     self._events.append(Race(time.monotonic(), reply, rival_reply))
         if heads and not isinstance(read := link.receive(), Refusal):
             now, digests = time.monotonic(), list(map(digest, read[2]))
-            self._events.append(Read(now, now, "READ after commits", read[0], read[1], floor, heads, digests))
+            self._events.append(Read(now, now, "READ after commits", read[0], read[1], least, heads, digests))
         if counts:
             self._events += [Finding(time.monotonic(), "P1", text) for text in self._counter.receive(link)]
 
