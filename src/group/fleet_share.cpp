@@ -12,6 +12,7 @@ void FleetShare::review_copy() {
   const KnownFleet& known = root_.source().fleet_list().known();
   std::string slices;
   known.list.encode_slices(slices);
+  for (const IssuedToken& token : known.issued) token.encode_prefixes(slices);
   std::string text = encoded(FleetNotes{{.list = known.list},
                                         core_.engine.follower_notes().encode(),
                                         {known.issued.begin(), known.issued.end()},
@@ -123,8 +124,10 @@ void FleetShare::take(const Process& from, const NotesPart& part) try {
 void FleetShare::take(FleetNotes notes) try {
   // Before it can lead, the log and a quorum give it all that this primary knows.
   root_.source().revocations().trust();
+  ByteReader slices(notes.slices);
+  if (!slices.done()) notes.fleet.list.decode_slices(slices);
+  for (IssuedToken& token : notes.issued) token.decode_prefixes(slices);
   root_.source().fleet_list().note_issued(notes.issued);
-  if (ByteReader slices(notes.slices); !slices.done()) notes.fleet.list.decode_slices(slices);
   root_.source().fleet_list().take({.fleet = std::move(notes.fleet)});
   core_.engine.follower_notes().merge(notes.notes);
 } catch (const Error& error) {

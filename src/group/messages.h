@@ -262,7 +262,7 @@ struct FleetNotes {
   KnownFleet fleet;
   std::string notes;  // FollowerNotes::encode()
   std::vector<IssuedToken> issued;
-  std::string slices{};  // FollowerList::encode_slices()
+  std::string slices{};  // FollowerList::encode_slices(), then each issued token's prefixes
 
   static auto fields(auto& v) { return std::tie(v.fleet, v.notes, v.issued, v.slices); }
 };

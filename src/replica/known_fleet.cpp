@@ -55,6 +55,16 @@ IssuedToken IssuedToken::decode(ByteReader& reader) {
   return {std::string(reader.sized()), reader.varint(), std::string(reader.sized())};
 }
 
+void IssuedToken::encode_prefixes(std::string& out) const {
+  put_varint(out, write_prefixes.size());
+  for (const std::string& prefix : write_prefixes) put_sized(out, prefix);
+}
+
+void IssuedToken::decode_prefixes(ByteReader& reader) {
+  for (uint64_t left = reader.done() ? 0 : read_count(reader); left > 0; --left)
+    write_prefixes.emplace_back(reader.sized());
+}
+
 void KnownFleet::encode(std::string& out) const {
   put_fixed(out, list.revision);
   put_varint(out, list.as_of);
@@ -117,9 +127,12 @@ KnownFleet read_known_fleet(Disk& disk, const Path& directory) {
     if (!reader.done()) known.name = reader.sized();
     if (!reader.done())
       known.addresses_lead = static_cast<AddressesLead>(std::min<uint64_t>(reader.varint(), 2));
+    std::vector<IssuedToken> issued;
     for (uint64_t left = reader.done() ? 0 : read_count(reader); left > 0; --left)
-      known.issued.insert(IssuedToken::decode(reader));
+      issued.push_back(IssuedToken::decode(reader));
     if (!reader.done()) known.list.decode_slices(reader);
+    for (IssuedToken& token : issued) token.decode_prefixes(reader);
+    known.issued = {issued.begin(), issued.end()};
     return known;
   } catch (const Error& error) {
     spdlog::warn("the list of followers is lost, since {} cannot be read: {}", file.string(), error.what());
@@ -136,6 +149,7 @@ void write_known_fleet(Disk& disk, const Path& directory, const KnownFleet& know
   put_varint(content, known.issued.size());
   for (const IssuedToken& token : known.issued) token.encode(content);
   known.list.encode_slices(content);
+  for (const IssuedToken& token : known.issued) token.encode_prefixes(content);
   replace_file(disk, directory / kKnownFleetFile, kEnvelope.wrap(content));
 }
 

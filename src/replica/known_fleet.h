@@ -78,9 +78,13 @@ struct IssuedToken {
   std::string name;
   uint64_t slice = 0;
   std::string slice_name;
+  std::vector<std::string> write_prefixes{};
 
+  // Without the prefixes. They go behind all that 0.5.0 reads, by the next two.
   void encode(std::string& out) const;
   static IssuedToken decode(ByteReader& reader);
+  void encode_prefixes(std::string& out) const;
+  void decode_prefixes(ByteReader& reader);
   auto operator<=>(const IssuedToken&) const = default;
 };
 

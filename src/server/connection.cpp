@@ -140,7 +140,7 @@ size_t Connection::take_requests(Bytes input) {
       break;
     }
     taken += size;
-    charge_guest(1 + static_cast<double>(size) / TokenRate::kBytes);
+    charge_guest(1 + static_cast<double>(size) / TokenShare::kBytes);
   }
   end_round();
   if (taken > 0 && !in_request() && !backlogged()) note_progress();
@@ -290,7 +290,7 @@ void Connection::commit(Commit commit, size_t reply_bytes) {
   user()->require_operations(commit.encoded());
   log_erased_ranges(commit);
   charge_guest(static_cast<double>(commit.size() - std::min<size_t>(commit.size(), 1)) /
-               TokenRate::kOperations);
+               TokenShare::kOperations);
   if (!commit_line_) commit_line_ = std::make_shared<CommitLine>(this);
   outstanding_bytes_ += loop_.commits().add(std::move(commit), commit_line_, reply_bytes);
 }
@@ -344,17 +344,19 @@ void Connection::resume(const std::function<void()>& then) {
 std::optional<ReadTier> Connection::try_read_on_loop(const std::function<void(Reader&)>& read) {
   counters().add(Count::kReads);
   const size_t reply_start = output_.size();
+  const Instant began = is_guest() ? std::chrono::steady_clock::now() : Instant();
   ReadTier tier = ReadTier::kLoop;
   try {
     Reader reader(context().budget, tier, *user());
     read(reader);
     turn_lookups_ += reader.lookups();
-    return std::nullopt;
   } catch (const NotCached&) {
     tier = ReadTier::kShort;
   } catch (const TooLong&) {
     tier = ReadTier::kLong;
   }
+  if (is_guest()) charge_guest((std::chrono::steady_clock::now() - began) / TokenShare::kTime);
+  if (tier == ReadTier::kLoop) return std::nullopt;
   output_.resize(reply_start);
   counters().add(Count::kPooledReads);
   return tier;
@@ -362,10 +364,15 @@ std::optional<ReadTier> Connection::try_read_on_loop(const std::function<void(Re
 
 void Connection::run_job(ReadTier tier, Job job, Done<void> then) {
   post_job(
-      context(), tier, user(), std::move(job),
+      context(), tier, user(), share_, std::move(job),
       resume_with<ReaderPtr>([then = std::move(then)](const std::expected<ReaderPtr, Error>& ran) mutable {
         then(ran ? std::expected<void, Error>() : std::unexpected(ran.error()));
       }));
+}
+
+void Connection::count_request() {
+  counters().add(Count::kRequests);
+  if (is_guest()) counters().add(Count::kGuestRequests);
 }
 
 void Connection::note_moved(size_t bytes) {

@@ -23,7 +23,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // Before it is adopted: the client is only told that the server is full.
   void turn_away() { turned_away_ = true; }
   // Likewise: it stands for a follower's client.
-  void serve_as_guest(const Greeting& greeting, std::shared_ptr<TokenRate> rate);
+  void serve_as_guest(const Greeting& greeting, TokenSharePtr share);
 
   // For the loop.
   void start();
@@ -101,6 +101,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void refuse(const Error& error, Count reason);
   void leave_if_silent_for(Duration time) { leave_at_ = loop_.now() + time; }
   void note_error_reply();
+  void count_request();
 
   // `reply_bytes` are what the connection keeps to reply with. Throws if the user may not make it.
   void commit(Commit commit, size_t reply_bytes = 0);
@@ -108,7 +109,8 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   // finished.
   bool wait_for_commits() { return awaits_commits_ = outstanding_bytes_ > 0; }
 
-  [[nodiscard]] bool is_guest() const { return rate_ != nullptr; }
+  [[nodiscard]] bool is_guest() const { return share_ != nullptr; }
+  [[nodiscard]] const TokenSharePtr& share() const { return share_; }
   [[nodiscard]] bool on_follower() const { return loop_.context().node.token() != nullptr; }
   [[nodiscard]] bool forwards_writes() const {
     return on_follower() && !loop_.context().node.token()->write_prefixes.empty();
@@ -188,7 +190,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   void charge_guest(double requests);
   void note_guests_commit(const CommitResult& result);
   void frame_replies();
-  [[nodiscard]] bool is_over_rate() const { return rate_ && !rate_->allows(loop_.now()); }
+  [[nodiscard]] bool is_over_rate() const { return share_ && !share_->allows(loop_.now()); }
   bool leave_if_demoted();
   bool should_leave_to_read();
   [[nodiscard]] bool finishes_transaction() const;
@@ -237,7 +239,7 @@ class Connection : public Watcher, public std::enable_shared_from_this<Connectio
   uint64_t channels_opened_ = 0;
   bool answers_wait_ = false;  // for the client to read
   // These are a guest's.
-  std::shared_ptr<TokenRate> rate_;
+  TokenSharePtr share_;
   bool waits_for_rate_ = false;
   bool wants_latest_ = false;
   SnapshotPtr kept_view_;

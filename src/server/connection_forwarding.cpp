@@ -43,6 +43,7 @@ void Connection::forward(Dialect dialect, Errand errand, Bytes requests, size_t 
     });
     forwarder_ = std::make_unique<Forwarder>(std::move(channel), dialect, context().budget, loop_.now());
   }
+  counters().add(Count::kForwarded);
   outstanding_bytes_ += forwarder_->send(errand, requests, replies);
 }
 
@@ -50,6 +51,7 @@ void Connection::take_answers() {
   while (!(answers_wait_ = backlogged())) {
     const std::optional<Forwarder::Answer> answer = forwarder_->next_answer();
     if (!answer) break;
+    if (!answer->reply) counters().add(Count::kForwardedUnanswered);
     if (answer->reply) {
       own_writes_ = answer->head.own_writes;
     } else if (answer->errand == Errand::kWrite && answer->sent) {
@@ -77,15 +79,15 @@ void Connection::check_forwarder() {
   }
 }
 
-void Connection::serve_as_guest(const Greeting& greeting, std::shared_ptr<TokenRate> rate) {
-  rate_ = std::move(rate);
+void Connection::serve_as_guest(const Greeting& greeting, TokenSharePtr share) {
+  share_ = std::move(share);
   own_writes_ = greeting.own_writes;
   login_ = Login(std::make_shared<const User>(greeting.user));
   greeted(greeting.dialect);
 }
 
 void Connection::charge_guest(double requests) {
-  if (rate_) rate_->charge(requests, loop_.now());
+  if (share_) share_->charge(requests, loop_.now());
 }
 
 // After a conflict, a client reads again what it has conflicted with.
@@ -130,7 +132,7 @@ void Connection::frame_replies() {
   if (output_.size() == framed_) return;
   RepliesHead head{.bytes = output_.size() - framed_, .own_writes = own_writes_};
   describe_replies(head);
-  charge_guest(static_cast<double>(head.bytes) / TokenRate::kBytes);
+  charge_guest(static_cast<double>(head.bytes) / TokenShare::kBytes);
   output_.insert(framed_, head.encode());
   framed_ = output_.size();
 }

@@ -132,19 +132,21 @@ class Server::Impl {
     });
   }
 
-  // Followers leave a quarter of the connections to the primary's own clients.
+  // Followers leave a quarter of the connections to the primary's own clients. A token leaves as many of the
+  // rest as it has.
   void accept(ChannelCall call) {
-    const bool full = context_.open_connections >= context_.limits.max_connections * 3 / 4;
+    const bool full = context_.open_connections + guests_.connections_of(call.token) >=
+                      context_.limits.max_connections * 3 / 4;
     if (full) warn_of_full_server();
     adopt([&](Loop& loop) {
-      auto [greeting, rate, stream] = guests_.admit(std::move(call));
+      auto [greeting, share, stream] = guests_.admit(std::move(call));
       std::shared_ptr<Connection> connection;
       if (greeting.dialect == Dialect::kHttp) {
         connection = std::make_shared<HttpConnection>(loop, std::move(stream));
       } else {
         connection = std::make_shared<RespConnection>(loop, std::move(stream));
       }
-      connection->serve_as_guest(greeting, std::move(rate));
+      connection->serve_as_guest(greeting, std::move(share));
       if (full) connection->turn_away();
       return connection;
     });

@@ -1,6 +1,7 @@
 #include "server/slice_report.h"
 
 #include <boost/json/serialize.hpp>
+#include <boost/json/value_from.hpp>
 #include <map>
 
 #include "text/encodings.h"
@@ -48,10 +49,12 @@ std::string tokens_json(const std::vector<TokenRow>& tokens) {
     const char* unless_revoked = token.slice_state == SliceState::kInForce   ? "valid"
                                  : token.slice_state == SliceState::kRemoved ? "slice_removed"
                                                                              : "unknown";
-    list.emplace_back(Json{{"name", token.name},
-                           {"slice", name_or_null(token.slice)},
-                           {"state", token.revoked ? "revoked" : unless_revoked},
-                           {"followers", token.followers}});
+    list.emplace_back(Json{
+        {"name", token.name},
+        {"slice", name_or_null(token.slice)},
+        {"state", token.revoked ? "revoked" : unless_revoked},
+        {"followers", token.followers},
+        {"write_prefixes", token.write_prefixes ? boost::json::value_from(*token.write_prefixes) : nullptr}});
   }
   return repaired_utf8(serialize(list));
 }

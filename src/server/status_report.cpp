@@ -102,11 +102,16 @@ Json describe(const StoreStats& store) {
 }
 
 Json describe_clients(const Context& context) {
-  return {
-      {"connected", context.open_connections.load()},          {"buffered_bytes", context.budget.used()},
-      {"requests", context.total(Count::kRequests)},           {"reads", context.total(Count::kReads)},
-      {"pooled_reads", context.total(Count::kPooledReads)},    {"commits", context.total(Count::kCommits)},
-      {"failed_commits", context.total(Count::kFailedCommits)}};
+  return {{"connected", context.open_connections.load()},
+          {"buffered_bytes", context.budget.used()},
+          {"requests", context.total(Count::kRequests)},
+          {"reads", context.total(Count::kReads)},
+          {"pooled_reads", context.total(Count::kPooledReads)},
+          {"commits", context.total(Count::kCommits)},
+          {"failed_commits", context.total(Count::kFailedCommits)},
+          {"forwarded", context.total(Count::kForwarded)},
+          {"forwarded_unanswered", context.total(Count::kForwardedUnanswered)},
+          {"requests_from_followers", context.total(Count::kGuestRequests)}};
 }
 
 Json describe(const Context& context, const NodeStatus& status) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <set>
 #include <string>
 
 namespace tidemark {
@@ -15,6 +17,8 @@ struct TokenRow {
   bool revoked = false;
   SliceState slice_state = SliceState::kRemoved;
   uint64_t followers = 0;  // that have joined with one
+  // Of all that this primary knows to have been issued, if it knows any.
+  std::optional<std::set<std::string>> write_prefixes{};
 };
 
 }  // namespace tidemark

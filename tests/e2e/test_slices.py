@@ -128,10 +128,10 @@ def test_status_and_lists_show_slices(lab, hq, ship):
         == 'aurora\n  followers: ship\n  prefix "a/"\n  prefix "c/"\n'
     )
     assert [line.split() for line in lab.run("token", "list", hq.address).stdout.splitlines()[1:]] == [
-        ["depot", "(everything)", "valid", "0"],
-        ["join", "(everything)", "valid", "0"],
-        ["lost", "(everything)", "revoked", "0"],
-        ["ship", "aurora", "valid", "1"],
+        ["depot", "(everything)", "valid", "0", "(nothing)"],
+        ["join", "(everything)", "valid", "0", "(nothing)"],
+        ["lost", "(everything)", "revoked", "0", "(nothing)"],
+        ["ship", "aurora", "valid", "1", "(nothing)"],
     ]
 
 

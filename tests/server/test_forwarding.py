@@ -3,6 +3,7 @@
 import http.client
 import json
 import random
+import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -243,3 +244,72 @@ def test_clients_that_do_not_read_count_in_the_primarys_buffers(lab, primary):
 
 def test_an_empty_prefix_is_not_taken_for_every_key(lab, primary):
     assert "--write-all" in lab.run("token", "issue", "x", primary.address, "--write", "", expect=2).stderr
+
+
+def listed_writes(lab, primary):
+    rows = [line.split() for line in lab.run("token", "list", primary.address).stdout.splitlines()[1:]]
+    return {row[0]: row[4:] for row in rows}
+
+
+def test_the_list_of_tokens_keeps_what_each_may_write(lab, group):
+    first = group.primary()
+    issue(lab, first, "ship", "--write", "a/", "--write", "out/")
+    issue(lab, first, "depot", "--write-all")
+    wanted = {"ship": ["a/", "out/"], "depot": ["(everything)"], "join": ["(nothing)"]}
+    assert listed_writes(lab, first) == wanted
+    lists = [member.directory / "fleet" for member in group.members]
+    wait_until(lambda: all(file.exists() and b"depot" in file.read_bytes() for file in lists))
+    lab.run("switchover", first.address)
+    assert group.primary() is not first and listed_writes(lab, group.primary()) == wanted
+
+
+def test_the_list_of_tokens_keeps_that_through_a_restart(lab, primary):
+    issue(lab, primary, "ship", "--write", "a/")
+    primary.stop()
+    primary.start().wait_version(0)
+    assert listed_writes(lab, primary)["ship"] == ["a/"]
+
+
+def test_both_ends_count_forwarded_requests(lab, primary, ship):
+    wire = Wire(ship.address)
+    assert [wire.call("SET", "a/1", "new"), wire.call("LATEST", "GET", "a/1")] == ["OK", b"new"]
+    assert int(primary.info()["clients_requests_from_followers"]) == 2
+    primary.kill()
+    assert wire.call("SET", "a/1", "lost").startswith(("OFFLINE", "TIMEOUT"))
+    assert [int(ship.info()[f"clients_{name}"]) for name in ("forwarded", "forwarded_unanswered")] == [3, 1]
+    assert b"\ntidemark_forwarded_total 3\n" in fetch(ship, "/metrics").body
+
+
+def test_a_token_leaves_connections_for_others_and_gets_its_own_back(lab):
+    primary = lab.primary("--max-connections", 80)
+    greedy, modest = (writer(lab, primary, name=name) for name in ("greedy", "modest"))
+    wires = [Wire(greedy.address) for _ in range(80)]
+    assert 25 <= [wire.call("WATCH", "k") for wire in wires].count("OK") <= 30
+    assert Wire(modest.address).call("SET", "k", 1) == "OK"
+    for wire in wires:
+        wire.close()
+    wait_until(lambda: Wire(greedy.address).call("SET", "k", 2) == "OK")
+
+
+def test_a_tokens_scans_do_not_queue_ahead_of_other_clients(lab, primary):
+    for start in range(0, 100_000, 10_000):
+        primary.put({f"key/{number:06}": "" for number in range(start, start + 10_000)})
+    follower = in_step(lab.follower(primary))
+    scan = "KEYS", "*none*"
+    wires = [Wire(follower.address).send(encode("LATEST", *scan)) for _ in range(300)]
+    wait_until(lambda: int(primary.info()["clients_pooled_reads"]) >= 300)
+    assert Wire(primary.address).call(*scan) == []
+    answered = select.select([wire.socket for wire in wires], [], [], 0)[0]
+    assert len(answered) < 200
+    assert all(wire.reply() == [] for wire in wires)
+
+
+def test_a_tokens_transactions_that_scan_do_not_queue_ahead_of_other_commits(lab, primary):
+    for start in range(0, 90_000, 10_000):
+        primary.put({f"key/{number:06}": "" for number in range(start, start + 10_000)})
+    depot = writer(lab, primary, *SLOW)
+    requests = b"".join(encode(*words.split()) for words in ["MULTI", "INCR n", "KEYS *none*", "EXEC"])
+    wires = [Wire(depot.address).send(requests) for _ in range(300)]
+    wait_until(lambda: int(depot.info()["clients_forwarded"]) == 300)
+    assert primary.call("INCRBY", "n", 0) < 200
+    assert sorted([wire.reply() for _ in range(4)][-1][0] for wire in wires) == list(range(1, 301))

@@ -6,6 +6,21 @@
 #include "cli/shell/files.h"
 
 namespace tidemark::cli {
+namespace {
+
+std::string writes_of(const Json& token) {
+  // A primary of 0.5.0 does not say.
+  const Json* prefixes = token.as_object().if_contains("write_prefixes");
+  if (prefixes == nullptr || prefixes->is_null()) return "(unknown)";
+  std::string text;
+  for (const Json& prefix : prefixes->as_array()) {
+    if (prefix == "") return "(everything)";
+    text += (text.empty() ? "" : " ") + text_of(prefix);
+  }
+  return text.empty() ? "(nothing)" : text;
+}
+
+}  // namespace
 
 void run_issue_token(const TokenCommand& command) {
   // As an unset variable of a script gives.
@@ -35,13 +50,13 @@ void run_issue_token(const TokenCommand& command) {
 void run_list_tokens(const TokenCommand& command) {
   const std::string json = connect_to_primary(command.remote).call({"TOKEN", "LIST"}).text;
   if (command.json) return fmt::print("{}\n", json);
-  Table table{{"TOKEN", "SLICE", "STATE", "FOLLOWERS"}};
+  Table table{{"TOKEN", "SLICE", "STATE", "FOLLOWERS", "WRITES"}};
   const Json tokens = boost::json::parse(json);
   for (const Json& token : tokens.as_array()) {
     const char* unnamed = token.at("state") == "unknown" ? "(unknown)" : "(everything)";
     table.push_back({text_of(token.at("name")),
                      token.at("slice").is_null() ? unnamed : text_of(token.at("slice")),
-                     text_of(token.at("state")), text_of(token.at("followers"))});
+                     text_of(token.at("state")), text_of(token.at("followers")), writes_of(token)});
   }
   print_table(table);
 }

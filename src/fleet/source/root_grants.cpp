@@ -9,7 +9,8 @@ std::string Root::issue(std::string_view name, const Slice* slice,
   const Token token = primary_.key().issue(name, context_.environment.random, slice, write_prefixes);
   const Identity& identity = token.identity();
   if (revoked(identity)) fail(Code::kInvalid, "the name {} has been revoked for good; choose another", name);
-  source_.fleet_list().note_issued({{identity.name, identity.slice, identity.slice_name}});
+  source_.fleet_list().note_issued(
+      {{identity.name, identity.slice, identity.slice_name, identity.write_prefixes}});
   if (revocations().removes_any()) note_revoked_tokens();
   return token.text();
 }
@@ -87,8 +88,14 @@ std::vector<TokenRow> Root::tokens() {
     row.slice_state = std::max(row.slice_state, state_of(slice));
   };
   const KnownFleet& known = source_.fleet_list().known();
-  for (const IssuedToken& token : known.issued) add(token.name, {token.slice_name, token.slice});
-  add("join", {});  // from `init`
+  const auto add_issued = [&](const IssuedToken& token) {
+    add(token.name, {token.slice_name, token.slice});
+    auto& prefixes = found[{token.name, token.slice_name}].write_prefixes;
+    (prefixes ? *prefixes : prefixes.emplace())
+        .insert(token.write_prefixes.begin(), token.write_prefixes.end());
+  };
+  std::ranges::for_each(known.issued, add_issued);
+  add_issued({.name = "join"});  // from `init`
   const auto issued = found;
   // An earlier primary may have issued these.
   for (const auto& [id, follower] : known.list.followers) {

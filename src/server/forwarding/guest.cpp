@@ -6,9 +6,6 @@
 namespace tidemark::server {
 namespace {
 
-// A token that has been quiet may send this much of its rate at once.
-constexpr Duration kBurst = std::chrono::milliseconds(100);
-
 class ChannelStream final : public Stream {
  public:
   ChannelStream(std::unique_ptr<TunnelChannel> channel, std::string token)
@@ -74,15 +71,16 @@ SliceRanges shared_by(const SliceRanges& one, const SliceRanges& other) {
 
 }  // namespace
 
-bool TokenRate::allows(Instant now) const {
-  return paid_until_.load(std::memory_order_relaxed) <= now + kBurst;
+GuestBook::~GuestBook() {
+  for (const auto& [token, share] : shares_) {
+    share->short_reads.drop_waiting();
+    share->long_reads.drop_waiting();
+  }
 }
 
-void TokenRate::charge(double requests, Instant now) {
-  const auto cost = std::chrono::duration_cast<Duration>(requests * per_request_);
-  Instant until = paid_until_;
-  while (!paid_until_.compare_exchange_weak(until, std::max(until, now) + cost)) {
-  }
+size_t GuestBook::connections_of(const std::string& token) const {
+  const auto found = shares_.find(token);
+  return found == shares_.end() ? 0 : found->second->connections.load();
 }
 
 Guest GuestBook::admit(ChannelCall call) {
@@ -94,9 +92,11 @@ Guest GuestBook::admit(ChannelCall call) {
                        own.rights & rights_of(Right::kRead, Right::kWrite, Right::kEraseRanges)),
                    .readable = shared_by(own.readable, call.readable),
                    .writable = shared_by(own.writable, call.writable)};
-  std::shared_ptr<TokenRate>& rate = rates_[call.token];
-  if (!rate) rate = std::make_shared<TokenRate>(requests_per_second_);
-  return {std::move(greeting), rate, std::make_unique<ChannelStream>(std::move(call.channel), call.token)};
+  TokenSharePtr& share = shares_[call.token];
+  if (!share) share = std::make_shared<TokenShare>(requests_per_second_);
+  ++share->connections;
+  return {std::move(greeting), TokenSharePtr(share.get(), [share](TokenShare*) { --share->connections; }),
+          std::make_unique<ChannelStream>(std::move(call.channel), call.token)};
 }
 
 }  // namespace tidemark::server

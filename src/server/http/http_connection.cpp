@@ -100,7 +100,7 @@ size_t HttpConnection::parse(Bytes input) {
 void HttpConnection::accept_head() {
   auto& parser = incoming_->parser;
   HttpHead& head = parser.head;
-  counters().add(Count::kRequests);
+  count_request();
   if (parser.has_unknown_coding) {
     framing_.keep_alive = false;
     fail(Code::kInvalid, "the only Transfer-Encoding that is understood is chunked");

@@ -144,6 +144,11 @@ void add_clients(Exposition& out, const Context& context) {
   out.counter("pooled_reads_total", context.total(Count::kPooledReads), "Reads that were cold or long.");
   out.counter("commits_total", context.total(Count::kCommits), "Commits answered, failed ones included.");
   out.counter("failed_commits_total", context.total(Count::kFailedCommits), "Commits that got an error.");
+  out.counter("forwarded_total", context.total(Count::kForwarded), "Requests meant for the primary.");
+  out.counter("forwarded_unanswered_total", context.total(Count::kForwardedUnanswered),
+              "Those that got OFFLINE or TIMEOUT in place of its reply.");
+  out.counter("requests_from_followers_total", context.total(Count::kGuestRequests),
+              "Requests taken that a follower had forwarded.");
 
   out.family("commit_duration_seconds", "histogram", "From taking a commit to having its result.");
   uint64_t commits = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "resp/writer.h"
+#include "server/forwarding/token_share.h"
 #include "server/last_read.h"
 #include "server/passwords.h"
 #include "server/reader.h"
@@ -16,6 +17,7 @@ struct Session {
   resp::Protocol protocol;
   std::shared_ptr<Budget> budget;
   std::shared_ptr<ScanCursors> cursors;
+  TokenSharePtr share{};  // of a guest
 };
 
 using SessionPtr = std::shared_ptr<const Session>;

@@ -98,7 +98,7 @@ bool RespConnection::handle(Arguments whole) {
     note_refused_exec();
     if (transaction_) transaction_->spoil();
   }
-  counters().add(Count::kRequests);
+  count_request();
   return true;
 }
 
@@ -212,7 +212,8 @@ bool RespConnection::holds_resources() const {
 
 const SessionPtr& RespConnection::session() {
   if (!session_ || session_->user != user() || session_->protocol != protocol_)
-    session_ = std::make_shared<const Session>(user(), protocol_, context().shared_budget, context().cursors);
+    session_ = std::make_shared<const Session>(user(), protocol_, context().shared_budget, context().cursors,
+                                               share());
   return session_;
 }
 

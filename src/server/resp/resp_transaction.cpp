@@ -1,5 +1,6 @@
 #include "server/resp/resp_transaction.h"
 
+#include "base/attempt.h"
 #include "server/epochs.h"
 #include "store/decision.h"
 
@@ -146,6 +147,9 @@ size_t Transaction::uncounted_bytes() const {
 }
 
 Commit Transaction::take_commit() {
+  // Its time is known only afterwards, and until then a token must not queue hundreds more.
+  if (session_->share && reads_ranges())
+    session_->share->charge(paid_ahead_ = TokenShare::kScanDeposit, std::chrono::steady_clock::now());
   if (watches_) {
     for (const auto& [key, version] : watches_->keys()) commit_.require_absent(key);
   }
@@ -198,6 +202,16 @@ void Transaction::answer_ahead(Node& node, const Snapshot& view, Reader& reader)
 }
 
 std::optional<Error> Transaction::run(Decision& decision) {
+  if (!session_->share) return decide(decision);
+  const Instant began = std::chrono::steady_clock::now();
+  const auto decided = attempt([&] { return decide(decision); });
+  const Instant now = std::chrono::steady_clock::now();
+  session_->share->charge((now - began) / TokenShare::kTime - std::exchange(paid_ahead_, 0), now);
+  if (!decided) throw Error(decided.error());
+  return *decided;
+}
+
+std::optional<Error> Transaction::decide(Decision& decision) {
   const auto written = [&](const auto& watch) {
     return decision.written_after(watch.first, watch.second) != Written::kNo;
   };

@@ -116,6 +116,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   void check_from(size_t first) const;
   [[nodiscard]] bool is_procedure() const { return watches_ || (is_commit() && reads_); }
   [[nodiscard]] size_t memory() const { return queued_bytes_ + commit_.encoded().size() + script_.size(); }
+  std::optional<Error> decide(Decision& decision);
   std::optional<Error> run(const Write& write, Decision& decision);
 
   const Form form_;
@@ -144,6 +145,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   std::string reply_;             // of the last run(), or of answer_ahead()
   bool took_version_ = false;     // in the last run()
   bool watch_failed_ = false;     // in the last run()
+  double paid_ahead_ = 0;         // of its token's rate
 };
 
 }  // namespace tidemark::server
