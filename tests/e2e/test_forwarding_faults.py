@@ -6,13 +6,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-import redis
 
 from harness import PREVIOUS_RELEASE, wait_until
+from harness.forwarded_counters import HttpCounter, NodeCounter, RedisPyCounter
 from harness.forwarding import behind_wiring, in_step, issue
 from harness.wire import Wire, encode, fetch
-
-LOST = "OFFLINE", "TIMEOUT"
 
 
 @pytest.fixture
@@ -62,48 +60,17 @@ def test_a_last_long_response_arrives_whole_over_a_thin_link(primary, wiring, sh
     assert fetch(ship, "/v1/keys/k?latest", headers={"Connection": "close"}).body == value
 
 
-class Counter:
-    """Counts through a follower with stock redis-py: with an ID, and with INCR, which it never resends."""
-
-    def __init__(self, name, node):
-        self.name, self.client = name, redis.Redis("127.0.0.1", node.port, socket_timeout=60)
-        self.commits = self.increments = self.in_doubt = 0
-
-    def call(self, *words):
-        """The reply, or the error's code."""
-        try:
-            return self.client.execute_command(*words)
-        except redis.ReadOnlyError:
-            code = "READONLY"
-        except redis.BusyLoadingError:
-            code = "LOADING"
-        except redis.ConnectionError:
-            code = "closed"
-        except redis.ResponseError as error:
-            code = str(error).split()[0]
-            assert code in LOST, error
-        time.sleep(0.02)
-        return code
-
-    def run(self, since, ending):
-        while not ending.is_set():
-            commit = "COMMIT", "ID", f"{self.name}/{self.commits}", "SINCE", since, "ADD", self.name, 1
-            while isinstance(version := self.call(*commit), str):
-                pass
-            since, self.commits = version, self.commits + 1
-            read = self.call("READ", self.name)
-            assert isinstance(read, str) or int(read[2][0]) == self.commits
-            reply = self.call("INCRBY", f"{self.name}/plain", 1)
-            self.increments += isinstance(reply, int)
-            self.in_doubt += reply in ("TIMEOUT", "closed")
-
-
 def test_stock_clients_count_exactly_through_kills_cuts_and_takeovers(lab, group, wiring):
     token = issue(lab, group.primary(), "ship", "--write", "n/")
     relay = in_step(lab.follower(group, relay=True))
-    ship = in_step(behind_wiring(wiring, relay, lab, group, "--pace", "5s", name="ship", token_file=token))
-    depot = in_step(lab.follower(group, token_file=token))
-    counters = [Counter(f"n/{index}", node) for index, node in enumerate([ship, ship, depot, depot])]
+    more = {"token_file": token, "http": True}
+    ship = in_step(behind_wiring(wiring, relay, lab, group, "--pace", "5s", name="ship", **more))
+    depot = in_step(lab.follower(group, **more))
+    counters = []
+    for node in ship, depot:
+        key = f"n/{node.name}/"
+        counters += [RedisPyCounter(key + "redis-py", node), HttpCounter(key + "http", node)]
+        counters += [NodeCounter(key + library, node, library) for library in ("node-redis", "ioredis")]
     ending = threading.Event()
 
     def restart(node):
@@ -129,7 +96,8 @@ def test_stock_clients_count_exactly_through_kills_cuts_and_takeovers(lab, group
     with ThreadPoolExecutor(len(counters)) as pool:
         runs = [pool.submit(counter.run, depot.version(), ending) for counter in counters]
         try:
-            for fault in wiring.reset, lambda: restart(relay), cut, take_over, switch_over, None:
+            restarts = lambda: restart(relay), lambda: restart(ship)
+            for fault in wiring.reset, *restarts, cut, take_over, switch_over, None:
                 for counter, run in zip(counters, runs):
                     goal = counter.commits + 20
                     wait_until(lambda: counter.commits > goal or (run.done() and run.result()), "commits")
