@@ -22,12 +22,10 @@ const commit = primary.sendCommand(["COMMIT", "PUT", key, place]);
 /** @type {[unknown, [number, string]]} */
 const [, [written, epoch]] = await Promise.all([commit, primary.sendCommand(["LASTCOMMIT"])]);
 
-// A follower may lag. Once this returns, its reads include the commit; after 10 s it fails with TIMEOUT.
-/** @type {[number, number]} */
-const [, awaitedId] = await depot.sendCommand(["WAITVERSION", String(written), "10000", epoch]);
+// A follower may lag, or go back. This answer includes the commit; after 10 s it fails with TIMEOUT.
+const atLeast = ["ATLEAST", String(written), epoch, "BLOCK", "10000"];
 /** @type {[number, number, string[]]} */
-const [version, restoreId, [value]] = await depot.sendCommand(["READ", key]);
-if (restoreId !== awaitedId) throw new Error("the follower was restored meanwhile; try again");
+const [version, , [value]] = await depot.sendCommand([...atLeast, "READ", key]);
 console.log(`${container} was last seen at ${value} (written at version ${written}, read at ${version})`);
 
 await Promise.all([primary.close(), depot.close()]);

@@ -4,7 +4,7 @@ import os
 import sys
 import time
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import redis  # type: ignore[import]
 
@@ -24,6 +24,8 @@ class Position(NamedTuple):
     # A version means something only with these two. Where either differs, it may be another history's.
     restore_id: int = 0
     database: str = ""
+    # With its epoch it names one commit, even on a node that does not know that it has gone back.
+    epoch: str = ""
 
 
 def checked(node: redis.Redis, held: Position) -> Position:
@@ -31,31 +33,43 @@ def checked(node: redis.Redis, held: Position) -> Position:
     info = node.info()
     # From 0, the operations replace the whole range.
     start = Position(0, info["restore_id"], str(info["database_id"]))
-    return held if held._replace(version=0) == start else start
+    return held if held._replace(version=0, epoch="") == start else start
+
+
+def together(node: redis.Redis, *requests: tuple[Any, ...]) -> list[Any]:
+    """The replies to requests that go at once, on the node's one connection."""
+    node.connection.send_packed_command(node.connection.pack_commands(requests))
+    try:
+        return [node.connection.read_response() for _ in requests]
+    except redis.ResponseError:
+        node.connection.disconnect()  # Other replies may be on their way.
+        raise
 
 
 def next_version(
     node: redis.Redis, held: Position, start: str, end: str, pin_ms: int
 ) -> tuple[Position, list[Operation]]:
-    since, restore_id, database = held
-    version, replied_id, operations, rest = node.execute_command(
-        "CHANGES", since, start, end, "LIMIT", 10_000, "BLOCK", 10_000
-    )
+    since, restore_id, database, epoch = held
+    # A node that lacks our commit answers TIMEOUT while it is behind, and ABANDONED on another history.
+    at_least = ("ATLEAST", since, epoch) if since else ()
+
+    def with_epoch(*request: Any) -> tuple[Any, str]:
+        reply, last_read = together(node, (*at_least, *request), ("LASTREAD", "EPOCH"))
+        return reply, last_read[1].decode() if last_read else ""
+
+    reply, epoch = with_epoch("CHANGES", since, start, end, "LIMIT", 10_000, "BLOCK", 10_000)
+    version, replied_id, operations, rest = reply
     if rest is not None:
         # There is more than one page, and all must be of one version.
-        version, operations, rest = node.execute_command("PIN", pin_ms)[0], [], start
+        (version, _, _), epoch = with_epoch("PIN", pin_ms)
+        operations, rest = [], start
     while rest is not None and replied_id == restore_id:
-        requests = node.pipeline(transaction=False)
-        requests.execute_command("AT", version, "PIN", pin_ms)
-        requests.execute_command("AT", version, "CHANGES", since, rest, end)
-        _, reply = requests.execute(raise_on_error=False)
-        if isinstance(reply, redis.RedisError):
-            raise reply
-        _, replied_id, page, rest = reply
-        operations += page
+        page = "AT", version, "CHANGES", since, rest, end
+        _, (_, replied_id, more, rest) = together(node, ("AT", version, "PIN", pin_ms), page)
+        operations += more
     if replied_id != restore_id:
         return Position(0, replied_id, database), []
-    return Position(version, restore_id, database), operations
+    return Position(version, restore_id, database, epoch), operations
 
 
 def follow(address: str, held: Position, start: str, end: str) -> Iterator[tuple[Position, list[Operation]]]:

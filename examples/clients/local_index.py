@@ -14,7 +14,7 @@ from follow_changes import Position, follow
 SCHEMA = """
     CREATE TABLE IF NOT EXISTS bookings (key BLOB PRIMARY KEY, status TEXT);
     CREATE INDEX IF NOT EXISTS by_status ON bookings (status);
-    CREATE TABLE IF NOT EXISTS position AS SELECT 0 AS version, 0 AS restore_id, '' AS database;
+    CREATE TABLE IF NOT EXISTS held AS SELECT 0 AS version, 0 AS restore_id, '' AS database, '' AS epoch;
 """
 
 
@@ -28,7 +28,7 @@ def status_in(value: bytes) -> str | None:
 def main(address: str, file: str) -> None:
     index = sqlite3.connect(file)
     index.executescript(SCHEMA)
-    held = Position(*index.execute("SELECT * FROM position").fetchone())
+    held = Position(*index.execute("SELECT * FROM held").fetchone())
     for position, operations in follow(address, held, "booking/", "booking0"):
         # The rows and their version change together, so the index always is of one exact version.
         with index:
@@ -37,7 +37,7 @@ def main(address: str, file: str) -> None:
                     index.execute("REPLACE INTO bookings VALUES (?, ?)", (first, status_in(second)))
                 else:
                     index.execute("DELETE FROM bookings WHERE key >= ? AND key < ?", (first, second))
-            index.execute("UPDATE position SET version = ?, restore_id = ?, database = ?", position)
+            index.execute("UPDATE held SET version = ?, restore_id = ?, database = ?, epoch = ?", position)
         print(f"Indexed up to version {position.version}", flush=True)
 
 

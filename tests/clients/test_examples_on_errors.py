@@ -22,19 +22,25 @@ def node(monkeypatch):
 
 
 def first_step(node, identities, replies):
-    """From version 7, restore id 5 and database x. Also gives the `since` of each CHANGES."""
+    """From version 7, restore id 5 and database x. Also gives each request, up to its range."""
     node.info.side_effect = [{"restore_id": restore, "database_id": base} for restore, base in identities]
-    node.execute_command.side_effect = replies
+    last_read = [0, b"new"]
+    node.connection.read_response.side_effect = [
+        each for reply in replies for each in ([reply, last_read] if isinstance(reply, list) else [reply])
+    ]
     example = importlib.import_module("follow_changes")
-    step = next(example.follow("node", example.Position(7, 5, "x"), "a", "b"))
-    return step, [call.args[1] for call in node.execute_command.call_args_list]
+    step = next(example.follow("node", example.Position(7, 5, "x", "old"), "a", "b"))
+    return step, [call.args[0][0][:-6] for call in node.connection.pack_commands.call_args_list]
+
+
+ONWARD, ANEW = ("ATLEAST", 7, "old", "CHANGES", 7), ("CHANGES", 0)
 
 
 @pytest.mark.parametrize("code", ["FENCED", "CORRUPT", "NOSPACE", "EXPIRED", "TIMEOUT"])
 def test_following_goes_on_from_its_version_after_an_error_that_passes(node, code):
     put = [b"PUT", b"a", b"1"]
     replies = [redis.ResponseError(f"{code} why"), [8, 5, [put], None]]
-    assert first_step(node, [(5, "x")] * 2, replies) == (((8, 5, "x"), [put]), [7, 7])
+    assert first_step(node, [(5, "x")] * 2, replies) == (((8, 5, "x", "new"), [put]), [ONWARD] * 2)
 
 
 @pytest.mark.parametrize(
@@ -43,12 +49,13 @@ def test_following_goes_on_from_its_version_after_an_error_that_passes(node, cod
         ((6, "x"), [9, 6, [[b"PUT", b"a", b"other"]], None]),
         ((6, "x"), redis.ResponseError("TIMEOUT behind")),
         ((5, "y"), redis.ConnectionError()),
+        ((5, "x"), redis.ResponseError("ABANDONED another epoch")),
     ],
 )
 def test_following_starts_again_on_another_history(node, identity, first_reply):
     whole = [[b"DELRANGE", b"a", b"b"]]
     replies = [first_reply, [3, identity[0], whole, None]]
-    assert first_step(node, [(5, "x"), identity], replies) == (((3, *identity), whole), [7, 0])
+    assert first_step(node, [(5, "x"), identity], replies) == (((3, *identity, "new"), whole), [ONWARD, ANEW])
 
 
 @pytest.mark.parametrize("code", ["UNKNOWN", "ERR", "NOSPACE"])

@@ -173,6 +173,19 @@ def read(node, key, seconds=6):
     return reply
 
 
+def version_and_epoch(node, key):
+    """Of a read, as a client keeps them to give to ATLEAST."""
+    import rig
+
+    client = rig.Client(node.port)
+    assert isinstance(client("READ", key), list)
+    return client("LASTREAD", "EPOCH")
+
+
+def refuses_to_go_below(node, least, key):
+    return not isinstance(node.call("ATLEAST", *least, "BLOCK", 0, "READ", key), list)
+
+
 def promote(node, *args):
     import rig
 

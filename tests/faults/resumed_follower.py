@@ -4,7 +4,7 @@ with copies of its volume and of /dev/shm for the life that it forgets. Call own
 import json
 import signal
 
-from faults import CONTROL, Disk, put, read, sh
+from faults import CONTROL, Disk, put, read, refuses_to_go_below, sh, version_and_epoch
 from rig import BIN, TMP, Node, finish, until
 
 
@@ -36,6 +36,7 @@ def resume_and_judge(heard):
         twin.program = ["unshare", "-m", "sh", "-c", f'{mounts} && exec "$@"', "sh", BIN]
         assert twin.follower(primary.addr, "--source", relay.addr).reaches(booked, 60)
         assert read(twin, "slot") == [booked, before[1], [b"booked"]]
+        least = version_and_epoch(twin, "slot")
         if heard:
             assert until(lambda: not twin.status()["unvouched"], 60)
             booked = put(primary, "other", "v")
@@ -46,6 +47,7 @@ def resume_and_judge(heard):
 
     ship.proc.send_signal(signal.SIGCONT)
     assert read(ship, "slot", 60) == before
+    assert CONTROL or refuses_to_go_below(ship, least, "slot")
     read(primary.start(), "slot", 60)
     relay.start()
     assert ship.reaches(put(primary, "other", "w"), 120)

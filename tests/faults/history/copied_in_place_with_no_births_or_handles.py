@@ -7,7 +7,7 @@ import signal
 import time
 from pathlib import Path
 
-from faults import CONTROL, Disk, own_mounts, put, read, sh
+from faults import CONTROL, Disk, own_mounts, put, read, refuses_to_go_below, sh, version_and_epoch
 
 own_mounts()
 from rig import BIN, TMP, Node, finish, until
@@ -27,15 +27,16 @@ def pause(primary):
 
 
 def copy_and_commit(primary, backup):
-    """False if the canary was renewed in between."""
+    """Gives the commit's version and epoch, or nothing if the canary was renewed in between."""
     put(primary, "k", "old")
     time.sleep(1.2)
     canaries = pause(primary)
     sh(*RSYNC, "--delete", primary.dir, primary.state, backup)
     primary.proc.send_signal(signal.SIGCONT)
     put(primary, "k", "acknowledged")
+    least = version_and_epoch(primary, "k")
     if pause(primary) == canaries:
-        return True
+        return least
     primary.proc.send_signal(signal.SIGCONT)
 
 
@@ -46,10 +47,12 @@ sh("mount", "-o", "loop", disk.image, disk.root)
 primary = Node("primary", disk.root).init()
 primary.program = [*STRACE, BIN]
 read(primary.primary(), "k", 60)
-assert until(lambda: copy_and_commit(primary, f"{TMP}/backup/"), 60)
+least = until(lambda: copy_and_commit(primary, f"{TMP}/backup/"), 60)
+assert least
 disk.power_loss(primary)
 sh("mount", "-t", "tmpfs", "none", "/dev/shm")  # all that it can see of a reboot
 for path in primary.dir, primary.state:
     sh(*RSYNC, *["--delete"] * (not CONTROL), f"{TMP}/backup/{os.path.basename(path)}/", path)
 reply = read(primary.start(), "k", 4 if CONTROL else 20)
+assert refuses_to_go_below(primary, least, "k") or reply[2] == [b"acknowledged"]
 finish(not isinstance(reply, list) or reply[2] == [b"acknowledged"], f"it reads {str(reply)[:90]}")

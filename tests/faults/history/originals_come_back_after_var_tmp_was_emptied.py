@@ -6,7 +6,7 @@ since the copy could have written its user's home. CONTROL=1 keeps /var/tmp.
 import os
 import shutil
 
-from faults import CONTROL, own_mounts, put, read, sh
+from faults import CONTROL, own_mounts, put, read, refuses_to_go_below, sh, version_and_epoch
 
 own_mounts()
 from rig import TMP, Node, finish
@@ -25,6 +25,7 @@ code, said = primary.tool("restore", "--patience", "1s")
 assert code == 0, said
 read(primary.start(), "k", 60)
 put(primary, "k", "acknowledged")
+least = version_and_epoch(primary, "k")
 primary.stop()
 sh("chattr", "-i", "/srv")
 shutil.rmtree(folder)
@@ -32,4 +33,5 @@ os.rename("/srv/kept", folder)
 for lost in "/dev/shm", *["/var/tmp"] * (not CONTROL):
     sh("mount", "-t", "tmpfs", "none", lost)
 reply = read(primary.start(), "k", 4 if CONTROL else 30)
+assert refuses_to_go_below(primary, least, "k")
 finish(not isinstance(reply, list), f"it reads {str(reply)[:90]}")

@@ -3,7 +3,7 @@ a clock from just before that commit. It must not give its version to another co
 it. A ship that has the commit must not change history under its restore id. CONTROL=1 leaves the clock right.
 """
 # Known issue: version-given-twice
-from faults import CONTROL, promote, put, read
+from faults import CONTROL, promote, put, read, refuses_to_go_below, version_and_epoch
 from rig import Client, Node, finish, until
 from rival_rig import stopped_at
 
@@ -20,7 +20,7 @@ assert code == 0, output
 read(old.start(), "k", 20)
 lost = put(old, "k", "lost")
 assert ship.reaches(lost, 30)
-before = read(ship, "k")
+before, least = read(ship, "k"), version_and_epoch(ship, "k")
 ship.stop(), old.kill()
 
 heir.program = [] if CONTROL else stopped_at(lost - 2 * SHORT)
@@ -34,6 +34,7 @@ for _ in range(3 * SHORT):
 made = [client.reply() for _ in range(3 * SHORT)]
 assert made[-1] > lost, made[-1]
 fate = heir.call("WAITVERSION", lost, 0)
+assert refuses_to_go_below(heir, least, "k")
 
 ship.follower(heir.addr)
 assert until(lambda: heir.status()["state"] == "fenced" or ship.reaches(made[-1], 0), 30)
