@@ -84,7 +84,14 @@ def kill_members(stage: Stage) -> None:
     lost = _minority(stage)
     for node in lost:
         stage.note(node, "kill")
-        node.stop() if stage.random.random() < 0.2 else node.kill()
+        if stage.random.random() >= 0.2:
+            node.kill()
+            continue
+        node.stop()
+        group = _group(stage)
+        if node is group.primary and not group.has_etcd and len(group.members) > 2:
+            # It has handed over, and a takeover would be refused.
+            wait_until(lambda: group.find_primary(group.standbys), _LONG_S)
     if stage.random.random() < 0.7:  # Otherwise they are back during the election.
         _expect_primary_without(stage, *lost)
     for node in lost:
