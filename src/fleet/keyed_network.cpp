@@ -233,6 +233,7 @@ class KeyedNetwork::KeyedLink final : public Link {
   [[nodiscard]] std::string peer_address() const override { return link().peer_address(); }
   [[nodiscard]] WireBytes wire_bytes() const override { return link().wire_bytes(); }
   [[nodiscard]] LinkFigures figures() const override { return link().figures(); }
+  [[nodiscard]] std::optional<double> own_pace() const override { return link().own_pace(); }
 
  private:
   [[nodiscard]] Link& link() const { return session_->link(); }

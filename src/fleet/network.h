@@ -103,6 +103,9 @@ class Link {
   [[nodiscard]] virtual WireBytes wire_bytes() const = 0;
   // Of what this end sends.
   [[nodiscard]] virtual LinkFigures figures() const = 0;
+  // Set while the link itself keeps the queues on its way short: its bytes a second, or infinity if it is
+  // wide.
+  [[nodiscard]] virtual std::optional<double> own_pace() const { return std::nullopt; }
 };
 
 class Listener {

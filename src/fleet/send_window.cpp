@@ -7,20 +7,22 @@ namespace {
 
 constexpr uint64_t kMarksPerWindow = 4;
 constexpr uint64_t kPacketBytes = 1500;
+// With a mark, and the headers of frames and of TLS, a part of this size just fills them.
+constexpr uint64_t kTwoPackets = 2850;
 constexpr double kHandshakeBytes = 1500;
 constexpr uint64_t kLeastWindow = kMarksPerWindow * kPacketBytes;
 constexpr uint64_t kLargestWindow = uint64_t{32} << 20;
 constexpr double kFastestGrowth = 8;  // in one round trip
 // Above this, a queue of seconds is rare, and a short window would cost more than it saves.
-constexpr double kThinBytesPerSecond = 64 << 10;
+constexpr double kThinBytesPerSecond = 32 << 10;
 
-// How long a mark may take. Each loss holds up what follows it for another round trip.
-double seconds_allowed(Duration round_trip, double bytes_per_second, const LinkFigures& link) {
+// How long a mark may take. More for a lossy link would overflow its queue, and so cause more losses.
+double seconds_allowed(Duration round_trip, double bytes_per_second) {
   if (bytes_per_second > kThinBytesPerSecond) return 5 * to_seconds(round_trip) + 1;
   // The bytes behind the last mark count as under way, so with less than a third to spare the link would
   // idle.
   const double seconds = to_seconds(round_trip);
-  return seconds * (1 + std::min(link.loss_permille, 30U) / 10.0) + std::max(0.45, 0.35 * seconds);
+  return seconds + std::max(0.45, 0.35 * seconds);
 }
 
 }  // namespace
@@ -28,15 +30,15 @@ double seconds_allowed(Duration round_trip, double bytes_per_second, const LinkF
 SendWindow::SendWindow(uint64_t least_marked, Duration handshake)
     : least_marked_(least_marked),
       bytes_per_second_(kHandshakeBytes / std::max(to_seconds(handshake), 1e-6)),
-      window_(std::clamp(
-          static_cast<uint64_t>(bytes_per_second_ * seconds_allowed(handshake, bytes_per_second_, {})),
-          2 * kLeastWindow, kLargestWindow)) {}
+      window_(
+          std::clamp(static_cast<uint64_t>(bytes_per_second_ * seconds_allowed(handshake, bytes_per_second_)),
+                     2 * kLeastWindow, kLargestWindow)) {}
 
 bool SendWindow::is_thin() const { return bytes_per_second_ <= kThinBytesPerSecond; }
 
 size_t SendWindow::part_bytes() const {
   if (!is_thin()) return window_ / kMarksPerWindow;
-  return std::max(kPacketBytes, static_cast<uint64_t>(bytes_per_second_ / 12));
+  return kTwoPackets;
 }
 
 std::optional<Instant> SendWindow::unanswered_since() const {
@@ -57,7 +59,7 @@ std::optional<uint64_t> SendWindow::take_mark(Instant now) {
   return sent_;
 }
 
-void SendWindow::confirm(uint64_t mark, Instant now, const LinkFigures& link) {
+void SendWindow::confirm(uint64_t mark, Instant now) {
   const auto found = std::ranges::find(marks_, mark, [](const Mark& each) { return each.sent.bytes; });
   if (found == marks_.end()) return;
   const auto [sent, before] = *found;
@@ -72,8 +74,7 @@ void SendWindow::confirm(uint64_t mark, Instant now, const LinkFigures& link) {
   confirmed_ = {sent, now, std::max(confirmed_.best_rate, rate)};
   // TCP finds a link's rate only if it is given more than it has carried so far.
   const bool speeds_up = rate > 1.15 * before.best_rate;
-  const double allowed =
-      seconds_allowed(round_trip_, rate, link) + (speeds_up ? 2 * to_seconds(round_trip_) : 0);
+  const double allowed = seconds_allowed(round_trip_, rate) + (speeds_up ? 2 * to_seconds(round_trip_) : 0);
   const auto fitting = static_cast<uint64_t>(std::min(rate * allowed, kFastestGrowth * carried));
   // A sender that had little to send says nothing against a larger window.
   if (to_seconds(delay) <= allowed) {

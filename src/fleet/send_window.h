@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "io/environment.h"
-#include "status/link_figures.h"
 
 namespace tidemark {
 
@@ -28,7 +27,7 @@ class SendWindow {
   // The mark to send now, if one is due. Ask after each count() and confirm().
   std::optional<uint64_t> take_mark(Instant now);
   // A mark has come back. Any other number is ignored.
-  void confirm(uint64_t mark, Instant now, const LinkFigures& link = {});
+  void confirm(uint64_t mark, Instant now);
 
  private:
   struct Count {

@@ -35,6 +35,7 @@ class FleetPort::PeekedLink final : public Link {
   [[nodiscard]] std::string peer_address() const override { return link_->peer_address(); }
   [[nodiscard]] WireBytes wire_bytes() const override { return link_->wire_bytes(); }
   [[nodiscard]] LinkFigures figures() const override { return link_->figures(); }
+  [[nodiscard]] std::optional<double> own_pace() const override { return link_->own_pace(); }
 
  private:
   template <class Event>

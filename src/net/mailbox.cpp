@@ -48,6 +48,11 @@ void Mailbox::set_figures(LinkFigures figures) {
   figures_ = std::move(figures);
 }
 
+void Mailbox::set_own_pace(std::optional<double> bytes_per_second) {
+  const std::scoped_lock lock(mutex_);
+  own_pace_ = bytes_per_second;
+}
+
 void Mailbox::close(const Error& reason) {
   const std::scoped_lock lock(mutex_);
   if (!closed_) closed_ = reason;
@@ -179,6 +184,11 @@ std::string MailboxLink::peer_address() const {
 LinkFigures MailboxLink::figures() const {
   const std::scoped_lock lock(mailbox_->mutex_);
   return mailbox_->figures_;
+}
+
+std::optional<double> MailboxLink::own_pace() const {
+  const std::scoped_lock lock(mailbox_->mutex_);
+  return mailbox_->own_pace_;
 }
 
 WireBytes MailboxLink::wire_bytes() const {

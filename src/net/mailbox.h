@@ -28,6 +28,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   void count_sent(size_t bytes);
   void set_wire_bytes(WireBytes bytes);
   void set_figures(LinkFigures figures);
+  void set_own_pace(std::optional<double> bytes_per_second);
   void close(const Error& reason);
 
  private:
@@ -48,6 +49,7 @@ class Mailbox : public std::enable_shared_from_this<Mailbox> {
   std::string address_;
   WireBytes wire_bytes_;
   LinkFigures figures_;
+  std::optional<double> own_pace_;
   std::deque<Message> received_;
   size_t received_bytes_ = 0;
   size_t unsent_bytes_ = 0;
@@ -77,6 +79,7 @@ class MailboxLink : public Link {
   [[nodiscard]] std::string peer_address() const final;
   [[nodiscard]] WireBytes wire_bytes() const final;
   [[nodiscard]] LinkFigures figures() const final;
+  [[nodiscard]] std::optional<double> own_pace() const final;
 
  private:
   // The transport then reports the message's bytes to Mailbox::count_sent as they leave.

@@ -1,5 +1,7 @@
 #include "net/spreader.h"
 
+#include <cmath>
+
 namespace tidemark {
 namespace {
 
@@ -82,6 +84,7 @@ Spreader::Spreader(TlsConnection& main, std::shared_ptr<Mailbox> mailbox, std::s
             members_.front().sending.reading().packet_bytes, std::chrono::steady_clock::now()),
       lost_packets_(members_.front().sending.reading().packets_resent > 0) {
   main.keep_no_queue();
+  report_pace();
 }
 
 Spreader::~Spreader() {
@@ -197,6 +200,13 @@ void Spreader::read_all(Instant now) {
   }
   pace_.take(progress_, packets_in_flight(), now);
   window_.take(std::exchange(progress_, {}), now);
+  report_pace();
+}
+
+// A short, wide way may end at a proxy, with a narrow one behind it.
+void Spreader::report_pace() {
+  const std::optional<double> narrow = pace_.bytes_per_second();
+  mailbox_->set_own_pace(!narrow && window_.round_trip() >= kLongRoundTrip ? INFINITY : narrow);
 }
 
 size_t Spreader::packets_in_flight() const {

@@ -50,6 +50,7 @@ class Spreader : public std::enable_shared_from_this<Spreader> {
   [[nodiscard]] bool data_waits() const { return !writer_.empty() || end_is_due_; }
   void read(Member& member, Instant now);
   void read_all(Instant now);
+  void report_pace();
   [[nodiscard]] size_t packets_in_flight() const;
   [[nodiscard]] size_t room_on_link() const;
   [[nodiscard]] bool is_spread() const;

@@ -1,5 +1,7 @@
 #include "fleet/source/metered_link.h"
 
+#include <cmath>
+
 namespace tidemark {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr double kWireOverhead = 1.05;
 constexpr double kPulseBytesPerSecond = 800;
 constexpr uint64_t kLeastPart = 3 << 10;
 constexpr uint64_t kPartsPerSecond = 4;
+constexpr size_t kFullPacket = 1500;
+constexpr Duration kLongestPause = std::chrono::seconds(2);
 // A mark and its return take about 200 bytes of a budget.
 constexpr uint64_t kLeastMarked = 32 << 10;
 
@@ -52,34 +56,45 @@ void MeteredLink::keep_to_a_window(Duration round_trip) {
   if (speaks_0_6()) window_.emplace(kLeastMarked, std::max(age(), round_trip));
 }
 
-// The window allows for what losses hold up, and on a thin link most of that would wait in the link's own
-// queue.
-bool MeteredLink::link_is_backed_up() const {
-  return window_ && window_->is_thin() && link_->unsent_bytes() > window_->part_bytes();
+// A link that paces itself sees what arrives behind a lost packet, which marks cannot. So it gets no window.
+MeteredLink::Room MeteredLink::room() const {
+  if (!window_) return {};
+  if (const std::optional<double> pace = link_->own_pace()) {
+    if (std::isinf(*pace)) return {};
+    const auto part = std::max(2 * kFullPacket, static_cast<size_t>(*pace / 6));
+    return {.part_bytes = part, .most_unsent = part / 2};
+  }
+  return {.open = window_->is_open(),
+          .part_bytes = window_->part_bytes(),
+          .most_unsent = window_->is_thin() ? window_->part_bytes() : SIZE_MAX};
 }
 
 bool MeteredLink::fits_window(size_t bytes) const {
-  return !window_ || (window_->is_open() && bytes <= window_->part_bytes() && !link_is_backed_up());
+  const Room left = room();
+  return left.open && bytes <= left.part_bytes && link_->unsent_bytes() <= left.most_unsent;
 }
 
 // A tunnel has a window of its own.
 bool MeteredLink::may_go_on() const {
   return !revocations_.empty() ||
-         (credit_left() > 0 && (!tunnelled_.empty() || (!parcel_ && fits_window(0))));
+         (credit_left() > 0 &&
+          (!tunnelled_.empty() || (!parcel_ && context_.now() >= paused_until_ && fits_window(0))));
 }
 
 void MeteredLink::pass_on(std::vector<Message> messages) {
   const uint64_t before = sent_;
   for (const Message& message : messages) sent_ += message->size();
-  if (window_) window_->count(sent_ - before);
-  if (const auto mark = window_ ? window_->take_mark(context_.now()) : std::nullopt)
-    sent_ += messages.emplace_back(encode_frame(Receipt{*mark}))->size();
+  if (window_ && !link_->own_pace()) {
+    window_->count(sent_ - before);
+    if (const auto mark = window_->take_mark(context_.now()))
+      sent_ += messages.emplace_back(encode_frame(Receipt{*mark}))->size();
+  }
   if (!messages.empty()) link_->send_together(std::move(messages));
 }
 
 void MeteredLink::take(const Receipt& receipt) {
   if (!window_) return;
-  window_->confirm(receipt.mark, context_.now(), link_->figures());
+  window_->confirm(receipt.mark, context_.now());
   pass_on({});
   if (waiting_bytes_ > 0) send_what_is_due();
 }
@@ -151,7 +166,7 @@ Message MeteredLink::take_next() {
   }
   uint64_t most = rate_ == 0 ? kMaxMessageBytes / 2
                              : std::max(kLeastPart, std::min(rate_ / kPartsPerSecond, credit_left()));
-  if (window_) most = std::min<uint64_t>(most, window_->part_bytes());
+  most = std::min<uint64_t>(most, room().part_bytes);
   if (&queue != &waiting_ || (offset_ == 0 && message->size() <= most)) {
     queue.pop_front();
     waiting_bytes_ -= message->size();
@@ -168,11 +183,14 @@ Message MeteredLink::take_next() {
   return encode_frame(std::move(part));
 }
 
-// A tunnel's first request takes two round trips. The link works off its queue during the first.
-void MeteredLink::shorten_queue_for_handshake(Instant now) {
-  const bool may_be_handshake = now - std::exchange(last_tunnelled_, now) > std::chrono::seconds(10);
-  if (may_be_handshake && window_ && window_->is_thin() && !window_->is_open())
-    next_send_ = std::max(next_send_, now + std::chrono::milliseconds(300));
+// A tunnel's first request takes two round trips. The second finds the link empty.
+void MeteredLink::note_tunnelled(const Message& message) {
+  paused_until_ = {};
+  if (room().most_unsent == SIZE_MAX) return;
+  const auto frame = std::get<Tunnelled>(decode_frame(*message));
+  if (frame.number <= newest_tunnel_ || frame.signal == TunnelSignal::kEnd) return;
+  newest_tunnel_ = frame.number;
+  if (!waiting_.empty()) paused_until_ = context_.now() + kLongestPause;
 }
 
 void MeteredLink::send_what_is_due() {
@@ -181,14 +199,14 @@ void MeteredLink::send_what_is_due() {
   while (waiting_bytes_ > 0 && next_send_ <= now && may_go_on()) {
     Message message = take_next();
     next_send_ = std::max(next_send_, now - context_.tuning.tick) + time_for(message->size());
-    if (is_one_of<Tunnelled>(message)) shorten_queue_for_handshake(now);
+    if (is_one_of<Tunnelled>(message)) note_tunnelled(message);
     pass_on({std::move(message)});
   }
   if (waiting_bytes_ == 0) {
     if (drain_at_) link_->notify_when_drained(*drain_at_);
     return;
   }
-  if (link_is_backed_up()) link_->notify_when_drained(window_->part_bytes());
+  if (const size_t most = room().most_unsent; link_->unsent_bytes() > most) link_->notify_when_drained(most);
   // Or the follower would leave a source that has newer versions and sends none.
   if (now >= next_excuse_) {
     next_excuse_ = now + context_.tuning.excuse_interval;

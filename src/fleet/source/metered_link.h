@@ -49,16 +49,23 @@ class MeteredLink final : public Link {
   [[nodiscard]] LinkFigures figures() const override { return link_->figures(); }
 
  private:
+  // For data that would hold up a forwarded reply.
+  struct Room {
+    bool open = true;
+    size_t part_bytes = SIZE_MAX;
+    size_t most_unsent = SIZE_MAX;  // in the link's own queue
+  };
+
   [[nodiscard]] double seconds_per_byte() const;
   [[nodiscard]] Duration time_for(size_t bytes) const;
   [[nodiscard]] uint64_t credit_left() const { return credit_ - std::min(credit_, sent_); }
   [[nodiscard]] bool may_go_on() const;
   [[nodiscard]] bool queues() const { return rate_ != 0 || sends_parcels_ || waiting_bytes_ > 0; }
-  [[nodiscard]] bool link_is_backed_up() const;
+  [[nodiscard]] Room room() const;
   [[nodiscard]] bool fits_window(size_t bytes) const;
   void pass_on(std::vector<Message> messages);
   void send_cut(const Message& tunnelled);
-  void shorten_queue_for_handshake(Instant now);
+  void note_tunnelled(const Message& message);
   void send_what_is_due();
   Message take_next();
 
@@ -77,7 +84,8 @@ class MeteredLink final : public Link {
   bool sends_parcels_ = false;
   std::optional<Parcel> parcel_;  // until its manifest is answered
   Instant next_excuse_;
-  Instant last_tunnelled_;
+  uint64_t newest_tunnel_ = 0;
+  Instant paused_until_;            // or until a tunnel's next frame
   std::optional<size_t> drain_at_;  // as the user has asked
   std::shared_ptr<bool> timer_;     // only the newest counts, and none outlives the link
 };
