@@ -88,7 +88,42 @@ is still rising, and is the present rule but for its 0.35 s.
 | 128 kbit/s, 700 ms, 0.5% loss, 0.8 MB | | 59.6, 60.0, 63.7 | 55.3, 55.0, 63.5 (0.9 MB) |
 
 With 0.45 s, 1.4 MB over 128 kbit/s and 700 ms took 98.4 s against 96.8 s, and with 0.5% loss 103.2 s against 98.0 s, in one run each. Marks and parts add about 2% of bytes.
-So a thin link pays 2 to 8% whether or not its follower forwards. That may matter to a target of 1.15 times a link's time.
+So a thin link paid 2 to 8% whether or not its follower forwarded.
+
+### No window where the link paces itself
+
+The cost had three causes. Marks cannot see what has arrived behind a lost packet, so the window idled for a round trip at each loss.
+The allowance for that fed on itself: at 250 ms a trace showed a window of 32 kB before a queue of 16 kB, and 19% of packets sent again.
+And each part of 1,500 bytes took a second packet.
+
+A spread link that is long or narrow already bounds its packets in flight, by the kernel's counts. It now tells the source so, and gets no marks.
+Only its own queue is kept short. Other links keep the window, with no allowance for losses and with parts of two whole packets. It is
+tight only up to 256 kbit/s, where it was 512. During a tunnel's handshake the data rests, since a pause of 300 ms had left the first request at 2.83 s.
+
+A snapshot's seconds, by `tidemark bench seed`, against the same program with no window and no parts. The thin links have a queue of 1 s, and one run each.
+
+| Link, and snapshot | Now | No window |
+|---|---|---|
+| `ship`, 11.6 MB | 3.28, 2.94, 2.88 | 2.96, 2.89, 2.83 |
+| `lossy-ship`, 11.6 MB | 3.42, 3.31, 3.19 | 3.54, 3.24, 3.44 |
+| `geostationary`, 7.8 MB | 12.4, 13.1, 13.6 | 12.7, 15.0, 13.4 |
+| 128 kbit/s, 700 ms, 0.8 MB | 55.5 | 55.2 |
+| The same, 0.5% loss | 57.8 | 55.8 |
+| 128 kbit/s, 100 ms | 53.1 | 53.0 |
+| 128 kbit/s, 250 ms | **54.1** | 52.3 |
+| The same, 0.5% loss | **54.9** | 52.5 |
+
+| Requests on a full link of 128 kbit/s | Target | The first | Later: median, most |
+|---|---|---|---|
+| 700 ms, three runs | 2.4 s | 2.06, 2.41, **2.68** s | 1.2 s, 1.75 s |
+| The same, 0.5% loss | 2.4 s | 2.27 s | 1.24 s, **3.94 s** |
+| 250 ms, from 20 s into the transfer | 1.5 s | 1.42 s | 0.73 s, 0.92 s |
+| The same, from 12 s | 1.5 s | **1.66 s** | 0.92 s, **2.09 s** |
+| 100 ms | 1.2 s | 0.96 s | 0.66 s, 1.13 s |
+
+So two misses remain. At 250 ms BBR keeps the link, which is then not spread, and marks cost 3 to 5%. And a narrow link's pace lets the queue
+reach 0.5 s while it looks for room, which can take a first request past the target. With a queue of 50 ms, which holds no packet, any
+burst is lost: requests took up to 8 s, and one got `TIMEOUT`.
 
 Wrong guesses:
 
@@ -112,9 +147,24 @@ On that disk, where a commit took 2 to 7 ms, 0.6 to 1.3 ms were added, and 6,700
 The cores were not the limit: a request changes threads eight more times, and on that machine each change waits for a core.
 `--max-forwarded` began at 25,000. A commit with several operations counts as more than one request, so it is 50,000.
 
+## One token's share
+
+| It could take | Now |
+|---|---|
+| Every connection that followers may have | It leaves as many free as it has. A fixed part would be too small for a token that a whole fleet shares. |
+| The pools, with a scan on each of 1,024 connections | It uses 2 of the 8 threads for long reads, and 8 of the 32 for cold ones. Charging their time would have stalled its commits after one long scan. |
+| The event loops and the writer | Their time counts toward its rate. A transaction that scans pays 500 requests ahead, since hundreds could queue before the first had run. |
+
+## Clients that give their version and epoch
+
+The scripts of four known issues now also ask as such a client does. `ATLEAST` refuses the wrong answer in `version-given-twice` and `resumed-unheard`,
+and the old data in `copied-in-place` and `originals-back`, whose commits stay lost. `frozen-in-step` concerns a state and no read, so `LATEST` is the way round it. Its script cannot show that, since under its false clock no wait times out. The rows stay, for other clients.
+
 ## What the tests found
 
 - The fuzz target for greetings crashed on a short input. GCC 12 destroys a nested aggregate twice if a later initializer throws.
+- Under libFuzzer with AddressSanitizer and UBSan, 75 s each, the four targets of forwarding, the frames and the listed prefixes had no failure in 2.8 million inputs. Only those parsers' files were instrumented.
+- The history checker found no breach with `--forwarders`. Its `kill_members` ordered a takeover after a clean stop had handed over, which no earlier seed had drawn.
 - `LASTREAD` took a view, and so failed on a follower that lacked the write.
 - The simulator's search for leaked keys did not join a frame's parts. It does now, since any thin link has parts.
 
@@ -125,15 +175,8 @@ A pin lasted its minute. At 2,000 lookups a second beside 15,000 commits a secon
 
 ## What is left
 
-- Run the whole of `make test`. The window touches every link between two nodes of this release. The C++ tests of the fleet, the
-  server and the simulator have passed, and the 40 quick scripts of `tests/faults/links`. The other scripts, the history checker and `tests/net` have not run.
+- Spread a narrow link under BBR too, whatever its round trip, and shorten the queue of its pace. Those are the two misses above.
 - Measure the rate through one follower on a quiet machine, and put the figures in `docs/performance.md`.
-- The history checker does not forward yet. The simulator checks tunnels and channels, but not the server's use of them, which it does not run.
-- The new fuzz targets have had only the mutations of `fuzz_test`, not libFuzzer. Nothing has run under the sanitizers.
-- Only redis-py has been tried through faults, not node-redis, ioredis or phpredis.
-- `token list` does not show write prefixes, and neither status nor the metrics count forwarded requests.
-- A key's rotation must end open tunnels. They ask the token gate before each frame, so it is enough if that refuses a retired key's token.
+- phpredis has not been tried through faults. The history checker does not forward across a restore or a promotion.
 - A fast link that turns thin keeps requests waiting until its old window has passed. After 20 s they get `TIMEOUT`.
 - A follower that moves to another source ends its tunnel, so requests under way get `TIMEOUT`.
-- The rate of a token counts requests, bytes and operations, but not the time that a scan takes. One token can take all of the guests' connections.
-- The examples do not use `ATLEAST` yet. `journal/README.md` and the changelog need their lines.

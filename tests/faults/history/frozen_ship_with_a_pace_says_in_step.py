@@ -43,5 +43,4 @@ for _ in range(2 if CONTROL else 15):
     status = ship.status()
     if wrong := status["state"] == "in_step" and status["version"] < missed:
         break
-assert str(ship.call("LATEST", "READ", "k")).startswith(("OFFLINE", "TIMEOUT"))
 finish(not wrong, f"it says {status['state']}, with a lag of {status['lag_ms']} ms")
