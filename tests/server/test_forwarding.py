@@ -291,25 +291,32 @@ def test_a_token_leaves_connections_for_others_and_gets_its_own_back(lab):
     wait_until(lambda: Wire(greedy.address).call("SET", "k", 2) == "OK")
 
 
-def test_a_tokens_scans_do_not_queue_ahead_of_other_clients(lab, primary):
-    for start in range(0, 100_000, 10_000):
-        primary.put({f"key/{number:06}": "" for number in range(start, start + 10_000)})
-    follower = in_step(lab.follower(primary))
-    scan = "KEYS", "*none*"
-    wires = [Wire(follower.address).send(encode("LATEST", *scan)) for _ in range(300)]
-    wait_until(lambda: int(primary.info()["clients_pooled_reads"]) >= 300)
-    assert Wire(primary.address).call(*scan) == []
-    answered = select.select([wire.socket for wire in wires], [], [], 0)[0]
-    assert len(answered) < 200
+SLOW_SCAN = "KEYS", "*x?y*"
+
+
+@pytest.fixture
+def scanners(lab, primary):
+    """A follower of many long keys, and 100 connections to it."""
+    for start in range(0, 40_000, 10_000):
+        primary.put({f"{number}{'x' * 100}": "" for number in range(start, start + 10_000)})
+    depot = writer(lab, primary, *SLOW)
+    return depot, [Wire(depot.address) for _ in range(100)]
+
+
+def test_a_tokens_scans_do_not_queue_ahead_of_other_clients(primary, scanners):
+    own, (_, wires) = Wire(primary.address), scanners
+    for wire in wires:
+        wire.send(encode("LATEST", *SLOW_SCAN))
+    wait_until(lambda: int(primary.info()["clients_pooled_reads"]) >= 100)
+    assert own.call(*SLOW_SCAN) == []
+    assert len(select.select([wire.socket for wire in wires], [], [], 0)[0]) < 70
     assert all(wire.reply() == [] for wire in wires)
 
 
-def test_a_tokens_transactions_that_scan_do_not_queue_ahead_of_other_commits(lab, primary):
-    for start in range(0, 90_000, 10_000):
-        primary.put({f"key/{number:06}": "" for number in range(start, start + 10_000)})
-    depot = writer(lab, primary, *SLOW)
-    requests = b"".join(encode(*words.split()) for words in ["MULTI", "INCR n", "KEYS *none*", "EXEC"])
-    wires = [Wire(depot.address).send(requests) for _ in range(300)]
-    wait_until(lambda: int(depot.info()["clients_forwarded"]) == 300)
-    assert primary.call("INCRBY", "n", 0) < 200
-    assert sorted([wire.reply() for _ in range(4)][-1][0] for wire in wires) == list(range(1, 301))
+def test_a_tokens_transactions_that_scan_do_not_queue_ahead_of_other_commits(primary, scanners):
+    own, (depot, wires) = Wire(primary.address), scanners
+    for wire in wires:
+        wire.send(encode("MULTI") + encode("INCR", "n") + encode(*SLOW_SCAN) + encode("EXEC"))
+    wait_until(lambda: int(depot.info()["clients_forwarded"]) == 100)
+    assert own.call("INCRBY", "n", 0) < 70
+    assert sorted([wire.reply() for _ in range(4)][-1][0] for wire in wires) == list(range(1, 101))
