@@ -130,7 +130,7 @@ def test_status_and_lists_show_slices(lab, hq, ship):
     assert [line.split() for line in lab.run("token", "list", hq.address).stdout.splitlines()[1:]] == [
         ["depot", "(everything)", "valid", "0", "(nothing)"],
         ["join", "(everything)", "valid", "0", "(nothing)"],
-        ["lost", "(everything)", "revoked", "0", "(nothing)"],
+        ["lost", "(everything)", "revoked", "0", "(unknown)"],
         ["ship", "aurora", "valid", "1", "(nothing)"],
     ]
 
