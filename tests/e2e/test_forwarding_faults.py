@@ -96,7 +96,7 @@ def test_stock_clients_count_exactly_through_kills_cuts_and_takeovers(lab, group
     with ThreadPoolExecutor(len(counters)) as pool:
         runs = [pool.submit(counter.run, depot.version(), ending) for counter in counters]
         try:
-            restarts = lambda: restart(relay), lambda: restart(ship)
+            restarts = [lambda: restart(relay), lambda: restart(ship)]
             for fault in wiring.reset, *restarts, cut, take_over, switch_over, None:
                 for counter, run in zip(counters, runs):
                     goal = counter.commits + 20
