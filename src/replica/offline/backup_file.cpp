@@ -1,5 +1,6 @@
 #include "replica/offline/backup_file.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "replica/logged_step.h"
@@ -41,15 +42,18 @@ BackupFile::BackupFile(Disk& disk, const BackupSource& source, SpareThreads thre
   for (SignedFile& file : files_) {
     if (!file.revocations().empty()) revocations_.merge(file.revocations(), files_.back().signers());
     const auto on_read = [&](uint64_t read) { report(size_ == 0 ? read : (checked + read) / kCheckShare); };
-    const uint64_t pages = is_checked() ? file.check(on_read) : 0;
+    if (is_checked()) file.check_checksums(on_read);
     file.add_slices_to(slices_);
     if (!file.revocations().empty()) lists_in_doubt_ = file.lists_in_doubt();
-    if (checked > 0) delta_pages_ += pages;
     checked += file.size();
   }
   size_ = checked;
   revocations_.merge(source.revocations.encode(), files_.back().signers());
   slices_.merge(source.slices);
+}
+
+bool BackupFile::is_encrypted() const {
+  return std::ranges::any_of(files_, [](const SignedFile& file) { return !file.recipients().empty(); });
 }
 
 DirectoryReport BackupFile::verify(const Visitor& on_record) {
@@ -62,14 +66,17 @@ uint64_t BackupFile::verify_and_measure() {
   StoredSize size(Geometry{header.page_size});
   hash_backup({}, &size);
   uint64_t added = 0;
+  uint64_t delta_pages = 0;
   uint64_t most_pages = 0;
   for (const SignedFile& delta : files_ | std::views::drop(1)) {
-    added += delta.unpacked_bytes();
+    const auto [pages, bytes] = delta.measure();
+    delta_pages += pages;
+    added += bytes;
     most_pages = std::max(most_pages, delta.target().header.most_pages);
   }
   // The deltas' pages need not compress as the backup's do, but they hold only what those have and what is
   // added. Later deltas reuse the room of the pages that earlier ones replaced, so two trees are the most.
-  return measured_bytes_ = size.bytes() + std::min(std::min(delta_pages_, 2 * most_pages) * header.page_size,
+  return measured_bytes_ = size.bytes() + std::min(std::min(delta_pages, 2 * most_pages) * header.page_size,
                                                    size.bytes() + added);
 }
 

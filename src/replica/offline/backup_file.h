@@ -25,6 +25,8 @@ class BackupFile {
   [[nodiscard]] const SliceCatalog& slices() const { return slices_; }
   [[nodiscard]] bool lists_in_doubt() const { return lists_in_doubt_; }
   [[nodiscard]] bool is_checked() const { return !files_.front().can_be_read_only_once(); }
+  // Then only reading the pages, or verify_and_measure(), shows that nobody has forged its checksums.
+  [[nodiscard]] bool is_encrypted() const;
   // Only without deltas. Rebuilds every page and keeps none. Throws kCorrupt unless they have the signed root
   // hash, by when `on_record` has seen every record, in key order.
   DirectoryReport verify(const Visitor& on_record = {});
@@ -46,7 +48,6 @@ class BackupFile {
   std::vector<SignedFile> files_;
   uint64_t size_ = 0;  // 0 if it is not known
   uint64_t measured_bytes_ = 0;
-  uint64_t delta_pages_ = 0;
   SpareThreads threads_;
   RestoreProgress progress_;
   Revocations revocations_;

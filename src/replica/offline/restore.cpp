@@ -500,9 +500,10 @@ Restored restore_from(Environment environment, const ReplicaOptions& options, Ba
   if (key) label = stopped.go_on_from(label, approval, checks.abandon);
   remove_replacement(environment.disk, options.directory);
   // One that may yet prove bad must leave nothing behind.
-  const bool beside = !backup.is_checked() ||
-                      (has_data(environment.disk, options.directory) &&
-                       !may_erase_first(environment.disk, options.directory, backup.verify_and_measure()));
+  const bool beside = !backup.is_checked() || (has_data(environment.disk, options.directory)
+                                                   ? !may_erase_first(environment.disk, options.directory,
+                                                                      backup.verify_and_measure())
+                                                   : backup.is_encrypted());
   if (!key) stopped.save_what_is_left_out(backup, checks.abandon);
   if (beside) stopped.build_beside(backup, label);
   if (key) stopped.save_revocations(approval, label, *key);

@@ -9,6 +9,7 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kUnpackedAhead = 4;
+constexpr uint64_t kReadAheadBytes = uint64_t{2} << 20;
 
 class UnpackingChunk {
  public:
@@ -24,6 +25,47 @@ class UnpackingChunk {
  private:
   std::string bytes_;
   SpareTask task_;
+};
+
+// Reads and decrypts the next few chunks while the last few are rebuilt.
+class ChunksAhead {
+ public:
+  ChunksAhead(BodyFileReader reader, const SpareThreads& threads)
+      : reader_(std::move(reader)), task_(threads.start([this] { read_some(); })) {}
+  ChunksAhead(const ChunksAhead&) = delete;
+
+  // Nothing once the file has ended soundly.
+  std::optional<std::string> next() {
+    if (ready_.empty() && !ended_) {
+      task_.finish();
+      ready_ = std::exchange(coming_, {});
+      bytes_read_ = reader_.bytes_read();
+      ended_ = ready_.empty();
+      if (ended_) reader_.check_trailer();
+      if (!ended_) task_.request();
+    }
+    if (ended_) return std::nullopt;
+    std::string chunk = std::move(ready_.front());
+    ready_.pop_front();
+    return chunk;
+  }
+  [[nodiscard]] uint64_t bytes_read() const { return bytes_read_; }
+
+ private:
+  void read_some() {
+    for (const uint64_t end = reader_.bytes_read() + kReadAheadBytes; reader_.bytes_read() < end;) {
+      auto chunk = reader_.next();
+      if (!chunk) return;
+      coming_.push_back(std::move(*chunk));
+    }
+  }
+
+  BodyFileReader reader_;
+  std::deque<std::string> coming_;
+  std::deque<std::string> ready_;
+  uint64_t bytes_read_ = 0;
+  bool ended_ = false;
+  SpareTask task_;  // has the first two, between request() and finish()
 };
 
 }  // namespace
@@ -83,27 +125,25 @@ void SignedFile::add_slices_to(SliceCatalog& catalog) const try {
   blame(error);
 }
 
-uint64_t SignedFile::check(const BytesRead& progress) try {
+void SignedFile::read_through(const BytesRead& progress, bool decrypts) try {
   // The system's cache has a sound copy of a file that was just written, whatever the disk kept.
   if (file_) file_->drop_cached_copy();
-  BodyFileReader reader = past_slices();
-  uint64_t pages = 0;
-  while (const auto packed = reader.next()) {
-    if (reader.format() == BodyFileFormat::kPlain) pages += describe_chunk(*packed).pages;
-    progress(reader.bytes_read());
-  }
+  BodyFileReader reader = decrypts ? past_slices() : read_from_start();
+  while (reader.next()) progress(reader.bytes_read());
   reader.check_trailer();  // an archive's note, or commit IDs from 0.3.0
   if (pipe_) size_ = pipe_->bytes_read();
-  return pages;
 } catch (const Error& error) {
   blame(error);
 }
 
-uint64_t SignedFile::unpacked_bytes() const try {
+SignedFile::BodySize SignedFile::measure() const try {
   BodyFileReader reader = past_slices();
-  uint64_t bytes = 0;
-  while (const auto packed = reader.next()) bytes += unpack(*packed).size();
-  return bytes;
+  BodySize size;
+  while (const auto packed = reader.next()) {
+    size.pages += describe_chunk(*packed).pages;
+    size.bytes += unpack(*packed).size();
+  }
+  return size;
 } catch (const Error& error) {
   blame(error);
 }
@@ -111,7 +151,7 @@ uint64_t SignedFile::unpacked_bytes() const try {
 Ref SignedFile::rebuild(Draft& draft, SpareThreads unpackers, SpareThreads builders,
                         const BytesRead& progress) try {
   if (pipe_) pipe_->begin_last_pass();
-  BodyFileReader reader = past_slices();
+  ChunksAhead reader(past_slices(), unpackers);
   Rebuilder rebuilder(draft);
   std::deque<UnpackingChunk> unpacking;
   for (bool more = true; more || !unpacking.empty();) {
@@ -125,7 +165,6 @@ Ref SignedFile::rebuild(Draft& draft, SpareThreads unpackers, SpareThreads build
     unpacking.pop_front();
     progress(reader.bytes_read());
   }
-  reader.check_trailer();
   if (!rebuilder.done()) fail(Code::kCorrupt, "it ends before its root");
   require_signed_root(rebuilder.root(), target().header);
   return rebuilder.root();

@@ -38,16 +38,22 @@ class SignedFile {
   // None if it is not encrypted.
   [[nodiscard]] const std::set<KeyId>& recipients() const { return recipients_; }
 
-  // Reads all of it from the device, and checks its checksums. Returns the pages that its body makes.
-  uint64_t check(const BytesRead& progress);
+  // Reads all of it from the device, and checks its checksums. With its keys, it also decrypts all of it.
+  void check(const BytesRead& progress) { read_through(progress, keys_.has_value()); }
+  // The same without decrypting, which finds damage and a cut, but no forgery.
+  void check_checksums(const BytesRead& progress) { read_through(progress, false); }
   void add_slices_to(SliceCatalog& catalog) const;
-  // Of its chunks: all that it adds to the pages, besides what it copies from its base.
-  [[nodiscard]] uint64_t unpacked_bytes() const;
+  struct BodySize {
+    uint64_t pages = 0;
+    uint64_t bytes = 0;  // unpacked: all that it adds to the pages, besides what it copies from its base
+  };
+  [[nodiscard]] BodySize measure() const;
   // Returns the root, checked against the signed one.
   Ref rebuild(Draft& draft, SpareThreads unpackers, SpareThreads builders, const BytesRead& progress);
 
  private:
   void read_header();
+  void read_through(const BytesRead& progress, bool decrypts);
   // The plain header, or the label.
   std::string header_bytes();
   // Every pass begins here. It does not decrypt.
