@@ -69,7 +69,7 @@ A transfer that is under way keeps its part and goes on toward a version of the 
 nobody between hearing of the rotation and getting such a version. There is one at once, because a rotation ends in an empty commit.
 
 A follower may have taken the thief's versions before it heard. It keeps them and says `diverged`, as it does now, since they may
-as well be commits that the primary lost. Only `key rotate --force` marks its list as a restore. Then, if the current key's history lacks a version that a retired key signed,
+as well be commits that the primary lost. Only `key rotate --abandon` marks its list as a restore. Then, if the current key's history lacks a version that a retired key signed,
 that is abandoned: the follower saves what differs, and takes a snapshot and a new restore id, even to a lower number.
 The same holds if the point is on the history but a delta from it rebuilds the wrong root. No other follower takes a snapshot.
 
@@ -82,7 +82,7 @@ The thief can sign a certificate that looks as old as he likes, so only a list c
   every follower, member, backup and delta file, and survives promotions. `token issue` answers once the entry is durable.
 - A rotation carries the recorded tokens, and prints the names recorded and revoked since the last one. A thief's token that is not
   recorded dies. One that he did get recorded is in that print, and revoking its name ends it.
-- It also names any follower whose token is not recorded, as that will need a new file. It is refused while the primary holds
+- It is refused while the primary holds
   tokens back because its list may be incomplete.
 - A follower reads its token file again on reload. It must be of the same database, and of no former root.
 
@@ -173,17 +173,17 @@ A second reader, a model, attacked the first draft on paper. The text above has 
 | Finding | Answer |
 |---|---|
 | **Loss.** A fenced primary accepted `key rotate`, and followers abandoned what its history lacked. So rotating a replaced primary by mistake was a restore that nobody had ordered. | A plain rotation abandons nothing, and is refused by a fenced primary. A running one has called the roll, and any node that is ahead fences it. If it is cut off from all of them, its list stops the true primary, which loses no commit: `key recover` brings that back. |
-| The thief can fence the primary, or raise a witness, to the highest version before the rotation. | That takes `--force`. The nodes then forget each fence and floor that a retired key caused, and take a new restore id in place of a jump, so no numbers are used. |
+| The thief can fence the primary, or raise a witness, to the highest version before the rotation. | That takes `--abandon`. The nodes then forget each fence and floor that a retired key caused, and a fooled follower takes a new restore id in place of a jump, so no numbers are used. |
 | **A lost revocation.** One member switches and dies, and the others acknowledge a revocation that the list lacks. | Whoever takes the new key signs its uncarried revocations again. It does not do so for tokens' records, so such a token stops, which is the safe side. |
-| A primary from before a rotation omits revocations, and nodes dropped them. | No node drops one. A node should also tell the primary of those that are not carried. |
+| A primary from before a rotation omits revocations, and nodes dropped them. | No node drops one, unless the rotation is to abandon. |
 | The list only grows, and a thief can ask for it without end. | At most 32,768 hashes (512 kB) and 1,024 rotations; the command refuses more. A node sends it once on a link, and to peers that are not admitted ten times a second in all. |
 | What becomes of signed things that are cached or in flight? | All links close, and with them forwarded sessions. A source refuses callers until it has a version of the new key, and then drops its spools, steps and heartbeats. A body's last chunk is refused, and its part is kept. A log's replay checks roots and no signatures, so old records pass. |
 
 ## What is built
 
-`docs/internals/keys.md` describes it: `key rotate` for a primary, a pair or a group, with `--new-root`; `key recover`; `init --root-key-file`; a new token on reload;
+`docs/internals/keys.md` describes it: `key rotate` for a primary, a pair or a group, with `--new-root` and `--abandon`; `key recover`; `promote --new-root`; `init --root-key-file`; a new token on reload;
 and the list in tokens, backups, archives and delta files. `tests/e2e/test_rotation.py` runs these on real nodes, with an absent ship, a primary on the retired key, and a follower
-of 0.5.0. `tests/sim/rotation_test.cpp` adds a power loss at each write, a member's death at each step, and random faults of links and processes. The `cluster` runs mix rotations with all other faults.
+of 0.5.0. `tests/sim/rotation_test.cpp` adds a power loss at each write, a member's death at each step, and random faults of links and processes. The `cluster` and `slices` runs, and a fifth of the `group` runs, mix rotations with all other faults.
 
 The longest gap between two commits of one client, in five rotations each, on loopback and a busy machine:
 
@@ -197,22 +197,31 @@ Tests found two faults. A promotion just after a rotation passed over a follower
 
 The first plan was a field in each hello and greeting, and a check wherever a link is used. One layer under all links, `KeyedNetwork`, took 250 lines and changed neither protocol.
 
-## What is left
+## Undoing a thief's work
 
-The first three bar a release.
+A plain rotation left three things in place: a fence, the versions that a thief had fed to followers, and his slices and revocations on a relay.
+The simulator met the second with no thief, in about one `cluster` run in 300. A primary was restored from an old disk and forgot a jump. A follower had that jump under a
+retired key, so it could fence nobody, no later restore learnt of it, and it stayed `diverged`. The cause was that the operator had no way to choose between the two histories.
 
-1. **Undoing a thief's work.** `--force` only passes over followers of 0.5.0. It does not yet mark a list as a restore. So a primary that the thief has fenced needs `restore --force` first, which
-   fails if he has used up the numbers, and a follower that he has fed needs `restore --from --force`. Add a flag to `KeyList`, and an event to `Standing` that drops fences and floors under a new restore id.
-2. **`simulate cluster --seed 71` fails,** for the same reason with no thief. The primary is restored from an old disk, and forgets an earlier jump. A follower has that jump under a retired key, so it
-   can fence nobody, no later restore learns of it, and it stays `diverged` with its data. A restore under the current key should abandon what retired keys signed and it lacks. Only the `cluster` runs rotate at random; add `slices` and `group`.
-3. **Slices.** A definition that the thief gave a cut-off relay stays there, and outranks the true one. Drop those that are not carried when a list is adopted. Slices' own chains of steps are not cleared
-   in `Source::awaits_the_new_key`; one end-to-end test passes without that.
-4. `promote` fetches no version of a retired key. It refuses, and names the node to promote in its place. A relay may count a transfer that was in flight as refused.
-5. Status does not show which list a node has, so an operator cannot see who has yet to hear. Nor is the primary told of revocations that are not carried, or of tokens that are not on record.
-6. A node knows only its latest list's keys. After rival rotations, `verify` can fail on a follower until its next version, and revocations that the unknown key signed read as damaged.
-7. `promote --new-root` is missing, so if the root and every current key are lost, the way on is an export.
-8. A node that has not heard of a rotation calls a ticket from a later token "changed". A ticket should carry the list.
-9. The switch rewrites `primary.key`, whose time of change the witness knows. Until the next start, a primary that has lost its log's end may then be fenced where it would have mended itself.
-10. `tidemark followers` was not tried with a new token. There are no golden files of the new formats yet, and the manual's pages on groups and
-    promotions do not mention a rotation.
-11. Whatever else opens a session with the primary, as forwarded writes will, must ask `KeyRing::admits`, and every way to issue a token must pass `RootNode::once_recorded`.
+| Option | Verdict |
+|---|---|
+| Any jump under the current key abandons what retired keys signed | The forgotten jump can surface after the last restore. And a jump stops a primary, and breaks up a group. |
+| The primary skips past the thief's versions, so that the usual rules apply | He would sign the highest number. |
+| A fooled follower empties its store | A store cannot be replaced under its readers, and it would lose commits that may be the only copy. |
+| **The list says which keys are overruled, and a store may go to a lower version under a higher restore id** | Chosen. It is the promise that clients already have. The snapshot is staged and compared as after a jump. |
+
+The source drops such a base as the request arrives, so the planner knows nothing of keys. A fenced group has no primary, which the first try overlooked: the command now
+pools what all members would carry.
+
+A forged version can also lie on the true history, where only a delta that rebuilds the wrong root shows it. The first test forged one leaf, and in 10 of 60 runs the delta replaced
+that leaf, so the follower became right under its old restore id. Nothing can tell that afterwards. A new id for every follower would cover it, at the price of every client's cache, so it is a stated limit.
+
+Two more faults were found. Links were closed in the order of their addresses, so a seed did not repeat. And after rival rotations a follower's own data bore a key that its list lacked, so `verify` failed;
+a node now keeps such keys.
+
+## What is not built
+
+- The primary is not told of revocations that a follower has and the list does not carry, nor of tokens that are not on record.
+- A ticket does not carry the list. A node that has not heard of a rotation refuses a later token's ticket, and says that this may be why.
+- A member that was left out with `--without` keeps a fence. Empty its directory.
+- The simulator's `group` runs rotate, but never with `--abandon`. `tests/e2e/test_theft.py` covers that.

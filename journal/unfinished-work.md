@@ -6,11 +6,10 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | Work | Range | Entry | What bars it |
 |---|---|---|---|
 | Blind deltas | `68eb3053..5ae0ae1e` | `blind-deltas.md` | A cold follower of 0.5.0 catches up far more slowly under it, which a rolling upgrade must not cause. The joiner's memory is outside the budget. |
-| Rotation of keys | `1e7c9827..a39ba851` | `key-rotation.md` | `simulate cluster --seed 71` fails. A thief's fence, fork or slice is not undone. The root key must join `is_secret_key()`. |
 | Two syncs for a reply | `68eb3053..0533dff6`, and `two-syncs.md` from b07b7ab9 | `two-syncs.md` | One corner may narrow promise P6. The gain was within the noise, and the simulator has not run it. |
 | Rarer checkpoints on a follower | 098f6bc8 | `cheap-checkpoints.md` | It has not been built. Try `--replay-pages 30000` at 200 GB first. |
 
-Blind deltas take the fleet's frame kinds 34 and 35, and forwarding takes 9 and 33. Forwarding and rotation must meet: the end of the rotation's entry says how.
+Blind deltas take the fleet's frame kinds 34 and 35, and forwarding takes 9 and 33.
 
 Lines for the changelog, once blind deltas land:
 

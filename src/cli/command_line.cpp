@@ -221,13 +221,17 @@ void add_recovery_commands(App& root) {
     add_local(app, local);
   }
   {
-    auto [app, command] =
-        add_command(root, "backup", run_backup, "Write one version of a running node to a file",
-                    "tidemark backup 127.0.0.1:7379 /media/usb/freight.backup");
-    add_remote(app, command.remote);
+    auto [app, command] = add_command(root, "backup", run_backup, "Write one version of a node to a file",
+                                      "tidemark backup 127.0.0.1:7379 /media/usb/freight.backup");
+    add_text(app, "address", "ADDR", command.remote.address,
+             "The node's client address, or a stopped node's directory")
+        ->required();
+    add_access(app, command.remote);
+    add_state_directory(app, command.state_directory, "Of a stopped node");
     add_file(app, command, "The backup to write, or - for standard output");
     add_slice(app, command.slice, "Write only this slice, to seed its followers");
     add_encrypt_to(app, command.encrypt_to);
+    app.add_flag("--previous-release", command.previous_release, "Write a file that release 0.5.0 restores");
   }
   {
     auto [app, command] = add_command(
@@ -247,7 +251,10 @@ void add_recovery_commands(App& root) {
                                       "Turn a stopped follower into the primary, after a disaster",
                                       "tidemark promote /srv/copy --key-file primary.key --force");
     add_local(app, command.local);
-    add_path(app, "--key-file", "FILE", command.key_file, "Your copy of primary.key")->required();
+    Option* key = add_path(app, "--key-file", "FILE", command.key_file, "Your copy of primary.key");
+    add_path(app, "--new-root", "FILE", command.new_root_file,
+             "If that and the root are lost: write a new root; every follower then needs a new token")
+        ->excludes(key);
     add_loss_options(app, command);
     app.add_flag("--abandon", command.abandon,
                  "Go on although a primary answers, or a node has commits that cannot be fetched");
@@ -357,6 +364,9 @@ void add_key_commands(App& root) {
            "Your copy of primary.key, to write a root from another machine");
   rotate.add_flag("--new-root", rotated.new_root,
                   "Replace a stolen or lost root; every follower then needs a new token");
+  rotate.add_flag(
+      "--abandon", rotated.abandon,
+      "Undo what the old key was used for: lift fences, and abandon versions that this primary lacks");
   add_addresses(rotate, "--without", rotated.without, "Client addresses of members that are down");
   rotate.add_flag("--force", rotated.force, "Go on although some followers run release 0.5.0");
   auto [recover, recovered] =

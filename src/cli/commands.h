@@ -116,6 +116,7 @@ struct RestoreCommand : SuccessionCommand {
 
 struct PromoteCommand : SuccessionCommand {
   Path key_file;
+  Path new_root_file;
   bool abandon = false;
 };
 
@@ -134,6 +135,8 @@ struct FileCommand {
 struct BackupCommand : FileCommand {
   std::optional<std::string> slice;
   std::vector<Path> encrypt_to;
+  bool previous_release = false;
+  Path state_directory;  // if the address is a stopped node's directory
 };
 
 struct MakeDeltaCommand : FileCommand {
@@ -153,6 +156,7 @@ struct RotateKeyCommand {
   Path root_key_file;
   Path key_file;
   bool new_root = false;
+  bool abandon = false;
   bool force = false;
   std::vector<std::string> without;  // members' client addresses
 };

@@ -69,7 +69,8 @@ void RevocationExchange::begin(Link& link, const RevokedSummary& theirs) {
 }
 
 void RevocationExchange::tell(Link& link) {
-  if (told_ == list_->names().size()) return;
+  // A list shrinks only at a rotation, which closes the link.
+  if (told_ >= list_->names().size()) return;
   const std::vector<Bytes> entries = list_->entries();
   send_entries(link, std::span(entries).subspan(std::exchange(told_, entries.size())));
 }

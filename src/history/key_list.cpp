@@ -47,6 +47,7 @@ std::string KeyList::signed_bytes() const {
   put_fixed(out, current);
   put_sized(out, certificates);
   put_all(out, retired);
+  put_varint(out, abandons_before);
   put_all(out, former_roots);
   put_all(out, carried);
   put_all(out, epochs);
@@ -65,13 +66,15 @@ KeyListPtr KeyList::decode(Bytes bytes) {
                .current = reader.fixed<PublicKey>(),
                .certificates = std::string(reader.sized()),
                .retired = take_all<PublicKey>(reader, kMostEarlierKeys),
+               .abandons_before = reader.varint(),
                .former_roots = take_all<PublicKey>(reader, kMostEarlierKeys),
                .carried = take_all<CarriedHash>(reader, kMostCarriedHashes),
                .epochs = take_all<uint64_t>(reader, kMostListedEpochs),
                .signature = reader.fixed<Signature>()};
   const bool replaced_first_root = std::ranges::count(list.former_roots, list.database_key) != 0;
-  if (!reader.done() || list.number == 0 || list.certificates.size() > kLongestCertificateText ||
-      !std::ranges::is_sorted(list.carried) || (list.root == list.database_key) == replaced_first_root ||
+  if (!reader.done() || list.number == 0 || list.abandons_before > list.retired.size() ||
+      list.certificates.size() > kLongestCertificateText || !std::ranges::is_sorted(list.carried) ||
+      (list.root == list.database_key) == replaced_first_root ||
       !list.root.verify(kKeyListPurpose, list.signed_bytes(), list.signature))
     fail(Code::kCorrupt, "a list of keys is damaged, or not signed by its root");
   return std::make_shared<const KeyList>(std::move(list));

@@ -26,6 +26,9 @@ struct KeyList {
   PublicKey current;
   std::string certificates;  // the root's for the current key and for itself, in PEM
   std::vector<PublicKey> retired;
+  // What the current key's history lacks is abandoned, if a key before this place in `retired` signed it, or
+  // one that is not listed. 0 until a rotation is told to abandon.
+  uint64_t abandons_before = 0;
   std::vector<PublicKey> former_roots;
   std::vector<CarriedHash> carried;  // ascending
   std::vector<uint64_t> epochs;      // the latest of the primary's history, by which a forged backup shows

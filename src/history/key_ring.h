@@ -27,6 +27,9 @@ class KeyRing {
 
   // The same ring, but retired keys pass too. For a node's own data, and files that the operator names.
   [[nodiscard]] KeyRing with_retired() const { return {*this, Passes::kRetiredToo}; }
+  // The same, but for those that a rotation has overruled: see KeyList::abandons_before.
+  [[nodiscard]] KeyRing without_overruled() const { return {*this, Passes::kNotOverruled}; }
+  [[nodiscard]] bool overrules_any() const;
   // The same ring, but after a rotation every signature passes. For what a peer says that it holds, which
   // may bear a key that this ring has never known, and must then decide only what that peer is sent.
   [[nodiscard]] KeyRing for_hints() const { return {*this, Passes::kAny}; }
@@ -35,9 +38,13 @@ class KeyRing {
   [[nodiscard]] bool lacks(const KeyListPtr& list) const;
   // Goes by that list from now on, if it supersedes its own. Returns whether it does.
   bool adopt(const KeyListPtr& list);
+  // The keys of its earlier lists that the latest lacks, since a primary that made it had forgotten them.
+  // They count as retired, for the node's own data may bear them.
+  [[nodiscard]] std::vector<PublicKey> unlisted() const;
+  void add_unlisted(std::span<const PublicKey> keys);
 
  private:
-  enum class Passes : uint8_t { kCurrent, kRetiredToo, kAny };
+  enum class Passes : uint8_t { kCurrent, kNotOverruled, kRetiredToo, kAny };
   struct Known;
 
   KeyRing(const KeyRing& ring, Passes passes) : known_(ring.known_), passes_(passes) {}

@@ -159,6 +159,14 @@ Version Lineage::past_skips(Version version) const {
   return version;
 }
 
+std::vector<uint64_t> Lineage::ids() const {
+  std::vector<uint64_t> ids;
+  for (const Epoch& epoch : epochs_) {
+    if (epoch.id != Epoch::kSkipped) ids.push_back(epoch.id);
+  }
+  return ids;
+}
+
 void Lineage::encode(std::string& out) const {
   put_varint(out, epochs_.size());
   for (const Epoch& epoch : epochs_) {

@@ -90,6 +90,8 @@ class Lineage {
   // The version that the skips right after this one lead to, which has the same records; or this one.
   [[nodiscard]] Version past_skips(Version version) const;
   [[nodiscard]] const std::vector<Epoch>& epochs() const { return epochs_; }
+  // Of the epochs that made versions.
+  [[nodiscard]] std::vector<uint64_t> ids() const;
   [[nodiscard]] const Digest& hash() const { return hash_; }
 
   void encode(std::string& out) const;

@@ -41,6 +41,19 @@ Relation relate(const Position& base, const Position& source) {
   return Relation::kForked;
 }
 
+bool is_overruled(const SignedHeader& header, const KeyRing& keys) {
+  return keys.overrules_any() && header.signature != Signature() &&
+         !header.signed_by(keys.without_overruled());
+}
+
+Relation relate(const Position& base, const Position& source, const KeyRing& keys) {
+  const Relation relation = relate(base, source);
+  if (!keys.overrules_any() || relation == Relation::kOtherDatabase) return relation;
+  const bool leads_on = source.includes(base.point()) && !supersedes(base.slice, source.slice);
+  return !leads_on && is_overruled(base.header, keys) && source.authentic(keys) ? Relation::kAbandoned
+                                                                                : relation;
+}
+
 Version last_common_version(const Position& one, const Position& other) {
   const auto& ours = one.lineage->epochs();
   const auto& theirs = other.lineage->epochs();

@@ -45,6 +45,11 @@ enum class Relation : uint8_t {
 };
 
 Relation relate(const Position& base, const Position& source);
+// The same, but a base that the source's does not lead on from is kAbandoned if its key is overruled. The
+// source's version may then be the lower.
+Relation relate(const Position& base, const Position& source, const KeyRing& keys);
+// Whether a rotation has told nodes to give that version up, unless the current key's history has it.
+bool is_overruled(const SignedHeader& header, const KeyRing& keys);
 // Up to this version, the two have the same history.
 Version last_common_version(const Position& one, const Position& other);
 

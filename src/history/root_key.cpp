@@ -31,10 +31,11 @@ PrimaryKey::Secret RootKey::derive(const Digest& salt) const {
 
 PrimaryKey RootKey::rotate(const PublicKey& database_key, const KeyListPtr& last,
                            std::vector<CarriedHash> carried, Environment environment,
-                           std::span<const uint64_t> epochs) const {
+                           std::span<const uint64_t> epochs, bool abandon) const {
   const KeyRing before(database_key, last);
   KeyList list = last ? *last : KeyList{.database_key = database_key};
   list.retired.push_back(before.current());
+  if (abandon) list.abandons_before = list.retired.size();
   if (before.root() != public_key()) {
     list.former_roots.push_back(before.root());
     list.carried.clear();

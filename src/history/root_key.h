@@ -21,7 +21,7 @@ class RootKey {
   // hashes, and under the same root also the last list's. Throws kInvalid if it would be too long.
   [[nodiscard]] PrimaryKey rotate(const PublicKey& database_key, const KeyListPtr& last,
                                   std::vector<CarriedHash> carried, Environment environment,
-                                  std::span<const uint64_t> epochs = {}) const;
+                                  std::span<const uint64_t> epochs = {}, bool abandon = false) const;
   // The key of a list that this root has signed. Throws kInvalid for any other.
   [[nodiscard]] PrimaryKey key_of(const KeyListPtr& list) const;
 

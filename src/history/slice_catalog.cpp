@@ -124,8 +124,16 @@ void SliceCatalog::merge(const SliceCatalog& other) {
 }
 
 void SliceCatalog::drop_removed(const Revocations& revoked) {
+  drop_if([&](const SignedSlice& each) { return revoked.removes(each.slice->id()); });
+}
+
+void SliceCatalog::drop_retired(const KeyRing& keys) {
+  if (keys.list()) drop_if([&](const SignedSlice& each) { return !each.signed_by(keys); });
+}
+
+void SliceCatalog::drop_if(const std::function<bool(const SignedSlice&)>& goes) {
   changes_ += std::erase_if(slices_, [&](const auto& each) {
-    if (!revoked.removes(each.first)) return false;
+    if (!goes(each.second)) return false;
     digest_ ^= each.second.rank().second;
     added_at_.erase(each.first);
     return true;

@@ -2,6 +2,7 @@
 // merge in any order. A slice is removed by a revocation: see removal_of().
 #pragma once
 
+#include <functional>
 #include <map>
 #include <variant>
 
@@ -63,8 +64,12 @@ class SliceCatalog {
                                                    const Revocations& revoked) const;
   void merge(const SliceCatalog& other);
   void drop_removed(const Revocations& revoked);
+  // Those that no peer would take.
+  void drop_retired(const KeyRing& keys);
 
  private:
+  void drop_if(const std::function<bool(const SignedSlice&)>& goes);
+
   std::map<SliceId, SignedSlice> slices_;
   std::map<SliceId, uint64_t> added_at_;  // by the count of changes
   uint64_t changes_ = 0;

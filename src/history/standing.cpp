@@ -53,10 +53,10 @@ std::string_view Standing::broken_by(const event::Any& event, const Standing& ne
   if (was.copied && !is.copied && !reported && !is_one_of<BecameMember, LibraryOpened>(event))
     return "going on from a copy is reported as a restore";
   if (next.state() == State::kLeading && state() != State::kLeading &&
-      !is_one_of<Created, Restored, BecameMember, TakingRefill>(event))
+      !is_one_of<Created, Restored, FenceLifted, BecameMember, TakingRefill>(event))
     return "only an operator or a group lets a node lead";
   if (is.fenced_by < was.fenced_by && is.shown.version < was.fenced_by && was.primary &&
-      !is_one_of<Restored, TakingRefill>(event))
+      !is_one_of<Restored, FenceLifted, TakingRefill>(event))
     return "a fence stands until the node is past it";
   if (is_one_of<Settled>(event) && !serves() && next.serves() &&
       (is.primary || is.copied || needs_voucher(is.doubt)))
@@ -229,6 +229,19 @@ void Standing::take(const event::Settled& settled) {
   if (current->explains(*run_.vouched)) record_.doubt = Doubt::kNone;
 }
 
+// Nothing that those keys have told it counts any more, so no later promotion need pass their numbers.
+void Standing::take(const event::Overruled& overruled) {
+  run_.restore_id = next_restore_id(std::max(record_.restore_id, run_.restore_id), overruled.draw);
+  record_.restore_id = run_.restore_id;
+  record_.shown = run_.promised = {};
+  record_.header.reset();
+  record_.epoch_key = {};
+  record_.fenced_by = record_.spent = record_.unvouched_start = record_.unvouched_served = 0;
+  run_.started_at = 0;
+  run_.vouched.reset();
+  if (serves()) run_.opened_at = 0;
+}
+
 void Standing::take(const event::TookNewId& took) { record_.node_id = took.id; }
 
 void Standing::take(const event::Published& published) {
@@ -269,6 +282,13 @@ void Standing::take(const event::Contradicted& contradicted) {
 }
 
 void Standing::take(const event::GroupContradicted& contradicted) { record_.header = contradicted.header; }
+
+void Standing::take(const event::FenceLifted& /*lifted*/) {
+  record_.fenced_by = record_.fenced_by_epoch = 0;
+  record_.header.reset();
+}
+
+void Standing::take(const event::KeyReplaced& replaced) { record_.key_stamp = replaced.key_stamp; }
 
 void Standing::take(const event::BecameMember& became) {
   // Release 0.2.0 kept a member's restore id in its store alone.

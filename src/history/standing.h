@@ -16,6 +16,7 @@
 // "Caught up" is with the version that a voucher calls current. From any state, FoundCopied leads to kCopied,
 // and Restored to kLeading or kSure. A follower leaves kCopied by itself, as one with old data and under a
 // new restore id. A lone primary leaves kCopied, kFenced and kCut only by Restored, or as a follower.
+// FenceLifted also ends kFenced.
 #pragma once
 
 #include <string>
@@ -178,12 +179,15 @@ class Standing {
   void take(const event::VouchedAgain& vouched);
   void take(const event::LostTime& lost);
   void take(const event::Settled& settled);
+  void take(const event::Overruled& overruled);
   void take(const event::TookNewId& took);
   void take(const event::Published& published);
   void take(const event::PrimaryStarted& started);
   void take(const event::VersionsSpent& spent);
   void take(const event::Contradicted& contradicted);
   void take(const event::GroupContradicted& contradicted);
+  void take(const event::FenceLifted& lifted);
+  void take(const event::KeyReplaced& replaced);
   void take(const event::BecameMember& became);
   void take(const event::FoundedGroup& founded);
   void take(const event::MemberShows& shows);

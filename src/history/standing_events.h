@@ -83,6 +83,10 @@ struct Settled {
   bool asking = false;
   bool has_readers = true;  // not while a command catches it up
 };
+// It is about to leave versions whose key a rotation has overruled, perhaps for a lower one.
+struct Overruled {
+  Draw draw;
+};
 struct TookNewId {
   uint64_t id = 0;
 };
@@ -114,6 +118,12 @@ struct Contradicted {
 struct GroupContradicted {
   SignedHeader header;
 };
+// A rotation has overruled every key that can have signed what contradicted it.
+struct FenceLifted {};
+// A rotation has rewritten its key's file.
+struct KeyReplaced {
+  uint64_t key_stamp = 0;
+};
 struct BecameMember {
   uint64_t data_restore_id = 0;
   uint64_t new_id = 0;
@@ -144,10 +154,11 @@ struct LibraryOpened {
   uint64_t log_end = 0;
 };
 
-using Any = std::variant<Created, FoundCopied, GivingUpData, Restored, FollowerStarted, Advanced,
-                         FollowerPublished, Vouched, VouchedAgain, LostTime, Settled, TookNewId, Published,
-                         PrimaryStarted, VersionsSpent, Contradicted, GroupContradicted, BecameMember,
-                         FoundedGroup, MemberShows, MemberWentBack, TakingRefill, LibraryOpened>;
+using Any =
+    std::variant<Created, FoundCopied, GivingUpData, Restored, FollowerStarted, Advanced, FollowerPublished,
+                 Vouched, VouchedAgain, LostTime, Settled, Overruled, TookNewId, Published, PrimaryStarted,
+                 VersionsSpent, Contradicted, GroupContradicted, FenceLifted, KeyReplaced, BecameMember,
+                 FoundedGroup, MemberShows, MemberWentBack, TakingRefill, LibraryOpened>;
 
 }  // namespace event
 }  // namespace tidemark

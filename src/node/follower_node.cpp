@@ -32,7 +32,10 @@ class FollowerNode final : public ReplicaNode {
   ~FollowerNode() override { stop(); }
 
   // Call one of these two, once.
-  void follow(const UplinkOptions& options) { uplink_.emplace(context(), follower_, options); }
+  void follow(const UplinkOptions& options) {
+    after_new_keys([this] { drop_what_retired_keys_said(); });
+    uplink_.emplace(context(), follower_, options);
+  }
   void catch_up(CatchUpOrder order, Task done) {
     context().loop.post([this, order = std::move(order), done = std::move(done)]() mutable {
       catch_up_.emplace(context(), follower_, std::move(order), std::move(done));
@@ -114,6 +117,11 @@ class FollowerNode final : public ReplicaNode {
   Source* source() override { return uplink_ ? &uplink_->source() : nullptr; }
 
   [[nodiscard]] const Token& own_token() const { return *token_; }
+
+  void drop_what_retired_keys_said() {
+    source()->revocations().drop_overruled();
+    source()->slice_file().drop_retired();
+  }
 
   void take_lists(Version version, std::string revocations, std::vector<std::string> definitions,
                   Done<void> done) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "history/key_list.h"
 #include "io/cores.h"
 #include "node/gated_download.h"
 #include "replica/stored_history.h"
@@ -179,6 +180,7 @@ NodeStatus ReplicaNode::common_status() {
   status.name = context_.name;
   status.slice = slice_in(status.label);
   status.database_id = to_hex(bytes_of(database_id_of(replica_->database_key())));
+  status.key_number = rank_of(replica_->keys().list()).first;
   status.fleet_bytes_received = bytes.received;
   status.fleet_bytes_sent = bytes.sent;
   status.fleet_buffered_bytes = bytes.held;

@@ -46,7 +46,7 @@ class RootNode : public ReplicaNode {
   void revoke_all(std::vector<std::string> names, Done<void> done);
   void align_slices();
   // In root_node_keys.cpp, and for the loop.
-  std::string prepare_rotation();
+  std::string prepare_rotation(bool abandon);
   void stage_key(Bytes sealed);
   void switch_key(const RotationStep& step);
   void make_a_version(Task done);

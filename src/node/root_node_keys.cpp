@@ -10,7 +10,9 @@ namespace tidemark {
 
 void RootNode::rotate_key(const RotationStep& step, Done<std::string> done) {
   context().loop.post([this, step, done = std::move(done)]() mutable {
-    if (step.kind == RotationStep::Kind::kPrepare) return done(attempt([&] { return prepare_rotation(); }));
+    if (const bool abandon = step.kind == RotationStep::Kind::kPrepareToAbandon;
+        abandon || step.kind == RotationStep::Kind::kPrepare)
+      return done(attempt([&] { return prepare_rotation(abandon); }));
     const auto taken = attempt(
         [&] { step.kind == RotationStep::Kind::kStage ? stage_key(step.content) : switch_key(step); });
     if (!taken) return done(std::unexpected(taken.error()));
@@ -22,25 +24,25 @@ void RootNode::rotate_key(const RotationStep& step, Done<std::string> done) {
   });
 }
 
-std::string RootNode::prepare_rotation() {
+std::string RootNode::prepare_rotation(bool abandon) {
   Primary& primary = root().primary();
   // A fenced one may have been replaced, and a rotation would stop its successor.
-  if (!primary.stands_by()) primary.view();
-  if (!primary.stands_by() && source()->token_gate().shut())
-    throw Error(Code::kConflict, std::string(kTokenHoldReason));
+  const NodeStatus status = primary.status();
+  const bool lifts_fence = abandon && status.state == NodeState::kFenced;
+  // A fenced group has no primary, so each member says what to carry.
+  const bool speaks = !primary.stands_by() || lifts_fence;
+  if (speaks && !lifts_fence) primary.view();
+  if (speaks && source()->token_gate().shut()) throw Error(Code::kConflict, std::string(kTokenHoldReason));
   one_time_key_ = FileKey::generate(context().environment.random);
   RotationOffer offer{.database_key = primary.database_key(),
                       .list = primary.keys().list(),
                       .key_file = context().environment.disk.canonical(context().directory) / kKeyFile,
                       .recipient = one_time_key_->recipient().text()};
   offer.sign(primary.key());
-  if (primary.stands_by()) return offer.encode();
+  if (!speaks) return offer.encode();
   offer.names = context().revoked.names_in_force(primary.keys());
   for (const auto& [id, definition] : context().slices.all()) offer.slices.push_back(definition.carried());
-  const LineagePtr lineage = lineage_in(primary.view()->label());
-  for (const Epoch& epoch : lineage->epochs()) {
-    if (epoch.id != Epoch::kSkipped) offer.epochs.push_back(epoch.id);
-  }
+  offer.epochs = lineage_in(status.label)->ids();
   for (const FollowerRow& row : root().rows()) {
     if (!row.revoked && row.release.starts_with("0.5.")) offer.outdated.push_back(row.name);
   }

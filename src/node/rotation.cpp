@@ -56,14 +56,14 @@ RotationOffer RotationOffer::decode(Bytes bytes) {
   return offer;
 }
 
-PrimaryKey RotationOffer::next_key(const RootKey& root, Environment environment) const {
+PrimaryKey RotationOffer::next_key(const RootKey& root, Environment environment, bool abandon) const {
   const bool is_new_root = root.public_key() != KeyRing(database_key, list).root();
   std::vector<CarriedHash> carried = slices;
   for (const std::string& name : names) {
     if (!is_new_root || !name.starts_with(kRecordPrefix))
       carried.push_back(carried_hash(kRevocationPurpose, name));
   }
-  return root.rotate(database_key, list, std::move(carried), environment, epochs);
+  return root.rotate(database_key, list, std::move(carried), environment, epochs, abandon);
 }
 
 std::string RotationOffer::sealed_for(const RotationOffer& member, const PrimaryKey& next) const {

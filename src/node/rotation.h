@@ -14,7 +14,7 @@ struct RotationOffer {
   // To which the next secret is to be sealed. It is new, since a thief may have a copy of the node's disk.
   std::string recipient;
   Signature proof{};  // of that, by the node's key
-  // The rest is empty on a standby.
+  // The rest is empty on a standby, unless it is fenced.
   std::vector<std::string> names;  // of the revocations and the tokens' records
   std::vector<CarriedHash> slices;
   std::vector<uint64_t> epochs;
@@ -26,13 +26,14 @@ struct RotationOffer {
   static RotationOffer decode(Bytes bytes);
 
   // The next key. Under a new root its list carries no token.
-  [[nodiscard]] PrimaryKey next_key(const RootKey& root, Environment environment) const;
+  [[nodiscard]] PrimaryKey next_key(const RootKey& root, Environment environment, bool abandon = false) const;
   // For that member's second step. Throws kInvalid unless it holds the same key as this node.
   [[nodiscard]] std::string sealed_for(const RotationOffer& member, const PrimaryKey& next) const;
 };
 
 struct RotationStep {
-  enum class Kind : uint8_t { kPrepare, kStage, kSwitch };
+  // Only a rotation that is to abandon may be prepared on a fenced primary.
+  enum class Kind : uint8_t { kPrepare, kPrepareToAbandon, kStage, kSwitch };
 
   Kind kind = Kind::kPrepare;
   std::string content;  // the sealed secret, or the list

@@ -11,6 +11,23 @@ constexpr std::string_view kKeyListFile = "keys";
 constexpr std::string_view kStagedKeyFile = "primary.key.next";
 constexpr Envelope kKeyListEnvelope{"TIDEKEYS"};
 
+std::string encode_ring(const KeyRing& ring) {
+  std::string out;
+  put_sized(out, ring.list()->encode());
+  for (const PublicKey& key : ring.unlisted()) put_fixed(out, key);
+  return out;
+}
+
+KeyRing decode_ring(Bytes bytes) {
+  ByteReader reader(bytes);
+  const KeyListPtr list = KeyList::decode(reader.sized());
+  std::vector<PublicKey> unlisted;
+  while (!reader.done()) unlisted.push_back(reader.fixed<PublicKey>());
+  KeyRing ring(list->database_key, list);
+  ring.add_unlisted(unlisted);
+  return ring;
+}
+
 std::optional<PrimaryKey> key_if_sound(Disk& disk, const Path& file) try {
   return disk.exists(file) ? std::optional(read_primary_key(disk, file)) : std::nullopt;
 } catch (const Error& error) {
@@ -25,47 +42,49 @@ SavedKeys::SavedKeys(Disk& disk, const ReplicaOptions& options, const PublicKey&
       database_key_(database_key),
       files_(both_copies(disk, options, database_key, kKeyListFile)) {}
 
-KeyListPtr SavedKeys::read(const Path& file) const try {
-  if (!disk_.exists(file)) return nullptr;
+KeyRing SavedKeys::read(const Path& file) const try {
+  if (!disk_.exists(file)) return KeyRing(database_key_);
   const auto content = read_wrapped(disk_, file, kKeyListEnvelope);
   if (!content) fail(Code::kCorrupt, "it is damaged");
-  const KeyListPtr list = KeyList::decode(*content);
-  return list->database_key == database_key_ ? list : nullptr;
+  const KeyRing ring = decode_ring(*content);
+  return ring.database_key() == database_key_ ? ring : KeyRing(database_key_);
 } catch (const Error& error) {
   if (error.code() == Code::kInvalid) throw;
   spdlog::error("the list of keys in {} cannot be read, and must come from its copy or a peer: {}",
                 file.string(), error.what());
-  return nullptr;
+  return KeyRing(database_key_);
 }
 
-KeyListPtr SavedKeys::read() const {
-  const KeyListPtr first = read(files_[0]);
-  const KeyListPtr second = read(files_[1]);
-  return supersedes(second, first) ? second : first;
+KeyRing SavedKeys::ring() const {
+  KeyRing ring = read(files_[0]);
+  KeyRing copy = read(files_[1]);
+  if (supersedes(ring.list(), copy.list())) std::swap(ring, copy);
+  ring.adopt(copy.list());
+  ring.add_unlisted(copy.unlisted());
+  return ring;
 }
 
 KeyRing SavedKeys::ring_with(const KeyListPtr& given) const {
-  KeyRing ring(database_key_, given);
-  const KeyListPtr saved = read();
-  if (saved && saved->root != ring.root() && !supersedes(given, saved)) {
+  const PublicKey root = KeyRing(database_key_, given).root();
+  KeyRing saved = ring();
+  if (!saved.adopt(given) && saved.list() && saved.root() != root) {
     fail(Code::kInvalid,
          "{} names another root than this node's token or key: get one that was made since the root was "
          "replaced",
          files_[0].string());
   }
-  ring.adopt(saved);
-  return ring;
+  return saved;
 }
 
 void SavedKeys::add(const KeyListPtr& list) const {
-  const KeyListPtr saved = read();
-  const KeyListPtr& later = supersedes(list, saved) ? list : saved;
+  KeyRing later = ring();
+  later.adopt(list);
   std::optional<Error> failure;
   for (const Path& file : files_) {
     try {
-      if (rank_of(read(file)) == rank_of(later)) continue;
+      if (rank_of(read(file).list()) == rank_of(later.list())) continue;
       disk_.make_directory(file.parent_path());
-      replace_file(disk_, file, kKeyListEnvelope.wrap(later->encode()));
+      replace_file(disk_, file, kKeyListEnvelope.wrap(encode_ring(later)));
     } catch (const Error& error) {
       failure = error;
     }
@@ -76,7 +95,7 @@ void SavedKeys::add(const KeyListPtr& list) const {
 KeyListPtr key_list_in(Disk& disk, const Path& directory) {
   const auto content = read_wrapped(disk, directory / kKeyListFile, kKeyListEnvelope);
   if (!content) fail(Code::kInvalid, "{} has heard of no rotation", directory.string());
-  return KeyList::decode(*content);
+  return decode_ring(*content).list();
 }
 
 void stage_primary_key(Disk& disk, const Path& directory, const PrimaryKey::Secret& secret) {

@@ -12,7 +12,7 @@ class SavedKeys {
   SavedKeys(Disk& disk, const ReplicaOptions& options, const PublicKey& database_key);
 
   // For a stopped node, whose own files are all that there is to go by.
-  [[nodiscard]] KeyRing ring() const { return KeyRing(database_key_, read()); }
+  [[nodiscard]] KeyRing ring() const;
   // For a node that starts with a token or a key that has that list, or none. Throws kInvalid if that is of a
   // root which the node knows to have been replaced.
   [[nodiscard]] KeyRing ring_with(const KeyListPtr& given) const;
@@ -20,8 +20,7 @@ class SavedKeys {
   void add(const KeyListPtr& list) const;
 
  private:
-  [[nodiscard]] KeyListPtr read() const;
-  [[nodiscard]] KeyListPtr read(const Path& file) const;
+  [[nodiscard]] KeyRing read(const Path& file) const;
 
   Disk& disk_;
   PublicKey database_key_;

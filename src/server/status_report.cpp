@@ -126,6 +126,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"slice", describe_slice(status.slice)},
           {"slices", status.slices},
           {"tokens_held", status.tokens_held},
+          {"key_number", status.key_number},
           {"version", status.label.version},
           {"restore_id", status.label.restore_id},
           {"commit_time_ms", status.label.commit_time_ms},

@@ -35,6 +35,7 @@ struct NodeStatus {
   std::shared_ptr<const Slice> slice;
   uint64_t slices = 0;       // whose definitions it has
   bool tokens_held = false;  // so it feeds nobody
+  uint64_t key_number = 0;   // of the last rotation that it has heard of
   Version sealed_version = 0;
   std::string root_hash;  // of sealed_version, in hex
 

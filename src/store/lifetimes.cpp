@@ -16,7 +16,7 @@ Lifetimes::~Lifetimes() {
 }
 
 std::shared_ptr<Lease> Lifetimes::lease(Generation generation, Version version) {
-  TIDEMARK_CHECK(leases_.empty() || leases_.back().version_ <= version);
+  TIDEMARK_CHECK(leases_.empty() || leases_.back().generation_ <= generation);
   const auto position = leases_.emplace(leases_.end(), generation, version);
   std::shared_ptr<Lease> segments(&*position, [this, position](Lease*) { release(position); });
   position->segments_share_ = segments;

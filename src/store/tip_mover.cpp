@@ -7,7 +7,7 @@
 namespace tidemark {
 
 void require_forward(const Label& from, const Label& to) {
-  if (to.version < from.version || to.version >= kVersionLimit) {
+  if ((to.version < from.version && to.restore_id <= from.restore_id) || to.version >= kVersionLimit) {
     fail(Code::kInvalid, "a store at version {} cannot move to version {}", from.version, to.version);
   }
 }

@@ -51,6 +51,7 @@ class TipMover {
 };
 
 // Throws kInvalid unless a store at `from` may move to `to`.
+// Only a higher restore id allows a lower version.
 void require_forward(const Label& from, const Label& to);
 
 }  // namespace tidemark

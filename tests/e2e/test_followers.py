@@ -160,6 +160,17 @@ def test_a_reload_with_a_wrong_token_leaves_the_region_running(lab, wrong):
     wait_until(lambda: [row["token"] for row in south.status()["fleet"]] == ["new"])
 
 
+def test_a_reload_takes_the_token_of_a_new_root_with_no_restart(lab):
+    machine = Machine(lab, "north", "south").start()
+    machine.follows("south")
+    south, pids = machine.primaries["south"], machine.pids()
+    lab.run("key", "rotate", south.address, "--root-key-file", "root.key", "--new-root")
+    south.token_file.write_bytes(south.call("TOKEN", "ISSUE", "new"))
+    machine.reload()
+    machine.follows("south")
+    assert machine.pids() == pids
+
+
 def test_two_regions_swap_addresses_though_one_is_slow_to_stop(lab):
     machine = Machine(lab, "north", "south").start()
     machine.follows("north"), machine.follows("south")

@@ -7,8 +7,10 @@ import shutil
 import pytest
 import redis
 
-from harness import ROOT, free_address, records, wait_until
+from harness import PREVIOUS_RELEASE, ROOT, free_address, records, wait_until
+from harness.load import Load
 from harness.procedures import follow, procedures_in
+from harness.rotation import keep_up, snapshots, thief_with_the_key
 
 MANUAL = (ROOT / "docs" / "operations.md").read_text()
 PROCEDURES = procedures_in("docs/operations.md")
@@ -26,9 +28,12 @@ def cut_off(follower):
     return follower
 
 
+needs_previous = pytest.mark.skipif(not PREVIOUS_RELEASE.exists(), reason="needs the previous release")
+
+
 def test_every_procedure_has_a_test():
     tested = re.findall(r'@procedure\("(.*)"\)', open(__file__).read())
-    assert sorted(title for title in tested if title in PROCEDURES) == sorted(PROCEDURES)
+    assert sorted({title for title in tested if title in PROCEDURES}) == sorted(PROCEDURES)
     assert MANUAL.count("```sh") == sum(map(len, PROCEDURES.values()))
 
 
@@ -340,6 +345,85 @@ def test_an_upgrade(lab, primary, follower, steps):
     assert ship.info()["snapshots_applied"] == "0"
 
 
+@needs_previous
+@procedure("Going back to 0.5.0")
+def test_a_primary_goes_back_under_load(lab, primary, steps):
+    lab.run("slice", "set", "voyage", "--prefix", "load/1/", "--address", primary.address)
+    lab.run(
+        "token", "issue", "ship", primary.address, "--slice", "voyage", "--write", "load/", "-o", "ship.token"
+    )
+    lab.run("token", "revoke", "stolen", primary.address)
+    primary.put(records(5000) | {b"large": os.urandom(300_000)})
+    depot, ship = lab.follower(primary), lab.follower(primary, token_file=lab.directory / "ship.token")
+    for follower in depot, ship:
+        follower.wait_version(primary.version())
+    restore_ids = depot.restore_id(), ship.restore_id()
+    with Load([primary], forgets_ids=True):
+        follow(lab, steps, {"primary": primary})
+        assert primary.info()["software_version"] == "0.5.0"
+    for follower, prefix in (depot, b""), (ship, b"load/1/"):
+        follower.wait_version(primary.version())
+        assert follower.contents(prefix) == primary.contents(prefix)
+        assert follower.info()["snapshots_applied"] == "1"
+    assert (depot.restore_id(), ship.restore_id()) == restore_ids
+    assert "stolen" in lab.run("token", "list", primary.address).stdout
+
+
+@needs_previous
+@pytest.mark.parametrize("killed", [False, True])
+@procedure("Going back to 0.5.0")
+def test_a_follower_goes_back_with_no_link(lab, primary, follower, steps, killed):
+    [(language, machine, block)] = steps
+    lines = [line for line in block.splitlines(True) if "primary.key" not in line and "token" not in line]
+    block = "".join(lines[killed:]).replace("tidemark-primary", "tidemark-follower")
+    primary.put(records(5000))
+    with Load([primary]):
+        follower.wait_version(primary.version())
+        cut_off(follower).start().wait_version(1)
+        held = follower.version(), follower.contents()
+        if killed:
+            follower.kill()
+        follow(lab, [(language, machine, block)], {machine: follower})
+        assert follower.info()["software_version"] == "0.5.0"
+        assert (follower.version(), follower.contents()) == held
+        follower.stop()
+        follower.options[follower.options.index("--primary") + 1] = primary.fleet_address
+        follower.start()
+    follower.wait_version(primary.version())
+    assert follower.contents() == primary.contents() and follower.info()["snapshots_applied"] == "0"
+
+
+@needs_previous
+def test_the_previous_release_restores_a_running_or_killed_primary(lab, primary):
+    with Load([primary]):
+        lab.run("backup", primary.address, "running", "--previous-release")
+        assert "locked" in lab.run("backup", primary.directory, "refused", expect=None).stderr
+    contents = primary.contents()
+    primary.kill()
+    lab.run_on(primary, "backup", "killed", "--previous-release")
+    lab.run("verify", "running", binary=PREVIOUS_RELEASE)
+    copy = cut_off(lab.follower(primary, start=False))
+    copy.binary = PREVIOUS_RELEASE
+    lab.run_on(copy, "restore", "--from", "killed", binary=PREVIOUS_RELEASE)
+    assert copy.start().contents() == contents
+
+
+def test_what_bars_the_way_back_is_named(lab, primary):
+    words = "back", "--previous-release"
+    lab.run("key", "generate", "--output", "vault")
+    assert (
+        "encrypted"
+        in lab.run("backup", primary.address, *words, "--encrypt-to", "vault.pub", expect=2).stderr
+    )
+    lab.run("key", "rotate", primary.address, "--root-key-file", "root.key")
+    assert "rotated" in lab.run("backup", primary.address, *words, expect=6).stderr
+    primary.stop()
+    assert "rotated" in lab.run_on(primary, "backup", *words, expect=6).stderr
+    assert not list(lab.directory.glob("back*"))
+    lab.run_on(primary, "backup", "back", "--encrypt-to", "vault.pub")
+    lab.run("verify", "back", "--decrypt-key-file", "vault")
+
+
 @procedure("Check a disk")
 def test_verify(lab, primary, follower, steps):
     follower.wait_version(primary.put(records(1000)))
@@ -403,8 +487,26 @@ def test_a_bad_backup_or_key_changes_nothing(lab, primary, follower):
 
 @procedure("A stolen key")
 def test_a_stolen_key(lab, primary, steps):
-    follower = lab.follower(primary)
+    """With a ship that is away throughout, and a second primary that runs on the stolen key."""
+    relay, ship = lab.follower(primary, relay=True), lab.follower(primary)
+    primary.put(records(2000))
+    keep_up(primary, relay, ship)
+    restore_id = ship.restore_id()
+    ship.stop()
     first = primary.key_file.read_text().partition("\n")[2]
     assert "Rotated" in follow(lab, steps, {"primary": primary}, SAFE=lab.directory)
     assert first in (lab.directory / "root.key").read_text() and first not in primary.key_file.read_text()
-    follower.wait_version(primary.put({"after": "the rotation"}))
+
+    thief = thief_with_the_key(lab, primary).start()
+    thief.put({"false": "record"})
+    with Load([primary]):
+        follow(lab, steps, {"primary": primary}, SAFE=lab.directory)
+    keep_up(primary, relay, ship.start())
+    ship.stop()
+    primary.stop()
+    ship.options[ship.options.index("--primary") + 1] += f",{thief.fleet_address}"
+    ship.start()
+    thief.wait_state("fenced")
+    primary.start().wait_state("serving")
+    keep_up(primary, relay, ship)
+    assert (snapshots(ship), ship.restore_id(), ship.read("false")) == (1, restore_id, None)

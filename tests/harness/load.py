@@ -15,10 +15,11 @@ class Load:
     """Each commit adds a key, and moves its writer's counter on condition of the last.
 
     So a commit that is lost, or a resend that is not recognised, ends in CONFLICT. `nodes` may change.
+    With `forgets_ids`, as across a restore, a resend may get UNKNOWN, and the counter then tells its outcome.
     """
 
-    def __init__(self, nodes):
-        self._nodes = nodes
+    def __init__(self, nodes, forgets_ids=False):
+        self._nodes, self._forgets_ids = nodes, forgets_ids
         self._versions = [[] for _ in range(WRITERS)]
         self._ending, self._abandoned = threading.Event(), threading.Event()
         self._pool = ThreadPoolExecutor(WRITERS)
@@ -78,6 +79,11 @@ class Load:
                 self._abandoned.wait(0.02)
                 node, client = next(connections)
             except redis.ResponseError as error:
+                if self._forgets_ids and str(error).startswith("UNKNOWN"):
+                    since, _, [count_now] = client.execute_command("READ", counter)
+                    if count_now == b"%d" % (done + 1):
+                        versions.append(versions[-1] + 0.5 / (writer + 1))  # its own is not known
+                    continue
                 assert str(error).startswith("TIMEOUT"), error
             else:
                 versions.append(since)

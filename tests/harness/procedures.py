@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 
-from .lab import BINARY, ROOT
+from .lab import BINARY, PREVIOUS_RELEASE, ROOT
 
 
 def procedures_in(page):
@@ -69,7 +69,8 @@ def _carry_out(line, node, environment):
             node.stop()
         start_unit(node, started[2])
     elif line.startswith("apt install "):
-        node.binary = BINARY
+        node.binary = PREVIOUS_RELEASE if "--allow-downgrades" in line else BINARY
+        environment["PATH"] = f"{node.binary.parent}:{environment['PATH']}"
         if node.running:
             node.stop()
             start_unit(node, node.role)

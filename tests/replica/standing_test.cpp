@@ -71,6 +71,8 @@ TEST(Standing, EveryEventInEveryState) {
       {"NNNNNBBNN",
        {whole, Vouched{{.current = at(3).point(), .noted = at(3).point(), .noted_restore_id = 1}}}},
       {"-CLFXSBPN", {PrimaryStarted{2}, VersionsSpent{9}, Published{at(3).point()}}},
+      {"-CLLXSBPN", {FenceLifted(), KeyReplaced{1}}},
+      {"NNPPNSBPN", {whole, Overruled()}},
       {"-CFFFSBPN", {Contradicted{5}}},
       {"-CLFXSBPN", {GroupContradicted{at(3).header}, FoundedGroup(), MemberShows(), MemberWentBack()}},
       {"LXLFXLXXX", {BecameMember()}},

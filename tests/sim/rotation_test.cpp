@@ -1,58 +1,14 @@
 // Rotations of the primary's key, with faults at each of their steps.
-#include "node/rotation.h"
-
 #include <ranges>
 
+#include "replica/logged_step.h"
+#include "replica/saved_keys.h"
+#include "replica/stored_history.h"
+#include "sim/cluster/rotator.h"
 #include "sim/group_scenario.h"
 
 namespace tidemark::sim {
 namespace {
-
-using StepKind = RotationStep::Kind;
-
-// As `key rotate` does it, on a Cluster or a Region.
-template <class World>
-class Rotator {
- public:
-  explicit Rotator(World& world) : world_(world), root_(Founding::of(world.settings.geometry).key) {}
-
-  // The primary comes first. `before_step` is given the number of each call. Returns whether all succeeded.
-  bool rotate(const std::vector<Machine*>& members, const std::function<void(size_t)>& before_step = {}) {
-    size_t calls = 0;
-    const auto call = [&](Machine& member, const RotationStep& step) {
-      if (before_step) before_step(calls++);
-      return ask(member, step);
-    };
-    std::vector<RotationOffer> offers;
-    for (Machine* member : members) {
-      const auto offer = call(*member, {StepKind::kPrepare});
-      if (!offer) return false;
-      offers.push_back(RotationOffer::decode(*offer));
-      if (rank_of(offers.back().list) != rank_of(offers.front().list)) return false;
-    }
-    const PrimaryKey next = offers.front().next_key(root_, members.front()->environment());
-    for (size_t i = 0; i < members.size(); ++i) {
-      if (!call(*members[i], {StepKind::kStage, offers.front().sealed_for(offers[i], next)})) return false;
-    }
-    return std::ranges::all_of(members, [&](Machine* member) {
-      return call(*member, {StepKind::kSwitch, next.list()->encode()}).has_value();
-    });
-  }
-
- private:
-  std::optional<std::string> ask(Machine& member, const RotationStep& step) {
-    if (member.node() == nullptr) return std::nullopt;
-    const auto answer = std::make_shared<std::optional<std::expected<std::string, Error>>>();
-    const uint64_t life = member.life();
-    member.node()->rotate_key(
-        step, [answer](std::expected<std::string, Error> given) { *answer = std::move(given); });
-    world_.run_until([&] { return *answer || member.life() != life; }, 20s);
-    return *answer && **answer ? std::optional(***answer) : std::nullopt;
-  }
-
-  World& world_;
-  const RootKey root_;
-};
 
 KeyList::Rank rank_on(const Machine& machine) { return rank_of(machine.node()->replica().keys().list()); }
 
@@ -135,6 +91,85 @@ TEST_F(Rotations, ALongTransferKeepsWhatHasArrived) {
   const uint64_t undisturbed = bytes_to_join(false, false);
   EXPECT_LT(bytes_to_join(true, false), undisturbed * 5 / 4);
   EXPECT_LT(bytes_to_join(true, true), undisturbed * 5 / 4);
+}
+
+// It gives a stopped follower false records, in a version of the primary's own epoch that is that far ahead.
+void forge_a_version(Machine& follower, Version ahead) {
+  const PrimaryKey& stolen = follower.primary_key();
+  Store store(follower.environment(), kDataDirectory, with_step_replay(follower.replica_options().store));
+  Commit commit;
+  commit.put("false", "record");
+  // In every leaf, or a delta might happen to replace all that is false.
+  store.current()->scan({}, Direction::kForward, [&](Bytes key, Bytes /*value*/) {
+    commit.put(key, "false");
+    return true;
+  });
+  store.commit(std::span(&commit, 1));
+  Label label = store.sync()->label();
+  label.version += ahead - 1;
+  store.relabel(label);
+  Position position = position_of(*store.sync(), stolen.database_key(), *lineage_in(label));
+  position.header.sign(stolen);
+  store.relabel(label_for(stolen.database_key(), position, label.restore_id, label));
+  store.sync();
+}
+
+class Forgeries : public Rotations, public testing::WithParamInterface<Version> {};
+
+TEST_P(Forgeries, AreAbandonedThroughAPowerLossAtAnyWrite) {
+  for (uint64_t writes = 0; writes < 60; ++writes) {
+    SCOPED_TRACE(writes);
+    settings.replica.step_pages = writes % 2 == 0 ? 1 : 4096;  // staged, or logged
+    Cluster& cluster = begin(writes);
+    cluster.excuses_refusals = true;
+    Machine& fooled = cluster.follower();
+    cluster.stop(fooled, Stop::kClean);
+    fooled.audited = false;
+    forge_a_version(fooled, GetParam());
+    cluster.network.isolate(fooled.name);
+    cluster.start(fooled);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.version(fooled) != 0; }));
+    const uint64_t false_id = fooled.status().label.restore_id;
+    commit_for(50ms);
+
+    Rotator rotator(cluster);
+    rotator.abandons = true;
+    ASSERT_TRUE(rotator.rotate({&cluster.primary()}));
+    cluster.restart(fooled, Stop::kClean, 10ms);
+    cluster.run_for(1s);
+    fooled.disk.fault_after(writes, DiskFault::kHalt);
+    cluster.network.heal();
+    const auto is_rid_of_it = [&] {
+      const SnapshotPtr shown = cluster.view(fooled);
+      return shown && !shown->get("false");
+    };
+    ASSERT_TRUE(cluster.run_until(is_rid_of_it)) << cluster.describe();
+    EXPECT_GT(fooled.status().label.restore_id, false_id);
+    fooled.disk.fault_after(0, DiskFault::kNone);
+    cluster.auditor.forget(fooled.name, 0);
+    fooled.audited = true;
+    commit_for(1s);
+    converge();
+    expect_sound(fooled, Stop::kPowerLoss);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(BehindOrBeyondThePrimary, Forgeries, testing::Values(1, kVersionLimit / 2));
+
+TEST_F(Rotations, AFollowerKnowsTheKeyOfARotationThatThePrimaryForgot) {
+  Cluster& cluster = begin();
+  Machine& follower = cluster.follower();
+  cluster.stop(follower, Stop::kClean);
+  const PrimaryKey first = follower.primary_key();
+  const RootKey root(first);
+  const SavedKeys saved(follower.disk, follower.replica_options(), first.public_key());
+  const PrimaryKey forgotten = root.rotate(first.public_key(), nullptr, {}, follower.environment());
+  saved.add(forgotten.list());
+  cluster.run_for(2s);
+  saved.add(root.rotate(first.public_key(), nullptr, {}, follower.environment()).list());
+  const Signature signature = forgotten.sign("test", "message");
+  EXPECT_FALSE(saved.ring().verify("test", "message", signature));
+  EXPECT_TRUE(saved.ring().with_retired().verify("test", "message", signature));
 }
 
 class GroupRotations : public Group, public testing::WithParamInterface<size_t> {

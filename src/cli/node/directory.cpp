@@ -73,6 +73,11 @@ Succeeded succeed(decltype(promote)& procedure, const SuccessionCommand& command
   return done;
 }
 
+void require_new_root_file(const Path& file, std::string_view option) {
+  if (std::filesystem::exists(file) || !OutputFile::is_regular(file))
+    fail(Code::kInvalid, "{} must name a new file", option);
+}
+
 void say_restored(const Path& directory, const Restored& restored) {
   fmt::print("Restored {} to version {}, with restore id {}.\n", directory.string(), restored.from,
              restored.restore_id);
@@ -122,8 +127,7 @@ void run_init(const InitCommand& command) {
   create_files_as_owner(command.local);
   const Path& directory = command.local.directory;
   const Path& root_file = command.root_key_file;
-  if (!root_file.empty() && (std::filesystem::exists(root_file) || !OutputFile::is_regular(root_file)))
-    fail(Code::kInvalid, "--root-key-file must name a new file");
+  if (!root_file.empty()) require_new_root_file(root_file, "--root-key-file");
   std::function<void(const RootKey&)> keep_root;
   if (!root_file.empty()) keep_root = [&](const RootKey& root) { write_whole_file(root_file, root.text()); };
   const DatabaseId id =
@@ -163,6 +167,8 @@ void run_restore(const RestoreCommand& command) {
 }
 
 void run_promote(const PromoteCommand& command) {
+  if (command.key_file.empty() && command.new_root_file.empty())
+    fail(Code::kInvalid, "--key-file is required");
   if (!command.force) {
     fail(Code::kConflict,
          "a promotion may lose acknowledged commits, so it needs --force. Nothing was promoted. To replace a "
@@ -170,13 +176,20 @@ void run_promote(const PromoteCommand& command) {
   }
   create_files_as_owner(command.local);
   const Environment environment = system_environment();
-  const PrimaryKey key = read_primary_key(environment.disk, command.key_file);
+  std::optional<PrimaryKey> key;
+  if (command.new_root_file.empty()) key = read_primary_key(environment.disk, command.key_file);
   if (!store_exists(environment.disk, command.local.directory)) {
     fail(Code::kInvalid, "{} holds no database: name a follower's directory",
          command.local.directory.string());
   }
+  if (!key) {
+    require_new_root_file(command.new_root_file, "--new-root");
+    const RootKey root = RootKey::generate(environment.random);
+    key = key_under_new_root(environment, replica_options(command.local), root);
+    write_whole_file(command.new_root_file, root.text());
+  }
   const Succeeded promoted = succeed(
-      promote, command, key, {.abandon = command.abandon},
+      promote, command, *key, {.abandon = command.abandon},
       "Nothing was promoted. Stop any primary, and promote the node that has those commits or name it "
       "in --peers; or give --abandon to go on without them");
   fmt::print(

@@ -2,13 +2,16 @@
 #include <deque>
 #include <future>
 
+#include "cli/node/local.h"
 #include "cli/remote/connect.h"
 #include "cli/remote/members.h"
 #include "cli/shell/file_keys.h"
 #include "cli/shell/files.h"
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
+#include "replica/body_header.h"
 #include "replica/encrypted_file.h"
+#include "replica/offline/directory_backup.h"
 
 namespace tidemark::cli {
 namespace {
@@ -22,7 +25,30 @@ struct WantedFile {
   std::string_view what;
   std::vector<Bytes> request;
   std::vector<Recipient> recipients;
+  bool previous_release = false;
 };
+
+FileLists lists_of_backup(Bytes start) {
+  const auto source = [&](std::span<char> into) {
+    const size_t size = start.copy(into.data(), into.size());
+    start.remove_prefix(size);
+    return size;
+  };
+  const BodyFileReader reader(source, BodyFileKind::kBackup);
+  ByteReader fields(reader.header());
+  BodyHeader::decode(fields);
+  return FileLists::decode(fields.rest());
+}
+
+// A backup's chunks are those that a follower of 0.5.0 is sent, so only its header can be in the way.
+void require_previous_release_reads(const FileLists& lists) {
+  if (lists.keys) {
+    fail(Code::kConflict,
+         "this database's key has been rotated, which release 0.5.0 cannot check. No backup was written. To "
+         "go "
+         "back, export the data into a new database");
+  }
+}
 
 // Returns whether the file is encrypted, by the node or here.
 bool download_from(const Attempt& at, const FileCommand& command, const WantedFile& wanted) {
@@ -48,6 +74,8 @@ bool download_from(const Attempt& at, const FileCommand& command, const WantedFi
     const Reply piece = std::move(arrived.front());
     arrived.pop_front();
     last = piece.at(2).integer != 0;
+    if (wanted.previous_release && file.size() == 0)
+      require_previous_release_reads(lists_of_backup(piece.at(0).text));
     // While the output blocks, the node must not take us for a client that has stalled.
     auto writing = std::async(std::launch::async, [&] { encrypter.write(piece.at(0).text); });
     while (!last && writing.wait_for(kOutputPatience) == std::future_status::timeout) {
@@ -72,6 +100,25 @@ bool download(const FileCommand& command, const WantedFile& wanted) {
   return encrypted;
 }
 
+void back_up_stopped_node(const BackupCommand& command) {
+  if (command.slice) fail(Code::kInvalid, "--slice needs a running node");
+  const std::vector<Recipient> recipients = read_recipients(command.encrypt_to);
+  OutputFile file(command.file);
+  Progress progress("Writing the backup");
+  FileEncrypter encrypter([&](Bytes bytes) { file.write(bytes); }, BodyFileKind::kBackup, recipients);
+  const Version version = back_up_directory(
+      system_environment(), replica_options({command.remote.address, command.state_directory}),
+      [&](const FileLists& lists) {
+        if (command.previous_release) require_previous_release_reads(lists);
+      },
+      encrypter.sink(), [&](uint32_t permille) { progress.update(file.size(), permille / 1000.0); });
+  encrypter.finish();
+  file.finish();
+  progress.finish(fmt::format("Wrote the backup of version {} to {}{}", version, command.file.string(),
+                              recipients.empty() ? "" : ", encrypted"),
+                  file.size());
+}
+
 // The node is silent until it has applied all of a file, so another connection asks whether it is at work.
 void await_apply(Client& client, const Remote& remote) {
   constexpr std::chrono::milliseconds kAskEvery{250};
@@ -88,10 +135,14 @@ void await_apply(Client& client, const Remote& remote) {
 }  // namespace
 
 void run_backup(const BackupCommand& command) {
+  if (command.previous_release && !command.encrypt_to.empty())
+    fail(Code::kInvalid, "release 0.5.0 cannot read an encrypted backup, so leave --encrypt-to out");
+  if (std::error_code absent; std::filesystem::is_directory(command.remote.address, absent))
+    return back_up_stopped_node(command);
   std::vector<Bytes> request{"BACKUP"};
   if (command.slice) request.insert(request.end(), {"SLICE", *command.slice});
   download(command, {BodyFileKind::kBackup, command.slice ? "slice's backup" : "backup", request,
-                     read_recipients(command.encrypt_to)});
+                     read_recipients(command.encrypt_to), command.previous_release});
 }
 
 void run_ticket(const FileCommand& command) {

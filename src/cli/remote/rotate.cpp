@@ -2,6 +2,8 @@
 #include <fmt/ranges.h>
 
 #include <deque>
+#include <ranges>
+#include <set>
 
 #include "cli/remote/connect.h"
 #include "cli/remote/members.h"
@@ -26,14 +28,25 @@ RootKey read_root_key(const Path& file) {
 struct RotatingMember {
   std::string address;
   Client client;
-  RotationOffer offer = RotationOffer::decode(client.call({"KEY", "PREPARE"}).text);
+  bool abandon = false;
+  RotationOffer offer =
+      RotationOffer::decode(client.call({"KEY", abandon ? "PREPARE-TO-ABANDON" : "PREPARE"}).text);
 };
 
 class Rotation {
  public:
   explicit Rotation(const RotateKeyCommand& command) : command_(command) {
-    members_.push_back({command.remote.address, connect_to_primary(command.remote)});
-    reach_standbys();
+    Client named = connect(command.remote);
+    auto info = named.info();
+    was_fenced_ = command.abandon && info["state"] == "fenced";
+    if (was_fenced_ && info["role"] == "standby") {
+      reach_members(named, "");
+      if (members_.empty()) fail(Code::kInvalid, "--without names every member");
+      pool_offers();
+    } else {
+      members_.push_back({command.remote.address, connect_to_primary(command.remote), command.abandon});
+      reach_members(members_.front().client, members_.front().client.info()["group_primary"]);
+    }
   }
 
   void run() {
@@ -46,7 +59,7 @@ class Rotation {
     }
     const std::optional<PrimaryKey> consenting =
         command_.new_root ? std::optional(present_key()) : std::nullopt;
-    const PrimaryKey next = offer.next_key(root_key(), system_environment());
+    const PrimaryKey next = offer.next_key(root_key(), system_environment(), command_.abandon);
     for (RotatingMember& member : members_)
       on(member.address, [&] { member.client.call({"KEY", "STAGE", offer.sealed_for(member.offer, next)}); });
 
@@ -62,6 +75,7 @@ class Rotation {
       }
     }
     report(offer);
+    if (was_fenced_ && members_.size() == 1) fmt::print("The primary was fenced. Restart it.\n");
     if (!untold.empty())
       fail(Code::kIo, "the key is rotated, but some members may not have heard of it yet: {}",
            fmt::join(untold, "; "));
@@ -74,14 +88,26 @@ class Rotation {
     fail(error.code(), "{}: {}. Nothing was rotated", address, error.what());
   }
 
-  void reach_standbys() {
+  void reach_members(Client& one, const std::string& reached) {
     const ClientOptions options = client_options(command_.remote);
-    const std::string own = members_.front().client.info()["group_primary"];
-    const Members group(members_.front().client, options);
+    const Members group(one, options);
     for (const std::string& address : group.addresses()) {
-      if (address == own || std::ranges::count(command_.without, address) != 0) continue;
-      on(address, [&] { members_.push_back({address, connect_to(address, options, group.database())}); });
+      if (address == reached || std::ranges::count(command_.without, address) != 0) continue;
+      on(address, [&] {
+        members_.push_back({address, connect_to(address, options, group.database()), command_.abandon});
+      });
     }
+  }
+
+  // With no primary, any one member may lack the last token or slice.
+  void pool_offers() {
+    RotationOffer& pooled = members_.front().offer;
+    std::set<std::string> names(pooled.names.begin(), pooled.names.end());
+    for (const RotatingMember& member : members_ | std::views::drop(1)) {
+      names.insert(member.offer.names.begin(), member.offer.names.end());
+      pooled.slices.insert(pooled.slices.end(), member.offer.slices.begin(), member.offer.slices.end());
+    }
+    pooled.names.assign(names.begin(), names.end());
   }
 
   // A node never sends its key, or its password would be worth the root.
@@ -151,6 +177,7 @@ class Rotation {
 
   const RotateKeyCommand& command_;
   std::deque<RotatingMember> members_;  // the primary first
+  bool was_fenced_ = false;
 };
 
 }  // namespace

@@ -3,19 +3,26 @@
 #include <spdlog/spdlog.h>
 
 namespace tidemark {
+namespace {
+
+Revocations without_overruled(const Revocations& list, const KeyRing& keys) {
+  return keys.overrules_any() ? Revocations::salvage(list.encode(), keys.without_overruled()) : list;
+}
+
+}  // namespace
 
 RevocationFile::RevocationFile(const FleetContext& context)
     : context_(context),
       saved_(context.environment.disk, context.replica.options(), context.replica.keys()),
       list_(context.revoked) {
   const SavedRevocations::Content found = saved_.read();
-  list_ = found.list;
+  list_ = context.id == 0 ? found.list : without_overruled(found.list, context.replica.keys());
   in_doubt_ = found.in_doubt;
   names_on_disk_ = list_.names().size();
   context.take_revocations = [this](Bytes list) { merge(list); };
   if (!list_.names().empty()) publish();
   // Not save(), whose work would outlive a node that fails to open.
-  if (!saved_.hold(found) && !write_now()) ++changes_;
+  if (!saved_.hold({list_, found.in_doubt}) && !write_now()) ++changes_;
 }
 
 RevocationFile::~RevocationFile() {
@@ -71,6 +78,15 @@ void RevocationFile::sign_again(const PrimaryKey& key) {
   const std::string before = list_.encode();
   list_.sign_again(key, context_.replica.keys());
   if (list_.encode() == before) return;
+  ++changes_;
+  publish();
+  save();
+}
+
+void RevocationFile::drop_overruled() {
+  const size_t before = list_.names().size();
+  list_ = without_overruled(list_, context_.replica.keys());
+  if (list_.names().size() == before) return;
   ++changes_;
   publish();
   save();

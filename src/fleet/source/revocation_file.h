@@ -25,6 +25,8 @@ class RevocationFile {
   void revoke(std::string_view name, const PrimaryKey& key);
   // As Revocations::sign_again(). A group may have revoked more after the list of keys was made.
   void sign_again(const PrimaryKey& key);
+  // On a follower that has a new list of keys: forgets what an overruled key signed, unless that is carried.
+  void drop_overruled();
   // Ends when the present list is durable, or a try to make it so has failed.
   void when_saved(Done<void> done);
   // Throws Error(kCorrupt) for a list that the primary did not sign.

@@ -76,6 +76,17 @@ void SliceChains::lift_paces() {
   }
 }
 
+void SliceChains::forget_versions() {
+  for (auto& [id, entry] : entries_) {
+    entry.next_request = {};
+    for (auto& [pace, lane] : entry.lanes) {
+      lane.target.reset();
+      lane.chain->advance(nullptr, lane.followed());
+      lane.chain->forget_steps();
+    }
+  }
+}
+
 void SliceChains::review(const SealedPtr& whole) {
   const Instant now = context_.now();
   const Duration keep = context_.id == 0 ? context_.tuning.spool_keep : kRelayKeepsUnused;

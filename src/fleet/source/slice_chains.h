@@ -29,6 +29,8 @@ class SliceChains {
   // A newer version of it is wanted, whatever its paces.
   void hurry(SliceId id);
   void lift_paces();
+  // Their key has been retired.
+  void forget_versions();
   // Whether this relay is behind the primary, or is being sent a body.
   void set_late(bool late) { late_ = late; }
   [[nodiscard]] bool late() const { return late_; }

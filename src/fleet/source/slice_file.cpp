@@ -21,6 +21,7 @@ SliceFile::SliceFile(const FleetContext& context, RevocationFile& revocations)
   const SavedSlices::Found found = files_.read();
   catalog_.merge(found.catalog);
   catalog_.drop_removed(context.revoked);
+  if (context.id != 0) catalog_.drop_retired(context.replica.keys());
   count_ = catalog_.all().size();
   on_disk_ = found.catalog.ranks();
   for (const SliceId id : found.uneven) on_disk_[id] = {};
@@ -64,6 +65,11 @@ bool SliceFile::learn_from(const Position& position) {
                printable(position.slice->name()));
   review();
   return true;
+}
+
+void SliceFile::drop_retired() {
+  catalog_.drop_retired(context_.replica.keys());
+  review();
 }
 
 void SliceFile::adopt(const SignedSlice& definition) {

@@ -27,6 +27,8 @@ class SliceFile {
   void merge(const std::vector<std::string>& definitions);
   // The same for the one in a follower's authentic position. Returns whether this node lacked it.
   bool learn_from(const Position& position);
+  // On a follower that has a new list of keys. A thief's definition would outrank the true one for good.
+  void drop_retired();
   // Whether the whole catalog is durable.
   [[nodiscard]] bool saved() const { return saved_changes_ == catalog_.changes(); }
   // From any thread.

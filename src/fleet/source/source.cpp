@@ -10,6 +10,19 @@ namespace {
 
 constexpr size_t kMaxEvidence = 4;
 
+// A follower whose base a rotation has abandoned is fed as one that has no data.
+bool forget_false_base(Ask& ask, const Sealed& newest, const FleetContext& context) {
+  const Position& base = *ask.want->base;
+  const SlicePtr slice =
+      newest.position.slice ? newest.position.slice : context.slices.find(slice_id_of(base.slice));
+  if (newest.position.includes(base.point()) && !supersedes(base.slice, slice)) return false;
+  std::optional<Partial> part = std::move(ask.want->partial);
+  ask.want = Want();
+  if (part && part->offer.base.none()) ask.want->partial = std::move(part);
+  ask.held = 0;
+  return true;
+}
+
 }  // namespace
 
 Source::Source(const FleetContext& context, RevocationFile& revocations, Upstream& upstream)
@@ -162,6 +175,7 @@ bool Source::awaits_the_new_key() {
   fed_under_ = list;
   forget_forwarded();
   for (auto& [pace, chain] : paced_) chain->forget_steps();
+  slices_.forget_versions();
   heartbeats_.clear();
   announced_.reset();
   if (pulse_.heartbeat && !pulse_.heartbeat->signed_by(keys)) pulse_.heartbeat.reset();
@@ -181,7 +195,7 @@ Answer Source::answer(const Ask& ask) const {
 }
 
 // Proves the follower's base. One that this node's history lacks is for the primary to judge.
-void Source::take_evidence(const Ask& ask, Question& question) {
+void Source::take_evidence(Ask& ask, Question& question) {
   if (!ask.want || !ask.want->base) return;
   const Position& base = *ask.want->base;
   if (!base.authentic(context_.replica.keys().for_hints())) {
@@ -189,6 +203,9 @@ void Source::take_evidence(const Ask& ask, Question& question) {
   }
   learn_slice_from(base);
   const SealedPtr newest = context_.replica.newest();
+  if (newest && is_overruled(base.header, context_.replica.keys()) &&
+      forget_false_base(ask, *newest, context_))
+    return;
   if (newest && newest->position.includes(base.point())) return;
   question.evidence.push_back(base.header);
   upstream_.hear_of(base);

@@ -200,7 +200,7 @@ class Source {
   static void handle(Child& child, Receipt& receipt) { child.link->take(receipt); }
   void handle(Child& child, Tunnelled& frame) { upstream_.take(*child.link, std::move(frame)); }
   [[nodiscard]] Answer answer(const Ask& ask) const;
-  void take_evidence(const Ask& ask, Question& question);
+  void take_evidence(Ask& ask, Question& question);
   void note(Child& child, FollowerReport follower, Duration age);
   // How long a message that is read now may have been waiting, because this node was not running.
   Duration time_unread();

@@ -68,7 +68,7 @@ bool HistoryWatch::take_answer(const std::optional<Position>& position, bool for
   const SealedPtr newest = follower_.newest();
   if (!newest && !forked) divergence_.clear();
   if (!position || !newest) return true;
-  const Relation relation = relate(newest->position, *position);
+  const Relation relation = relate(newest->position, *position, follower_.keys());
   if (relation == Relation::kAhead) return true;
   const bool same_history =
       relation == Relation::kSame || relation == Relation::kAncestor || relation == Relation::kOtherSlice;
@@ -86,7 +86,8 @@ bool HistoryWatch::take_answer(const std::optional<Position>& position, bool for
 
 void HistoryWatch::take_offer(const Offer& offer) {
   const SealedPtr newest = follower_.newest();
-  if (newest && offer.base.none() && relate(newest->position, offer.target) == Relation::kAbandoned &&
+  if (newest && offer.base.none() &&
+      relate(newest->position, offer.target, follower_.keys()) == Relation::kAbandoned &&
       abandoned_ != newest->position.point() && offer.target.authentic(follower_.keys())) {
     abandoned_ = newest->position.point();
     divergence_.clear();  // The source may have answered before it had a version to name.

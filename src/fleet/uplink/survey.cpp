@@ -120,7 +120,8 @@ void Survey::take(SurveyedNode& node, const Position& position) const {
   if (!position.authentic(errand_.plan.keys.with_retired()))
     fail(Code::kCorrupt, "its version is not signed");
   node.position = position;
-  node.highest_signed = std::max(node.highest_signed, position.version());
+  if (!is_overruled(position.header, errand_.plan.keys))
+    node.highest_signed = std::max(node.highest_signed, position.version());
 }
 
 void Survey::take(const Call& call, SliceNews news) {

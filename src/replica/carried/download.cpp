@@ -169,14 +169,15 @@ class ExportDownload final : public Download {
 };
 
 // Whether a delta will do, as opposed to a snapshot.
-bool proves_base(const Ticket& ticket, const Position& target) {
+bool proves_base(const Ticket& ticket, const Position& target, const KeyRing& keys) {
   const Want& want = ticket.want;
   if (!want.base) return false;
   const auto refuse = [&](std::string_view why) {
     fail(Code::kInvalid, "the ticket is for version {}, and this node has version {}, {}",
          want.base->version(), target.version(), why);
   };
-  const Relation relation = relate(*want.base, target);
+  const Relation relation = relate(*want.base, target, keys);
+  if (relation == Relation::kAbandoned && is_overruled(want.base->header, keys)) return false;
   // An archive keeps both histories.
   if (ticket.archived && (relation == Relation::kForked || relation == Relation::kSuperseding)) return false;
   if (relation == Relation::kAhead || relation == Relation::kSuperseding)
@@ -192,8 +193,8 @@ Effort effort_for(BodyFileKind kind, const Ticket& ticket) {
   return kind == BodyFileKind::kBackup ? Effort::kFast : Effort::kBest;
 }
 
-Want want_for(const Ticket& ticket, const Position& target) {
-  if (!proves_base(ticket, target)) return Want();
+Want want_for(const Ticket& ticket, const Position& target, const KeyRing& keys) {
+  if (!proves_base(ticket, target, keys)) return Want();
   Want want = ticket.want;
   if (want.base && want.base->header.slice_hash != target.header.slice_hash)
     want.floors = floors_across_slices(*want.base, target, want.floors).value_or(Floors());
@@ -208,7 +209,7 @@ std::unique_ptr<Download> open_export(Replica& replica, Executor& workers, BodyF
   const std::string lists = FileLists{source.revocations.encode(), slices.all().size(), slices.digest(),
                                       source.in_doubt, replica.keys().list()}
                                 .encode();
-  const Want want = want_for(asked, target.position);
+  const Want want = want_for(asked, target.position, replica.keys());
   // A follower that signs no ticket cannot read them.
   const bool with_lists = kind == BodyFileKind::kBackup || asked.signer ||
                           (asked.archived && (!want.base || asked.archived != sha256({lists})));

@@ -47,7 +47,10 @@ Ticket Ticket::decode(Bytes file, const KeyRing& keys) {
   } else if (!rest.empty()) {
     ticket.signer = signer_of(rest, kTicketPurpose,
                               content->content.substr(0, content->content.size() - rest.size()), keys);
-    if (!ticket.signer) fail(Code::kInvalid, "the ticket was changed after its follower had signed it");
+    if (!ticket.signer)
+      fail(Code::kInvalid,
+           "the ticket was changed after its follower had signed it, or its token is of a key that this node "
+           "has not heard of or has retired");
     if (ticket.signer->slice != ticket.slice)
       fail(Code::kInvalid, "the ticket asks for other keys than its token may have");
     ticket.encrypt = rest.substr(sizeof(Signature)).starts_with(kEncryptLine);

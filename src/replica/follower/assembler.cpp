@@ -185,6 +185,14 @@ Obstacle Assembler::obstacle() const {
   return staged_by_it > way_pages_ / 4 ? Obstacle::kYieldingParts : Obstacle::kEarlierParts;
 }
 
+Relation Assembler::relation_to(const Position& target) const {
+  return tip_forged_ ? Relation::kAbandoned : relate(*tip_, target, keys_);
+}
+
+bool Assembler::tip_is_overruled_by(const Position& target) const {
+  return tip_ && relation_to(target) == Relation::kAbandoned && relate(*tip_, target) != Relation::kAbandoned;
+}
+
 std::optional<Outcome> Assembler::refusal_of(const Offer& offer, bool is_begun) const {
   const Position& target = offer.target;
   if (target.header.database != database_id_of(keys_.database_key())) {
@@ -202,7 +210,7 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer, bool is_begun) 
     return Outcome{verdict, fmt::format("it is for version {}, and this follower has version {}, {}",
                                         target.version(), held.version, why)};
   };
-  const Relation relation = tip_ ? relate(*tip_, target) : Relation::kAncestor;
+  const Relation relation = tip_ ? relation_to(target) : Relation::kAncestor;
   if ((relation == Relation::kSuperseding || relation == Relation::kForked) && tip_ && !tip_signed_ &&
       tip_->lineage->latest_jump() == held.version) {
     return refuse(
@@ -228,7 +236,7 @@ std::optional<Outcome> Assembler::refusal_of(const Offer& offer, bool is_begun) 
     case Relation::kAbandoned:
       break;
   }
-  if (tip_ && supersedes(tip_->slice, target.slice))
+  if (tip_ && supersedes(tip_->slice, target.slice) && !is_overruled(tip_->header, keys_))
     return refuse(Verdict::kStaleBranch, "with a later definition of its slice");
   if (const auto jump = proofs_.jump_after(*target.lineage);
       jump && jump->lineage->abandons(target.point())) {
@@ -292,7 +300,10 @@ Outcome Assembler::guarded(const std::function<Outcome()>& work) {
     // A read may work at the next try, which should not cost the whole body again.
     if (error.code() == Code::kIo && body_ && body_->complete && store_.stats().failure.empty())
       return {Verdict::kFailed, error.what()};
-    if (error.code() != Code::kIo && staging() &&
+    // A thief can sign other data for a point of the true history.
+    if (error.code() != Code::kIo && body_ && tip_ && !body_->offer->base.none())
+      tip_forged_ = is_overruled(tip_->header, keys_) && body_->offer->target.authentic(keys_);
+    if (error.code() != Code::kIo && !tip_forged_ && staging() &&
         body_->all_pages <= body_->offer->target.header.most_pages && body_->staged->survive_bad_chunk()) {
       hold(std::move(body_->staged));
       return {Verdict::kBadBody, error.what(), false, true};
@@ -341,6 +352,7 @@ void Assembler::reach(const Offer& offer, uint64_t restore_id) {
   body_.reset();
   tip_ = offer.target;
   tip_signed_ = true;
+  tip_forged_ = false;
   tip_came_whole_ = offer.base.none();
   restore_id_ = restore_id;
   stops_at_damage_ = 0;
@@ -380,7 +392,7 @@ void Assembler::adopt_staged(const Body& body, uint64_t restore_id) {
 }
 
 void Assembler::save_if_abandoned(const Draft& draft, const Ref& root, const Position& target) const {
-  if (!tip_ || relate(*tip_, target) != Relation::kAbandoned) return;
+  if (!tip_ || relation_to(target) != Relation::kAbandoned) return;
   store_.replay().cut_for(label_for(keys_.database_key(), target, 0));
   save_abandoned_records(disk_, options_.directory, draft, *tip_, root, target);
   saved_abandoned_();
@@ -414,7 +426,7 @@ void Assembler::drop_body() {
 
 Want Assembler::want() const {
   Want want;
-  if (tip_signed_) want.base = tip_;
+  if (tip_signed_ && !tip_forged_) want.base = tip_;
   const std::vector<Damage> damage = store_.damage().list();
   want.floors = floors_of(want.base ? want.base->version() : 0, damage);
   if (!body_) return want;

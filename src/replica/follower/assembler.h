@@ -47,6 +47,8 @@ class Assembler {
   [[nodiscard]] const std::optional<Position>& tip() const { return tip_; }
   // False only for data that a primary left when it crashed.
   [[nodiscard]] bool tip_signed() const { return tip_signed_; }
+  // Whether it gives the tip up for that target only because a rotation says so.
+  [[nodiscard]] bool tip_is_overruled_by(const Position& target) const;
   [[nodiscard]] bool tip_came_whole() const { return tip_came_whole_; }
   [[nodiscard]] bool tip_came_blind() const { return tip_came_blind_; }
   [[nodiscard]] uint64_t restore_id() const { return restore_id_; }
@@ -81,6 +83,8 @@ class Assembler {
     std::unique_ptr<StagedBody> staged;
   };
 
+  // The tip's, which there must be.
+  [[nodiscard]] Relation relation_to(const Position& target) const;
   void resume_staging();
   void resume_received();
   [[nodiscard]] bool has_signed_patches(const PackedStep& step) const;
@@ -114,6 +118,7 @@ class Assembler {
   std::function<void()> saved_abandoned_;
   std::optional<Position> tip_;
   bool tip_signed_ = false;
+  bool tip_forged_ = false;  // its key is overruled, and a delta from it has failed
   bool tip_came_whole_ = false;
   bool tip_came_blind_ = false;   // by a blind delta
   Version composing_failed_ = 0;  // on the way to this version

@@ -206,7 +206,10 @@ class FollowerEngine final : public Follower, private Applier::Work {
     adopt_witnessed_header();
     assembler_ = std::make_unique<Assembler>(
         environment().disk, store(), keys(), options(), spare_threads(), proofs_,
-        [this](const Position& target) { return gate_->restore_id_for(target); },
+        [this](const Position& target) {
+          gate_->give_way_to(target, assembler_->tip(), keys(), assembler_->tip_is_overruled_by(target));
+          return gate_->restore_id_for(target);
+        },
         [this] { look_for_abandoned_file(); });
   }
 

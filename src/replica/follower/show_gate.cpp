@@ -29,6 +29,22 @@ uint64_t ShowGate::restore_id_for(const Position& target) {
   return standing.may_leave_history(target) ? next_restore_id(id, Draw::from(environment_)) : id;
 }
 
+void ShowGate::give_way_to(const Position& target, const std::optional<Position>& tip, const KeyRing& keys,
+                           bool leaves_tip) {
+  if (!keys.overrules_any()) return;
+  const Standing standing = witness_.standing();
+  // Its data may be older than what it has shown, and is then not what counts.
+  std::optional<SignedHeader> last = standing.record().header;
+  if (!last && tip) last = tip->header;
+  const bool lost = !target.includes(standing.promised()) && last && is_overruled(*last, keys);
+  if (!leaves_tip && !lost) return;
+  const Standing after = witness_.apply(event::Overruled{Draw::from(environment_)});
+  spdlog::warn(
+      "a rotation has abandoned what a retired key gave this follower; moving from version {} to version {}, "
+      "reported as restore {}",
+      standing.promised().version, target.version(), after.promised_restore_id());
+}
+
 uint64_t ShowGate::restore_id_to_show(const Position& tip) {
   const Standing standing = witness_.standing();
   if (!has_readers_ || !standing.may_step_back(tip, asking_)) return restore_id_for(tip);

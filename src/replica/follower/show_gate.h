@@ -14,7 +14,11 @@ class ShowGate {
 
   // The restore id for the label of a version that is to be the tip.
   uint64_t restore_id_for(const Position& target);
-  // The same, for a tip that is about to be reviewed.
+  // Before that, for a version of the current key. It durably forgets what it has shown, if that is
+  // overruled.
+  void give_way_to(const Position& target, const std::optional<Position>& tip, const KeyRing& keys,
+                   bool leaves_tip);
+  // As restore_id_for(), for a tip that is about to be reviewed.
   uint64_t restore_id_to_show(const Position& tip);
   // That version is the tip.
   void advance(const Position& tip, uint64_t restore_id);

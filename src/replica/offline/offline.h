@@ -76,6 +76,10 @@ void sign_directory(Environment environment, const ReplicaOptions& options, cons
 // still has its key and has taken a commit.
 JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, const PublicKey& key);
 
+// For a promotion when every key is lost. Its list carries the directory's revocations and slices, and no
+// token. Changes nothing.
+PrimaryKey key_under_new_root(Environment environment, const ReplicaOptions& options, const RootKey& root);
+
 // Makes a follower's directory the primary's, with a copy of the key. Its restore id stays.
 Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key,
                            const Approval& approval = {});

@@ -552,6 +552,21 @@ JumpPlan plan_promotion(Environment environment, const ReplicaOptions& options, 
   return plan;
 }
 
+PrimaryKey key_under_new_root(Environment environment, const ReplicaOptions& options, const RootKey& root) {
+  StoppedNode stopped(environment, options);
+  const StoredHistory history = open_with_data(stopped, options.directory);
+  require_whole(history.slice, options.directory.string());
+  const KeyRing keys = stopped.ring();
+  std::vector<CarriedHash> carried;
+  for (const std::string& name :
+       SavedRevocations(environment.disk, options, keys).read().list.names_in_force(keys)) {
+    if (!name.starts_with(kRecordPrefix)) carried.push_back(carried_hash(kRevocationPurpose, name));
+  }
+  const SliceCatalog slices = SavedSlices(environment.disk, options, keys).read().catalog;
+  for (const auto& [id, definition] : slices.all()) carried.push_back(definition.carried());
+  return root.rotate(history.key, keys.list(), std::move(carried), environment, history.lineage->ids());
+}
+
 Restored promote_directory(Environment environment, const ReplicaOptions& options, const PrimaryKey& key,
                            const Approval& approval) {
   require_database(environment.disk, options.directory);

@@ -274,6 +274,14 @@ class LonePrimary final : public Primary {
     withhold(why);
   }
 
+  // By that file's time, the next start tells its own directory from a copy.
+  void note_new_key_file() override try {
+    if (moves_witness_)
+      witness().apply(event::KeyReplaced{environment().disk.times(options().directory / kKeyFile).changed});
+  } catch (const Error& error) {
+    spdlog::warn("cannot note the new key's file in the witness: {}", error.what());
+  }
+
   bool may_seal() override { return showing(); }
 
   void halt_role() override {

@@ -26,6 +26,9 @@ Primary::Primary(Environment environment, Scheduler& scheduler, ReplicaOptions o
 void Primary::follow_keys() {
   if (const auto current = current_primary_key(environment().disk, options().directory, key(), keys())) {
     key_ = &keys_held_.emplace_back(*current);
+    note_new_key_file();
+    if (const KeyListPtr list = keys().list(); list->abandons_before == list->retired.size())
+      fence_witness(event::FenceLifted());
   } else if (!retired_.exchange(true)) {
     retire(fmt::format("its key has been retired by a rotation; {}", kRetiredKeyRemedy));
   }

@@ -70,6 +70,7 @@ class Primary : public Replica {
 
   // On the thread that called learn_keys(), which is the fleet's loop.
   virtual void retire(const std::string& why) = 0;
+  virtual void note_new_key_file() {}
 
   // Once the store has a version. Until then it may be replaced, so nothing here looks at it.
   void note_data() { has_data_ = true; }

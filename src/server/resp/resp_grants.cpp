@@ -75,6 +75,8 @@ void RespConnection::key(Arguments request) {
     step = {RotationStep::Kind::kStage, std::string(request[2])};
   } else if (asks(request, "SWITCH", 2)) {
     step = {RotationStep::Kind::kSwitch, std::string(request[2]), std::string(request[3])};
+  } else if (asks(request, "PREPARE-TO-ABANDON", 0)) {
+    step = {RotationStep::Kind::kPrepareToAbandon};
   } else if (!asks(request, "PREPARE", 0)) {
     fail(Code::kInvalid, "syntax error; use 'tidemark key rotate'");
   }

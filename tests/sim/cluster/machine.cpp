@@ -77,8 +77,8 @@ void Machine::start() {
   boot();
   if (coordinator != nullptr || !members.empty()) {
     node_ = open_member(environment(), *process_, *attachment_, coordinator,
-                        {options, "region", Founding::of(settings_.geometry).key.text(), options.advertise,
-                         name + ":7400", "", group_tuning, members});
+                        {options, "region", primary_key().text(), options.advertise, name + ":7400", "",
+                         group_tuning, members});
     return;
   }
   put_key_back();

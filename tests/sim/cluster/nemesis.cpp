@@ -52,10 +52,7 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
   return plan;
 }
 
-// A restored primary could forget a ship's token, which the ships' checks do not allow for.
-void Nemesis::rotate_key(Machine& /*machine*/) {
-  if (!leak_check_) sim::rotate_key(cluster_);
-}
+void Nemesis::rotate_key(Machine& /*machine*/) { sim::rotate_key(cluster_, /*abandon=*/random_.chance(0.3)); }
 
 Nemesis::Nemesis(uint64_t seed) : Nemesis(seed, draw_plan(seed)) {}
 
@@ -148,6 +145,16 @@ bool Nemesis::fenced_by_a_rival() {
          primary.status().state == NodeState::kFenced;
 }
 
+// Such a rival cannot fence the primary, and shows only as a follower that has diverged.
+bool Nemesis::has_a_rival_of_a_retired_key() {
+  if (!cluster_.auditor.may_have_a_rival()) return false;
+  return std::ranges::any_of(cluster_.machines, [](const Machine& machine) {
+    if (machine.node() == nullptr || machine.status().state != NodeState::kDiverged) return false;
+    Replica& replica = machine.node()->replica();
+    return replica.newest() && !replica.newest()->position.authentic(replica.keys());
+  });
+}
+
 void Nemesis::settle() {
   calm();
   for (Machine& machine : cluster_.machines) {
@@ -175,6 +182,10 @@ void Nemesis::settle() {
     cluster_.note("choices between rival histories", cluster_.describe());
     rescue_primary();
     confirm_tokens(cluster_);
+    settled = settles();
+  }
+  if (!settled && has_a_rival_of_a_retired_key()) {
+    sim::rotate_key(cluster_, /*abandon=*/true);
     settled = settles();
   }
   if (!settled && replace_lost_tokens()) settled = settles();

@@ -85,6 +85,7 @@ class Nemesis {
   void retire(Machine& old, const Machine& successor);
   void rescue_primary();
   bool fenced_by_a_rival();
+  bool has_a_rival_of_a_retired_key();
   void verify_a_copy(Machine& machine);
   void calm();
   void settle();

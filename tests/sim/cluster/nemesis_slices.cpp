@@ -60,16 +60,19 @@ void Nemesis::restore_a_ship(Machine& ship) {
   bring_back(ship);
 }
 
-// As the manual says for a promotion or a restore that has lost a slice. A ship with data brings it back.
+// As the manual says for a promotion or a restore that has lost a slice. A ship with data brings it back,
+// unless only a retired key has signed it.
 bool Nemesis::replace_lost_tokens() {
   if (!cluster_.auditor.has_jumped() || cluster_.primary().node() == nullptr) return false;
   bool replaced = false;
   for (Machine& ship : cluster_.machines) {
-    if (!ship.slice_token || ship.newest_held() != 0 || knows_slice_of(cluster_, ship)) continue;
+    if (!ship.slice_token || knows_slice_of(cluster_, ship)) continue;
+    if (ship.newest_held() != 0 && !ship.rotated_key) continue;
     cluster_.note("tokens of lost slices", ship.name);
     const std::string name = ship.slice_token->identity().slice_name;
     expect(sim::define_slice(cluster_, name, slices_[name]), "slice {} cannot be defined again", name);
     cluster_.stop(ship, Stop::kClean);
+    if (ship.newest_held() != 0) wipe_machine(cluster_, ship);
     ship.slice_token = issue_token(cluster_, name);
     cluster_.start(ship);
     replaced = true;

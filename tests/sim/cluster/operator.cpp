@@ -1,8 +1,8 @@
 #include "sim/cluster/operator.h"
 
 #include "history/standing.h"
-#include "node/rotation.h"
 #include "replica/offline/offline.h"
+#include "sim/cluster/rotator.h"
 #include "support/witnessed.h"
 
 namespace tidemark::sim {
@@ -194,24 +194,19 @@ bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vect
   return true;
 }
 
-void rotate_key(Cluster& cluster) {
+void rotate_key(Cluster& cluster, bool abandon) {
   Machine& primary = cluster.primary();
-  const auto ask = [&](const RotationStep& step) {
-    return primary.node() == nullptr ? std::nullopt : await<std::string>(cluster, primary, [&](auto done) {
-      primary.node()->rotate_key(step, std::move(done));
-    });
+  bool switching = false;
+  Rotator rotator(cluster);
+  rotator.abandons = abandon;
+  rotator.before_switch = [&](const PrimaryKey& next) {
+    switching = true;
+    cluster.note(abandon ? "rotations that abandon" : "rotations", primary.name);
+    cluster.excuses_refusals = true;  // of what was on its way
+    for (Machine& machine : cluster.machines) machine.rotated_key = next;
   };
-  const auto answer = ask({RotationStep::Kind::kPrepare});
-  if (!answer) return;
-  const RotationOffer offer = RotationOffer::decode(**answer);
-  const PrimaryKey next =
-      offer.next_key(RootKey(Founding::of(cluster.settings.geometry).key), primary.environment());
-  if (!ask({RotationStep::Kind::kStage, offer.sealed_for(offer, next)})) return;
-  cluster.note("rotations", primary.name);
-  cluster.excuses_refusals = true;  // of what was on its way
-  for (Machine& machine : cluster.machines) machine.rotated_key = next;
   // If it is in doubt, the operator finishes it by hand.
-  if (!ask({RotationStep::Kind::kSwitch, next.list()->encode()})) cluster.restart(primary, Stop::kKill, 10ms);
+  if (!rotator.rotate({&primary}) && switching) cluster.restart(primary, Stop::kKill, 10ms);
 }
 
 bool define_slice(Cluster& cluster, const std::string& name, const SliceRanges& ranges) {

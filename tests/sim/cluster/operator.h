@@ -23,7 +23,7 @@ bool confirm_tokens(Cluster& cluster);
 bool promote(Cluster& cluster, Machine& successor, const std::optional<std::vector<std::string>>& peers);
 
 // Unless a fault gets in the way before the last step.
-void rotate_key(Cluster& cluster);
+void rotate_key(Cluster& cluster, bool abandon = false);
 
 bool define_slice(Cluster& cluster, const std::string& name, const SliceRanges& ranges);
 Token issue_token(Cluster& cluster, const std::string& slice);

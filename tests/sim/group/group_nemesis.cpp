@@ -1,6 +1,7 @@
 // Random faults for a region. Any number of members may crash, but only as many are suspect as it tolerates.
 #include "group/codec.h"
 #include "group/messages.h"
+#include "sim/cluster/rotator.h"
 #include "sim/cluster/tunnel_check.h"
 #include "sim/group/drills.h"
 #include "sim/seeds.h"
@@ -10,6 +11,9 @@ namespace tidemark::sim {
 namespace {
 
 using namespace std::chrono_literals;
+
+// One for each run of a member that then leads.
+constexpr size_t kEmptyVersionsOfARotation = 50;
 
 class GroupNemesis {
  public:
@@ -164,6 +168,29 @@ class GroupNemesis {
 
   // etcd would remind a member of a term that it had not synced.
   void split_twice_without_etcd() { split_and_restart(true); }
+
+  // Other faults may strike between its steps. A member that misses the last is started with the new key.
+  void rotate_key() {
+    Machine* primary = region_.primary();
+    if (primary == nullptr) return;
+    std::vector<Machine*> members{primary};
+    for (Machine& machine : region_.members) {
+      if (&machine != primary) members.push_back(&machine);
+    }
+    bool switching = false;
+    Rotator rotator(region_);
+    rotator.before_switch = [&](const PrimaryKey& next) {
+      switching = true;
+      region_.note("rotations");
+      region_.most_empty_versions += kEmptyVersionsOfARotation;
+      for (Machine& machine : region_.members) machine.rotated_key = next;
+    };
+    const auto fault = [&](size_t /*step*/) {
+      if (random_.chance(0.1)) random_.chance(0.5) ? crash() : isolate();
+    };
+    if (rotator.rotate(members, fault) || !switching) return;
+    for (Machine& machine : region_.members) region_.restart(machine, Stop::kKill, 10ms);
+  }
 
   void take_snapshot() {
     for (const Machine& machine : region_.members) suspects_.take_snapshot(machine);
@@ -499,6 +526,7 @@ Tally run_group_seed(uint64_t seed) {
   if (random.chance(0.5)) nemesis.take_snapshot();
   if (random.chance(0.8)) region.run_for(3s);
   for (uint64_t faults = random.between(3, 14); faults > 0; --faults) {
+    if (seed % 5 == 2 && random.chance(0.5)) nemesis.rotate_key();
     nemesis.strike();
     region.run_for(std::chrono::milliseconds(random.skewed(0, 4000)));
   }

@@ -152,7 +152,11 @@ SnapshotPtr Region::view(Machine& machine) {
   } catch (const Error& error) {
     // A pair's primary needs no lease, so a follower may be the first to show it that it was replaced.
     const bool replaced = error.code() == Code::kFenced && group_of(machine).members.size() == 2;
-    expect(error.code() == Code::kLoading || replaced, "{} answers {}", machine.name, error.what());
+    // A clone is not staged the next key.
+    const bool retired = error.code() == Code::kFenced && machine.name.starts_with('c') &&
+                         std::string_view(error.what()).contains("retired");
+    expect(error.code() == Code::kLoading || replaced || retired, "{} answers {}", machine.name,
+           error.what());
     return nullptr;
   }
 }
@@ -323,6 +327,7 @@ Machine& Region::start_clone(const Machine& original, const SimDisk& snapshot,
   clone.disk.copy_tree(snapshot, "/", "/");
   clone.options.name = original.name;
   if (!fooled.empty()) clone.options.advertise = original.address();
+  clone.rotated_key = original.rotated_key;
   clone.members = original.members;
   std::ranges::replace(clone.members, original.address(), clone.options.advertise);
   for (const std::string& host : fooled) {
