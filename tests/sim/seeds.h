@@ -8,6 +8,7 @@ namespace tidemark::sim {
 Tally run_store_seed(uint64_t seed);
 Tally run_cluster_seed(uint64_t seed);
 Tally run_group_seed(uint64_t seed);
+Tally run_returns_seed(uint64_t seed);
 Tally run_ships_seed(uint64_t seed);
 Tally run_slices_seed(uint64_t seed);
 

@@ -11,6 +11,7 @@ namespace tidemark::sim {
 class Nemesis {
  public:
   explicit Nemesis(uint64_t seed);
+  static Nemesis with_returns(uint64_t seed);
   // Adds followers of slices, and changes their slices during the run.
   void launch_ships();
   Tally run();
@@ -45,6 +46,8 @@ class Nemesis {
   void partition(Machine& machine);
   void slow_link(Machine& machine);
   void garble(Machine& machine);
+  // Stops a follower for long enough to need a body, and draws another fault once that is arriving.
+  void strike_a_return(Machine& machine);
   // Clocks.
   void jump_clock(Machine& machine);
   void freeze(Machine& machine);
