@@ -145,8 +145,8 @@ class FollowerNode final : public ReplicaNode {
   std::optional<PeerCatchUp> catch_up_;
 };
 
-std::unique_ptr<FollowerNode> open_node(Environment environment, Scheduler& scheduler, Network& network,
-                                        const FollowerNodeOptions& options, Purpose purpose) {
+std::shared_ptr<Follower> prepare_follower(Environment environment, Scheduler& scheduler,
+                                           const FollowerNodeOptions& options, Purpose purpose) {
   const Token token = Token::parse(options.token);
   ReplicaOptions replica = replica_options(options);
   if (!options.fleet_listen.empty())
@@ -155,9 +155,8 @@ std::unique_ptr<FollowerNode> open_node(Environment environment, Scheduler& sche
   replica.slice = token.identity().slice;
   replica.converts =
       options.convert_to == (replica.slice == kWholeDatabase ? "everything" : token.identity().slice_name);
-  return std::make_unique<FollowerNode>(environment, scheduler, network, options,
-                                        Follower::open(environment, scheduler, std::move(replica),
-                                                       token.database_key(), options.name, purpose));
+  return Follower::prepare(environment, scheduler, std::move(replica), token.database_key(), options.name,
+                           purpose);
 }
 
 }  // namespace
@@ -174,20 +173,33 @@ std::unique_ptr<Node> open_follower(Environment environment, Scheduler& schedule
   if (!options.advertise.empty()) options.advertise = Address::parse(options.advertise).text();
   if (options.name.empty()) options.name = options.directory.filename().string();
   require_no_member(environment.disk, options.directory);
-  auto node = open_node(environment, scheduler, network, options, Purpose::kFollowing);
-  node->follow({.addresses = options.source.empty() ? options.primaries : std::vector{options.source},
-                .tied = !options.source.empty(),
-                .primaries = options.primaries,
-                .listen = options.fleet_listen,
-                .advertise = options.advertise,
-                .limits = options});
+  const auto follower = prepare_follower(environment, scheduler, options, Purpose::kFollowing);
+  std::unique_ptr<FollowerNode> node;
+  const auto follow = [&] {
+    node = std::make_unique<FollowerNode>(environment, scheduler, network, options, follower);
+    node->follow({.addresses = options.source.empty() ? options.primaries : std::vector{options.source},
+                  .tied = !options.source.empty(),
+                  .primaries = options.primaries,
+                  .listen = options.fleet_listen,
+                  .advertise = options.advertise,
+                  .limits = options});
+  };
+  const auto follow_early = [&] {
+    // Recovery would take kCorrupt for damage to its own files.
+    if (const auto begun = attempt(follow); !begun) throw Error(Code::kInvalid, begun.error().what());
+  };
+  // A relay would draw followers that it cannot feed yet.
+  follower->recover(options.fleet_listen.empty() ? follow_early : std::function<void()>());
+  if (!node) follow();
   return node;
 }
 
 std::unique_ptr<Node> catch_up_from_peers(Environment environment, Scheduler& scheduler, Network& network,
                                           FollowerNodeOptions options, CatchUpOrder order, Task done) {
   if (options.name.empty()) options.name = "being promoted";
-  auto node = open_node(environment, scheduler, network, options, Purpose::kPromotion);
+  const auto follower = prepare_follower(environment, scheduler, options, Purpose::kPromotion);
+  follower->recover(nullptr);
+  auto node = std::make_unique<FollowerNode>(environment, scheduler, network, options, follower);
   node->catch_up(std::move(order), std::move(done));
   return node;
 }

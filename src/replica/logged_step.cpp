@@ -24,28 +24,38 @@ struct Part {
   [[nodiscard]] std::string raw_patches() const { return patches ? unpack_leaf_patches(*patches, raw) : ""; }
 };
 
-Target build(Draft& draft, Bytes step, const std::function<void(Rebuilder&, const Part&)>& apply) {
-  ByteReader reader(step);
-  const bool old = step.starts_with(static_cast<char>(kOldStepFormat));
-  const bool patched = step.starts_with(static_cast<char>(kPatchedStepFormat));
-  expect_format(reader,
-                old       ? kOldStepFormat
-                : patched ? kPatchedStepFormat
-                          : kStepFormat,
-                "a step in the log");
-  const uint64_t restore_id = reader.varint();
-  const SignedHeader header = SignedHeader::decode(reader);
-  StoredHistory history;
-  if (reader.fixed<uint8_t>() != 0) {
+// What comes before a step's chunks.
+struct StepHead {
+  uint8_t format = kStepFormat;
+  uint64_t restore_id = 0;
+  SignedHeader header;
+  std::optional<StoredHistory> history;  // unless its base has the same
+
+  static StepHead decode(ByteReader& reader) {
+    StepHead head;
+    for (const uint8_t other : {kOldStepFormat, kPatchedStepFormat}) {
+      if (reader.rest().starts_with(static_cast<char>(other))) head.format = other;
+    }
+    expect_format(reader, head.format, "a step in the log");
+    head.restore_id = reader.varint();
+    head.header = SignedHeader::decode(reader);
+    if (reader.fixed<uint8_t>() == 0) return head;
+    StoredHistory& history = head.history.emplace();
     history.key.bytes = reader.fixed<decltype(history.key.bytes)>();
     history.lineage = std::make_shared<const Lineage>(Lineage::decode(reader));
-    if (header.slice_hash) history.slice = Slice::decode(reader);
-  } else if (auto of_base = StoredHistory::of(draft.base().label())) {
-    history = std::move(*of_base);
-  } else {
-    fail(Code::kCorrupt, "a step in the log has no base");
+    if (head.header.slice_hash) history.slice = Slice::decode(reader);
+    return head;
   }
-  const bool packed = !old && reader.fixed<uint8_t>() != 0;
+};
+
+Target build(Draft& draft, Bytes step, const std::function<void(Rebuilder&, const Part&)>& apply) {
+  ByteReader reader(step);
+  const auto [format, restore_id, header, own_history] = StepHead::decode(reader);
+  const auto found = own_history ? own_history : StoredHistory::of(draft.base().label());
+  if (!found) fail(Code::kCorrupt, "a step in the log has no base");
+  const StoredHistory& history = *found;
+  const bool patched = format == kPatchedStepFormat;
+  const bool packed = format != kOldStepFormat && reader.fixed<uint8_t>() != 0;
   auto rebuilder = std::make_unique<Rebuilder>(draft);
   while (!reader.done()) {
     if (rebuilder->done()) rebuilder = std::make_unique<Rebuilder>(draft, rebuilder->root());
@@ -96,6 +106,23 @@ Target build_step(Draft& draft, Bytes step, const StepHashing& hashing, std::vec
   if (std::ranges::all_of(patches, &std::string::empty)) return target;
   for (const std::string& each : patches) made.push_back(pack_leaf_patches(each));
   return target;
+}
+
+std::optional<Position> end_of_steps(const LogPreview& log, uint64_t least_bytes) try {
+  const auto saved = StoredHistory::of(log.saved);
+  if (!saved || !saved->header) return std::nullopt;
+  Position end = saved->position();
+  uint64_t bytes = 0;
+  const bool only_steps = log.read_steps([&](Bytes step) {
+    ByteReader reader(step);
+    const StepHead head = StepHead::decode(reader);
+    end.header = head.header;
+    if (head.history) end = {head.header, head.history->lineage, head.history->slice};
+    bytes += step.size();
+  });
+  return only_steps && bytes >= least_bytes ? std::optional(end) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;  // The replay meets the same fault, and reports it.
 }
 
 void require_signed_root(const Ref& root, const SignedHeader& header) {

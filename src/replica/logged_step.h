@@ -34,6 +34,9 @@ struct StepHashing {
 // leaves, or stays empty if that is of no use.
 Target build_step(Draft& draft, Bytes step, const StepHashing& hashing, std::vector<std::string>& made);
 
+// Where the replay of that log should end. Nothing unless it is all steps, of at least that many bytes.
+std::optional<Position> end_of_steps(const LogPreview& log, uint64_t least_bytes);
+
 // Throws kCorrupt unless the root is the one that the header names.
 void require_signed_root(const Ref& root, const SignedHeader& header);
 

@@ -40,7 +40,8 @@ struct ReplicaTuning {
   size_t edits_per_thread = 10;  // under such a load they stay awake
 
   // Follower
-  Duration ask_patience = Millis(1000);  // how long a plain restart waits for the primary's voucher
+  Duration ask_patience = Millis(1000);    // how long a plain restart waits for the primary's voucher
+  uint64_t long_replay_bytes = 256 << 10;  // with so much log to replay, it asks for data meanwhile
   // How long each step of a checkpoint waits for the applier to be idle. On one core it would otherwise take
   // half, which is more than a heavy load leaves.
   Duration upkeep_patience = Millis(usable_cores() == 1 ? 100 : 0);

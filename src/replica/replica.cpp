@@ -224,9 +224,12 @@ std::vector<Damage> Replica::damage() {
 
 void Replica::replace_store(const std::function<std::unique_ptr<Store>()>& open) {
   TIDEMARK_CHECK(!showing());
-  const std::unique_lock lock(store_mutex_);
+  std::unique_lock lock(store_mutex_);
   store_.reset();
-  store_ = open();
+  lock.unlock();
+  std::unique_ptr<Store> opened = open();
+  lock.lock();
+  store_ = std::move(opened);
 }
 
 void Replica::save_keys(const KeyListPtr& list) try {
@@ -387,9 +390,9 @@ void Replica::keep_up() {
   if (environment_.clock.now() < patient_until_ && applying()) return upkeep_alarm_.ring_within(kApplierPoll);
   published_ = false;
   const bool busy = store_->upkeep().maintain();
-  // A body that is being staged needs the disk for the pages above its leaves, and outdates many of those.
-  const bool staging = applying() && store_->stager().has_tree();
-  const bool warms = (!busy || busy_turns_++ % kBusyTurnsPerWarming == 0) && !staging &&
+  // Catching up needs the disk for the pages above the leaves, and outdates many of those.
+  const bool late = catching_up() || (applying() && store_->stager().has_tree());
+  const bool warms = (!busy || busy_turns_++ % kBusyTurnsPerWarming == 0) && !late &&
                      !store_->upkeep().needs_checkpoint_first();
   const bool more = (warms && store_->warmer().step()) || busy;
   upkeep_alarm_.ring_within(more ? Duration::zero() : tuning().idle_upkeep_interval);
@@ -423,7 +426,8 @@ void Replica::keep_up() {
 
 RoomShares Replica::measure_room() {
   const std::shared_lock lock(store_mutex_);
-  return store_ ? room_.measure(*store_) : room_.shares();
+  return store_ ? room_.measure(*store_)
+                : room_.measure({.file_system = environment_.disk.free_bytes(options_.directory)});
 }
 
 bool Replica::ask_for_room(RoomWish wish) {

@@ -114,6 +114,8 @@ class Replica {
   virtual void review_role(const StoreStats& /*stats*/) {}
   // Whether a follower has data to apply.
   [[nodiscard]] virtual bool applying() const { return false; }
+  // Whether it is on its way back into step, and needs no warm cache for that.
+  [[nodiscard]] virtual bool catching_up() const { return false; }
   virtual void add_role_status(NodeStatus& status) = 0;
   static void report_no_space(NodeStatus& status, uint64_t needed_bytes);
 

@@ -35,8 +35,7 @@ RoomWish RoomKeeper::wish() const {
   return facts_.wish;
 }
 
-RoomShares RoomKeeper::measure(const Store& store) {
-  const DiskFacts disk = store.space().disk_facts();
+RoomShares RoomKeeper::measure(const DiskFacts& disk) {
   const std::lock_guard lock(mutex_);
   facts_.disk = disk;
   if (clock_.now() >= wish_lapses_) facts_.wish = {};

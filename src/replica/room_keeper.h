@@ -18,8 +18,9 @@ class RoomKeeper {
   // It lapses unless it is made again and again.
   void note_wish(RoomWish wish);
 
-  // Decides anew. Both may wait for the disk.
-  RoomShares measure(const Store& store);
+  // Decides anew. With a store, both may wait for the disk.
+  RoomShares measure(const Store& store) { return measure(store.space().disk_facts()); }
+  RoomShares measure(const DiskFacts& disk);
   // Also counts what the holds keep, and makes them obey. For one thread.
   void review(Store& store, const StoreStats& stats);
 

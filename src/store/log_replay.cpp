@@ -5,8 +5,27 @@
 #include "store/store_core.h"
 
 namespace tidemark {
+namespace {
+
+bool read_logged_steps(StoreCore& core, const std::function<void(Bytes)>& visit) {
+  bool only_steps = true;
+  LogOffset next = core.checkpointer.manifest().log_start;
+  const bool readable = core.log.search(next, [&](LogOffset offset, Bytes record) {
+    only_steps = offset == next && record.starts_with(bytes_of(LogKind::kStep));
+    if (only_steps) visit(record.substr(sizeof(LogKind)));
+    next += RecordCoder::size_for(record);
+    return only_steps;
+  });
+  return readable && only_steps;
+}
+
+}  // namespace
 
 LogReplay::LogReplay(StoreCore& core, Stager& stager) : core_(core), stager_(stager) {
+  if (core_.options.before_replay) {
+    core_.options.before_replay({core_.tip.current()->label(), core_.file.saved_bytes(),
+                                 std::bind_front(read_logged_steps, std::ref(core_))});
+  }
   core_.recovery->replay(core_.checkpointer.manifest().log_start);
   if (const auto found = gap(); found && !core_.options.keep_log_open) {
     log_abandoned_ = !found->torn;

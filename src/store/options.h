@@ -23,6 +23,13 @@ constexpr size_t default_cache_mb(uint64_t memory_bytes) {
 // A follower holds a changed leaf as a patch, so it has little use for more pages than this.
 constexpr size_t kFollowerPageBytes = size_t{384} << 20;
 
+struct LogPreview {
+  Label saved;              // by the last checkpoint
+  uint64_t used_bytes = 0;  // as in StoreStats
+  // Visits the payloads of the steps that follow. False if the log has anything else, or a hole.
+  std::function<bool(const std::function<void(Bytes)>&)> read_steps;
+};
+
 struct StoreOptions {
   size_t cache_bytes = size_t{512} << 20;  // covers cached records, cached pages and unsaved pages
   // Where the stored data far outgrows the cache, records get most of what it has beyond this much for pages.
@@ -64,6 +71,8 @@ struct StoreOptions {
 
   // Rebuilds a logged step during recovery, from the payload that Steps::apply was given.
   std::function<Target(Draft& draft, Bytes payload)> replay_step;
+  // If set, it is shown what recovery is about to replay, which takes far longer than reading it.
+  std::function<void(const LogPreview&)> before_replay;
   // Whether to open at the last good version when the log is damaged or cannot be replayed, instead of
   // throwing kCorrupt. Versions that were shown may then be missing: see StoreStats::log_abandoned.
   // Likewise, damaged commit ids are then forgotten.

@@ -424,7 +424,11 @@ void Uplink::review_ration() {
 }
 
 void Uplink::sealed() {
-  if (const SealedPtr newest = follower_.newest()) status_.reach(newest->position);
+  if (const SealedPtr newest = follower_.newest()) {
+    // An Answer that came during the replay of the log could not be compared with this node's history.
+    if (call_ && status_.view().held == 0 && !receiver_.has_had_data()) asker_.ask_again();
+    status_.reach(newest->position);
+  }
   if (call_ && above_.hurry != 0) reporter_.report(status_.publish());
   source_.sealed();
   status_.share();

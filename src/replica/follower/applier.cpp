@@ -18,7 +18,7 @@ Applier::Applier(Scheduler& scheduler, Clock& clock, Work& work)
 // composes.
 void Applier::post(Task task) {
   ++queued_;
-  executor_->post([this, task = std::move(task)]() mutable {
+  Task in_turn = [this, task = std::move(task)]() mutable {
     task();
     if (--queued_ > 0) return;
     composing_ = true;
@@ -26,7 +26,18 @@ void Applier::post(Task task) {
     composing_ = false;
     if (!untold_.empty()) settle();
     if (!steps_.empty()) post([] {});
-  });
+  };
+  if (!started_) {
+    const std::lock_guard lock(start_mutex_);
+    if (!started_) return before_start_.push_back(std::move(in_turn));
+  }
+  executor_->post(std::move(in_turn));
+}
+
+void Applier::start() {
+  const std::lock_guard lock(start_mutex_);
+  for (Task& task : std::exchange(before_start_, {})) executor_->post(std::move(task));
+  started_ = true;
 }
 
 std::vector<Outline> Applier::leave_queue() {

@@ -35,6 +35,9 @@ class Applier {
   void receive_step(PackedStep step, Tell tell);
   // Runs the task once everything before it has had its outcome.
   void run_settled(Task task);
+  // Nothing that is given to the three above begins before this.
+  void start();
+  [[nodiscard]] bool started() const { return started_; }
   [[nodiscard]] bool busy() const { return queued_ > 0 || composing_; }
 
   // On the thread.
@@ -60,6 +63,9 @@ class Applier {
   std::unique_ptr<Executor> executor_;
   std::atomic<size_t> queued_ = 0;
   std::atomic<bool> composing_ = false;
+  std::mutex start_mutex_;
+  std::atomic<bool> started_ = false;
+  std::vector<Task> before_start_;
   std::mutex chunks_mutex_;
   std::deque<Queued> chunks_;
   std::vector<PackedStep> steps_;

@@ -51,6 +51,7 @@ class Assembler {
   [[nodiscard]] bool tip_is_overruled_by(const Position& target) const;
   [[nodiscard]] bool tip_came_whole() const { return tip_came_whole_; }
   [[nodiscard]] bool tip_came_blind() const { return tip_came_blind_; }
+  [[nodiscard]] bool in_blind_delta() const { return body_ && body_->blind; }
   [[nodiscard]] uint64_t restore_id() const { return restore_id_; }
   // Changes the tip's. It needs no room and keeps any body, so only the witness makes it durable.
   void set_restore_id(uint64_t restore_id);

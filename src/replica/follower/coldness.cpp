@@ -14,6 +14,8 @@ void Coldness::chill() {
   asks_until_ = blind_until_ + kOnTrialFor * patience_;
 }
 
+void Coldness::note_catching_up() { catching_up_until_ = clock_.now() + kBlindFor * patience_; }
+
 bool Coldness::goes_blind(Instant arrived, uint64_t commit_time_ms) {
   using Millis = std::chrono::milliseconds;
   const Instant now = clock_.now();
@@ -22,6 +24,7 @@ bool Coldness::goes_blind(Instant arrived, uint64_t commit_time_ms) {
   // Steps that come faster than they were made are a backlog at the source, and need not wait here.
   const bool gains = lateness_ && *lateness_ - lateness >= std::chrono::ceil<Millis>(patience_ / 2);
   if (gains || lateness > lateness_) lateness_ = lateness;
+  if (gains && catching_up()) note_catching_up();
 
   const Duration waited = now - arrived;
   if (asks() ? gains || waited >= patience_ / 2 : waited >= patience_) chill();

@@ -14,11 +14,15 @@ class Coldness {
   // `patience` is how long a step may wait for the applier.
   Coldness(Clock& clock, Duration patience) : clock_(clock), patience_(patience) {}
 
-  // From any thread.
+  // Both from any thread.
   [[nodiscard]] bool asks() const { return clock_.now() < asks_until_.load(); }
+  // Since note_catching_up(), and for as long as steps then come faster than they were made.
+  [[nodiscard]] bool catching_up() const { return clock_.now() < catching_up_until_.load(); }
 
   // The cache lacks the leaves that the next steps will change.
   void chill();
+  // It is late, and gets data that needs no leaves.
+  void note_catching_up();
   // Whether to use the patches of the next step, if it has any.
   bool goes_blind(Instant arrived, uint64_t commit_time_ms);
 
@@ -27,6 +31,7 @@ class Coldness {
   const Duration patience_;
   Instant blind_until_;
   std::atomic<Instant> asks_until_{};
+  std::atomic<Instant> catching_up_until_{};
   // From the primary's clock to this one, so only its changes mean anything. The highest since it last fell.
   std::optional<std::chrono::milliseconds> lateness_;
 };

@@ -13,6 +13,7 @@
 #include "replica/node_files.h"
 #include "replica/room_wait.h"
 #include "replica/stored_history.h"
+#include "store/directory.h"
 
 namespace tidemark {
 namespace {
@@ -25,23 +26,38 @@ class FollowerEngine final : public Follower, private Applier::Work {
                  std::string name, Purpose purpose)
       : Follower(environment, scheduler, std::move(options), key),
         name_(std::move(name)),
+        purpose_(purpose),
         proofs_(environment.disk, this->options().directory, keys()),
         applier_(scheduler, environment.clock, *this),
-        retry_alarm_(environment.clock, applier_.executor(), [this] { retry(); }) {
-    recover_store();
-    gate_ = std::make_unique<ShowGate>(environment, witness(), assembler_->tip(), assembler_->restore_id(),
-                                       purpose == Purpose::kFollowing);
-    // The node takes its id from this once, and the first settle() may fail on a full disk.
-    progress_.follower_id = gate_->node_id();
-    applier_.settle();
-    coldness_.chill();
-    if (!showing()) spdlog::info("{}", refusal().what());
-    applier_.executor().post_after(tuning().ask_patience, [this] { give_up_asking(); });
-    start_upkeep();
-  }
+        retry_alarm_(environment.clock, applier_.executor(), [this] { retry(); }) {}
   ~FollowerEngine() override { halt(); }
 
+  void recover(std::function<void()> may_ask) override try {
+    may_ask_ = std::move(may_ask);
+    recover_store();
+    may_ask_ = nullptr;
+    gate_ = std::make_unique<ShowGate>(environment(), witness(), assembler_->tip(), assembler_->restore_id(),
+                                       purpose_ == Purpose::kFollowing,
+                                       early_ ? early_->nonce : ShowGate::draw_nonce(environment()));
+    {
+      // The node takes its id from this once, and the first settle() may fail on a full disk.
+      const std::lock_guard lock(mutex_);
+      progress_.follower_id = gate_->node_id();
+    }
+    applier_.settle();
+    if (early_) coldness_.note_catching_up();
+    coldness_.chill();
+    if (!showing()) spdlog::info("{}", refusal().what());
+    applier_.executor().post_after(tuning().ask_patience, [this] { stop_asking(); });
+    start_upkeep();
+    applier_.start();
+  } catch (const Error&) {
+    halt();
+    throw;
+  }
+
   void want(std::move_only_function<void(Want)> done) override {
+    if (!applier_.started() && early_) return done({early_->end, Floors(early_->end.version())});
     applier_.run_settled([this, done = std::move(done)]() mutable {
       if (assembler_ && !stall_.outcome()) account(assembler_->pause());
       done(assembler_ ? assembler_->want() : Want());
@@ -114,10 +130,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
   void give_up_asking() override {
-    applier_.executor().post([this] {
-      gate_->stop_asking();
-      applier_.settle();
-    });
+    // A source may be there by the end of the replay.
+    if (applier_.started()) applier_.executor().post([this] { stop_asking(); });
   }
 
   void take_new_id(Done<uint64_t> done) override {
@@ -185,6 +199,40 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
  private:
+  // What it tells a source while it replays its log.
+  struct Early {
+    Position end;
+    uint64_t nonce = 0;
+    uint64_t used_bytes = 0;
+  };
+
+  // Only after an ordinary crash, which leaves its id as it is. If the replay ends elsewhere all the same,
+  // what has arrived is refused like any body for another base.
+  void preview(const LogPreview& log) {
+    const std::function<void()> may_ask = std::exchange(may_ask_, nullptr);
+    const Standing standing = witness().standing();
+    const WitnessRecord& record = standing.record();
+    if (!may_ask || !standing.was_follower() || standing.state() != Standing::State::kSure ||
+        record.node_id == 0 || record.secret == 0 || options().slice != kWholeDatabase ||
+        environment().disk.exists(options().directory / kStagingFile))
+      return;
+    const std::optional<Position> end = end_of_steps(log, tuning().long_replay_bytes);
+    if (!end || end->slice || !end->includes(record.shown) || !end->authentic(keys())) return;
+    early_ = {*end, ShowGate::draw_nonce(environment()), log.used_bytes};
+    nonce_ = early_->nonce;
+    // Commits may be waiting for followers, so it claims only what is sure to be durable.
+    progress_ = {record.node_id, place_of(log.saved).value().point(), record.restore_id};
+    progress_.tag = progress_.tag_under(record.secret);
+    coldness_.chill();
+    spdlog::info("replaying the log up to version {}, and asking for what follows", end->version());
+    may_ask();
+  }
+
+  void stop_asking() {
+    gate_->stop_asking();
+    applier_.settle();
+  }
+
   StoreOptions store_options() {
     StoreOptions settings = options().store;
     settings.spare_threads = spare_threads();
@@ -192,6 +240,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     settings.patches_upper_pages = true;
     // A step can wait longer than a commit, and each sync writes the file system's journal.
     settings.page_bytes_per_sync *= 4;
+    settings.before_replay = std::bind_front(&FollowerEngine::preview, this);
     settings.before_publish = [this](const Snapshot& snapshot) {
       const auto history = StoredHistory::of(snapshot.label());
       if (!gate_ || !history || !history->header) return;
@@ -286,6 +335,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
     const Outcome outcome = account(assembler_->take(offer, index, std::move(chunk)));
     // The commits that are made meanwhile will come as a backlog.
     if (index > 0) coldness_.chill();
+    if (outcome.verdict == Verdict::kApplied ? assembler_->tip_came_blind() : assembler_->in_blind_delta())
+      coldness_.note_catching_up();
     return outcome;
   }
 
@@ -434,6 +485,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   [[nodiscard]] bool applying() const override { return applier_.busy(); }
 
+  [[nodiscard]] bool catching_up() const override { return coldness_.catching_up(); }
+
   void save_notes() override { proofs_.save(); }
 
   void halt_role() override { applier_.executor().stop(); }
@@ -443,6 +496,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
   void add_role_status(NodeStatus& status) override {
+    if (!applier_.started() && early_) status.store.used_bytes = early_->used_bytes;
     status.unvouched = status.ready && !vouched_;
     status.deltas_applied = deltas_applied_;
     status.blind_steps = blind_steps_;
@@ -460,6 +514,9 @@ class FollowerEngine final : public Follower, private Applier::Work {
   }
 
   const std::string name_;
+  const Purpose purpose_;
+  std::function<void()> may_ask_;
+  std::optional<Early> early_;  // set before any other thread calls
   Proofs proofs_;
   Applier applier_;
   Alarm retry_alarm_;
@@ -494,6 +551,14 @@ class FollowerEngine final : public Follower, private Applier::Work {
 std::unique_ptr<Follower> Follower::open(Environment environment, Scheduler& scheduler,
                                          ReplicaOptions options, const PublicKey& database_key,
                                          std::string name, Purpose purpose) {
+  auto follower = prepare(environment, scheduler, std::move(options), database_key, std::move(name), purpose);
+  follower->recover(nullptr);
+  return follower;
+}
+
+std::unique_ptr<Follower> Follower::prepare(Environment environment, Scheduler& scheduler,
+                                            ReplicaOptions options, const PublicKey& database_key,
+                                            std::string name, Purpose purpose) {
   if (purpose == Purpose::kFollowing && environment.disk.exists(options.directory / kKeyFile)) {
     fail(Code::kInvalid, "{} holds {}, so it is a primary's; move the key elsewhere to make it a follower's",
          options.directory.string(), kKeyFile);

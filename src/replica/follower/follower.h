@@ -46,6 +46,13 @@ class Follower : public Replica {
   static std::unique_ptr<Follower> open(Environment environment, Scheduler& scheduler, ReplicaOptions options,
                                         const PublicKey& database_key, std::string name,
                                         Purpose purpose = Purpose::kFollowing);
+  // The same in two parts. If recover() has a long log to replay, it first calls `may_ask`, from when on
+  // other threads can ask a source for what follows that log. What they hand over is applied after the
+  // replay.
+  static std::unique_ptr<Follower> prepare(Environment environment, Scheduler& scheduler,
+                                           ReplicaOptions options, const PublicKey& database_key,
+                                           std::string name, Purpose purpose = Purpose::kFollowing);
+  virtual void recover(std::function<void()> may_ask) = 0;
 
   // What to ask a source for, once every earlier receive() has had its outcome. Makes a partial body durable.
   virtual void want(std::move_only_function<void(Want)> done) = 0;

@@ -7,12 +7,12 @@
 namespace tidemark {
 
 ShowGate::ShowGate(Environment environment, Witness& witness, const std::optional<Position>& data,
-                   uint64_t data_restore_id, bool has_readers)
+                   uint64_t data_restore_id, bool has_readers, uint64_t nonce)
     : environment_(environment),
       witness_(witness),
       has_readers_(has_readers),
       data_restore_id_(data_restore_id),
-      nonce_(draw_nonce()) {
+      nonce_(nonce) {
   const bool copied = witness.standing().state() == Standing::State::kCopied;
   const bool remembered = remembers_shown(environment.disk, witness.standing().record());
   const Standing started = witness.apply(event::FollowerStarted{
@@ -69,7 +69,7 @@ void ShowGate::advance(const Position& tip, uint64_t restore_id) {
         before.promised().version, tip.version(), restore_id);
   }
   const Standing advanced = witness_.apply(event::Advanced{tip, restore_id});
-  if (!nonce_ && !advanced.has_voucher()) nonce_ = draw_nonce();
+  if (!nonce_ && !advanced.has_voucher()) nonce_ = draw_nonce(environment_);
 }
 
 std::optional<std::string> ShowGate::review(const std::optional<Position>& current) {
@@ -107,7 +107,7 @@ void ShowGate::take_voucher(Voucher voucher, const std::optional<Position>& tip)
 
 void ShowGate::ask_again() {
   if (!note_may_move()) return;
-  nonce_ = draw_nonce();
+  nonce_ = draw_nonce(environment_);
   reported_ = witness_.standing().promised().version;
 }
 
@@ -121,7 +121,7 @@ void ShowGate::report_lost_time(Duration lost) {
 
 void ShowGate::take_new_id() {
   witness_.apply(event::TookNewId{environment_.random.next()});
-  nonce_ = draw_nonce();
+  nonce_ = draw_nonce(environment_);
 }
 
 }  // namespace tidemark

@@ -10,7 +10,10 @@ class ShowGate {
  public:
   // `data` and `data_restore_id` are what the store holds. Makes the witness if it is missing.
   ShowGate(Environment environment, Witness& witness, const std::optional<Position>& data,
-           uint64_t data_restore_id, bool has_readers);
+           uint64_t data_restore_id, bool has_readers, uint64_t nonce);
+  static uint64_t draw_nonce(Environment environment) {
+    return nonce_that(Asks::kTaggedNote, environment.random.next());
+  }
 
   // The restore id for the label of a version that is to be the tip.
   uint64_t restore_id_for(const Position& target);
@@ -45,8 +48,6 @@ class ShowGate {
   [[nodiscard]] bool note_may_move() const { return !nonce_ && vouched(); }
 
  private:
-  uint64_t draw_nonce() { return nonce_that(Asks::kTaggedNote, environment_.random.next()); }
-
   Environment environment_;
   Witness& witness_;
   const bool has_readers_;

@@ -59,6 +59,7 @@ Settings Settings::draw(SeededRandom& random) {
     fleet.costs.least_tried_link = 0;
     fleet.costs.fast_link = static_cast<double>(fleet.window_bytes);
   }
+  replica.long_replay_bytes = fleet.ring_bytes / 64;
   replica.rebuild_threads = random.below(4);
   replica.shared_step_pages = random.skewed(1, 100);
   replica.deltas_in_memory = replica.rebuild_threads < 2;
