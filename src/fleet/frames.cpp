@@ -98,6 +98,8 @@ auto fields(Is<PrintRequest> auto& v) {
 auto fields(Is<Prints> auto& v) { return std::tie(v.serial, v.prints, v.last); }
 auto fields(Is<KeyRank> auto& v) { return std::tie(v.number, v.hash); }
 auto fields(Is<LaterKeys> auto& v) { return std::tie(v.list); }
+auto fields(Is<SizeRequest> auto& v) { return std::tie(v.base); }
+auto fields(Is<SizeReply> auto& v) { return std::tie(v.base, v.stored_bytes); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }
 auto fields(Is<ListRevision> auto& v) { return std::tie(v.edition, v.serial); }
 auto fields(Is<ListChanges> auto& v) { return std::tie(v.since, v.fleet); }

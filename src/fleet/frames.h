@@ -452,6 +452,15 @@ struct LaterKeys {
   std::string list;  // as KeyList::encode()
 };
 
+// How much of its disk a follower needs to get from that version, or from 0, to its source's.
+struct SizeRequest {
+  Version base = 0;
+};
+struct SizeReply {
+  Version base = 0;
+  uint64_t stored_bytes = 0;  // as in DeltaSize
+};
+
 // Holds the place of a kind that is not in use.
 template <int>
 struct FreeKind {
@@ -470,7 +479,8 @@ using Frame =
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, Tunnelled, BlindCopyRequest,
                  BlindCopyStart, NewLimits, SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints,
                  SliceNews, Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap, KeyRank,
-                 LaterKeys>;
+                 LaterKeys, FreeKind<52>, FreeKind<53>, FreeKind<54>, FreeKind<55>, FreeKind<56>, SizeRequest,
+                 SizeReply>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

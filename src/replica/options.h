@@ -45,7 +45,10 @@ struct ReplicaTuning {
   // How long each step of a checkpoint waits for the applier to be idle. On one core it would otherwise take
   // half, which is more than a heavy load leaves.
   Duration upkeep_patience = Millis(usable_cores() == 1 ? 100 : 0);
-  Duration step_patience = Millis(1000);  // a step that waits this long for the applier asks for blind ones
+  Duration step_patience = Millis(1000);    // a step that waits this long for the applier asks for blind ones
+  Duration size_trusted = Millis(600'000);  // then a body that was thought too large is tried all the same
+  // One that serves nothing waits this long for room for two versions, and then erases the old one.
+  Duration room_patience = Millis(15'000);
   // A body or a run of steps within both limits goes through the log. A larger body is staged.
   size_t step_bytes = size_t{8} << 20;
   size_t step_pages = 65536;  // and no more than an eighth of the cache holds

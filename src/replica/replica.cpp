@@ -176,11 +176,11 @@ NodeStatus Replica::status() {
   return status;
 }
 
-void Replica::report_no_space(NodeStatus& status, uint64_t needed_bytes) {
+void Replica::report_no_space(NodeStatus& status, uint64_t needed_bytes, std::string_view disk_is) {
   status.state = NodeState::kNoSpace;
   status.needed_disk_bytes = needed_bytes;
-  status.state_reason = fmt::format("the disk is full; free about {} MiB, and this node goes on by itself",
-                                    1 + (needed_bytes >> 20));
+  status.state_reason = fmt::format("the disk is {}; free about {} MiB, and this node goes on by itself",
+                                    disk_is, 1 + (needed_bytes >> 20));
 }
 
 SealedPtr Replica::newest() {
@@ -323,6 +323,22 @@ void Replica::set_newest(SealedPtr sealed) {
   if (listener_) listener_(std::move(sealed));
 }
 
+SnapshotPtr Replica::lend(SnapshotPtr snapshot) const {
+  if (showing()) return snapshot;
+  const auto loan =
+      std::make_shared<std::pair<std::shared_ptr<bool>, SnapshotPtr>>(borrowers_, std::move(snapshot));
+  return {loan, loan->second.get()};
+}
+
+bool Replica::withdraw_newest() {
+  std::unique_lock lock(mutex_);
+  SealedPtr withdrawn = std::move(newest_);
+  lock.unlock();
+  withdrawn.reset();
+  // A copy, since use_count() alone would not order this thread after the last borrower.
+  return std::shared_ptr(borrowers_).use_count() == 2;
+}
+
 std::expected<void, Error> Replica::graft(const Damage& damage, const std::vector<std::string>& chunks) {
   try {
     const SnapshotPtr mended = graft_repair(*store_, damage, chunks);
@@ -442,7 +458,7 @@ void Replica::refresh_newest() {
   const std::lock_guard lock(mutex_);
   SnapshotPtr current = store_->current();
   if (!newest_ || newest_->snapshot == current || newest_->position.version() != current->version()) return;
-  newest_ = std::make_shared<const Sealed>(std::move(current), newest_->position);
+  newest_ = std::make_shared<const Sealed>(lend(std::move(current)), newest_->position);
 }
 
 void Replica::look_for_abandoned_file() {

@@ -117,7 +117,7 @@ class Replica {
   // Whether it is on its way back into step, and needs no warm cache for that.
   [[nodiscard]] virtual bool catching_up() const { return false; }
   virtual void add_role_status(NodeStatus& status) = 0;
-  static void report_no_space(NodeStatus& status, uint64_t needed_bytes);
+  static void report_no_space(NodeStatus& status, uint64_t needed_bytes, std::string_view disk_is = "full");
 
   [[nodiscard]] const Environment& environment() const { return environment_; }
   [[nodiscard]] const ReplicaTuning& tuning() const { return options_.tuning; }
@@ -149,6 +149,10 @@ class Replica {
   void hasten_upkeep() { upkeep_alarm_.ring_within(Duration::zero()); }
   // One call at a time. The listener hears of it if the version is new.
   void set_newest(SealedPtr sealed);
+  // While nothing is shown, only newest() gives out snapshots, and these two keep count of them. The second
+  // makes newest() null, and returns whether all have been released, so that the store may be replaced.
+  SnapshotPtr lend(SnapshotPtr snapshot) const;
+  bool withdraw_newest();
 
   // Mends the tip, and makes that current. A checkpoint follows soon.
   std::expected<void, Error> graft(const Damage& damage, const std::vector<std::string>& chunks);
@@ -198,6 +202,7 @@ class Replica {
 
   std::mutex mutex_;
   Error refusal_{Code::kLoading, "this node is starting"};
+  const std::shared_ptr<bool> borrowers_ = std::make_shared<bool>();
   SealedPtr newest_;
   std::vector<Damage> damage_;
   Path abandoned_file_;

@@ -5,6 +5,8 @@
 #include <map>
 #include <vector>
 
+#include "page/page_writer.h"
+#include "store/disk/file_layout.h"
 #include "transfer/changed_values.h"
 #include "transfer/encoder.h"
 #include "transfer/instruction.h"
@@ -82,7 +84,12 @@ class Sampler {
       const auto raw = static_cast<double>(stratum.out.bytes());
       bytes += stratum.raw_in_all / raw * static_cast<double>(pack(stratum.out.take({})).size());
     }
-    return {.pages = static_cast<uint64_t>(tree_pages_), .bytes = static_cast<uint64_t>(bytes)};
+    // Every new page takes a hash in its parent.
+    const double stored = tree_pages_ * sizeof(Digest) +
+                          (measured_leaves_ == 0 ? 0 : new_leaves_ * measured_bytes_ / measured_leaves_);
+    return {.pages = static_cast<uint64_t>(tree_pages_),
+            .bytes = static_cast<uint64_t>(bytes),
+            .stored_bytes = static_cast<uint64_t>(stored)};
   }
 
  private:
@@ -105,12 +112,28 @@ class Sampler {
     stratum.out.add({.op = Op::kOpen, .bound = Bound::of(range.high, range.low)});
     if (level == 0) {
       add_cells(*page, sample.weight, stratum.out);
+      if (is_mostly_new(*page)) count_new_leaf(ref, sample.weight);
     } else {
       choose_children(sample, *page, below);
     }
     stratum.out.add({Op::kClose});
     stratum.raw_in_all += sample.weight * static_cast<double>(stratum.out.bytes() - before);
     tree_pages_ += sample.weight;
+  }
+
+  [[nodiscard]] bool is_mostly_new(const Page& leaf) const {
+    std::array<size_t, 2> bytes{};
+    for (size_t index = 0; index < leaf.count(); ++index)
+      bytes.at(leaf.cell(index).value_version() > floor_ ? 1 : 0) += cell_size(0, leaf.cell(index));
+    return bytes[1] > 2 * bytes[0];
+  }
+
+  // Only a whole record tells how well a leaf compresses.
+  void count_new_leaf(const Ref& leaf, double weight) {
+    new_leaves_ += weight;
+    if (leaf.unsaved() != nullptr || leaf.patch() || leaf.bare()) return;
+    measured_leaves_ += weight;
+    measured_bytes_ += weight * static_cast<double>(FileLayout(pages_.geometry()).extent(leaf.where).size);
   }
 
   void choose_children(const Sample& parent, const Page& page, std::vector<Sample>& below) const {
@@ -150,6 +173,9 @@ class Sampler {
   const Observer observer_;
   std::map<int, Stratum> strata_;
   double tree_pages_ = 0;
+  double new_leaves_ = 0;
+  double measured_leaves_ = 0;  // of those
+  double measured_bytes_ = 0;
 };
 
 using VersionBytes = std::map<Version, double, std::greater<>>;
@@ -252,6 +278,7 @@ bool DeltaSurvey::advance(const TargetTree& target) {
     const uint64_t bytes = values.bytes / values.samples.size() * estimate_compressed(value) / value.size();
     size_.value_bytes += bytes;
     size_.bytes += bytes;
+    size_.stored_bytes += bytes;
   });
 }
 

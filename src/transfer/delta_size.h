@@ -17,6 +17,9 @@ struct DeltaSize {
   uint64_t value_pages = 0;  // of large values
   uint64_t bytes = 0;        // packed
   uint64_t value_bytes = 0;  // the part of those that large values take
+  // That a receiver's disk needs for it, on the low side: a leaf that may be stored as a patch counts as
+  // none.
+  uint64_t stored_bytes = 0;
 };
 
 // Estimates the large values as ValueFinder does. Then it reads about a thousand of the other pages, and

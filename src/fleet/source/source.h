@@ -19,6 +19,7 @@
 #include "fleet/source/signings.h"
 #include "fleet/source/slice_file.h"
 #include "fleet/source/step_bridge.h"
+#include "fleet/source/surveyor.h"
 #include "fleet/source/token_gate.h"
 
 namespace tidemark {
@@ -179,6 +180,7 @@ class Source {
     bool in_signing = false;
     Point signed_at;  // of the last signing that it was told of
     bool awaits_a_relay = false;
+    Surveyor::Ticket size_survey;
 
     [[nodiscard]] SliceId slice() const { return link->peer().slice; }
   };
@@ -216,6 +218,9 @@ class Source {
   void count_followers();
   void refuse_revoked();
   void pump_all();
+
+  // In size_answer.cpp.
+  void handle(Child& child, SizeRequest& request);
 
   // In pings.cpp.
   void remember(const Heartbeat& heartbeat);
@@ -277,6 +282,7 @@ class Source {
   Signings signings_{context_, slices_};
   StepBridge bridge_{context_.tuning};
   KeyListPtr fed_under_;
+  Surveyor size_surveyor_{context_};  // apart, so that no plan waits for these
   Point withheld_;
   Message announced_;
   Pulse pulse_;

@@ -243,6 +243,8 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
   const Inbox::ChunkPtr chunk = inbox_.add(piece, mark_);
   if (!chunk) return;
   chunk_began_.reset();
+  if (chunk->index == 0 && !chunk->ends_body && !has_room_for_all_of(chunk->offer->target))
+    events_.may_not_fit(*chunk->offer);
   if (chunk->ends_body) {
     in_body_ = false;
     std::string().swap(leftover_);
@@ -253,6 +255,15 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
       unpacker_.limit_file(std::min(transfer_.bytes_done, context_.replica.measure_room().spools) / 2);
   }
   stage(chunk);
+}
+
+// An empty store says nothing of how well pages compress.
+bool FeedReceiver::has_room_for_all_of(const Position& target) const {
+  const StoreStats store = follower_.status().store;
+  const double ratio = static_cast<double>(store.used_bytes) / static_cast<double>(store.tree_bytes + 1);
+  const double all = static_cast<double>(target.header.most_pages) * target.header.page_size;
+  return static_cast<double>(follower_.room().shares().offer.free) >=
+         (follower_.newest() ? ratio * all : all);
 }
 
 void FeedReceiver::stage(const Inbox::ChunkPtr& chunk) {

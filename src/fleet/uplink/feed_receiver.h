@@ -18,6 +18,8 @@ class FeedReceiver {
     // Null when no more of the last one will be taken.
     std::function<void(const BodyStart*)> body_began = [](const BodyStart*) {};
     std::function<void(const Piece&)> piece_arrived = [](const Piece&) {};
+    // A body has more than one chunk, and the disk has no room for a second copy of its target.
+    std::function<void(const Offer&)> may_not_fit = [](const Offer&) {};
     // Whether steps may not be composed across that version.
     std::function<bool(const Point&)> must_show = [](const Point&) { return false; };
     // Nothing more is taken until the next expect().
@@ -100,6 +102,7 @@ class FeedReceiver {
   void ask_engine(bool staging, std::move_only_function<void(Ask)> done);
   [[nodiscard]] Ask ask_for(Want want, bool staging);
   [[nodiscard]] bool can_ask_for_rest() const;
+  [[nodiscard]] bool has_room_for_all_of(const Position& target) const;
   void note_leftover();
   void fill_from_leftover(Piece& piece);
   void stage(const Inbox::ChunkPtr& chunk);

@@ -31,6 +31,10 @@ Uplink::Uplink(const FleetContext& context, Follower& follower, const UplinkOpti
                  .patches_arrived = [this](const StepPatches& patches) { source_.forward(patches); },
                  .body_began = [this](const BodyStart* start) { source_.forward(start); },
                  .piece_arrived = [this](const Piece& piece) { source_.forward(piece); },
+                 .may_not_fit =
+                     [this](const Offer& offer) {
+                       if (call_->link->speaks_0_6()) call_->send(SizeRequest{offer.base.version});
+                     },
                  .must_show = [this](const Point& point) { return source_.awaits(point); },
                  .failed = [this](const Outcome& outcome) { transfer_failed(outcome); }}),
       finder_(context, *this, options.addresses, options.tied, source_.fleet_list().known()),

@@ -28,14 +28,15 @@ uint64_t pages_in_memory(uint64_t pages, uint64_t pending) {
 }  // namespace
 
 Assembler::Assembler(Disk& disk, Store& store, const KeyRing& keys, const ReplicaOptions& options,
-                     SpareThreads threads, const Proofs& proofs, RestoreIds restore_ids,
-                     std::function<void()> saved_abandoned)
+                     SpareThreads threads, const Proofs& proofs, SizeForecast& forecast,
+                     RestoreIds restore_ids, std::function<void()> saved_abandoned)
     : disk_(disk),
       store_(store),
       keys_(keys),
       options_(options),
       threads_(threads),
       proofs_(proofs),
+      forecast_(forecast),
       restore_ids_(std::move(restore_ids)),
       saved_abandoned_(std::move(saved_abandoned)) {
   const SnapshotPtr current = store.current();
@@ -331,7 +332,10 @@ Outcome Assembler::advance(Body& body) {
   const bool small = !building() && !body.must_stage &&
                      fits_the_log(body.bytes, body.pages, store_.space().room_bytes(), true, body.patched);
   if (!small && build_in_memory(body)) return {body_ ? Verdict::kTaken : Verdict::kApplied};
-  if (!small) stage(body);
+  if (!small) {
+    require_room_for_rest(body);
+    stage(body);
+  }
   if (!body.complete) return {.saved = body.staged && body.staged->saved()};
 
   const OfferPtr offer = body.offer;
@@ -347,7 +351,19 @@ Outcome Assembler::advance(Body& body) {
   return {Verdict::kApplied};
 }
 
+// A blind delta stores only patches, whatever part of a leaf has changed.
+void Assembler::require_room_for_rest(Body& body) {
+  body.foreseen_bytes =
+      body.complete || body.blind
+          ? 0
+          : forecast_.too_much(body.offer->base.version, staged_pages() * store_.geometry().page_size,
+                               store_.space().room_bytes());
+  if (body.foreseen_bytes != 0)
+    fail(Code::kNoSpace, "the disk has too little room for version {}", body.offer->target.version());
+}
+
 void Assembler::reach(const Offer& offer, uint64_t restore_id) {
+  forecast_.clear();
   tip_came_blind_ = body_ && body_->blind;
   body_.reset();
   tip_ = offer.target;
@@ -448,6 +464,7 @@ void Assembler::set_restore_id(uint64_t restore_id) {
 
 uint64_t Assembler::needed_bytes() const {
   if (!body_) return 0;
+  if (stopped_early()) return body_->foreseen_bytes;
   const uint64_t so_far = std::max(body_->all_pages, staged_pages());
   const uint64_t rest = so_far * (1000 - body_->permille) / std::max(body_->permille, 1U);
   // The staged pages may be an earlier body's, and this one may have only begun.

@@ -8,6 +8,7 @@
 #include "replica/follower/body_in_memory.h"
 #include "replica/follower/follower.h"
 #include "replica/follower/proofs.h"
+#include "replica/follower/size_forecast.h"
 #include "replica/follower/staged_body.h"
 #include "replica/logged_step.h"
 
@@ -20,7 +21,7 @@ class Assembler {
 
   // Takes up a staged body, if the store has one.
   Assembler(Disk& disk, Store& store, const KeyRing& keys, const ReplicaOptions& options,
-            SpareThreads threads, const Proofs& proofs, RestoreIds restore_ids,
+            SpareThreads threads, const Proofs& proofs, SizeForecast& forecast, RestoreIds restore_ids,
             std::function<void()> saved_abandoned);
 
   // kApplied means that the target is the tip. After kNoSpace the chunk is kept: call retry().
@@ -62,6 +63,10 @@ class Assembler {
   [[nodiscard]] uint64_t staged_pages() const { return staging() ? body_->staged->pages() : 0; }
   // An estimate of the room that the rest of the body needs.
   [[nodiscard]] uint64_t needed_bytes() const;
+  // Whether the forecast has stopped the body, and not the disk.
+  [[nodiscard]] bool stopped_early() const { return body_ && body_->foreseen_bytes != 0; }
+  // Null between bodies.
+  [[nodiscard]] const Offer* offer() const { return body_ ? body_->offer.get() : nullptr; }
 
  private:
   // A version needs room before it can free any, so this much is left for one that is smaller.
@@ -75,6 +80,7 @@ class Assembler {
     uint64_t pages = 0;                // likewise
     uint64_t patched = 0;              // of those pages
     uint64_t all_pages = 0;
+    uint64_t foreseen_bytes = 0;  // of its rest, while those keep it from being staged
     uint32_t permille = 0;
     bool blind = false;  // some chunk has had patched leaves
     bool complete = false;
@@ -105,6 +111,7 @@ class Assembler {
   // Of its pages, `pending` will be pending leaves.
   [[nodiscard]] bool fits_the_log(uint64_t bytes, uint64_t pages, uint64_t room, bool alone,
                                   uint64_t pending = 0) const;
+  void require_room_for_rest(Body& body);
   void stage(Body& body);
   void hold(std::unique_ptr<StagedBody> staged);
   void drop_body();
@@ -115,6 +122,7 @@ class Assembler {
   const ReplicaOptions& options_;
   SpareThreads threads_;
   const Proofs& proofs_;
+  SizeForecast& forecast_;
   RestoreIds restore_ids_;
   std::function<void()> saved_abandoned_;
   std::optional<Position> tip_;

@@ -64,6 +64,10 @@ class FollowerEngine final : public Follower, private Applier::Work {
     });
   }
 
+  void expect_size(Version base, uint64_t stored_bytes) override {
+    applier_.run_settled([=, this] { forecast_.expect(base, stored_bytes); });
+  }
+
   void make_way() override {
     applier_.run_settled([this] {
       obstacle_ = Obstacle::kOwnSize;
@@ -254,7 +258,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     replace_store(open);
     adopt_witnessed_header();
     assembler_ = std::make_unique<Assembler>(
-        environment().disk, store(), keys(), options(), spare_threads(), proofs_,
+        environment().disk, store(), keys(), options(), spare_threads(), proofs_, forecast_,
         [this](const Position& target) {
           gate_->give_way_to(target, assembler_->tip(), keys(), assembler_->tip_is_overruled_by(target));
           return gate_->restore_id_for(target);
@@ -352,6 +356,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
     unsynced_ = true;
     stall_.set_full_at({});
     room_wait_.end();
+    full_since_.reset();
+    starting_over_ = false;
     gate_->advance(*assembler_->tip(), assembler_->restore_id());
     (assembler_->tip_came_whole() ? unsynced_snapshots_ : unsynced_deltas_) += bodies;
   }
@@ -374,6 +380,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
         break;
       case Verdict::kNoSpace:
         body_stalled_ = true;
+        full_since_ = full_since_.value_or(environment().clock.now());
         obstacle_ = assembler_->obstacle();
         stall_.set_full_at(assembler_->staged_pages());
         return stall(Error(Code::kNoSpace, outcome.reason));
@@ -402,6 +409,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     retry_alarm_.ring_within(tuning().retry_interval);
     const uint64_t needed = options().store.log_segment_bytes + (assembler_ ? assembler_->needed_bytes() : 0);
     if (assembler_ && error.code() == Code::kNoSpace) room_wait_.ask(store().stats(), needed);
+    room_at_early_stop_ = assembler_ && assembler_->stopped_early() ? store().space().room_bytes() : 0;
     return stall_.begin(error, needed);
   }
 
@@ -412,12 +420,53 @@ class FollowerEngine final : public Follower, private Applier::Work {
       make_room();
       if (std::exchange(body_stalled_, false)) {
         stall_.set_full_at({});
-        account(assembler_->retry());
+        if (account(assembler_->retry()).verdict == Verdict::kNoSpace && gains_by_erasing()) start_over();
       }
     } catch (const Error& error) {
       stall(error);
     }
     applier_.settle();
+  }
+
+  // Whether the old version is of no use to anyone, and the new one would fit without it. A primary has
+  // vouched for a later version, so the fleet has all that would go.
+  bool gains_by_erasing() {
+    const std::optional<Position>& tip = assembler_->tip();
+    const Offer* offer = assembler_->offer();
+    if (showing() || purpose_ != Purpose::kFollowing || !tip || offer == nullptr ||
+        environment().clock.now() - *full_since_ < tuning().room_patience)
+      return false;
+    const Standing standing = witness().standing();
+    if (!standing.has_voucher() || standing.state() == Standing::State::kWasPrimary ||
+        standing.as_follower({.data = tip}).action != Start::kLoad ||
+        relate(*tip, offer->target) != Relation::kAncestor || store().replay().passed_gap())
+      return false;
+    // The header of a slice counts the pages of the whole database.
+    const uint64_t needed = tip->slice ? store().stats().used_bytes
+                                       : store().space().bytes_to_store(offer->target.header.most_pages);
+    const uint64_t freed = occupied_by_store(environment().disk, options().directory);
+    return needed <= room_in(room().file_system_bytes()) + freed;
+  }
+
+  // A relay may still be reading the old version, so this can take several calls.
+  void start_over() {
+    starting_over_ = true;
+    if (!withdraw_newest()) return;
+    spdlog::warn(
+        "the disk has no room for two versions, and version {} is too old to serve; erasing it, and starting "
+        "again from a snapshot",
+        assembler_->tip()->version());
+    const Geometry geometry = store().geometry();
+    body_stalled_ = starting_over_ = false;
+    full_since_.reset();
+    forecast_.clear();
+    stall_.set_full_at({});
+    stall_.lift();
+    open_store([&] {
+      recreate_store(environment(), options().directory, geometry);
+      return open_store_for_token(environment(), options(), store_options(), database_key(), witness());
+    });
+    review_damage();
   }
 
   // Makes the tip durable and current, and shows it if the gate allows.
@@ -477,7 +526,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
       progress_ = gate_->progress(tip ? tip->point() : Point(), assembler_->restore_id());
       vouched_ = gate_->vouched();
     }
-    if (tip && assembler_->tip_signed()) set_newest(std::make_shared<const Sealed>(std::move(current), *tip));
+    if (tip && assembler_->tip_signed() && !starting_over_)
+      set_newest(std::make_shared<const Sealed>(lend(std::move(current)), *tip));
     if (!changed) return;
     note_publish();
     note_repairs_among(std::move(damaged));
@@ -509,7 +559,9 @@ class FollowerEngine final : public Follower, private Applier::Work {
       status.state = NodeState::kFailed;
       status.state_reason = trouble->reason;
     } else if (trouble || (status.store.out_of_space && status.store.unsaved_bytes > 0)) {
-      report_no_space(status, needed_bytes + status.store.unsaved_bytes);
+      const uint64_t room = trouble ? room_at_early_stop_.load() : 0;
+      report_no_space(status, needed_bytes - std::min(needed_bytes, room) + status.store.unsaved_bytes,
+                      room != 0 ? "too small for the version that is due" : "full");
     }
   }
 
@@ -528,16 +580,20 @@ class FollowerEngine final : public Follower, private Applier::Work {
   std::atomic<uint64_t> deltas_applied_ = 0;
   std::atomic<uint64_t> snapshots_applied_ = 0;
   std::atomic<uint64_t> transfers_refused_ = 0;
-  std::map<Verdict, Instant> next_warnings_;  // of a refusal
+  std::atomic<uint64_t> room_at_early_stop_ = 0;  // unless the disk itself is what stopped it
+  std::map<Verdict, Instant> next_warnings_;      // of a refusal
   std::atomic<Obstacle> obstacle_ = Obstacle::kOwnSize;
 
   // For the applier alone.
+  SizeForecast forecast_{environment().clock, tuning().size_trusted};
   std::unique_ptr<Assembler> assembler_;  // null if an empty store could not be made again
   std::unique_ptr<ShowGate> gate_;
   bool unsynced_ = false;
   uint64_t unsynced_deltas_ = 0;
   uint64_t unsynced_snapshots_ = 0;
   bool body_stalled_ = false;
+  std::optional<Instant> full_since_;  // when a body first lacked room, since the last version
+  bool starting_over_ = false;
   RoomWait room_wait_{environment().clock, [this](RoomWish wish) { return ask_for_room(wish); }};
 
   std::mutex mutex_;

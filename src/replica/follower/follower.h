@@ -67,6 +67,9 @@ class Follower : public Replica {
   virtual void receive_step(PackedStep step, std::move_only_function<void(Outcome)> done) = 0;
   // Whether steps should come with their leaf patches, since it would have to read too many leaves.
   [[nodiscard]] virtual bool cold() const = 0;
+  // A source's estimate of the disk that a body from that version, or from 0, will take. One that clearly
+  // would not fit stops as on a full disk, for at most ReplicaTuning::size_trusted.
+  virtual void expect_size(Version base, uint64_t stored_bytes) = 0;
   // On a full disk: gives up the body that does not fit, keeping most of its pages, and takes data again so
   // that a newer target can be tried.
   virtual void make_way() = 0;
