@@ -112,7 +112,7 @@ and needs 16 of its 50 already. So it has fixed histograms chosen by the piece b
 
 ## On the real programs
 
-It has not run at 200 GB. These runs have 18 GB, with the rate, the link and the follower's disk cut to the same 9%, so that seconds compare. Processor time is not cut, and so counts for too little.
+The first runs have 18 GB, with the rate, the link and the follower's disk cut to the same 9%, so that seconds compare. Processor time is not cut, and so counts for too little.
 One run each, side by side on a loaded machine:
 
 ```sh
@@ -137,26 +137,81 @@ Both targets are missed.
 - After the loss of power, 6 s went on the log, 29 s on the link and 12 s on the last short stretch. The large blind delta was applied 0.3 s after its last byte. It had 32 bytes for a commit, which makes 146 MB for five minutes at 200 GB.
   The last stretch needs about 3 s of the link, but the disk ran at its limit. The likely cause is the warm-up, which starts again once nothing is being staged.
 
+## At 200 GB
+
+One run of `bench real-size`, at 7853dd15, and so before the changes that the later sections describe.
+
+| Seconds | 0.5.0 | Blind deltas | Target | Where the time went |
+|---|---:|---:|---:|---|
+| In step after six hours | 379 | 289 | 270 | The link needs 238 for the long body, and 266 for all bytes. The follower's two cores were full throughout. |
+| After five minutes off | 128 | 38.8 | 30 | 6.4 on the log, 24.5 on the link, 4.3 to finish staging, 3.6 for the rest |
+| After a kill: serves, in step | 8, 20 | 5.1, 8.7 | 5, 10 | After the log, the warm-up had the whole disk for 1.2 s while the first steps waited. |
+| After a power loss: serves, in step | | 8.3, 16.3 | 5, 10 | After the log it was over 8 s late, so it got a staged blind delta, which needs a checkpoint first. |
+
+The replay is bound by the disk's bytes when the system's cache is cold: 757 MB in 12,400 reads after five minutes off.
+
+## Receiving during the replay
+
+| Option | Verdict |
+|---|---|
+| A small client that fills the inbox before the node opens | Not built. It would repeat the dialling, the redirects and the checks of trust, and cost a second link. |
+| Opening the store in the background, with the server answering `LOADING` | Not built. A store that cannot open would no longer fail the start. |
+| **Starting the uplink once the log has been read, with the applier held** | Chosen. The start still returns only after the replay. |
+
+The greeting needs less than I had thought: the id from the witness, a nonce, and the last step's header. It reports the checkpoint's version as held, since commits may wait for followers.
+The voucher comes meanwhile too, which saves three round trips before it serves. And it is less late when it asks, so after a power loss it should mostly get steps, and need no checkpoint. For that reason the 8 s stay.
+
+The warm-up's first rest held only while a chunk was being applied, which on a full link is a fraction of the time. It now lasts until steps stop gaining. Resting until the state is `in_step` would never warm a follower that needs the cache to get there.
+
+These runs have 2 GB, the 9% link and disk of above, and 100 s off. There is one of each, with both changes together, and the second had a load average of 80. Their log takes only a second, so they show that it works, and little of the gain.
+
+| | Before | After |
+|---|---:|---:|
+| After 100 s off: serves, in step, s | 1.4, 12.4 | 1.0, 11.2 |
+| Disk reads while the delta came, and after it, MB/s | 8.3, 10.2 | 6.3, 4.3 |
+| Clients' reads meanwhile, p99 in ms | 171 | 70 |
+| After a kill | 0.9, 1.0 | 0.6, 0.8 |
+| After a power loss | 1.7, 4.2 | 1.1, 3.3 |
+
+At 200 GB the link would start about 5.5 s sooner, so five minutes off reckon to 33 s. That has not been run.
+
+## Beside 0.5.0
+
+A first reading had a cold follower of 0.5.0 take 47 s under this code, against 1 s for a new one. But it takes as long under a primary of 0.5.0. The real harm was elsewhere: behind a body that is over 20 s on the link.
+There I had dropped the steps' patches, and the rule that prefers such steps to a second delta. Both are back, for wherever no blind delta can go.
+
+| A follower of 0.5.0 is in step after, s | Primary of 0.5.0 | 7853dd15 | Now |
+|---|---:|---:|---:|
+| `cold_follower_stays_behind`, on a fast link | 49 | 50 | |
+| A delta of 43 MB at 1.2 MB/s, with 2,000 changes a second | 44.9 | 63.8 | 45.1 |
+| The pages that it read for that | 36,756 | 97,473 | 37,496 |
+
+## A disk that is too small
+
+| How to know early | Verdict |
+|---|---|
+| From the staged bytes and the share of the keys that have passed | It needs no frame, but new keys come last, and so would the news. |
+| The pages of the delta, times the usual record | 42 GB of changed pages once took 1.5 GB, as patches. That would stop followers that have room. |
+| **A sample on the source, which counts only the leaves that are mostly new** | Chosen. It errs low, and then the disk fills as before. |
+
+With disks of 100 MB and a delta of 60, the follower was told after 8 MB. The frames are apart from the planner, and a follower with room for a second copy sends none.
+
+One that serves nothing erases its version and takes a snapshot. Freeing the base's pages as the delta passes them would keep the delta's few bytes. But a crash would then leave neither version, and the store has no such state.
+So on a thin link the price is hours, against waiting for an operator.
+
 ## What failed
 
 - Pending leaves that threads had made in parts of a draft were freed with the part. No step had ever used both.
 - A patched leaf was first handed to a thread as a branch, though its opening also closes it.
 - Moving the next body's file over `inbox` made the guard of the directory stop all writes, as if someone had replaced that file. The simulator has no such guard, and five fault scripts found it.
 - That file was also left behind by a start, which removes only what is named like a spool.
-
-## What went
-
-The rule that weighed a long backlog of blind steps against a delta, with its factor of 12, and the keeping of steps' patches for as long as any follower needed them. Steps still wait in a file behind a long body,
-because [a depot](a-depots-return.md) that takes no patches gains by that. A follower of 0.5.0 now gets ordinary deltas until it is within 20 s.
+- Only one simulated seed in ten made a blind delta at all. `simulate returns` makes two for each seed, and strikes about four returns with a fault. It has found nothing in 210 seeds.
 
 ## Open
 
-- The warm-up should rest until the follower is in step. That might gain 9 s.
-- A restarted follower does not receive while it replays its log, which would gain the 6 s. Its greeting needs the id and the progress that the gate has only after recovery.
-- The adaptive coder above would gain about 2 s in each case.
-- The 8 s from which a backlog goes as a blind delta were not tuned. A follower that was only killed can now get a staged one, and that was not timed.
-- The joiner's blocks, up to about 40 MB for each encoder, are not charged to the cache's budget.
-- A leaf whose stack of patches is full is read while staging, one at a time. Staging stacks patches even when the disk is short.
+- Finishing the staged tree took 4.3 s at 200 GB, at 2,300 reads a second. It was not traced.
+- A relay does not receive during its replay. The simulator's random runs never let time pass during one; `tests/fleet/head_start_test.cpp` does.
+- The leaves whose stacks are full are now read ahead, which was not timed. Staging stacks patches even when the disk is short.
+- An encoder's blocks count in the budget only from the end of its first chunk.
 - If the source loses a blind delta that was partly sent, the rest is an ordinary one.
 - Behind a relay, a follower whose version lies inside a step refuses a shared blind delta, and that body is wasted.
-- Followers of 0.5.0, and those below a relay of 0.5.0, catch up more slowly than they did. In the fault script `cold_follower_stays_behind` one took 47 s, and a follower that takes blind deltas 1 s.

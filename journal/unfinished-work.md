@@ -5,16 +5,8 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 
 | Work | Range | Entry | What bars it |
 |---|---|---|---|
-| Blind deltas | `68eb3053..5ae0ae1e` | `blind-deltas.md` | A cold follower of 0.5.0 catches up far more slowly under it, which a rolling upgrade must not cause. The joiner's memory is outside the budget. |
 | Two syncs for a reply | `68eb3053..0533dff6`, and `two-syncs.md` from b07b7ab9 | `two-syncs.md` | One corner may narrow promise P6. The gain was within the noise, and the simulator has not run it. |
 | Rarer checkpoints on a follower | 098f6bc8 | `cheap-checkpoints.md` | It has not been built. Try `--replay-pages 30000` at 200 GB first. |
-
-Blind deltas take the fleet's frame kinds 34 and 35, and forwarding takes 9 and 33.
-
-Lines for the changelog, once blind deltas land:
-
-- A follower whose data is over three times its cache catches up on up to ten minutes of commits without reading the records that they changed. Status and the metrics count these as `blind_deltas`.
-- For that, a primary with such followers keeps ten minutes of changes in `spool/`: about 600 MB at 15,000 commits a second. They count toward `--spool-mb`, and give way on a full disk.
 
 ## Found in what has landed, and not fixed
 
