@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/prefetch.h"
 #include "page/page_hasher.h"
 #include "page/pending_leaf.h"
 #include "page/small_frames.h"
@@ -62,6 +63,13 @@ size_t Page::keys_before(Bytes key, bool or_equal) const {
     }
   }
   return low;
+}
+
+void Page::prefetch_unsaved_children() const {
+  prefetch_memory(refs(), ref_count() * sizeof(Ref));
+  for (size_t i = 0; i < ref_count(); ++i) {
+    if (const Page* child = Ref{.where = where(i)}.unsaved()) prefetch_memory(child, 2 * sizeof(Page));
+  }
 }
 
 size_t Page::lower_bound(Bytes key) const { return keys_before(key, false); }

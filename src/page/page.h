@@ -39,6 +39,8 @@ class alignas(64) Page {
   void prefetch_start() const {
     for (size_t offset = 0; offset < 1024; offset += 64) __builtin_prefetch(image() + offset);
   }
+  // Likewise for the start of each child that is held by pointer.
+  void prefetch_unsaved_children() const;
   // In a leaf, the first cell at or after `key`, or count().
   [[nodiscard]] size_t lower_bound(Bytes key) const;
   [[nodiscard]] bool holds(size_t index, Bytes wanted) const {

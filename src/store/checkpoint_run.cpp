@@ -1,5 +1,7 @@
 #include "store/checkpoint_run.h"
 
+#include "base/prefetch.h"
+
 namespace tidemark {
 namespace {
 
@@ -57,8 +59,12 @@ void CheckpointRun::count_dropped(size_t most_pages, const SpareThreads& threads
   const size_t jobs = parts.size() + 1;
   threads.share(jobs, [&](size_t job) {
     DroppedRecords& part = job < parts.size() ? parts[job] : dropped_;
-    for (size_t i = job * pages / jobs; i < (job + 1) * pages / jobs; ++i)
-      part.add(file_, places[i], still_needed, copied_.old_chain(places[i]));
+    const size_t first = job * pages / jobs;
+    const auto own = std::span<const uint64_t>(places).subspan(first, (job + 1) * pages / jobs - first);
+    in_runs(own, RecordFile::kExpectedAtOnce, [&](std::span<const uint64_t> run) {
+      file_.expect_to_drop(run);
+      for (const uint64_t where : run) part.add(file_, where, still_needed, copied_.old_chain(where));
+    });
   });
   for (const DroppedRecords& part : parts) dropped_.add(part);
   dropped_.leaked |= uncounted_.leaked() || saver_.met_damage();
@@ -68,8 +74,9 @@ void CheckpointRun::gather(size_t pages) {
   while (!stack_.empty() && batch_.size() < pages) {
     Visit& visit = stack_.back();
     if (const Page& page = *visit.ref.unsaved(); visit.next_child < page.ref_count()) {
-      if (const Ref child = page.ref(visit.next_child++); child.unsaved() != nullptr)
-        stack_.push_back({child, 0});
+      if (visit.next_child == 0) page.prefetch_unsaved_children();
+      const size_t index = visit.next_child++;
+      if ((page.where(index) & Ref::kInMemory) != 0) stack_.push_back({page.ref(index), 0});
     } else {
       batch_.push_back(visit.ref);
       stack_.pop_back();
@@ -81,16 +88,21 @@ void CheckpointRun::gather(size_t pages) {
 void CheckpointRun::save_batch(const SpareThreads& threads) {
   // A page holds its children's places, so it waits for them.
   const auto is_ready = [](const Page& page) {
+    if (page.saved_where != 0) return false;
     for (size_t i = 0; i < page.ref_count(); ++i) {
       const Page* child = Ref{.where = page.where(i)}.unsaved();
       if (child != nullptr && child->saved_where == 0) return false;
     }
-    return page.saved_where == 0;
+    return true;
   };
   const auto save_ready = [&](size_t from, size_t end) {
-    for (size_t i = from; i < end; ++i) {
-      if (is_ready(*batch_[i].unsaved())) saver_.save(batch_[i]);
-    }
+    in_runs(std::span<const Ref>(batch_).subspan(from, end - from), RecordFile::kExpectedAtOnce,
+            [&](std::span<const Ref> run) {
+              saver_.expect(run);
+              for (const Ref& ref : run) {
+                if (is_ready(*ref.unsaved())) saver_.save(ref);
+              }
+            });
   };
   if (threads.count > 0) {
     // A parent whose children are in two jobs is left for this thread alone.

@@ -1,6 +1,7 @@
 // Adds up the records of pages that a tree no longer has, and takes them out of the caches.
 #pragma once
 
+#include "base/prefetch.h"
 #include "store/disk/page_file.h"
 #include "store/tree/dropped_pages.h"
 
@@ -32,7 +33,11 @@ struct DroppedRecords {
       std::vector<uint64_t> places = walk.next(kAtOnce);
       use.add_pages_alone(std::erase_if(places, bequeaths));
       const std::vector<ChainPlaces> chains = file.records().trace_all(places);
-      for (size_t i = 0; i < places.size(); ++i) add(file, places[i], still_needed, chains[i]);
+      auto chain = chains.begin();
+      in_runs<const uint64_t>(places, RecordFile::kExpectedAtOnce, [&](std::span<const uint64_t> run) {
+        file.expect_to_drop(run);
+        for (const uint64_t where : run) add(file, where, still_needed, *chain++);
+      });
     }
   }
 

@@ -132,6 +132,15 @@ void PageSaver::prefetch_for(std::span<const Ref> pages) const {
   file_.records().prefetch_chains(std::move(patched), Links::kPatches);
 }
 
+void PageSaver::expect(std::span<const Ref> pages) const {
+  boost::container::small_vector<uint64_t, RecordFile::kExpectedAtOnce> chains;
+  for (const Ref& ref : pages) {
+    const Page& page = *ref.unsaved();
+    if (page.pending() && page.saved_where == 0) chains.push_back(file_.recipe_of(page).where);
+  }
+  file_.records().expect({chains.data(), chains.size()}, Links::kPatches);
+}
+
 std::optional<PageSaver::Record> PageSaver::try_whole(const Ref& pending, Access access) const {
   PageHandle leaf;
   try {

@@ -35,6 +35,8 @@ class PageSaver {
   void save(const Ref& ref);
   // Reads what saving the pending leaves among these will need.
   void prefetch_for(std::span<const Ref> pages) const;
+  // Likewise from memory, for a few that are about to be saved.
+  void expect(std::span<const Ref> pages) const;
   // Whether a page of this checkpoint needs the record. Not while saving.
   [[nodiscard]] bool builds_on(uint64_t where) const { return built_on_.contains(where); }
   // Likewise, the stored leaves that must stay counted although they were dropped.

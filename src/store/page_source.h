@@ -48,6 +48,8 @@ class PageSource {
   virtual void prefetch_all(std::span<const Ref> refs) const {
     for (const Ref& ref : refs) prefetch(ref);
   }
+  // A few pages are about to be loaded. It asks the processor for what memory has of them, and reads nothing.
+  virtual void expect(std::span<const Ref> /*refs*/) const {}
   [[nodiscard]] virtual Geometry geometry() const = 0;
   // No large value was written after this version. It is a hint, which spares a search for them.
   [[nodiscard]] virtual Version newest_large_value() const { return kVersionLimit; }

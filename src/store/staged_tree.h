@@ -81,6 +81,7 @@ class StagedTree final : public Staging, private PageSource {
   [[nodiscard]] PageHandle load(const Ref& ref, Access access) const override;
   void prefetch(const Ref& ref) const override;
   void prefetch_all(std::span<const Ref> refs) const override { home_.file.prefetch_all(refs); }
+  void expect(std::span<const Ref> refs) const override { home_.file.expect(refs); }
   [[nodiscard]] Geometry geometry() const override { return home_.file.geometry(); }
 
   Home home_;

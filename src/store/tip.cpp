@@ -171,20 +171,30 @@ Ref Tip::settle_page(const Ref& ref) {
   return saved;
 }
 
+void Tip::expect_to_settle(const Page& page, size_t first) {
+  page.prefetch_unsaved_children();
+  for (size_t i = first; i < page.ref_count(); ++i) {
+    const Page* child = Ref{.where = page.where(i)}.unsaved();
+    if (child == nullptr || child->saved_where == 0) continue;
+    file_.cache().expect(child->pending() ? PageFile::cache_place(*child)
+                                          : Ref{.where = child->saved_where}.place());
+  }
+}
+
 // Children go first, because a cached page must not point into memory.
 bool Tip::settle_below(const Page& page, bool resuming, size_t& budget) {
   const bool interior = page.is_interior();
   const size_t first = interior && resuming && page.saved_where == 0 ? page.child_for(settle_from_) : 0;
+  expect_to_settle(page, first);
   for (size_t i = first; i < page.ref_count(); ++i) {
-    const Ref ref = page.ref(i);
-    const Page* child = ref.unsaved();
+    const Page* child = Ref{.where = page.where(i)}.unsaved();
     if (child == nullptr) continue;
     if (interior && i > first && budget == 0 && page.key(i).compare(settle_from_) > 0) {
       settle_from_ = page.key(i).str();
       return false;
     }
     if (!settle_below(*child, resuming && i == first, budget)) return false;
-    if (child->saved_where != 0) PageWriter::settle(page, i, settle_page(ref));
+    if (child->saved_where != 0) PageWriter::settle(page, i, settle_page(page.ref(i)));
     budget -= budget > 0 ? 1 : 0;
   }
   return true;

@@ -87,6 +87,7 @@ class Tip {
  private:
   void adopt(TreeChange& change);
   void move_to(const Ref& root, const Label& label);
+  void expect_to_settle(const Page& page, size_t first);
   bool settle_below(const Page& page, bool resuming, size_t& budget);
   Ref settle_page(const Ref& ref);
 

@@ -20,7 +20,7 @@ bool Amender::enter(const Ref& held, unsigned level, const Key& low, const Key& 
   const Access prompt = level == 0 ? Access::kToAmendIfPrompt : Access::kKeepIfPrompt;
   Visit& visit = path_[depth_];
   try {
-    visit.page = load_on_path(draft_.pages(), held, prompt_ ? prompt : waiting, low);
+    visit.page = load_on_path(pages_, held, prompt_ ? prompt : waiting, low);
   } catch (const NotCached&) {
     met_the_disk_ = true;
     return false;

@@ -15,8 +15,8 @@ namespace tidemark {
 class Amender {
  public:
   // Its first page is the state's top one, and its others are not in the state.
-  Amender(Draft& draft, RebuildState& state, LeafPatching* patching)
-      : draft_(draft), state_(state), patching_(patching) {}
+  Amender(Draft& draft, const PageSource& pages, RebuildState& state, LeafPatching* patching)
+      : draft_(draft), pages_(pages), state_(state), patching_(patching) {}
 
   [[nodiscard]] bool active() const { return depth_ > 0; }
   [[nodiscard]] bool in_leaf() const { return active() && path_[depth_ - 1].page->is_leaf(); }
@@ -73,6 +73,7 @@ class Amender {
   Visit& top() { return path_[depth_ - 1]; }
 
   Draft& draft_;
+  const PageSource& pages_;
   RebuildState& state_;
   LeafPatching* patching_;
   std::vector<Visit> path_;

@@ -38,7 +38,7 @@ ChunkBuilder::ChunkBuilder(Draft& draft, Job& job, RebuildState& state)
       held_pages_(draft_, job.base, job.partial_trees),
       patching_(job.manner.patching),
       trusts_patches_(job.manner.trusts_patches),
-      amender_(draft, state, patching_),
+      amender_(draft, held_pages_.pages(), state, patching_),
       pages_(job.pages) {}
 
 void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk,
@@ -79,7 +79,7 @@ void ChunkBuilder::read_all_ahead(const InstructionReader& reader) {
   for (const unsigned level : {1, 0}) {
     read_ahead(reader, state_, held_pages_, level,
                patching_ != nullptr ? patching_->given() : LeafPatchReader());
-    held_pages_.prefetch_expected();
+    held_pages_.prefetch_coming(level);
   }
 }
 

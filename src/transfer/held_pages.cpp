@@ -30,13 +30,11 @@ uint64_t copy_entries(const Subtree& from, const PageHandle& page, uint64_t limi
 HeldPages::HeldPages(const Draft& draft, const Ref& base, std::span<const PartialTree> partial_trees)
     : draft_(draft), base_(base), partial_trees_(partial_trees) {
   trees_.reserve(partial_tree_count_ + 1);
-  for (const PartialTree& partial_tree : partial_trees)
-    trees_.emplace_back(draft.pages(), partial_tree.subtrees);
+  for (const PartialTree& partial_tree : partial_trees) trees_.emplace_back(coming_, partial_tree.subtrees);
 }
 
 HeldTree& HeldPages::tree(size_t index) {
-  if (index == trees_.size())
-    trees_.emplace_back(draft_.pages(), std::vector{whole_tree(draft_.pages(), base_)});
+  if (index == trees_.size()) trees_.emplace_back(coming_, std::vector{whole_tree(draft_.pages(), base_)});
   return trees_[index];
 }
 
@@ -100,6 +98,11 @@ void HeldPages::expect_if_stack_is_full(Bytes key) {
 }
 
 void HeldPages::prefetch_expected() { draft_.pages().prefetch_all(std::exchange(expected_, {})); }
+
+void HeldPages::prefetch_coming(unsigned level) {
+  coming_.prefetch_all(expected_);
+  coming_.will_load(level, std::exchange(expected_, {}));
+}
 
 uint64_t HeldPages::entries_left(unsigned level, Bytes cursor) {
   const Page& page = *require_tree_with(level, cursor).page(level);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "store/draft.h"
+#include "transfer/coming_pages.h"
 #include "transfer/instruction.h"
 #include "transfer/rebuild_state.h"
 
@@ -21,6 +22,8 @@ class HeldPages {
   // The first cell at or after `key`. It stays valid as long as `leaf` is open.
   Cell next_cell(Bytes key, OpenPage& leaf);
 
+  // Those of the draft.
+  [[nodiscard]] const PageSource& pages() const { return coming_; }
   HeldTree& base() { return tree(partial_tree_count_); }
   // Never that of an abandoned body.
   [[nodiscard]] std::string base_value(Bytes key) const;
@@ -35,6 +38,8 @@ class HeldPages {
   void expect_if_stack_is_full(Bytes key);
   // Starts reading those, all together.
   void prefetch_expected();
+  // The same, if they are of that level, and the next walk through these pages loads them.
+  void prefetch_coming(unsigned level);
 
   // The base's page or large value in this position, if it can be reached and has this birth.
   std::optional<Ref> twin_page(unsigned level, const KeyRange& range, Version birth);
@@ -64,6 +69,7 @@ class HeldPages {
   HeldCells find_cells(Bytes key, OpenPage& leaf);
 
   const Draft& draft_;
+  ComingPages coming_{draft_.pages()};
   Ref base_;
   std::span<const PartialTree> partial_trees_;
   size_t partial_tree_count_ = partial_trees_.size();

@@ -15,7 +15,9 @@ OrderedReads OrderedReads::of_patches(RecordFile& records, std::span<const uint6
   std::vector<Wanted> wanted;
   // More would push each other out of the cache.
   uint64_t room = records.cache().capacity() / 2;
-  for (const uint64_t where : pages) {
+  for (size_t i = 0; const uint64_t where : pages) {
+    if (const size_t ahead = i++ + RecordFile::kExpectedAtOnce; ahead < pages.size())
+      records.cache().expect(Ref{.where = pages[ahead]}.place());
     if (const Ref ref{.where = where}; !ref.patch() || records.cache().contains(ref.place())) continue;
     const uint64_t size = records.layout().extent(where).size;
     if (size > room) break;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "page/page_pool.h"
 
 namespace tidemark {
@@ -35,13 +36,23 @@ void PageCache::grow_on(Executor* spare_threads, uint32_t page_size) {
   });
 }
 
+bool PageCache::prefetch(Place place) {
+  Shard& shard = shard_of(place);
+  const std::lock_guard lock(shard.mutex);
+  const auto* found = shard.index.find(place);
+  if (found == nullptr) return false;
+  prefetch_memory(found->value.page, 2 * sizeof(Page));
+  __builtin_prefetch(&shard.slots[found->value.slot]);
+  return true;
+}
+
 PageHandle PageCache::find(Place place) {
   Shard& shard = shard_of(place);
   const std::lock_guard lock(shard.mutex);
-  const auto found = shard.index.find(place);
-  if (found == shard.index.end()) return {};
-  found->second.page->prefetch_start();
-  return PageHandle::share(found->second.page);
+  const auto* found = shard.index.find(place);
+  if (found == nullptr) return {};
+  found->value.page->prefetch_start();
+  return PageHandle::share(found->value.page);
 }
 
 void PageCache::insert(Place place, PageHandle page, bool passing) {
@@ -53,7 +64,7 @@ void PageCache::insert(Place place, PageHandle page, bool passing) {
 void PageCache::offer(Place place, const PageHandle& page) {
   Shard& shard = shard_of(place);
   std::unique_lock lock(shard.mutex);
-  const bool has_room = shard.slots.size() < shard_limit_;
+  const bool has_room = shard.index.size() < shard_limit_;
   if (has_room && grower_ && size_ >= prepared_) {
     lock.unlock();
     grower_->request();
@@ -81,19 +92,24 @@ bool PageCache::wanted_again(Shard& shard, Place place) {
 }
 
 void PageCache::add(Shard& shard, Place place, PageHandle page, bool passing) {
-  if (shard.index.contains(place)) return;
+  if (shard.index.find(place) != nullptr) return;
   shrink(shard, shard_limit_ - 1);
   const bool interior = !passing && page->is_interior();
-  shard.index.emplace(place, Entry{page.get(), static_cast<uint32_t>(shard.slots.size())});
-  shard.slots.push_back({place, std::move(page), interior});
+  if (shard.empty_slots.empty()) {
+    shard.empty_slots.push_back(static_cast<uint32_t>(shard.slots.size()));
+    shard.slots.emplace_back();
+  }
+  const uint32_t slot = shard.empty_slots.back();
+  shard.index.insert(place, {page.get(), slot});
+  shard.empty_slots.pop_back();
+  shard.slots[slot] = {place, std::move(page), interior};
   ++size_;
 }
 
 void PageCache::erase(Place place) {
   Shard& shard = shard_of(place);
   const std::lock_guard lock(shard.mutex);
-  if (const auto found = shard.index.find(place); found != shard.index.end())
-    remove(shard, found->second.slot);
+  if (const auto* found = shard.index.find(place)) remove(shard, *found);
 }
 
 void PageCache::reserve(size_t pages) {
@@ -110,30 +126,33 @@ void PageCache::reserve(size_t pages) {
 void PageCache::shrink_index() {
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);
+    std::erase_if(shard.slots, [](const Slot& slot) { return !slot.page; });
     shard.slots.shrink_to_fit();
-    shard.index.rehash(0);
+    shard.empty_slots = std::vector<uint32_t>();
+    shard.index.fit(shard.slots.size());
+    for (uint32_t index = 0; const Slot& slot : shard.slots)
+      shard.index.find(slot.place)->value.slot = index++;
   }
 }
 
-void PageCache::remove(Shard& shard, size_t slot) {
-  shard.index.erase(shard.slots[slot].place);
-  if (slot + 1 != shard.slots.size()) {
-    shard.slots[slot] = std::move(shard.slots.back());
-    shard.index[shard.slots[slot].place].slot = static_cast<uint32_t>(slot);
-  }
-  shard.slots.pop_back();
+void PageCache::remove(Shard& shard, const PlaceMap<Entry>::Entry& entry) {
+  shard.empty_slots.push_back(entry.value.slot);
+  shard.slots[entry.value.slot].page = {};
+  shard.index.erase(entry);
   --size_;
 }
 
 void PageCache::shrink(Shard& shard, size_t pages) {
-  while (shard.slots.size() > pages) {
+  while (shard.index.size() > pages) {
     if (++shard.hand >= shard.slots.size()) {
       shard.hand = 0;
       ++shard.laps;
     }
-    if (shard.slots[shard.hand].interior && (shard.laps + shard.hand) % kLapsForInterior != 0) continue;
-    if (!shard.slots[shard.hand].page->recently_used.exchange(false, std::memory_order_relaxed)) {
-      remove(shard, shard.hand);
+    const auto& [place, page, interior] = shard.slots[shard.hand];
+    if (!page || (interior && (shard.laps + shard.hand) % kLapsForInterior != 0)) continue;
+    shard.index.expect(place);
+    if (!page->recently_used.exchange(false, std::memory_order_relaxed)) {
+      remove(shard, *shard.index.find(place));
       evictions_.fetch_add(1, std::memory_order_relaxed);
     }
   }

@@ -1,13 +1,13 @@
 // Checked pages by place, evicted by the clock algorithm. Thread-safe; a lock is held for one lookup only.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 #include <optional>
 #include <vector>
 
 #include "io/spare_threads.h"
 #include "page/page.h"
+#include "store/disk/place_map.h"
 
 namespace tidemark {
 
@@ -19,6 +19,10 @@ class PageCache {
   // s for each GB that it touches first, and all readers would wait for it together. Call before any offer.
   void grow_on(Executor* spare_threads, uint32_t page_size);
 
+  // Asks the processor for the place's entry in the index, and does not wait.
+  void expect(Place place) { shard_of(place).index.expect(place); }
+  // Likewise for the start of its page. Returns whether there is one.
+  bool prefetch(Place place);
   PageHandle find(Place place);
   // An interior page stays longer than a leaf, unless a walk is only `passing` it.
   void insert(Place place, PageHandle page, bool passing = false);
@@ -37,7 +41,7 @@ class PageCache {
  private:
   struct Slot {
     Place place;
-    PageHandle page;
+    PageHandle page;  // null if it is empty
     bool interior;
   };
   struct Entry {
@@ -52,8 +56,9 @@ class PageCache {
   };
   struct alignas(64) Shard {
     std::mutex mutex;
-    boost::unordered_flat_map<Place, Entry> index;
+    PlaceMap<Entry> index;
     std::vector<Slot> slots;
+    std::vector<uint32_t> empty_slots;
     size_t hand = 0;
     size_t laps = 0;
     std::vector<Refusal> refusals;  // by a hash of the place
@@ -64,7 +69,7 @@ class PageCache {
   Shard& shard_of(Place place) { return shards_[spread(place) * shards_.size() >> 32]; }
   bool wanted_again(Shard& shard, Place place);
   void add(Shard& shard, Place place, PageHandle page, bool passing);
-  void remove(Shard& shard, size_t slot);
+  void remove(Shard& shard, const PlaceMap<Entry>::Entry& entry);
   void shrink(Shard& shard, size_t pages);
 
   size_t capacity_;

@@ -5,6 +5,7 @@
 
 #include "base/byte_patch.h"
 #include "base/per_thread.h"
+#include "base/prefetch.h"
 #include "page/page_image.h"
 #include "page/page_pool.h"
 #include "page/pending_leaf.h"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr unsigned kTrimsBeforeGrowth = 8;
 constexpr uint64_t kPromptReadsPerRecordKept = 16;
+// Its header, and most often all of a pending leaf.
+constexpr size_t kUnsavedStartBytes = 4 * sizeof(Page);
 constexpr size_t kMostRotten = 16 * PageFile::kMaxSuspects;
 
 // With its entries in the cache and in the pool.
@@ -259,11 +262,39 @@ PageHandle PageFile::load(const Ref& ref, DeviceReader& device) const {
   return load(ref, Access::kFromDisk);
 }
 
+std::optional<Place> PageFile::place_in_cache(const Ref& ref) {
+  if (ref.unsaved() == nullptr) return ref.place();
+  return ref.childless() ? std::optional(cache_place(*ref.unsaved())) : std::nullopt;
+}
+
 std::optional<uint64_t> PageFile::to_read(const Ref& ref) const {
-  const Page* page = ref.unsaved();
-  if (page == nullptr) return cache_.find(ref.place()) ? std::nullopt : std::optional(ref.where);
-  if (!ref.childless() || cache_.find(cache_place(*page))) return std::nullopt;
-  return recipe_of(*page).where;
+  const std::optional<Place> place = place_in_cache(ref);
+  if (!place || cache_.prefetch(*place)) return std::nullopt;
+  return ref.unsaved() == nullptr ? ref.where : recipe_of(*ref.unsaved()).where;
+}
+
+void PageFile::expect_in_cache(std::span<const Ref> refs) const {
+  for (const Ref& ref : refs) {
+    if (const Page* page = ref.unsaved()) prefetch_memory(page, kUnsavedStartBytes);
+  }
+  for (const Ref& ref : refs) {
+    if (const std::optional<Place> place = place_in_cache(ref)) cache_.expect(*place);
+  }
+}
+
+void PageFile::expect(std::span<const Ref> refs) const {
+  expect_in_cache(refs);
+  boost::container::small_vector<uint64_t, RecordFile::kExpectedAtOnce> chains;
+  for (const Ref& ref : refs) {
+    if (const auto where = to_read(ref)) chains.push_back(*where);
+  }
+  records_.expect({chains.data(), chains.size()}, Links::kAll);
+}
+
+void PageFile::expect_to_drop(std::span<const uint64_t> pages) const {
+  for (const uint64_t where : pages) cache_.expect(Ref{.where = where}.place());
+  records_.expect(pages, Links::kPatches);
+  for (const uint64_t where : pages) cache_.prefetch(Ref{.where = where}.place());
 }
 
 void PageFile::prefetch(const Ref& ref) const {
@@ -272,9 +303,12 @@ void PageFile::prefetch(const Ref& ref) const {
 
 void PageFile::prefetch_all(std::span<const Ref> refs) const {
   std::vector<uint64_t> wanted;
-  for (const Ref& ref : refs) {
-    if (const auto where = to_read(ref)) wanted.push_back(*where);
-  }
+  in_runs(refs, RecordFile::kExpectedAtOnce, [&](std::span<const Ref> run) {
+    expect_in_cache(run);
+    for (const Ref& ref : run) {
+      if (const auto where = to_read(ref)) wanted.push_back(*where);
+    }
+  });
   records_.prefetch_chains(std::move(wanted));
 }
 
@@ -337,6 +371,7 @@ void PageFile::drop_cached_copies() {
 }
 
 void PageFile::forget(const Ref& added) {
+  records_.cache().expect(added.place());
   cache_.erase(added.place());
   records_.cache().erase(added.place());
   if (added.patch() && !added.childless()) records_.cache().chains().erase(added.place());

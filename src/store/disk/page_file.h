@@ -27,6 +27,9 @@ class PageFile final : public PageSource {
   [[nodiscard]] PageHandle load(const Ref& ref, DeviceReader& device) const;
   void prefetch(const Ref& ref) const override;
   void prefetch_all(std::span<const Ref> refs) const override;
+  void expect(std::span<const Ref> refs) const override;
+  // Likewise, for stored pages that are about to be dropped.
+  void expect_to_drop(std::span<const uint64_t> pages) const;
   [[nodiscard]] Geometry geometry() const override { return geometry_; }
   [[nodiscard]] Version newest_large_value() const override { return newest_large_value_; }
   void note_large_value(Version birth) const override {
@@ -115,6 +118,9 @@ class PageFile final : public PageSource {
   [[nodiscard]] PageHandle read_copy(const Ref& ref, const Reading& reading, Chain& chain,
                                      Patches patches = {}) const;
   [[nodiscard]] PageHandle read_any_copy(const Ref& ref, Access access, Chain& chain, Patches patches) const;
+  // Where the cache may have the page. Nothing if it is in memory anyway.
+  static std::optional<Place> place_in_cache(const Ref& ref);
+  void expect_in_cache(std::span<const Ref> refs) const;
   // The first record that the page needs, unless it is in memory.
   [[nodiscard]] std::optional<uint64_t> to_read(const Ref& ref) const;
   void note_rot(const Chain& chain, bool rotten) const;

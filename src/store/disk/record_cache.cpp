@@ -1,5 +1,6 @@
 #include "store/disk/record_cache.h"
 
+#include "base/prefetch.h"
 #include "store/disk/record.h"
 
 namespace tidemark {
@@ -11,6 +12,8 @@ constexpr size_t kShardBytes = size_t{8} << 20;
 constexpr size_t kLeastShards = 32;
 // A ring maps at least this much, and a system that uses huge pages everywhere would fill it all.
 constexpr size_t kSmallShardBytes = size_t{2} << 20;
+// Of the file, whose records share a shard.
+constexpr uint64_t kBytesPerStretch = 8 << 10;
 constexpr unsigned kVersionsPerTick = 4;
 // One part in so many. That notes about half as many pages as there are of level 1.
 constexpr size_t kShareForChains = 128;
@@ -24,6 +27,26 @@ RecordRing::Time ticks_in(Version age) {
 
 RecordCache::RecordCache(size_t most_bytes)
     : shards_(std::max(most_bytes / kShardBytes + 1, std::min(kLeastShards, most_bytes / kSmallShardBytes))) {
+}
+
+// Records that are written one after another then find their shard's gaps in the processor's cache.
+RecordCache::Shard& RecordCache::shard_of(Place place) {
+  const uint64_t stretch = (place >> FileLayout::kSizeBits) / kBytesPerStretch;
+  return shards_[(stretch * 0x9e3779b97f4a7c15 >> 32) * shards_.size() >> 32];
+}
+
+void RecordCache::expect(Place place) {
+  if (capacity_ == 0) return;
+  const Shard& shard = shard_of(place);
+  prefetch_memory(&shard, sizeof shard);
+  shard.ring.expect(place);
+}
+
+void RecordCache::prefetch(Place place, size_t most_bytes) {
+  if (capacity_ == 0) return;
+  Shard& shard = shard_of(place);
+  const std::lock_guard lock(shard.mutex);
+  shard.ring.prefetch(place, most_bytes);
 }
 
 std::unique_lock<std::mutex> RecordCache::enter(Shard& shard) const {

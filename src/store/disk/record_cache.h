@@ -16,6 +16,10 @@ class RecordCache {
  public:
   explicit RecordCache(size_t most_bytes);
 
+  // Each asks the processor for memory, and does not wait: for the place's entry in the index, and then for
+  // up to so many bytes of its record.
+  void expect(Place place);
+  void prefetch(Place place, size_t most_bytes);
   // With `use`, the record stays for longer.
   bool find(Place place, std::string& record, bool use = true);
   [[nodiscard]] bool contains(Place place);
@@ -49,7 +53,7 @@ class RecordCache {
   static constexpr Version kLongestPause = 1 << 20;
 
   std::unique_lock<std::mutex> enter(Shard& shard) const;
-  Shard& shard_of(Place place) { return shards_[(place * 0x9e3779b97f4a7c15 >> 32) * shards_.size() >> 32]; }
+  Shard& shard_of(Place place);
 
   std::vector<Shard> shards_;
   ChainNotes chains_;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/per_thread.h"
+#include "base/prefetch.h"
 #include "store/disk/failed_reads.h"
 #include "store/disk/record.h"
 
@@ -131,13 +132,16 @@ ChainPlaces RecordFile::trace(uint64_t where, Access access) {
 boost::unordered_flat_map<uint64_t, uint64_t> RecordFile::earlier_of_all(std::span<const uint64_t> patches) {
   boost::unordered_flat_map<uint64_t, uint64_t> earlier;
   std::vector<uint64_t> lacking;
-  for (const uint64_t where : patches) {
-    if (const auto cached = cache_.earlier_of(Ref{.where = where}.place())) {
-      earlier.emplace(where, *cached);
-    } else {
-      lacking.push_back(where);
+  in_runs(patches, kExpectedAtOnce, [&](std::span<const uint64_t> run) {
+    expect(run, Links::kPatches);
+    for (const uint64_t where : run) {
+      if (const auto cached = cache_.earlier_of(Ref{.where = where}.place())) {
+        earlier.emplace(where, *cached);
+      } else {
+        lacking.push_back(where);
+      }
     }
-  }
+  });
   read_together(std::move(lacking), [&](const StoredRecord& patch) {
     earlier.emplace(patch.where, earlier_record(patch.bytes));
   });
@@ -170,6 +174,25 @@ void RecordFile::expand(std::span<const StoredRecord> chain, std::string& flat) 
   for (const StoredRecord& patch : chain | std::views::reverse | std::views::drop(1)) {
     earlier.swap(flat);
     expand_patch(patch.bytes, earlier, flat);
+  }
+}
+
+void RecordFile::expect(std::span<const uint64_t> chains, Links links) {
+  if (!has_cache()) return;
+  boost::container::small_vector<uint64_t, kExpectedAtOnce> records(chains.begin(), chains.end());
+  for (const uint64_t where : records) cache_.expect(Ref{.where = where}.place());
+  for (size_t length = 0; length < kLongestChain && !records.empty(); ++length) {
+    for (const uint64_t where : records) {
+      const Ref ref{.where = where};
+      cache_.prefetch(ref.place(), links == Links::kAll || ref.patch() ? SIZE_MAX : 0);
+    }
+    size_t left = 0;
+    for (const uint64_t where : records) {
+      const Ref ref{.where = where};
+      const std::optional<uint64_t> earlier = ref.patch() ? cache_.earlier_of(ref.place()) : std::nullopt;
+      if (earlier) cache_.expect(Ref{.where = records[left++] = *earlier}.place());
+    }
+    records.resize(left);
   }
 }
 
@@ -207,12 +230,15 @@ void RecordFile::ask_for(uint64_t where) {
 void RecordFile::prefetch_chains(std::vector<uint64_t> chains, Links links) {
   for (size_t length = 0; length < kLongestChain && !chains.empty(); ++length) {
     std::vector<uint64_t> patches;
-    for (const uint64_t where : std::exchange(chains, {})) {
-      const std::optional<uint64_t> lacking = first_uncached(where);
-      const bool patch = lacking && Ref{.where = *lacking}.patch();
-      if (patch || (lacking && links == Links::kAll)) ask_around(*lacking);
-      if (patch) patches.push_back(*lacking);
-    }
+    in_runs<const uint64_t>(std::exchange(chains, {}), kExpectedAtOnce, [&](std::span<const uint64_t> run) {
+      expect(run, Links::kPatches);
+      for (const uint64_t where : run) {
+        const std::optional<uint64_t> lacking = first_uncached(where);
+        const bool patch = lacking && Ref{.where = *lacking}.patch();
+        if (patch || (lacking && links == Links::kAll)) ask_around(*lacking);
+        if (patch) patches.push_back(*lacking);
+      }
+    });
     read_together(std::move(patches), [&](const StoredRecord& patch) {
       if (patch.bytes.size() < kPatchHeaderBytes) return;
       keep({&patch, 1});

@@ -37,6 +37,8 @@ class RecordFile {
  public:
   static constexpr size_t kLongestChain = 32;
   static constexpr size_t kChangesInAge = 4;
+  // Chains, whose records then stay in a core's own cache until they are used.
+  static constexpr size_t kExpectedAtOnce = 32;
 
   RecordFile(File& file, Health& health, Geometry geometry, size_t most_cached_bytes, Salt first_salt)
       : file_(file),
@@ -62,6 +64,9 @@ class RecordFile {
   boost::unordered_flat_map<uint64_t, uint64_t> earlier_of_all(std::span<const uint64_t> patches);
   // The flat form of the page that the chain's first record makes. Throws kCorrupt.
   void expand(std::span<const StoredRecord> chain, std::string& flat) const;
+  // Asks the processor for what the cache has of a few chains that are about to be read or traced. Their
+  // misses then overlap.
+  void expect(std::span<const uint64_t> chains, Links links);
   // Starts reading the first record of the chain that is not cached.
   void prefetch(uint64_t where);
   // Starts reading just that record, unless it is cached.

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/prefetch.h"
+
 namespace tidemark {
 namespace {
 
@@ -49,38 +51,50 @@ void RecordRing::set_age(const Slot& slot, Time age) {
   store_fixed<Time>(&buffer_[slot.offset + offsetof(Header, since)], now_ - age);
 }
 
-Bytes RecordRing::find(Place place, bool use) {
-  const auto found = slots_.find(place);
-  if (found == slots_.end() || found->second.cut) return {};
-  const Slot& slot = found->second;
-  if (use) set_age(slot, age_of(slot) / 2);
+Bytes RecordRing::bytes_at(const Slot& slot) const {
   return {&buffer_[slot.offset + sizeof(Header)], slot.bytes - sizeof(Header)};
 }
 
-bool RecordRing::contains(Place place) const {
-  const auto found = slots_.find(place);
-  return found != slots_.end() && !found->second.cut;
+const RecordRing::Slot* RecordRing::whole_slot(Place place) const {
+  const auto* found = slots_.find(place);
+  return found == nullptr || found->value.cut ? nullptr : &found->value;
 }
 
+Bytes RecordRing::find(Place place, bool use) {
+  const Slot* slot = whole_slot(place);
+  if (slot == nullptr) return {};
+  if (use) set_age(*slot, age_of(*slot) / 2);
+  return bytes_at(*slot);
+}
+
+bool RecordRing::contains(Place place) const { return whole_slot(place) != nullptr; }
+
 Bytes RecordRing::find_start(Place place) const {
-  const auto found = slots_.find(place);
-  if (found == slots_.end()) return {};
-  return {&buffer_[found->second.offset + sizeof(Header)], found->second.bytes - sizeof(Header)};
+  const auto* found = slots_.find(place);
+  return found == nullptr ? Bytes() : bytes_at(found->value);
+}
+
+void RecordRing::prefetch(Place place, size_t most_bytes) const {
+  if (const auto* found = slots_.find(place))
+    prefetch_memory(&buffer_[found->value.offset],
+                    sizeof(Header) + std::min(bytes_at(found->value).size(), most_bytes));
 }
 
 void RecordRing::cut(Place place, size_t bytes) {
-  const auto found = slots_.find(place);
-  if (found == slots_.end() || sizeof(Header) + bytes >= found->second.bytes) return;
-  bytes_ -= span(found->second.bytes) - span(sizeof(Header) + bytes);
-  found->second.bytes = static_cast<uint16_t>(sizeof(Header) + bytes);
-  found->second.cut = true;
+  auto* const found = slots_.find(place);
+  if (found == nullptr || sizeof(Header) + bytes >= found->value.bytes) return;
+  bytes_ -= span(found->value.bytes) - span(sizeof(Header) + bytes);
+  found->value.bytes = static_cast<uint16_t>(sizeof(Header) + bytes);
+  found->value.cut = true;
 }
 
 // The index is in the order of a hash, so its first entries are a fair sample.
 void RecordRing::review_cutoff() {
   std::vector<std::pair<uint64_t, size_t>> sample;
+  sample.reserve(kSampled);
   size_t bytes = 0;
-  for (const auto& [place, slot] : slots_) {
+  for (const auto& [place, slot] : slots_.entries()) {
+    if (place == slots_.kUnused) continue;
     sample.emplace_back(cost(age_of(slot), slot.bytes), slot.bytes);
     bytes += slot.bytes;
     if (sample.size() == kSampled) break;
@@ -122,7 +136,7 @@ void RecordRing::insert(Place place, Bytes record, Time age, bool in_a_gap) {
     for (size_t renewed = 0; !has_room(record.size());) renewed += pop(renewed < kMostBytesRenewed);
     offset = append(header, record.data());
   }
-  slots_.emplace(place, Slot{static_cast<uint32_t>(*offset), static_cast<uint16_t>(bytes), false});
+  slots_.insert(place, Slot{static_cast<uint32_t>(*offset), static_cast<uint16_t>(bytes), false});
   bytes_ += span(bytes);
 }
 
@@ -138,23 +152,23 @@ std::optional<size_t> RecordRing::take_gap(size_t record_bytes) {
 }
 
 RecordRing::Time RecordRing::age(Place place) const {
-  const auto found = slots_.find(place);
-  return found == slots_.end() ? kUnknown : age_of(found->second);
+  const auto* found = slots_.find(place);
+  return found == nullptr ? kUnknown : age_of(found->value);
 }
 
 bool RecordRing::set_age(Place place, Time age) {
-  const auto found = slots_.find(place);
-  if (found == slots_.end() || found->second.cut) return false;
-  if (age != kUnknown) set_age(found->second, age);
+  const Slot* slot = whole_slot(place);
+  if (slot == nullptr) return false;
+  if (age != kUnknown) set_age(*slot, age);
   if (age == kOldest && offers_until_review_ > 0) --offers_until_review_;
   return true;
 }
 
 void RecordRing::erase(Place place) {
-  const auto found = slots_.find(place);
-  if (found == slots_.end()) return;
-  const Slot slot = found->second;
-  slots_.erase(found);
+  const auto* found = slots_.find(place);
+  if (found == nullptr) return;
+  const Slot slot = found->value;
+  slots_.erase(*found);
   bytes_ -= span(slot.bytes);
   if (slot.cut) return;
   std::vector<uint64_t>& starts = gaps_[span(slot.bytes)];
@@ -166,15 +180,18 @@ void RecordRing::erase(Place place) {
 size_t RecordRing::spare_bytes() const { return buffer_bytes(capacity_) - bytes_; }
 
 void RecordRing::resize(size_t bytes) {
-  RecordRing old = std::exchange(*this, {});
-  buffer_ =
-      std::make_unique_for_overwrite<char[]>(buffer_bytes(bytes));  // NOLINT(*-avoid-c-arrays): see buffer_
+  // NOLINTNEXTLINE(*-avoid-c-arrays): see buffer_
+  const auto old = std::exchange(buffer_, std::make_unique_for_overwrite<char[]>(buffer_bytes(bytes)));
+  const size_t count = slots_.size();
+  const auto entries = slots_.take();
   capacity_ = bytes;
-  now_ = old.now_;
-  cutoff_ = old.cutoff_;
-  slots_.reserve(old.slots_.size());
-  for (const auto& [place, slot] : old.slots_) {
-    if (!slot.cut) insert(place, old.find(place, false), old.age_of(slot), false);
+  bytes_ = head_ = tail_ = offers_until_review_ = 0;
+  gaps_ = {};
+  slots_.fit(count);
+  for (const auto& [place, slot] : entries) {
+    if (place == slots_.kUnused || slot.cut) continue;
+    const auto header = load_fixed<Header>(&old[slot.offset]);
+    insert(place, {&old[slot.offset + sizeof(Header)], header.size}, now_ - header.since, false);
   }
 }
 
@@ -207,17 +224,17 @@ size_t RecordRing::pop(bool second_chance) {
   const size_t offset = tail_ % capacity_;
   Header header = capacity_ - offset < sizeof(Header) ? Header{} : load_fixed<Header>(&buffer_[offset]);
   tail_ += header.size == 0 ? capacity_ - offset : span(sizeof(Header) + header.size);
-  const auto found = header.size == 0 ? slots_.end() : slots_.find(Place{header.place});
-  if (found == slots_.end() || found->second.offset != offset) return 0;
-  header.size = static_cast<uint16_t>(found->second.bytes - sizeof(Header));
+  auto* const found = header.size == 0 ? nullptr : slots_.find(Place{header.place});
+  if (found == nullptr || found->value.offset != offset) return 0;
+  header.size = static_cast<uint16_t>(found->value.bytes - sizeof(Header));
   // Most records are soon erased. Closing their gaps costs a copy, and evicting others costs a read.
-  const uint64_t its_cost = cost(age_of(found->second), found->second.bytes);
+  const uint64_t its_cost = cost(age_of(found->value), found->value.bytes);
   if (!second_chance || (full() && its_cost >= cutoff_) || !has_room(header.size)) {
-    bytes_ -= span(found->second.bytes);
-    slots_.erase(found);
+    bytes_ -= span(found->value.bytes);
+    slots_.erase(*found);
     return 0;
   }
-  found->second.offset = static_cast<uint32_t>(append(header, &buffer_[offset + sizeof(Header)]));
+  found->value.offset = static_cast<uint32_t>(append(header, &buffer_[offset + sizeof(Header)]));
   return header.size;
 }
 

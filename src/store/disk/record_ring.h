@@ -11,7 +11,7 @@
 #include <optional>
 #include <vector>
 
-#include "page/ref.h"
+#include "store/disk/place_map.h"
 
 namespace tidemark {
 
@@ -24,11 +24,15 @@ class RecordRing {
   static constexpr Time kUnknown = kOldest + 1;
 
   void set_time(Time now) { now_ = now; }
+  // As in PlaceMap.
+  void expect(Place place) const { slots_.expect(place); }
   // Empty if it is not there. Valid until the next change. A use halves the age.
   Bytes find(Place place, bool use);
   [[nodiscard]] bool contains(Place place) const;
   // As find(), without a use, and for a record that has been cut too.
   [[nodiscard]] Bytes find_start(Place place) const;
+  // Asks the processor for its age, and for up to that many of its bytes.
+  void prefetch(Place place, size_t most_bytes) const;
   // Keeps only its first bytes. It then counts as absent, except for find_start().
   void cut(Place place, size_t bytes);
   // Sets the age of a record that is there. A full ring refuses one that it would only evict.
@@ -60,6 +64,9 @@ class RecordRing {
   // What a record takes of the buffer, given its size with the header.
   static size_t span(size_t bytes);
   [[nodiscard]] bool full() const { return bytes_ > capacity_ / 16 * 15; }
+  [[nodiscard]] Bytes bytes_at(const Slot& slot) const;
+  // Null if it has been cut.
+  [[nodiscard]] const Slot* whole_slot(Place place) const;
   [[nodiscard]] Time age_of(const Slot& slot) const;
   void set_age(const Slot& slot, Time age);
   static uint64_t cost(Time age, size_t bytes);
@@ -80,7 +87,7 @@ class RecordRing {
   Time now_ = 0;
   uint64_t cutoff_ = 0;  // a record that costs this much is not worth keeping
   unsigned offers_until_review_ = 0;
-  boost::unordered_flat_map<Place, Slot> slots_;
+  PlaceMap<Slot> slots_;
   // Where they start, counted as the tail is, by their span. Those that the tail has passed are gone.
   boost::unordered_flat_map<size_t, std::vector<uint64_t>> gaps_;
 };

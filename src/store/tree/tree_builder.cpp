@@ -119,16 +119,19 @@ MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
 
 void MemoryDraft::hash_in_turn(Page& page) {
   ++unhashed_;
-  if (page.level() != 1) return;
-  parents_.push_back(&page);
+  if (!page.is_interior()) return;
+  if (parents_.size() < page.level()) parents_.resize(page.level());
+  parents_[page.level() - 1].push_back(&page);
   if (unhashed_ >= kPagesInCache) hash_parents();
 }
 
 void MemoryDraft::hash_parents() {
   patcher_.flush();
-  hasher_.hash_each(parents_);
-  for (Page* parent : parents_) PageWriter(*parent).carry_hashes();
-  parents_.clear();
+  for (std::vector<Page*>& level : parents_) {
+    hasher_.hash_each(level);
+    for (Page* parent : level) PageWriter(*parent).carry_hashes();
+    level.clear();
+  }
   unhashed_ = 0;
 }
 

@@ -67,8 +67,8 @@ class MemoryDraft final : public Draft {
   // be hashing them.
   bool composing_ = false;
   bool hashing_ = false;
-  std::vector<Page*> parents_;  // of leaves, not yet hashed
-  size_t unhashed_ = 0;         // the pages made since those before them were
+  std::vector<std::vector<Page*>> parents_;  // not yet hashed, from level 1 up
+  size_t unhashed_ = 0;                      // the pages made since those before them were
   PageHasher hasher_;
   LeafPatcher patcher_{base_.file(), change_};
   std::mutex parts_mutex_;
