@@ -50,12 +50,10 @@ struct Cell {
 
 using Cells = std::vector<Cell>;
 
-// The entries of a page from `first` up to `end` give way to `cell`, or to nothing. In an interior page, one
-// child gives way to the cell's `ref`.
+// One child of an interior page gives way to another.
 struct Amendment {
-  size_t first = 0;
-  size_t end = 0;
-  std::optional<Cell> cell;
+  size_t index = 0;
+  Ref child;
 };
 
 // The keys from `low` up to but not including `high`. An empty bound is open.

@@ -71,6 +71,7 @@ class alignas(64) Page {
   friend class PageImage;
   friend class PageHasher;
   friend class SmallFrames;
+  friend class SplicedLeaf;
   friend struct PendingLeaf;
 
   struct Layout {

@@ -12,15 +12,6 @@ constexpr size_t kSlotBytes = sizeof(uint16_t);
 // Not ranges::copy, which libstdc++ 12 turns into a loop over bytes.
 char* write_bytes(char* to, Bytes bytes) { return to + bytes.copy(to, bytes.size()); }
 
-// The key's bytes from `from` up to `until`.
-char* write_key(char* to, const Key& key, size_t from, size_t until) {
-  const size_t head = key.head.size();
-  if (from < head) to = write_bytes(to, key.head.substr(from, std::min(until, head) - from));
-  if (until <= head) return to;
-  const size_t skipped = std::max(from, head);
-  return write_bytes(to, key.tail.substr(skipped - head, until - skipped));
-}
-
 std::span<const Cell> keyed_cells(unsigned level, std::span<const Cell> cells) {
   return level == 0 ? cells : cells.subspan(1);
 }
@@ -29,27 +20,14 @@ size_t prefix_of(std::span<const Cell> keyed) {
   return keyed.empty() ? 0 : common_prefix(keyed.front().key, keyed.back().key);
 }
 
-template <class Run, class Added>
-void in_order(std::span<const Amendment> amendments, size_t end, const Run& run, const Added& added) {
-  size_t next = 0;
-  for (const Amendment& amendment : amendments) {
-    if (amendment.first > next) run(next, amendment.first);
-    if (amendment.cell) added(amendment);
-    next = amendment.end;
-  }
-  if (end > next) run(next, end);
-}
-
 }  // namespace
 
-void append_amended(const Page& held, std::span<const Amendment> amendments, size_t end, Cells& out) {
-  const auto run = [&](size_t first, size_t until) {
-    for (size_t i = first; i < until; ++i) out.push_back(held.cell(i));
-  };
-  in_order(amendments, end, run, [&](const Amendment& amendment) {
-    Cell& cell = out.emplace_back(*amendment.cell);
-    if (!held.is_leaf()) cell.key = held.key(amendment.first);
-  });
+char* write_key(char* to, const Key& key, size_t from, size_t until) {
+  const size_t head = key.head.size();
+  if (from < head) to = write_bytes(to, key.head.substr(from, std::min(until, head) - from));
+  if (until <= head) return to;
+  const size_t skipped = std::max(from, head);
+  return write_bytes(to, key.tail.substr(skipped - head, until - skipped));
 }
 
 size_t common_prefix(const Key& a, const Key& b) {
@@ -57,6 +35,13 @@ size_t common_prefix(const Key& a, const Key& b) {
   size_t length = common_prefix(a.head, b.head);
   while (length < limit && a[length] == b[length]) ++length;
   return length;
+}
+
+bool is_below(const Key& a, const Key& b) {
+  if (a.head.data() == b.head.data() && a.head.size() == b.head.size()) return a.tail < b.tail;
+  const size_t shared = common_prefix(a, b);
+  return shared < b.size() &&
+         (shared == a.size() || static_cast<uint8_t>(a[shared]) < static_cast<uint8_t>(b[shared]));
 }
 
 PageHandle make_empty_leaf(uint32_t page_size) {
@@ -215,60 +200,6 @@ bool PageWriter::try_replace_children(size_t first, size_t replaced, std::span<c
   std::memmove(page_.refs() - added, page_.refs(), first * sizeof(Ref));
   page_.layout().refs = static_cast<uint16_t>(page_.ref_count() + added);
   for (size_t i = 0; i < entries.size(); ++i) set_ref(first + i, entries[i].ref);
-  return true;
-}
-
-bool PageWriter::try_amend(const Page& held, std::span<const Amendment> amendments) {
-  if (!held.is_leaf()) {
-    copy(held);
-    for (const Amendment& amendment : amendments) set_ref(amendment.first, amendment.cell->ref);
-    return true;
-  }
-  const Bytes prefix = held.prefix();
-  size_t count = 0;
-  size_t size = sizeof(Page::Layout) + prefix.size();
-  Key lowest;
-  Key highest;
-  const auto measure = [&](const Key& from, const Key& to, size_t cells, size_t bytes) {
-    if (count == 0) lowest = from;
-    highest = to;
-    count += cells;
-    size += bytes;
-  };
-  in_order(
-      amendments, held.count(),
-      [&](size_t first, size_t end) {
-        measure(held.key(first), held.key(end - 1), end - first,
-                (end - first) * kSlotBytes + held.cell_start(end) - held.cell_start(first));
-      },
-      [&](const Amendment& added) {
-        measure(added.cell->key, added.cell->key, 1, cell_size(0, *added.cell) - prefix.size());
-      });
-  if (count == 0 || size > page_.size() || common_prefix(lowest, highest) != prefix.size() ||
-      common_prefix(lowest, Key{prefix, {}}) != prefix.size()) {
-    return false;
-  }
-
-  page_.layout() = {.keys = static_cast<uint16_t>(count),
-                    .prefix = static_cast<uint16_t>(prefix.size()),
-                    .end = static_cast<uint16_t>(size)};
-  char* slot = write_bytes(page_.image() + sizeof(Page::Layout), prefix);
-  char* const area = page_.cell_area();
-  char* to = area;
-  in_order(
-      amendments, held.count(),
-      [&](size_t first, size_t end) {
-        const size_t start = held.cell_start(first);
-        const auto shift = static_cast<uint16_t>(to - area - start);
-        to = write_bytes(to, {held.cell_area() + start, held.cell_start(end) - start});
-        for (size_t i = first; i < end; ++i, slot += kSlotBytes)
-          store_fixed(slot, static_cast<uint16_t>(held.slot(i) + shift));
-      },
-      [&](const Amendment& added) {
-        to = write_leaf_cell(to, *added.cell, prefix.size());
-        store_fixed(slot, static_cast<uint16_t>((to - area) | flags_of(*added.cell)));
-        slot += kSlotBytes;
-      });
   return true;
 }
 

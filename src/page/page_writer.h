@@ -28,13 +28,12 @@ class PageWriter {
   // entry's key is not used.
   bool try_replace_children(size_t first, size_t replaced, std::span<const Cell> entries);
 
-  // A short cut for fill() with append_amended(). No large value may be involved. It returns false where a
-  // leaf would overflow or its prefix would change.
-  bool try_amend(const Page& held, std::span<const Amendment> amendments);
-
   // For a page that changes after it may have been hashed.
   void forget_hash() { page_.hashing_.store(Page::Hashing::kNotYet, std::memory_order_relaxed); }
   void set_ref(size_t index, const Ref& ref) { page_.refs()[index] = ref; }
+  void amend(std::span<const Amendment> amendments) {
+    for (const auto& [index, child] : amendments) set_ref(index, child);
+  }
   // Puts the hashes of the children in memory into their pointers. A copy of the page can then be hashed
   // without a visit to each child, which would miss the processor's cache.
   void carry_hashes();
@@ -46,6 +45,7 @@ class PageWriter {
   static size_t value_capacity(size_t page_size) { return page_size - sizeof(Page::Layout); }
 
  private:
+  friend class SplicedLeaf;
   friend size_t encoded_size(unsigned level, std::span<const Cell> cells);
   static size_t size_of(unsigned level, std::span<const Cell> cells);
   static uint16_t flags_of(const Cell& cell);
@@ -56,11 +56,12 @@ class PageWriter {
 };
 
 PageHandle make_empty_leaf(uint32_t page_size);
-// Appends what the page's entries before `end` become. The amendments are in order.
-void append_amended(const Page& held, std::span<const Amendment> amendments, size_t end, Cells& out);
 
 // The bytes that a cell adds to a page, before the page's prefix is taken off its key.
 size_t cell_size(unsigned level, const Cell& cell);
 size_t common_prefix(const Key& a, const Key& b);
+bool is_below(const Key& a, const Key& b);
+// The key's bytes from `from` up to `until`. Returns where they end.
+char* write_key(char* to, const Key& key, size_t from, size_t until);
 
 }  // namespace tidemark

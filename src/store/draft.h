@@ -5,6 +5,7 @@
 #include <functional>
 #include <span>
 
+#include "page/spliced_leaf.h"
 #include "store/snapshot.h"
 
 namespace tidemark {
@@ -17,7 +18,7 @@ struct Target {
 // A leaf with no large value, as a byte patch on the flat form of a held leaf that overlaps it.
 struct PatchedLeaf {
   Ref held;
-  bool amends = false;  // it takes that one's place, as with Draft::amend_page
+  bool amends = false;  // it takes that one's place, as with Draft::amend_leaf
   Version birth = 0;
   Bytes patch;
   PageHandle built{};  // the leaf itself, which no other holds; or else:
@@ -44,6 +45,12 @@ class Draft {
   // returned in place of a new one if it is sound and the same in every way.
   virtual Ref add_page(unsigned level, std::span<const Cell> cells, Version birth,
                        const Ref* held = nullptr) = 0;
+  // As add_page, for a leaf that is known to fit and to be in order.
+  virtual Ref add_leaf(const SplicedLeaf& leaf, Version birth, const Ref* held) {
+    Cells cells;
+    leaf.append_cells(cells);
+    return add_page(0, cells, birth, held);
+  }
   // As add_page, for the cells of that leaf. A draft that stores it can keep the content as it is.
   virtual Ref add_stored_leaf(std::span<const Cell> cells, Version birth, const StoredLeaf& /*leaf*/) {
     return add_page(0, cells, birth);
@@ -52,10 +59,14 @@ class Draft {
   virtual Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) = 0;
   // Says whose value add_value is about to get, and which cells come before it in its leaf.
   virtual void announce_value(std::span<const Cell> /*before*/, Bytes /*key*/, Bytes /*value*/) {}
-  // As add_page, for a page that takes the place of `held` and has its key range. Neither has a large value,
-  // the keys stay in order, and each new child was made by this call too. The tree must come to reach it.
+  // As add_page, for an interior page that takes the place of `held` and has its key range. Each new child
+  // was made by one of these two calls too. The tree must come to reach it.
   virtual Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                          Version birth) = 0;
+  // Likewise for a leaf. The held one has no large value either.
+  virtual Ref amend_leaf(const Ref& /*held*/, const Page& /*page*/, const SplicedLeaf& leaf, Version birth) {
+    return add_leaf(leaf, birth, nullptr);
+  }
   // Adds the leaf without reading the held one, and so checks the patch only when the leaf is read. Nothing
   // if it cannot, which a draft that wants patches always can with a built leaf.
   virtual std::optional<Ref> patch_leaf(PatchedLeaf /*leaf*/) { return std::nullopt; }

@@ -15,8 +15,9 @@ enum class Access : uint8_t {
   kOffer,            // for clients: a full cache takes a leaf only when it is asked for a second time
   kOfferIfPrompt,    // as kOffer if the operating system has the page in memory, else as kCachedOnly
   kOfferIfFree,      // likewise, for one who will otherwise do without, so the disk is not even asked
-  kToAmend,          // as kOnce, for a leaf whose successor is about to be checked, which checks it too
+  kToAmend,          // for a leaf whose successor is about to be checked, which checks it too
   kToAmendIfPrompt,  // likewise, but as kCachedOnly if the operating system does not have it in memory
+  kToAmendOnce,      // as kToAmend, but it leaves the caches as kOnce does
   kFromFile,         // read and check the stored copy, even if the page is cached
   kFromDisk,         // likewise, and not from the operating system's cache, which may hide a rotten disk
 };
@@ -28,8 +29,10 @@ constexpr bool waits_for_disk(Access access) {
 }
 
 constexpr bool amends(Access access) {
-  return access == Access::kToAmend || access == Access::kToAmendIfPrompt;
+  return access == Access::kToAmend || access == Access::kToAmendIfPrompt || access == Access::kToAmendOnce;
 }
+
+constexpr bool is_once(Access access) { return access == Access::kOnce || access == Access::kToAmendOnce; }
 
 constexpr bool uses_cache(Access access) {
   return access != Access::kFromFile && access != Access::kFromDisk;

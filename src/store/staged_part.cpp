@@ -22,12 +22,6 @@ PatchLimits limits_for(PageFile& file) {
   return file.records().has_cache() ? kWithRecordCache : kWithoutRecordCache;
 }
 
-size_t new_bytes(const Page& page, std::span<const Amendment> amendments) {
-  size_t bytes = 0;
-  for (const Amendment& each : amendments) bytes += each.cell ? cell_size(page.level(), *each.cell) : 0;
-  return bytes;
-}
-
 }  // namespace
 
 // The next steps would otherwise read and unpack most of them again. Where records are cached, they do for
@@ -68,15 +62,25 @@ std::string StagedPart::record_of(const Page& page, const StoredLeaf* given) {
   return whole_record(codec, page, flat_);
 }
 
+bool StagedPart::may_patch(const Amended& held, size_t new_bytes) const {
+  return !held.ref.bare() && !is_written_twice(held.page) &&
+         100 * new_bytes <= limits_for(file_).new_cells_percent * held.page.size();
+}
+
 Ref StagedPart::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                            Version birth) {
-  if (held.bare() || is_written_twice(page) ||
-      100 * new_bytes(page, amendments) > limits_for(file_).new_cells_percent * page.size())
-    return builder_.amend_page(page, amendments, birth);
   const Amended amended{held, page};
+  if (!may_patch(amended, amendments.size() * cell_size(page.level(), {})))
+    return builder_.amend_page(page, amendments, birth);
   return TreeBuilder(pages(),
                      [this, &amended](const auto& fill, Version born) { return keep(fill, born, &amended); })
       .amend_page(page, amendments, birth);
+}
+
+Ref StagedPart::amend_leaf(const Ref& held, const Page& page, const SplicedLeaf& leaf, Version birth) {
+  const Amended amended{held, page};
+  return keep([&](Page& made) { leaf.fill(made); }, birth,
+              may_patch(amended, leaf.new_bytes()) ? &amended : nullptr);
 }
 
 // The patch takes the place of the stored ones if those are at hand, and otherwise goes on top of them.

@@ -34,12 +34,16 @@ class StagedPart final : public Draft {
   Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held) override {
     return builder_.add_page(level, cells, birth, held);
   }
+  Ref add_leaf(const SplicedLeaf& leaf, Version birth, const Ref* held) override {
+    return builder_.add_leaf(leaf, birth, held);
+  }
   Ref add_stored_leaf(std::span<const Cell> cells, Version birth, const StoredLeaf& leaf) override;
   Ref add_value(Bytes value, Version birth, const Ref* held) override {
     return builder_.add_value(value, birth, held);
   }
   Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                  Version birth) override;
+  Ref amend_leaf(const Ref& held, const Page& page, const SplicedLeaf& leaf, Version birth) override;
   std::optional<Ref> patch_leaf(PatchedLeaf leaf) override;
   void build_part(const std::function<void(Draft&)>& build) override { whole_.build_part(build); }
   Ref lasting(const Ref& ref) override;
@@ -50,6 +54,8 @@ class StagedPart final : public Draft {
     const Page& page;
   };
 
+  // Whether a page with that many bytes of new entries may become a patch on the held one.
+  [[nodiscard]] bool may_patch(const Amended& held, size_t new_bytes) const;
   Ref keep(const std::function<void(Page&)>& fill, Version birth, const Amended* held,
            const StoredLeaf* given = nullptr);
   std::string record_of(const Page& page, const StoredLeaf* given);

@@ -38,12 +38,15 @@ ChunkBuilder::ChunkBuilder(Draft& draft, Job& job, RebuildState& state)
       held_pages_(draft_, job.base, job.partial_trees),
       patching_(job.manner.patching),
       trusts_patches_(job.manner.trusts_patches),
-      amender_(draft, held_pages_.pages(), state, patching_),
+      leaf_access_(job.manner.checks_held ? Access::kOnce : Access::kToAmendOnce),
+      amender_(draft, state, [this](const Ref& ref, const Key& key) { return load_held(ref, key, false); }),
+      splicer_(held_pages_, chunk_.header.target,
+               [this](const Ref& ref, const Key& key) { return load_held(ref, key, true); }),
       pages_(job.pages) {}
 
 void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const ChunkParts& chunk,
                        const Manner& manner) {
-  const auto& [threads, patching, asked_for, trusts_patches] = manner;
+  const auto& [threads, patching, asked_for, trusts_patches, checks_held] = manner;
   if (state.done || chunk.header.index != state.chunks) {
     fail(Code::kCorrupt, "chunk {} of a body arrived after {} chunks", chunk.header.index, state.chunks);
   }
@@ -66,7 +69,9 @@ void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const
     });
   } else if (chunk.header.exact_base) {
     // A live step's pages are most often in memory, and then reading ahead costs as much as building them.
-    trunk.amender_.set_prompt(true);
+    trunk.prompt_ = true;
+    // If it fails, the body that follows finds the bad leaf.
+    trunk.leaf_access_ = Access::kToAmend;
   } else if (!asked_for) {
     trunk.read_all_ahead(InstructionReader(chunk));
   }
@@ -75,7 +80,7 @@ void ChunkBuilder::run(Draft& draft, const Ref& base, RebuildState& state, const
 
 void ChunkBuilder::read_all_ahead(const InstructionReader& reader) {
   amender_.spill();
-  amender_.set_prompt(false);
+  met_the_disk_ = false;
   for (const unsigned level : {1, 0}) {
     read_ahead(reader, state_, held_pages_, level,
                patching_ != nullptr ? patching_->given() : LeafPatchReader());
@@ -95,20 +100,20 @@ void ChunkBuilder::read_branches_ahead(const BranchList& branch_list) {
 
 void ChunkBuilder::build_branch_list(BranchList& branch_list) {
   for (Branch& branch : branch_list) {
-    begin_branch(branch);
-    for (InstructionReader reader = branch.inside; !reader.done();) execute(reader);
+    for (InstructionReader reader = begin_branch(branch); !reader.done();) execute(reader);
     branch.subtree.ref = draft_.lasting(state_.open.front().cells.at(0).ref);
     hash_of(branch.subtree.ref);  // on this thread, too
   }
 }
 
 // As if the branch were the root of a body.
-void ChunkBuilder::begin_branch(const Branch& branch) {
+InstructionReader ChunkBuilder::begin_branch(const Branch& branch) {
   const Subtree& subtree = branch.subtree;
   state_.open.clear();
   begin({.op = Op::kBegin, .number = subtree.level, .record = {0, subtree.range.low, subtree.range.high}});
   InstructionReader inside = branch.inside;
   open({Op::kOpenLast}, inside);
+  return inside;
 }
 
 void ChunkBuilder::build_trunk(std::span<const BranchList> branch_lists) {
@@ -123,7 +128,7 @@ void ChunkBuilder::build_trunk(std::span<const BranchList> branch_lists) {
   }
   while (!reader.done()) {
     execute(reader);
-    if (amender_.met_the_disk()) read_all_ahead(reader);
+    if (met_the_disk_) read_all_ahead(reader);
   }
   amender_.spill();
   finish();
@@ -185,10 +190,12 @@ void ChunkBuilder::begin(const Instruction& instruction) {
   state_.cursor = low;
 }
 
+unsigned ChunkBuilder::open_level() const {
+  return amender_.active() ? amender_.level() : state_.open.empty() ? 0 : state_.open.back().level;
+}
+
 std::optional<LeafPatch> ChunkBuilder::next_patch() {
-  if (patching_ == nullptr || (!amender_.active() && state_.open.empty())) return std::nullopt;
-  const unsigned level = amender_.active() ? amender_.level() : state_.open.back().level;
-  return level == 1 ? patching_->open_leaf() : std::nullopt;
+  return patching_ != nullptr && open_level() == 1 ? patching_->open_leaf() : std::nullopt;
 }
 
 void ChunkBuilder::skip_leaf(InstructionReader& rest) {
@@ -216,8 +223,8 @@ void ChunkBuilder::add_patched_leaf(const Instruction& opening, const PatchRecor
     return trusts_patches_ ? draft_.patch_leaf(patch.on(held, amends)) : std::nullopt;
   };
   if (const auto held = patch.builds_at_low_bound() ? amender_.leaf_for(opening) : std::nullopt) {
-    if (patch.is_already(*held)) return static_cast<void>(amender_.copy(1));
-    if (const auto leaf = unread(*held, true)) return amender_.replace_leaf(*leaf);
+    if (patch.is_already(held->ref)) return static_cast<void>(amender_.copy(1));
+    if (const auto leaf = unread(held->ref, true)) return amender_.replace_child(*leaf);
   }
   OpenPage page = child_for(opening);
   const Subtree* source = held_pages_.base().find(0, patch.source_key(page.range.low));
@@ -233,14 +240,19 @@ void ChunkBuilder::open(const Instruction& instruction, InstructionReader& rest)
   if (rest.comes_next(Op::kPatchLeaf))
     return add_patched_leaf(instruction, PatchRecord::of(rest.next().record));
   if (const auto held = patch && patch->source == 0 ? amender_.leaf_for(instruction) : std::nullopt) {
-    if (const auto leaf = draft_.patch_leaf({*held, true, patch->birth, patch->bytes, {}, patch->hash})) {
-      amender_.replace_leaf(*leaf);
+    if (const auto leaf = draft_.patch_leaf({held->ref, true, patch->birth, patch->bytes, {}, patch->hash})) {
+      amender_.replace_child(*leaf);
       return skip_leaf(rest);
     }
   }
   // A page that takes nothing from the held one must not read it, which may be what a repair replaces.
   const bool amends = may_amend_ && rest.page_uses_held();
-  if (amends && !patch && amender_.active() && amender_.open(instruction)) return;
+  bool splices = may_amend_ && open_level() == 1;
+  if (amends && amender_.open(instruction)) return;
+  if (const auto held = amends && !patch ? amender_.leaf_for(instruction) : std::nullopt) {
+    if (const auto leaf = amend_leaf(*held, rest)) return amender_.replace_child(*leaf);
+    splices = false;
+  }
   OpenPage page = child_for(instruction);
   if (!spare_cells_.empty()) {
     page.cells = std::move(spare_cells_.back());
@@ -255,8 +267,41 @@ void ChunkBuilder::open(const Instruction& instruction, InstructionReader& rest)
     }
   }
   const Subtree* held = amends ? held_pages_.same_range(page.level, page.range) : nullptr;
-  state_.open.push_back(std::move(page));
-  if (held != nullptr) amender_.begin(*held);
+  const KeyRange& range = state_.open.emplace_back(std::move(page)).range;
+  if (held != nullptr && held->level > 0) return amender_.begin(*held);
+  if (!splices) return;
+  const auto leaf =
+      held != nullptr ? amend_leaf({held->ref, {range.low}, {range.high}}, rest) : splice_leaf(range, rest);
+  if (leaf) attach(*leaf);
+}
+
+PageHandle ChunkBuilder::load_held(const Ref& ref, const Key& key, bool leaf) {
+  const PageSource& pages = held_pages_.pages();
+  try {
+    if (prompt_)
+      return load_on_path(pages, ref, leaf ? Access::kToAmendIfPrompt : Access::kKeepIfPrompt, key);
+  } catch (const NotCached&) {
+    prompt_ = false;
+    met_the_disk_ = true;
+  }
+  return load_on_path(pages, ref, leaf ? leaf_access_ : Access::kKeep, key);
+}
+
+std::optional<Ref> ChunkBuilder::amend_leaf(const Amender::Child& held, InstructionReader& rest) {
+  if (!splicer_.follow(rest, held.low, held.high, &held.ref)) return std::nullopt;
+  count_pages(1);
+  if (patching_ != nullptr && patching_->makes()) return patching_->amend_leaf(splicer_);
+  return draft_.amend_leaf(held.ref, *splicer_.sources().front().page, splicer_.leaf(), splicer_.birth());
+}
+
+std::optional<Ref> ChunkBuilder::splice_leaf(const KeyRange& range, InstructionReader& rest) {
+  if (!splicer_.follow(rest, {range.low}, {range.high}, nullptr)) return std::nullopt;
+  count_pages(1);
+  if (patching_ != nullptr && patching_->makes()) {
+    if (const auto leaf = patching_->add_leaf(held_pages_.base(), splicer_, range)) return leaf;
+  }
+  const auto twin = held_pages_.twin_page(0, range, splicer_.birth());
+  return draft_.add_leaf(splicer_.leaf(), splicer_.birth(), pointer_to(twin));
 }
 
 void ChunkBuilder::add_stored_leaf(Bytes record, Version birth) {
@@ -293,9 +338,6 @@ void ChunkBuilder::close(std::optional<Version> birth, const StoredLeaf* stored)
     require(filled(page), "leaves part of a page's range out");
     page.cells.front().key = {};
   }
-  if (page.level == 0 && patching_ != nullptr && patching_->makes()) {
-    if (const auto leaf = patching_->add_leaf(held_pages_.base(), page, *birth)) return attach(*leaf);
-  }
   const auto twin = held_pages_.twin_page(page.level, page.range, *birth);
   if (stored != nullptr && !twin) return attach(draft_.add_stored_leaf(page.cells, *birth, *stored));
   attach(draft_.add_page(page.level, page.cells, *birth, pointer_to(twin)));
@@ -324,44 +366,34 @@ void ChunkBuilder::copy(std::optional<uint64_t> given) {
   require(ends_within(state_.cursor, page.range), "copies entries from beyond a page's range");
 }
 
-Bytes ChunkBuilder::keep(std::string bytes) {
-  return amender_.in_leaf() ? amender_.keep(std::move(bytes)) : open_leaf().keep(std::move(bytes));
-}
-
 Bytes ChunkBuilder::whole_key(Bytes rest) {
   if (key_prefix_ == 0) return rest;
-  const Bound bound{std::exchange(key_prefix_, 0), rest};
-  return keep(bound.from(amender_.in_leaf() ? amender_.cursor() : state_.cursor));
+  OpenPage& leaf = open_leaf();
+  return leaf.keep(Bound{std::exchange(key_prefix_, 0), rest}.from(state_.cursor));
 }
 
 void ChunkBuilder::change_held_cell(Op op, const Record& record) {
-  const Bytes key = whole_key(record.key);
-  std::optional<Cell> held = amender_.in_leaf() ? amender_.next_cell(key) : std::nullopt;
-  if (!held) {
-    OpenPage& leaf = open_leaf();
-    held = held_pages_.next_cell(std::max<Bytes>(key, state_.cursor), leaf);
-  }
+  OpenPage& leaf = open_leaf();
+  Cell held = held_pages_.next_cell(std::max<Bytes>(whole_key(record.key), state_.cursor), leaf);
   if (op == Op::kRestamp) {
     require(record.stamp <= chunk_.header.target, "has an impossible stamp");
-    held->restamp(record.stamp);
-    if (amender_.active()) return amender_.replace(*held);
-    top().cells.push_back(*held);
-    move_past(state_.cursor, held->key);
-    return require(ends_within(state_.cursor, top().range), "has a key out of order");
+    held.restamp(record.stamp);
+    leaf.cells.push_back(held);
+    move_past(state_.cursor, held.key);
+    return require(ends_within(state_.cursor, leaf.range), "has a key out of order");
   }
 
   Bytes value = record.value;
   std::string patched;
   if (op != Op::kReplace) {
     std::string buffer;
-    const Bytes old_value = value_on_path(draft_.pages(), *held, buffer);
+    const Bytes old_value = value_on_path(draft_.pages(), held, buffer);
     patched =
         op == Op::kPatchFields ? field_patcher_.apply(old_value, value) : patched_value(old_value, value);
-    value = geometry_.is_large(held->key.size(), patched.size()) ? Bytes(patched) : keep(std::move(patched));
+    value =
+        geometry_.is_large(held.key.size(), patched.size()) ? Bytes(patched) : leaf.keep(std::move(patched));
   }
-  if (amender_.active() && !geometry_.is_large(held->key.size(), value.size()))
-    return amender_.replace(small_cell(held->key, value, record.stamp));
-  add_cell(keep(held->key.str()), value, record.stamp);
+  add_cell(leaf.keep(held.key.str()), value, record.stamp);
 }
 
 void ChunkBuilder::borrow(const Record& record) {
@@ -384,8 +416,6 @@ void ChunkBuilder::add_cell(Bytes key, Bytes value, Version stamp) {
   require(key.size() <= geometry_.max_key() && value.size() <= kMaxValueBytes, "has an oversized cell");
   const bool large = geometry_.is_large(key.size(), value.size());
   Cell cell = small_cell({{}, key}, large ? Bytes() : value, stamp);
-  if (!large && amender_.in_leaf() && amender_.add(cell)) return;
-
   OpenPage& leaf = open_leaf();
   require(key >= state_.cursor && leaf.range.contains(key), "has a key out of order");
   if (large) {

@@ -6,7 +6,7 @@
 #include "io/spare_threads.h"
 #include "transfer/amender.h"
 #include "transfer/branches.h"
-#include "transfer/patch.h"
+#include "transfer/leaf_patching.h"
 #include "transfer/patched_leaf.h"
 #include "transfer/stored_leaves.h"
 
@@ -19,6 +19,7 @@ class ChunkBuilder {
     LeafPatching* patching = nullptr;  // only without threads
     bool asked_for = false;            // the disk has been asked for the held pages already
     bool trusts_patches = false;       // of Op::kPatchLeaf
+    bool checks_held = true;           // if not, only the hashes of the leaves that it makes show a bad one
   };
 
   // Advances the state, which then views the chunk. After an Error the state is unusable.
@@ -39,7 +40,8 @@ class ChunkBuilder {
   ChunkBuilder(Draft& draft, Job& job, RebuildState& state);
   void read_branches_ahead(const BranchList& branch_list);
   void build_branch_list(BranchList& branch_list);
-  void begin_branch(const Branch& branch);
+  // Returns the instructions that are left.
+  InstructionReader begin_branch(const Branch& branch);
   void build_trunk(std::span<const BranchList> branch_lists);
   void read_all_ahead(const InstructionReader& reader);
   // Carries out the next instruction.
@@ -47,6 +49,14 @@ class ChunkBuilder {
   void begin(const Instruction& instruction);
   // `rest` follows the instruction.
   void open(const Instruction& instruction, InstructionReader& rest);
+  // The level of the page that an opening would be in, or 0.
+  [[nodiscard]] unsigned open_level() const;
+  // For the amender and the splicer.
+  PageHandle load_held(const Ref& ref, const Key& key, bool leaf);
+  // Each makes the leaf that has been opened, and passes its instructions, if the splicer takes it. The first
+  // is for one that has the range of a held leaf.
+  std::optional<Ref> amend_leaf(const Amender::Child& held, InstructionReader& rest);
+  std::optional<Ref> splice_leaf(const KeyRange& range, InstructionReader& rest);
   // The leaf's patch, if that is what the next opening begins, and it has one.
   std::optional<LeafPatch> next_patch();
   // Passes the instructions of a leaf that has been made from its patch.
@@ -67,8 +77,6 @@ class ChunkBuilder {
   void borrow(const Record& record);
   void add_cell(Bytes key, Bytes value, Version stamp);
   Cell small_cell(const Key& key, Bytes value, Version stamp);
-  // Keeps the bytes while the leaf is open.
-  Bytes keep(std::string bytes);
   void finish();
 
   // This and the next two end the amender's turn.
@@ -88,8 +96,12 @@ class ChunkBuilder {
   HeldPages held_pages_;
   LeafPatching* patching_;
   bool trusts_patches_;
+  Access leaf_access_;
+  bool prompt_ = false;  // it notes the first held page that it has to wait for
+  bool met_the_disk_ = false;
   Amender amender_;
-  bool may_amend_ = true;
+  LeafSplicer splicer_;
+  bool may_amend_ = true;  // or splice
   FieldPatcher field_patcher_;
   std::atomic<uint64_t>& pages_;
   uint64_t written_age_ = 0;  // from kWritten, for the next cell

@@ -32,6 +32,8 @@ class HeldPages {
   std::string high_bound(const Instruction& opening, unsigned level, Bytes cursor, Bytes parent_high);
   // The base's page with exactly this range, if nothing else is held. Valid until the next call.
   const Subtree* same_range(unsigned level, const KeyRange& range);
+  // The base's leaf around the key, if nothing else is held. Likewise valid. Throws LocalDamage.
+  const Subtree* only_leaf_at(Bytes key) { return partial_tree_count_ == 0 ? base().find(0, key) : nullptr; }
   // Notes that the page at `level` whose range holds `key` will be needed.
   void expect(unsigned level, Bytes key);
   // Likewise for a leaf that gets a patch, which is read only if no more can be stacked on its own.

@@ -5,55 +5,51 @@
 namespace tidemark {
 
 LeafPatching::LeafPatching(Draft& draft, Bytes given, Version target)
-    : draft_(draft),
-      given_(given, target),
-      target_(target),
-      makes_(given.empty() && draft.wants_patches()),
-      builder_(draft.pages(), [this](const auto& fill, Version) {
-        Page* page = PagePool::take(draft_.pages().geometry().page_size);
-        built_ = PageHandle::adopt(page);
-        fill(*page);
-        return Ref();
-      }) {}
+    : draft_(draft), given_(given, target), target_(target), makes_(given.empty() && draft.wants_patches()) {}
 
 std::optional<LeafPatch> LeafPatching::open_leaf() {
   if (makes_) made_.emplace_back();
   return given_.next();
 }
 
-Ref LeafPatching::amend_leaf(const Ref& held, const Page& page, std::span<const Amendment> amendments,
-                             Version birth) {
-  builder_.amend_page(page, amendments, birth);
-  return keep_built(held, page, 0, true, birth);
+PageHandle LeafPatching::build(const SplicedLeaf& leaf) const {
+  Page* page = PagePool::take(draft_.pages().geometry().page_size);
+  leaf.fill(*page);
+  return PageHandle::adopt(page);
 }
 
-std::optional<Ref> LeafPatching::add_leaf(const HeldTree& base, const OpenPage& leaf, Version birth) try {
-  // One that an earlier chunk opened has no entry here, and one that viewed no held leaf needs none.
-  if (made_.empty() || leaf.viewed_pages.empty() || birth <= draft_.base().version() ||
-      std::ranges::any_of(leaf.cells, &Cell::large))
-    return std::nullopt;
-  builder_.add_page(0, leaf.cells, birth, nullptr);
+Ref LeafPatching::amend_leaf(const LeafSplicer& spliced) {
+  const auto& [held, page] = spliced.sources().front();
+  return keep({.held = held, .amends = true, .birth = spliced.birth(), .built = build(spliced.leaf())}, *page,
+              0);
+}
+
+std::optional<Ref> LeafPatching::add_leaf(const HeldTree& base, const LeafSplicer& spliced,
+                                          const KeyRange& range) try {
+  // One that needs no held leaf needs no patch.
+  const auto sources = spliced.sources();
+  if (sources.empty() || spliced.birth() <= draft_.base().version()) return std::nullopt;
+  PageHandle built = build(spliced.leaf());
   if (!base_) base_.emplace(base);
-  const uint64_t source = choose_source(*base_, *built_, leaf.range);
-  const Subtree* held = find_source(*base_, leaf.range, source);
+  const uint64_t source = choose_source(*base_, *built, range);
+  const Subtree* held = find_source(*base_, range, source);
   if (held == nullptr) return std::nullopt;
-  const auto viewed = std::ranges::find_if(leaf.viewed_pages, [&](const PageHandle& page) {
-    return page->count() > 0 && held->range.contains(page->key(0).str());
-  });
-  const Page& page = viewed != leaf.viewed_pages.end() ? **viewed : *base_->page(0);
+  const auto read =
+      std::ranges::find(sources, held->ref.where, [](const auto& each) { return each.ref.where; });
+  const Page& page = read != sources.end() ? *read->page : *base_->page(0);
   if (page.ref_count() > 0) return std::nullopt;
-  return keep_built(held->ref, page, source, false, birth);
+  return keep({.held = held->ref, .birth = spliced.birth(), .built = std::move(built)}, page, source);
 } catch (const LocalDamage&) {
   return std::nullopt;  // The instructions did without that leaf.
 }
 
-Ref LeafPatching::keep_built(const Ref& held, const Page& source, uint64_t number, bool amends,
-                             Version birth) {
-  make_leaf_patch(source, *built_, patch_);
-  const Ref leaf = draft_.patch_leaf({held, amends, birth, patch_, std::move(built_)}).value();
+Ref LeafPatching::keep(PatchedLeaf leaf, const Page& source, uint64_t number) {
+  make_leaf_patch(source, *leaf.built, patch_);
+  leaf.patch = patch_;
+  const Ref kept = draft_.patch_leaf(std::move(leaf)).value();
   patches_ += patch_;
-  made_.back() = {leaf, number, patches_.size()};
-  return leaf;
+  made_.back() = {kept, number, patches_.size()};
+  return kept;
 }
 
 std::string LeafPatching::made() const {

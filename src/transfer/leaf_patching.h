@@ -1,9 +1,9 @@
 // One chunk's leaf patches: those that came with it, or else those that building it makes for the log.
 #pragma once
 
-#include "store/tree/tree_builder.h"
+#include "store/draft.h"
 #include "transfer/leaf_patches.h"
-#include "transfer/rebuild_state.h"
+#include "transfer/leaf_splicer.h"
 
 namespace tidemark {
 
@@ -20,8 +20,8 @@ class LeafPatching {
   std::optional<LeafPatch> open_leaf();
 
   // While it makes patches, these stand in for the draft's calls. The second may return nothing.
-  Ref amend_leaf(const Ref& held, const Page& page, std::span<const Amendment> amendments, Version birth);
-  std::optional<Ref> add_leaf(const HeldTree& base, const OpenPage& leaf, Version birth);
+  Ref amend_leaf(const LeafSplicer& spliced);
+  std::optional<Ref> add_leaf(const HeldTree& base, const LeafSplicer& spliced, const KeyRange& range);
   // Empty if it made none.
   [[nodiscard]] std::string made() const;
 
@@ -32,7 +32,8 @@ class LeafPatching {
     size_t end = 0;  // of its patch
   };
 
-  Ref keep_built(const Ref& held, const Page& source, uint64_t number, bool amends, Version birth);
+  PageHandle build(const SplicedLeaf& leaf) const;
+  Ref keep(PatchedLeaf leaf, const Page& source, uint64_t number);
 
   Draft& draft_;
   LeafPatchReader given_;
@@ -40,8 +41,6 @@ class LeafPatching {
   bool makes_;
   // With a path of its own, so that the builder's keeps the leaf that the next one begins in.
   std::optional<HeldTree> base_;
-  PageHandle built_;
-  TreeBuilder builder_;  // of that
   std::vector<Made> made_;
   std::string patches_;
   std::string patch_;

@@ -37,17 +37,37 @@ class Rebuilder::Impl {
     saved = state.save();
   }
 
-  void apply(const ChunkParts& chunk, SpareThreads threads, const std::function<void(const Ref&)>& check_root,
-             LeafPatching* patching) {
-    std::unique_ptr<Scout> going = std::move(scout);
-    const bool asked = std::exchange(asked_for, false);
+  RebuildState build(const ChunkParts& chunk, const ChunkBuilder::Manner& manner) {
     RebuildState state = RebuildState::load(saved);
     draft.build_many([&](Draft& part) {
-      ChunkBuilder::run(part, base, state, chunk, {threads, patching, asked, trusts_patches});
+      ChunkBuilder::run(part, base, state, chunk, manner);
       if (!state.done && checks_chunks && check_of(state) != chunk.header.check)
         fail(Code::kCorrupt, "a body rebuilds other pages here than at its source");
       state.for_each_root([&](Ref& each) { each = part.lasting(each); });
     });
+    return state;
+  }
+
+  // The chunk's own check covers what it takes from held leaves. So those are hashed only once that has
+  // failed, to tell a bad leaf from a bad chunk.
+  RebuildState build_checked(const ChunkParts& chunk, ChunkBuilder::Manner manner) {
+    manner.checks_held =
+        !checks_chunks || chunk.header.last || manner.patching != nullptr || draft.base().version() == 0;
+    try {
+      return build(chunk, manner);
+    } catch (const LocalDamage&) {
+      throw;
+    } catch (const Error& error) {
+      if (error.code() != Code::kCorrupt || std::exchange(manner.checks_held, true)) throw;
+    }
+    return build(chunk, manner);
+  }
+
+  void apply(const ChunkParts& chunk, SpareThreads threads, const std::function<void(const Ref&)>& check_root,
+             LeafPatching* patching) {
+    std::unique_ptr<Scout> going = std::move(scout);
+    const bool asked = std::exchange(asked_for, false);
+    const RebuildState state = build_checked(chunk, {threads, patching, asked, trusts_patches});
     if (state.done && check_root) check_root(state.open.at(0).cells.at(0).ref);
     keep(state);
     if (asked && !state.done) scout = std::move(going);

@@ -359,6 +359,25 @@ TEST_F(ColdFollower, NeverServesWhatAWrongPatchMakes) {
   follower.expect_equal(*newest);
 }
 
+// Its records have sound checksums, and a body hashes only the leaves that it makes.
+TEST_F(ColdFollower, TellsALeafThatAWrongPatchMadeFromABadBody) {
+  Step step = change([&](Commit& commit) { commit.put(key(1500), "the right value"); });
+  step.patches[step.patches.find("right")] ^= 1;
+  follow(step);
+  const Version base = newest->version();
+  change([&](Commit& commit) {
+    for (int i = 1; i < kKeys; i += 10) commit.put(key(i), "new");
+  });
+  const Body body = drain(Encoder(newest, Floors(base), {.pages = 10}));
+  Rebuilder rebuilder(follower->stager().stage());
+  const auto apply_all = [&] {
+    for (const std::string& raw : body) rebuilder.apply(raw, next_threads());
+  };
+  EXPECT_THROW(apply_all(), LocalDamage);
+  EXPECT_GT(rebuilder.chunks(), 0);
+  EXPECT_LT(rebuilder.chunks(), body.size() - 1);
+}
+
 TEST_F(ColdFollower, SavesALeafWhoseStoredPatchIsDamagedAsDamaged) {
   follow(change(1500));
   follower->checkpoint();

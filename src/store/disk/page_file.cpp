@@ -81,6 +81,7 @@ constexpr Caching caching_of(Access access) {
     case Access::kOfferIfFree:
       return {kOffer, kOfFewLeaves};
     case Access::kOnce:
+    case Access::kToAmendOnce:
       return {kSkip, kPatches, true};
     case Access::kToAmend:
     case Access::kToAmendIfPrompt:

@@ -24,7 +24,7 @@ constexpr uint64_t kMostReadTogether = 128 << 10;
 // disk two operations.
 bool RecordFile::read_around(const Ref& ref, Extent record, Access access, std::span<char> into) {
   if (read_ahead_.was_asked(record)) return false;
-  const bool walks = access == Access::kOnce || access == Access::kToAmend || access == Access::kFromFile;
+  const bool walks = is_once(access) || access == Access::kToAmend || access == Access::kFromFile;
   const std::optional<Extent> window = walks ? read_ahead_.note(record) : std::nullopt;
   const Extent wide = window ? *window : uses_cache(access) ? widen(ref, record) : record;
   if (wide.offset >= record.end()) file_.prefetch(wide.offset, wide.size);
@@ -58,7 +58,7 @@ bool RecordFile::fill(const Ref& ref, Extent extent, const Reading& reading, std
 bool RecordFile::read(StoredRecord& record, const Reading& reading) {
   const Ref ref{.where = record.where};
   record.cached = !ref.bare() && uses_cache(reading.access) && reading.copy == 0 &&
-                  cache_.find(ref.place(), record.bytes, reading.access != Access::kOnce);
+                  cache_.find(ref.place(), record.bytes, !is_once(reading.access));
   if (record.cached) return true;
   if (reading.access == Access::kCachedOnly) return false;
   const Extent extent = layout_.extent(record.where, reading.copy);

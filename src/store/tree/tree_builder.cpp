@@ -13,13 +13,6 @@ namespace {
 // About as many as a core's own cache holds.
 constexpr size_t kPagesInCache = 192;
 
-bool ascending(const Key& a, const Key& b) {
-  if (a.head.data() == b.head.data() && a.head.size() == b.head.size()) return a.tail < b.tail;
-  const size_t shared = common_prefix(a, b);
-  return shared < b.size() &&
-         (shared == a.size() || static_cast<uint8_t>(a[shared]) < static_cast<uint8_t>(b[shared]));
-}
-
 template <class Compare>
 bool sound_and(const Compare& compare) {
   try {
@@ -42,26 +35,33 @@ void TreeBuilder::require_page(unsigned level, std::span<const Cell> cells) cons
     if (cell.key.size() == 0 || cell.key.size() > geometry.max_key() || cell.stamp >= kVersionLimit) {
       fail(Code::kCorrupt, "a page has an impossible cell");
     }
-    if (i > first && !ascending(cells[i - 1].key, cell.key))
+    if (i > first && !is_below(cells[i - 1].key, cell.key))
       fail(Code::kCorrupt, "a page's keys are out of order");
   }
   if (encoded_size(level, cells) > geometry.page_size) fail(Code::kCorrupt, "a page's cells do not fit it");
 }
 
 // A page is shared only with the same birth, because its birth decides which snapshots can reach its place.
-Ref TreeBuilder::add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held) {
-  require_page(level, cells);
-  if (held == nullptr || held->birth != birth) {
-    return keep_([&](Page& page) { PageWriter(page).fill(level, cells); }, birth);
-  }
+Ref TreeBuilder::add_filled(const std::function<void(Page&)>& fill, Version birth, const Ref* held) {
+  if (held == nullptr || held->birth != birth) return keep_(fill, birth);
   Page* trial = PagePool::take(pages_.geometry().page_size);
   const PageHandle owner = PageHandle::adopt(trial);
-  PageWriter(*trial).fill(level, cells);
+  fill(*trial);
   if (trial->hash() == hash_of(*held) &&
       sound_and([&] { return PageWriter::same(*trial, *pages_.load(*held, Access::kFromFile)); })) {
     return *held;
   }
   return keep_([&](Page& page) { PageWriter(page).copy(*trial); }, birth);
+}
+
+Ref TreeBuilder::add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held) {
+  require_page(level, cells);
+  const auto fill = [&](Page& page) { PageWriter(page).fill(level, cells); };
+  return add_filled(std::cref(fill), birth, held);
+}
+
+Ref TreeBuilder::add_leaf(const SplicedLeaf& leaf, Version birth, const Ref* held) {
+  return add_filled([&](Page& page) { leaf.fill(page); }, birth, held);
 }
 
 Ref TreeBuilder::add_value(Bytes value, Version birth, const Ref* held) {
@@ -78,31 +78,12 @@ Ref TreeBuilder::add_value(Bytes value, Version birth, const Ref* held) {
   });
 }
 
-void TreeBuilder::fill_amended(Page& page, const Page& held, std::span<const Amendment> amendments) const {
-  if (PageWriter(page).try_amend(held, amendments)) return;
-  Cells cells;
-  append_amended(held, amendments, held.count(), cells);
-  require_page(0, cells);
-  PageWriter(page).fill(0, cells);
-}
-
 Ref TreeBuilder::amend_page(const Page& held, std::span<const Amendment> amendments, Version birth) {
-  const auto fill = [&](Page& page) { fill_amended(page, held, amendments); };
+  const auto fill = [&](Page& page) {
+    PageWriter(page).copy(held);
+    PageWriter(page).amend(amendments);
+  };
   return keep_(std::cref(fill), birth);
-}
-
-void TreeBuilder::amend_in_place(Page& page, std::span<const Amendment> amendments) const {
-  PageWriter writer(page);
-  if (page.is_leaf()) {
-    // The amendments view the leaf. The pool gives the same frame each time, so it stays in the cache.
-    Page* scratch = PagePool::take(pages_.geometry().page_size);
-    const PageHandle owner = PageHandle::adopt(scratch);
-    fill_amended(*scratch, page, amendments);
-    writer.copy(*scratch);
-  } else {
-    for (const Amendment& amendment : amendments) writer.set_ref(amendment.first, amendment.cell->ref);
-  }
-  writer.forget_hash();
 }
 
 MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
@@ -135,17 +116,39 @@ void MemoryDraft::hash_parents() {
   unhashed_ = 0;
 }
 
-Ref MemoryDraft::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
-                            Version birth) {
-  if (Page* own = composing_ && !held.childless() ? change_.own_page(held) : nullptr) {
-    builder_.amend_in_place(*own, amendments);
-    if (hashing_) hash_in_turn(*own);
-    return Ref::to_unsaved(own, birth);
-  }
-  const Ref ref = builder_.amend_page(page, amendments, birth);
+Page* MemoryDraft::page_to_alter(const Ref& held) const {
+  return composing_ && !held.childless() ? change_.own_page(held) : nullptr;
+}
+
+Ref MemoryDraft::altered(Page& own, Version birth) {
+  PageWriter(own).forget_hash();
+  if (hashing_) hash_in_turn(own);
+  return Ref::to_unsaved(&own, birth);
+}
+
+Ref MemoryDraft::in_place_of(const Ref& held, const Ref& added) {
   added_.pop_back();
   amended_.push_back(held);
-  return ref;
+  return added;
+}
+
+Ref MemoryDraft::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
+                            Version birth) {
+  Page* own = page_to_alter(held);
+  if (own == nullptr) return in_place_of(held, builder_.amend_page(page, amendments, birth));
+  PageWriter(*own).amend(amendments);
+  return altered(*own, birth);
+}
+
+Ref MemoryDraft::amend_leaf(const Ref& held, const Page& /*page*/, const SplicedLeaf& leaf, Version birth) {
+  Page* own = page_to_alter(held);
+  if (own == nullptr) return in_place_of(held, builder_.add_leaf(leaf, birth, nullptr));
+  // Its runs view that page. The pool gives the same frame each time, so it stays in the cache.
+  Page* scratch = PagePool::take(own->size());
+  const PageHandle owner = PageHandle::adopt(scratch);
+  leaf.fill(*scratch);
+  PageWriter(*own).copy(*scratch);
+  return altered(*own, birth);
 }
 
 std::optional<Ref> MemoryDraft::patch_leaf(PatchedLeaf leaf) {

@@ -18,12 +18,12 @@ class TreeBuilder {
 
   TreeBuilder(const PageSource& pages, Keep keep) : pages_(pages), keep_(std::move(keep)) {}
   Ref add_page(unsigned level, std::span<const Cell> cells, Version birth, const Ref* held);
+  Ref add_leaf(const SplicedLeaf& leaf, Version birth, const Ref* held);
   Ref add_value(Bytes value, Version birth, const Ref* held);
   Ref amend_page(const Page& held, std::span<const Amendment> amendments, Version birth);
-  void amend_in_place(Page& page, std::span<const Amendment> amendments) const;
 
  private:
-  void fill_amended(Page& page, const Page& held, std::span<const Amendment> amendments) const;
+  Ref add_filled(const std::function<void(Page&)>& fill, Version birth, const Ref* held);
   void require_page(unsigned level, std::span<const Cell> cells) const;
 
   const PageSource& pages_;
@@ -40,11 +40,15 @@ class MemoryDraft final : public Draft {
                const Ref* held = nullptr) override {
     return builder_.add_page(level, cells, birth, held);
   }
+  Ref add_leaf(const SplicedLeaf& leaf, Version birth, const Ref* held) override {
+    return builder_.add_leaf(leaf, birth, held);
+  }
   Ref add_value(Bytes value, Version birth, const Ref* held = nullptr) override {
     return builder_.add_value(value, birth, held);
   }
   Ref amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                  Version birth) override;
+  Ref amend_leaf(const Ref& held, const Page& page, const SplicedLeaf& leaf, Version birth) override;
   std::optional<Ref> patch_leaf(PatchedLeaf leaf) override;
   [[nodiscard]] bool wants_patches() const override { return patcher_.saves_memory(); }
   void build_part(const std::function<void(Draft&)>& build) override;
@@ -54,6 +58,10 @@ class MemoryDraft final : public Draft {
   void finish(const Ref& root);
 
  private:
+  // Null unless the held page is its own, and may be changed in place.
+  [[nodiscard]] Page* page_to_alter(const Ref& held) const;
+  Ref altered(Page& own, Version birth);
+  Ref in_place_of(const Ref& held, const Ref& added);
   void hash_in_turn(Page& page);
   void hash_parents();
 
