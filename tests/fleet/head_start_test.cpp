@@ -1,4 +1,5 @@
 // A follower that has a long log to replay receives meanwhile what follows it.
+#include "base/attempt.h"
 #include "fleet/fleet_rig.h"
 
 namespace tidemark::fleet_test {
