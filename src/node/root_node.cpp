@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/stored_history.h"
+#include "replica/token_hold.h"
 
 namespace tidemark {
 
@@ -27,17 +28,20 @@ void RootNode::list_tokens(Done<std::vector<TokenRow>> done) {
   context().loop.post([this, done = std::move(done)]() mutable { done(root().tokens()); });
 }
 
-void RootNode::confirm_tokens(Done<void> done) {
-  const Version hold = token_hold();
-  revoke_token(end_of_hold(hold),
-               [this, hold, done = std::move(done)](const std::expected<void, Error>& ended) mutable {
-                 if (!ended) return done(ended);
-                 // A follower may have brought the hold of an earlier try.
-                 if (const Version next = token_hold(); next != 0 && next != hold)
-                   return confirm_tokens(std::move(done));
-                 source()->revocations().trust();
-                 source()->revocations().when_saved(std::move(done));
-               });
+void RootNode::confirm_tokens(Done<void> done) { end_hold(token_hold(), std::move(done)); }
+
+void RootNode::end_hold(Version hold, Done<void> done) {
+  revoke_token(end_of_hold(hold), [this, hold,
+                                   done = std::move(done)](const std::expected<void, Error>& ended) mutable {
+    if (!ended) return done(ended);
+    // A follower may have brought the hold of an earlier try, and a member starts one for as
+    // long as the doubt lasts. The gate hears of either a moment after the list.
+    RevocationFile& revocations = source()->revocations();
+    revocations.trust();
+    const Version next = hold_on(context().replica.status().label, standing_holds(revocations.list()));
+    if (next != 0 && next != hold) return end_hold(next, std::move(done));
+    revocations.when_saved(std::move(done));
+  });
 }
 
 // Even the same ranges are defined again, or a forgotten definition could yet replace them.

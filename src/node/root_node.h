@@ -39,6 +39,7 @@ class RootNode : public ReplicaNode {
   Done<std::string> once_recorded(Done<std::string> done);
 
  private:
+  void end_hold(Version hold, Done<void> done);
   // It is given the term, and ends the Done.
   using Change = std::move_only_function<void(uint64_t, Done<void>)>;
 
