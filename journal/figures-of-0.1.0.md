@@ -299,7 +299,7 @@ directory. These runs are at c1b4129, on a machine that ran nothing else.
 These ran on separate virtual machines, with `freight` at 1,000 MB and 15,000 commits/s. The primary and the driver had
 8 cores each, and each follower one. The machines' network is a tunnel that uses their own cores and has a round trip of a
 few milliseconds, and their speeds differ by up to a factor of two. Each column is one run of
-[`fleet --phase`](../docs/internals/benchmark.md#on-running-nodes), thirteen minutes long.
+`fleet --phase`, thirteen minutes long.
 
 | Followers, and ships among them | 20, 6 | 150, 45 | 999, 300 |
 |---|---:|---:|---:|

@@ -97,6 +97,8 @@ So the convoy and the field case are within twice their limits. Where a case is 
 
 ## The commands
 
+Both tools have since given way to [the benchmark's own tables](benchmark-on-many-machines.md).
+
     python3 tools/sample_bench.py OUT PINS -- build/tidemark bench WORDS --dir /dev/shm
     python3 tools/report_samples.py OUT [--seeding]
 

@@ -1,7 +1,6 @@
 #include "bench/activity.h"
 
 #include <algorithm>
-#include <fstream>
 
 #include "bench/clock.h"
 #include "workload/random.h"
@@ -21,24 +20,6 @@ Activity::Activity(const NodeUnderTest& follower, const NodeUnderTest& primary, 
 void Activity::stop() {
   status_.request_stop();
   thread_ = {};
-}
-
-std::map<std::string, Activity::State> Activity::active_threads(pid_t pid) {
-  std::map<std::string, State> threads;
-  std::error_code ended;
-  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), ended), end; task != end;
-       task.increment(ended)) {
-    std::string line;  // as "12 (name) R ..."
-    std::getline(std::ifstream(task->path() / "stat"), line);
-    const size_t name = line.find('(') + 1;
-    const size_t name_end = line.rfind(") ");
-    if (name_end == std::string::npos) continue;
-    const char letter = line[name_end + 2];
-    if (letter != 'R' && letter != 'D') continue;
-    State& state = threads[line.substr(name, name_end - name)];
-    state = std::max(state, letter == 'R' ? State::kComputing : State::kOnDisk);
-  }
-  return threads;
 }
 
 void Activity::take_sample() {
@@ -61,13 +42,14 @@ Stretch Activity::between(double from, double to) const {
                   .disk = last->disk - first->disk};
   stretch.others_cpu_seconds =
       std::max(0.0, last->busy_core_seconds - first->busy_core_seconds - stretch.follower_cpu_seconds);
-  const auto count = [&](Shares& shares, State state) {
-    if (state != State::kWaiting)
-      (state == State::kComputing ? shares.computing : shares.disk) += 1 / static_cast<double>(last - first);
+  const auto count = [&](Shares& shares, ThreadState state) {
+    if (state != ThreadState::kWaiting)
+      (state == ThreadState::kOnDisk ? shares.disk : shares.computing) +=
+          1 / static_cast<double>(last - first);
   };
   std::map<std::string, Shares> by_thread;
   for (auto sample = first; sample < last; ++sample) {
-    State most = State::kWaiting;
+    ThreadState most = ThreadState::kWaiting;
     for (const auto& [name, state] : sample->threads) {
       count(by_thread[name], state);
       most = std::max(most, state);

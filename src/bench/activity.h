@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "bench/node.h"
+#include "bench/node_states.h"
 #include "bench/status_log.h"
 
 namespace tidemark::bench {
@@ -39,7 +39,6 @@ class Activity {
   [[nodiscard]] const StatusLog& status() const { return status_; }
 
  private:
-  enum class State : uint8_t { kWaiting, kOnDisk, kComputing };
   struct Sample {
     double time;
     double link_bytes;
@@ -47,10 +46,9 @@ class Activity {
     double busy_core_seconds;
     double primary_cpu_seconds;
     DeviceTraffic disk;
-    std::map<std::string, State> threads;  // the most active of each name, if any is not waiting
+    std::map<std::string, ThreadState> threads;
   };
 
-  static std::map<std::string, State> active_threads(pid_t pid);
   void take_sample();
 
   const NodeUnderTest& follower_;

@@ -2,12 +2,15 @@
 // or the benchmark has been killed.
 #pragma once
 
+#include <fmt/ranges.h>
+
 #include <cstdio>
 #include <cstring>
 #include <memory>
 #include <string>
 
 #include "base/error.h"
+#include "io/process.h"
 
 namespace tidemark::bench {
 
@@ -15,6 +18,11 @@ inline std::string for_shell(const std::string& text) {
   std::string word = "'";
   for (const char letter : text) word += letter == '\'' ? R"('\'')" : std::string(1, letter);
   return word + "'";
+}
+
+inline void run_or_fail(const std::vector<std::string>& command, const std::filesystem::path& log) {
+  if (Process(command, log).wait() != 0)
+    fail(Code::kIo, "`{}` failed:\n{}", fmt::join(command, " "), tail_of(log));
 }
 
 class Cleanup {

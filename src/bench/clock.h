@@ -11,11 +11,6 @@ inline double now() {
   return std::chrono::duration<double>(std::chrono::steady_clock::now() - origin).count();
 }
 
-inline double from_unix_time(double unix_seconds) {
-  const std::chrono::duration<double> unix_now = std::chrono::system_clock::now().time_since_epoch();
-  return now() + unix_seconds - unix_now.count();
-}
-
 inline std::chrono::nanoseconds as_duration(double seconds) {
   return std::chrono::duration_cast<std::chrono::nanoseconds>(std::chrono::duration<double>(seconds));
 }

@@ -121,6 +121,7 @@ void Committer::exchange(double wait_limit) {
     if (!resend_) throw;
     reconnect(error);
   }
+  if (now() > last_progress_ + 1) check_();
   if (now() > last_progress_ + kCommitPatience) {
     fail(Code::kTimeout, "{} has acknowledged no commit for {} s", primary_.name, kCommitPatience);
   }
@@ -143,6 +144,7 @@ void Committer::receive_acknowledgement() {
 
 void Committer::reconnect(const Error& cause) {
   const bool connected = await(kCommitPatience, [&] {
+    check_();
     try {
       if (finder_ != nullptr) primary_ = finder_->endpoint();
       client_ = primary_.connect();

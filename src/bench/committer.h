@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <future>
 
 #include "bench/endpoint.h"
@@ -24,6 +25,9 @@ class Committer {
 
   // From now on it goes wherever the finder says. It must resend.
   void follow(const PrimaryFinder& finder) { finder_ = &finder; }
+
+  // It calls this while no primary answers, and gives up if that throws.
+  void give_up_with(std::function<void()> check) { check_ = std::move(check); }
 
   // Sends the whole load, and returns the bytes of its keys and values.
   uint64_t load();
@@ -69,6 +73,7 @@ class Committer {
   Timeline& timeline_;
   bool resend_;
   const PrimaryFinder* finder_ = nullptr;
+  std::function<void()> check_ = [] {};
   Client client_;
   std::deque<InFlight> in_flight_;
   size_t in_flight_bytes_ = 0;

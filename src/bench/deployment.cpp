@@ -1,14 +1,12 @@
 #include "bench/deployment.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <fstream>
 
 #include "bench/kept.h"
+#include "bench/private_network.h"
 #include "bench/room.h"
 #include "io/address.h"
-#include "io/free_address.h"
 
 namespace tidemark::bench {
 namespace {
@@ -25,38 +23,45 @@ std::filesystem::path slice_token_file(const NodeUnderTest& node) {
 
 }  // namespace
 
-// Packets arrive at their link's own address.
-std::string Deployment::free_fleet_address() const {
-  const std::string address = free_address();
-  return options_.link_kind == "packets" ? "0.0.0.0" + address.substr(address.rfind(':')) : address;
+// On one machine, packets arrive at their link's own address.
+std::string Deployment::open_to_fleet(NodeUnderTest& node) {
+  node.fleet_address = machines_.next_address(node.machine);
+  if (options_.link_kind != "packets" || machines_.several()) return node.fleet_address;
+  return Address{"0.0.0.0", Address::parse(node.fleet_address).port}.text();
 }
 
-std::unique_ptr<Link> Deployment::make_link(const std::string& target) const {
-  return options_.link_kind == "packets" ? make_packet_link(target)
-                                         : make_stream_link(free_address(), target);
+std::unique_ptr<Link> Deployment::make_link(const NodeUnderTest& node, const std::string& target) {
+  if (!node.here) return nullptr;
+  if (options_.link_kind != "packets") return make_stream_link("127.0.0.1:0", target);
+  if (!machines_.several()) return make_packet_link(target);
+  if (node.endpoint.address.starts_with("127."))
+    fail(Code::kInvalid, "no link carries packets between loopback addresses; give --link-kind stream");
+  if (routed_links_ == 0) route_links(cleanup_, scratch_ / "nft.log");
+  if (routed_links_ > UINT8_MAX)
+    fail(Code::kInvalid, "a machine has room for only 256 links that carry packets");
+  return make_routed_link("127.0.0.1:0", fmt::format("10.200.{}", routed_links_++), options_.mtu);
 }
 
-Deployment::Deployment(const Options& options)
+Deployment::Deployment(const Options& options, Machines& machines)
     : options_(options),
-      scratch_(options.directory / fmt::format("tidemark-bench-{}", getpid())),
+      machines_(machines),
       fleet_address_(options.primary_fleet),
       token_file_(options.token_file) {
-  if (!options.password_file.empty()) std::ifstream(options.password_file) >> client_options_.password;
-  std::filesystem::create_directories(options.directory);
-  if (!std::filesystem::create_directory(scratch_))
-    fail(Code::kInvalid, "{} exists already", scratch_.string());
-  // After a kill, the nodes take a moment to end.
-  if (!options.keep)
-    cleanup_.add(fmt::format("for try in $(seq 50); do rm -rf {} 2>/dev/null && break; sleep 0.1; done",
-                             for_shell(scratch_)));
+  const unsigned followers = machines.several() ? followers_here(options) : std::max(options.followers, 1U);
+  if (options.own_computers && followers > 0) followers_cores_ = set_cores_aside(options.cores * followers);
   if (options.primary.empty()) {
     start_primary();
   } else {
     add_given("primary", "primary", options.primary);
   }
   for (const std::string& address : options.given_members) add_given(address, "member", address);
-  if (members().size() > 1) await_whole_group();
-  primary().await_serving(kStartSeconds);
+  if (machines.drives()) {
+    if (!options.given_members.empty()) await_whole_group();
+    primary().await_serving(std::max(kStartSeconds, machines.several() ? options.patience_seconds : 0));
+  }
+  machines.meet("the primary's start", options.patience_seconds, [&] {
+    for (const NodeUnderTest& node : nodes_) node.check_alive();
+  });
   for (const std::string& given : options.given_followers) {
     const size_t sign = given.find('=');
     const std::string address = given.substr(sign + 1);
@@ -65,7 +70,7 @@ Deployment::Deployment(const Options& options)
 }
 
 void Deployment::add_given(const std::string& name, const std::string& group, const std::string& address) {
-  nodes_.push_back({.endpoint = {name, address, client_options_}, .group = group});
+  nodes_.push_back({.endpoint = {name, address, machines_.client_options()}, .group = group});
 }
 
 // Each follower has the next few, so they share some only if there are too few for all.
@@ -103,28 +108,51 @@ std::string Deployment::state_option(const NodeUnderTest& node) const {
   return node.computer ? "--state-dir=" + (node.directory.parent_path() / "state").string() : state_option();
 }
 
-NodeUnderTest& Deployment::add_own(const std::string& name, const std::string& role) {
+NodeUnderTest& Deployment::add_own(const std::string& name, const std::string& role, size_t machine) {
   NodeUnderTest& node = nodes_.emplace_back();
-  node.endpoint = {name, free_address()};
+  node.endpoint = {name, machines_.next_address(machine)};
   node.group = role;
+  node.machine = machine;
+  node.here = machine == options_.machine;
   node.directory = scratch_ / name;
   node.command = options_.wrapper;
   std::vector<std::string> own = role == "primary" ? options_.primary_options : options_.follower_options;
-  if (options_.own_computers) give_computer(node, own);
+  if (options_.own_computers && node.here) give_computer(node, own);
   append(node.command,
          {options_.binary, role, node.directory, state_option(node), "--listen", node.endpoint.address});
+  if (machines_.several()) {
+    node.endpoint.options = machines_.client_options();
+    append(node.command, {"--password-file", options_.password_file});
+  }
   append(node.command, own);
   return node;
 }
 
+// Its files may have come with any permissions.
+void Deployment::copy_database(const std::filesystem::path& to) const {
+  if (!exists(options_.database / "primary.key"))
+    fail(Code::kInvalid, "{} holds no new database; make one with `tidemark init`",
+         options_.database.string());
+  std::filesystem::copy(options_.database, to);
+  for (const auto& file : std::filesystem::directory_iterator(to))
+    std::filesystem::permissions(file,
+                                 std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+}
+
 void Deployment::start_primary() {
-  NodeUnderTest& node = add_own("primary", "primary");
+  NodeUnderTest& node = add_own("primary", "primary", machine_of_member(options_, 0));
+  if (machines_.several()) {
+    // So the key and the token are on every machine, and no secret of the database has to be sent.
+    copy_database(node.directory);
+    if (node.here) run_tool({"restore", node.directory, state_option(node)});
+  } else if (!is_kept(options_)) {
+    run_tool({"init", node.directory, state_option(node)});
+  }
   token_file_ = node.directory / "join.token";
-  if (!is_kept(options_)) run_tool({"init", node.directory, state_option(node)});
   if (options_.members > 1) return start_group();
-  fleet_address_ = free_fleet_address();
-  append(node.command, {"--fleet-listen", fleet_address_});
-  node.start();
+  append(node.command, {"--fleet-listen", open_to_fleet(node)});
+  fleet_address_ = node.fleet_address;
+  if (node.here) node.start();
 }
 
 NodeUnderTest& Deployment::add_follower(const std::string& group, Route route,
@@ -132,23 +160,24 @@ NodeUnderTest& Deployment::add_follower(const std::string& group, Route route,
   if (fleet_address_.empty() || token_file_.empty()) {
     fail(Code::kInvalid, "to start followers of a given primary, pass --primary-fleet and --token-file");
   }
-  NodeUnderTest& node = add_own(fmt::format("{}-{}", group, followers(group).size() + 1), "follower");
+  NodeUnderTest& node = add_own(fmt::format("{}-{}", group, followers(group).size() + 1), "follower",
+                                machine_of_follower(options_, nodes_.size() - members().size()));
   node.group = group;
   node.endpoint.slice = std::move(slice);
   std::string primary = fleet_address_;
   if (route == Route::kLinkToPrimary) {
-    node.link = make_link(fleet_address_.substr(0, fleet_address_.find(',')));
+    node.link = make_link(node, fleet_address_.substr(0, fleet_address_.find(',')));
     primary = node.link->address();
   } else if (route == Route::kLinkToAnywhere) {
-    node.link = make_link("");
-    append(node.command, {"--proxy", node.link->address()});
+    node.link = make_link(node, "");
+    if (node.link) append(node.command, {"--proxy", node.link->address()});
   } else if (route == Route::kRelay) {
-    append(node.command, {"--fleet-listen", free_fleet_address()});
+    append(node.command, {"--fleet-listen", open_to_fleet(node)});
   } else if (route == Route::kRelayBehindLink) {
-    const std::string own = free_address();
-    node.link = make_stream_link(free_fleet_address(), own);
-    append(node.command, {"--fleet-listen", own, "--advertise",
-                          Address{"127.0.0.1", Address::parse(node.link->address()).port}.text()});
+    const std::string own = machines_.next_address(node.machine);
+    const std::string front = open_to_fleet(node);
+    if (node.here) node.link = make_stream_link(front, own);
+    append(node.command, {"--fleet-listen", own, "--advertise", node.fleet_address});
   }
   const std::filesystem::path token = node.endpoint.slice.empty() ? token_file_ : slice_token_file(node);
   append(node.command, {"--primary", primary, "--token-file", token, "--name", node.name()});
@@ -171,6 +200,14 @@ void Deployment::define_slice(const NodeUnderTest& follower) {
   std::filesystem::permissions(token, std::filesystem::perms::owner_read);
 }
 
+std::vector<NodeUnderTest*> Deployment::here() {
+  std::vector<NodeUnderTest*> found;
+  for (NodeUnderTest& node : nodes_) {
+    if (node.here) found.push_back(&node);
+  }
+  return found;
+}
+
 std::vector<NodeUnderTest*> Deployment::followers(std::string_view group) {
   std::vector<NodeUnderTest*> found;
   for (NodeUnderTest& node : nodes_) {
@@ -182,9 +219,7 @@ std::vector<NodeUnderTest*> Deployment::followers(std::string_view group) {
 void Deployment::run_tool(std::vector<std::string> arguments) const {
   const std::filesystem::path log = scratch_ / (arguments.front() + ".log");
   arguments.insert(arguments.begin(), options_.binary);
-  if (Process(arguments, log).wait() != 0) {
-    fail(Code::kIo, "`{}` failed:\n{}", fmt::join(arguments, " "), tail_of(log));
-  }
+  run_or_fail(arguments, log);
 }
 
 }  // namespace tidemark::bench

@@ -1,11 +1,12 @@
 // A primary and its followers: started in a scratch directory, or given by address, or some of each.
+// Where there are several machines, each has a deployment with all the nodes, and starts its own.
 #pragma once
 
 #include <deque>
 
 #include "bench/etcd_cluster.h"
+#include "bench/machines.h"
 #include "bench/node.h"
-#include "bench/options.h"
 
 namespace tidemark::bench {
 
@@ -20,11 +21,12 @@ enum class Route : uint8_t {
 class Deployment {
  public:
   // Returns once the primary answers.
-  explicit Deployment(const Options& options);
+  Deployment(const Options& options, Machines& machines);
   Deployment(const Deployment&) = delete;
 
   NodeUnderTest& primary() { return nodes_.front(); }
   std::deque<NodeUnderTest>& nodes() { return nodes_; }
+  std::vector<NodeUnderTest*> here();
   // All of them, or one group.
   std::vector<NodeUnderTest*> followers(std::string_view group = {});
   // The primary as it was at the start, and its standbys. followers() has those too, as the group "member".
@@ -50,24 +52,27 @@ class Deployment {
  private:
   void start_primary();
   void start_group();
-  [[nodiscard]] std::string free_fleet_address() const;
-  [[nodiscard]] std::unique_ptr<Link> make_link(const std::string& target) const;
+  void copy_database(const std::filesystem::path& to) const;
+  // Gives it a fleet address, and returns the one to listen on.
+  std::string open_to_fleet(NodeUnderTest& node);
+  // Null unless it is here.
+  std::unique_ptr<Link> make_link(const NodeUnderTest& node, const std::string& target);
   void add_given(const std::string& name, const std::string& group, const std::string& address);
   // And a cache that fits it, unless the options name one.
   void give_computer(NodeUnderTest& node, std::vector<std::string>& node_options);
   // On its own disk, if it has one.
   [[nodiscard]] std::string state_option(const NodeUnderTest& node) const;
   Cores next_followers_cores();
-  NodeUnderTest& add_own(const std::string& name, const std::string& role);
+  NodeUnderTest& add_own(const std::string& name, const std::string& role, size_t machine);
 
   const Options& options_;
-  ClientOptions client_options_;
-  std::filesystem::path scratch_;
+  Machines& machines_;
+  Cleanup cleanup_;  // before the processes, so that they have ended when it runs
+  std::filesystem::path scratch_ = make_scratch(options_, "", cleanup_);
   std::string fleet_address_;  // of every member, the primary's first
   std::filesystem::path token_file_;
-  Cores followers_cores_ =
-      options_.own_computers ? set_cores_aside(options_.cores * std::max(options_.followers, 1U)) : Cores();
-  Cleanup cleanup_;  // before the processes, so that they have ended when it runs
+  Cores followers_cores_;
+  unsigned routed_links_ = 0;
   std::optional<EtcdCluster> etcd_;
   std::deque<NodeUnderTest> nodes_;
 };

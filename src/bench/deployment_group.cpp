@@ -3,7 +3,6 @@
 
 #include "bench/clock.h"
 #include "bench/deployment.h"
-#include "io/address.h"
 
 namespace tidemark::bench {
 namespace {
@@ -26,28 +25,34 @@ size_t ready_members(const Endpoint& member) try {
 
 void Deployment::start_group() {
   for (unsigned number = 2; number <= options_.members; ++number)
-    add_own(fmt::format("member-{}", number), "primary").group = "member";
+    add_own(fmt::format("member-{}", number), "primary", machine_of_member(options_, number - 1)).group =
+        "member";
   std::vector<std::string> addresses;
   for (NodeUnderTest* node : members()) {
-    const std::string listen = free_fleet_address();
-    addresses.push_back(Address{"127.0.0.1", Address::parse(listen).port}.text());
+    const std::string listen = open_to_fleet(*node);
+    addresses.push_back(node->fleet_address);
     node->command.insert(node->command.end(), {"--fleet-listen", listen, "--advertise", addresses.back()});
     // Their directories would give them all the same.
-    if (node->computer) node->command.insert(node->command.end(), {"--name", node->name()});
-    if (options_.member_link.empty()) continue;
-    node->link = make_link("");
+    if (node->computer || machines_.several())
+      node->command.insert(node->command.end(), {"--name", node->name()});
+    if (options_.member_link.empty() || !node->here) continue;
+    node->link = make_link(*node, "");
     node->link->set_shape(parse_link_shape(options_.member_link));
     node->command.insert(node->command.end(), {"--proxy", node->link->address()});
   }
   fleet_address_ = fmt::to_string(fmt::join(addresses, ","));
-  if (options_.members > 2 && !options_.no_etcd) etcd_.emplace(scratch_);
+  if (options_.members > 2 && !options_.no_etcd) {
+    etcd_.emplace(scratch_, [&] { return machines_.next_address(0); });
+    if (machines_.drives()) etcd_->start();
+  }
+  machines_.meet("the group's start", options_.patience_seconds, [] {});
   for (NodeUnderTest* node : members()) {
     node->command.insert(node->command.end(),
                          {etcd_ ? "--etcd=" + etcd_->urls() : "--members=" + fleet_address_, "--group=bench",
                           "--key-file", primary().directory / "primary.key"});
-    node->start();
+    if (node->here) node->start();
   }
-  lead_from_first_member();
+  if (machines_.drives()) lead_from_first_member();
 }
 
 void Deployment::lead_from_first_member() {
@@ -70,6 +75,7 @@ void Deployment::await_whole_group() {
   const std::vector<NodeUnderTest*> all = members();
   const auto sees_all = [&](const NodeUnderTest* node) {
     node->check_alive();
+    machines_.check();
     return ready_members(node->endpoint) == all.size();
   };
   if (!await(options_.give_up_seconds, [&] { return std::ranges::any_of(all, sees_all); }, 0.05))

@@ -3,7 +3,6 @@
 #include "base/error.h"
 #include "bench/clock.h"
 #include "etcd/gateway.h"
-#include "io/free_address.h"
 
 namespace tidemark::bench {
 namespace {
@@ -21,9 +20,14 @@ bool leads(const etcd::LocalServer& server) try {
 
 }  // namespace
 
-EtcdCluster::EtcdCluster(const std::filesystem::path& directory) : processes_(3) {
+EtcdCluster::EtcdCluster(const std::filesystem::path& directory,
+                         const std::function<std::string()>& next_address)
+    : processes_(3) {
   for (size_t index = 0; index < processes_.size(); ++index)
-    servers_.push_back({directory / fmt::format("etcd-{}", index + 1), free_address(), free_address()});
+    servers_.push_back({directory / fmt::format("etcd-{}", index + 1), next_address(), next_address()});
+}
+
+void EtcdCluster::start() {
   for (size_t index = 0; index < servers_.size(); ++index) restart(index);
   std::ignore = leader();
 }

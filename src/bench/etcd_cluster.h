@@ -1,6 +1,7 @@
 // Three etcd servers of the benchmark's own.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "etcd/local_servers.h"
@@ -10,8 +11,10 @@ namespace tidemark::bench {
 
 class EtcdCluster {
  public:
+  EtcdCluster(const std::filesystem::path& directory, const std::function<std::string()>& next_address);
+
   // Returns once they have a leader.
-  explicit EtcdCluster(const std::filesystem::path& directory);
+  void start();
 
   [[nodiscard]] std::string urls() const;
   [[nodiscard]] const std::string& leader_address() const { return servers_[leader()].client_address; }

@@ -26,9 +26,9 @@ struct LinkShape {
   Burst burst;
   Jitter jitter;
 
-  // What is left for TCP with timestamps, in packets of 1,500 bytes. 0 for no limit.
-  [[nodiscard]] double payload_bytes_per_second() const {
-    return mbit_per_second * 1e6 / 8 * 1448 / 1500 * (1 - loss_percent / 100);
+  // What is left for TCP with timestamps, in packets of that size. 0 for no limit.
+  [[nodiscard]] double payload_bytes_per_second(double packet = 1500) const {
+    return mbit_per_second * 1e6 / 8 * (packet - 52) / packet * (1 - loss_percent / 100);
   }
   // The chance that a packet is lost, that long after the link came up.
   [[nodiscard]] double loss_at(double seconds) const;

@@ -9,8 +9,8 @@
 #include <array>
 #include <fstream>
 
+#include "bench/cleanup.h"
 #include "bench/clock.h"
-#include "io/process.h"
 
 namespace tidemark::bench {
 namespace {
@@ -28,10 +28,6 @@ void keep_mounts_private() {
 
 Descriptor open_or_fail(const std::string& path, int flags) {
   return Descriptor(checked(open(path.c_str(), flags | O_CLOEXEC, 0600), "open " + path));
-}
-
-void run_or_fail(const std::vector<std::string>& command, const std::filesystem::path& log) {
-  if (Process(command, log).wait() != 0) fail(Code::kIo, "{} failed:\n{}", command.front(), tail_of(log));
 }
 
 }  // namespace

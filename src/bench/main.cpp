@@ -1,6 +1,7 @@
 // Every scenario and its options. `tidemark bench` runs this program, with its limits raised and SIGPIPE
 // ignored.
 #include <CLI/CLI.hpp>
+#include <set>
 
 #include "bench/private_network.h"
 #include "bench/scenarios/scenarios.h"
@@ -99,9 +100,33 @@ class Scenario {
             "How: link:MBIT to all its followers, processor:SHARE of each 0.1 s, processor:SHARE/SECONDS, or "
             "in a crowd disk:OPERATIONS")
         .with("--slow-after", &Options::slow_after_seconds, "Seconds into the return")
+        .with("--calm-first", &Options::calm_first, "The ships first leave and return without those faults")
+        .with_machines()
         .with_group()
         .with_hold()
         .with_seconds();
+  }
+  Scenario& with_machines() {
+    CLI::Option* machines =
+        app_->add_option(
+                "--machines", options_.machines,
+                "Names or addresses, joined by commas. Run the same command on each; the first drives")
+            ->delimiter(',');
+    const auto add = [&](const std::string& name, auto& value, const std::string& help) {
+      return app_->add_option(name, value, help)->needs(machines);
+    };
+    add("--machine", options_.machine, "Which of them this is, from 0");
+    add("--database", options_.database, "A copy of one directory that `tidemark init` made")
+        ->check(CLI::ExistingDirectory);
+    add("--password-file", options_.password_file, "For every node")->check(CLI::ExistingFile);
+    add("--port", options_.first_port, "The first that each machine listens on")
+        ->check(CLI::Range(1, 65'535).description(""));
+    add("--patience", options_.patience_seconds, "Seconds that a machine may be late or silent")
+        ->check(CLI::Range(3, 86'400).description(""));
+    add("--mtu", options_.mtu,
+        "A link's largest packet; larger ones than 1500 spare the machines' processors")
+        ->check(CLI::Range(576, 65'000).description(""));
+    return *this;
   }
   Scenario& with_shortcuts() {
     return with("--shortcuts", &Options::shortcuts,
@@ -177,6 +202,8 @@ class Scenario {
 
   int run() {
     Report report;
+    std::optional<Machines> machines;
+    std::optional<Rig> rig;
     try {
       parse_link_shape(options_.link);
       if (body_ == nullptr) {
@@ -184,14 +211,17 @@ class Scenario {
       } else {
         if (prepare_ != nullptr) prepare_(options_);
         choose_link_kind(report);
-        Rig rig(options_, report);
-        if (options_.keep) report.step("the nodes' files stay in {}", rig.deployment.scratch().string());
-        run_body(rig);
-        rig.conclude();
+        machines.emplace(options_, shared_settings());
+        rig.emplace(options_, report, *machines);
+        if (options_.keep) report.step("the nodes' files stay in {}", rig->deployment.scratch().string());
+        run_body(*rig);
+        rig->conclude();
       }
     } catch (const std::exception& error) {
       report.problem(error.what());
     }
+    if (machines) machines->leave(report.first_problem());
+    rig.reset();
     report.finish(app_->get_name());
     return report.failed() ? 1 : 0;
   }
@@ -199,10 +229,23 @@ class Scenario {
  private:
   static CLI::Validator positive() { return CLI::Validator(CLI::PositiveNumber).description(""); }
 
+  // The options, but those that name a machine or its files.
+  [[nodiscard]] std::string shared_settings() const {
+    static const std::set<std::string> own{"--machine",  "--dir",           "--keep", "--binary",
+                                           "--database", "--password-file", "--wrap"};
+    std::string settings;
+    for (const CLI::Option* option : app_->get_options()) {
+      if (option->count() > 0 && !own.contains(option->get_name()))
+        settings += fmt::format("{}={}\n", option->get_name(), fmt::join(option->results(), ","));
+    }
+    return settings;
+  }
+
   void choose_link_kind(Report& report) {
     std::string& kind = options_.link_kind;
     if (kind.empty() && options_.link == "fast") kind = "stream";
-    if (kind != "stream") {
+    if (kind.empty() && options_.machines.size() > 1) kind = "packets";
+    if (kind != "stream" && options_.machines.size() <= 1) {
       const auto refusal =
           options_.primary.empty() ? enter_private_network() : "the nodes are already running";
       if (refusal && kind == "packets") fail(Code::kInvalid, "no link can carry packets: {}", *refusal);
@@ -385,12 +428,9 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--shifts", &Options::shifts, "The ships' time away")
       .with("--kill-relays", &Options::relay_kill_fraction, "Then kill this fraction of the relays")
       .with("--kill-primary", &Options::kill_primary, "Then kill and restart the primary")
-      .with("--phase", &Options::phases,
-            "Start no followers and only watch: a phase's name and Unix start time")
       .with_group()
       .with_hold()
-      .with_seconds()
-      .with_given_nodes();
+      .with_seconds();
   add("convoy", "A fleet is seeded, and its ships leave one by one and return together", convoy,
       {.trace = {.size_mb = 100}, .followers = 16, .link = "ship,loss:0.5", .returning = 4})
       .with_ships()
@@ -398,22 +438,20 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--seed-at-once", &Options::seed_at_once,
             "Do not time one follower's seeding first, which takes minutes")
       .with("--at-sea", &Options::at_sea,
-            "Further ships that hold slices, as in at-sea; needs --workload voyages")
-      .with("--member", &Options::given_members, "With --primary, the running standbys")
-      .with_given_nodes();
-  add("crowd", "Ships return together to a few relays, all as in the field case. Needs root", crowd,
+            "Further ships that hold slices, as in at-sea; needs --workload voyages");
+  add("crowd", "Ships return together to a few relays, all as in the field case. Needs root", convoy,
       {.trace = {.size_mb = 12'000},
        .primary_options = {"--max-children=2"},
        .followers = 12,
        .link = "lossy-ship",
        .own_computers = true,
        .lead_in_seconds = 60,
-       .returning = 10})
+       .returning = 10,
+       .seed_at_once = true})
       .with_ships()
       .with_shortcuts()
-      .with_computers()
-      .with_given_nodes();
-  add("at-sea", "Ships that each hold one voyage's slice return together over thin links", at_sea,
+      .with_computers();
+  add("at-sea", "Ships that each hold one voyage's slice return together over thin links", convoy,
       {.workload = "voyages",
        .sampled_keys = 100,
        .followers = 310,

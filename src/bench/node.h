@@ -1,4 +1,4 @@
-// A node under test: a process of the benchmark's own, or only an address.
+// A node under test: a process of the benchmark's own, on this machine or another, or only an address.
 #pragma once
 
 #include "bench/endpoint.h"
@@ -28,7 +28,10 @@ struct Meter {
 struct NodeUnderTest {
   Endpoint endpoint;
   std::string group;
-  // The rest is empty for a node that was given by address.
+  size_t machine = 0;
+  bool here = false;          // whether this machine starts it
+  std::string fleet_address;  // that others call, if it feeds them
+  // The rest is of no use unless it is here.
   std::filesystem::path directory;
   std::vector<std::string> command;
   std::unique_ptr<Link> link;  // between a follower and its sources

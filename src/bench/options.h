@@ -30,6 +30,13 @@ struct Options {
   std::string link = "fast";
   std::string link_kind;  // "packets" or "stream"; empty for packets where they can be had
 
+  // Machines that they are spread over
+  std::vector<std::string> machines;
+  size_t machine = 0;  // this one
+  std::filesystem::path database;
+  unsigned first_port = 7400;
+  double patience_seconds = 60;
+
   // A small computer for each of them
   bool own_computers = false;
   unsigned cores = 2;
@@ -91,8 +98,8 @@ struct Options {
   double slow_after_seconds = 0;
   double relay_kill_fraction = 0;
   bool kill_primary = false;
+  bool calm_first = false;  // a return without the faults
   double kill_after_seconds = 1.5;
-  std::vector<std::pair<std::string, std::string>> phases;  // names, and starts in Unix seconds
 
   bool outlasts_primary = false;  // which someone else may restart
   bool follows_primary = false;

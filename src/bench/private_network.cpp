@@ -76,6 +76,28 @@ std::string default_congestion_control() {
   return name;
 }
 
+void route_links(Cleanup& cleanup, const std::filesystem::path& log) {
+  // A link hands on packets of any machine, this one too, as if they had come from its own device.
+  for (const auto& [name, value] : {std::pair{"ip_forward", "1"},
+                                    {"conf/all/rp_filter", "0"},
+                                    {"conf/default/rp_filter", "0"},
+                                    {"conf/default/accept_local", "1"}}) {
+    const std::string path = fmt::format("/proc/sys/net/ipv4/{}", name);
+    std::string before;
+    std::ifstream(path) >> before;
+    if (!write_setting(path.c_str(), value))
+      fail(Code::kIo, "cannot write {}; run as root, or give --link-kind stream", path);
+    cleanup.add(fmt::format("echo {} > {}", for_shell(before), path));
+  }
+  const std::string table = fmt::format("ip tidemark_bench_{}", getpid());
+  run_or_fail(
+      {"nft", fmt::format("add table {0}; add chain {0} out {{ type nat hook postrouting priority 100; }}; "
+                          "add rule {0} out ip saddr & 255.255.0.255 == 10.200.0.2 masquerade",
+                          table)},
+      log);
+  cleanup.add("nft delete table " + table);
+}
+
 Tunnel open_tunnel(const std::string& prefix, unsigned mtu) {
   Descriptor tunnel(::open(kTunnels, O_RDWR | O_CLOEXEC | O_NONBLOCK));
   ifreq device{};

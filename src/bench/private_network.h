@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "bench/cleanup.h"
 #include "io/descriptor.h"
 
 namespace tidemark::bench {
@@ -13,6 +14,10 @@ namespace tidemark::bench {
 std::optional<std::string> enter_private_network();
 
 std::string default_congestion_control();
+
+// Has this machine forward and masquerade the packets of links in 10.200/16, until the cleanup runs. Needs
+// root and nft.
+void route_links(Cleanup& cleanup, const std::filesystem::path& log);
 
 // A TUN device whose own address is `prefix`.1, and which is handed the packets for `prefix`.2.
 struct Tunnel {

@@ -26,11 +26,13 @@ class Report {
     print(fmt::format("           {:<26} {}", label, fmt::format(format, std::forward<Args>(args)...)));
   }
   void headline(std::string_view name, double value, int decimals = 2) {
-    headline_ += fmt::format(" {}={:.{}f}", name, value, decimals);
+    headline_ += fmt::format(" {}{}={:.{}f}", prefix_, name, value, decimals);
   }
   void headline(std::string_view name, std::string_view word) {
     headline_ += fmt::format(" {}={}", name, word);
   }
+  // Of the figures that follow.
+  void prefix_headlines(std::string prefix) { prefix_ = std::move(prefix); }
   // Says how the run differs from the case that it stands for. They are listed together at the end.
   void shortcut(std::string what) {
     if (std::ranges::find(shortcuts_, what) == shortcuts_.end()) shortcuts_.push_back(std::move(what));
@@ -38,13 +40,14 @@ class Report {
   // Makes the run fail, but lets it go on to its figures.
   void problem(std::string_view what) {
     step("FAILED: {}", what);
-    failed_ = true;
+    if (first_problem_.empty()) first_problem_ = what;
   }
   void finish(std::string_view scenario) {
     for (const std::string& shortcut : shortcuts_) figure("short cut", "{}", shortcut);
-    print(fmt::format("{}:{} result={}", scenario, headline_, failed_ ? "failed" : "ok"));
+    print(fmt::format("{}:{} result={}", scenario, headline_, failed() ? "failed" : "ok"));
   }
-  [[nodiscard]] bool failed() const { return failed_; }
+  [[nodiscard]] bool failed() const { return !first_problem_.empty(); }
+  [[nodiscard]] const std::string& first_problem() const { return first_problem_; }
   static void print(const std::string& line) {
     std::puts(line.c_str());
     std::fflush(stdout);
@@ -52,8 +55,9 @@ class Report {
 
  private:
   std::string headline_;
+  std::string prefix_;
   std::vector<std::string> shortcuts_;
-  bool failed_ = false;
+  std::string first_problem_;
 };
 
 }  // namespace tidemark::bench

@@ -28,8 +28,7 @@ uint64_t one_key_in(const Options& options) {
 }
 
 bool resends(const Options& options) {
-  return options.outlasts_primary || options.follows_primary || options.kill_primary ||
-         !options.phases.empty();
+  return options.outlasts_primary || options.follows_primary || options.kill_primary;
 }
 
 // False if a member is loading, as it is for a moment when its group changes primary.
@@ -46,15 +45,22 @@ bool try_reads(const NodeUnderTest& node, bool is_member, std::span<const Ledger
 
 }  // namespace
 
-Rig::Rig(const Options& options, Report& report)
+Rig::Rig(const Options& options, Report& report, Machines& machines)
     : options(options),
       report(report),
-      deployment(options),
+      machines(machines),
+      deployment(options, machines),
       ledger(one_key_in(options), options.workload == "voyages" ? workload::kPortsPrefix.size() : 0),
       feed(workload::make(options.workload, options.trace), ledger, timeline,
            resends(options) ? fmt::format("{}-", getpid()) : "", primary().version().value_or(0)),
       committer(primary().endpoint, feed, ledger, timeline, resends(options)),
-      primary_size(primary().directory) {}
+      primary_size(primary().directory) {
+  committer.give_up_with([&machines] { machines.check(); });
+}
+
+Rig::~Rig() {
+  for (Watcher& watcher : watchers_) watcher.request_stop();
+}
 
 void Rig::follow_the_group() {
   std::vector<Endpoint> members;
@@ -122,10 +128,13 @@ void Rig::await_caught_up(const std::vector<NodeUnderTest*>& followers) {
   for (const NodeUnderTest* follower : followers) {
     const auto caught_up = [&] {
       primary().check_alive();
+      machines.check();
       return follower->version() >= target;
     };
     if (!await(limit, caught_up)) {
-      fail(Code::kTimeout, "{} has not reached version {} after {} s", follower->name(), target, limit);
+      auto info = follower->info();
+      fail(Code::kTimeout, "{} has not reached version {} after {} s; its state is '{}': {}",
+           follower->name(), target, limit, info["state"], info["state_reason"]);
     }
   }
 }
@@ -135,6 +144,7 @@ Watcher& Rig::watch(const NodeUnderTest& follower, double interval) {
 }
 
 void Rig::check_health() {
+  machines.check();
   for (const NodeUnderTest& node : deployment.nodes()) node.check_alive();
   if (!committer.running()) committer.finish();
 }
@@ -145,6 +155,16 @@ void Rig::pass_time(double seconds) {
     sleep_until(std::min(end, now() + 0.25));
     check_health();
   } while (now() < end);
+}
+
+void Rig::wait_until(double limit, std::string_view what, const std::function<bool()>& done) {
+  for (const double deadline = now() + limit; !done(); pass_time(0.1)) {
+    if (now() > deadline) fail(Code::kTimeout, "gave up after {:.0f} s of waiting for {}", limit, what);
+  }
+}
+
+void Rig::meet(std::string_view phase) {
+  machines.meet(phase, set_up_limit(), [&] { check_health(); });
 }
 
 std::vector<std::optional<double>> Rig::await_in_step(const std::vector<Watcher*>& watchers,
@@ -238,14 +258,19 @@ void Rig::report_resources() {
 
 void Rig::conclude() {
   committer.stop();
-  report.step("checking every node against the trace, after {} commits of the run", committer.steps());
   for (NodeUnderTest& node : deployment.nodes()) {
     if (node.link) node.link->set_shape({});
   }
+  if (machines.drives()) judge();
+  report_resources();
+  if (!report.failed()) meet("the end");  // or else the others end with the reason
+}
+
+void Rig::judge() {
+  report.step("checking every node against the trace, after {} commits of the run", committer.steps());
   for (Watcher& watcher : watchers_) watcher.request_stop();
   watchers_.clear();
   compare_roots();
-  report_resources();
   const Ledger::Verdict verdict = ledger.judge();
   report.figure("answers", "{} checked, {} wrong", verdict.checked, verdict.wrong);
   if (verdict.too_old > 0)

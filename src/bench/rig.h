@@ -11,7 +11,9 @@ namespace tidemark::bench {
 
 class Rig {
  public:
-  Rig(const Options& options, Report& report);
+  Rig(const Options& options, Report& report, Machines& machines);
+  Rig(const Rig&) = delete;
+  ~Rig();
 
   // Commits go to whichever member is the primary from now on.
   void follow_the_group();
@@ -25,10 +27,14 @@ class Rig {
   [[nodiscard]] double set_up_limit() const;
   void await_caught_up(const std::vector<NodeUnderTest*>& followers);
   Watcher& watch(const NodeUnderTest& follower, double interval = 0.005);
-  // Throws if a node or the load has failed.
+  // Throws if a node, the load or another machine has failed.
   void check_health();
   // Sleeps, and throws early likewise.
   void pass_time(double seconds);
+  // Likewise, and after `limit` seconds.
+  void wait_until(double limit, std::string_view what, const std::function<bool()>& done);
+  // Likewise, until every machine has come to this phase.
+  void meet(std::string_view phase);
   // Waits until the followers have been in step for the hold, or until it is time to give up. Returns how
   // long after `from` each got in step, or nothing for one that did not.
   std::vector<std::optional<double>> await_in_step(const std::vector<Watcher*>& watchers, double from) {
@@ -51,6 +57,7 @@ class Rig {
 
   const Options& options;
   Report& report;
+  Machines& machines;
   Deployment deployment;
   Ledger ledger;
   Timeline timeline;
@@ -61,6 +68,7 @@ class Rig {
   uint64_t loaded_version = 0;
 
  private:
+  void judge();
   void compare_roots();
   void report_resources();
 

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "bench/kept.h"
+#include "bench/machines.h"
 #include "io/descriptor.h"
 #include "io/memory_limit.h"
 
@@ -73,9 +74,7 @@ class Supplies {
     for (const auto& [device, supply] : all_) {
       if (supply.needed <= supply.free) continue;
       fail(Code::kInvalid,
-           "this run needs {:.1f} GB of {}, and {:.1f} are free; lower --size-mb, or move the disks with "
-           "--dir "
-           "and --primary-dir",
+           "this run needs {:.1f} GB of {}, and {:.1f} are free; lower --size-mb, or choose another folder",
            supply.needed / 1e9, supply.name, supply.free / 1e9);
     }
   }
@@ -120,6 +119,18 @@ void fit_to_machine(Options& options) {
   };
   options.most_follower_disk_bytes = most_bytes(follower);
   options.most_primary_disk_bytes = most_bytes(primary);
+}
+
+void fit_to_own_machine(Options& options) {
+  double nodes = followers_here(options);
+  for (size_t member = 0; member < options.members; ++member)
+    nodes += machine_of_member(options, member) == options.machine ? 1 : 0;
+  Supplies supplies(0);
+  const Supply& disk = *supplies.take(options.directory, nodes * expected_directory_bytes(options)).front();
+  supplies.check();
+  // An image's file system may come to use all of its blocks.
+  options.most_primary_disk_bytes = options.most_follower_disk_bytes =
+      0.95 * disk.free / std::max(1.0, nodes);
 }
 
 }  // namespace tidemark::bench

@@ -15,5 +15,7 @@ NodeRoom room_for_node(const Options& options, bool primary);
 
 // Makes the disks of a primary and one follower smaller if need be. Throws kInvalid if they cannot fit.
 void fit_to_machine(Options& options);
+// The same for the disks of the nodes that this machine has, among several.
+void fit_to_own_machine(Options& options);
 
 }  // namespace tidemark::bench

@@ -11,11 +11,11 @@ StatusSample sample_of(std::map<std::string, std::string>& info) {
   const auto number = [&](const char* field) { return std::strtod(info[field].c_str(), nullptr); };
   return {.time = now(),
           .source = info["source"],
+          .is_primary = info["role"] == "primary",
           .in_transfer = info["transfer_kind"] != "none",
           .depth = number("depth"),
           .version = number("version"),
           .lag_seconds = number("lag_ms") / 1e3,
-          .round_trip_ms = number("link_round_trip_ms"),
           .transfer_target = number("transfer_target"),
           .transfer_bytes = number("transfer_bytes_done"),
           .transfer_total = number("transfer_bytes_total"),
@@ -35,7 +35,6 @@ StatusSample sample_of(std::map<std::string, std::string>& info) {
 StatusLog::StatusLog(Endpoint node, double interval)
     : node_(std::move(node)),
       interval_(interval),
-      name_(node_.name),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void StatusLog::run(const std::stop_token& stop) {
@@ -45,18 +44,12 @@ void StatusLog::run(const std::stop_token& stop) {
       for (Client client = node_.connect(); !stop.stop_requested(); sleep_for(interval_)) {
         auto info = client.info();
         const std::scoped_lock lock(mutex_);
-        name_ = info["name"];
         samples_.push_back(sample_of(info));
       }
     } catch (const Error&) {
       sleep_for(std::min(interval_, 0.25));  // it is not running
     }
   }
-}
-
-std::string StatusLog::name() const {
-  const std::scoped_lock lock(mutex_);
-  return name_;
 }
 
 StatusSample StatusLog::at(double time) const {

@@ -18,11 +18,11 @@ constexpr double kLeastBodyBytes = 256'000;
 struct StatusSample {
   double time = 0;
   std::string source;  // a fleet address; empty without one
+  bool is_primary = false;
   bool in_transfer = false;
   double depth = 0;
   double version = 0;
   double lag_seconds = 0;
-  double round_trip_ms = 0;  // to its source
   double transfer_target = 0;
   double transfer_bytes = 0;
   double transfer_total = 0;  // once known
@@ -45,8 +45,6 @@ class StatusLog {
 
   StatusLog(Endpoint node, double interval);
 
-  // As the fleet knows the node, or its address until it has answered.
-  [[nodiscard]] std::string name() const;
   // The last sample by that time. All zeros if there is none.
   [[nodiscard]] StatusSample at(double time) const;
   [[nodiscard]] std::optional<StatusSample> first(double from, const Condition& holds) const;
@@ -65,7 +63,6 @@ class StatusLog {
   Endpoint node_;
   const double interval_;
   mutable std::mutex mutex_;
-  std::string name_;
   std::deque<StatusSample> samples_;
   std::jthread thread_;
 };

@@ -2,43 +2,28 @@
 
 #include <fmt/ranges.h>
 
-#include <boost/json/parse.hpp>
-#include <cmath>
 #include <ranges>
 
+#include "bench/scenarios/return_tables.h"
 #include "bench/spread.h"
 
 namespace tidemark::bench {
 namespace {
 
-constexpr size_t kShipsExplained = 3;
 constexpr size_t kNamesListed = 8;
-constexpr double kLinkBound = 1.3;  // a body that takes at most this multiple of the link's time
-constexpr size_t kRowsListed = 12;
-// A ship should be in step within this multiple of its link's time, and these seconds.
-constexpr double kBoundTimesLink = 1.25;
-constexpr double kBoundSeconds = 15;
+constexpr double kLatencyPieceSeconds = 0.5;
 
 }  // namespace
 
-struct ConvoyReport::Row {
-  const Returner* returner;
-  ShipReturn found;
-  double link_seconds;
-
-  [[nodiscard]] const StatusLog& log() const { return *returner->ship.log; }
-  [[nodiscard]] double over_bound() const {
-    return returner->seconds.value_or(INFINITY) / (kBoundTimesLink * link_seconds + kBoundSeconds);
-  }
-};
-
 void ConvoyReport::steady(double from, double to) {
+  steady_commit_p99_ms_ = print_latencies(to).commits.p99_ms();
+  report_.headline("steady.commit_p99_ms", steady_commit_p99_ms_, 1);
   Histogram lags;
   Spread cores;
-  for (const Observed& follower : followers_) {
+  for (const Observed& follower : fleet_.followers) {
     if (follower.node->group == kSeaGroup) continue;
     lags.merge(follower.watcher->lags(from, to));
-    cores.add(follower.log->cores(from, to), follower.log->name());
+    cores.add(follower.log->cores(from, to), follower.name());
   }
   report_.figure("whole fleet's lag", "{}", lags.summary());
   report_.figure("a follower's cores", "{}", cores.summary(3));
@@ -49,35 +34,69 @@ void ConvoyReport::steady(double from, double to) {
   tree("steady");
 }
 
+// After a takeover, that is the sum of two.
 void ConvoyReport::primary_cost(std::string_view stretch, double from, double to) {
-  const double sent = primary_.growth(&StatusSample::bytes_sent, from, to);
-  report_.figure("the primary took", "{:.2f} cores, and sent {:.1f} MB or {:.1f} Mbit/s, in {:.1f} s",
-                 primary_.cores(from, to), sent / kMb, mbit_per_second(sent, to - from), to - from);
-  double by_relays = 0;
-  for (const Observed& each : followers_)
-    by_relays += each.log->growth(&StatusSample::bodies_encoded, from, to);
-  report_.figure("bodies encoded", "{} by the primary, {} by relays",
-                 primary_.growth(&StatusSample::bodies_encoded, from, to), by_relays);
-  report_.headline(fmt::format("{}.primary_cores", stretch), primary_.cores(from, to));
+  double cores = 0;
+  double sent = 0;
+  double by_primary = 0;
+  double by_others = 0;
+  for (const auto& [node, watcher, log] : fleet_.members) {
+    const double bodies = log->growth(&StatusSample::bodies_encoded, from, to);
+    const bool led = std::ranges::any_of(log->between(from, to), &StatusSample::is_primary);
+    (led ? by_primary : by_others) += bodies;
+    if (!led) continue;
+    cores += log->growth(&StatusSample::cpu_seconds, from, to) / (to - from);
+    sent += log->growth(&StatusSample::bytes_sent, from, to);
+  }
+  for (const Observed& relay : fleet_.relays())
+    by_others += relay.log->growth(&StatusSample::bodies_encoded, from, to);
+  report_.figure("the primary took", "{:.2f} cores, and sent {:.1f} MB or {:.1f} Mbit/s, in {:.1f} s", cores,
+                 sent / kMb, mbit_per_second(sent, to - from), to - from);
+  report_.figure("bodies encoded", "{} by the primary, {} by relays", by_primary, by_others);
+  report_.headline(fmt::format("{}.primary_cores", stretch), cores);
   report_.headline(fmt::format("{}.primary_mb", stretch), sent / kMb, 1);
 }
 
-void ConvoyReport::reads() {
-  Histogram ships;
-  Histogram others;
-  for (const Observed& follower : followers_)
-    (follower.is_ship() ? ships : others).merge(follower.watcher->take_read_latencies());
-  report_.figure("the ships' reads", "{}", ships.summary());
-  report_.figure("the others' reads", "{}", others.summary());
+ConvoyReport::Latencies ConvoyReport::take_latencies(double from) {
+  Latencies taken{.from = from, .commits = rig_.committer.take_latencies()};
+  for (const Observed& follower : fleet_.followers) {
+    const Histogram reads = follower.watcher->take_read_latencies();
+    if (follower.is_ship()) taken.ships_reads.merge(reads);
+    if (is_bystander(follower)) taken.relays_reads.merge(reads);
+  }
+  return taken;
 }
 
-void ConvoyReport::forget_reads() {
-  for (const Observed& follower : followers_) follower.watcher->take_read_latencies();
+void ConvoyReport::record_latencies() {
+  take_latencies(0);
+  latencies_.clear();
+  recorder_ = std::jthread([this](const std::stop_token& stop) {
+    for (double from = now(); !stop.stop_requested(); from = now()) {
+      await(kLatencyPieceSeconds, [&] { return stop.stop_requested(); }, 0.05);
+      latencies_.push_back(take_latencies(from));
+    }
+  });
+}
+
+ConvoyReport::Latencies ConvoyReport::print_latencies(double to) {
+  recorder_ = {};
+  Latencies all;
+  for (const Latencies& piece : latencies_) {
+    // A commit that was due by then counts, however late it was answered.
+    if (piece.from - piece.commits.max() < to) all.commits.merge(piece.commits);
+    if (piece.from >= to) continue;
+    all.ships_reads.merge(piece.ships_reads);
+    all.relays_reads.merge(piece.relays_reads);
+  }
+  report_.figure("commits", "{}", all.commits.summary());
+  report_.figure("the ships' reads", "{}", all.ships_reads.summary());
+  report_.figure("the relays' reads", "{}", all.relays_reads.summary());
+  return all;
 }
 
 void ConvoyReport::tree(std::string_view moment) {
   std::vector<unsigned> levels;
-  for (const Observed& follower : followers_) {
+  for (const Observed& follower : fleet_.followers) {
     const StatusSample last = follower.log->at(now());
     if (last.source.empty() || last.depth == 0 || now() - last.time > 2 * LagRecord::kInStepLag) continue;
     const auto depth = static_cast<size_t>(last.depth);
@@ -93,14 +112,14 @@ void ConvoyReport::bystanders(std::string_view stretch, double from, double to) 
   std::multimap<double, std::string, std::greater<>> late;
   unsigned count = 0;
   unsigned moves = 0;
-  for (const Observed& follower : followers_) {
-    if (follower.is_ship() || follower.is_victim() || follower.node->group == kSlowGroup) continue;
+  for (const Observed& follower : fleet_.followers) {
+    if (!is_bystander(follower)) continue;
     ++count;
     moves += follower.log->changes_of_source(from, to);
     const LagRecord record = follower.watcher->record();
     lags.merge(record.lags(from, to, now()));
     const double longest = record.longest_out_of_step(from, to, now());
-    if (longest > 0) late.emplace(longest, fmt::format("{} for {:.1f} s", follower.log->name(), longest));
+    if (longest > 0) late.emplace(longest, fmt::format("{} for {:.1f} s", follower.name(), longest));
   }
   std::string names;
   for (const auto& [seconds, name] : late | std::views::take(kNamesListed)) names += "; " + name;
@@ -111,153 +130,23 @@ void ConvoyReport::bystanders(std::string_view stretch, double from, double to) 
   report_.headline(fmt::format("{}.others_longest_s", stretch), late.empty() ? 0 : late.begin()->first, 1);
 }
 
-void ConvoyReport::returned(double from, const std::vector<Returner>& ships) {
-  if (ships.empty()) return;
-  find_relays();
-  Spread times;
-  Spread megabytes;
-  double snapshots = 0;
-  double thrown = 0;
+void ConvoyReport::returned(double from, const std::vector<Returner>& ships, const NodeStates& states) {
   double to = from;
-  std::vector<Row> rows;
-  for (const Returner& each : ships) {
-    const StatusLog& log = *each.ship.log;
-    if (!each.seconds) report_.problem(fmt::format("{} did not get in step", log.name()));
-    const double end = each.seconds ? each.start + *each.seconds : now();
-    const auto missed = static_cast<double>(rig_.timeline.version_at(each.start));
-    const ShipReturn found = ShipReturn::from(log.between(each.start, end), each.start, end, missed);
-    const double rate = each.ship.link(rig_.options).payload_bytes_per_second();
-    rows.push_back({&each, found, rate > 0 ? found.kept_bytes / rate : 0});
-    times.add(each.seconds.value_or(INFINITY), log.name());
-    megabytes.add(log.growth(&StatusSample::bytes_received, each.start, end) / kMb, log.name());
-    snapshots += log.growth(&StatusSample::snapshots, each.start, now());
-    thrown += found.thrown_bytes;
-    to = std::max(to, end);
+  for (const std::string_view group : {kShipGroup, kSeaGroup}) {
+    std::vector<Returner> alike = ships;
+    std::erase_if(alike, [&](const Returner& each) { return each.ship.node->group != group; });
+    if (!alike.empty()) to = std::max(to, print_return(rig_, fleet_, from, alike, states));
   }
-  std::ranges::sort(rows, std::greater(), &Row::over_bound);
-  list_ships(rows);
-  list_sources(from, to);
-
-  const std::string& group = ships.front().ship.node->group;
-  const std::string prefix = group == kShipGroup ? "" : group + ".";
-  report_.figure(prefix + "seconds to get in step", "{}", times.summary(2));
-  report_.figure("worst against the bound", "{:.2f} of {} times its link's time plus {} s, on {}",
-                 rows[0].over_bound(), kBoundTimesLink, kBoundSeconds, rows[0].log().name());
-  report_.figure("MB to a ship", "{}", megabytes.summary(2));
-  report_.figure("thrown away", "{:.1f} MB", thrown / kMb);
-  report_.figure("snapshots to ships", "{}", snapshots);
-  if (rig_.options.slow_fraction > 0) {
-    const double after = std::max(0.0, to - from - rig_.options.slow_after_seconds);
-    report_.figure("all in step", "{:.1f} s after the relays were slowed", after);
-    report_.headline(prefix + "after_slowing_s", after, 1);
-  }
-  report_.headline(prefix + "median_s", times.quantile(0.5));
-  report_.headline(prefix + "slowest_s", times.quantile(1));
-  report_.headline(prefix + "over_bound", rows[0].over_bound());
-  report_.headline(prefix + "most_mb", megabytes.quantile(1));
-  report_.headline(prefix + "thrown_mb", thrown / kMb, 1);
-  report_.headline(prefix + "snapshots", snapshots, 0);
-  std::ranges::sort(rows, std::greater(), [](const Row& row) { return row.found.seconds(); });
-  for (const Row& row : rows | std::views::take(kShipsExplained)) explain(row);
-
   Spread cores;
-  for (const Observed& relay : followers_) {
-    if (!relay.is_ship()) cores.add(relay.log->cores(from, to), relay.log->name());
-  }
+  for (const Observed& relay : fleet_.relays()) cores.add(relay.log->cores(from, to), relay.name());
   report_.figure("a relay's cores", "{}", cores.summary(3));
-  primary_cost(prefix + "return", from, to);
-}
-
-void ConvoyReport::list_ships(const std::vector<Row>& rows) const {
-  Report::print(
-      "\n| Ship | Shifts behind | MB | Thrown away | Fed by | Encoded by | Its link, s | In step, s | Of the "
-      "bound |\n"
-      "|---|---:|---:|---:|---|---|---:|---:|---:|");
-  for (const Row& row : rows | std::views::take(kRowsListed)) {
-    Report::print(fmt::format("| {} | {:.2f} | {:.1f} | {:.1f} | {} | {} | {:.1f} | {:.1f} | {:.2f} |",
-                              row.log().name(), row.returner->shifts, row.found.kept_bytes / kMb,
-                              row.found.thrown_bytes / kMb, source_at(row.found.source).name(),
-                              encoder_of(row.found), row.link_seconds, row.found.seconds(),
-                              row.over_bound()));
-  }
-}
-
-void ConvoyReport::list_sources(double from, double to) const {
-  std::multimap<double, const StatusLog*, std::greater<>> busiest{{INFINITY, &primary_}};
-  for (const Observed& relay : followers_) {
-    if (!relay.is_ship()) busiest.emplace(relay.log->cores(from, to), relay.log);
-  }
-  Report::print(
-      "\n| Source | Processor, s | Cores | Pages read | A second | MB sent | Bodies encoded | Copied |\n"
-      "|---|---:|---:|---:|---:|---:|---:|---:|");
-  for (const StatusLog* log : busiest | std::views::values | std::views::take(kRowsListed)) {
-    const auto grown = [&](StatusLog::Field counter) { return log->growth(counter, from, to); };
-    Report::print(
-        fmt::format("| {} | {:.1f} | {:.2f} | {:.0f} | {:.0f} | {:.1f} | {} | {} |", log->name(),
-                    grown(&StatusSample::cpu_seconds), log->cores(from, to), grown(&StatusSample::pages_read),
-                    grown(&StatusSample::pages_read) / (to - from), grown(&StatusSample::bytes_sent) / kMb,
-                    grown(&StatusSample::bodies_encoded), grown(&StatusSample::bodies_copied)));
-  }
-  Report::print("");
-}
-
-// Status does not say it, so this goes up the tree for as long as a relay only copied meanwhile.
-std::string ConvoyReport::encoder_of(const ShipReturn& found) const {
-  const double received = found.ends[ShipReturn::kReceived];
-  const StatusLog* log = &source_at(found.source);
-  for (size_t hops = 0; hops <= relays_.size(); ++hops) {
-    const bool encoded = log->growth(&StatusSample::bodies_encoded, found.start, received) > 0;
-    const bool copied = log->growth(&StatusSample::bodies_copied, found.start, received) > 0;
-    if (encoded) return log->name() + (copied ? " or above" : "");
-    if (!copied) break;
-    log = &source_at(log->at(received).source);
-  }
-  return "nobody, meanwhile";
-}
-
-// Names the phase that took longest.
-void ConvoyReport::explain(const Row& row) {
-  const ShipReturn& found = row.found;
-  std::array<double, ShipReturn::kPhases.size()> took{};
-  for (size_t phase = 0; phase < took.size(); ++phase)
-    took.at(phase) = found.ends.at(phase) - found.begin_of(phase);
-  const bool at_link_speed = took[ShipReturn::kReceived] <= kLinkBound * row.link_seconds;
-  const std::array<std::string_view, took.size()> causes{
-      "finding a source", "waiting for its source's first byte",
-      at_link_speed ? "its link" : "a body that came slower than its link could carry", "applying the body",
-      "the commits since"};
-  const StatusLog& log = row.log();
-  report_.figure(log.name(), "{:.2f} s, limited by {}", found.seconds(),
-                 causes.at(std::ranges::max_element(took) - took.begin()));
-  report_.figure(
-      "  its time",
-      "{:.1f} s to join, {:.1f} to a first byte, {:.1f} for {:.2f} MB (the link needs {:.1f}), {:.1f} "
-      "to apply, {:.1f} for the rest",
-      took[0], took[1], took[2], found.kept_bytes / kMb, row.link_seconds, took[3], took[4]);
-  const StatusLog& source = source_at(found.source);
-  const double began = found.ends[ShipReturn::kFirstByte];
-  const double to = found.ends[ShipReturn::kInStep];
-  report_.figure(
-      "  meanwhile",
-      "it took {:.2f} cores at depth {} and changed source {} times; {} took {:.2f} and lagged up to "
-      "{:.2f} s",
-      log.cores(began, to), log.at(began).depth, log.changes_of_source(found.ends[ShipReturn::kJoined], to),
-      source.name(), source.cores(began, to), source.highest(&StatusSample::lag_seconds, began, to));
-}
-
-void ConvoyReport::find_relays() {
-  const auto status = boost::json::parse(rig_.leader().connect().call({"STATUS", "FLEET"}).text);
-  for (const boost::json::value& row : status.at("fleet").as_array()) {
-    for (const Observed& follower : followers_) {
-      if (row.at("name").as_string() == follower.log->name() && !row.at("relay").as_string().empty())
-        relays_[std::string(row.at("relay").as_string())] = follower.log;
-    }
-  }
-}
-
-const StatusLog& ConvoyReport::source_at(const std::string& address) const {
-  const auto relay = relays_.find(address);
-  return relay == relays_.end() ? primary_ : *relay->second;
+  primary_cost("return", from, to);
+  const Latencies during = print_latencies(to);
+  report_.headline("return.commit_p99_ratio", during.commits.p99_ms() / steady_commit_p99_ms_);
+  report_.headline("return.commit_max_ms", during.commits.max() * 1e3, 0);
+  report_.headline("return.relay_read_p99_ms", during.relays_reads.p99_ms(), 1);
+  bystanders("return", from, now());
+  tree("end");
 }
 
 }  // namespace tidemark::bench

@@ -1,29 +1,10 @@
-// The figures of the convoy scenario. They come from the nodes' answers and status alone, so that the nodes
-// may be on other machines.
+// The figures of a convoy, which only the driver prints.
 #pragma once
 
-#include "bench/rig.h"
-#include "bench/ship_return.h"
+#include "bench/node_states.h"
+#include "bench/scenarios/convoy_fleet.h"
 
 namespace tidemark::bench {
-
-constexpr std::string_view kShipGroup = "ship";
-constexpr std::string_view kSeaGroup = "sea";        // ships with slices, in a convoy of others
-constexpr std::string_view kVictimGroup = "victim";  // relays that are lost during the return
-constexpr std::string_view kSlowGroup = "slow";      // relays that are slowed during it
-
-struct Observed {
-  NodeUnderTest* node = nullptr;
-  Watcher* watcher = nullptr;
-  StatusLog* log = nullptr;
-
-  [[nodiscard]] bool is_ship() const { return node->group == kShipGroup || node->group == kSeaGroup; }
-  [[nodiscard]] bool has_slice() const { return !node->endpoint.slice.empty(); }
-  [[nodiscard]] LinkShape link(const Options& options) const {
-    return parse_link_shape(node->group == kSeaGroup ? options.sea_link : options.link);
-  }
-  [[nodiscard]] bool is_victim() const { return node->group == kVictimGroup; }
-};
 
 struct Returner {
   Observed ship;
@@ -34,36 +15,43 @@ struct Returner {
 
 class ConvoyReport {
  public:
-  ConvoyReport(Rig& rig, const StatusLog& primary, const std::vector<Observed>& followers)
-      : rig_(rig), report_(rig.report), primary_(primary), followers_(followers) {}
+  ConvoyReport(Rig& rig, const ConvoyFleet& fleet) : rig_(rig), report_(rig.report), fleet_(fleet) {}
 
-  // Lag, cores, the primary's cost and the tree, for a stretch in which everybody is there.
+  // From now on, the relays that are to be lost or slowed do not count among the others.
+  void expect_faults() { faults_ = true; }
+  // Of commits and reads, from now until steady() or returned().
+  void record_latencies();
+  // For a stretch in which everybody is there.
   void steady(double from, double to);
-  // The ships are all of one group.
-  void returned(double from, const std::vector<Returner>& ships);
-  // Of the followers that neither left nor were lost.
+  void returned(double from, const std::vector<Returner>& ships, const NodeStates& states);
+  // Of the followers that neither left nor had a fault.
   void bystanders(std::string_view stretch, double from, double to);
   void primary_cost(std::string_view stretch, double from, double to);
-  // Since the last call of either.
-  void reads();
-  void forget_reads();
-  void tree(std::string_view moment);
 
  private:
-  struct Row;
-  void list_ships(const std::vector<Row>& rows) const;
-  void list_sources(double from, double to) const;
-  void explain(const Row& row);
-  [[nodiscard]] std::string encoder_of(const ShipReturn& found) const;
-  void find_relays();
-  // The primary's, if no follower relays at that address.
-  [[nodiscard]] const StatusLog& source_at(const std::string& address) const;
+  struct Latencies {
+    double from = 0;
+    Histogram commits;
+    Histogram ships_reads;
+    Histogram relays_reads;
+  };
+
+  [[nodiscard]] bool is_bystander(const Observed& follower) const {
+    return !follower.is_ship() && (!faults_ || follower.node->group == kDepotGroup);
+  }
+  Latencies take_latencies(double from);
+  // Ends the recording, and prints those that it had by that time.
+  Latencies print_latencies(double to);
+  void tree(std::string_view moment);
 
   Rig& rig_;
   Report& report_;
-  const StatusLog& primary_;
-  const std::vector<Observed>& followers_;
-  std::map<std::string, const StatusLog*> relays_;  // by fleet address
+  const ConvoyFleet& fleet_;
+  bool faults_ = false;
+  double steady_commit_p99_ms_ = 0;
+  // In pieces, since only the hold tells when a return has ended.
+  std::vector<Latencies> latencies_;
+  std::jthread recorder_;
 };
 
 }  // namespace tidemark::bench

@@ -1,5 +1,4 @@
-// Many followers, each with a reader, through a series of phases. With its own processes the benchmark
-// causes each phase; with given ones it is told when each begins, and only watches.
+// Many followers, each with a reader, through a series of phases.
 #include "bench/scenarios/fleet_phase.h"
 #include "bench/scenarios/scenarios.h"
 
@@ -17,7 +16,7 @@ class FleetRun {
 
   void run() {
     rig_.load();
-    if (options_.phases.empty()) start_followers();
+    start_followers();
     const std::vector<NodeUnderTest*> followers = rig_.deployment.followers();
     rig_.committer.start(rig_.rate());
     const double interval = std::max(0.02, static_cast<double>(followers.size()) / kProbesPerSecond);
@@ -25,11 +24,7 @@ class FleetRun {
       groups_[follower->group].push_back(&rig_.watch(*follower, interval));
     }
     rig_.pass_time(3);
-    if (options_.phases.empty()) {
-      cause_phases();
-    } else {
-      watch_phases();
-    }
+    cause_phases();
     for (const Phase& phase : phases_) report_phase(rig_, phase, groups_);
     report_.step("over the whole run");
     for (const auto& [group, watchers] : groups_) report_costs(group);
@@ -67,17 +62,6 @@ class FleetRun {
     phases_.push_back(
         {name, before.time, now(), rig_.committer.take_latencies(), rig_.primary().meter() - before});
     rig_.pass_time(kGapSeconds);
-  }
-
-  void watch_phases() {
-    std::vector<double> starts;
-    for (const auto& [name, time] : options_.phases) starts.push_back(from_unix_time(std::stod(time)));
-    starts.push_back(starts.back() + options_.seconds);
-    if (starts.front() < now()) report_.problem("the first phase began before the load had ended");
-    rig_.pass_time(starts.front() - now());
-    for (size_t index = 0; index + 1 < starts.size(); ++index) {
-      phase(options_.phases[index].first, [&] { rig_.pass_time(starts[index + 1] - kGapSeconds - now()); });
-    }
   }
 
   void cause_phases() {
@@ -166,7 +150,6 @@ class FleetRun {
       // A restarted process counts from zero.
       const bool restarted = group == kVictims || now.fleet_bytes_received < before.fleet_bytes_received;
       snapshots += restarted ? now.snapshots : (now - before).snapshots;
-      if (!follower->process) continue;
       const Usage usage = follower->process->usage();
       most_cores = std::max(most_cores, (now - before).cores());
       most.peak_resident_bytes = std::max(most.peak_resident_bytes, usage.peak_resident_bytes);

@@ -46,7 +46,7 @@ void report_phase(Rig& rig, const Phase& phase, const WatchersByGroup& groups) {
   report.step("during {} ({:.0f} s)", phase.name, phase.to - phase.from);
   report.figure("commits", "{}", phase.commits.summary());
   report.headline(phase.name + ".commit_p99_ms", phase.commits.p99_ms());
-  if (rig.primary().process) report.figure("primary's cores", "{:.2f}", phase.primary.cores());
+  report.figure("primary's cores", "{:.2f}", phase.primary.cores());
   // A primary that was restarted meanwhile counts from zero.
   if (phase.primary.fleet_bytes_sent >= 0) {
     report.figure("primary sent", "{:.1f} Mbit/s",

@@ -34,8 +34,6 @@ void fleet(Rig& rig);
 void takeover(Rig& rig);
 void prepare_convoy(Options& options);
 void convoy(Rig& rig);
-void crowd(Rig& rig);
-void at_sea(Rig& rig);
 void returns(Rig& rig);
 
 // A part of forwarding, which sends the workload's commits to that node.

@@ -72,12 +72,11 @@ std::vector<std::array<double, 2>> ShipTraffic::log_bytes(
   return bytes;
 }
 
-void ShipTraffic::compare_with_logs(double returned, const std::vector<std::optional<double>>& seconds) {
+void ShipTraffic::compare_with_logs(const std::vector<Returner>& returners) {
   std::vector<std::array<Stretch, 2>> stretches;
-  for (size_t index = 0; index < ships_.size(); ++index) {
-    const std::optional<double> taken = seconds[index];
+  for (const auto& [ship, returned, shifts, taken] : returners) {
     if (!taken) return;
-    const auto seen = ships_[index].log->first(returned + *taken, [](const StatusSample&) { return true; });
+    const auto seen = ship.log->first(returned + *taken, [](const StatusSample&) { return true; });
     stretches.push_back({steady_, {returned, seen ? seen->time : now()}});
   }
   const auto logs = log_bytes(stretches);
@@ -92,7 +91,7 @@ void ShipTraffic::compare_with_logs(double returned, const std::vector<std::opti
       const double received = status.at(to).bytes_received - status.at(from).bytes_received;
       all_received += received;
       all_logs += logs[index][stretch];
-      shares.add(received / std::max(1.0, logs[index][stretch]), status.name());
+      shares.add(received / std::max(1.0, logs[index][stretch]), ships_[index].name());
     }
     rig_.report.figure(fmt::format("{} bytes over the log's", name), "{:.2f} in all, {}",
                        all_received / all_logs, shares.summary(2));

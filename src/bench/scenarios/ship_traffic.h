@@ -12,8 +12,8 @@ class ShipTraffic {
   // Around a stretch in which all are in step.
   void begin_steady();
   void end_steady();
-  // `seconds` has each ship's time to get in step. The logs take a core for a while, so call it last.
-  void compare_with_logs(double returned, const std::vector<std::optional<double>>& seconds);
+  // The logs take a core for a while, so call it last.
+  void compare_with_logs(const std::vector<Returner>& returners);
 
  private:
   struct Stretch {
