@@ -163,15 +163,16 @@ The voucher comes meanwhile too, which saves three round trips before it serves.
 
 The warm-up's first rest held only while a chunk was being applied, which on a full link is a fraction of the time. It now lasts until steps stop gaining. Resting until the state is `in_step` would never warm a follower that needs the cache to get there.
 
-These runs have 2 GB, the 9% link and disk of above, and 100 s off. There is one of each, with both changes together, and the second had a load average of 80. Their log takes only a second, so they show that it works, and little of the gain.
+These runs have the 9% link and disk of above, and 100 s off. There is one of each, on a loaded machine. Both changes are in them together, and so are others of the same day.
 
-| | Before | After |
-|---|---:|---:|
-| After 100 s off: serves, in step, s | 1.4, 12.4 | 1.0, 11.2 |
-| Disk reads while the delta came, and after it, MB/s | 8.3, 10.2 | 6.3, 4.3 |
-| Clients' reads meanwhile, p99 in ms | 171 | 70 |
-| After a kill | 0.9, 1.0 | 0.6, 0.8 |
-| After a power loss | 1.7, 4.2 | 1.1, 3.3 |
+| Serves, in step, s | 2 GB, before | After | 8 GB, before | After |
+|---|---:|---:|---:|---:|
+| After 100 s off | 1.4, 12.4 | 1.0, 11.2 | 3.5, 16.6 | 2.2, 13.6 |
+| Clients' reads meanwhile, p99 in ms | 171 | 70 | 182 | 191 |
+| After a kill | 0.9, 1.0 | 0.6, 0.8 | 2.3, 5.0 | 3.3, 5.6 |
+| After a power loss | 1.7, 4.2 | 1.1, 3.3 | 4.3, 6.5 | 4.8, 5.0 |
+
+At 8 GB the restarts waited for a shared disk while they did next to no I/O, so those two rows say little.
 
 At 200 GB the link would start about 5.5 s sooner, so five minutes off reckon to 33 s. That has not been run.
 
@@ -205,6 +206,7 @@ So on a thin link the price is hours, against waiting for an operator.
 - A patched leaf was first handed to a thread as a branch, though its opening also closes it.
 - Moving the next body's file over `inbox` made the guard of the directory stop all writes, as if someone had replaced that file. The simulator has no such guard, and five fault scripts found it.
 - That file was also left behind by a start, which removes only what is named like a spool.
+- An estimate near the limit stopped a body and then let it go on, so that the state flapped. Once it has stopped one, the whole estimate must fit.
 - Only one simulated seed in ten made a blind delta at all. `simulate returns` makes two for each seed, and strikes about four returns with a fault. It has found nothing in 210 seeds.
 
 ## Open

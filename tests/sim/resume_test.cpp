@@ -127,6 +127,16 @@ class SmallDisk : public Resuming {
     ASSERT_TRUE(cluster.run_until([&] { return cluster.follower().status().state == NodeState::kNoSpace; }));
   }
 
+  static void expect_to_stay_full(Cluster& cluster) {
+    const uint64_t bodies = cluster.primary().status().bodies_encoded;
+    for (int second = 0; second < 130; ++second) {
+      cluster.writer.load(1e-4);
+      ASSERT_FALSE(
+          cluster.run_until([&] { return cluster.follower().status().state != NodeState::kNoSpace; }, 1s));
+    }
+    EXPECT_LE(cluster.primary().status().bodies_encoded - bodies, 8);
+  }
+
   uint64_t whole_ = 0;
 };
 
@@ -172,17 +182,13 @@ TEST_P(SmallDisk, OneThatCouldStillGetStepsIsNotGivenTheSameAgain) {
 }
 
 TEST_P(SmallDisk, OneThatNothingFitsSaysSoKeepsItsWorkAndSparesItsLink) {
+  settings.replica.size_trusted = {};  // so that it has work to keep
   Cluster& cluster = begin_with_little();
   Machine& follower = cluster.follower();
   const uint64_t before = received(cluster, follower);
   fill_up(cluster);
   const uint64_t first_try = received(cluster, follower) - before;
-  const uint64_t bodies = cluster.primary().status().bodies_encoded;
-  for (int second = 0; second < 130; ++second) {
-    cluster.writer.load(1e-4);
-    ASSERT_FALSE(cluster.run_until([&] { return follower.status().state != NodeState::kNoSpace; }, 1s));
-  }
-  EXPECT_LE(cluster.primary().status().bodies_encoded - bodies, 8);
+  expect_to_stay_full(cluster);
 
   const uint64_t stuck = received(cluster, follower);
   follower.disk.set_capacity(UINT64_MAX);
@@ -190,6 +196,15 @@ TEST_P(SmallDisk, OneThatNothingFitsSaysSoKeepsItsWorkAndSparesItsLink) {
   // About half was staged.
   EXPECT_LE(received(cluster, follower) - stuck, 1.5 * first_try);
   expect_sound(follower);
+}
+
+TEST_P(SmallDisk, OneThatAnEstimateMayHaveStoppedSaysSoJustAsSteadily) {
+  Cluster& cluster = begin_with_little();
+  fill_up(cluster);
+  expect_to_stay_full(cluster);
+  cluster.follower().disk.set_capacity(UINT64_MAX);
+  converge(10s);
+  expect_sound(cluster.follower());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Resuming, testing::Range<uint64_t>(1, 7));

@@ -19,7 +19,9 @@ class SizeForecast {
   // until the next estimate, since what has arrived and waits takes room too.
   uint64_t too_much(Version base, uint64_t staged_bytes, uint64_t room) {
     const uint64_t rest = base == base_ ? bytes_ - std::min(bytes_, staged_bytes) : 0;
-    if (rest - rest / kDoubt <= room || clock_.now() - refused_since_.value_or(clock_.now()) >= trusted_)
+    // Without the doubt once it has been refused, since both the estimate and the room waver.
+    if (rest - (refused_since_ ? 0 : rest / kDoubt) <= room ||
+        clock_.now() - refused_since_.value_or(clock_.now()) >= trusted_)
       return bytes_ = 0;
     refused_since_ = refused_since_.value_or(clock_.now());
     return rest + rest / kDoubt;
