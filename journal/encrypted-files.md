@@ -43,7 +43,7 @@ Processor seconds are those of the command and the node together.
 
 The difference is within the noise: the best runs differ by 0, 4 and 5%. The cipher sees only packed bytes, so data that does not compress is its worst case.
 
-**That case misses the 10%.** These are 300 MB of random values on tmpfs, with the median and range of five runs:
+**At first that case missed the 10%.** These are 300 MB of random values on tmpfs, with the median and range of five runs:
 
 | Seconds on the clock | Plain | Encrypted | Added |
 |---|---|---|---|
@@ -51,5 +51,19 @@ The difference is within the noise: the best runs differ by 0, 4 and 5%. The cip
 | `restore` | 1.60 (1.40 to 1.74) | 2.16 (2.12 to 2.24) | 35% |
 | `verify` | 0.90 (0.75 to 0.91) | 1.46 (1.15 to 1.61) | 62% |
 
-The secret stream takes about a second for each GB, on one thread, and both readers decrypt twice: once to check the whole file, and once to rebuild. The first pass could check only
-the checksums, but a forged file would then be found after a restore had begun to write. A real disk or link would hide part of the cost; that was not measured.
+The secret stream takes about a second for each GB, on one thread. Both readers decrypted twice, once to check the whole file and once to rebuild, and on the thread that rebuilds.
+
+Now the first pass checks only the checksums, and a spare thread reads and decrypts 2 MB ahead of the rebuilding. A file with forged checksums still changes nothing: where there is
+data, the pass that measures the backup decrypts it all first, and an empty directory is filled aside. `backup` encrypts one piece while the next arrives.
+
+The same data, in three series of seven runs in turns, on a machine whose load average was 130 to 560:
+
+| | Plain, medians in s | Encrypted | Best run, plain and encrypted | The command's processor s, plain and encrypted |
+|---|---|---|---|---|
+| `backup` | 1.98, 2.28, 1.90 | 1.95, 2.11, 2.26 | 1.30, 1.29 | 0.43, 1.01 |
+| `restore` | 2.20, 1.82, 2.05 | 2.95, 2.27, 1.89 | 1.00, 1.01 | 1.91, 2.33 |
+| `verify` | 1.03, 0.98, 1.11 | 0.96, 1.31, 1.07 | 0.72, 0.72 | 1.10, 1.34 |
+
+The noise is larger than the 10% that was to be shown. A quieter series, from before the change to `backup`, gave 1.08 and 0.98 s for `restore`, 0.71 and 0.74 s for `verify`, and 0.76 and 0.98 s for `backup`.
+So on the clock the cost is hidden where a core is spare. In processor time, data that does not compress still costs a reader about 22% more: that is the cipher's one pass.
+Only a faster cipher would cut it, and libsodium has no ready stream for AES.

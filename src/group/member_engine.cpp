@@ -132,7 +132,7 @@ bool MemberEngine::serve_what_it_has() {
 }
 
 void MemberEngine::serve_nothing(const std::string& why) {
-  withhold(Error(!fence().empty() ? Code::kFenced : Code::kLoading, why));
+  withhold(Error(!fence().empty() ? Code::kFenced : Code::kLoading, is_retired() ? fence() : why));
   leads_ = false;
 }
 

@@ -7,6 +7,7 @@ import stat
 import pytest
 
 from harness import PREVIOUS_RELEASE, free_address, wait_until
+from harness.encoding import crc32c
 from harness.procedures import follow, procedures_in
 
 # They do not compress, so a plain file shows them as they are.
@@ -122,6 +123,35 @@ def test_a_wrong_key_or_a_spoiled_backup_changes_nothing(lab, primary):
         for said in refusals("--decrypt-key-file", "vault", expect=3):
             assert "usb.backup" in said and ("damaged" in said or "cut short" in said)
     assert files_of(ship) == before and not list(lab.directory.glob("undo*"))
+
+
+def forged(whole):
+    """With a changed byte in its last message, and checksums to fit."""
+    records, at = [], 12
+    while at < len(whole):
+        end = at + 4 + int.from_bytes(whole[at : at + 4], "little")
+        records.append(bytearray(whole[at:end]))
+        at = end + 4
+    records[-2][-1] ^= 1
+    content, crc = whole[:12], 0
+    for record in records:
+        crc = crc32c(record, crc)
+        content += record + crc.to_bytes(4, "little")
+    return content
+
+
+def test_a_backup_with_forged_checksums_changes_nothing(lab, primary):
+    lab.run("backup", primary.address, "usb.backup", "--encrypt-to", "vault.pub")
+    words = "restore", "--from", "usb.backup", "--decrypt-key-file", "vault"
+    full, empty = ship_of(lab, primary), ship_of(lab, primary)
+    lab.run_on(full, *words)
+    before = files_of(full)
+    file = lab.directory / "usb.backup"
+    file.write_bytes(forged(file.read_bytes()))
+    for ship in full, empty:
+        assert "changed after it was encrypted" in lab.run_on(ship, *words, expect=3).stderr
+    assert "changed after it was encrypted" in lab.run("verify", *words[2:], expect=3).stderr
+    assert (files_of(full), files_of(empty)) == (before, {})
 
 
 def test_a_key_of_the_wrong_kind_is_refused(lab, primary):

@@ -278,6 +278,7 @@ def test_a_member_that_was_down_needs_the_new_key(lab):
     assert "Nothing was rotated" in rotate(lab, group.primary(), expect=None).stderr
     rotate(lab, group.primary(), "--without", down.address)
     down.start().wait_state("fenced")
+    assert "retired" in down.status()["state_reason"]
     down.stop()
     shutil.copy(group.primary().key_file, down.key_file)
     down.start()

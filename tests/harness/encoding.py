@@ -1,8 +1,8 @@
 """Checksums and numbers, as files and frames have them."""
 
 
-def crc32c(data):
-    crc = 0xFFFFFFFF
+def crc32c(data, so_far=0):
+    crc = so_far ^ 0xFFFFFFFF
     for byte in data:
         crc ^= byte
         for _ in range(8):

@@ -68,23 +68,27 @@ bool download_from(const Attempt& at, const FileCommand& command, const WantedFi
     arrived.push_back(client.receive());
     --awaited;
   };
+  // One piece is encrypted and written while the next arrives.
+  std::future<void> writing = std::async(std::launch::deferred, [] {});
   for (bool last = false; !last;) {
     for (; awaited + arrived.size() < kPiecesInFlight; ++awaited) client.send({"NEXT"});
     if (arrived.empty()) receive();
-    const Reply piece = std::move(arrived.front());
+    Reply piece = std::move(arrived.front());
     arrived.pop_front();
     last = piece.at(2).integer != 0;
-    if (wanted.previous_release && file.size() == 0)
-      require_previous_release_reads(lists_of_backup(piece.at(0).text));
     // While the output blocks, the node must not take us for a client that has stalled.
-    auto writing = std::async(std::launch::async, [&] { encrypter.write(piece.at(0).text); });
     while (!last && writing.wait_for(kOutputPatience) == std::future_status::timeout) {
       while (awaited > 0) receive();
       client.call({"PING"});
     }
     writing.get();
     progress.update(file.size(), piece.at(1).integer / 1000.0);
+    if (wanted.previous_release && file.size() == 0)
+      require_previous_release_reads(lists_of_backup(piece.at(0).text));
+    writing =
+        std::async(std::launch::async, [&, piece = std::move(piece)] { encrypter.write(piece.at(0).text); });
   }
+  writing.get();
   encrypter.finish();
   file.finish();
   progress.finish(fmt::format("Wrote the {} of version {} to {}{}", wanted.what, version,
