@@ -76,6 +76,9 @@ All of it on one busy machine, with a network namespace for each machine and lin
 | 7 | `convoy` at 60 MB: a group, three relays, and four ships 1 to 8 shifts behind | 150,688 |
 | 9 | The same as a `crowd`, of 0.5.0, with one relay's disk slowed | 163,536 |
 | 24 | `convoy` at 5 MB: a group, 45 relays and 15 ships | 727,757 |
+| 34 | `convoy` at 3 MB: a group, 225 relays and 75 ships, which overloaded the machine | 2,626,870 |
+
+At first the members were not restarted after a fold. Hours of commits were then under ten minutes old, so all eight ships of a crowd at 6 GB got blind deltas, which no real absence of hours does.
 
 A ship could at first not reach a relay on its own machine: the kernel dropped the replies, which came from its own address on the link's device. The links now accept those.
 
@@ -85,4 +88,4 @@ A ship could at first not reach a relay on its own machine: the kernel dropped t
 - The relays and the primary are lost at the same moment. In the first run at 30 GB they were 11 s apart.
 - With `--kill-primary` the driver keeps only 256 KiB of commits under way. Commits fall behind whenever they take over about 60 ms.
 - Who encoded a ship's body is inferred from counters, and is blurred where a source began several.
-- A folded absence reaches the relays as a few large steps.
+- A folded absence reaches the relays as a few large steps, and the members' caches have only the lead-in to warm after their restart.

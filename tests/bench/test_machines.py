@@ -77,6 +77,7 @@ def test_a_group_and_its_fleet_go_through_a_calm_return_and_one_with_losses(mach
     output = machines.end(0, 0)
     figures = figures_of(output)
     assert (figures["wrong"], figures["snapshots"], figures["calm.snapshots"]) == ("0", "0", "0")
+    assert "were restarted after the hurried commits" in output
     assert float(figures["return.commit_max_ms"]) > 500 and "on 8 of 8 nodes" in output
     assert output.count("\n| Ships, throughout |") == 2 and f"on machine 6 ({machines.address(6)})" in output
     nodes = [

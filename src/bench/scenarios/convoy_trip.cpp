@@ -98,8 +98,28 @@ class Trip {
       rig_.meet("a ship's departure");
     }
     hurry_until(lead_in);
+    if (options_.shortcuts) restart_members();
     fleet_.set_limits(true);
     if (drives_) rig_.committer.start(rig_.rate());
+  }
+
+  // Or they would still have the steps and patches that they forget in a real absence, since those are
+  // recent.
+  void restart_members() {
+    report_.shortcut("the primary and its standbys were restarted after the hurried commits");
+    for (const Observed& member : fleet_.members) {
+      if (member.node->here) member.node->stop();
+    }
+    rig_.meet("the members' stop");
+    for (const Observed& member : fleet_.members) {
+      if (member.node->here) member.node->start();
+    }
+    if (drives_) {
+      rig_.deployment.lead_from_first_member();
+      rig_.primary().await_serving(rig_.set_up_limit());
+      rig_.committer.connect_again();
+    }
+    rig_.meet("the members' start");
   }
 
   void hurry_to(uint64_t step) {
