@@ -19,9 +19,8 @@ using testing::IsEmpty;
 class Shape : public testing::Test {
  protected:
   TreeNode& add(uint64_t id, uint64_t parent, uint32_t capacity = 2) {
-    const std::string& address = addresses_[id] = std::to_string(id);
     ++node(parent).load;
-    return nodes[id] = {.id = id, .parent = parent, .address = address, .capacity = capacity};
+    return nodes[id] = {.id = id, .parent = parent, .address = std::to_string(id), .capacity = capacity};
   }
   TreeNode& node(uint64_t id) { return id == source.id ? source : nodes.at(id); }
   [[nodiscard]] FleetTree tree() const {
@@ -31,8 +30,8 @@ class Shape : public testing::Test {
   }
   // The source's own id if it takes the applicant.
   [[nodiscard]] std::vector<uint64_t> sent_to(const Applicant& applicant) const {
-    const FleetTree now = tree();
-    const Placement placement = place(now, applicant);
+    Placer placer(tree());
+    const Placement placement = placer.place(applicant);
     if (placement.taken) return {source.id};
     std::vector<uint64_t> ids;
     for (const auto* relay : placement.relays) ids.push_back(relay->id);
@@ -58,9 +57,6 @@ class Shape : public testing::Test {
   TreeNode source{.capacity = 2};
   unsigned depth = 0;
   std::map<uint64_t, TreeNode> nodes;
-
- private:
-  std::map<uint64_t, std::string> addresses_;
 };
 
 TEST_F(Shape, ASourceTakesFollowersUntilItIsFullAndThenOffersItsHighestEmptiestRelays) {
@@ -80,12 +76,12 @@ TEST_F(Shape, RelaysThatAreFullLateOrMayBeDeadComeLast) {
   add(5, 2);
   EXPECT_THAT(sent_to({.id = 9}), ElementsAre(3, 2, 5));
   EXPECT_THAT(sent_to({.id = 9, .patient = true}), ElementsAre(2, 5));
-  EXPECT_THAT(sent_to({.id = 9, .resumes_at = 1}), ElementsAre(1, 3, 2));
+  EXPECT_THAT(sent_to({.id = 9, .last_source = 1, .resumes_at = 1}), ElementsAre(1, 3, 2));
   EXPECT_THAT(sent_to({.id = 9, .resumes_at = 0}), ElementsAre(0));
 }
 
 TEST_F(Shape, ARelayThatLoadsTwoFollowersSendsEmptyOnesToThem) {
-  const Applicant empty{.id = 9, .empty = true, .needs_a_body = true};
+  const Applicant empty{.id = 9, .lack = Lack::kSnapshot};
   source.capacity = 8;
   depth = 1;
   add(1, 0).follow_state = FollowState::kCatchingUp;
@@ -93,8 +89,8 @@ TEST_F(Shape, ARelayThatLoadsTwoFollowersSendsEmptyOnesToThem) {
   add(2, 0).follow_state = FollowState::kCatchingUp;
   EXPECT_THAT(sent_to(empty), ElementsAre(1, 2));
   EXPECT_THAT(sent_to({.id = 9}), ElementsAre(0));
-  EXPECT_THAT(sent_to({.id = 9, .needs_a_body = true}), ElementsAre(0));
-  EXPECT_THAT(sent_to({.id = 9, .empty = true, .needs_a_body = true, .resumes_at = 0}), ElementsAre(0));
+  EXPECT_THAT(sent_to({.id = 9, .lack = Lack::kDelta}), ElementsAre(0));
+  EXPECT_THAT(sent_to({.id = 9, .lack = Lack::kSnapshot, .resumes_at = 0}), ElementsAre(0));
 
   node(1).round_trip_ms = 600;
   node(2).lossy = true;
@@ -107,9 +103,12 @@ TEST_F(Shape, AReturningCrowdIsSpreadSoThatNoRelaySendsManyCopies) {
   // Two relays have all the free places of the first level.
   for (uint64_t id = 9; id <= 60; ++id) add(id, id <= 56 ? 1 + (id - 9) / 8 : 7 + id % 2, 8);
   for (uint64_t id = 100; id < 130; ++id)
-    add(id, sent_to({.id = id, .needs_a_body = true}).at(0), 0).follow_state = FollowState::kCatchingUp;
+    add(id, sent_to({.id = id, .lack = Lack::kDelta}).at(0), 0).follow_state = FollowState::kCatchingUp;
   const FleetTree after = tree();
-  for (const PlacedNode& relay : after.places().subspan(1)) EXPECT_LE(relay.late_branches, 3) << relay.id;
+  for (const PlacedNode& relay : after.places().subspan(1)) {
+    EXPECT_LE(relay.late_children, 1) << relay.id;
+    EXPECT_LE(relay.late_branches, 4) << relay.id;
+  }
   EXPECT_EQ(deepest(), 3);
 }
 
@@ -118,10 +117,71 @@ TEST_F(Shape, ASmallCrowdTakesFewOfThePrimarysBranches) {
   for (uint64_t id = 1; id <= 8; ++id) add(id, 0, 8);
   for (uint64_t id = 9; id <= 40; ++id) add(id, 1 + id % 8, 8);
   for (uint64_t id = 100; id < 116; ++id)
-    add(id, sent_to({.id = id, .needs_a_body = true}).at(0), 0).follow_state = FollowState::kCatchingUp;
+    add(id, sent_to({.id = id, .lack = Lack::kDelta}).at(0), 0).follow_state = FollowState::kCatchingUp;
   const FleetTree after = tree();
   EXPECT_LE(after.source().late_branches, 6);
   for (const PlacedNode& relay : after.places().subspan(1)) EXPECT_LE(relay.late_branches, 3) << relay.id;
+}
+
+TEST_F(Shape, AReturningShipGetsARelayThatIsFreeAndWarmAndElseItsOwn) {
+  source.capacity = 4;
+  for (uint64_t id = 1; id <= 4; ++id) add(id, 0, 8);
+  add(5, 1, 0).follow_state = FollowState::kCatchingUp;
+  node(2).cold = true;
+  Applicant ship{.id = 9, .lack = Lack::kDelta};
+  EXPECT_THAT(sent_to(ship), ElementsAre(3, 4, 2));
+  ship.last_source = 4;
+  EXPECT_THAT(sent_to(ship), ElementsAre(4, 3, 2));
+  ship.last_source = 1;
+  EXPECT_THAT(sent_to(ship), ElementsAre(3, 4, 2));
+  EXPECT_THAT(sent_to({.id = 9, .last_source = 4}), ElementsAre(2, 3, 4));
+}
+
+TEST_F(Shape, ARelayThatWasLeftAsSlowGetsNoBodyToMakeAndStepsOnlyIfItKeepsAnotherInStep) {
+  add(1, 0).slow = true;
+  add(2, 0);
+  add(3, 2, 0);
+  add(4, 2, 0);
+  EXPECT_THAT(sent_to({.id = 9}), ElementsAre(2, 1));
+  add(5, 2, 0);
+  EXPECT_EQ(settle(), 0);
+  add(6, 1, 0);
+  EXPECT_THAT(sent_to({.id = 9}), ElementsAre(1, 2));
+  EXPECT_THAT(sent_to({.id = 9, .lack = Lack::kDelta}), ElementsAre(2, 1));
+}
+
+TEST_F(Shape, ThePrimaryLeavesMostOfACrowdToIdleRelays) {
+  source.capacity = 16;
+  for (uint64_t id = 1; id <= 4; ++id) add(id, 0);
+  for (uint64_t id = 10; id < 18; ++id)
+    add(id, sent_to({.id = id, .lack = Lack::kDelta}).at(0), 0).follow_state = FollowState::kCatchingUp;
+  EXPECT_EQ(source.load, 8);
+  for (uint64_t id = 1; id <= 4; ++id) EXPECT_EQ(node(id).load, 1);
+}
+
+TEST_F(Shape, ACrowdAmongTenThousandCostsEachCallerTheSameAsAmongAThousand) {
+  for (const Lack lack : {Lack::kSteps, Lack::kDelta, Lack::kSnapshot}) {
+    for (const uint64_t relays : {750, 7500}) {
+      source = {.capacity = 8};
+      nodes.clear();
+      for (uint64_t id = 1; id <= relays; ++id) add(id, (id - 1) / 8, 8);
+      const uint64_t ships = relays / 3;
+      size_t work = 0;
+      for (uint64_t id = relays + 1; id <= relays + ships;) {
+        Placer placer(tree());
+        for (; id <= relays + ships && !placer.worn(); ++id) {
+          const uint64_t relay = placer.place({.id = id, .lack = lack}).relays.at(0)->id;
+          add(id, relay, 0).follow_state = FollowState::kCatchingUp;
+        }
+        work += placer.tree().places().size() + placer.rankings();
+      }
+      EXPECT_LT(work / ships, 150) << relays;
+      const FleetTree after = tree();
+      EXPECT_LE(after.places().back().depth, least_depth(after) + (lack == Lack::kSteps ? 0 : 1));
+      for (const PlacedNode& relay : after.places())
+        ASSERT_LE(relay.late_children, lack == Lack::kDelta ? 1 : 8) << relay.id;
+    }
+  }
 }
 
 TEST_F(Shape, NobodyIsSentBelowItselfOrBelowARelayThatFailedIt) {
@@ -212,7 +272,7 @@ TEST_F(Shape, NoBranchIsMovedForAFollowerThatIsOnlyCatchingUp) {
 }
 
 TEST_F(Shape, ASourceTakesOnlySoManyForTheRestOfTheirBodies) {
-  const Applicant orphan{.id = 9, .needs_a_body = true, .resumes_at = 0};
+  const Applicant orphan{.id = 9, .lack = Lack::kDelta, .resumes_at = 0};
   for (uint64_t id = 1; id <= 3; ++id) add(id, 0);
   EXPECT_THAT(sent_to(orphan), ElementsAre(0));
   add(4, 0);

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "fleet/source/source.h"
-#include "fleet/tree/placement.h"
 
 namespace tidemark {
 namespace {
@@ -28,7 +27,7 @@ unsigned Source::load() const {
   return std::ranges::count_if(children_, [&](const auto& each) { return counts_toward_load(each.second); });
 }
 
-FleetTree Source::subtree(uint64_t except) const {
+FleetTree Source::subtree() const {
   std::set<uint64_t> free_to_go;
   for (const auto& [serial, child] : children_) {
     if (child.feed && !child.tied && child.feed->live()) free_to_go.insert(child.follower.row.id);
@@ -38,10 +37,15 @@ FleetTree Source::subtree(uint64_t except) const {
                       .load = load(),
                       .round_trip_ms = pulse_.round_trip_ms,
                       .follow_state = pulse_.follow_state};
-  return roster_.subtree(self, pulse_.path.size(), except, [&](const FollowerReport& follower) {
+  return roster_.subtree(self, pulse_.path.size(), [&](const FollowerReport& follower) {
     if (follower.parent == context_.id) return free_to_go.contains(follower.row.id);
     return !follower.anchored && follower.row.state == NodeState::kInStep;
   });
+}
+
+Placer& Source::placer() {
+  if (!placer_ || placer_->worn()) placer_.emplace(subtree());
+  return *placer_;
 }
 
 Version Source::version() const {
@@ -59,24 +63,30 @@ std::optional<Redirect> Source::turn_away(const Child& child, const Hello& hello
       .patient = hello.patient,
       .relays = hello.follower.capacity > 0,
       .has_slice = child.slice() != kWholeDatabase,
-      .empty = row.version == 0,
-      .needs_a_body = row.version == 0 || from_millis(row.lag_ms) > context_.tuning.ring_keep,
+      .lack = row.version == 0                                      ? Lack::kSnapshot
+              : from_millis(row.lag_ms) > context_.tuning.ring_keep ? Lack::kDelta
+                                                                    : Lack::kSteps,
       .round_trip_ms = to_millis(from_millis(hello.follower.round_trip_ms)) + pulse_.round_trip_ms,
       .avoid = hello.avoid,
+      .last_source = roster_.source_of(row.id),
+      .invited = roster_.destination_of(row.id) == context_.id,
       .feeds_the_source = std::ranges::find(pulse_.path, row.id) != pulse_.path.end(),
       .gains_nothing_now = row.version > here || (row.version == here && !row.source.empty())};
   // One that has nothing of its body yet loses nothing elsewhere, and a crowd of them must not settle here.
   if (const std::optional<Rest> rest = hello.ask.resumed(); rest && (rest->chunk > 0 || rest->byte > 0)) {
-    if (const auto last = roster_.source_of(row.id); last != context_.id) applicant.resumes_at = last;
+    if (applicant.last_source != context_.id) applicant.resumes_at = applicant.last_source;
     if (spools_.resumable(rest->offer, rest->chunk, true)) applicant.resumes_at = context_.id;
   }
 
-  const FleetTree tree = subtree(row.id);
-  const Placement placement = place(tree, applicant);
+  // One whose source is cut off is offline, and one whose source is silent names none.
+  if (row.state != NodeState::kOffline && std::ranges::count(hello.avoid, row.source) != 0)
+    roster_.hear_complaint(row.id);
+
+  const Placement placement = placer().place(applicant);
   if (placement.taken) return std::nullopt;
   Redirect redirect;
   for (const PlacedNode* relay : placement.relays) redirect.addresses.emplace_back(relay->address);
-  if (!placement.relays.empty()) roster_.promise(placement.relays.front()->id);
+  if (!placement.relays.empty() && !applicant.has_slice) roster_.promise(placement.relays.front()->id);
   return redirect;
 }
 

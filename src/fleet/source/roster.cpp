@@ -8,6 +8,9 @@ namespace {
 
 // A follower that has had advice is left alone, each time for twice as long.
 constexpr unsigned kMostDoublings = 7;
+// A relay that its followers have left looks free, and would be sent the next.
+constexpr Duration kComplaintLasts = std::chrono::minutes(5);
+constexpr Duration kWarmsUpIn = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -24,6 +27,9 @@ bool Roster::update(const FollowerReport& follower) {
     const auto arrived = std::min<size_t>(follower.children - entry.follower.children, entry.promises.size());
     entry.promises.erase(entry.promises.begin(), entry.promises.begin() + static_cast<ptrdiff_t>(arrived));
   }
+  const bool restarted = !added && follower.run != entry.follower.run;
+  if (restarted) entry.slow_until = {};
+  if (restarted || follower.row.state == NodeState::kLoading) entry.cold_until = heard + kWarmsUpIn;
   entry.losses.take(follower.row);
   entry.follower = follower;
   entry.heard = heard;
@@ -121,21 +127,24 @@ TreeNode Roster::node_of(const Entry& entry, Instant now) const {
                                                                               : FollowState::kCutOff,
           .unsure = now - entry.heard > due + tuning.tick * std::min(row.depth, kDeepestRelay),
           .lossy = entry.losses.lossy(),
+          .slow = now < entry.slow_until,
+          .cold = follower.takes_patches && now < entry.cold_until,
           .feeds_slices = follower.feeds_slices,
           .movable = entry.times_advised == 0 || now - entry.advised > journey() * (1 << entry.times_advised),
           .times_advised = entry.times_advised};
 }
 
-FleetTree Roster::subtree(TreeNode source, unsigned depth, uint64_t except,
+FleetTree Roster::subtree(TreeNode source, unsigned depth,
                           const std::function<bool(const FollowerReport&)>& takes_advice) const {
   const Instant now = context_.now();
   const SealedPtr newest = context_.replica.newest();
   const Duration lately = context_.tuning.report_interval + context_.tuning.silence_limit;
   std::vector<TreeNode> nodes;
+  nodes.reserve(entries_.size());
   std::multiset<uint64_t> being_left;
   for (const auto& [id, entry] : entries_) {
     const FollowerReport& follower = entry.follower;
-    if (id == except || !follower.row.slice.empty() || follower.row.state == NodeState::kAbsent ||
+    if (!follower.row.slice.empty() || follower.row.state == NodeState::kAbsent ||
         now - entry.heard > lately + leeway(follower)) {
       continue;
     }
@@ -145,8 +154,7 @@ FleetTree Roster::subtree(TreeNode source, unsigned depth, uint64_t except,
     const Point& held = follower.progress.held;
     if (newest && !held.none() && newest->position.lineage->abandons(held))
       node.follow_state = FollowState::kCutOff;
-    if (entry.times_advised == 0 || now - entry.advised >= journey() || node.parent != entry.advised_from)
-      continue;
+    if (!is_moving(entry, now)) continue;
     being_left.insert(std::exchange(node.parent, entry.advised_to));
     node.unsure = true;
     if (node.parent == source.id) ++source.load;
@@ -157,6 +165,12 @@ FleetTree Roster::subtree(TreeNode source, unsigned depth, uint64_t except,
   relieve(source);
   std::ranges::for_each(nodes, relieve);
   return {source, depth, std::move(nodes)};
+}
+
+void Roster::hear_complaint(uint64_t id) {
+  const std::scoped_lock lock(mutex_);
+  const auto source = entries_.find(source_of(id).value_or(context_.id));
+  if (source != entries_.end()) source->second.slow_until = context_.now() + kComplaintLasts;
 }
 
 void Roster::promise(uint64_t relay) {
@@ -183,6 +197,12 @@ void Roster::note(const Advice& advice) {
 std::optional<uint64_t> Roster::source_of(uint64_t id) const {
   const auto found = entries_.find(id);
   return found == entries_.end() ? std::nullopt : std::optional(found->second.follower.parent);
+}
+
+std::optional<uint64_t> Roster::destination_of(uint64_t id) const {
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || !is_moving(found->second, context_.now())) return std::nullopt;
+  return found->second.advised_to;
 }
 
 std::optional<FollowerReport> Roster::furthest(uint64_t except) const {

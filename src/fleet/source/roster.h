@@ -27,16 +27,19 @@ class Roster {
   std::vector<FollowerRow> take_absent();
   void erase(uint64_t id);
 
-  // The followers that were heard from lately, but one, as if all that were sent somewhere had arrived.
-  // It is valid until the roster changes.
-  [[nodiscard]] FleetTree subtree(TreeNode source, unsigned depth, uint64_t except,
+  // The followers that were heard from lately, as if all that were sent somewhere had arrived.
+  [[nodiscard]] FleetTree subtree(TreeNode source, unsigned depth,
                                   const std::function<bool(const FollowerReport&)>& takes_advice) const;
+  // That follower wants to leave its source, which gives it too little.
+  void hear_complaint(uint64_t id);
   // A follower has been sent to that relay, whose report cannot say so yet.
   void promise(uint64_t relay);
   void note(const Advice& advice);
   // For a follower that this node feeds. The text must outlive the roster.
   void note_reason(uint64_t id, std::string_view reason);
   [[nodiscard]] std::optional<uint64_t> source_of(uint64_t id) const;
+  // Where it has been advised to go, while it is on its way.
+  [[nodiscard]] std::optional<uint64_t> destination_of(uint64_t id) const;
 
   // The follower with the highest version that is not absent, other than that one.
   [[nodiscard]] std::optional<FollowerReport> furthest(uint64_t except) const;
@@ -50,6 +53,8 @@ class Roster {
     std::string_view reason;
     std::vector<Instant> promises;
     LossRecord losses;
+    Instant slow_until;
+    Instant cold_until;
     // The last advice that it was given.
     unsigned times_advised = 0;
     Instant advised;
@@ -60,6 +65,9 @@ class Roster {
   // The age that its report may have beyond the usual interval, with nothing wrong.
   [[nodiscard]] static Duration leeway(const FollowerReport& follower) {
     return from_millis(follower.quiet_ms) + from_millis(follower.round_trip_ms);
+  }
+  [[nodiscard]] bool is_moving(const Entry& entry, Instant now) const {
+    return entry.times_advised > 0 && now - entry.advised < journey() && entry.follower.parent == entry.advised_from;
   }
   [[nodiscard]] bool is_overdue(const Entry& entry, Instant now) const;
   // Whether it, or a relay above it, has said that it has moved away from this relay's subtree.

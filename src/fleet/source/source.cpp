@@ -439,6 +439,7 @@ void Source::broadcast(const Pulse& pulse) {
   const bool news = pulse.follow_state != pulse_.follow_state || pulse.hurry != pulse_.hurry;
   if (pulse.heartbeat && listening_) remember(*pulse.heartbeat);
   pulse_ = pulse;
+  placer_.reset();
   clones_.name_in(pulse_);
   pulsed_ = context_.now();
   if (pulse.follow_state != FollowState::kCutOff) last_fed_ = pulsed_;

@@ -21,6 +21,7 @@
 #include "fleet/source/step_bridge.h"
 #include "fleet/source/surveyor.h"
 #include "fleet/source/token_gate.h"
+#include "fleet/tree/placement.h"
 
 namespace tidemark {
 
@@ -238,7 +239,8 @@ class Source {
   void spread_list();
   std::shared_ptr<StepChain> chain_for(const Child& child, Duration pace);
   [[nodiscard]] bool counts_toward_load(const Child& child) const;
-  [[nodiscard]] FleetTree subtree(uint64_t except = 0) const;
+  [[nodiscard]] FleetTree subtree() const;
+  Placer& placer();
   [[nodiscard]] Version version() const;
   void advise();
   void shed_children_ahead();
@@ -292,6 +294,7 @@ class Source {
   Instant stalled_;  // the start and the end of this node's last long pause
   Instant resumed_;
   Instant next_advice_;
+  std::optional<Placer> placer_;  // until the next pulse
   uint64_t pages_read_ = 0;
   Instant last_disk_read_;                 // when that last rose
   Instant last_fed_;                       // when this node was last not cut off

@@ -1,6 +1,5 @@
 // What a Source does for the followers of slices, and for the relays below it that feed some.
 #include "fleet/source/source.h"
-#include "fleet/tree/placement.h"
 
 namespace tidemark {
 namespace {
@@ -169,15 +168,15 @@ void Source::await_slice(SliceId id, Version least, Instant deadline, Done<Seale
 
 // The primary takes the follower of a slice only for want of a relay, as just after its start.
 void Source::send_slices_to_relays() {
-  std::optional<FleetTree> tree;
+  std::optional<Placer> placer;
   size_t advised = 0;
   for (auto& [serial, child] : children_) {
     if (!child.feed || !child.awaits_a_relay || !child.feed->live()) continue;
-    if (!tree) tree = subtree();
+    if (!placer) placer.emplace(subtree());
     Redirect advice;
     const Applicant applicant{
         .id = child.follower.row.id, .has_slice = true, .round_trip_ms = child.follower.round_trip_ms};
-    for (const PlacedNode* relay : choose_slice_sources(*tree, applicant))
+    for (const PlacedNode* relay : placer->choose_slice_sources(applicant))
       advice.addresses.emplace_back(relay->address);
     if (advice.addresses.empty()) continue;
     child.awaits_a_relay = false;

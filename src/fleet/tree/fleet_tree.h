@@ -4,7 +4,7 @@
 #pragma once
 
 #include <span>
-#include <string_view>
+#include <string>
 #include <vector>
 
 #include "fleet/frames.h"
@@ -16,13 +16,15 @@ constexpr unsigned kDeepestRelay = 11;
 struct TreeNode {
   uint64_t id = 0;
   uint64_t parent = 0;
-  std::string_view address;    // where it relays
+  std::string address;         // where it relays
   uint32_t capacity = 0;       // 0 if it offers to feed nobody
   uint32_t load = 0;           // the followers that it feeds, and those that have been sent to it
   uint64_t round_trip_ms = 0;  // from the primary
   FollowState follow_state = FollowState::kInStep;
   bool unsure = false;  // its report is late, so it may be dead; or it was only sent here, and may not come
   bool lossy = false;   // its link from its source
+  bool slow = false;    // a follower has lately left it for that
+  bool cold = false;    // its data outgrows its cache, which has had little time to fill
   bool feeds_slices = false;
   bool movable = true;  // it would take advice, and has had none lately
   unsigned times_advised = 0;
@@ -43,9 +45,11 @@ struct PlacedNode : TreeNode {
   size_t children = 0;
   bool path_unsure = false;  // both count the node itself
   bool path_lossy = false;
-  // Its followers that are not in step, have one below that is not, or have yet to come.
-  uint32_t late_branches = 0;
+  uint32_t late_children = 0;  // that are not in step, or have yet to come
+  uint32_t late_branches = 0;  // those, and its other followers that have such a one below
 
+  // A relay that is slow to encode may still pass steps on.
+  [[nodiscard]] bool slow_for_all() const { return slow && late_children >= load; }
   [[nodiscard]] bool late() const { return follow_state != FollowState::kInStep || late_branches > 0; }
 };
 
@@ -62,12 +66,17 @@ class FleetTree {
     return places().subspan(place.first_child, place.children);
   }
   [[nodiscard]] size_t index(const PlacedNode& place) const { return &place - places_.data(); }
+  // Null if it is not below the source.
+  [[nodiscard]] const PlacedNode* find(std::optional<uint64_t> id) const;
 
+  // One more follower has been sent there.
+  void expect_at(const PlacedNode& place);
   // As it will be once that follower has gone to that source.
   [[nodiscard]] FleetTree after_move(const PlacedNode& follower, const PlacedNode& to) const;
 
  private:
   std::vector<PlacedNode> places_;
+  mutable std::vector<std::pair<uint64_t, size_t>> by_id_;  // sorted, once find() needs it
 };
 
 }  // namespace tidemark

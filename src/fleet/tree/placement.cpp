@@ -14,49 +14,33 @@ constexpr uint32_t kPrimarysShare = 2;
 // Each of a slice's versions waits for a round trip from its relay to the primary.
 constexpr uint64_t kFarthestSliceRelayMs = 250;
 
-bool can_feed(const PlacedNode& relay, const Applicant& applicant) {
-  if (applicant.patient &&
-      (relay.follow_state != FollowState::kInStep || !(relay.has_room() || applicant.has_slice)))
+bool can_feed(const PlacedNode& relay, bool patient) {
+  if (patient && (relay.follow_state != FollowState::kInStep || !relay.has_room() || relay.slow_for_all()))
     return false;
-  return relay.capacity > 0 && relay.follow_state != FollowState::kCutOff && relay.depth <= kDeepestRelay &&
-         !much_slower(relay.round_trip_ms, applicant.round_trip_ms);
+  return relay.capacity > 0 && relay.follow_state != FollowState::kCutOff && relay.depth <= kDeepestRelay;
 }
 
-std::vector<const PlacedNode*> usable_relays(const FleetTree& tree, const Applicant& applicant) {
-  std::vector<const PlacedNode*> usable;
-  std::vector<bool> barred(tree.places().size());
-  for (const PlacedNode& relay : tree.places().subspan(1)) {
-    barred[tree.index(relay)] = barred[relay.above] || relay.id == applicant.id ||
-                                std::ranges::find(applicant.avoid, relay.address) != applicant.avoid.end();
-    if (!barred[tree.index(relay)] && can_feed(relay, applicant)) usable.push_back(&relay);
+// Not if it is too far, or lies at or below the applicant or a relay that has failed it.
+bool suits(const FleetTree& tree, const PlacedNode& relay, const Applicant& applicant) {
+  if (much_slower(relay.round_trip_ms, applicant.round_trip_ms)) return false;
+  for (const PlacedNode* on = &relay; on != &tree.source(); on = &tree.above(*on)) {
+    if (on->id == applicant.id || std::ranges::count(applicant.avoid, on->address) != 0) return false;
   }
-  return usable;
+  return true;
 }
 
-std::vector<const PlacedNode*> best_few(std::vector<const PlacedNode*> sources, const auto& rank) {
-  const size_t count = std::min(sources.size(), kSourcesOffered);
-  std::ranges::partial_sort(sources, sources.begin() + static_cast<ptrdiff_t>(count), {}, rank);
-  sources.resize(count);
-  return sources;
+uint32_t share_of(const PlacedNode& node, uint32_t bodies) {
+  return bodies / (node.depth == 0 ? kPrimarysShare : 1);
 }
 
-// With the applicant there, the most copies of a body that any node would send which has to send one more.
-uint32_t copies(const FleetTree& tree, const PlacedNode& relay, const Applicant& applicant) {
+// With one more follower there, the most copies of a body that any node would send which has to send one more.
+uint32_t copies(const FleetTree& tree, const PlacedNode& relay, Lack lack) {
   uint32_t most = kEasyCopies;
-  if (!applicant.needs_a_body || relay.depth == 0) return most;
+  if (lack == Lack::kSteps || (relay.depth == 0 && lack == Lack::kSnapshot)) return most;
   for (const PlacedNode* on = &relay;; on = &tree.above(*on)) {
-    most = std::max(most, on->late_branches / (on->depth == 0 ? kPrimarysShare : 1) + 1);
+    most = std::max(most, share_of(*on, on->late_branches) + 1);
     if (on->late() || on == &tree.source()) return most;
   }
-}
-
-auto rank(const FleetTree& tree, const PlacedNode& relay, const Applicant& applicant) {
-  const uint32_t overload = relay.has_room() ? 0 : 1 + relay.load - relay.capacity;
-  // A relay that is loading has the very snapshot that an empty follower needs.
-  const bool behind = relay.follow_state != FollowState::kInStep && !applicant.empty;
-  return std::tuple(relay.id != applicant.resumes_at, overload, relay.path_unsure, behind,
-                    relay.round_trip_ms / 50, copies(tree, relay, applicant), relay.depth, relay.load,
-                    relay.id);
 }
 
 // Whether a source in that state is worth moving to.
@@ -67,16 +51,11 @@ bool is_of_use(FollowState follow_state, const Applicant& applicant) {
          (applicant.approach != Approach::kRedirected && !applicant.gains_nothing_now);
 }
 
-// The relays below from which the applicant's body would cost fewer copies than from this source.
-std::vector<const PlacedNode*> spread_bodies(const FleetTree& tree, const Applicant& applicant) {
-  const uint32_t here = copies(tree, tree.source(), applicant);
-  if (here == kEasyCopies) return {};
-  std::vector<const PlacedNode*> relays = choose_sources(tree, applicant, false);
-  std::erase_if(relays, [&](const PlacedNode* relay) {
-    return !relay->has_room() || copies(tree, *relay, applicant) >= here ||
-           (relay->follow_state != FollowState::kInStep && !applicant.empty);
-  });
-  return relays;
+// Ids are random, but a test's need not be.
+uint64_t scramble(uint64_t relay, uint64_t follower) {
+  constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
+  const uint64_t sum = (relay * kOdd ^ follower) * kOdd;
+  return (sum ^ sum >> 32) * kOdd;
 }
 
 }  // namespace
@@ -92,35 +71,107 @@ bool owes_a_place(const FleetTree& tree, const PlacedNode& source) {
   return relays < (source.capacity + 1) / 2;
 }
 
-std::vector<const PlacedNode*> choose_sources(const FleetTree& tree, const Applicant& applicant,
-                                              bool lossy_if_need_be) {
-  const PlacedNode& source = tree.source();
-  std::vector<const PlacedNode*> chosen;
-  if (source.has_room() && can_feed(source, applicant)) chosen.push_back(&source);
-  std::vector<const PlacedNode*> lossy;
-  for (const PlacedNode* relay : usable_relays(tree, applicant))
-    (relay->path_lossy ? lossy : chosen).push_back(relay);
+Placer::Rank Placer::rank(const PlacedNode& relay, Lack lack) {
+  ++rankings_;
+  const bool slow = lack == Lack::kSteps ? relay.slow_for_all() : relay.slow;
+  const uint32_t overload = relay.has_room() ? 0 : 1 + relay.load - relay.capacity;
+  // A relay that is loading has the very snapshot that an empty follower needs.
+  const bool behind = relay.follow_state != FollowState::kInStep && lack != Lack::kSnapshot;
+  // It may have to encode each delta itself, from its own cache.
+  const bool encodes = lack == Lack::kDelta;
+  return {{relay.path_lossy, slow, overload, relay.path_unsure, behind, relay.round_trip_ms / 50,
+           encodes ? share_of(relay, relay.late_children) : 0, encodes && relay.cold},
+          {copies(tree_, relay, lack), relay.depth, relay.load, relay.id},
+          &relay};
+}
+
+// Each follower that is placed makes some relays worse, so a rank is checked as it comes to the top.
+std::vector<Placer::Rank> Placer::best_relays(const Applicant& applicant) {
+  const auto [found, is_new] = queues_.try_emplace({applicant.lack, applicant.patient});
+  std::vector<Rank>& queue = found->second;
+  if (is_new) {
+    for (const PlacedNode& relay : tree_.places().subspan(1)) {
+      if (can_feed(relay, applicant.patient)) queue.push_back(rank(relay, applicant.lack));
+    }
+    std::ranges::make_heap(queue, std::greater());
+  }
+  std::vector<Rank> best;
+  auto end = queue.end();
+  while (end != queue.begin() && best.size() < kSourcesOffered) {
+    std::pop_heap(queue.begin(), end--, std::greater());
+    const PlacedNode& relay = *end->relay;
+    if (!can_feed(relay, applicant.patient) || !suits(tree_, relay, applicant)) continue;
+    if (const Rank was = std::exchange(*end, rank(relay, applicant.lack)); was < *end) {
+      std::push_heap(queue.begin(), ++end, std::greater());
+    } else {
+      best.push_back(*end);
+    }
+  }
+  while (end != queue.end()) std::push_heap(queue.begin(), ++end, std::greater());
+  return best;
+}
+
+Sources Placer::choose_sources(const Applicant& applicant, bool lossy_if_need_be) {
+  const PlacedNode& source = tree_.source();
+  std::vector<Rank> ranks = best_relays(applicant);
+  for (const PlacedNode* known : {source.has_room() ? &source : nullptr, tree_.find(applicant.last_source)}) {
+    if (known != nullptr && can_feed(*known, applicant.patient) && suits(tree_, *known, applicant) &&
+        std::ranges::count(ranks, known, &Rank::relay) == 0)
+      ranks.push_back(rank(*known, applicant.lack));
+  }
+  // Its last relay saves it a handshake, since it has dialled that too.
+  std::ranges::sort(ranks, {}, [&](const Rank& each) {
+    return std::tuple(each.relay->path_lossy, each.relay->id != applicant.resumes_at, each.service,
+                      applicant.lack != Lack::kDelta || each.relay->id != applicant.last_source, each.shape);
+  });
   // If the losses are on this source's own link, every relay looks lossy, and it cannot feed the whole fleet.
-  if (chosen.empty() && lossy_if_need_be && source.load >= 2 * uint64_t{source.capacity}) chosen.swap(lossy);
-  return best_few(std::move(chosen), [&](const PlacedNode* relay) { return rank(tree, *relay, applicant); });
+  const bool lossy = lossy_if_need_be && source.load >= 2 * uint64_t{source.capacity} && !ranks.empty() &&
+                     ranks.front().relay->path_lossy;
+  Sources chosen;
+  for (const Rank& each : ranks) {
+    if (chosen.size() < kSourcesOffered && each.relay->path_lossy == lossy) chosen.push_back(each.relay);
+  }
+  return chosen;
 }
 
 // Each follower has its own fixed order of relays. So a crowd spreads evenly before any report has come, and
 // each returns to the relay that has its slice ready.
-std::vector<const PlacedNode*> choose_slice_sources(const FleetTree& tree, const Applicant& applicant) {
-  std::vector<const PlacedNode*> chosen = usable_relays(tree, applicant);
-  std::erase_if(chosen, [](const PlacedNode* relay) {
-    return !relay->feeds_slices || relay->path_lossy || relay->round_trip_ms > kFarthestSliceRelayMs ||
-           relay->follow_state != FollowState::kInStep;
-  });
-  return best_few(std::move(chosen), [&](const PlacedNode* relay) {
+Sources Placer::choose_slice_sources(const Applicant& applicant) const {
+  const auto order = [&](const PlacedNode* relay) {
     return std::tuple(relay->path_unsure, relay->id != applicant.resumes_at,
-                      sha256({bytes_of(relay->id), bytes_of(applicant.id)}));
-  });
+                      scramble(relay->id, applicant.id));
+  };
+  Sources chosen;
+  for (const PlacedNode& relay : tree_.places().subspan(1)) {
+    if (!relay.feeds_slices || (chosen.size() == kSourcesOffered && order(chosen.back()) < order(&relay)) ||
+        relay.path_lossy || relay.round_trip_ms > kFarthestSliceRelayMs ||
+        relay.follow_state != FollowState::kInStep || !can_feed(relay, false) ||
+        !suits(tree_, relay, applicant))
+      continue;
+    chosen.insert(std::ranges::upper_bound(chosen, order(&relay), {}, order), &relay);
+    if (chosen.size() > kSourcesOffered) chosen.pop_back();
+  }
+  return chosen;
 }
 
-Placement place(const FleetTree& tree, const Applicant& applicant) {
-  const PlacedNode& source = tree.source();
+// The relays below to which the applicant's body would be a lighter burden than to this source.
+Sources Placer::spread_bodies(const Applicant& applicant) {
+  const auto burden = [&](const PlacedNode& node) {
+    return applicant.lack == Lack::kDelta ? share_of(node, node.late_children) + 1
+                                          : copies(tree_, node, applicant.lack);
+  };
+  const uint32_t here = burden(tree_.source());
+  if (here <= kEasyCopies) return {};
+  Sources relays = choose_sources(applicant, false);
+  std::erase_if(relays, [&](const PlacedNode* relay) {
+    return !relay->has_room() || relay->slow || burden(*relay) >= here ||
+           (relay->follow_state != FollowState::kInStep && applicant.lack != Lack::kSnapshot);
+  });
+  return relays;
+}
+
+Placement Placer::decide(const Applicant& applicant) {
+  const PlacedNode& source = tree_.source();
   if (applicant.approach == Approach::kPromoting) return {.taken = true};
   if (applicant.feeds_the_source) return {};
   // Any relay can get a copy of the rest, which for the orphans of a whole fleet is worth the round trips.
@@ -130,17 +181,27 @@ Placement place(const FleetTree& tree, const Applicant& applicant) {
   if (!is_of_use(source.follow_state, applicant)) return {};
   if (applicant.has_slice) {
     Placement placement;
-    if (source.depth == 0) placement.relays = choose_slice_sources(tree, applicant);
+    if (source.depth == 0) placement.relays = choose_slice_sources(applicant);
     placement.taken = placement.relays.empty();
     return placement;
   }
-  if (auto relays = spread_bodies(tree, applicant); !relays.empty()) return {.relays = std::move(relays)};
+  if (applicant.invited) return {.taken = true};
+  if (Sources relays = spread_bodies(applicant); !relays.empty()) return {.relays = std::move(relays)};
 
   const TreeNode as_child{.capacity = applicant.relays ? 1U : 0U, .round_trip_ms = applicant.round_trip_ms};
-  if (source.has_room() || (extends(source, as_child) && owes_a_place(tree, source))) return {.taken = true};
-  std::vector<const PlacedNode*> relays = choose_sources(tree, applicant);
+  if (source.has_room() || (extends(source, as_child) && owes_a_place(tree_, source))) return {.taken = true};
+  Sources relays = choose_sources(applicant);
   const bool last_resort = relays.empty() && !applicant.patient;
   return {last_resort, std::move(relays)};
+}
+
+Placement Placer::place(const Applicant& applicant) {
+  ++callers_;
+  Placement placement = decide(applicant);
+  if (applicant.has_slice || applicant.invited) return placement;
+  if (placement.taken) tree_.expect_at(tree_.source());
+  if (!placement.relays.empty()) tree_.expect_at(*placement.relays.front());
+  return placement;
 }
 
 }  // namespace tidemark

@@ -1,9 +1,14 @@
 // Where a follower that calls a source should be fed from.
 #pragma once
 
+#include <map>
+
 #include "fleet/tree/fleet_tree.h"
 
 namespace tidemark {
+
+// What a follower needs first.
+enum class Lack : uint8_t { kSteps, kDelta, kSnapshot };
 
 struct Applicant {
   uint64_t id = 0;
@@ -11,29 +16,65 @@ struct Applicant {
   bool patient = false;  // it has a source, and moves only to one that is in step and has room
   bool relays = false;
   bool has_slice = false;
-  bool empty = false;
-  bool needs_a_body = false;   // it is empty, or far behind
+  Lack lack = Lack::kSteps;
   uint64_t round_trip_ms = 0;  // from the primary, by way of this source
   std::span<const std::string> avoid;
+  std::optional<uint64_t> last_source;
   std::optional<uint64_t> resumes_at;  // the node that has the rest of a body of which it holds a part
+  bool invited = false;  // by this source, whose tree counts it already
   bool feeds_the_source = false;
   // It is ahead of this source, or level with it and has one already.
   bool gains_nothing_now = false;
 };
 
+using Sources = std::vector<const PlacedNode*>;  // a few, best first
+
 struct Placement {
   bool taken = false;
-  std::vector<const PlacedNode*> relays;  // to try instead, best first; there may be none
+  Sources relays;  // to try instead; there may be none
 };
 
-Placement place(const FleetTree& tree, const Applicant& applicant);
+// Places one caller after another in a tree. After the first, each costs about the logarithm of its size.
+class Placer {
+ public:
+  explicit Placer(FleetTree tree) : tree_(std::move(tree)) {}
 
-// A few nodes that could feed it, best first. The source itself is among them only if it has room.
-std::vector<const PlacedNode*> choose_sources(const FleetTree& tree, const Applicant& applicant,
-                                              bool lossy_if_need_be = true);
+  // The first relay that it names counts as having that follower.
+  Placement place(const Applicant& applicant);
+  // The source itself is among them only if it has room.
+  Sources choose_sources(const Applicant& applicant, bool lossy_if_need_be = true);
+  // The same for the follower of a slice, without the source itself.
+  [[nodiscard]] Sources choose_slice_sources(const Applicant& applicant) const;
 
-// The same for the follower of a slice, without the source itself.
-std::vector<const PlacedNode*> choose_slice_sources(const FleetTree& tree, const Applicant& applicant);
+  [[nodiscard]] const FleetTree& tree() const { return tree_; }
+  // Making a tree costs as much as placing many, so a large one serves a part of a crowd.
+  [[nodiscard]] bool worn() const { return callers_ >= tree_.places().size() / 32; }
+  // How often it has ranked a relay, which is most of its work.
+  [[nodiscard]] size_t rankings() const { return rankings_; }
+
+ private:
+  // The lowest is the best.
+  struct Rank {
+    // How well it would serve the follower: see rank().
+    std::tuple<bool, bool, uint32_t, bool, bool, uint64_t, uint32_t, bool> service;
+    // What that would cost the tree.
+    std::tuple<uint32_t, unsigned, uint32_t, uint64_t> shape;
+    const PlacedNode* relay = nullptr;
+
+    auto operator<=>(const Rank&) const = default;
+  };
+
+  Rank rank(const PlacedNode& relay, Lack lack);
+  std::vector<Rank> best_relays(const Applicant& applicant);
+  Placement decide(const Applicant& applicant);
+  Sources spread_bodies(const Applicant& applicant);
+
+  FleetTree tree_;
+  // Heaps of relays, by what callers lack and whether they are patient. A rank in one may be out of date.
+  std::map<std::pair<Lack, bool>, std::vector<Rank>> queues_;
+  size_t callers_ = 0;
+  size_t rankings_ = 0;
+};
 
 // Whether it can feed others about as well as its source does.
 bool extends(const TreeNode& source, const TreeNode& follower);

@@ -31,10 +31,11 @@ class Visits {
 
 struct Relocation {
   const PlacedNode* follower = nullptr;
-  std::vector<const PlacedNode*> sources;  // best first
+  Sources sources;
 };
 
-std::optional<Relocation> shed_from(const FleetTree& tree, const PlacedNode& source) {
+std::optional<Relocation> shed_from(Placer& placer, const PlacedNode& source) {
+  const FleetTree& tree = placer.tree();
   // The farthest goes first, as it can use the most relays.
   const auto rank = [&](const PlacedNode& child) {
     return std::tuple(!child.movable, child.times_advised, extends(source, child), child.capacity > 0,
@@ -49,14 +50,15 @@ std::optional<Relocation> shed_from(const FleetTree& tree, const PlacedNode& sou
   });
   if (child->load > 0 && !source.lossy && source.load <= source.capacity + passing) return std::nullopt;
   const Applicant applicant{.id = child->id, .patient = true, .round_trip_ms = child->round_trip_ms};
-  auto sources = choose_sources(tree, applicant, &source == &tree.source());
+  auto sources = placer.choose_sources(applicant, &source == &tree.source());
   if (sources.empty()) return std::nullopt;
   return Relocation{&*child, std::move(sources)};
 }
 
-std::optional<Relocation> shed(const FleetTree& tree, Visits& visits) {
+std::optional<Relocation> shed(Placer& placer, Visits& visits) {
+  const FleetTree& tree = placer.tree();
   if (tree.source().load > tree.source().capacity) {
-    if (auto change = shed_from(tree, tree.source())) return change;
+    if (auto change = shed_from(placer, tree.source())) return change;
   }
   if (tree.source().depth > 0) return std::nullopt;
   for (const PlacedNode& relay : tree.places().subspan(1)) {
@@ -66,7 +68,7 @@ std::optional<Relocation> shed(const FleetTree& tree, Visits& visits) {
                                             [&](const PlacedNode& child) { return extends(relay, child); });
     if (!stuck && !relay.lossy) continue;
     if (relay.children > 0 && !visits.spend(tree)) break;
-    if (auto change = shed_from(tree, relay)) return change;
+    if (auto change = shed_from(placer, relay)) return change;
   }
   return std::nullopt;
 }
@@ -107,7 +109,7 @@ std::vector<const PlacedNode*> openings(const FleetTree& tree) {
                                  return child.movable && !extends(node, child);
                                });
     if (node.follow_state == FollowState::kInStep && !node.path_unsure && !node.path_lossy &&
-        (node.has_room() || can_make_room)) {
+        !node.slow_for_all() && (node.has_room() || can_make_room)) {
       open.push_back(&node);
     }
   }
@@ -168,15 +170,17 @@ std::vector<Advice> reshape(FleetTree tree) {
   Visits visits;
   constexpr size_t kPassesToRebuild = 16;
   while (all.size() < kMostMovesAtOnce && visits.spend(tree, kPassesToRebuild)) {
-    auto change = shed(tree, visits);
-    if (!change) change = lift(tree, visits);
+    Placer placer(std::move(tree));
+    const FleetTree& now = placer.tree();
+    auto change = shed(placer, visits);
+    if (!change) change = lift(now, visits);
     if (!change) break;
     const PlacedNode& to = *change->sources.front();
     Advice& advice = all.emplace_back(change->follower->id, to.id);
     for (const PlacedNode* source : change->sources) {
-      if (&to != &tree.source() && source != &tree.source()) advice.addresses.emplace_back(source->address);
+      if (&to != &now.source() && source != &now.source()) advice.addresses.emplace_back(source->address);
     }
-    tree = tree.after_move(*change->follower, to);
+    tree = now.after_move(*change->follower, to);
   }
   return all;
 }
