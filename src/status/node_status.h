@@ -8,6 +8,7 @@
 
 #include "status/follower_row.h"
 #include "status/group_status.h"
+#include "status/limit.h"
 #include "store/store.h"
 
 namespace tidemark {
@@ -47,6 +48,7 @@ struct NodeStatus {
   uint32_t depth = 0;  // hops from the primary
   TransferProgress transfer;
   LinkFigures link;  // from the source
+  Limit limit = Limit::kNone;
 
   uint64_t deltas_applied = 0;  // live steps included
   uint64_t blind_steps = 0;     // of those

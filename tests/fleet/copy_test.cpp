@@ -279,6 +279,7 @@ TEST_F(Copies, AShipKeepsARelayFromItsListUntilItHasCaughtUp) {
   run_for(30s);
   send_ships_away();
   network.set_conditions(ship.name, {.bytes_per_second = 4000});
+  ship.options.fleet.costs.usual_link = 4000;  // or it would see whether another source is faster
   stop(first);
   start(ship);
   ASSERT_TRUE(within(1min, [&] { return ship.status().transfer.bytes_done > 0; }));

@@ -32,46 +32,76 @@ TEST_F(Judging, ASilentSourceIsReplacedAndAtLastDropped) {
   EXPECT_EQ(course(), Course::kDrop);
 }
 
-TEST_F(Judging, ALateRelayIsLeftOnlyIfThatCanHelp) {
-  EXPECT_EQ(course(), Course::kStay);
-  facts.follow_state = FollowState::kCatchingUp;
-  EXPECT_EQ(course(), Course::kLookForBetter);
-  const SourceFacts starved = facts;
-  for (const auto& change : std::initializer_list<std::function<void()>>{
-           [&] { facts.state = NodeState::kInStep; }, [&] { facts.state = NodeState::kNoSpace; },
-           [&] { facts.backlog = 2s; }, [&] { facts.in_transfer = true; }, [&] { facts.depth = 0; }}) {
-    facts = starved;
-    change();
-    EXPECT_EQ(course(), Course::kStay);
+TEST_F(Judging, ASourceIsJudgedByWhatItDelivers) {
+  using enum Course;
+  using enum Limit;
+  Delivery& got = facts.delivery;
+  const auto late = [&](Duration time) { got.late_for = time; };
+  const auto relay_is = [&](FollowState state) { facts.follow_state = state; };
+  constexpr auto kCatchingUp = FollowState::kCatchingUp;
+  const struct {
+    std::string_view name;
+    std::function<void()> change;
+    Limit limit;
+    Course course;
+  } rows[] = {
+      {"a relay in step that sends a tenth", [] {}, kSource, kLookForAny},
+      {"or nothing", [&] { got.rate = 0; }, kSource, kLookForAny},
+      {"too soon to tell", [&] { late(2s); }, kNone, kStay},
+      {"a long link gets time to start", [&] { facts.round_trip = 600ms; }, kNone, kStay},
+      {"in step", [&] { facts.state = NodeState::kInStep; }, kNone, kStay},
+      {"nearly through", [&] { got.nearly_through = true; }, kNone, kStay},
+      {"its own work", [&] { got.busy = 0.6; }, kFollower, kStay},
+      {"its own full disk", [&] { facts.state = NodeState::kNoSpace; }, kFollower, kStay},
+      {"a ship's link is full", [&] { got.rate = 5e6; }, kLink, kStay},
+      {"also below a late relay", [&] { got.rate = 5e6, relay_is(kCatchingUp); }, kLink, kStay},
+      {"as fast, but under the rate of change", [&] { got.rate = 5e6, got.rate_in_step = 50e6; }, kSource,
+       kLookForAny},
+      {"its own cap", [&] { facts.max_rate = 30'000; }, kLink, kStay},
+      {"far below its cap", [&] { facts.max_rate = 1'000'000; }, kSource, kLookForAny},
+      {"paced, with more than it needs", [&] { facts.pace = 10s, late(30s), got.rate_in_step = 5e3; }, kLink,
+       kStay},
+      {"paced, with a tenth", [&] { facts.pace = 10s, late(30s); }, kSource, kLookForAny},
+      {"it cannot compare", [&] { facts.tied = true; }, kLink, kStay},
+      {"nor below the primary", [&] { facts.depth = 0; }, kLink, kStay},
+      {"whose encoder is slow", [&] { facts.depth = 0, got.source_waits = true; }, kSource, kStay},
+      {"a relay that encodes gets longer", [&] { got.source_waits = true; }, kSource, kStay},
+      {"but not for ever", [&] { got.source_waits = true, late(6s); }, kSource, kLookForAny},
+      {"unless it nearly fills the link", [&] { got.source_waits = true, late(1h), got.rate = 4e6; }, kSource,
+       kStay},
+      {"a late relay", [&] { relay_is(kCatchingUp), late(4s); }, kSource, kLookForBetter},
+      {"the highest of a late branch goes first", [&] { relay_is(kCatchingUp), late(4s), facts.depth = 2; },
+       kSource, kStay},
+      {"one that stays late", [&] { relay_is(kCatchingUp), late(11min); }, kSource, kLookForAny},
+      {"the second slow relay", [&] { got.moves = 1, got.rates_elsewhere = {20e3, 0}; }, kSource, kStay},
+      {"is left a little later", [&] { got.moves = 1, got.rates_elsewhere = {20e3, 0}, late(6s); }, kSource,
+       kLookForAny},
+      {"three alike show the link", [&] { got.rates_elsewhere = {25e3, 15e3}, late(5min); }, kLink, kStay},
+      {"which is tried again at long last", [&] { got.rates_elsewhere = {25e3, 15e3}, late(7min); }, kLink,
+       kLookForAny},
+      {"a relay that is slower still", [&] { got.rates_elsewhere = {90e3, 90e3}; }, kSource, kLookForAny},
+      {"all are slow", [&] { got.moves = 2, got.source_waits = true, late(5min); }, kSource, kStay},
+      {"a cut-off relay's body goes on",
+       [&] { relay_is(FollowState::kCutOff), facts.in_transfer = true, got.rate = 5e6; }, kLink, kStay},
+  };
+  for (const auto& row : rows) {
+    facts = {.state = NodeState::kCatchingUp,
+             .depth = 1,
+             .delivery = {.rate = 20e3, .late_for = 3s, .rate_in_step = 200e3}};
+    row.change();
+    EXPECT_EQ(limit_name(judge_source(facts, kTuning).limit), limit_name(row.limit)) << row.name;
+    EXPECT_EQ(course(), row.course) << row.name;
   }
-}
-
-TEST_F(Judging, TheHighestOfALateBranchGoesFirstAndEachFutileMoveDoublesTheWait) {
-  facts.follow_state = FollowState::kCatchingUp;
-  const Duration highest = patience();
-  facts.futile_moves = 2;
-  EXPECT_EQ(patience(), 4 * highest);
-  facts.futile_moves = 0;
-  facts.depth = 2;
-  EXPECT_GT(patience(), highest);
 }
 
 TEST_F(Judging, ARelayThatIsCutOffIsLeftAsSoonHoweverOftenThatHappens) {
   facts.follow_state = FollowState::kCutOff;
-  facts.futile_moves = 100;
+  facts.delivery.moves = 100;
   EXPECT_EQ(course(), Course::kLookForAny);
   EXPECT_EQ(patience(), kTuning.silence_limit);
 }
 
-TEST_F(Judging, ARelayThatSendsNothingNeedsAReason) {
-  facts.without_data = 3s;
-  EXPECT_EQ(course(), Course::kLookForAny);
-  facts.making_a_body = true;
-  EXPECT_EQ(course(), Course::kStay);
-  facts.without_data = 13s;
-  EXPECT_EQ(course(), Course::kLookForAny);
-  facts.futile_moves = 1;
-  EXPECT_EQ(course(), Course::kStay);
+TEST_F(Judging, ASourceThatWithholdsVersionsIsDropped) {
   facts.withheld = 5s;
   EXPECT_EQ(course(), Course::kDrop);
 }

@@ -145,7 +145,9 @@ class TenThousand : public Fleet, private Call::Owner {
     // A relay that is full sends it further down.
     const Model* relay = &models[std::stoull(redirect.addresses.front())];
     while (relay->children.size() >= kCapacity) {
-      const auto load = [&](uint64_t id) { return models[id].relays ? models[id].children.size() : SIZE_MAX; };
+      const auto load = [&](uint64_t id) {
+        return models[id].relays ? models[id].children.size() : SIZE_MAX;
+      };
       const Model& below = models[std::ranges::min(relay->children, {}, load)];
       if (!below.relays) break;
       relay = &below;
@@ -216,7 +218,8 @@ TEST_F(TenThousand, AQuarterReturnTogetherAndEachGetsARelayOfItsOwn) {
 
   std::map<uint64_t, unsigned> ships_at;
   for (const Model* ship : ships) ++ships_at[ship->source.value()];
-  const auto back = std::ranges::count_if(ships, [&](auto* ship) { return ship->source == old_relays[ship->id]; });
+  const auto back =
+      std::ranges::count_if(ships, [&](auto* ship) { return ship->source == old_relays[ship->id]; });
   RecordProperty("back_at_their_relay", static_cast<int>(back));
   EXPECT_LE(std::exchange(ships_at[0], 0), 4);
   EXPECT_EQ(std::ranges::max(ships_at | std::views::values), 1);

@@ -161,8 +161,9 @@ class SimNetwork::Socket : public std::enable_shared_from_this<Socket> {
 
     const LinkConditions& here = host_.conditions;
     const LinkConditions& there = peer_->host_.conditions;
-    const Duration sending(segment.size * 1'000'000'000 /
-                           std::min(here.bytes_per_second, there.bytes_per_second));
+    const Duration sending(
+        segment.size * 1'000'000'000 /
+        std::min({here.bytes_per_second, there.bytes_per_second, here.bytes_sent_per_second}));
     const Duration delay =
         here.delay + there.delay + network_.random_.between({}, here.jitter + there.jitter);
     const Instant now = network_.scheduler_.clock().now();

@@ -18,7 +18,8 @@ struct LinkConditions {
   // Of each message that the host sends. TLS rules these out, but a faulty relay does not.
   double duplicate_chance = 0;
   double corrupt_chance = 0;
-  uint32_t loss_permille = 0;  // only reported, as by a TCP that has made up for it
+  uint32_t loss_permille = 0;                   // only reported, as by a TCP that has made up for it
+  uint64_t bytes_sent_per_second = UINT64_MAX;  // on each link, in that direction only
 };
 
 class SimNetwork {

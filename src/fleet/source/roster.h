@@ -67,7 +67,8 @@ class Roster {
     return from_millis(follower.quiet_ms) + from_millis(follower.round_trip_ms);
   }
   [[nodiscard]] bool is_moving(const Entry& entry, Instant now) const {
-    return entry.times_advised > 0 && now - entry.advised < journey() && entry.follower.parent == entry.advised_from;
+    return entry.times_advised > 0 && now - entry.advised < journey() &&
+           entry.follower.parent == entry.advised_from;
   }
   [[nodiscard]] bool is_overdue(const Entry& entry, Instant now) const;
   // Whether it, or a relay above it, has said that it has moved away from this relay's subtree.

@@ -33,7 +33,8 @@ uint32_t share_of(const PlacedNode& node, uint32_t bodies) {
   return bodies / (node.depth == 0 ? kPrimarysShare : 1);
 }
 
-// With one more follower there, the most copies of a body that any node would send which has to send one more.
+// With one more follower there, the most copies of a body that any node would send which has to send one
+// more.
 uint32_t copies(const FleetTree& tree, const PlacedNode& relay, Lack lack) {
   uint32_t most = kEasyCopies;
   if (lack == Lack::kSteps || (relay.depth == 0 && lack == Lack::kSnapshot)) return most;

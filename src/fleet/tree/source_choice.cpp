@@ -27,35 +27,59 @@ NextDial dial_primary_first(const SearchFacts& facts) {
   return cycle[facts.turn % cycle.size()];
 }
 
+// A move is worth its cost if it may double the follower's speed. See journal/judging-a-source.md.
+SourceVerdict judge_delivery(const SourceFacts& facts, const FleetTuning& tuning) {
+  const Delivery& got = facts.delivery;
+  const Duration window = judging_window(facts, tuning);
+  if (got.late_for < window || got.nearly_through) return {};
+  if (got.busy > 0.5) return {.limit = Limit::kFollower};
+
+  // A pace is a sign of a thin link.
+  double enough = std::max(got.rate_in_step, facts.pace == Duration() ? tuning.costs.usual_link / 2 : 0);
+  if (facts.max_rate != 0) enough = std::min(enough, static_cast<double>(facts.max_rate) / 2);
+  const bool fast = got.rate > enough;
+  const bool stays = fast || facts.tied || facts.depth == 0;
+  const bool source_is_late = facts.follow_state != FollowState::kInStep;
+  // Only other sources can show which end of a link is the slow one.
+  const bool same_elsewhere = std::ranges::all_of(
+      got.rates_elsewhere, [&](double rate) { return got.rate > rate / 2 && got.rate < 2 * rate; });
+  const bool by_link = !got.source_waits && (fast || (!source_is_late && (stays || same_elsewhere)));
+  const Limit limit = by_link ? Limit::kLink : Limit::kSource;
+
+  // A source that is making a body gets longer, as any other may have to make it too.
+  constexpr std::array kWindowsBeforeAMove{1, 2, 16, 128};
+  const size_t step = by_link ? SIZE_MAX : got.moves + (got.source_waits ? 1 : 0);
+  Duration patience = window * kWindowsBeforeAMove[std::min(step, kWindowsBeforeAMove.size() - 1)];
+  // The highest of a late branch goes first, which cures the rest.
+  if (source_is_late) patience += tuning.silence_limit * facts.depth / 2;
+  if (stays || got.late_for < patience) return {.limit = limit};
+  const bool choosy = facts.follow_state == FollowState::kCatchingUp && got.late_for < tuning.spool_keep;
+  return {.course = choosy ? Course::kLookForBetter : Course::kLookForAny,
+          .patience = tuning.redial,
+          .limit = limit};
+}
+
 }  // namespace
+
+Duration judging_window(const SourceFacts& facts, const FleetTuning& tuning) {
+  return tuning.in_step_lag * 3 / 2 + 2 * facts.pace + 4 * facts.round_trip;
+}
 
 SourceVerdict judge_source(const SourceFacts& facts, const FleetTuning& tuning) {
   if (facts.silence > tuning.stall_limit) return {.course = Course::kDrop, .reason = "it has gone silent"};
   if (facts.silence > tuning.silence_limit + 4 * facts.round_trip + facts.at_stake) return {Course::kSearch};
   // It takes no data now, but a later version may fit.
-  if (facts.state == NodeState::kNoSpace || facts.state == NodeState::kFailed) {
-    if (facts.depth == 0 || facts.follow_state != FollowState::kCutOff) return {};
-    return {Course::kLookForAny, tuning.silence_limit};
-  }
-  const Duration allowed = tuning.in_step_lag + facts.pace;
+  const bool takes_data = facts.state != NodeState::kNoSpace && facts.state != NodeState::kFailed;
   // The two ends disagree about what has been sent.
-  if (facts.withheld > 2 * allowed && facts.state != NodeState::kDiverged)
+  if (takes_data && facts.withheld > 2 * (tuning.in_step_lag + facts.pace) &&
+      facts.state != NodeState::kDiverged)
     return {.course = Course::kDrop, .reason = "it has newer versions and sends none"};
-
-  if (facts.state == NodeState::kInStep || facts.depth == 0) return {};
-  // It is late by its own work, or its link's, and would be as late anywhere.
-  if (facts.backlog > tuning.in_step_lag / 2) return {};
-  // Any other relay may have to wait for the same body.
-  const Duration wait = facts.making_a_body ? doubled(tuning.drop_limit / 2, facts.futile_moves) : Duration();
-  const bool fed = facts.without_data <= allowed + wait;
-  if (fed && (facts.follow_state == FollowState::kInStep || facts.in_transfer)) return {};
-
-  if (facts.follow_state == FollowState::kInStep) return {Course::kLookForAny, tuning.redial};
+  if (facts.state == NodeState::kInStep) return {};
   // A relay that has lost its own source gets time to find one, so that its branch stays whole.
-  if (facts.follow_state == FollowState::kCutOff || facts.without_data >= tuning.spool_keep)
-    return {Course::kLookForAny, tuning.silence_limit};
-  // The highest of a late branch goes first, which cures the rest.
-  return {Course::kLookForBetter, doubled(tuning.silence_limit * (1 + facts.depth) / 2, facts.futile_moves)};
+  const bool working = takes_data && (facts.in_transfer || facts.delivery.busy > 0.5);
+  if (facts.depth > 0 && facts.follow_state == FollowState::kCutOff && !working)
+    return {.course = Course::kLookForAny, .patience = tuning.silence_limit, .limit = Limit::kSource};
+  return takes_data ? judge_delivery(facts, tuning) : SourceVerdict{.limit = Limit::kFollower};
 }
 
 Duration pause_after_looks(unsigned looks, const FleetTuning& tuning) {

@@ -1,27 +1,42 @@
 // A follower's side of the choice: whether to keep its source, and whom to dial when it has none.
 #pragma once
 
+#include <array>
+
 #include "fleet/frames.h"
 #include "fleet/tuning.h"
+#include "status/limit.h"
 
 namespace tidemark {
+
+// How a follower has been served over the last judging_window(). Rates are in bytes a second.
+struct Delivery {
+  double rate = 0;
+  double busy = 0;              // the part of the time in which it had data to apply
+  bool source_waits = false;    // for data of its own making, or from above, by its own word
+  bool nearly_through = false;  // another such window would get it in step, or to the end of its body
+  Duration late_for{};          // with this source
+  // And before that.
+  double rate_in_step = 0;
+  std::array<double, 2> rates_elsewhere{};  // from the last sources that it left, or 0 for one that waited
+  unsigned moves = 0;                       // since it last stayed in step for a while
+};
 
 struct SourceFacts {
   // The follower
   NodeState state = NodeState::kInStep;
   Duration pace{};
+  uint64_t max_rate = 0;
+  bool tied = false;
   bool in_transfer = false;
-  Duration backlog{};         // how long it has had data to apply, without a break
-  Duration at_stake{};        // spent on the part of a chunk that a move would throw away
-  unsigned futile_moves = 0;  // since it was last in step
+  Duration at_stake{};  // spent on the part of a chunk that a move would throw away
   // Its source
   unsigned depth = 0;  // 0 for the primary
   FollowState follow_state = FollowState::kInStep;
   Duration round_trip{};
-  Duration silence{};       // beyond what a quiet link allows
-  Duration without_data{};  // since data last arrived or was being applied
-  Duration withheld{};      // how long its pulses have shown newer versions, with neither data nor a reason
-  bool making_a_body = false;
+  Duration silence{};   // beyond what a quiet link allows
+  Duration withheld{};  // how long its pulses have shown newer versions, with neither data nor a reason
+  Delivery delivery;
 };
 
 enum class Course : uint8_t {
@@ -36,8 +51,10 @@ struct SourceVerdict {
   Course course = Course::kStay;
   Duration patience{};  // before the first look
   std::string_view reason;
+  Limit limit = Limit::kNone;
 };
 
+Duration judging_window(const SourceFacts& facts, const FleetTuning& tuning);
 SourceVerdict judge_source(const SourceFacts& facts, const FleetTuning& tuning);
 // Between a look that found nothing and the next.
 Duration pause_after_looks(unsigned looks, const FleetTuning& tuning);

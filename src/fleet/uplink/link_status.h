@@ -28,6 +28,7 @@ class LinkStatus {
   void hear(Instant now) { view_.last_contact = now; }
   // Empty while it is silent.
   void set_source(const std::string& address) { view_.source = address; }
+  void set_limit(Limit limit) { view_.limit = limit; }
   void set_trouble(std::string trouble);
   void refused(Code code) { trouble_log_.refused(code); }
 

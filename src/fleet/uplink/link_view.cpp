@@ -69,6 +69,7 @@ void add_link_status(NodeStatus& status, const LinkView& link, const FleetContex
   status.depth = link.depth;
   status.transfer = link.transfer;
   if (!link.source.empty()) status.link = link.figures;
+  if (!link.source.empty() && status.state != NodeState::kInStep) status.limit = link.limit;
   status.transfers_refused += link.refusals;
 }
 

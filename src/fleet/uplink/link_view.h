@@ -8,6 +8,7 @@
 #include "fleet/moment.h"
 #include "fleet/uplink/ration.h"
 #include "status/follower_row.h"
+#include "status/limit.h"
 
 namespace tidemark {
 
@@ -28,6 +29,7 @@ struct LinkView {
   std::optional<Moment> committed_at;
   Version held = 0;  // the version that they are about
   TransferProgress transfer;
+  Limit limit = Limit::kNone;
   LinkFigures figures;        // as the source last gave them
   std::string trouble;        // why it has no source
   std::string trouble_above;  // as in the last Pulse

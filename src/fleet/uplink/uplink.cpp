@@ -108,7 +108,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   reporter_.begin_link();
   if (!hello.question.challenge) follower_.ask_again();
   history_.begin_link();
-  watch_.begin_link();
+  watch_.begin_link(call_->address);
   chatter_.begin_link();
   status_.begin_link(call_->address);
   asker_.cancel();
@@ -261,6 +261,7 @@ void Uplink::handle(SliceNews& news) {
 void Uplink::handle(const Ping& echo) {
   const Duration taken = context_.now().time_since_epoch() - from_millis(echo.stamp);
   call_->round_trip = std::clamp(taken, Duration::zero(), call_->round_trip);
+  watch_.echoed(taken - call_->round_trip);
 }
 
 void Uplink::handle(const Proof& proof) {
@@ -345,7 +346,8 @@ void Uplink::review_source() {
   const Instant now = context_.now();
   if (watch_.hears(call_->link->wire_bytes().received)) status_.hear(now);
   source_.fleet_list().note(finder_.addresses_lead());
-  NodeState state = status_.publish().state;
+  const NodeStatus status = status_.publish();
+  NodeState state = status.state;
   // No other source would get it further.
   const bool held_back = ration.spending != Spending::kWithin && above_.follow_state == FollowState::kInStep;
   if (held_back || !ration.takes_data()) state = NodeState::kInStep;
@@ -353,14 +355,18 @@ void Uplink::review_source() {
   const SourceFacts facts{
       .state = state,
       .pace = ration.between_data(),
+      .max_rate = ration.max_bytes_per_second,
+      .tied = tied_,
       .in_transfer = receiver_.transfer().kind != TransferKind::kNone,
       .at_stake = std::min(receiver_.time_in_chunk(), context_.tuning.absent_after / 2),
       .depth = call_->link->peer().is_primary ? 0 : std::max<unsigned>(above_.path.size(), 1),
       .follow_state = above_.follow_state,
       .round_trip = call_->round_trip,
       .silence = now - status_.view().last_contact - chatter_.allowed_silence()};
-  const SourceVerdict verdict =
-      watch_.judge(facts, now, receiver_.last_progress(), above_.heartbeat.has_value());
+  const SourceVerdict verdict = watch_.judge(facts, now,
+                                             {from_millis(status.lag_ms), receiver_.transfer(),
+                                              receiver_.last_progress(), above_.heartbeat.has_value()});
+  status_.set_limit(verdict.limit);
   // While it greets another it does not read, so it cannot tell.
   if (!paused_) call_->link->set_stalled(silent_ = verdict.course == Course::kSearch);
   if (verdict.course == Course::kDrop) return drop_source(std::string(verdict.reason), false);

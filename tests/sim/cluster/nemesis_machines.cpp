@@ -70,7 +70,23 @@ void Nemesis::partition(Machine& machine) {
   if (directions != 2) block(other, machine.name);
 }
 
+// It stays current, and gives its followers too little, at times in bursts.
+static void slow_source(Cluster& cluster, const Machine& machine) {
+  const LinkConditions slow{.bytes_sent_per_second = cluster.random.skewed(1000, 30'000)};
+  const bool stutters = cluster.random.chance(0.5);
+  cluster.note(stutters ? "sources that stutter" : "sources that send slowly", machine.name);
+  for (const Instant end = cluster.clock.now() + cluster.random.between(4s, 15s);
+       cluster.clock.now() < end;) {
+    cluster.network.set_conditions(machine.name, slow);
+    cluster.run_for(cluster.random.between(500ms, 3s));
+    if (!stutters) continue;
+    cluster.network.set_conditions(machine.name, {});
+    cluster.run_for(cluster.random.between(1ms, 100ms));
+  }
+}
+
 void Nemesis::slow_link(Machine& machine) {
+  if (random_.chance(0.4)) return slow_source(cluster_, machine);
   const LinkConditions conditions{random_.skewed(3000, 1'000'000),
                                   std::chrono::milliseconds(random_.skewed(0, 300)),
                                   std::chrono::milliseconds(random_.skewed(0, 100))};
