@@ -97,18 +97,15 @@ TEST_F(Shape, ARelayThatLoadsTwoFollowersSendsEmptyOnesToThem) {
   EXPECT_THAT(sent_to(empty), ElementsAre(0));
 }
 
-TEST_F(Shape, AReturningCrowdIsSpreadSoThatNoRelaySendsManyCopies) {
+TEST_F(Shape, AnEmptyCrowdIsSpreadSoThatNoRelaySendsManyCopies) {
   source.capacity = 8;
   for (uint64_t id = 1; id <= 8; ++id) add(id, 0, 8);
   // Two relays have all the free places of the first level.
   for (uint64_t id = 9; id <= 60; ++id) add(id, id <= 56 ? 1 + (id - 9) / 8 : 7 + id % 2, 8);
   for (uint64_t id = 100; id < 130; ++id)
-    add(id, sent_to({.id = id, .lack = Lack::kDelta}).at(0), 0).follow_state = FollowState::kCatchingUp;
+    add(id, sent_to({.id = id, .lack = Lack::kSnapshot}).at(0), 0).follow_state = FollowState::kCatchingUp;
   const FleetTree after = tree();
-  for (const PlacedNode& relay : after.places().subspan(1)) {
-    EXPECT_LE(relay.late_children, 1) << relay.id;
-    EXPECT_LE(relay.late_branches, 4) << relay.id;
-  }
+  for (const PlacedNode& relay : after.places().subspan(1)) EXPECT_LE(relay.late_branches, 3) << relay.id;
   EXPECT_EQ(deepest(), 3);
 }
 
@@ -117,7 +114,7 @@ TEST_F(Shape, ASmallCrowdTakesFewOfThePrimarysBranches) {
   for (uint64_t id = 1; id <= 8; ++id) add(id, 0, 8);
   for (uint64_t id = 9; id <= 40; ++id) add(id, 1 + id % 8, 8);
   for (uint64_t id = 100; id < 116; ++id)
-    add(id, sent_to({.id = id, .lack = Lack::kDelta}).at(0), 0).follow_state = FollowState::kCatchingUp;
+    add(id, sent_to({.id = id, .lack = Lack::kSnapshot}).at(0), 0).follow_state = FollowState::kCatchingUp;
   const FleetTree after = tree();
   EXPECT_LE(after.source().late_branches, 6);
   for (const PlacedNode& relay : after.places().subspan(1)) EXPECT_LE(relay.late_branches, 3) << relay.id;

@@ -6,8 +6,8 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kSourcesOffered = 3;
-// Bodies flow through all levels at once, so a level costs little, while each copy that a relay sends slows
-// its whole branch. See journal/the-convoy.md.
+// A snapshot flows through all levels at once, so a level costs little, while each copy that a relay sends
+// slows its whole branch. See journal/the-convoy.md.
 constexpr uint32_t kEasyCopies = 2;
 // The primary is taken to be this many times as able as a relay.
 constexpr uint32_t kPrimarysShare = 2;
@@ -33,11 +33,11 @@ uint32_t share_of(const PlacedNode& node, uint32_t bodies) {
   return bodies / (node.depth == 0 ? kPrimarysShare : 1);
 }
 
-// With one more follower there, the most copies of a body that any node would send which has to send one
+// With one more follower there, the most copies of a snapshot that any node would send which has to send one
 // more.
 uint32_t copies(const FleetTree& tree, const PlacedNode& relay, Lack lack) {
   uint32_t most = kEasyCopies;
-  if (lack == Lack::kSteps || (relay.depth == 0 && lack == Lack::kSnapshot)) return most;
+  if (lack != Lack::kSnapshot || relay.depth == 0) return most;
   for (const PlacedNode* on = &relay;; on = &tree.above(*on)) {
     most = std::max(most, share_of(*on, on->late_branches) + 1);
     if (on->late() || on == &tree.source()) return most;
@@ -78,7 +78,7 @@ Placer::Rank Placer::rank(const PlacedNode& relay, Lack lack) {
   const uint32_t overload = relay.has_room() ? 0 : 1 + relay.load - relay.capacity;
   // A relay that is loading has the very snapshot that an empty follower needs.
   const bool behind = relay.follow_state != FollowState::kInStep && lack != Lack::kSnapshot;
-  // It may have to encode each delta itself, from its own cache.
+  // It encodes each delta itself, from its own cache.
   const bool encodes = lack == Lack::kDelta;
   return {{relay.path_lossy, slow, overload, relay.path_unsure, behind, relay.round_trip_ms / 50,
            encodes ? share_of(relay, relay.late_children) : 0, encodes && relay.cold},
