@@ -22,8 +22,10 @@ class Judging : public testing::Test {
 
 TEST_F(Judging, ASilentSourceIsReplacedAndAtLastDropped) {
   facts.round_trip = 100ms;
-  facts.silence = 1800ms;
+  facts.silence = 1300ms;
   EXPECT_EQ(course(), Course::kStay);
+  facts.silence = 1800ms;
+  EXPECT_EQ(course(), Course::kDialAhead);
   facts.silence = 2s;
   EXPECT_EQ(course(), Course::kSearch);
   facts.silence = 75s;
@@ -120,15 +122,14 @@ TEST(Dialling, TheOldRelayGetsATurnOnlyInALongSearchThatNoPrimaryHasAnswered) {
   EXPECT_EQ(choose_dial(facts, kTuning).approach, Approach::kTied);
 }
 
-TEST(Dialling, InALongSearchThePrimaryIsDialledJustBeforeEachOfTheOthers) {
+TEST(Dialling, InALongSearchThePrimaryIsDialledWithEachOfTheOthersAndBetweenThem) {
   SearchFacts facts{.addresses = 3, .had_relay = true, .searched = 4s, .primary = 1};
-  std::vector<std::optional<size_t>> dialled;
-  for (; facts.turn < 11; ++facts.turn) {
+  std::string dialled;
+  for (; facts.turn < 16; ++facts.turn) {
     const NextDial next = choose_dial(facts, kTuning);
-    dialled.push_back(next.address);
-    EXPECT_EQ(next.head_start, next.address == 1);
+    dialled += (next.address ? std::to_string(*next.address) : "relay") + (next.with_the_next ? "+" : " ");
   }
-  EXPECT_EQ(dialled, (std::vector<std::optional<size_t>>{1, 2, 1, 0, 1, 2, 1, 0, 1, std::nullopt, 1}));
+  EXPECT_EQ(dialled, "1 1+2 1 1+0 1 1+2 1 1+0 1 1+relay 1 ");
 }
 
 TEST_F(Judging, AFollowerThatCannotWriteStillLeavesACutOffRelay) {

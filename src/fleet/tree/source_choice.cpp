@@ -13,17 +13,23 @@ Duration doubled(Duration duration, unsigned times) {
   return duration * (1 << std::min(times, kMostWaitDoublings));
 }
 
-// Only the primary can spread a crowd over the tree. So it is dialled just before each of the others, and the
-// old relay, which wins if the link comes back between the two, only now and then.
+// Only the primary can spread a crowd over the tree. So it is dialled twice as often as any other, and the
+// old relay only now and then.
 NextDial dial_primary_first(const SearchFacts& facts) {
   const size_t primary = facts.primary.value_or(0);
   const size_t others = facts.addresses - 1;
   std::vector<NextDial> cycle;
+  const auto add = [&](std::optional<size_t> other) {
+    cycle.insert(cycle.end(), {{primary}, {.address = primary, .with_the_next = true}, {other}});
+  };
   for (size_t round = 0; round < std::max(others, kRoundsBetweenRelayDials); ++round) {
-    cycle.push_back({.address = primary, .head_start = others > 0});
-    if (others > 0) cycle.push_back({(primary + 1 + round % others) % facts.addresses});
+    if (others > 0) {
+      add((primary + 1 + round % others) % facts.addresses);
+    } else {
+      cycle.insert(cycle.end(), 2, {primary});
+    }
   }
-  if (facts.had_relay) cycle.insert(cycle.end(), {{.address = primary, .head_start = true}, {}});
+  if (facts.had_relay) add(std::nullopt);
   return cycle[facts.turn % cycle.size()];
 }
 
@@ -67,13 +73,16 @@ Duration judging_window(const SourceFacts& facts, const FleetTuning& tuning) {
 
 SourceVerdict judge_source(const SourceFacts& facts, const FleetTuning& tuning) {
   if (facts.silence > tuning.stall_limit) return {.course = Course::kDrop, .reason = "it has gone silent"};
-  if (facts.silence > tuning.silence_limit + 4 * facts.round_trip + facts.at_stake) return {Course::kSearch};
+  const Duration silence = facts.silence - 4 * facts.round_trip - facts.at_stake;
+  if (silence > tuning.silence_limit) return {Course::kSearch};
   // It takes no data now, but a later version may fit.
   const bool takes_data = facts.state != NodeState::kNoSpace && facts.state != NodeState::kFailed;
   // The two ends disagree about what has been sent.
   if (takes_data && facts.withheld > 2 * (tuning.in_step_lag + facts.pace) &&
       facts.state != NodeState::kDiverged)
     return {.course = Course::kDrop, .reason = "it has newer versions and sends none"};
+  // The handshakes are then over by the time that it must search.
+  if (silence > tuning.silence_limit * 2 / 3 && facts.pace == Duration()) return {Course::kDialAhead};
   if (facts.state == NodeState::kInStep) return {};
   // A relay that has lost its own source gets time to find one, so that its branch stays whole.
   const bool working = takes_data && (facts.in_transfer || facts.delivery.busy > 0.5);

@@ -43,6 +43,7 @@ enum class Course : uint8_t {
   kStay,
   kLookForBetter,  // one that is in step and has room
   kLookForAny,
+  kDialAhead,
   kSearch,  // until it has another, or this one speaks again, perhaps with its data still in flight
   kDrop,
 };
@@ -73,7 +74,7 @@ struct SearchFacts {
 struct NextDial {
   std::optional<size_t> address;  // without one, the relay that it had
   Approach approach = Approach::kConfigured;
-  bool head_start = false;  // the next dial follows closely
+  bool with_the_next = false;
 };
 
 NextDial choose_dial(const SearchFacts& facts, const FleetTuning& tuning);

@@ -35,7 +35,23 @@ void SourceFinder::search(const std::string& last, bool silent, Duration delay) 
   turn_ = primary_.value_or(turn_);
   if (configured != addresses_.end()) turn_ = configured - addresses_.begin() + (silent ? 1 : 0);
   if (remembers() && !silent) leads_.push_back({last_, Approach::kRemembered});
+  for (const CallPtr& spare : spares_) {
+    if (spare->open) leads_.push_back({spare->address, Approach::kConfigured});
+  }
   if (!greeting_) dial_after(delay);
+}
+
+void SourceFinder::dial_ahead(const std::string& current) {
+  if (mode_ != Mode::kIdle || tied_ || std::exchange(dialled_ahead_, true)) return;
+  for (size_t turn = 0; turn < addresses_.size(); ++turn) {
+    const std::string& address = addresses_[(primary_.value_or(0) + turn) % addresses_.size()];
+    if (address != current) spares_.push_back(Call::dial(context_, address, Approach::kConfigured, *this));
+  }
+}
+
+bool SourceFinder::puts_primary_first() const {
+  return searching() && primary_ && !tied_ && !thrift_.paced() && redirects_ == 0 &&
+         !is_young_search(context_.now() - began_, context_.tuning);
 }
 
 bool SourceFinder::shuns(const std::string& address) const {
@@ -61,6 +77,7 @@ void SourceFinder::probe(const std::string& current, bool patient) {
 
 void SourceFinder::content(bool catching_it_up) {
   failing_since_.reset();
+  if (mode_ == Mode::kIdle && dialled_ahead_) reset();
   if (context_.now() - greeted_ > context_.tuning.absent_after) thrift_.forgive();
   if (catching_it_up || !next_look_home_ || context_.now() < *next_look_home_) return;
   next_look_home_ = context_.now() + context_.jittered(thrift_.stretch(context_.tuning.drop_limit));
@@ -130,6 +147,7 @@ void SourceFinder::reset() {
   leads_.clear();
   dials_.clear();
   spares_.clear();
+  dialled_ahead_ = false;
   redirected_by_.clear();
   last_.clear();
   std::erase_if(shunned_, [](const Shunned& each) { return each.only_unready; });
@@ -150,11 +168,12 @@ void SourceFinder::dial_after(Duration delay) {
 }
 
 std::optional<SourceFinder::Lead> SourceFinder::next_lead() {
-  const std::optional<size_t> primary = thrift_.paced() || redirects_ > 0 ? std::nullopt : primary_;
+  const std::optional<size_t> primary = puts_primary_first() ? primary_ : std::nullopt;
   // Where dials are over a second apart, a listed relay is always due. Its own addresses must get their turn.
   if (leads_.empty() && mode_ == Mode::kSearch && std::exchange(listed_after_, turn_) != turn_) {
     add_listed(1);
-    if (primary && !leads_.empty()) leads_.push_front({.address = addresses_[*primary], .head_start = true});
+    if (primary && !leads_.empty())
+      leads_.push_front({.address = addresses_[*primary], .with_the_next = true});
   }
   if (!leads_.empty()) {
     Lead lead = std::move(leads_.front());
@@ -170,7 +189,7 @@ std::optional<SourceFinder::Lead> SourceFinder::next_lead() {
                                      .redirects = redirects_,
                                      .primary = primary},
                                     context_.tuning);
-  return Lead{next.address ? addresses_[*next.address] : last_, next.approach, next.head_start};
+  return Lead{next.address ? addresses_[*next.address] : last_, next.approach, next.with_the_next};
 }
 
 void SourceFinder::dial() {
@@ -184,22 +203,27 @@ void SourceFinder::dial() {
   std::erase_if(resting_, [&](const auto& each) { return each.second <= now; });
   const bool rests = lead->approach != Approach::kRedirected && thrift_.rests(kind_of(lead->address));
   if (mute_ || rests || resting_.contains(lead->address)) return dial_after(context_.tuning.redial);
-  const std::vector<CallPtr> spares = std::exchange(spares_, {});
-  for (const CallPtr& spare : spares) {
-    if (lead->approach != Approach::kRedirected || spare->address != lead->address) continue;
+  if (const auto found = std::ranges::find(spares_, lead->address, &Call::address); found != spares_.end()) {
+    const CallPtr spare = dials_.emplace_back(*found);
+    spares_.erase(found);
     spare->approach = lead->approach;
-    dials_.push_back(spare);
-    if (spare->open) return opened(*spare);
+    if (spare->open) return choose(*spare);
   }
   // The oldest dial is kept, in case the link is just very slow.
   if (dials_.size() >= kMaxDials) dials_.erase(dials_.begin() + 1);
   dials_.push_back(Call::dial(context_, std::move(lead->address), lead->approach, *this));
 
   const Duration redial = context_.tuning.redial;
-  head_start_ = lead->head_start;
-  if (lead->approach == Approach::kRemembered || head_start_) return dial_after(redial / 4);
+  if (lead->approach == Approach::kRemembered) return dial_after(redial / 4);
+  if (lead->with_the_next) return dial_after({});
+  if (puts_primary_first() && remembers()) {
+    std::erase_if(spares_, [](const CallPtr& spare) { return !spare->open; });
+    if (std::ranges::count(spares_, last_, &Call::address) == 0 && dials_.back()->address != last_)
+      spares_.push_back(Call::dial(context_, last_, Approach::kConfigured, *this));
+  }
   const Duration handshake = lead->approach == Approach::kRedirected ? 3 * round_trip_ : round_trip_;
-  const Duration usual = std::max(2 * redial, std::min(handshake, 2 * context_.tuning.silence_limit));
+  const Duration usual = std::max(redial * (puts_primary_first() ? 1 : 2),
+                                  std::min(handshake, 2 * context_.tuning.silence_limit));
   dial_after(std::max(context_.jittered(usual), least_pause_after(*dials_.back(), false)));
 }
 
@@ -210,10 +234,18 @@ Duration SourceFinder::least_pause_after(const Call& call, bool failed) const {
 }
 
 void SourceFinder::opened(Call& call) {
-  if (is_spare(call)) {
-    std::erase_if(spares_, [&](const CallPtr& each) { return each.get() != &call; });
-    return;
-  }
+  if (is_spare(call)) return;
+  if (!puts_primary_first() || call.address == addresses_[*primary_]) return choose(call);
+  // The primary was dialled at the same moment, and may only have lost a packet.
+  call.link->pause_reading();
+  const std::weak_ptr<Call> held = *std::ranges::find(dials_, &call, &CallPtr::get);
+  context_.loop.post_after(context_.tuning.redial, [this, held] {
+    if (const CallPtr open = held.lock(); open && std::ranges::count(dials_, open) != 0) choose(*open);
+  });
+}
+
+void SourceFinder::choose(Call& call) {
+  call.link->resume_reading();
   if (!client_.trusts(call.link->peer())) {
     return closed(call, Error(Code::kNoAuth, "its token has been revoked"));
   }
@@ -228,7 +260,7 @@ void SourceFinder::opened(Call& call) {
       greeting_ = other;
     } else if (other->approach == Approach::kRedirected && other->dialled < call.dialled) {
       shun(other->address, true);
-    } else if (other->address == last_ && call.address != last_ && thrift_.paced()) {
+    } else if (other->address == last_ && call.address != last_) {
       spares_.push_back(other);
     }
   }
@@ -278,7 +310,7 @@ void SourceFinder::await_answer(Duration limit) {
 }
 
 void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/) {
-  if (is_spare(call)) return spares_.clear();
+  if (is_spare(call)) return closed(call, Error(Code::kIo, "it spoke before it was asked"));
   if (const auto* revoked = std::get_if<Revoked>(&frame)) return context_.take_revocations(revoked->list);
   note_frame(call, frame);
   if (const auto* refusal = std::get_if<Refusal>(&frame)) {
@@ -376,9 +408,7 @@ void SourceFinder::closed(Call& call, const Error& error) {
   if (greeting) return end_greeting(delay, denied);
   if (error.code() != Code::kIo && error.code() != Code::kTimeout)
     thrift_.rebuffed(kind_of(call.address), denied);
-  // A longer head start would only be a longer time in which the next can win.
-  if (dials_.empty() && !head_start_)
-    dial_after(std::max(delay, least_pause_after(call, error.code() != Code::kTimeout)));
+  if (dials_.empty()) dial_after(std::max(delay, least_pause_after(call, error.code() != Code::kTimeout)));
 }
 
 }  // namespace tidemark

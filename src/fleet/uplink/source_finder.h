@@ -37,6 +37,8 @@ class SourceFinder final : private Call::Owner {
   void search(const std::string& last, bool silent, Duration delay = {});
   // One try for a source other than `current`. A patient one takes only a source that is in step.
   void probe(const std::string& current, bool patient);
+  // Its source may be dead. Opens links to its own addresses, which a search will use first.
+  void dial_ahead(const std::string& current);
   // One try at these relays, or without any at the primary.
   void follow(const Redirect& advice);
   // Call it while the source is of use. One from the list was nobody's choice, and is left when that can be.
@@ -67,7 +69,7 @@ class SourceFinder final : private Call::Owner {
   struct Lead {
     std::string address;
     Approach approach = Approach::kConfigured;
-    bool head_start = false;
+    bool with_the_next = false;
   };
   struct Shunned {
     std::string address;
@@ -84,6 +86,8 @@ class SourceFinder final : private Call::Owner {
   std::optional<Lead> next_lead();
   // Each in turn, and one for each second since the last, up to `most`.
   void add_listed(size_t most, const std::string& except = {});
+  // Makes it the one that is greeted.
+  void choose(Call& call);
   void greet(Hello hello);
   // Gives the call up, unless bytes of it come within each `limit`. The first is longer by `extra`.
   void await_answer(Duration limit);
@@ -102,6 +106,8 @@ class SourceFinder final : private Call::Owner {
   [[nodiscard]] bool is_spare(const Call& call) const {
     return std::ranges::find(spares_, &call, &CallPtr::get) != spares_.end();
   }
+  // Its link has long been down, or the primary has.
+  [[nodiscard]] bool puts_primary_first() const;
   [[nodiscard]] bool remembers() const { return !last_.empty() && !shuns(last_); }
 
   const FleetContext& context_;
@@ -115,13 +121,13 @@ class SourceFinder final : private Call::Owner {
   bool mute_ = false;
   Mode mode_ = Mode::kIdle;
   bool patient_ = false;
+  bool dialled_ahead_ = false;
   bool met_primary_ = false;
   Instant began_;
   std::string last_;
   std::deque<Lead> leads_;
   std::map<std::string, Instant> resting_;  // until then, addresses of a release that it cannot speak with
   std::optional<size_t> primary_;           // the configured address at which one last answered
-  bool head_start_ = false;                 // of the last dial
   size_t turn_ = 0;
   size_t failures_ = 0;
   unsigned redirects_ = 0;                  // by configured addresses, in this search
@@ -135,8 +141,8 @@ class SourceFinder final : private Call::Owner {
   std::set<std::string> met_relays_;       // the configured addresses at which a relay has answered
   std::deque<Shunned> shunned_;
   std::vector<CallPtr> dials_;
-  // Dials to the last relay that another address has beaten. The primary is likely to send it there, and on a
-  // long link a second handshake would take seconds.
+  // Dials that wait to be needed, which saves two round trips: to its last relay, where the primary is likely
+  // to send it, or by dial_ahead().
   std::vector<CallPtr> spares_;
   CallPtr greeting_;
   std::optional<Hello> hello_;    // as sent on greeting_

@@ -378,6 +378,7 @@ void Uplink::review_source() {
   }
   if (finder_.searching()) finder_.stop();
   status_.set_source(call_->address);
+  if (verdict.course == Course::kDialAhead) return finder_.dial_ahead(call_->address);
   if (verdict.course != Course::kLookForAny)
     finder_.content(state == NodeState::kCatchingUp && above_.follow_state == FollowState::kInStep);
   if (verdict.course == Course::kStay || !watch_.time_to_look(verdict, ration.pace)) return;
