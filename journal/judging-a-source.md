@@ -39,12 +39,18 @@ Seconds from the fault until the ships were in step elsewhere, one run each. The
 | The next relay is as slow, from the first move on | | 8.0 | |
 | In the middle of a body, whose part is kept | | 4.3 | |
 
-With every relay slow, each of six ships moved twice in 45 s, and none went to the primary.
-
 ## What failed
 
 **`Waiting` is no proof that the source is the limit.** I took one such frame in a window for that. A source sends one at the start of nearly every body, and on a narrow link each step is a body. So a ship on its own slow link blamed
 every source. It now takes two frames, and a ping's echo that was not held up behind data.
+
+**Backing off is not enough when every relay is slow.** In the simulator's case of deltas that take ten minutes, ships moved every 384 s, and each move threw away a survey of four minutes. Three more faults lay under that.
+
+| Fault | Cure |
+|---|---|
+| The primary sent a ship from one slow relay to the next. | It offers a complainer only a relay that is better by its records. |
+| A ship that was offered none went through its list of relays. | The primary's answer ends the look. |
+| When one relay's mark ran out, five ships went there at once. | A mark counts as two bodies, and a move must halve the number that the ship competes with. |
 
 ## Left
 

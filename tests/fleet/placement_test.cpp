@@ -134,7 +134,7 @@ TEST_F(Shape, AReturningShipGetsARelayThatIsFreeAndWarmAndElseItsOwn) {
   EXPECT_THAT(sent_to({.id = 9, .last_source = 4}), ElementsAre(2, 3, 4));
 }
 
-TEST_F(Shape, ARelayThatWasLeftAsSlowGetsNoBodyToMakeAndStepsOnlyIfItKeepsAnotherInStep) {
+TEST_F(Shape, ARelayThatWasLeftAsSlowComesLastButForStepsIfItKeepsAnotherInStep) {
   add(1, 0).slow = true;
   add(2, 0);
   add(3, 2, 0);
@@ -144,7 +144,23 @@ TEST_F(Shape, ARelayThatWasLeftAsSlowGetsNoBodyToMakeAndStepsOnlyIfItKeepsAnothe
   EXPECT_EQ(settle(), 0);
   add(6, 1, 0);
   EXPECT_THAT(sent_to({.id = 9}), ElementsAre(1, 2));
+  node(2).capacity = 4;
   EXPECT_THAT(sent_to({.id = 9, .lack = Lack::kDelta}), ElementsAre(2, 1));
+}
+
+TEST_F(Shape, NobodyGoesFromOneSlowRelayToAnother) {
+  add(1, 0).slow = true;
+  add(2, 0).slow = true;
+  const std::vector<std::string> avoid{"1"};
+  Applicant ship{.id = 9, .lack = Lack::kDelta, .avoid = avoid, .complains = true};
+  EXPECT_THAT(sent_to(ship), IsEmpty());
+  ship.lack = Lack::kSteps;
+  EXPECT_THAT(sent_to(ship), ElementsAre(0));
+  node(2).slow = false;
+  EXPECT_THAT(sent_to(ship), ElementsAre(2));
+  add(3, 2, 0).follow_state = FollowState::kCatchingUp;
+  ship.lack = Lack::kDelta;
+  EXPECT_THAT(sent_to(ship), IsEmpty()) << "nor to one that is as busy";
 }
 
 TEST_F(Shape, ThePrimaryLeavesMostOfACrowdToIdleRelays) {

@@ -58,7 +58,7 @@ TEST_F(Rejoining, TakesFourRoundTripsOnceARelayHasBeenSilentForTooLong) {
   const auto times =
       times_to_join([&](const std::string& source) { return !source.empty() && source != dead.address(); });
   ASSERT_EQ(times.size(), 1);
-  EXPECT_LT(times.back(), 1900ms + 4 * kRoundTrip + 150ms);
+  EXPECT_LT(times.back(), 2s + 5 * kRoundTrip) << "the limit is 1.9 s, and is looked at each tick";
   expect_all_exact();
 }
 

@@ -82,6 +82,7 @@ TEST_F(Judging, ASourceIsJudgedByWhatItDelivers) {
       {"which is tried again at long last", [&] { got.rates_elsewhere = {25e3, 15e3}, late(7min); }, kLink,
        kLookForAny},
       {"a relay that is slower still", [&] { got.rates_elsewhere = {90e3, 90e3}; }, kSource, kLookForAny},
+      {"no other is to be had", [&] { got.looked = true; }, kLink, kLookForAny},
       {"all are slow", [&] { got.moves = 2, got.source_waits = true, late(5min); }, kSource, kStay},
       {"a cut-off relay's body goes on",
        [&] { relay_is(FollowState::kCutOff), facts.in_transfer = true, got.rate = 5e6; }, kLink, kStay},

@@ -69,6 +69,8 @@ std::optional<Redirect> Source::turn_away(const Child& child, const Hello& hello
       .round_trip_ms = to_millis(from_millis(hello.follower.round_trip_ms)) + pulse_.round_trip_ms,
       .avoid = hello.avoid,
       .last_source = roster_.source_of(row.id),
+      // One whose source is cut off is offline, and one whose source is silent names none.
+      .complains = row.state != NodeState::kOffline && std::ranges::count(hello.avoid, row.source) != 0,
       .invited = roster_.destination_of(row.id) == context_.id,
       .feeds_the_source = std::ranges::find(pulse_.path, row.id) != pulse_.path.end(),
       .gains_nothing_now = row.version > here || (row.version == here && !row.source.empty())};
@@ -78,9 +80,7 @@ std::optional<Redirect> Source::turn_away(const Child& child, const Hello& hello
     if (spools_.resumable(rest->offer, rest->chunk, true)) applicant.resumes_at = context_.id;
   }
 
-  // One whose source is cut off is offline, and one whose source is silent names none.
-  if (row.state != NodeState::kOffline && std::ranges::count(hello.avoid, row.source) != 0)
-    roster_.hear_complaint(row.id);
+  if (applicant.complains) roster_.hear_complaint(row.id);
 
   const Placement placement = placer().place(applicant);
   if (placement.taken) return std::nullopt;

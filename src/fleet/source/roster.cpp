@@ -30,6 +30,9 @@ bool Roster::update(const FollowerReport& follower) {
   const bool restarted = !added && follower.run != entry.follower.run;
   if (restarted) entry.slow_until = {};
   if (restarted || follower.row.state == NodeState::kLoading) entry.cold_until = heard + kWarmsUpIn;
+  // A complaint stands for as long as the follower is late there.
+  entry.complains &= follower.parent == entry.follower.parent && follower.row.state != NodeState::kInStep;
+  if (entry.complains) blame_source_of(entry);
   entry.losses.take(follower.row);
   entry.follower = follower;
   entry.heard = heard;
@@ -169,7 +172,14 @@ FleetTree Roster::subtree(TreeNode source, unsigned depth,
 
 void Roster::hear_complaint(uint64_t id) {
   const std::scoped_lock lock(mutex_);
-  const auto source = entries_.find(source_of(id).value_or(context_.id));
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return;
+  found->second.complains = true;
+  blame_source_of(found->second);
+}
+
+void Roster::blame_source_of(const Entry& entry) {
+  const auto source = entries_.find(entry.follower.parent);
   if (source != entries_.end()) source->second.slow_until = context_.now() + kComplaintLasts;
 }
 

@@ -53,6 +53,7 @@ class Roster {
     std::string_view reason;
     std::vector<Instant> promises;
     LossRecord losses;
+    bool complains = false;
     Instant slow_until;
     Instant cold_until;
     // The last advice that it was given.
@@ -70,6 +71,7 @@ class Roster {
     return entry.times_advised > 0 && now - entry.advised < journey() &&
            entry.follower.parent == entry.advised_from;
   }
+  void blame_source_of(const Entry& entry);
   [[nodiscard]] bool is_overdue(const Entry& entry, Instant now) const;
   // Whether it, or a relay above it, has said that it has moved away from this relay's subtree.
   [[nodiscard]] bool has_left(const Entry& entry) const;

@@ -48,7 +48,6 @@ struct PlacedNode : TreeNode {
   uint32_t late_children = 0;  // that are not in step, or have yet to come
   uint32_t late_branches = 0;  // those, and its other followers that have such a one below
 
-  // A relay that is slow to encode may still pass steps on.
   [[nodiscard]] bool slow_for_all() const { return slow && late_children >= load; }
   [[nodiscard]] bool late() const { return follow_state != FollowState::kInStep || late_branches > 0; }
 };

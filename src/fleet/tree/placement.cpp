@@ -11,8 +11,15 @@ constexpr size_t kSourcesOffered = 3;
 constexpr uint32_t kEasyCopies = 2;
 // The primary is taken to be this many times as able as a relay.
 constexpr uint32_t kPrimarysShare = 2;
+// Every relay may be slow, and a crowd must not all go to the last of which nobody has said so.
+constexpr uint32_t kBodiesForSlowness = 2;
 // Each of a slice's versions waits for a round trip from its relay to the primary.
 constexpr uint64_t kFarthestSliceRelayMs = 250;
+
+// A relay that is slow to encode may still pass steps on.
+bool is_slow(const PlacedNode& relay, Lack lack) {
+  return lack == Lack::kSteps ? relay.slow_for_all() : relay.slow;
+}
 
 bool can_feed(const PlacedNode& relay, bool patient) {
   if (patient && (relay.follow_state != FollowState::kInStep || !relay.has_room() || relay.slow_for_all()))
@@ -74,14 +81,15 @@ bool owes_a_place(const FleetTree& tree, const PlacedNode& source) {
 
 Placer::Rank Placer::rank(const PlacedNode& relay, Lack lack) {
   ++rankings_;
-  const bool slow = lack == Lack::kSteps ? relay.slow_for_all() : relay.slow;
   const uint32_t overload = relay.has_room() ? 0 : 1 + relay.load - relay.capacity;
   // A relay that is loading has the very snapshot that an empty follower needs.
   const bool behind = relay.follow_state != FollowState::kInStep && lack != Lack::kSnapshot;
   // It encodes each delta itself, from its own cache.
   const bool encodes = lack == Lack::kDelta;
-  return {{relay.path_lossy, slow, overload, relay.path_unsure, behind, relay.round_trip_ms / 50,
-           encodes ? share_of(relay, relay.late_children) : 0, encodes && relay.cold},
+  const bool slow = is_slow(relay, lack);
+  const uint32_t work = encodes ? share_of(relay, relay.late_children) + (slow ? kBodiesForSlowness : 0) : 0;
+  return {{relay.path_lossy, slow && !encodes, overload, relay.path_unsure, behind, relay.round_trip_ms / 50,
+           work, encodes && relay.cold},
           {copies(tree_, relay, lack), relay.depth, relay.load, relay.id},
           &relay};
 }
@@ -192,6 +200,17 @@ Placement Placer::decide(const Applicant& applicant) {
   const TreeNode as_child{.capacity = applicant.relays ? 1U : 0U, .round_trip_ms = applicant.round_trip_ms};
   if (source.has_room() || (extends(source, as_child) && owes_a_place(tree_, source))) return {.taken = true};
   Sources relays = choose_sources(applicant);
+  if (applicant.complains && !relays.empty()) {
+    // A move throws away what its relay has begun, so the next must be better. Steps cost this source little.
+    const PlacedNode* present = tree_.find(applicant.last_source);
+    const uint32_t most_others = present == nullptr ? 0 : present->late_children / 2;
+    std::erase_if(relays, [&](const PlacedNode* relay) {
+      return is_slow(*relay, applicant.lack) ||
+             (applicant.lack == Lack::kDelta && relay->late_children > most_others);
+    });
+    if (relays.empty())
+      return {.taken = applicant.lack == Lack::kSteps && source.load < 2 * uint64_t{source.capacity}};
+  }
   const bool last_resort = relays.empty() && !applicant.patient;
   return {last_resort, std::move(relays)};
 }

@@ -21,6 +21,7 @@ struct Applicant {
   std::span<const std::string> avoid;
   std::optional<uint64_t> last_source;
   std::optional<uint64_t> resumes_at;  // the node that has the rest of a body of which it holds a part
+  bool complains = false;              // that its source gives it too little
   bool invited = false;                // by this source, whose tree counts it already
   bool feeds_the_source = false;
   // It is ahead of this source, or level with it and has one already.

@@ -49,12 +49,13 @@ SourceVerdict judge_delivery(const SourceFacts& facts, const FleetTuning& tuning
   // Only other sources can show which end of a link is the slow one.
   const bool same_elsewhere = std::ranges::all_of(
       got.rates_elsewhere, [&](double rate) { return got.rate > rate / 2 && got.rate < 2 * rate; });
-  const bool by_link = !got.source_waits && (fast || (!source_is_late && (stays || same_elsewhere)));
+  const bool by_link =
+      !got.source_waits && (fast || (!source_is_late && (stays || same_elsewhere || got.looked)));
   const Limit limit = by_link ? Limit::kLink : Limit::kSource;
 
   // A source that is making a body gets longer, as any other may have to make it too.
-  constexpr std::array kWindowsBeforeAMove{1, 2, 16, 128};
-  const size_t step = by_link ? SIZE_MAX : got.moves + (got.source_waits ? 1 : 0);
+  constexpr std::array kWindowsBeforeAMove{1, 2, 16, 128, 1024, 8192};
+  const size_t step = std::max(got.moves + (got.source_waits ? 1 : 0), same_elsewhere ? 3U : 0U);
   Duration patience = window * kWindowsBeforeAMove[std::min(step, kWindowsBeforeAMove.size() - 1)];
   // The highest of a late branch goes first, which cures the rest.
   if (source_is_late) patience += tuning.silence_limit * facts.depth / 2;

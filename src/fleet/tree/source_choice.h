@@ -16,6 +16,7 @@ struct Delivery {
   bool source_waits = false;    // for data of its own making, or from above, by its own word
   bool nearly_through = false;  // another such window would get it in step, or to the end of its body
   Duration late_for{};          // with this source
+  bool looked = false;          // for another, in vain
   // And before that.
   double rate_in_step = 0;
   std::array<double, 2> rates_elsewhere{};  // from the last sources that it left, or 0 for one that waited

@@ -355,6 +355,12 @@ void SourceFinder::note_answer() {
 
 void SourceFinder::redirected(Redirect redirect) {
   if (!redirect.addresses.empty() || patient_) note_answer();
+  // The primary knows best whether any relay would be quicker.
+  if (mode_ == Mode::kOnce && !patient_ && greeting_->link->peer().is_primary &&
+      hello_->follower.row.state != NodeState::kOffline) {
+    failing_since_.reset();
+    leads_.clear();
+  }
   // A relay's address may lead to some other node, and so back here.
   if (greeting_->approach != Approach::kRedirected) redirected_by_.clear();
   redirected_by_.push_back(greeting_->address);

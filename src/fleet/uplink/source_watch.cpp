@@ -71,6 +71,7 @@ void SourceWatch::measure(const SourceFacts& facts, Instant now, const Reading& 
     delivery_.rate_in_step = delivery_.rate;
     if (now - last_late_ > context_.tuning.drop_limit) delivery_.moves = 0;
   }
+  delivery_.looked = looks_ > 1;
   delivery_.late_for = now - late_since_.value_or(now);
 }
 
@@ -97,7 +98,10 @@ bool SourceWatch::time_to_look(const SourceVerdict& verdict, Duration pace) {
   if (looks_ == 0 && delivery_.late_for > Duration())
     spdlog::info("looking for another source: it is late, and {} sends {:.0f} bytes a second", address_,
                  delivery_.rate);
-  next_look_ = now + context_.jittered(stretched(pause_after_looks(++looks_, context_.tuning), pace));
+  const Duration pause = stretched(pause_after_looks(++looks_, context_.tuning), pace);
+  // The longer a source has worked on a body, the more a move throws away.
+  const Duration least = delivery_.source_waits ? 7 * delivery_.late_for : delivery_.late_for / 2;
+  next_look_ = now + context_.jittered(std::max(pause, least));
   return true;
 }
 
