@@ -37,7 +37,7 @@ TEST_F(Judging, ASilentSourceIsReplacedAndAtLastDropped) {
 TEST_F(Judging, ASourceIsJudgedByWhatItDelivers) {
   using enum Course;
   using enum Limit;
-  Delivery& got = facts.delivery;
+  SourceDelivery& got = facts.delivery;
   const auto late = [&](Duration time) { got.late_for = time; };
   const auto relay_is = [&](FollowState state) { facts.follow_state = state; };
   constexpr auto kCatchingUp = FollowState::kCatchingUp;

@@ -35,7 +35,7 @@ NextDial dial_primary_first(const SearchFacts& facts) {
 
 // A move is worth its cost if it may double the follower's speed. See journal/judging-a-source.md.
 SourceVerdict judge_delivery(const SourceFacts& facts, const FleetTuning& tuning) {
-  const Delivery& got = facts.delivery;
+  const SourceDelivery& got = facts.delivery;
   const Duration window = judging_window(facts, tuning);
   if (got.late_for < window || got.nearly_through) return {};
   if (got.busy > 0.5) return {.limit = Limit::kFollower};

@@ -10,7 +10,7 @@
 namespace tidemark {
 
 // How a follower has been served over the last judging_window(). Rates are in bytes a second.
-struct Delivery {
+struct SourceDelivery {
   double rate = 0;
   double busy = 0;              // the part of the time in which it had data to apply
   bool source_waits = false;    // for data of its own making, or from above, by its own word
@@ -37,7 +37,7 @@ struct SourceFacts {
   Duration round_trip{};
   Duration silence{};   // beyond what a quiet link allows
   Duration withheld{};  // how long its pulses have shown newer versions, with neither data nor a reason
-  Delivery delivery;
+  SourceDelivery delivery;
 };
 
 enum class Course : uint8_t {

@@ -60,7 +60,7 @@ class SourceWatch {
   std::deque<Sample> samples_;  // the first is about a window old
   std::optional<Instant> late_since_;
   Instant last_late_;
-  Delivery delivery_;
+  SourceDelivery delivery_;
   std::optional<Instant> next_look_;
   unsigned looks_ = 0;
 };
