@@ -112,6 +112,7 @@ auto fields(Is<CopyStart> auto& v) {
   return std::tie(v.serial, v.target, v.body_id, v.floor, v.first_chunk, v.bytes_before, v.builds_on,
                   v.for_a_crowd);
 }
+auto fields(Is<ColumnCopyRequest> auto& v) { return std::tie(v.request); }
 auto fields(Is<BlindCopyRequest> auto& v) { return std::tie(v.request); }
 auto fields(Is<BlindCopyStart> auto& v) { return std::tie(v.start, v.last_base); }
 auto fields(Is<CopyCredit> auto& v) { return std::tie(v.serial, v.until); }
@@ -295,8 +296,9 @@ Protocol Protocol::decode(ByteReader& reader) {
 
 Message encode_frame(const Frame& frame) {
   Message plain = put_frame(frame);
-  const bool repeats_itself = is_one_of<Hello, Ask, Answer, BodyStart, NewLineage, CopyRequest, CopyStart,
-                                        ListChanges, SliceNews, PrintRequest>(plain);
+  const bool repeats_itself =
+      is_one_of<Hello, Ask, Answer, BodyStart, NewLineage, CopyRequest, ColumnCopyRequest, CopyStart,
+                ListChanges, SliceNews, PrintRequest>(plain);
   const std::optional<std::string> squeezed = repeats_itself ? squeeze(*plain) : std::nullopt;
   if (!squeezed) return plain;
   return std::make_shared<const std::string>(static_cast<char>(kSqueezed | kLayout) + *squeezed);

@@ -17,6 +17,7 @@
 #include "replica/signed_patches.h"
 #include "status/follower_row.h"
 #include "store/store.h"
+#include "transfer/chunk.h"
 
 namespace tidemark {
 
@@ -332,9 +333,15 @@ struct CopyRequest {
   uint64_t round_trip_ms = 0;  // of the link of the follower that needs it
   std::optional<Offer> resumed;
   uint64_t chunk = 0;
-  std::optional<Partial> rest;  // only 0.5.0 asks for a body that builds on this, and is turned down
-  bool joins_crowds = false;    // only 0.5.0 sets or reads it
-  bool blind = false;           // it travels as a BlindCopyRequest
+  std::optional<Partial> rest;         // only 0.5.0 asks for a body that builds on this, and is turned down
+  bool joins_crowds = false;           // only 0.5.0 sets or reads it
+  bool blind = false;                  // it travels as a BlindCopyRequest
+  Packing packing = Packing::kTables;  // or else it travels as a ColumnCopyRequest
+};
+
+// The body may be packed in columns.
+struct ColumnCopyRequest {
+  CopyRequest request;
 };
 
 // For a blind delta that serves that base, or else for nothing.
@@ -480,7 +487,7 @@ using Frame =
                  BlindCopyStart, NewLimits, SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints,
                  SliceNews, Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap, KeyRank,
                  LaterKeys, FreeKind<52>, FreeKind<53>, FreeKind<54>, FreeKind<55>, FreeKind<56>, SizeRequest,
-                 SizeReply>;
+                 SizeReply, ColumnCopyRequest>;
 
 Message encode_frame(const Frame& frame);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.

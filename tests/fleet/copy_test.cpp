@@ -380,8 +380,7 @@ TEST_F(Copies, ARequestThatIsNeverAnsweredCostsOnlyTime) {
   grow();
   add_empty_ship(*left);
   network.set_tamper([](const auto&, const auto&, const Message& message) {
-    return std::holds_alternative<CopyRequest>(decode_frame(*message)) ? std::vector<Message>()
-                                                                       : std::vector{message};
+    return is_one_of<ColumnCopyRequest>(message) ? std::vector<Message>() : std::vector{message};
   });
   start_ships();
   ASSERT_TRUE(all_in_step(20s));

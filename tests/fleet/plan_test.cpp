@@ -51,9 +51,13 @@ struct Facts {
     catalog.bodies.push_back({&body});
     return body;
   }
-  void takes_blind_deltas() { follower.takes_patches = follower.knows_blind_deltas = true; }
+  void takes_blind_deltas() {
+    follower.takes_patches = follower.knows_blind_deltas = true;
+    catalog.packing = Packing::kColumns;
+  }
   void store_blind(BaseRange bases, Version target) {
     store(bases.first, target).last_base = bases.last;
+    stored.back().packing = Packing::kColumns;
     catalog.bodies.back().shareable = false;
   }
   void relay() {

@@ -104,6 +104,35 @@ TEST(Columns, AFieldThatFollowsFromAnotherIsSentOnce) {
   EXPECT_LT(bits, 6 + 4 + 2);
 }
 
+TEST(Columns, AFieldWithPartsOfItsOwnIsCutFurther) {
+  const auto word = [](SplitMix& random) {
+    return std::string{static_cast<char>('k' + random.below(16)), 'q'};
+  };
+  const auto four = [&](SplitMix& random) {
+    return std::array{word(random), word(random), word(random), word(random)};
+  };
+  const double in_url = bits_for([&](uint64_t, SplitMix& random) {
+    const auto [host, folder, page, query] = four(random);
+    return fmt::format(R"({{"url":"https://{}.example/{}/{}?{}"}})", host, folder, page, query);
+  });
+  EXPECT_LT(in_url, 16 + 2);
+  const double in_log = bits_for([&](uint64_t, SplitMix& random) {
+    const auto [user, did, to, by] = four(random);
+    return fmt::format("{} {} {} {} port {}", user, did, to, by, random.below(256));
+  });
+  EXPECT_LT(in_log, 24 + 2);
+}
+
+TEST(Columns, SortedPathsLeaveOutWhatTheyShare) {
+  const double bits = bits_for([](uint64_t row, SplitMix&) {
+    std::string path;
+    for (const uint64_t part : {row / 1000, row / 100, row})
+      path += fmt::format("/{:x}x", SplitMix{part}.next() >> (part == row ? 56 : 0));
+    return path;
+  });
+  EXPECT_LT(bits, 20);
+}
+
 TEST(Columns, BinaryRecordsHaveFieldsToo) {
   const double message = bits_for([](uint64_t row, SplitMix& random) {
     std::string value = "\x08";
@@ -194,13 +223,14 @@ TEST(Columns, HostileValuesSurvive) {
     for (std::string& model : models) model = hostile_text(random, 1 + round % 30);
     const auto varied = [&](std::string text) {
       for (char& byte : text) {
+        if (byte >= 'a' && byte <= 'z' && round % 2 == 0) byte = static_cast<char>('a' + random.below(26));
         if (byte >= '0' && byte <= '9' && random.below(4) == 0)
           byte = static_cast<char>('0' + random.below(10));
       }
       return random.below(8) == 0 ? text.insert(random.below(text.size() + 1), hostile_text(random, 2))
                                   : text;
     };
-    in_columns(chunk_of(random.below(300), [&](uint64_t) {
+    in_columns(chunk_of(random.below(500), [&](uint64_t) {
       std::string key = varied(models[random.below(2)]);
       return std::pair(key, varied(models[2 + random.below(4)]));
     }));
@@ -239,6 +269,21 @@ TEST(Columns, AreUsedOnlyWhenAskedForAndWorthIt) {
   EXPECT_FALSE(uses_columns(100, Effort::kNormal, Packing::kColumns));
   EXPECT_TRUE(uses_columns(100, Effort::kBest, Packing::kColumns));
   EXPECT_FALSE(uses_columns(1, Effort::kBest, Packing::kColumns));
+}
+
+// A follower's leftover of one chunk can then stand for part of another.
+TEST(Columns, ALongTextPacksToTheSameBytesBesideAnyRecords) {
+  std::string text;
+  for (SplitMix random{9}; text.size() < 1'500'000;)
+    text += fmt::format("{:x} ", SplitMix{random.below(9000)}.next() >> 40);
+  const auto beside = [&](uint64_t rows) {
+    return in_columns(chunk_of(rows + 1, [&](uint64_t row) {
+      return std::pair(mixed_key(5, row), row == rows ? text : text.substr(70 * row, 500));
+    }));
+  };
+  const std::string alone = beside(0);
+  ASSERT_GT(alone.size(), 100'000U);
+  EXPECT_NE(beside(50).find(alone.substr(200, alone.size() - 300)), std::string::npos);
 }
 
 TEST(Columns, GarbageIsRefusedOrDecodesWithinTheLimit) {

@@ -42,16 +42,17 @@ struct Transfer {
   uint64_t id = 0;
   Position target;
   Floors floors;
-  uint64_t first_chunk = 0;          // that this node has
-  uint64_t bytes_before = 0;         // that chunk
-  bool own = false;                  // as in BodyStart
-  std::optional<Version> last_base;  // of a blind delta, which serves no later one
+  uint64_t first_chunk = 0;            // that this node has
+  uint64_t bytes_before = 0;           // that chunk
+  bool own = false;                    // as in BodyStart
+  Packing packing = Packing::kTables;  // its readers must know that one
+  std::optional<Version> last_base;    // of a blind delta, which serves no later one
 };
 
 struct StoredBody {
   const Transfer* transfer = nullptr;
   bool shareable = true;     // it serves any base from its floor on
-  bool joinable = true;      // a new reader would get all of it, and hold nobody up
+  bool joinable = true;      // the receiver would get all of it, unpack it, and hold nobody up
   bool unpatchable = false;  // prints of a follower's values have been shown not to improve on it
   double churn = 0;          // since it began, as a part of its size
 };
@@ -84,8 +85,9 @@ struct Catalog {
   const FleetTuning& tuning;
   Instant now;
   bool on_primary = false;
-  bool yielding = false;  // this relay needs its processor for its own steps
-  SealedPtr newest;       // of the receiver's keys; may be null
+  bool yielding = false;               // this relay needs its processor for its own steps
+  SealedPtr newest;                    // of the receiver's keys; may be null
+  Packing packing = Packing::kTables;  // the latest that the receiver knows
   StepsAhead steps;
   std::vector<StoredBody> bodies;  // oldest first
   CopyRoute copies;

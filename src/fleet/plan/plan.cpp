@@ -223,10 +223,13 @@ class Planner {
     const auto& [offer, chunk, byte, or_nothing] = *opening_->rest;
     if (!opening_->fresh && offer.body_id != kNoBodyId && catalog_.allows(offer.target.slice) &&
         !(head_ && relate(offer.target, head_->position) == Relation::kAbandoned)) {
-      const CopyRequest copy{.round_trip_ms = to_millis(link_.round_trip), .resumed = offer, .chunk = chunk};
+      const CopyRequest copy{.round_trip_ms = to_millis(link_.round_trip),
+                             .resumed = offer,
+                             .chunk = chunk,
+                             .packing = catalog_.packing};
       const std::optional<size_t> place = catalog_.resumable(offer, chunk);
       // It has gone back to the release before.
-      if (place && catalog_.bodies[*place].transfer->last_base && !follower_.knows_blind_deltas)
+      if (place && catalog_.bodies[*place].transfer->packing > catalog_.packing)
         return or_nothing && decide(kGiveUp, "body_lost");
       // Only snapshots and blind deltas come from above.
       const bool may_be_above =

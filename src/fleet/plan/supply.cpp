@@ -33,7 +33,7 @@ void choose_encoding(Plan& plan, const Catalog& catalog) {
   const Need& need = *plan.need;
   plan.action = catalog.has_a_turn(need.recent) ? Plan::Action::kEncode : Plan::Action::kAwaitTurn;
   if (plan.action == Plan::Action::kEncode)
-    plan.encoded = {.floors = *need.floors, .own = need.lender != nullptr};
+    plan.encoded = {.floors = *need.floors, .own = need.lender != nullptr, .packing = catalog.packing};
 }
 
 bool choose_copy(Plan& plan, const CopyRequest& request, CopyWait& wait, const Catalog& catalog) {
@@ -84,7 +84,7 @@ bool choose_blind_delta(Plan& plan, CopyWait& wait, const Catalog& catalog) {
   choose_encoding(plan, catalog);
   if (!plan.encoded) return true;
   const BaseRange bases = bases_to_serve(need.base->version(), need.head->position.version(), catalog);
-  plan.encoded = {.floors = Floors(bases.first), .last_base = bases.last};
+  plan.encoded = {.floors = Floors(bases.first), .packing = Packing::kColumns, .last_base = bases.last};
   return true;
 }
 
@@ -133,8 +133,11 @@ bool weigh_sharing(Plan& plan, const Catalog& catalog) {
 void choose_supply(Plan& plan, const Catalog& catalog) {
   const Need& need = *plan.need;
   if (choose_stored(plan, find_stored(need, catalog))) return;
-  const CopyRequest request{
-      .base = need.base, .held = need.held, .narrow = need.narrow, .round_trip_ms = need.round_trip_ms};
+  const CopyRequest request{.base = need.base,
+                            .held = need.held,
+                            .narrow = need.narrow,
+                            .round_trip_ms = need.round_trip_ms,
+                            .packing = catalog.packing};
   if (!is_a_shared_snapshot(need) || !choose_copy(plan, request, plan.settled.next_body, catalog))
     choose_encoding(plan, catalog);
 }

@@ -95,10 +95,10 @@ void BodyEncoder::pack_chunk(Chunk chunk) {
       best ? (hurried ? Effort::kNormal : Effort::kBest) : (hurried ? Effort::kFast : Effort::kNormal);
   const size_t raw_bytes = chunk.raw.size();
   body_->add(chunk, raw_bytes,
-             [raw = std::move(chunk.raw), effort, key = chunk.patched != 0 ? key_ : nullptr,
-              target = body_->target().header]() mutable {
+             [raw = std::move(chunk.raw), effort, packing = body_->transfer().packing,
+              key = chunk.patched != 0 ? key_ : nullptr, target = body_->target().header]() mutable {
                if (key != nullptr) sign_blind_chunk(*key, target, raw);
-               return pack(std::exchange(raw, {}), effort);
+               return pack(std::exchange(raw, {}), effort, packing);
              });
 }
 

@@ -40,7 +40,14 @@ void Copier::ask(CopyRequest request, CopyWait& wait, bool long_body) {
   request.serial = ++serial_;
   wait.answered = pending_ = std::make_shared<bool>(false);
   answer_due_ = context_.now() + patience_for_copy(long_body, route_, context_.tuning);
-  link_->send(request.blind ? encode_frame(BlindCopyRequest{request}) : encode_frame(request));
+  asked_packing_ = request.blind ? Packing::kColumns : std::min(request.packing, packing_of_link());
+  if (request.blind) return link_->send(encode_frame(BlindCopyRequest{request}));
+  link_->send(asked_packing_ == Packing::kColumns ? encode_frame(ColumnCopyRequest{request})
+                                                  : encode_frame(request));
+}
+
+Packing Copier::packing_of_link() const {
+  return link_ == nullptr || link_->speaks_0_6() ? Packing::kColumns : Packing::kTables;
 }
 
 void Copier::settle() {
@@ -74,6 +81,7 @@ void Copier::take(CopyStart& start, std::optional<Version> last_base) {
                   .floors = start.builds_on ? start.builds_on->floors : Floors(start.floor),
                   .first_chunk = start.first_chunk,
                   .bytes_before = start.bytes_before,
+                  .packing = asked_packing_,
                   .last_base = last_base},
                  Origin::kCopied);
   }
@@ -103,7 +111,10 @@ void Copier::review() {
     const auto body = copy.body.lock();
     if (!body || !body->open()) return true;
     const Offer offer{.target = body->target(), .body_id = body->id()};
-    const CopyRequest rest{.round_trip_ms = route_.round_trip_ms, .resumed = offer, .chunk = body->added()};
+    const CopyRequest rest{.round_trip_ms = route_.round_trip_ms,
+                           .resumed = offer,
+                           .chunk = body->added(),
+                           .packing = body->transfer().packing};
     if (awaits_copy(rest, copy.wait, true, route(), context_.tuning, context_.now())) {
       ask(rest, copy.wait, true);
       return false;
@@ -133,9 +144,13 @@ void Copier::receive(const BodyStart* start) {
   if (start == nullptr) return;
   const Offer& offer = start->offer;
   if (!offer.target.authentic(context_.replica.keys())) return;
-  own_.body = keep_(
-      {offer.body_id, offer.target, Floors(offer.base.version), start->first_chunk, start->bytes_before},
-      Origin::kReceived);
+  own_.body = keep_({.id = offer.body_id,
+                     .target = offer.target,
+                     .floors = Floors(offer.base.version),
+                     .first_chunk = start->first_chunk,
+                     .bytes_before = start->bytes_before,
+                     .packing = packing_of_link()},
+                    Origin::kReceived);
   answered_();
 }
 

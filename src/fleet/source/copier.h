@@ -58,6 +58,8 @@ class Copier {
   static void add_piece(Incoming& incoming, Body& body, const Piece& piece);
   static void cut(const Incoming& incoming, std::string_view why);
   void settle();
+  // What the source may have used, unless it was told otherwise.
+  [[nodiscard]] Packing packing_of_link() const;
 
   const FleetContext& context_;
   const Keep keep_;
@@ -67,6 +69,7 @@ class Copier {
   uint64_t serial_ = 0;
   std::shared_ptr<bool> pending_;  // as in CopyWait, until request serial_ is answered
   Instant answer_due_;
+  Packing asked_packing_ = Packing::kTables;  // in that request
   std::list<Adrift> adrift_;
   std::map<uint64_t, Incoming> copies_;  // by serial
   Incoming own_;

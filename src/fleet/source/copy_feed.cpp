@@ -21,13 +21,19 @@ void CopyFeed::take(CopyRequest request) {
   pump();
 }
 
+void CopyFeed::take(ColumnCopyRequest columns) {
+  columns.request.packing = Packing::kColumns;
+  take(std::move(columns.request));
+}
+
 void CopyFeed::take(BlindCopyRequest blind) {
   CopyRequest& asked = blind.request;
   take({.serial = asked.serial,
         .base = std::move(asked.base),
         .held = asked.held,
         .round_trip_ms = asked.round_trip_ms,
-        .blind = true});
+        .blind = true,
+        .packing = Packing::kColumns});
 }
 
 void CopyFeed::take(const CopyCredit& credit) {
@@ -63,14 +69,14 @@ void CopyFeed::pump() {
 
 void CopyFeed::begin(Copy& copy) {
   const CopyRequest& request = copy.request;
-  const Plan plan = plan_copy(request, copy.wait, spools_.catalog(chain_.head()));
+  const Plan plan = plan_copy(request, copy.wait, spools_.catalog(chain_.head(), request.packing));
   copy.wait = plan.settled.next_body;
   auto body = spools_.carry_out(plan, copy.wait);
   if (!body && (plan.action == Plan::Action::kGiveUp || plan.action == Plan::Action::kEncode)) end(copy);
   if (!body) return;
 
   const Transfer& sent = body->transfer();
-  if (sent.last_base && !link_.speaks_0_6()) return end(copy);
+  if (sent.packing > request.packing) return end(copy);
   const uint64_t first = request.resumed ? request.chunk : 0;
   const Body::Part* part = body->part(first);
   const CopyStart start{request.serial,       sent.target, sent.id,

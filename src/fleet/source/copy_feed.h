@@ -16,6 +16,7 @@ class CopyFeed {
       : context_(context), link_(link), spools_(spools), chain_(chain), relay_(relay) {}
 
   void take(CopyRequest request);
+  void take(ColumnCopyRequest columns);
   void take(BlindCopyRequest blind);
   void take(const CopyCredit& credit);
   void take(const CopyEnd& end);

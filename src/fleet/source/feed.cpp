@@ -186,7 +186,7 @@ Catalog Feed::gather_facts() {
   follower_.finding_out = old_steps_->busy_since() != Instant::max();
   follower_.weights = old_steps_->weights();
 
-  Catalog catalog = spools_.catalog(live_.head());
+  Catalog catalog = spools_.catalog(live_.head(), link_.speaks_0_6() ? Packing::kColumns : Packing::kTables);
   catalog.steps = old_steps_->ahead_of(follower_.position);
   catalog.resumable = [this](const Offer& offer, uint64_t chunk) {
     return spools_.resumable(offer, chunk, link_.speaks_0_6());

@@ -70,13 +70,16 @@ std::vector<StoredBody> Spools::listings() const {
   return bodies;
 }
 
-Catalog Spools::catalog(SealedPtr newest) const {
+Catalog Spools::catalog(SealedPtr newest, Packing packing) const {
+  std::vector<StoredBody> bodies = listings();
+  for (StoredBody& body : bodies) body.joinable &= body.transfer->packing <= packing;
   return {.tuning = context_.tuning,
           .now = context_.now(),
           .on_primary = context_.id == 0,
           .yielding = yielding_,
           .newest = std::move(newest),
-          .bodies = listings(),
+          .packing = packing,
+          .bodies = std::move(bodies),
           .copies = copier_.route(),
           .resumable = [this](const Offer& offer, uint64_t chunk) { return resumable(offer, chunk); },
           .encoding = [this] { return encoding(); },

@@ -19,8 +19,8 @@ class Spools {
   // Removes what an earlier run left. `changed` is called when a waiting follower may be able to go on.
   Spools(const FleetContext& context, std::function<void()> changed);
 
-  // All but what depends on the receiver, whose newest version is given.
-  [[nodiscard]] Catalog catalog(SealedPtr newest) const;
+  // All but what depends on the receiver, whose newest version and packing are given.
+  [[nodiscard]] Catalog catalog(SealedPtr newest, Packing packing) const;
   // Does what a plan for a body asks, with the catalog unchanged since. Null if the receiver must wait.
   std::shared_ptr<Body> carry_out(const Plan& plan, CopyWait& wait);
   // A ValueQuery has shown that patches would not improve on that body.

@@ -29,6 +29,8 @@ class Export : public std::enable_shared_from_this<Export> {
       : replica_(replica),
         workers_(workers),
         effort_(effort),
+        // Only a follower that knows columns asks for encryption. Any release may have to read other files.
+        packing_(recipients.empty() ? Packing::kTables : Packing::kColumns),
         encoder_(std::make_unique<Encoder>(tree_of(target), std::move(floors))),
         encrypter_([this](Bytes bytes) { unsent_.append(bytes); }, kind, recipients),
         writer_(encrypter_.sink(), kind,
@@ -123,7 +125,7 @@ class Export : public std::enable_shared_from_this<Export> {
       encoder_ = std::move(encoder);
       go_on(lock);
 
-      std::string packed = pack(chunk.raw, effort_);
+      std::string packed = pack(chunk.raw, effort_, packing_);
       lock.lock();
       slot.packed = std::move(packed);
       go_on(lock);
@@ -138,6 +140,7 @@ class Export : public std::enable_shared_from_this<Export> {
   Replica& replica_;
   Executor& workers_;
   const Effort effort_;
+  const Packing packing_;
   std::mutex mutex_;
   std::shared_ptr<void> hold_;
   std::unique_ptr<Encoder> encoder_;      // null while a worker has it, and at the end

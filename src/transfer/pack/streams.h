@@ -7,10 +7,14 @@ namespace tidemark {
 
 class PackedWriter {
  public:
+  // 0.5.0 reads only one frame.
+  enum class Frames : uint8_t { kOne, kSeveral };
+  explicit PackedWriter(Frames frames = Frames::kOne) : frames_(frames) {}
+
   RangeEncoder numbers;
 
   void put_text(Bytes bytes) {
-    if (bytes.size() >= kLongText) end_block();
+    if (bytes.size() >= kLongText) return put_long_text(bytes);
     text_.append(bytes);
   }
   void put_sized_text(Bytes bytes) {
@@ -27,10 +31,16 @@ class PackedWriter {
   // Such a value begins a block, so that its blocks end at the same places in any chunk.
   static constexpr size_t kLongText = size_t{256} << 10;
 
-  void end_block();
+  // And such a one is a frame, which packs to the same bytes in any chunk. A chunk ends after it, so it loses
+  // little by matching nothing else.
+  static constexpr size_t kFramedText = size_t{1} << 20;
 
+  void put_long_text(Bytes bytes);
+
+  const Frames frames_;
   std::string text_;
   std::vector<size_t> breaks_;
+  std::vector<size_t> frame_ends_;  // but for the last
 };
 
 // Most texts are a few bytes, for which a call of memcpy costs more than copying too many.

@@ -22,7 +22,8 @@ Samples records() {
   return samples;
 }
 
-// Each text comes many times with other digits, since it takes many rows to make a pattern or a guess.
+// Each text comes many times with other digits and last letters, since it takes many rows to make a pattern
+// or a guess.
 void pack_records(Bytes input) {
   std::vector<std::string> texts;
   for (const auto text : input.substr(0, 4096) | std::views::split(kSeparator))
@@ -30,13 +31,14 @@ void pack_records(Bytes input) {
   const size_t pairs = texts.size() / 2;
   if (pairs == 0) return;
   const auto varied = [](std::string text, uint64_t round) {
-    for (workload::SplitMix random{round / 2}; char& byte : text) {
+    for (workload::SplitMix random{round - round / 8}; char& byte : text) {
+      if (byte >= 'x' && byte <= 'z') byte = static_cast<char>('g' + random.below(20));
       if (round > 0 && byte >= '0' && byte <= '9' && random.below(4) == 0)
         byte = static_cast<char>('0' + random.below(10));
     }
     return text;
   };
-  const std::string raw = chunk_of(pairs + 60, [&](uint64_t row) {
+  const std::string raw = chunk_of(pairs + 120, [&](uint64_t row) {
     return std::pair(varied(texts[row % pairs * 2], row / pairs),
                      varied(texts[row % pairs * 2 + 1], row / pairs));
   });

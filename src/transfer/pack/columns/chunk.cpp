@@ -22,7 +22,7 @@ struct Packed {
 
 std::optional<Packed> pack_with(const ChunkParts& parts, bool whole, Effort effort) {
   Writer out;
-  PackedWriter text;
+  PackedWriter text(PackedWriter::Frames::kSeveral);
   put_ops(text.numbers, parts.sections[kOps]);
   for (const Section section : kSectionsOfNumbers) {
     std::vector<uint64_t> numbers;

@@ -8,45 +8,14 @@
 #include "base/give_way.h"
 #include "transfer/pack/columns/bins.h"
 #include "transfer/pack/columns/column_reader.h"
+#include "transfer/pack/columns/column_sample.h"
 #include "transfer/pack/columns/text_hash.h"
 
 namespace tidemark::columns {
 namespace {
 
-constexpr size_t kFieldsSampled = 48;
-constexpr size_t kLongestTail = 18;
 constexpr size_t kLongPath = 40;
 constexpr size_t kFieldsOnTrial = 512;
-
-size_t count_distinct(std::vector<uint64_t> hashes) {
-  std::ranges::sort(hashes);
-  return hashes.size() - std::ranges::unique(hashes).size();
-}
-
-// The finder for the column, if its fields have numbers and few patterns.
-std::optional<PatternFinder> finder_for(const Column& column) {
-  if (column.content == Column::kOpaque) return std::nullopt;
-  if (column.content == Column::kVarints) return PatternFinder(Notation::kVarint);
-  if (column.content == Column::kFixed) return PatternFinder(Notation::kFixed);
-  std::vector<Bytes> sample;
-  const size_t size = std::min(kFieldsSampled, column.fields.size());
-  std::array<size_t, 3> votes{};
-  for (size_t i = 0; i < size; ++i) {
-    const Bytes field = sample.emplace_back(column.fields[i * column.fields.size() / size].bytes());
-    if (field.size() <= kLongestPatterned) ++votes[static_cast<size_t>(notation_of_text(field))];
-  }
-  const size_t hex = votes[1] >= votes[2] ? 1 : 2;
-  PatternFinder finder(static_cast<Notation>(votes[hex] > size / 4 ? hex : 0));
-  std::vector<uint64_t> patterns;
-  std::vector<uint64_t> fields;
-  for (const Bytes field : sample) {
-    fields.push_back(TextHash()(field.substr(0, kLongestPatterned)));
-    patterns.push_back(field.size() > kLongestPatterned ? fields.back() : TextHash()(finder.split(field)));
-  }
-  const size_t distinct = count_distinct(patterns);
-  if (distinct > size / 2 || 3 * distinct > 2 * count_distinct(fields)) return std::nullopt;
-  return finder;
-}
 
 class Dictionary {
  public:
@@ -94,25 +63,6 @@ class Dictionary {
   uint32_t last_ = 0;
 };
 
-// The digits at the end, without any zeros in front.
-Bytes tail_of(Bytes field) {
-  size_t size = 0;
-  for (size_t digits = 1; digits <= std::min(field.size(), kLongestTail); ++digits) {
-    const char digit = field[field.size() - digits];
-    if (digit < '0' || digit > '9') break;
-    if (digit != '0') size = digits;
-  }
-  return field.substr(field.size() - size);
-}
-
-bool has_tails(const Column& column) {
-  const size_t size = std::min(kFieldsSampled, column.fields.size());
-  size_t count = 0;
-  for (size_t i = 0; i < size; ++i)
-    count += tail_of(column.fields[i * column.fields.size() / size].bytes()).size() >= 3 ? 1 : 0;
-  return size == kFieldsSampled && count > size * 7 / 8;
-}
-
 // With `tails`, a number at the end of a field goes there, or 0 if it has none.
 void add_texts(const Column& column, Dictionary& dictionary, Series& labels, Series* tails) {
   for (size_t row = 0; const Field& field : column.fields) {
@@ -144,7 +94,9 @@ size_t put_column(Writer& out, PackedWriter& text, Column& column, SeriesSet& se
     Series* const tails = has_tails(column) ? &set.add(false) : nullptr;
     if (tails != nullptr) column.series.push_back(tails);
     add_texts(column, dictionary, labels, tails);
-    dictionary.put(out, text, column.content == Column::kKeys ? EntryCoding::kSorted : EntryCoding::kTexts);
+    dictionary.put(
+        out, text,
+        column.content == Column::kKeys || begin_alike(column) ? EntryCoding::kSorted : EntryCoding::kTexts);
     out.put_flag(tails != nullptr);
     return dictionary.size();
   }

@@ -19,9 +19,10 @@ struct Field {
 };
 
 struct Column {
-  enum Content : uint8_t { kKeys, kText, kOpaque, kVarints, kFixed };
+  enum Content : uint8_t { kKeys, kText, kSized, kOpaque, kVarints, kFixed };
 
   Content content = kText;
+  uint64_t name = 0;  // a hash
   std::vector<Field> fields;
   std::vector<const Series*> series;  // once it is written
 };

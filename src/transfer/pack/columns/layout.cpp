@@ -1,6 +1,7 @@
 #include "transfer/pack/columns/layout.h"
 
 #include "base/give_way.h"
+#include "transfer/pack/columns/column_sample.h"
 #include "transfer/pack/columns/text_hash.h"
 
 namespace tidemark::columns {
@@ -51,6 +52,12 @@ Syntax syntax_in(Layout::Table& table, Bytes value) {
   return table.binary > 8 && syntax < Syntax::kWords ? binary_syntax_of(value) : syntax;
 }
 
+// Of its column. Fields with different endings never share one.
+uint64_t name_of(const Context& context, uint64_t scope) {
+  const uint64_t place = context.depth << 16 | context.index << 8 | context.part;
+  return mix(mix(mix(scope, context.name), context.path), place) << 4 | context.ending;
+}
+
 Column::Content content_of(Context::Ending ending) {
   switch (ending) {
     case Context::kAllLeft:
@@ -60,6 +67,8 @@ Column::Content content_of(Context::Ending ending) {
     case Context::kFourBytes:
     case Context::kEightBytes:
       return Column::kFixed;
+    case Context::kSized:
+      return Column::kSized;
     default:
       return Column::kText;
   }
@@ -67,19 +76,29 @@ Column::Content content_of(Context::Ending ending) {
 
 }  // namespace
 
-Layout::Layout(Bytes bytes, std::span<const RowNote> notes, bool whole) {
+Layout Layout::of(Bytes bytes, std::span<const RowNote> notes, bool whole) {
   std::vector<Record> records(notes.size());
   ByteReader reader(bytes);
   for (Record& record : records) record = read_record(reader);
   TIDEMARK_CHECK(reader.done());
+  Layout layout(records, notes, whole, {});
+  FinerEndings finer;
+  for (const Column& column : layout.columns) {
+    if (const auto ending = finer_ending_for(column)) finer.emplace(column.name, *ending);
+  }
+  return finer.empty() ? std::move(layout) : Layout(records, notes, whole, std::move(finer));
+}
+
+Layout::Layout(std::span<const Record> records, std::span<const RowNote> notes, bool whole,
+               FinerEndings finer)
+    : finer_(std::move(finer)) {
   add_tables(records);
   for (size_t i = 0; i < records.size(); ++i) {
     if (i % kRowsPerTurn == 0) give_way();
     const auto& [stamp, key, value] = records[i];
     Row& row = rows[i];
-    Table& table = tables[row.table];
     row.position |= static_cast<Position>(visits.size()) * kPositionsPerField;
-    columns[table.keys].fields.push_back({key.data(), static_cast<uint32_t>(key.size()), row.position + 2});
+    columns[row.table].fields.push_back({key.data(), static_cast<uint32_t>(key.size()), row.position + 2});
     visits.push_back({UINT16_MAX});
     row.written = stamp - notes[i].age;
     if (notes[i].op == Op::kRestamp) {
@@ -87,13 +106,8 @@ Layout::Layout(Bytes bytes, std::span<const RowNote> notes, bool whole) {
       continue;
     }
     const bool is_patch = notes[i].op == Op::kPatchBytes || notes[i].op == Op::kBorrow;
-    add_value(table, value, whole || is_patch ? Syntax::kOpaque : syntax_in(table, value), row.position & 1);
+    add_value(row, value, whole || is_patch ? Syntax::kOpaque : syntax_in(tables[row.table], value));
   }
-}
-
-uint32_t Layout::add_column(Column::Content content) {
-  columns.push_back({content});
-  return static_cast<uint32_t>(columns.size() - 1);
 }
 
 void Layout::add_tables(std::span<const Record> records) {
@@ -123,15 +137,17 @@ void Layout::add_tables(std::span<const Record> records) {
     const bool full = tables.size() == kMostTables;
     rows[i].table = table_with.try_emplace(looks[i].table, tables.size() - (full ? 1 : 0)).first->second;
     if (rows[i].table < tables.size()) continue;
-    tables.push_back({add_column(Column::kKeys), static_cast<uint32_t>(nodes.size()), looks[i].scope});
+    tables.push_back({looks[i].scope});
+    columns.push_back({Column::kKeys});
     nodes.emplace_back();
   }
 }
 
-void Layout::add_value(Table& table, Bytes value, Syntax syntax, Position sibling) {
+void Layout::add_value(const Row& row, Bytes value, Syntax syntax) {
+  const Position sibling = row.position & 1;
   const char* at = value.data();
   const char* const end = at + value.size();
-  for (uint32_t current = table.start;;) {
+  for (uint32_t current = row.table;;) {
     const char* field = nullptr;
     const char* after = nullptr;
     const auto fits = [&](uint32_t choice) {
@@ -147,7 +163,7 @@ void Layout::add_value(Table& table, Bytes value, Syntax syntax, Position siblin
     if (known == 0 || !fits(choice)) {
       for (choice = 0; choice < known && (choice == nodes[current].last_choice || !fits(choice));) ++choice;
       if (choice == known) {
-        choice = add_choice(current, table.scope, syntax, {at, end});
+        choice = add_choice(current, tables[row.table].scope, syntax, {at, end});
         const Node& next = nodes[nodes[current].next[choice]];
         syntax = next.syntax;
         after = field_end(next.context.ending, field = at + next.filler.size(), end);
@@ -166,11 +182,15 @@ void Layout::add_value(Table& table, Bytes value, Syntax syntax, Position siblin
 
 uint32_t Layout::add_choice(uint32_t from, uint64_t scope, Syntax syntax, Bytes rest) {
   Node node{{}, nodes[from].context, syntax};
-  node.filler = {rest.data(), pass_filler(syntax, node.context, rest.data(), rest.data() + rest.size())};
-  const auto& [name, parent, depth, index, part, ending] = node.context;
+  const char* field = pass_filler(syntax, node.context, rest.begin(), rest.end());
+  for (auto finer = finer_.end(); (finer = finer_.find(name_of(node.context, scope))) != finer_.end();)
+    field = enter_field(node.context, finer->second, field, rest.end());
+  node.filler = {rest.begin(), field};
+  const Context::Ending ending = node.context.ending;
   if (ending == Context::kNoField) node.context = {};
-  const uint64_t column = mix(mix(scope, name), depth << 24 | index << 16 | part << 8 | ending);
-  uint64_t hash = mix(mix(mix(column, parent), TextHash()(node.filler)), static_cast<uint64_t>(syntax));
+  const uint64_t column = name_of(node.context, scope);
+  uint64_t hash =
+      mix(mix(mix(column, node.context.parent), TextHash()(node.filler)), static_cast<uint64_t>(syntax));
   auto found = node_with_.find(hash);
   // Hashes may meet by chance, and only these must be the same for the bytes to come back.
   const auto same = [&](const Node& other) {
@@ -181,8 +201,9 @@ uint32_t Layout::add_choice(uint32_t from, uint64_t scope, Syntax syntax, Bytes 
     if (nodes.size() >= kMostNodes - 2 * kMostTables && syntax != Syntax::kOpaque)
       return add_choice(from, scope, Syntax::kOpaque, rest);
     if (ending != Context::kNoField) {
-      const auto [entry, added] = column_with_.try_emplace(column << 4 | ending, columns.size());
-      node.column = added ? add_column(content_of(ending)) : entry->second;
+      const auto [entry, added] = column_with_.try_emplace(column, columns.size());
+      if (added) columns.push_back({content_of(ending), column});
+      node.column = entry->second;
     }
     found = node_with_.emplace(hash, nodes.size()).first;
     nodes.push_back(std::move(node));

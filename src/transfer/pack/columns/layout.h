@@ -25,10 +25,8 @@ struct Layout {
     std::vector<uint32_t> next;  // empty at the end of a value
     uint32_t last_choice = 0;
   };
-  // The records whose keys look alike.
+  // The records whose keys look alike. Its index is also that of its keys' column, and of its starting node.
   struct Table {
-    uint32_t keys = 0;   // a column
-    uint32_t start = 0;  // a node, with no filler or field
     uint64_t scope = 0;  // tables with the same one share the columns of their values
     int binary = 0;      // rises with each binary value, and falls with each other
   };
@@ -45,7 +43,7 @@ struct Layout {
   };
 
   // With `whole`, every value is one field.
-  Layout(Bytes bytes, std::span<const RowNote> notes, bool whole);
+  static Layout of(Bytes bytes, std::span<const RowNote> notes, bool whole);
 
   std::vector<Node> nodes;
   std::vector<Column> columns;
@@ -54,11 +52,14 @@ struct Layout {
   std::vector<Visit> visits;
 
  private:
-  void add_tables(std::span<const Record> records);
-  void add_value(Table& table, Bytes value, Syntax syntax, Position sibling);
-  uint32_t add_choice(uint32_t from, uint64_t scope, Syntax syntax, Bytes rest);
-  uint32_t add_column(Column::Content content);
+  using FinerEndings = boost::unordered_flat_map<uint64_t, Context::Ending>;  // by the columns' names
 
+  Layout(std::span<const Record> records, std::span<const RowNote> notes, bool whole, FinerEndings finer);
+  void add_tables(std::span<const Record> records);
+  void add_value(const Row& row, Bytes value, Syntax syntax);
+  uint32_t add_choice(uint32_t from, uint64_t scope, Syntax syntax, Bytes rest);
+
+  FinerEndings finer_;
   boost::unordered_flat_map<uint64_t, uint32_t> node_with_;
   boost::unordered_flat_map<uint64_t, uint32_t> column_with_;
   boost::unordered_flat_map<uint32_t, uint32_t> choice_between_;

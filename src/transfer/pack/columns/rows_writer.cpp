@@ -15,7 +15,7 @@ static_assert(2 * (kMostSlots + 2) < kChoiceOffset);
 class RowsWriter {
  public:
   RowsWriter(Writer& out, PackedWriter& text, Bytes records, std::span<const RowNote> notes, bool whole)
-      : out_(out), text_(text), layout_(records, notes, whole) {}
+      : out_(out), text_(text), layout_(Layout::of(records, notes, whole)) {}
 
   bool put() {
     put_graph();
@@ -89,8 +89,8 @@ class RowsWriter {
     const Layout::Row& row =
         std::ranges::upper_bound(layout_.rows, position | 1, {}, &Layout::Row::position)[-1];
     offer(stamps_[row.table]);
-    for (const Series* other : layout_.columns[layout_.tables[row.table].keys].series) offer(other);
-    offer(choices_[layout_.tables[row.table].start]);
+    for (const Series* other : layout_.columns[row.table].series) offer(other);
+    offer(choices_[row.table]);
     const size_t most = std::min(sources.size(), kMostSources) + kMostSources;
     const size_t first = row.position / kPositionsPerField + 2;
     for (size_t visit = position / kPositionsPerField, back = 0;

@@ -1,5 +1,7 @@
 #include "transfer/pack/columns/scanner.h"
 
+#include <utility>
+
 #include "transfer/pack/columns/text_hash.h"
 
 namespace tidemark::columns {
@@ -139,6 +141,43 @@ const char* pass_text(Context& context, const char* at, const char* end) {
   return end;
 }
 
+// Numbers, times and addresses stay whole, since patterns take those better.
+const char* piece_end(const char* start, const char* end, bool at_spaces) {
+  static constexpr auto kCuts = [] {
+    std::array<bool, 256> cuts{};
+    for (const char byte : Bytes("\t\n\r!\"#$%&'()*+,./:;<=>?@[\\]^`{|}")) cuts[byte] = true;
+    return cuts;
+  }();
+  const char* at = start;
+  for (; at != end && !(at_spaces && *at == ' '); ++at) {
+    const bool in_number =
+        (*at == '.' || *at == ':') && at != start && at + 1 != end && is_numeral(at[-1]) && is_numeral(at[1]);
+    if (kCuts[static_cast<uint8_t>(*at)] && !in_number) break;
+  }
+  return at == start ? nullptr : at;
+}
+
+bool ends_whole(Context::Ending whole, char byte) {
+  return whole == Context::kQuoted ? byte == '"'
+         : whole == Context::kLine ? byte == '\n'
+                                   : mark_of(byte) > kEquals;
+}
+
+const char* pass_cuts(Context& context, const char* at, const char* end) {
+  const char* const start = at;
+  while (at != end && !ends_whole(context.whole, *at)) {
+    if (field_end(context.ending, at, end) != nullptr) {
+      if (context.pieces < kMostParts)
+        ++context.pieces, context.path = mix(context.path, TextHash()({start, at}));
+      return at;
+    }
+    at += *at == '\\' && context.whole == Context::kQuoted && end - at > 1 ? 2 : 1;
+  }
+  context.ending = std::exchange(context.whole, Context::kNoField);
+  context.path = context.pieces = 0;
+  return pass_text(context, at, end);
+}
+
 // Null unless it is in its shortest form.
 const char* varint_end(const char* start, const char* end) {
   for (const char* at = start; at != end && at - start < 10; ++at) {
@@ -222,6 +261,9 @@ const char* field_end(Context::Ending ending, const char* at, const char* end) {
       return end - at >= 4 ? at + 4 : nullptr;
     case Context::kEightBytes:
       return end - at >= 8 ? at + 8 : nullptr;
+    case Context::kPiece:
+    case Context::kWord:
+      return piece_end(at, end, ending == Context::kWord);
     case Context::kSized:
       break;
   }
@@ -231,7 +273,8 @@ const char* field_end(Context::Ending ending, const char* at, const char* end) {
 }
 
 const char* pass_filler(Syntax syntax, Context& context, const char* at, const char* end) {
-  if (syntax == Syntax::kText) return pass_text(context, at, end);
+  if (syntax == Syntax::kText)
+    return context.whole == Context::kNoField ? pass_text(context, at, end) : pass_cuts(context, at, end);
   if (syntax == Syntax::kMessage) return pass_tags(context, at, end);
   const bool word = syntax == Syntax::kWords && end - at >= 4;
   context = {.name = word ? static_cast<uint64_t>(end - at) : 0,
@@ -239,6 +282,11 @@ const char* pass_filler(Syntax syntax, Context& context, const char* at, const c
                        : at == end ? Context::kNoField
                                    : Context::kAllLeft};
   return at;
+}
+
+const char* enter_field(Context& context, Context::Ending finer, const char* at, const char* end) {
+  context.whole = std::exchange(context.ending, finer);
+  return pass_cuts(context, at, end);
 }
 
 }  // namespace tidemark::columns

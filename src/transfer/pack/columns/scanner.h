@@ -24,7 +24,9 @@ struct Context {
     kVarint,
     kFourBytes,
     kEightBytes,
-    kSized
+    kSized,
+    kPiece,  // of a field that is cut at its punctuation
+    kWord,   // or at its spaces too
   };
 
   uint64_t name = 0;    // a hash
@@ -33,6 +35,10 @@ struct Context {
   uint8_t index = 0;  // separators since the name
   uint8_t part = 0;   // fields since the last of those
   Ending ending = kNoField;
+  // Within a field that is cut: how that ends, and the count and the hash of the fillers in it so far.
+  Ending whole = kNoField;
+  uint8_t pieces = 0;
+  uint64_t path = 0;
 };
 
 // The end of the field that begins at `at`, or null if none with that ending does.
@@ -40,5 +46,7 @@ const char* field_end(Context::Ending ending, const char* at, const char* end);
 
 // Passes what lies between two fields, and returns where the next begins. At the end there is kNoField.
 const char* pass_filler(Syntax syntax, Context& context, const char* at, const char* end);
+// Goes into the text field at `at`, which is to be cut, and does the same.
+const char* enter_field(Context& context, Context::Ending finer, const char* at, const char* end);
 
 }  // namespace tidemark::columns
