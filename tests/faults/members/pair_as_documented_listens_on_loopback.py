@@ -19,7 +19,7 @@ from pathlib import Path
 
 from rig import BIN, TMP, finish, until
 
-ADDRESSES = {"hq1": "10.77.0.1", "hq2": "10.77.0.2"}
+ADDRESSES = {"hq1": "10.78.0.1", "hq2": "10.78.0.2"}
 section = Path("docs/pair.md").read_text().split("## Make a single primary a pair")[1].split("\n## ")[0]
 machines, running = {}, {}
 

@@ -30,14 +30,14 @@ network = f"/proc/{machine.proc.pid}/ns/net"
 assert until(lambda: os.readlink(network) != os.readlink("/proc/self/ns/net"), 10)
 there = ["nsenter", f"--net={network}"]
 sh(*"ip link add near type veth peer name far netns".split(), machine.proc.pid)
-for where, link, host in (([], "near", "10.77.0.2"), (there, "far", "10.77.0.1")):
+for where, link, host in (([], "near", "10.78.0.2"), (there, "far", "10.78.0.1")):
     sh(*where, "ip", "address", "add", f"{host}/24", "dev", link)
     for each in (link, "lo"):
         sh(*where, "ip", "link", "set", each, "up")
 
 primary, standby = Node("hq1").init(), Node("hq2")
-primary.program, primary.port, primary.addr = [*there, BIN], DEFAULT_PORT, "10.77.0.1:7380"
-standby.addr = f"10.77.0.2:{standby.fleet}"
+primary.program, primary.port, primary.addr = [*there, BIN], DEFAULT_PORT, "10.78.0.1:7380"
+standby.addr = f"10.78.0.2:{standby.fleet}"
 for member in (primary, standby):
     member.args = [
         "primary",
