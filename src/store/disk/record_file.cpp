@@ -189,7 +189,9 @@ void RecordFile::expect(std::span<const uint64_t> chains, Links links) {
     size_t left = 0;
     for (const uint64_t where : records) {
       const Ref ref{.where = where};
-      const std::optional<uint64_t> earlier = ref.patch() ? cache_.earlier_of(ref.place()) : std::nullopt;
+      // A parent's long chain is traced by its note.
+      const bool goes_on = ref.patch() && (ref.childless() || links == Links::kAll);
+      const std::optional<uint64_t> earlier = goes_on ? cache_.earlier_of(ref.place()) : std::nullopt;
       if (earlier) cache_.expect(Ref{.where = records[left++] = *earlier}.place());
     }
     records.resize(left);
