@@ -20,6 +20,19 @@ std::vector<RefillStart::Logged> logged_after(const GroupLog& log, Index index) 
   return logged;
 }
 
+bool lacks_the_last_keys(const Floors& floors) {
+  const std::vector<KeyRange> lacking = floors.ranges_at(0);
+  return !lacking.empty() && lacking.back().high.empty();
+}
+
+uint64_t bytes_of_pages(const RefillPiece& piece) {
+  uint64_t bytes = 0;
+  if (const auto* pages = std::get_if<RefillPages>(&piece.content)) {
+    for (const std::string& chunk : pages->chunks) bytes += chunk.size();
+  }
+  return bytes;
+}
+
 }  // namespace
 
 struct RefillOut::Work {
@@ -32,14 +45,18 @@ struct RefillOut::Work {
   std::optional<uint64_t> next_ids;
   std::atomic<uint64_t> raw_bytes = 0;  // of the pages so far
 
-  decltype(RefillPiece::content) next(MemberEngine& engine, RefillRequest request, size_t bytes) {
+  // With threads, it sends stored leaves, which they compress.
+  decltype(RefillPiece::content) next(MemberEngine& engine, RefillRequest request, size_t bytes,
+                                      std::optional<SpareThreads> threads) {
     if (request.floors && snapshot)
       encoder.emplace(std::exchange(snapshot, nullptr), std::move(*request.floors),
                       ChunkLimits{.bytes = bytes / kRefillChunksInAPiece});
     if (encoder) {
       RefillPages pages;
+      encoder->send_stored_leaves(threads.has_value());
       while (!encoder->done() && pages.chunks.size() < std::min(request.chunks, kMostRefillChunks))
-        pages.chunks.push_back(pack(next_chunk(*encoder, engine).raw, Effort::kFast));
+        pages.chunks.push_back(
+            pack(next_chunk(*encoder, engine, threads.value_or(SpareThreads())).raw, Effort::kFast));
       raw_bytes = encoder->raw_bytes();
       if (encoder->done()) {
         encoder.reset();
@@ -112,17 +129,23 @@ void RefillOut::take(const Contact& from, RefillRequest request) {
                                   {request.refill, request.piece, request.attempt}, refill->attempt);
   }
 
+  if (request.floors) refill->whole = lacks_the_last_keys(*request.floors);
+  if (const uint64_t bytes = bytes_of_pages(*refill->last); bytes != 0 && refill->whole)
+    refill->form.note_piece(bytes, refill->asked - refill->sent);
   refill->last.reset();
   refill->attempt = request.attempt;
   refill->moved = refill->asked;
   const FleetContext& fleet = core_.context.fleet;
+  std::optional<SpareThreads> threads;
+  if (refill->form.stored() && core_.peers.speaks_0_6(from.fleet_address))
+    threads = {&fleet.workers, fleet.tuning.workers / 2};
   fleet.offload(
       fleet.workers,
-      [work = refill->work, &engine = core_.engine, request,
+      [work = refill->work, &engine = core_.engine, request, threads,
        bytes = core_.context.tuning.piece_bytes]() mutable {
-        return work->next(engine, std::move(request), bytes);
+        return work->next(engine, std::move(request), bytes, threads);
       },
-      [wanted = std::weak_ptr(refill), piece = request.piece, send](auto content) {
+      [wanted = std::weak_ptr(refill), piece = request.piece, send, &fleet](auto content) {
         const auto same = wanted.lock();
         if (!same) return;
         if (!content) spdlog::warn("cannot send a member its copy: {}", content.error().what());
@@ -131,6 +154,7 @@ void RefillOut::take(const Contact& from, RefillRequest request) {
           same->has_its_pages = true;
           same->has_its_ids = ids->last;
         }
+        same->sent = fleet.now();
         send(*same->last);
       });
 }

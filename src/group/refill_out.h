@@ -4,6 +4,7 @@
 
 #include "group/brake.h"
 #include "group/core.h"
+#include "group/leaf_form.h"
 
 namespace tidemark::group {
 
@@ -43,6 +44,9 @@ class RefillOut {
     bool has_its_ids = false;
     Instant moved;  // when it last asked for a new piece
     Brake brake;
+    bool whole = false;  // the member has nothing from some key on
+    Instant sent;        // `last`, for the first time
+    LeafForm form;
   };
 
   void begin_if_sealed(Refill& refill);

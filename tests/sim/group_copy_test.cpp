@@ -15,13 +15,16 @@ class Copy : public Group {
   }
 
   // Returns a standby that has been stopped and emptied.
-  Machine& load_and_empty_one(Region& region) {
+  Machine& load_and_empty_one(Region& region, const std::function<std::string(uint64_t)>& value = {}) {
     region.converge();
     Machine& joiner = *region.standbys().front();
-    for (uint64_t key = 0; key < kDatabaseBytes / 1000;) {
+    for (uint64_t key = 0, bytes = 0; bytes < kDatabaseBytes;) {
       Commit cold;
-      for (int count = 0; count < 100; ++count)
-        cold.put(fmt::format("cold/{:05}", key++), region.random.bytes(1000));
+      for (int count = 0; count < 100; ++count, ++key) {
+        const std::string made = value ? value(key) : region.random.bytes(1000);
+        cold.put(fmt::format("cold/{:05}", key), made);
+        bytes += made.size();
+      }
       EXPECT_FALSE(send(*region.primary(), cold).error);
     }
     region.stop(joiner, Stop::kClean);
@@ -147,6 +150,26 @@ TEST_F(Copy, GoesOnFromAnotherPrimary) {
     };
     EXPECT_LT(times_sent(fault), 1.5);
   }
+}
+
+// They take several times the bytes of these keys.
+TEST_F(Copy, HasStoredLeavesOnlyOnAFastLinkToThisRelease) {
+  const auto bytes_sent = [&](uint64_t bytes_per_second, PeerRelease release) {
+    Region& region = begin();
+    Machine& joiner =
+        load_and_empty_one(region, [](uint64_t key) { return fmt::format("{:x<90}{}", "", key); });
+    region.network.set_release(joiner.name, release);
+    region.network.set_conditions(joiner.name, {.bytes_per_second = bytes_per_second});
+    const uint64_t before = region.network.wire_bytes(joiner.name).received;
+    region.start(joiner);
+    EXPECT_TRUE(region.run_until([&] { return joiner.status().label.version != 0; }));
+    const uint64_t received = region.network.wire_bytes(joiner.name).received - before;
+    become_whole();
+    return received;
+  };
+  const uint64_t stored = bytes_sent(100'000'000, PeerRelease::kCurrent);
+  EXPECT_LT(bytes_sent(100'000'000, PeerRelease::k0_5), stored / 2);
+  EXPECT_LT(bytes_sent(2'000'000, PeerRelease::kCurrent), stored / 2);
 }
 
 TEST_F(CopyOfIds, GoesOnAfterItsMemberRestarts) {
