@@ -1,12 +1,11 @@
 #include "transfer/stored_leaves.h"
 
-#include "base/per_thread.h"
 #include "page/page_image.h"
 
 namespace tidemark {
 
 std::string StoredLeafWriter::record_of(const Page& leaf) {
-  std::string& flat = per_thread<std::string, struct FlatToSend>();
+  std::string flat;
   PageImage::flatten(leaf, flat);
   std::string record(sizeof(PageCodec::Method), '\0');
   const PageCodec::Method method = codec_.compress(leaf, flat, record);
