@@ -191,10 +191,19 @@ TEST_P(GroupRotations, PauseCommitsForUnderASecond) {
   Rotator rotator(region);
   region.most_empty_versions = 3;
   for (int round = 0; round < 3; ++round) {
+    // The region's own clients rest for up to 2 s, at times all at once.
+    const auto made = std::make_shared<size_t>();
+    size_t sent = 0;
+    const auto send_one = [&, &primary = *region.primary()](size_t /*step*/) {
+      ++sent;
+      primary.node()->commit({Commit()}, [made](auto results) { *made += results.front().error ? 0 : 1; });
+    };
     const Instant began = region.clock.now();
-    ASSERT_TRUE(rotator.rotate(primary_first(region)));
-    ASSERT_TRUE(region.commits_within(1s));
+    ASSERT_TRUE(rotator.rotate(primary_first(region), send_one));
+    send_one(0);
+    ASSERT_TRUE(region.run_until([&] { return *made == sent; }, 1s));
     EXPECT_LT(region.clock.now() - began, 1s);
+    region.most_empty_versions += sent;
     region.run_for(2s);
   }
   goes_on();
