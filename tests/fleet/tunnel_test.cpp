@@ -1,4 +1,5 @@
 // Tunnels through a faulty relay, and through a link that a transfer fills.
+#include "fleet/context.h"
 #include "fleet/fleet_rig.h"
 
 namespace tidemark::fleet_test {
