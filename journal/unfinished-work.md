@@ -6,7 +6,7 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | Work | Range | Entry | What bars it |
 |---|---|---|---|
 | Two syncs for a reply | `68eb3053..0533dff6`, and `two-syncs.md` from b07b7ab9 | `two-syncs.md` | One corner may narrow promise P6. The gain was within the noise, and the simulator has not run it. |
-| Rarer checkpoints on a follower | 098f6bc8 | `cheap-checkpoints.md` | It has not been built. Try `--replay-pages 30000` at 200 GB first. |
+| Rarer checkpoints on a follower | 098f6bc8 | `cheap-checkpoints.md` | A start at 200 GB [already misses its target](one-pass.md#what-stands-in-the-way), and this would lengthen it. |
 
 ## Found in what has landed, and not fixed
 
@@ -15,7 +15,7 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | At 50 GB the primary took 240 MiB beyond its cache while it encoded a shift's delta, and the field case's cap killed it. The [one budget](one-planner.md) has since let a large primary keep about twice as many chunks. | One run of `real-size`, not traced |
 | Since [admission](admission.md), wide commits peak at 270 MiB where 0.5.0 took 182, and load 30 to 47% more slowly. | [Single runs](second-reading-of-checkpoints-and-admission.md) |
 | Since admission, a closed connection's waiting write can land after a later one from a new connection. No promise breaks, but 0.5.0 kept that order in the same test. | The same entry |
-| With the [cheaper checkpoints](cheap-checkpoints.md), reads of `manifests` during a catch-up have a p99 of 590 to 810 ms, where they had 380. `churn` reads its disk almost twice as often. | That entry |
+| With the [cheaper checkpoints](cheap-checkpoints.md), `churn` reads its disk almost twice as often during a catch-up. | That entry |
 | A survey that is stopped counts as an unreadable tree, so old steps seem cheaper and large values go without patches. | By reading |
 | The simulator never draws a small relay's budget. | By reading |
 | A starved follower took no blind step for 35 s. Its script now runs on idle cores, which hides that. | [Once in four runs](checks-in-15-minutes.md#failures) |
