@@ -19,8 +19,7 @@ constexpr unsigned kMostFollowerWorkers = 2;
 // Half of what the manual asks for beside a primary's cache. A relay shares far less with its own updates.
 uint64_t memory_for_transfers(uint64_t cache_bytes, bool is_primary) {
   constexpr uint64_t kMiB = 1 << 20;
-  return is_primary ? std::max(256 * kMiB, cache_bytes / 8)
-                    : std::clamp(cache_bytes / 2, 48 * kMiB, 160 * kMiB);
+  return is_primary ? 256 * kMiB : std::clamp(cache_bytes / 2, 48 * kMiB, 160 * kMiB);
 }
 
 FleetTuning fleet_tuning(const NodeOptions& options, bool is_primary) {
