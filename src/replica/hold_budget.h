@@ -1,6 +1,7 @@
 // Everything that keeps an old version for long, under one budget. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -32,6 +33,8 @@ class HoldBudget {
   // promised their time, so they end only past their share of the disk, or a budget that the operator chose.
   void review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t disk_share);
 
+  // The part of what holders may keep that they kept at the last review. Beyond 1, some may be ended.
+  [[nodiscard]] double part_used() const { return part_used_; }
   // What counts against that share. It leaves out what newer snapshots keep, such as the node's own.
   [[nodiscard]] uint64_t disk_bytes(const BytesByVersion& held_disk);
   // Those of StoreSpace::held_spans() that ending holders would free, each with the holders that this takes.
@@ -93,6 +96,7 @@ class HoldBudget {
   std::vector<std::pair<std::weak_ptr<const Snapshot>, uint64_t>> mended_copies_;  // with their bytes
   uint64_t disk_left_ = 0;  // of their share, since the last review
   bool refusing_ = false;
+  std::atomic<double> part_used_ = 0;
 };
 
 }  // namespace tidemark

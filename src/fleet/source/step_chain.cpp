@@ -36,6 +36,14 @@ bool StepChain::stuck_before(Version version) const {
          context_.replica.status().state == NodeState::kNoSpace;
 }
 
+// A step that is ended leaves a gap, and the delta across it can cost far more than all the steps. The rest
+// of the room is for the time that the step takes to make.
+bool StepChain::hurried() const {
+  if (head_ && head_->position.version() < hurried_to_) return true;
+  return hold_ && context_.now() >= head_since_ + pace_ / kMostStepsPerPace &&
+         context_.replica.hold_budget_used() > least_budget_used_ + (1 - least_budget_used_) / 4;
+}
+
 void StepChain::advance(const SealedPtr& newest, bool following) {
   const Instant now = context_.now();
   // Steps down an abandoned branch would cost a follower on the common part a snapshot.
@@ -45,6 +53,7 @@ void StepChain::advance(const SealedPtr& newest, bool following) {
   }
   newest_ = newest;
   if (following) last_followed_ = now;
+  least_budget_used_ = std::min(least_budget_used_, context_.replica.hold_budget_used());
   kept_->trim();
   patches_->trim();
   if (encoding_ || head_ == newest_) return;
@@ -75,6 +84,7 @@ void StepChain::move_head(SealedPtr to) {
   head_ = std::move(to);
   hold_.reset();
   if (!head_ || pace_ == Duration::zero()) return;
+  least_budget_used_ = context_.replica.hold_budget_used();
   hold_ = context_.hold(head_->position.version(), [this] {
     if (!encoding_) skip_to_newest();
   });

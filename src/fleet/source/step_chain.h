@@ -55,7 +55,8 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   void lift_pace() { due_ = {}; }
   // A follower has got that far by other means. It will join by a delta, so the next step is due now.
   void hurry_to(Version version) { hurried_to_ = std::max(hurried_to_, version); }
-  [[nodiscard]] bool hurried() const { return head_ && head_->position.version() < hurried_to_; }
+  // Whether the next step is due before its time: for that, or since the head keeps too many old pages.
+  [[nodiscard]] bool hurried() const;
   // For the chain of the whole database that has no pace.
   void keep_patches_in(PatchHistory& history) { history_ = &history; }
   void add(LiveStep step);
@@ -80,7 +81,8 @@ class StepChain : public std::enable_shared_from_this<StepChain> {
   Instant may_lengthen_at_;
   SealedPtr head_;
   Instant head_since_;
-  std::shared_ptr<void> hold_;  // of a head that stays for a whole pace
+  std::shared_ptr<void> hold_;    // of a head that stays for a whole pace
+  double least_budget_used_ = 0;  // for old pages, since it was taken
   SealedPtr newest_;
   std::optional<Instant> encoding_;  // since
   Instant due_;
