@@ -112,6 +112,47 @@ TEST_F(Convoy, DeltasThatTakeMinutesToEncodeComeFromRelaysAndNoShipStartsOver) {
   EXPECT_LE(primary.status().bodies_encoded - by_primary, 1);
 }
 
+TEST_F(Convoy, AShortDeltaPassesALongOneInTheQueue) {
+  settings.relays = 0;
+  settings.followers = 3;
+  settings.store.cache_bytes = 64 << 10;
+  settings.store.checkpoint_interval = 1s;
+  settings.fleet.step_bytes = 8000;
+  settings.fleet.chunk_bytes = 1000;
+  settings.fleet.max_encoders = 1;
+  Cluster& cluster = begin();
+  for (size_t i = 0; i < 3; ++i) {
+    cluster.stop(cluster.follower(i), Stop::kClean);
+    for (int commit = 0; commit < 4; ++commit) {
+      cluster.writer.load(0.2);
+      cluster.run_for(5min);
+    }
+  }
+  cluster.writer.load(0.001);
+  std::vector<std::string> order;
+  cluster.network.set_tamper([&](const auto& /*from*/, const std::string& to, const Message& message) {
+    if (is_one_of<BodyStart>(message)) order.push_back(to);
+    // The large values would be surveyed first, in the order of arrival.
+    Frame frame = decode_frame(*message);
+    if (auto* hello = std::get_if<Hello>(&frame)) hello->ask.fresh = true;
+    return std::vector{encode_frame(frame)};
+  });
+  cluster.primary().audited = false;
+  cluster.primary().disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind == DiskOperation::Kind::kRead) cluster.scheduler.sleep(10ms);
+    return DiskFault::kNone;
+  });
+  for (size_t i = 0; i < 3; ++i) {
+    cluster.start(cluster.follower(i));
+    cluster.run_for(200ms);
+  }
+  converge(5min);
+  cluster.primary().disk.set_fault_hook({});
+  cluster.network.set_tamper({});
+  EXPECT_EQ(order,
+            (std::vector{cluster.follower(0).name, cluster.follower(2).name, cluster.follower(1).name}));
+}
+
 TEST_F(Convoy, AWholeTreeIsSeededInLittleMoreThanTheTimeOfOneFollower) {
   settings.relays = settings.followers = 40;
   Cluster& cluster = begin();

@@ -39,6 +39,8 @@ struct CostModel {
   // The source's processor
   uint64_t most_recent_commits = 250'000;  // in a short delta: about a quarter of a second of encoding
   uint64_t round_trip_slack_ms = 20;       // by which a relay's own link may be longer than the follower's
+  int absence_per_handicap = 100;          // six hours take about four minutes to encode
+  std::chrono::minutes longest_handicap{10};
 
   // What sharing may add to a follower's bytes, as a part of a body of its own
   double most_extra = 0.2;

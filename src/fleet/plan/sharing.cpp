@@ -38,6 +38,14 @@ bool is_recent(const FleetTuning& tuning, const Position& base, const Position& 
              tuning.costs.most_recent_commits;
 }
 
+Duration handicap(const CostModel& costs, const Need& need) {
+  // It has had its turn, and is near its end or has lost time already.
+  if (need.built) return {};
+  if (!need.base || !need.head) return costs.longest_handicap;
+  return std::min<Duration>(time_between(*need.base, need.head->position) / costs.absence_per_handicap,
+                            costs.longest_handicap);
+}
+
 Need need_of(const FleetTuning& tuning, SealedPtr head, std::optional<Position> base, Version held) {
   Need need{.head = std::move(head), .base = std::move(base), .held = held};
   if (need.base) need.held = std::max(held, need.base->version());

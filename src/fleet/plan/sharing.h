@@ -38,6 +38,10 @@ std::chrono::milliseconds time_between(const Position& base, const Position& tar
 // Whether a delta between the two is short.
 bool is_recent(const FleetTuning& tuning, const Position& base, const Position& target);
 
+// Those who wait for an encoder go in the order of their arrival plus this. So a short delta passes a long
+// one, but not for ever.
+Duration handicap(const CostModel& costs, const Need& need);
+
 // What a body with that floor and target adds to the follower's bytes. Nothing if it does not serve it at
 // all. A delta's cost is guessed from numbers of commits, for FloorCosts to confirm. A snapshot's is the
 // `churn` since, as a part of its size.

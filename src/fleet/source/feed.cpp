@@ -23,6 +23,8 @@ Feed::Feed(const FleetContext& context, const TokenGate& tokens, MeteredLink& li
       follower_{.slice = link.peer().slice,
                 .cache_bytes = link.peer().slice == context.replica.options().slice ? hello.cache_bytes : 0} {
   follower_.knows_blind_deltas = link.speaks_0_6();
+  const FollowerRow& row = hello.follower.row;
+  if (row.version != 0) times_.first_turn = context_.now() + gate_.pace() - from_millis(row.lag_ms);
   take(hello.follower);
   join_chain();
   if (hello.approach == Approach::kPromoting) times_.next_query = Instant::max();
@@ -43,6 +45,8 @@ void Feed::join_chain() {
 
 void Feed::take(const FollowerReport& follower) {
   patches_.take(follower);
+  // After its own restart or the primary's, only a newer version proves its lag.
+  if (follower.row.state == NodeState::kCatchingUp) times_.first_turn = {};
   follower_.has_followers = follower.children > 0 && follower_.slice == kWholeDatabase;
   follower_.loading = follower.row.state == NodeState::kLoading;
   if (follower_.full_at != follower.row.version) follower_.full_at.reset();
@@ -101,6 +105,7 @@ void Feed::take(const Prints& prints) {
 }
 
 std::shared_ptr<StepChain> Feed::set_pace(Duration pace, std::shared_ptr<StepChain> chain) {
+  if (times_.first_turn != Instant()) times_.first_turn += pace - gate_.pace();
   gate_.set_pace(pace);
   std::swap(chain_, chain);
   if (chain != chain_) join_chain();
@@ -169,7 +174,7 @@ Catalog Feed::gather_facts() {
   const Instant now = context_.now();
   review_patches();
   follower_.pace = gate_.pace();
-  follower_.has_its_turn = gate_.open(version_sent(), *chain_, now);
+  follower_.has_its_turn = now >= times_.first_turn && gate_.open(version_sent(), *chain_, now);
   follower_.blind = patches_.covers();
   follower_.takes_patches = patches_.suits_the_follower();
   follower_.awaits_patches = patches_.awaits_them();
@@ -256,6 +261,7 @@ void Feed::pass_steps() {
 }
 
 void Feed::advance_to(const Position& target) {
+  times_.first_turn = {};
   gate_.pass(version_sent(), *chain_, context_.now());
   // As for a new chain.
   if (!chain_->head() || target.version() > chain_->head()->position.version()) gate_.lift();
@@ -294,7 +300,8 @@ bool Feed::send_body(const Plan& plan) {
     if (body && query_->disproved()) spools_.note_unpatchable(body);
   }
   if (plan.need && plan.action >= Plan::Action::kAwaitCopy) {
-    const Queued queued{std::min(queued_at(), context_.now()), spools_.edits_outrun(*plan.need)};
+    const Queued queued{std::min(queued_at(), context_.now() + handicap(context_.tuning.costs, *plan.need)),
+                        spools_.edits_outrun(*plan.need)};
     queued_ = body ? std::nullopt : std::optional(queued);
   }
   if (!body) return wait_for_body();

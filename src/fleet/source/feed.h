@@ -36,7 +36,10 @@ class Feed {
   // Returns the chain that it had.
   std::shared_ptr<StepChain> set_pace(Duration pace, std::shared_ptr<StepChain> chain);
   // Its next turn is due now.
-  void lift_pace() { gate_.lift(); }
+  void lift_pace() {
+    gate_.lift();
+    times_.first_turn = {};
+  }
   // The follower has been told that its slices are signed at that version.
   void offer_signed(const SealedPtr& version);
   [[nodiscard]] bool may_need_a_body() const { return course_ != Course::kBySteps; }
@@ -60,8 +63,8 @@ class Feed {
   [[nodiscard]] Version version_sent() const {
     return follower_.position ? follower_.position->version() : 0;
   }
-  // Since when it has been refused a body for want of an encoder, or Instant::max().
-  [[nodiscard]] Instant queued_at() const { return queued_ ? queued_->since : Instant::max(); }
+  // Its place among those who wait for an encoder, or Instant::max().
+  [[nodiscard]] Instant queued_at() const { return queued_ ? queued_->place : Instant::max(); }
   // Why it is being sent what it is, or nothing.
   [[nodiscard]] std::string_view reason() const { return is<Idle>() ? "awaiting_request" : reason_; }
 
@@ -82,7 +85,7 @@ class Feed {
   // How it has got on since its last body.
   enum class Course : uint8_t { kByBodies, kByLateSteps, kBySteps };
   struct Queued {
-    Instant since;
+    Instant place;
     bool outrun = false;  // until its slice is signed at a newer version
   };
   struct SentChunk {
@@ -159,6 +162,7 @@ class Feed {
   std::deque<SentChunk> unapplied_;
 
   struct {
+    Instant first_turn;                       // by its pace, which goes on from its last link
     Instant last_in_body;                     // the follower had chunks to apply
     Instant snapshot_began = Instant::max();  // if that is what it is being sent
     Instant signed_until;

@@ -361,7 +361,7 @@ void Source::pump_all() {
   for (auto& [serial, child] : children_) {
     if (child.feed) feeds.push_back(child.feed.get());
   }
-  // A free encoder goes to the first that asks, so the one that has waited longest asks first.
+  // A free encoder goes to the first that asks, so they ask in the order of the queue.
   std::ranges::stable_sort(feeds, {}, &Feed::queued_at);
   for (Feed* feed : feeds) feed->pump();
   for (auto& [serial, child] : children_) {

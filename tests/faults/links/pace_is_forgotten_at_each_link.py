@@ -1,4 +1,4 @@
-"""A follower with `--pace 60s` is sent an update at every new link, as when its source restarts.
+"""A follower with `--pace 60s` is sent an update whenever the primary restarts.
 
 `--pace` is "the least time between updates". CONTROL=1 leaves the restarts out.
 """
