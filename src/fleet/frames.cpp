@@ -106,7 +106,7 @@ auto fields(Is<ListChanges> auto& v) { return std::tie(v.since, v.fleet); }
 auto fields(Is<Partial> auto& v) { return std::tie(v.offer, v.chunks, v.floors); }
 auto fields(Is<CopyRequest> auto& v) {
   return std::tie(v.serial, v.base, v.held, v.narrow, v.round_trip_ms, v.resumed, v.chunk, v.rest,
-                  v.joins_crowds);
+                  v.takes_a_wide_one);
 }
 auto fields(Is<CopyStart> auto& v) {
   return std::tie(v.serial, v.target, v.body_id, v.floor, v.first_chunk, v.bytes_before, v.builds_on,

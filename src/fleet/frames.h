@@ -333,8 +333,8 @@ struct CopyRequest {
   uint64_t round_trip_ms = 0;  // of the link of the follower that needs it
   std::optional<Offer> resumed;
   uint64_t chunk = 0;
-  std::optional<Partial> rest;         // only 0.5.0 asks for a body that builds on this, and is turned down
-  bool joins_crowds = false;           // only 0.5.0 sets or reads it
+  std::optional<Partial> rest;         // asks for a body that builds on this
+  bool takes_a_wide_one = false;       // as in Need
   bool blind = false;                  // it travels as a BlindCopyRequest
   Packing packing = Packing::kTables;  // or else it travels as a ColumnCopyRequest
 };
@@ -356,9 +356,8 @@ struct CopyStart {
   Version floor = 0;
   uint64_t first_chunk = 0;
   uint64_t bytes_before = 0;
-  // Only 0.5.0 sets these two.
-  std::optional<Partial> builds_on;
-  bool for_a_crowd = false;
+  std::optional<Partial> builds_on;  // with the body's own floors
+  bool for_a_crowd = false;          // only 0.5.0 sets or reads it
 };
 
 // Of a blind delta, which serves the bases from its floor to this one.

@@ -54,6 +54,11 @@ std::vector<KeyRange> Floors::ranges_at(Version floor) const {
   return ranges;
 }
 
+bool Floors::serve(const Floors& held) const {
+  const auto is_low_enough = [&](const Span& span) { return at(span.from) <= held.at(span.from); };
+  return std::ranges::all_of(spans_, is_low_enough) && std::ranges::all_of(held.spans_, is_low_enough);
+}
+
 void Floors::encode(std::string& out) const {
   put_varint(out, spans_.size());
   for (const Span& span : spans_) {

@@ -29,6 +29,8 @@ class Floors {
   [[nodiscard]] Version lowest(Bytes low = {}, Bytes high = {}) const;
   [[nodiscard]] bool uniform() const { return spans_.size() == 1; }
   [[nodiscard]] std::vector<KeyRange> ranges_at(Version floor) const;
+  // Whether they are nowhere above those, so that a body made with them serves that receiver too.
+  [[nodiscard]] bool serve(const Floors& held) const;
 
   void encode(std::string& out) const;
   // Throws Error(kCorrupt).

@@ -21,6 +21,12 @@ class Copies : public Fleet {
     left = &join(add_below("left", *upper));
     right = &join(add_below("right", *upper));
   }
+  // Its data then outgrows its cache.
+  void shrink_cache(Host& relay) {
+    stop(relay);
+    relay.options.store.cache_bytes = 128 << 10;
+    join(relay);
+  }
   Host& add_ship(const Host& source) {
     ships.push_back(&join(add_below(fmt::format("ship{}", ships.size()), source)));
     return *ships.back();
@@ -107,6 +113,43 @@ TEST_F(Copies, ShipsThatReturnToRelaysCostTheNodesAboveNothing) {
   ASSERT_TRUE(all_in_step());
   EXPECT_EQ(encoded(), Encoded(0, 2)) << "each relay makes one for all its ships";
   EXPECT_LT(received(*upper) - to_upper, 0.2 * (received(*ships.front()) - to_ship));
+  expect_all_exact();
+}
+
+TEST_F(Copies, RelaysThatReadTheirDisksShareOneDeltaThatCrossesEachLinkOnce) {
+  grow();
+  for (Host* relay : {left, right}) shrink_cache(*relay);
+  for (int i = 0; i < 6; ++i) add_ship(i % 2 == 0 ? *left : *right);
+  send_ships_away();
+  const uint64_t to_upper = received(*upper);
+  const uint64_t to_ship = received(*ships.front());
+  for (Host* ship : ships) {
+    start(*ship);
+    run_for(200ms);
+  }
+  ASSERT_TRUE(all_in_step());
+  EXPECT_EQ(encoded(), Encoded(1, 0));
+  EXPECT_LT(received(*upper) - to_upper, 1.1 * (received(*ships.front()) - to_ship));
+  expect_all_exact();
+}
+
+TEST_F(Copies, ARelayThatReadsItsDiskGetsTheRestOfADeltaThatWentWithThePrimary) {
+  grow();
+  shrink_cache(*left);
+  Host& ship = add_ship(*left);
+  send_ships_away();
+  network.set_conditions("upper", {.bytes_per_second = 60'000});
+  start(ship);
+  ASSERT_TRUE(within(10s, [&] { return ship.status().transfer.permille > 500; }));
+  const uint64_t whole = first.status().spool_bytes;
+  write(4, kCopiedKeys);
+  lose_power(first);
+  run_for(1s);
+  start_primary(first);
+  write(4, kCopiedKeys);
+  ASSERT_TRUE(all_in_step(20s));
+  EXPECT_EQ(encoded().second, 0);
+  EXPECT_LT(ship.status().fleet_bytes_received, 1.2 * whole);
   expect_all_exact();
 }
 
@@ -397,6 +440,21 @@ TEST_F(Copies, ASpoiltCopyCostsOnlyTime) {
   start_ships();
   expect_all_exact();
   EXPECT_GT(ship.status().transfers_refused, 0);
+}
+
+TEST(Floors, ServeOnlyWhereNoneIsHigher) {
+  const auto built_up_to = [](const char* key, Version base) {
+    Floors floors(base);
+    floors.set({"", key}, 9);
+    return floors;
+  };
+  EXPECT_TRUE(built_up_to("c", 3).serve(built_up_to("c", 3)));
+  EXPECT_TRUE(built_up_to("c", 3).serve(built_up_to("d", 4)));
+  EXPECT_FALSE(built_up_to("d", 3).serve(built_up_to("c", 4)));
+  EXPECT_FALSE(built_up_to("c", 4).serve(built_up_to("d", 3)));
+  Floors damaged(3);
+  damaged.set({"e", "f"}, 0);
+  EXPECT_FALSE(Floors(3).serve(damaged));
 }
 
 }  // namespace

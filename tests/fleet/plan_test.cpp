@@ -23,6 +23,8 @@ auto always(T value) {
   return [value](const auto&...) { return value; };
 }
 
+auto answer(uint64_t body_id) { return std::make_shared<const CopyAnswer>(body_id); }
+
 struct Facts {
   void step(size_t bytes = 100) {
     next = {follower.position->point(), position_at(1001), std::make_shared<const std::string>(bytes, 'x')};
@@ -79,6 +81,17 @@ struct Facts {
     ask_with_part(1900);
     opening.rest->offer.base = {};
   }
+  void rest_arrives(Version floor) {
+    ask_with_part(1900);
+    relay();
+    cold();
+    follower.settled.resumed_body.answer = answer(kNoBodyId);
+    follower.settled.next_body.answer = answer(store(floor, 2000).id);
+  }
+  void busy(unsigned bodies) {
+    catalog.has_a_turn = always(false);
+    catalog.encoding = always(bodies);
+  }
   void empty() { follower.position.reset(); }
   void ask_damaged() {
     ask();
@@ -104,6 +117,7 @@ struct Facts {
                   .knows_floor = always(true),
                   .floor_adds_at_most = always(true),
                   .has_large_values = always(false),
+                  .has_edits_for = always(false),
                   .has_patches = always(true),
                   .step_around = std::identity(),
                   .allows = always(true),
@@ -233,7 +247,7 @@ TEST(Plan, ABlindDelta) {
     {"but not of the release before", kEncode, "no_steps",
      [](Facts& f) { f.takes_blind_deltas(); f.relay(); f.catalog.copies.has_blind_deltas = false; }},
     {"nor again after a refusal", kEncode, "no_steps",
-     [](Facts& f) { f.takes_blind_deltas(); f.relay(); f.follower.settled.blind_delta.answered = std::make_shared<bool>(true); },
+     [](Facts& f) { f.takes_blind_deltas(); f.relay(); f.follower.settled.blind_delta.answer = answer(kNoBodyId); },
      [](const Plan& p) { return p.settled.no_blind_delta_until > Instant(1h); }},
     {"no patches are kept", kEncode, "no_steps", [](Facts& f) { f.takes_blind_deltas(); f.catalog.has_patches = always(false); }},
     {"a few seconds late", kSendStep, "blind_steps",
@@ -280,6 +294,13 @@ TEST(Plan, TheFirstTransferFitsWhatTheFollowerHas) {
     {"and a blind delta", kAwaitCopy, "awaiting_copy",
      [](Facts& f) { f.ask_with_part(1900); f.relay(); f.takes_blind_deltas(); }},
     {"but no other", kEncode, "rest_of_body", [](Facts& f) { f.ask_with_part(1900); f.relay(); }},
+    {"unless this relay reads its disk", kAwaitCopy, "awaiting_copy",
+     [](Facts& f) { f.ask_with_part(1900); f.relay(); f.cold(); }, [](const Plan& p) { return p.copy->resumed.has_value(); }},
+    {"which then asks for the rest", kAwaitCopy, "awaiting_copy",
+     [](Facts& f) { f.ask_with_part(1900); f.relay(); f.cold(); f.follower.settled.resumed_body.answer = answer(kNoBodyId); },
+     [](const Plan& p) { return p.copy->rest->offer.body_id == 99; }},
+    {"and sends it", kSendStored, "rest_of_body", [](Facts& f) { f.rest_arrives(1000); }},
+    {"if it has all that the follower lacks", kEncode, "rest_of_body", [](Facts& f) { f.rest_arrives(1001); }},
     {"it is gone", kEncode, "rest_of_body", [](Facts& f) { f.ask_with_part(1900); },
      [](const Plan& p) { return p.start->offer.builds_on_partial; }},
     {"and no other will do", kGiveUp, "awaiting_request",
@@ -315,12 +336,22 @@ TEST(Plan, WhereABodyComesFrom) {
                     f.catalog.knows_floor = always(false); f.catalog.floor_adds_at_most = always(false); },
      [](const Plan& p) { return p.surveys == std::vector<Version>{900}; }},
     {"every turn is taken", kAwaitTurn, "awaiting_encoder", [](Facts& f) { f.catalog.has_a_turn = always(false); }},
-    {"a relay makes a delta itself", kEncode, "no_steps", [](Facts& f) { f.relay(); f.cold(); }, from_floor<1000>},
+    {"a relay that reads its disk asks for a delta", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.relay(); f.cold(); }},
+    {"with no survey of its own", kAwaitCopy, "awaiting_copy",
+     [](Facts& f) { f.relay(); f.cold(); f.store(900, 2000);
+                    f.catalog.knows_floor = always(false); f.catalog.floor_adds_at_most = always(false); }},
+    {"takes what comes", kSendStored, "no_steps",
+     [](Facts& f) { f.relay(); f.cold(); f.follower.settled.next_body.answer = answer(f.store(100, 2000).id); }},
+    {"if that serves", kEncode, "no_steps",
+     [](Facts& f) { f.relay(); f.cold(); f.follower.settled.next_body.answer = answer(f.store(1001, 2000).id); }},
+    {"and makes it if nothing does", kEncode, "no_steps",
+     [](Facts& f) { f.relay(); f.cold(); f.follower.settled.next_body.answer = answer(kNoBodyId); }},
+    {"any other relay makes a delta itself", kEncode, "no_steps", [](Facts& f) { f.relay(); }, from_floor<1000>},
     {"and asks for a snapshot", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.empty(); f.relay(); }},
     {"but not a relay on a ship", kEncode, "no_common_version",
      [](Facts& f) { f.empty(); f.relay(); f.catalog.copies.round_trip_ms = 600; }},
     {"nor one that was turned down", kEncode, "no_common_version",
-     [](Facts& f) { f.empty(); f.relay(); f.follower.settled.next_body.answered = std::make_shared<bool>(true); }},
+     [](Facts& f) { f.empty(); f.relay(); f.follower.settled.next_body.answer = answer(kNoBodyId); }},
     {"one that has just lost its source", kAwaitCopy, "awaiting_copy",
      [](Facts& f) { f.empty(); f.relay(); f.catalog.copies.linked = false; f.catalog.now += 4s; }},
     {"or did so long ago", kEncode, "no_common_version",
@@ -339,15 +370,23 @@ TEST(Plan, ARelaysRequestForACopy) {
   check({
     {"stored", kSendStored, "", [](Facts& f) { f.empty(); f.store(0, 2000); }},
     {"the primary makes it", kEncode, "", [](Facts& f) { f.empty(); f.catalog.encoding = always(3U); }},
-    {"unless every turn is taken", kGiveUp, "", [](Facts& f) { f.empty(); f.catalog.has_a_turn = always(false); }},
+    {"beyond its turns", kEncode, "", [](Facts& f) { f.busy(7); }, from_floor<1000>},
+    {"but not twice over", kGiveUp, "", [](Facts& f) { f.busy(8); }},
     {"or it is starting", kWait, "", [](Facts& f) { f.empty(); f.catalog.newest = nullptr; }},
     {"it climbs", kAwaitCopy, "", [](Facts& f) { f.empty(); f.relay(); }},
     {"an idle relay makes it", kEncode, "", [](Facts& f) { f.empty(); f.catalog.on_primary = false; }},
     {"a busy one does not", kGiveUp, "",
      [](Facts& f) { f.empty(); f.catalog.on_primary = false; f.catalog.yielding = true; }},
-    {"nobody makes another's delta", kGiveUp, "", [](Facts&) {}},
-    {"or asks for it", kGiveUp, "", [](Facts& f) { f.relay(); }},
-  }, [](const Facts& f) { return plan_copy({.base = f.follower.position}, {}, f.catalog); });
+    {"nor any a delta", kGiveUp, "", [](Facts& f) { f.catalog.on_primary = false; }},
+    {"with a turn free, no wide one", kEncode, "", [](Facts& f) { f.store(100, 2000); }, from_floor<1000>},
+    {"with none, the narrowest", kSendStored, "", [](Facts& f) { f.busy(4); f.store(100, 2000); f.store(500, 2000); },
+     [](const Plan& p) { return p.stored == 1; }},
+    {"once it has been surveyed", kAwaitSurveys, "",
+     [](Facts& f) { f.busy(4); f.store(100, 2000);
+                    f.catalog.knows_floor = always(false); f.catalog.floor_adds_at_most = always(false); }},
+    {"up to three times the bytes", kEncode, "",
+     [](Facts& f) { f.busy(4); f.follower.position = position_at(1700); f.store(1000, 2000); }, from_floor<1700>},
+  }, [](const Facts& f) { return plan_copy({.base = f.follower.position, .takes_a_wide_one = true}, {}, f.catalog); });
 }
 // clang-format on
 

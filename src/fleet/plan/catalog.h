@@ -85,6 +85,7 @@ struct Catalog {
   const FleetTuning& tuning;
   Instant now;
   bool on_primary = false;
+  uint64_t cache_bytes = 0;
   bool yielding = false;               // this relay needs its processor for its own steps
   SealedPtr newest;                    // of the receiver's keys; may be null
   Packing packing = Packing::kTables;  // the latest that the receiver knows
@@ -103,6 +104,7 @@ struct Catalog {
   std::function<bool(const Need&, Version floor)> knows_floor;
   std::function<bool(const Need&, Version floor, double part)> floor_adds_at_most;
   std::function<bool(const Need&)> has_large_values;  // that its delta would carry
+  std::function<bool(const Need&)> has_edits_for;     // as EndedTargets::serve
   // As PatchHistory::suits_a_delta, and PatchHistory::step_around.
   std::function<bool(Version base, const Position& head)> has_patches;
   std::function<Version(Version)> step_around;

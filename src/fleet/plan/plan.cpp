@@ -231,10 +231,11 @@ class Planner {
       // It has gone back to the release before.
       if (place && catalog_.bodies[*place].transfer->packing > catalog_.packing)
         return or_nothing && decide(kGiveUp, "body_lost");
-      // Only snapshots and blind deltas come from above.
+      // A relay that holds its data in its cache has made any ordinary delta itself.
       const bool may_be_above =
           offer.base.none() ||
-          (follower_.takes_patches && follower_.knows_blind_deltas && !catalog_.copies.cut_off);
+          (!catalog_.copies.cut_off && follower_.takes_patches && follower_.knows_blind_deltas) ||
+          catalog_.data_outgrows(catalog_.cache_bytes);
       if (place || (may_be_above && chunk > 0 && !offer.target.slice &&
                     awaits_copy(copy, settled_.resumed_body, true, catalog_.copies, tuning_, catalog_.now))) {
         plan_.purpose = Plan::Purpose::kResume;
@@ -259,9 +260,14 @@ class Planner {
     Floors floors = floors_for_the_rest(opening_->want);
     floors.set_all(ranges_unlike(part.offer.target, head_->position), 0);
     plan_.purpose = Plan::Purpose::kBuildOnPart;
+    // Another source could make it just as well.
+    const bool is_plain = !fresh && !follower_.full_at && !link_.narrow && part.offer.body_id != kNoBodyId;
+    std::optional<Partial> rest;
+    if (is_plain) rest = {part.offer, part.chunks, floors};
     if (obtain({.head = head_,
                 .floors = std::move(floors),
                 .built = part.offer.target,
+                .rest = std::move(rest),
                 .shareable = false,
                 .fresh = fresh},
                "rest_of_body") != nullptr)
@@ -353,6 +359,7 @@ class Planner {
       decide(kAwaitSurveys, "weighing");
       return nullptr;
     }
+    if (need.lender || catalog_.has_edits_for(need)) need.rest.reset();
     choose_supply(plan_, catalog_);
     plan_.reason = reason_for_body(reason);
     if (plan_.action == kSendStored) return catalog_.bodies[plan_.stored].transfer;

@@ -7,10 +7,13 @@
 
 namespace tidemark {
 
+// The id of the body that a request has brought, or kNoBodyId if none.
+using CopyAnswer = std::optional<uint64_t>;
+
 // One follower's wait for a copy.
 struct CopyWait {
   std::optional<Instant> since;
-  std::shared_ptr<const bool> answered;  // of the last request that went out for it
+  std::shared_ptr<const CopyAnswer> answer;  // to the last request that went out for it
 };
 
 // What earlier plans have settled, so that choices do not flap.

@@ -91,6 +91,11 @@ bool is_fresh_enough_blind(const CostModel& costs, const Need& need, Version flo
          costs.most_missed_by_a_blind_delta * commits_since(need.base->version());
 }
 
+bool serves_the_rest(const Need& need, const Floors& floors, const Position& target) {
+  return floors.serve(need.rest->floors) && target.includes(need.rest->offer.target.point()) &&
+         has_the_keys(need, target) && leads_to_head(need, target);
+}
+
 bool may_end_at(const CostModel& costs, const Need& need, const Position& target) {
   if (!has_the_keys(need, target)) return false;
   // It is no staler than the body that was broken off.

@@ -19,6 +19,8 @@ struct Need {
   Version held = 0;                // no earlier target is of use
   std::optional<Floors> floors;    // of a body that is made here; nothing if the head is of no use
   std::optional<Position> built;   // the target of the part that those floors build on
+  std::optional<Partial> rest;     // that part, if the primary may make the body
+  bool takes_a_wide_one = false;   // a stored delta may add much to its bytes
   bool shareable = true;           // the floors are just the base, or 0, and any stored body will do
   bool recent = false;             // the base is so new that the body is short
   bool fresh = false;              // its last body did not rebuild
@@ -50,6 +52,9 @@ std::optional<double> extra_cost(const CostModel& costs, const Need& need, Versi
 
 // Whether a blind delta from that floor to that target is worth taking, if its bases include the follower's.
 bool is_fresh_enough_blind(const CostModel& costs, const Need& need, Version floor, const Position& target);
+
+// Whether a body with those floors and that target serves a need for a rest.
+bool serves_the_rest(const Need& need, const Floors& floors, const Position& target);
 
 // Whether a new body for that need may end at this earlier target instead of the head.
 bool may_end_at(const CostModel& costs, const Need& need, const Position& target);

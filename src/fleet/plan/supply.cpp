@@ -9,19 +9,49 @@ bool is_a_shared_delta(const Need& need) {
   return need.shareable && need.floors && need.floors->lowest() != 0;
 }
 
-// As extra_cost, and nothing if that is too much.
-std::optional<double> cost_of_sharing(const Need& need, const StoredBody& body, const CostModel& costs) {
-  if (!body.shareable || !body.joinable) return std::nullopt;
-  const auto cost =
-      extra_cost(costs, need, body.transfer->floors.lowest(), body.transfer->target, body.churn);
-  return cost <= costs.most_extra ? cost : std::nullopt;
+double most_extra(const Need& need, const CostModel& costs) {
+  return need.takes_a_wide_one ? costs.most_extra_of_a_wide_one : costs.most_extra;
 }
 
-// It is the same for all who need one, so the primary makes it once. Deltas differ, and each source makes its
-// own: journal/who-encodes.md.
-bool is_a_shared_snapshot(const Need& need) {
-  return need.shareable && need.slice == kWholeDatabase &&
-         (need.floors ? need.floors->lowest() == 0 : !need.base);
+// As extra_cost.
+std::optional<double> cost_of_joining(const Need& need, const StoredBody& body, const CostModel& costs) {
+  if (!body.shareable || !body.joinable) return std::nullopt;
+  return extra_cost(costs, need, body.transfer->floors.lowest(), body.transfer->target, body.churn);
+}
+
+// Nothing if that is too much.
+std::optional<double> cost_of_sharing(const Need& need, const StoredBody& body, const CostModel& costs) {
+  const auto cost = cost_of_joining(need, body, costs);
+  return cost <= most_extra(need, costs) ? cost : std::nullopt;
+}
+
+// Nothing if this node makes the body itself. A snapshot is the same for all, so the primary makes it once.
+// Deltas differ, but a relay that reads its disk makes them far slower than a link: journal/who-encodes.md.
+std::optional<CopyRequest> request_for(const Need& need, const Catalog& catalog) {
+  if (catalog.on_primary || need.only_head || need.slice != kWholeDatabase || !(need.shareable || need.rest))
+    return std::nullopt;
+  if ((need.rest || is_a_shared_delta(need)) && !catalog.data_outgrows(catalog.cache_bytes))
+    return std::nullopt;
+  return CopyRequest{.base = need.base,
+                     .held = need.held,
+                     .narrow = need.narrow,
+                     .round_trip_ms = need.round_trip_ms,
+                     .rest = need.rest,
+                     .takes_a_wide_one = !need.narrow,
+                     .packing = catalog.packing};
+}
+
+// The node that answered has weighed it.
+std::optional<size_t> find_answer(const Need& need, const CopyWait& wait, const Catalog& catalog) {
+  for (size_t place = 0; wait.answer && place < catalog.bodies.size(); ++place) {
+    const StoredBody& body = catalog.bodies[place];
+    const Transfer& copy = *body.transfer;
+    if (copy.id != *wait.answer || !body.joinable) continue;
+    if (need.rest ? !copy.last_base && serves_the_rest(need, copy.floors, copy.target)
+                  : cost_of_joining(need, body, catalog.tuning.costs).has_value())
+      return place;
+  }
+  return std::nullopt;
 }
 
 bool choose_stored(Plan& plan, std::optional<size_t> stored) {
@@ -29,11 +59,15 @@ bool choose_stored(Plan& plan, std::optional<size_t> stored) {
   return stored.has_value();
 }
 
+void begin_encoding(Plan& plan, const Catalog& catalog) {
+  plan.action = Plan::Action::kEncode;
+  plan.encoded = {
+      .floors = *plan.need->floors, .own = plan.need->lender != nullptr, .packing = catalog.packing};
+}
+
 void choose_encoding(Plan& plan, const Catalog& catalog) {
-  const Need& need = *plan.need;
-  plan.action = catalog.has_a_turn(need.recent) ? Plan::Action::kEncode : Plan::Action::kAwaitTurn;
-  if (plan.action == Plan::Action::kEncode)
-    plan.encoded = {.floors = *need.floors, .own = need.lender != nullptr, .packing = catalog.packing};
+  plan.action = Plan::Action::kAwaitTurn;
+  if (catalog.has_a_turn(plan.need->recent)) begin_encoding(plan, catalog);
 }
 
 bool choose_copy(Plan& plan, const CopyRequest& request, CopyWait& wait, const Catalog& catalog) {
@@ -42,6 +76,13 @@ bool choose_copy(Plan& plan, const CopyRequest& request, CopyWait& wait, const C
   plan.action = Plan::Action::kAwaitCopy;
   plan.copy = request;
   return true;
+}
+
+bool choose_stored_or_copy(Plan& plan, const std::optional<CopyRequest>& request, const Catalog& catalog) {
+  CopyWait& wait = plan.settled.next_body;
+  return choose_stored(plan, find_answer(*plan.need, wait, catalog)) ||
+         choose_stored(plan, find_stored(*plan.need, catalog)) ||
+         (request && choose_copy(plan, *request, wait, catalog));
 }
 
 std::optional<size_t> find_blind_delta(const Need& need, const Catalog& catalog) {
@@ -91,14 +132,14 @@ bool choose_blind_delta(Plan& plan, CopyWait& wait, const Catalog& catalog) {
 std::optional<size_t> find_stored(const Need& need, const Catalog& catalog) {
   const CostModel& costs = catalog.tuning.costs;
   std::optional<size_t> cheapest;
-  double least_cost = costs.most_extra;
+  double least_cost = most_extra(need, costs);
   for (size_t place = 0; place < catalog.bodies.size(); ++place) {
     const StoredBody& body = catalog.bodies[place];
     const auto cost = cost_of_sharing(need, body, costs);
     // A relay that has nothing newer than the base cannot tell the bytes, and has nothing else to offer.
     if (cost && *cost <= least_cost &&
         (!is_a_shared_delta(need) ||
-         catalog.floor_adds_at_most(need, body.transfer->floors.lowest(), costs.most_extra)))
+         catalog.floor_adds_at_most(need, body.transfer->floors.lowest(), most_extra(need, costs))))
       std::tie(cheapest, least_cost) = std::pair(place, *cost);
   }
   return cheapest;
@@ -121,7 +162,10 @@ std::optional<size_t> find_bridge(const std::vector<StoredBody>& bodies, Version
 
 bool weigh_sharing(Plan& plan, const Catalog& catalog) {
   const Need& need = *plan.need;
-  if (!is_a_shared_delta(need) || find_stored(need, catalog)) return false;
+  // A relay that would read its disk for a survey leaves that to the primary too.
+  if (Plan trial = plan;
+      !is_a_shared_delta(need) || choose_stored_or_copy(trial, request_for(need, catalog), catalog))
+    return false;
   for (const StoredBody& body : catalog.bodies) {
     const Version floor = body.transfer->floors.lowest();
     if (cost_of_sharing(need, body, catalog.tuning.costs) && !catalog.knows_floor(need, floor))
@@ -131,15 +175,7 @@ bool weigh_sharing(Plan& plan, const Catalog& catalog) {
 }
 
 void choose_supply(Plan& plan, const Catalog& catalog) {
-  const Need& need = *plan.need;
-  if (choose_stored(plan, find_stored(need, catalog))) return;
-  const CopyRequest request{.base = need.base,
-                            .held = need.held,
-                            .narrow = need.narrow,
-                            .round_trip_ms = need.round_trip_ms,
-                            .packing = catalog.packing};
-  if (!is_a_shared_snapshot(need) || !choose_copy(plan, request, plan.settled.next_body, catalog))
-    choose_encoding(plan, catalog);
+  if (!choose_stored_or_copy(plan, request_for(*plan.need, catalog), catalog)) choose_encoding(plan, catalog);
 }
 
 // A silence is noticed, a group chooses a primary, and the relay that was cut off finds it.
@@ -154,7 +190,7 @@ bool awaits_copy(const CopyRequest& request, CopyWait& wait, bool long_body, con
       route.round_trip_ms <= to_millis(from_millis(request.round_trip_ms)) + tuning.costs.round_trip_slack_ms;
   const Duration patience = patience_for_copy(long_body, route, tuning);
   wait.since = wait.since.value_or(now);
-  if (!nearer || (wait.answered && *wait.answered) || now - *wait.since > patience) return false;
+  if (!nearer || (wait.answer && *wait.answer) || now - *wait.since > patience) return false;
   const bool may_heal = long_body && route.last_fed && now - *route.last_fed <= patience;
   return route.linked ? route.takes_requests && (!route.cut_off || request.resumed || may_heal) : may_heal;
 }
@@ -174,15 +210,26 @@ Plan plan_copy(const CopyRequest& request, const CopyWait& wait, const Catalog& 
       choose_copy(plan, request, plan.settled.next_body, catalog);
     return plan;
   }
-  // A relay of 0.5.0 asks for deltas too, and makes them itself when it is turned down.
-  if (!is_a_shared_snapshot(need) || choose_stored(plan, find_stored(need, catalog)) ||
-      choose_copy(plan, request, plan.settled.next_body, catalog))
+  if (request.rest) {
+    const bool in_history = head && head->position.includes(request.rest->offer.target.point());
+    need.floors = in_history ? std::optional(request.rest->floors) : std::nullopt;
+    need.built = request.rest->offer.target;
+    need.rest = request.rest;
+    need.shareable = need.recent = false;
+  }
+  const bool busy = catalog.on_primary && !catalog.has_a_turn(need.recent);
+  need.takes_a_wide_one = busy && request.takes_a_wide_one && is_a_shared_delta(need);
+  if (choose_stored_or_copy(plan, request, catalog)) return plan;
+  if (catalog.on_primary && weigh_sharing(plan, catalog)) {
+    plan.action = Plan::Action::kAwaitSurveys;
     return plan;
-  // The primary has the cores and the cache for it. A relay helps out only when it is idle.
-  if (need.floors && (catalog.on_primary || (catalog.encoding() == 0 && !catalog.yielding)))
-    choose_encoding(plan, catalog);
-  // With every turn taken, the relay makes it itself.
-  if (plan.action == Plan::Action::kAwaitTurn) plan.action = Plan::Action::kGiveUp;
+  }
+  // With twice as many bodies as it has turns, the primary makes each no faster than the relay that asks.
+  // Another relay helps out only with a snapshot, and while it is idle.
+  if (need.floors &&
+      (catalog.on_primary ? !busy || catalog.encoding() < 2 * catalog.tuning.max_encoders
+                          : *need.floors == Floors() && catalog.encoding() == 0 && !catalog.yielding))
+    begin_encoding(plan, catalog);
   // A primary that is starting will soon have a version to make one of.
   if (catalog.on_primary && !head) plan.action = Plan::Action::kWait;
   return plan;

@@ -38,7 +38,7 @@ CopyRoute Copier::route() const {
 void Copier::ask(CopyRequest request, CopyWait& wait, bool long_body) {
   if (link_ == nullptr || pending_) return;
   request.serial = ++serial_;
-  wait.answered = pending_ = std::make_shared<bool>(false);
+  wait.answer = pending_ = std::make_shared<CopyAnswer>();
   answer_due_ = context_.now() + patience_for_copy(long_body, route_, context_.tuning);
   asked_packing_ = request.blind ? Packing::kColumns : std::min(request.packing, packing_of_link());
   if (request.blind) return link_->send(encode_frame(BlindCopyRequest{request}));
@@ -52,7 +52,7 @@ Packing Copier::packing_of_link() const {
 
 void Copier::settle() {
   if (!pending_) return;
-  *std::exchange(pending_, nullptr) = true;
+  *std::exchange(pending_, nullptr) = kNoBodyId;
   context_.loop.post([this] {
     review();
     answered_();
@@ -85,8 +85,8 @@ void Copier::take(CopyStart& start, std::optional<Version> last_base) {
                   .last_base = last_base},
                  Origin::kCopied);
   }
-  copies_[start.serial].body = body;
-  *std::exchange(pending_, nullptr) = true;
+  copies_[start.serial].body = body;  // without one, review() ends the copy
+  *std::exchange(pending_, nullptr) = start.body_id;
   review();
   answered_();
 }

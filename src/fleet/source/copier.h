@@ -15,7 +15,7 @@ enum class Origin : uint8_t { kEncoded, kCopied, kReceived /* for this node itse
 
 class Copier {
  public:
-  // `keep` makes an empty body among the node's spools. `answered` is called
+  // `keep` makes an empty body among the node's spools, or null if it is there already. `answered` is called
   // when a wait for a copy may be over.
   using Keep = std::function<std::shared_ptr<Body>(Transfer, Origin)>;
   Copier(const FleetContext& context, Keep keep, std::function<void()> answered);
@@ -67,7 +67,7 @@ class Copier {
   Link* link_ = nullptr;
   CopyRoute route_;
   uint64_t serial_ = 0;
-  std::shared_ptr<bool> pending_;  // as in CopyWait, until request serial_ is answered
+  std::shared_ptr<CopyAnswer> pending_;  // as in CopyWait, until request serial_ is answered
   Instant answer_due_;
   Packing asked_packing_ = Packing::kTables;  // in that request
   std::list<Adrift> adrift_;

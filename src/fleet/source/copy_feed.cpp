@@ -6,17 +6,18 @@ namespace {
 // A request that waits is kept, and looked at again and again. Only a signature bounds a lineage.
 bool is_authentic(const CopyRequest& request, const KeyRing& keys) {
   return (!request.base || request.base->authentic(keys)) &&
-         (!request.resumed || request.resumed->target.authentic(keys));
+         (!request.resumed || request.resumed->target.authentic(keys)) &&
+         (!request.rest || request.rest->offer.target.authentic(keys));
 }
 
 }  // namespace
 
 void CopyFeed::take(CopyRequest request) {
   if (link_.unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the relay asks but does not read");
-  // Only 0.5.0 asks for the rest of a lost body, and makes that itself when it is turned down.
-  if (copies_.size() >= kMostCopies || request.rest ||
-      !is_authentic(request, context_.replica.keys().for_hints()))
+  if (copies_.size() >= kMostCopies || !is_authentic(request, context_.replica.keys().for_hints()))
     return link_.send(encode_frame(CopyEnd{request.serial}));
+  // A relay of 0.5.0 would weigh it again, and turn it down.
+  request.takes_a_wide_one &= link_.speaks_0_6();
   copies_.push_back({std::move(request)});
   pump();
 }
@@ -79,8 +80,10 @@ void CopyFeed::begin(Copy& copy) {
   if (sent.packing > request.packing) return end(copy);
   const uint64_t first = request.resumed ? request.chunk : 0;
   const Body::Part* part = body->part(first);
-  const CopyStart start{request.serial,       sent.target, sent.id,
-                        sent.floors.lowest(), first,       part != nullptr ? part->bytes_before : 0};
+  CopyStart start{request.serial,       sent.target, sent.id,
+                  sent.floors.lowest(), first,       part != nullptr ? part->bytes_before : 0};
+  if (request.rest) start.builds_on = {request.rest->offer, request.rest->chunks, sent.floors};
+  if (!request.rest && !sent.floors.uniform()) start.builds_on = {{.target = sent.target}, 0, sent.floors};
   link_.send(sent.last_base ? encode_frame(BlindCopyStart{start, *sent.last_base}) : encode_frame(start));
   copy.reader = std::make_unique<BodyReader>(context_, std::move(body), relay_, first, request.narrow);
 }

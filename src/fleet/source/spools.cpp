@@ -76,6 +76,7 @@ Catalog Spools::catalog(SealedPtr newest, Packing packing) const {
   return {.tuning = context_.tuning,
           .now = context_.now(),
           .on_primary = context_.id == 0,
+          .cache_bytes = context_.replica.options().store.cache_bytes,
           .yielding = yielding_,
           .newest = std::move(newest),
           .packing = packing,
@@ -90,6 +91,7 @@ Catalog Spools::catalog(SealedPtr newest, Packing packing) const {
           .knows_floor = [this](const Need& need, Version floor) { return floor_costs_.knows(need, floor); },
           .floor_adds_at_most = [this](auto&&... what) { return floor_costs_.adds_at_most(what...); },
           .has_large_values = ValueQuery::may_help,
+          .has_edits_for = [this](const Need& need) { return ended_.serve(need); },
           .has_patches = [this](Version base,
                                 const Position& head) { return patches_->suits_a_delta(base, head); },
           .step_around = [this](Version version) { return patches_->step_around(version); }};
@@ -196,6 +198,10 @@ std::pair<Position, std::shared_ptr<BodyTarget>> Spools::target_for(const Need& 
 }
 
 std::shared_ptr<Body> Spools::keep_copy(Transfer transfer, Origin origin) {
+  const auto is_here = [&](const Entry& entry) {
+    return entry.body->id() == transfer.id && entry.takes_readers();
+  };
+  if (origin == Origin::kCopied && std::ranges::any_of(entries_, is_here)) return nullptr;
   const SealedPtr newest = context_.replica.newest();
   const bool recent = origin == Origin::kReceived && newest && transfer.floors.lowest() != 0 &&
                       is_recent(context_.tuning, newest->position, transfer.target);

@@ -1,5 +1,5 @@
-"""A follower with `--pace 60s` has a link that drops every 4 s. It must get no update before its turn, and stay
-in step. CONTROL=1 leaves the drops out.
+"""A follower with `--pace 60s` has a link that drops every 4 s. It must get no update before its turn, and
+stay in step. CONTROL=1 leaves the drops out.
 """
 import os
 import time
@@ -23,5 +23,5 @@ for _ in range(4):
 in_step = until(lambda: ship.status()["state"] == "in_step", 20)
 finish(
     len(seen) == 1 and in_step,
-    f"{len(seen) - 1} updates in {time.time() - began:.0f} s, at a pace of 60 s; it is {ship.status()['state']}",
+    f"{len(seen) - 1} updates in {time.time() - began:.0f} s, and it is {ship.status()['state']}",
 )
