@@ -17,11 +17,12 @@ PYTHON ?= /usr/bin/python3
 BUILD_PACKAGES = g++ cmake ninja-build libboost1.81-dev libssl-dev libisal-dev libzstd-dev libfmt-dev \
   libspdlog-dev libcli11-dev libtomlplusplus-dev libsimdjson-dev libcsv-dev libsodium-dev
 TEST_PACKAGES = git libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist python3-redis redis-tools \
+  python3-psycopg2 libxml2 \
   openssl chromium dpkg-dev e2fsprogs file fuse3 iproute2 libfaketime libfuse3-dev mount nftables pkgconf spin strace time \
   php-cli php-redis bindfs rsync xfsprogs btrfs-progs exfat-fuse exfatprogs gdb $(if $(shell command -v npm),,nodejs npm) \
   $(if $(shell command -v systemd-tmpfiles),,systemd)
-# For promtool and etcd. Installing these would leave servers running.
-UNPACKED = build/prometheus build/etcd-server build/etcd-client
+# For promtool, etcd and PostgreSQL. Installing these would leave servers running.
+UNPACKED = build/prometheus build/etcd-server build/etcd-client build/postgresql-15
 # Some tests run the previous release, which is built from its commit if the clone has it.
 PREVIOUS_COMMIT = d81a6e7c
 PREVIOUS = $(if $(shell git rev-parse -q --verify '$(PREVIOUS_COMMIT)^{commit}'),build/release-0.5.0/build/tidemark)
