@@ -67,6 +67,10 @@ auto fields(Is<Ack> auto& v) {
 auto fields(Is<ReportDate> auto& v) { return std::tie(v.made_ms, v.pulse_stamp, v.pulse_read_ms); }
 auto fields(Is<ListNews> auto& v) { return std::tie(v.list, v.heard_unix_ms, v.lag_ms); }
 auto fields(Is<Report> auto& v) { return std::tie(v.followers, v.date); }
+auto fields(Is<Outlook> auto& v) {
+  return std::tie(v.cause, v.forecast, v.time_left_ms, v.bytes_per_second, v.permille, v.monthly_budget);
+}
+auto fields(Is<ReportWithOutlooks> auto& v) { return std::tie(v.report, v.outlooks); }
 auto fields(Is<Ping> auto& v) { return std::tie(v.stamp); }
 auto fields(Is<Proof> auto& v) { return std::tie(v.stamp, v.heartbeat, v.waited_ms, v.link); }
 auto fields(Is<Dating> auto& v) { return std::tie(v.heartbeat); }
@@ -140,6 +144,10 @@ constexpr auto kLargest<NodeState> = NodeState::kAbsent;
 template <>
 constexpr auto kLargest<TransferKind> = TransferKind::kRepair;
 template <>
+constexpr auto kLargest<Cause> = Cause::kBudget;
+template <>
+constexpr auto kLargest<Forecast> = Forecast::kNever;
+template <>
 constexpr auto kLargest<Approach> = Approach::kPromoting;
 template <>
 constexpr auto kLargest<FollowState> = FollowState::kCutOff;
@@ -206,6 +214,15 @@ void complete(FollowerReport& follower) {
   row.restore_id = follower.progress.restore_id;
 }
 
+void complete(ReportWithOutlooks& frame) {
+  std::vector<FollowerReport>& followers = frame.report.followers;
+  if (frame.outlooks.size() != followers.size()) fail(Code::kCorrupt, "a report's outlooks do not match it");
+  for (size_t index = 0; index < followers.size(); ++index) {
+    Outlook& outlook = followers[index].row.outlook = frame.outlooks[index];
+    outlook.permille = std::min(outlook.permille, 1000U);
+  }
+}
+
 // They come back in hellos, which must fit a message, and each is compared with every relay's.
 void bound(std::vector<std::string>& addresses) {
   if (std::ranges::any_of(addresses, [](const auto& each) { return each.size() > kMaxLabelBytes; }))
@@ -249,7 +266,7 @@ void get(ByteReader& reader, T& value) {
   } else {
     std::apply([&](auto&&... field) { (get(reader, field), ...); }, fields(value));
     if constexpr (Is<T, ListChanges>) value.fleet.list.decode_slices(reader);
-    if constexpr (Is<T, FollowerReport>) complete(value);
+    if constexpr (Is<T, FollowerReport> || Is<T, ReportWithOutlooks>) complete(value);
     if constexpr (Is<T, LinkFigures>)
       value.congestion_control = plain_text(value.congestion_control.substr(0, 16));
     if constexpr (Is<T, Redirect>) bound(value.addresses);
@@ -302,6 +319,15 @@ Message encode_frame(const Frame& frame) {
   const std::optional<std::string> squeezed = repeats_itself ? squeeze(*plain) : std::nullopt;
   if (!squeezed) return plain;
   return std::make_shared<const std::string>(static_cast<char>(kSqueezed | kLayout) + *squeezed);
+}
+
+Message encode_report(Report report, const Link& link) {
+  std::vector<Outlook> outlooks;
+  outlooks.reserve(report.followers.size());
+  for (const FollowerReport& follower : report.followers) outlooks.push_back(follower.row.outlook);
+  if (!link.speaks_0_6() || std::ranges::count(outlooks, Outlook()) == std::ssize(outlooks))
+    return encode_frame(std::move(report));
+  return encode_frame(ReportWithOutlooks{std::move(report), std::move(outlooks)});
 }
 
 Frame decode_frame(Bytes bytes) {

@@ -136,6 +136,12 @@ struct Report {
   std::optional<ReportDate> date;
 };
 
+// A Report, for a link that speaks_0_6(), with an outlook for each of its followers.
+struct ReportWithOutlooks {
+  Report report;
+  std::vector<Outlook> outlooks;
+};
+
 struct Ping {
   uint64_t stamp = 0;  // comes back unchanged in a Ping from the source
 };
@@ -485,10 +491,12 @@ using Frame =
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, Tunnelled, BlindCopyRequest,
                  BlindCopyStart, NewLimits, SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints,
                  SliceNews, Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap, KeyRank,
-                 LaterKeys, FreeKind<52>, FreeKind<53>, FreeKind<54>, FreeKind<55>, FreeKind<56>, SizeRequest,
-                 SizeReply, ColumnCopyRequest>;
+                 LaterKeys, FreeKind<52>, FreeKind<53>, FreeKind<54>, FreeKind<55>, ReportWithOutlooks,
+                 SizeRequest, SizeReply, ColumnCopyRequest>;
 
 Message encode_frame(const Frame& frame);
+// With its rows' outlooks, if there are any and the link can carry them.
+Message encode_report(Report report, const Link& link);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
 Frame decode_frame(Bytes bytes);
 // The same frame, as it was before any compression.

@@ -58,6 +58,7 @@ MemberView view_of(const Core& core, const Leader& leader, bool serving) {
   MemberView view{.group = status_of(core, roster.rows(), roster.can_commit()),
                   .primary = serving && !leader.lease().stands_back()};
   view.refuses = leader.refusal().has_value();
+  view.group.leads = serving;
   view.group.alone = roster.alone();
   if (!leader.refusal()) view.group.commit_wait_ms = to_millis(leader.longest_wait());
   for (GroupRow& row : view.group.members) {

@@ -109,7 +109,9 @@ class FollowerNode final : public ReplicaNode {
     if (const Identity& own = own_token().identity(); !status.slice && own.slice != kWholeDatabase)
       status.slice = std::make_shared<const Slice>(own.slice, 0, own.slice_name, SliceRanges());
     add_link_status(status, link, context());
-    if (with_fleet && uplink_) status.fleet = by_name(uplink_->source().rows());
+    if (!with_fleet || !uplink_) return status;
+    status.fleet = by_name(uplink_->source().rows());
+    uplink_->source().revocations().mark_revoked(status.fleet);
     return status;
   }
 

@@ -3,7 +3,7 @@
 namespace tidemark::server {
 namespace {
 
-boost::json::object describe(const GroupRow& row, const NodeStatus& node) {
+boost::json::object describe(const GroupRow& row, bool leads) {
   boost::json::object json{{"name", row.name},
                            {"role", row.primary ? "primary" : "standby"},
                            {"self", row.self},
@@ -12,7 +12,7 @@ boost::json::object describe(const GroupRow& row, const NodeStatus& node) {
                            {"address", row.client_address},
                            {"fleet_address", row.fleet_address},
                            {"http_address", row.http_address}};
-  if (node.role == Role::kPrimary)
+  if (leads)
     json.insert({{"reachable", row.reachable},
                  {"in_step", row.in_step},
                  {"version", row.version},
@@ -32,6 +32,7 @@ void add_group_status(boost::json::object& json, const NodeStatus& node) {
                    {"members", group.counting()},
                    {"primary", primary != nullptr ? primary->client_address : ""},
                    {"has_majority", group.has_majority},
+                   {"leads", group.leads},
                    {"waits_for", boost::json::array(group.waits_for.begin(), group.waits_for.end())},
                    {"out_of_reach", boost::json::array(group.out_of_reach.begin(), group.out_of_reach.end())},
                    {"alone", group.alone},
@@ -43,7 +44,7 @@ void add_group_status(boost::json::object& json, const NodeStatus& node) {
                    {"etcd", group.has_coordinator},
                    {"etcd_trouble", group.coordinator_trouble}};
   boost::json::array& members = json["members"].emplace_array();
-  for (const GroupRow& row : group.members) members.push_back(describe(row, node));
+  for (const GroupRow& row : group.members) members.push_back(describe(row, group.leads));
 }
 
 }  // namespace tidemark::server

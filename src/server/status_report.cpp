@@ -7,6 +7,7 @@
 
 #include "page/page_pool.h"
 #include "replica/stored_history.h"
+#include "server/delay_report.h"
 #include "server/group_report.h"
 #include "server/json_text.h"
 #include "server/slice_report.h"
@@ -78,6 +79,7 @@ Json describe(const FollowerRow& row) {
           {"free_disk_bytes", or_null(row.free_disk_bytes)},
           {"software_version", row.release.empty() ? nullptr : boost::json::value(row.release)},
           {"feed_reason", name_or_null(std::string(row.feed_reason))},
+          {"delay", describe_delay(row)},
           {"transfer", describe(row.transfer)},
           {"link", describe(row.link)}};
 }
@@ -139,6 +141,7 @@ Json describe(const Context& context, const NodeStatus& status) {
           {"last_contact_ms", status.last_contact_ms},
           {"source", status.source},
           {"depth", status.depth},
+          {"delay", describe_delay(status)},
           {"transfer", describe(status.transfer)},
           {"link", describe(status.link)},
           {"deltas_applied", status.deltas_applied},

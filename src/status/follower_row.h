@@ -8,6 +8,7 @@
 
 #include "page/ref.h"
 #include "status/link_figures.h"
+#include "status/outlook.h"
 
 namespace tidemark {
 
@@ -77,12 +78,14 @@ struct FollowerRow {
   std::optional<uint64_t> month_bytes;  // on its link this month, both ways
   std::string slice;                    // the name of the one that its token is for, if any
   bool budget_spent = false;            // so it takes no data.
+  Outlook outlook;                      // It travels beside the row, and not through 0.5.0.
   // Set by the node that shows the row, and not sent.
-  uint64_t source_id = 0;        // 0 for the primary
+  uint64_t source_id = 0;  // 0 for the primary
+  uint64_t slice_id = 0;
   std::string_view feed_reason;  // of its source's last plan, if that is this node
   // Known only from a replaced primary's list. Its version is a lower bound, and its times are upper ones.
   bool second_hand = false;
-  bool revoked = false;  // its token is, or its slice was removed; only a primary says so
+  bool revoked = false;  // its token is, or its slice was removed
   bool silent = false;   // its report is overdue, though not yet for so long that it is absent
 };
 

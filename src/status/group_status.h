@@ -45,6 +45,7 @@ struct GroupStatus {
   uint64_t term = 0;
   // On a primary, whether a majority can sync. On a standby, whether it hears such a primary.
   bool has_majority = false;
+  bool leads = false;      // even as a pair's primary that waits, and so calls itself a standby
   uint64_t takeovers = 0;  // times that this member became the primary
   bool has_coordinator = false;
   std::string coordinator_trouble;  // empty if etcd answered when it was last asked

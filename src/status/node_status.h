@@ -49,6 +49,7 @@ struct NodeStatus {
   TransferProgress transfer;
   LinkFigures link;  // from the source
   Limit limit = Limit::kNone;
+  Outlook outlook;
 
   uint64_t deltas_applied = 0;  // live steps included
   uint64_t blind_steps = 0;     // of those
@@ -62,7 +63,8 @@ struct NodeStatus {
   uint64_t month = 0;           // counted from 1970
   uint64_t month_bytes = 0;     // of IP packets, both ways, on the links that a follower has dialled
   uint64_t monthly_budget = 0;  // 0 for none
-  uint64_t pace_ms = 0;         // these two as the budget now has them
+  bool budget_spent = false;
+  uint64_t pace_ms = 0;  // these two as the budget now has them
   uint64_t max_bytes_per_second = 0;
 
   bool takes_data = true;  // false while a follower waits to repeat a write

@@ -5,6 +5,7 @@ import { writeFileSync } from "node:fs";
 import { chromium } from "playwright-core";
 import { checkGroup } from "./group_page.mjs";
 import { checkChoices, checkWords } from "./page_choices.mjs";
+import { delayScenarios } from "./page_delays.mjs";
 import { hourOfLag, largeFleet } from "./large_fleet.mjs";
 
 const [executablePath, scenario, url, ...rest] = process.argv.slice(2);
@@ -23,6 +24,8 @@ const screenshot = (name) =>
   process.env.SCREENSHOTS && page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png` });
 
 const scenarios = {
+  ...delayScenarios(page, url, screenshot),
+
   async realFleet(markupName) {
     const hosts = new Set();
     page.on("request", (request) => hosts.add(new URL(request.url()).host));
@@ -120,6 +123,9 @@ const scenarios = {
     await page.goto(url);
     await page.locator('header [data-state="waiting"]').waitFor();
     await page.locator('tbody [data-state="offline"]').nth(2).waitFor();
+    await page.getByText(/^silent for ([6-9]|\d\d)/).waitFor();
+    assert.equal(await page.locator("header dd").first().textContent(), "primary");
+    await page.getByText("primary, no majority").waitFor();
     await page.locator("#tree > ul > li:first-child i").nth(2).waitFor();
     assert.equal(await page.getByText("This is a standby").count(), 0);
     await screenshot("waiting");
@@ -196,7 +202,7 @@ const scenarios = {
 
     await page.reload();
     await page.locator("#tree").getByRole("button", { name: "depot-leith-8" }).click();
-    const fed = fleet.filter((row) => row.source === "depot-leith-8" && row.state !== "absent");
+    const fed = fleet.filter((row) => row.source === "depot-leith-8");
     assert.deepEqual(new Set(await names()), new Set(fed.map((row) => row.name)));
     const elsewhere = fleet.find((row) => row.name.startsWith("ship-") && !fed.includes(row)).name;
     await page.getByLabel("Search").fill(elsewhere.replace("-", " "));

@@ -2,6 +2,15 @@
 
 const PORTS = ["leith", "tromso", "lagos", "busan", "santos", "durban", "kochi", "callao"];
 const IDLE = { kind: "none", target: 0, bytes_done: 0, bytes_total: 0, permille: 0 };
+const NO_DELAY = {
+  cause: "none",
+  reason: "",
+  bytes_per_second: 0,
+  forecast: "unknown",
+  time_left_ms: null,
+  permille: 0,
+  monthly_budget: 0,
+};
 
 export function largeFleet(primary) {
   const rows = [];
@@ -27,6 +36,7 @@ export function largeFleet(primary) {
       software_version: primary.software_version,
       slice: relays ? null : `voyage-${n % 200}`,
       transfer: IDLE,
+      delay: NO_DELAY,
     };
     if (!relays && n % 11 === 0)
       Object.assign(row, { state: "absent", lag_ms: n * 40e3, last_contact_ms: n * 40e3 });

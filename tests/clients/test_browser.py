@@ -1,10 +1,12 @@
 """The fleet page and the rules on origins, in headless Chromium. browser.mjs has the steps."""
 
 import os
+import re
 import shutil
 import time
 
 from harness import ROOT, run_program, wait_until
+from harness.forwarding import behind_wiring, in_step, issue
 from harness.wire import fetch
 
 MARKUP_NAME = "<img src=x onerror=alert(1)>"
@@ -113,6 +115,39 @@ def test_ships_that_are_revoked_or_were_away_at_a_restart(lab):
     primary.stop()
     primary.start()
     browse("shipsThatAreGone", f"http://{primary.http_address}/")
+
+
+def test_a_relay_keeps_the_ships_that_it_has_lost(lab):
+    primary = lab.primary(http=True)
+    relay = in_step(lab.follower(primary, name="depot", relay=True, http=True))
+    tied = ("--source", relay.fleet_address)
+    dead = in_step(lab.follower(primary, *tied, name="dead"))
+    in_step(lab.follower(primary, *tied, name="stolen", token_file=issue(lab, primary, "stolen")))
+    browse("lostShip", f"http://{primary.http_address}/", str(dead.process.pid))
+    dead.kill()
+    primary.call("TOKEN", "REVOKE", "stolen")
+    browse("revokedShip", f"http://{relay.http_address}/")
+
+
+def test_why_a_ship_is_behind(lab):
+    primary = lab.primary(http=True)
+    relay = in_step(lab.follower(primary, name="depot", relay=True))
+    wiring = lab.wiring(0)
+    ship = in_step(behind_wiring(wiring, relay, lab, primary, name="aurora", http=True))
+    spent = lab.follower(primary, "--monthly-budget", "30kB", name="spent")
+    wiring.rates["aurora"] = 40_000
+    primary.put({f"key{number}": os.urandom(4000) for number in range(2000)})
+    wait_until(lambda: any(row["budget_spent"] for row in primary.status()["fleet"]))
+    spent.kill()
+    browse("whyBehind", f"http://{primary.http_address}/", f"http://{ship.http_address}/")
+    for node in primary, ship:
+        assert re.search(r"its link is the limit; .*/s; .* left", lab.run("status", node.address).stdout)
+    assert re.search(r"budget_spent .* of 30", lab.run("status", primary.address).stdout)
+    ship.kill()
+
+
+def test_a_phone_and_a_filter_hide_nothing(lab):
+    browse("hidesNothing", f"http://{lab.primary(http=True).http_address}/")
 
 
 def test_twelve_hundred_followers(lab):

@@ -29,11 +29,30 @@ std::string link_of(const Json& node) {
                      connections > 1 ? fmt::format(" x{}", connections) : "");
 }
 
+// A node of 0.5.0 gives none.
+std::string delay_of(const Json& node) {
+  const Json delay = field_of(node, "delay");
+  if (delay.is_null()) return "";
+  std::string text = text_of(delay.at("reason"));
+  if (delay.at("monthly_budget") != 0)
+    text += fmt::format(" ({} of {})", size_of(node.at("month_bytes")), size_of(delay.at("monthly_budget")));
+  if (delay.at("bytes_per_second") != 0) text += fmt::format("; {}/s", size_of(delay.at("bytes_per_second")));
+  if (delay.at("permille") != 0)
+    text += fmt::format("; {}% done", delay.at("permille").to_number<int>() / 10);
+  if (const Json& left = delay.at("time_left_ms"); !left.is_null())
+    text +=
+        fmt::format("; {} {} left", delay.at("forecast") == "about" ? "about" : "at least", time_of(left));
+  return text;
+}
+
 void print_node(const Json& node) {
   const auto text = [&](const char* field) { return text_of(node.at(field)); };
   const auto size = [&](const char* field) { return size_of(node.at(field)); };
+  const Json group = field_of(node, "group");
+  const bool waits = node.at("role") == "standby" && !group.is_null() && field_of(group, "leads") == true;
   Table table{
-      {"node", fmt::format("{} ({})", text("name"), text("role"))},
+      {"node",
+       fmt::format("{} ({})", text("name"), waits ? "a waiting primary, standby to clients" : text("role"))},
       {"state", text("state")},
       {"reason", text("state_reason")},
       {"database", text("database_id")},
@@ -43,6 +62,7 @@ void print_node(const Json& node) {
   };
   if (node.at("role") != "primary") {
     table.push_back({"lag", lag_of(node)});
+    table.push_back({"why behind", delay_of(node)});
     if (node.at("unvouched") == true)
       table.push_back(
           {"vouched for", "not since it started, so a rollback of its volumes would not show yet"});
@@ -104,7 +124,7 @@ void print_group(const Json& node) {
     if (row.at("trouble") != "") contact += ", since " + text_of(row.at("trouble"));
     table.back().push_back(std::move(contact));
   }
-  if (node.at("role") != "primary") table.front().resize(4);
+  table.front().resize(table.back().size());
   print_table(table);
 }
 
@@ -113,11 +133,10 @@ void print_fleet(const boost::json::array& fleet) {
   for (const Json& row : fleet) ++namesakes[text_of(row.at("name"))];
   std::map<std::string, unsigned> counts;
   Table table{{"FOLLOWER", "STATE", "VERSION", "LAG", "PACE", "LAST CONTACT", "SOURCE", "TOKEN", "SLICE",
-               "RELEASE", "FREE DISK", "THIS MONTH", "LINK", "TRANSFER"}};
+               "RELEASE", "FREE DISK", "THIS MONTH", "LINK", "TRANSFER", "WHY BEHIND"}};
   for (const Json& row : fleet) {
     std::string state = row.at("silent") == true ? "silent" : text_of(row.at("state"));
-    if (row.at("budget_spent") == true &&
-        (state == "in_step" || state == "catching_up" || state == "loading"))
+    if (row.at("budget_spent") == true && state != "no_space" && state != "failed" && state != "diverged")
       state = "budget_spent";
     if (row.at("revoked") == true) state = "revoked";
     ++counts[state];
@@ -136,7 +155,7 @@ void print_fleet(const boost::json::array& fleet) {
     table.push_back({name, state, version, lag, pace == 0 ? "" : time_of(pace), contact, text("source"),
                      text("token"), text("slice"), text("software_version"),
                      size_of(row.at("free_disk_bytes")), size_of(row.at("month_bytes")), link_of(row),
-                     transfer_of(row.at("transfer"))});
+                     transfer_of(row.at("transfer")), delay_of(row)});
   }
   fmt::print("\n");
   print_table(without_empty_columns(std::move(table)));

@@ -114,6 +114,13 @@ void RevocationFile::publish() {
   for (const auto& listener : listeners_) context_.loop.post(listener);
   const std::lock_guard lock(mutex_);
   encoded_ = list_.encode();
+  names_ = list_.names();
+}
+
+void RevocationFile::mark_revoked(std::vector<FollowerRow>& rows) const {
+  const std::lock_guard lock(mutex_);
+  for (FollowerRow& row : rows)
+    row.revoked = names_.contains(row.token) || names_.contains(removal_of(row.slice_id));
 }
 
 std::string RevocationFile::encoded() const {

@@ -42,6 +42,8 @@ class RevocationFile {
   // Both from any thread. The first is empty while the list is, and the second is as in SavedRevocations.
   [[nodiscard]] std::string encoded() const;
   [[nodiscard]] bool in_doubt() const { return in_doubt_; }
+  // Likewise from any thread.
+  void mark_revoked(std::vector<FollowerRow>& rows) const;
 
   // Whether at least one copy has every name.
   [[nodiscard]] bool outlasts_a_restart() const { return names_on_disk_ >= list_.names().size(); }
@@ -70,7 +72,8 @@ class RevocationFile {
   bool retrying_ = false;
   std::vector<std::pair<size_t, Done<void>>> awaiting_save_;  // with how many changes each needs saved
   mutable std::mutex mutex_;
-  std::string encoded_;  // under the mutex
+  std::string encoded_;  // these two under the mutex
+  std::set<std::string, std::less<>> names_;
   std::vector<std::function<void()>> listeners_;
 };
 

@@ -231,6 +231,7 @@ FollowerRow Roster::row_of(const Entry& entry, Instant now) const {
   const FollowerReport& follower = entry.follower;
   FollowerRow row = aged(entry, now).row;
   row.source_id = follower.parent;
+  row.slice_id = follower.slice_id;
   const bool absent = row.state == NodeState::kAbsent;
   if (!absent && follower.parent == context_.id) row.feed_reason = entry.reason;
   // A follower whose report is overdue may be asleep.

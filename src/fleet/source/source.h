@@ -196,6 +196,7 @@ class Source {
   void handle(Child& child, Hello& hello);
   void handle(Child& child, Ask& ask);
   void handle(Child& child, Report& report);
+  void handle(Child& child, ReportWithOutlooks& frame) { handle(child, frame.report); }
   void handle(Child& child, Ping& ping);
   void handle(Child& child, NewLimits& limits);
   void handle(Child& child, Question& question);

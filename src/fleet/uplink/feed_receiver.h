@@ -76,6 +76,9 @@ class FeedReceiver {
   // would send snapshots for ever, so none is asked for until that history changes.
   [[nodiscard]] bool forked() const { return forked_history_ == source_history_; }
   [[nodiscard]] const TransferProgress& transfer() const { return transfer_; }
+  // Of data, on all links so far, and how many of them wait to be applied.
+  [[nodiscard]] uint64_t bytes_taken() const { return mark_; }
+  [[nodiscard]] uint64_t bytes_unapplied() const { return counts_.received - counts_.applied; }
   // When data last arrived or was being applied.
   [[nodiscard]] Instant last_progress() const { return unpacker_.idle() ? last_progress_ : context_.now(); }
   // How long it took to receive the part of a chunk that it has.

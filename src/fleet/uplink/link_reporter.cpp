@@ -53,7 +53,8 @@ FollowerReport LinkReporter::describe(const NodeStatus& status) const {
                   .release = std::string(release_name()),
                   .free_disk_bytes = status.free_disk_bytes,
                   .month_bytes = parts_.allowance.meter().shown_bytes(),
-                  .budget_spent = spent},
+                  .budget_spent = spent,
+                  .outlook = status.outlook},
           .progress = progress,
           .capacity = offers ? context_.tuning.max_children : 0,
           .children = parts_.source.load(),
@@ -104,7 +105,7 @@ void LinkReporter::report(const NodeStatus& status) {
   if (due.report || quiet == Duration::zero()) report.followers = parts_.source.roster().take_changes();
   if (due.report) report.followers.push_back(describe(status));
   std::vector<Message> frames;
-  if (!report.followers.empty()) frames.push_back(encode_frame(report));
+  if (!report.followers.empty()) frames.push_back(encode_report(std::move(report), *parts_.call->link));
   if (due.ping) frames.push_back(encode_frame(parts_.status.ping()));
   if (!frames.empty() && !is_stalled(*parts_.call->link)) {
     if (parts_.receiver.owed_bytes() > 0 && acknowledges_)

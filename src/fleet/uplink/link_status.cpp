@@ -23,7 +23,8 @@ LinkStatus::LinkStatus(const FleetContext& context, Follower& follower, const Al
             .trouble = "it has not reached a source yet"} {}
 
 void LinkStatus::begin_link(const std::string& address) {
-  view_.last_contact = context_.now();
+  view_.last_contact = view_.last_pulse = context_.now();
+  view_.cut_off_above = false;
   view_.source = address;
   view_.figures = {};
   view_.trouble.clear();
@@ -48,6 +49,7 @@ void LinkStatus::take(Pulse& pulse, Duration round_trip) {
   }
   const Instant now = context_.now();
   if (pulse.heartbeat && freshness_.take(*pulse.heartbeat, moment())) {
+    newest_ = pulse.heartbeat->newest;
     heartbeat_due_ = now + context_.tuning.silence_limit + 4 * round_trip;
     view_.hears_primary_until = heartbeat_due_ + chatter_.quiet();
   } else {
@@ -56,6 +58,8 @@ void LinkStatus::take(Pulse& pulse, Duration round_trip) {
     if (pulse.follow_state == FollowState::kCutOff && chatter_.quiet() > Duration())
       view_.hears_primary_until = std::min(view_.hears_primary_until, now);
   }
+  view_.last_pulse = now;
+  view_.cut_off_above = pulse.follow_state == FollowState::kCutOff;
   view_.trouble_above = pulse.trouble = plain_text(pulse.trouble);
   gap_above_ = from_millis(pulse.check_gap_ms);
   view_.depth = pulse.path.size() + 1;
@@ -131,7 +135,7 @@ void LinkStatus::share() {
   view_.month = allowance_.meter().month();
   view_.month_bytes = allowance_.meter().shown_bytes();
   view_.monthly_budget = limits.monthly_bytes;
-  view_.transfer = receiver_.transfer();
+  view_.transfer = forecaster_.steadied(receiver_.transfer());
   view_.divergence = history_.divergence();
   view_.refusals = history_.bases_refused() + receiver_.refusals();
   const std::scoped_lock lock(mutex_);
@@ -143,6 +147,21 @@ NodeStatus LinkStatus::publish() {
   NodeStatus status = follower_.status();
   add_link_status(status, view_, context_);
   return status;
+}
+
+void LinkStatus::forecast(NodeState state, size_t part_bytes) {
+  forecaster_.take({.at = context_.now(),
+                    .state = state,
+                    .linked = !view_.source.empty(),
+                    .pace = view_.ration.pace,
+                    .limit = view_.limit,
+                    .max_rate = view_.ration.max_bytes_per_second,
+                    .held = view_.held,
+                    .newest = newest_,
+                    .transfer = receiver_.transfer(),
+                    .bytes = receiver_.bytes_taken() + part_bytes,
+                    .unapplied = receiver_.bytes_unapplied()});
+  view_.outlook = forecaster_.outlook();
 }
 
 LinkView LinkStatus::shared_view() const {

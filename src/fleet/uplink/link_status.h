@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "fleet/uplink/forecaster.h"
 #include "fleet/uplink/freshness.h"
 #include "fleet/uplink/link_view.h"
 #include "fleet/uplink/lost_time.h"
@@ -54,6 +55,8 @@ class LinkStatus {
   void share();
   // Likewise, and gives the follower's whole status.
   NodeStatus publish();
+  // At each tick, with the state that it has published and what it has of an unfinished frame.
+  void forecast(NodeState state, size_t part_bytes);
   [[nodiscard]] const LinkView& view() const { return view_; }
   // From any thread.
   [[nodiscard]] LinkView shared_view() const;
@@ -72,6 +75,8 @@ class LinkStatus {
   StepCheck& step_check_;
 
   Freshness freshness_;
+  Forecaster forecaster_;
+  Point newest_;  // by the last heartbeat
   LostTime lost_time_{context_.tuning};
   Instant heartbeat_due_;  // if this follower were not quiet
   Duration gap_above_{};   // as in Pulse

@@ -40,9 +40,14 @@ std::pair<NodeState, std::string> state_and_reason(const NodeStatus& status, con
   }
   if (link.source.empty()) return {NodeState::kOffline, held_up(link.trouble)};
   if (context.now() > link.hears_primary_until && link.transfer.kind == TransferKind::kNone) {
+    // Bytes without pulses are data, and the next heartbeat is queued behind them.
+    if (!link.cut_off_above && link.last_contact - link.last_pulse > context.tuning.silence_limit / 2)
+      return {NodeState::kCatchingUp, held_up(own)};
     const Bytes lack =
-        link.depth == 1 ? "gives no proof that it is still the primary, as when a pair waits for its standby"
-                        : "has no word from the primary";
+        link.depth == 1 && link.cut_off_above
+            ? "gives no proof that it is still the primary, as when a pair waits for its standby"
+        : link.depth == 1 ? "has sent no heartbeat lately"
+                          : "has no word from the primary";
     return {NodeState::kOffline, fmt::format("its source, {}, {}", link.source, lack)};
   }
   if (known && link.current_at && !link.unconfirmed &&
@@ -64,12 +69,20 @@ void add_link_status(NodeStatus& status, const LinkView& link, const FleetContex
   status.month = link.month;
   status.month_bytes = link.month_bytes;
   status.monthly_budget = link.monthly_budget;
+  status.budget_spent = link.ration.spent();
   status.pace_ms = to_millis(link.ration.pace);
   status.max_bytes_per_second = link.ration.max_bytes_per_second;
   status.depth = link.depth;
   status.transfer = link.transfer;
   if (!link.source.empty()) status.link = link.figures;
   if (!link.source.empty() && status.state != NodeState::kInStep) status.limit = link.limit;
+  if (status.state != NodeState::kInStep) status.outlook = link.outlook;
+  if (link.ration.spent()) status.outlook = {.permille = status.outlook.permille};
+  if (link.ration.spent() ||
+      (link.ration.spending == Spending::kAhead && status.state != NodeState::kInStep)) {
+    status.outlook.cause = Cause::kBudget;
+    status.outlook.monthly_budget = link.monthly_budget;
+  }
   status.transfers_refused += link.refusals;
 }
 

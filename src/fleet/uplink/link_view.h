@@ -25,11 +25,14 @@ struct LinkView {
   Instant started;
   Instant last_contact;
   Instant hears_primary_until;
+  Instant last_pulse;
+  bool cut_off_above = false;        // by that pulse
   std::optional<Moment> current_at;  // these two as in Freshness
   std::optional<Moment> committed_at;
   Version held = 0;  // the version that they are about
   TransferProgress transfer;
   Limit limit = Limit::kNone;
+  Outlook outlook;
   LinkFigures figures;        // as the source last gave them
   std::string trouble;        // why it has no source
   std::string trouble_above;  // as in the last Pulse

@@ -327,6 +327,7 @@ void Uplink::tick() {
   tunnels_.tick();
   const NodeStatus status = status_.publish();
   step_check_.review(status.state == NodeState::kInStep);
+  status_.forecast(status.state, call_ ? call_->parts.size() : 0);
   if (call_) {
     reporter_.report(status);
     if (receiver_.owed_bytes() > 0 && chatter_.time_to_acknowledge()) receiver_.acknowledge();
@@ -345,6 +346,9 @@ void Uplink::review_source() {
   const Ration& ration = allowance_.ration();
   const Instant now = context_.now();
   if (watch_.hears(call_->link->wire_bytes().received)) status_.hear(now);
+  // A long step is data long before it is whole. Data as of now would mean that it is being applied.
+  if (std::exchange(part_bytes_, call_->parts.size()) < call_->parts.size())
+    last_part_ = now - context_.tuning.tick;
   source_.fleet_list().note(finder_.addresses_lead());
   const NodeStatus status = status_.publish();
   NodeState state = status.state;
@@ -363,9 +367,10 @@ void Uplink::review_source() {
       .follow_state = above_.follow_state,
       .round_trip = call_->round_trip,
       .silence = now - status_.view().last_contact - chatter_.allowed_silence()};
-  const SourceVerdict verdict = watch_.judge(facts, now,
-                                             {from_millis(status.lag_ms), receiver_.transfer(),
-                                              receiver_.last_progress(), above_.heartbeat.has_value()});
+  const SourceVerdict verdict =
+      watch_.judge(facts, now,
+                   {from_millis(status.lag_ms), receiver_.transfer(),
+                    std::max(receiver_.last_progress(), last_part_), above_.heartbeat.has_value()});
   status_.set_limit(verdict.limit);
   // While it greets another it does not read, so it cannot tell.
   if (!paused_) call_->link->set_stalled(silent_ = verdict.course == Course::kSearch);

@@ -57,7 +57,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(Pulse& pulse);
   void handle(const Refusal& refusal);
   void handle(BodyStart& start);
-  void handle(const Waiting& /*waiting*/) { watch_.awaits_a_body(); }
+  // Within a frame, it waits for the link.
+  void handle(const Waiting& /*waiting*/) { call_->parts.empty() ? watch_.awaits_a_body() : watch_.excuse(); }
   void handle(const Ping& echo);
   void handle(const Proof& proof);
   void handle(const Dating& dating) { status_.take(dating); }
@@ -118,6 +119,8 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   std::optional<SliceExchange> definitions_;
   bool paused_ = false;
   bool silent_ = false;
+  size_t part_bytes_ = 0;  // of an unfinished frame, at the last tick
+  Instant last_part_;
   uint64_t list_waits_ = 0;
   bool list_overdue_ = false;
   bool new_id_taken_ = false;

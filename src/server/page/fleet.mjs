@@ -2,7 +2,7 @@
 // Polls the node, keeps what the operator has chosen, and draws the page.
 import { chartView } from "./chart.mjs";
 import { element, show } from "./dom.mjs";
-import { STATES, bytes, count, lag, stateBadge, stateName, transferProgress } from "./format.mjs";
+import { STATES, bytes, count, delayView, lag, stateBadge, stateName, transferProgress } from "./format.mjs";
 import { groupNotices, groupView } from "./group.mjs";
 import { asShown, findBranch, isConnected, lateMs, relayTree, searchFor } from "./model.mjs";
 import { PAGE_ROWS, pagingView, tableView } from "./table.mjs";
@@ -62,7 +62,8 @@ function drawNode(node) {
       fact("Version", count(node.version)),
       fact("Lag", follows && lag(node)),
       fact("Source", node.source),
-      fact("Transfer", transferProgress(node.transfer)),
+      fact("Why behind", delayView(node)),
+      fact("Transfer", transferProgress(node)),
       fact("Restore id", String(node.restore_id)),
       fact("Free disk", node.free_disk_bytes === null ? "unknown" : bytes(node.free_disk_bytes)),
       fact("Database", node.database_id.slice(0, 12)),
@@ -116,6 +117,24 @@ function drawChart(node) {
   show("chart", chartView(lines, document.getElementById("chart")?.clientWidth ?? 0, whyNoLags(node)));
 }
 
+/**
+ * `found` are those that the search finds, in any state.
+ * @type {(node: Status, found: Follower[]) => import("./dom.mjs").Child[]}
+ */
+function whyNoRows(node, found) {
+  if (node.fleet.length === 0)
+    return [node.role === "standby" ? STANDBY_HAS_NONE : "This node feeds no follower."];
+  if (found.length === 0) return ["No follower matches."];
+  const filters = [
+    chosen.state && `the filter “${stateName(chosen.state)}”`,
+    chosen.branch && "the chosen relay",
+  ];
+  return [
+    `Hidden by ${filters.filter(Boolean).join(" and ")}: ${count(found.length)}. `,
+    element("button", { "data-filter": "", "data-branch": chosen.branch }, "Show them"),
+  ];
+}
+
 /** How old the last answer is, if the next has failed or is late, and otherwise 0. */
 function overdueMs() {
   const age = Math.max(1, Date.now() - answeredAt);
@@ -149,8 +168,6 @@ function draw() {
   const matching = new Set(found.filter((row) => inState(row, chosen.state)));
   const rows = (findBranch(tree, chosen.branch)?.below ?? status.fleet).filter((row) => matching.has(row));
   chosen.page = Math.max(0, Math.min(chosen.page, Math.ceil(rows.length / PAGE_ROWS) - 1));
-  const hasNone = status.role === "standby" ? STANDBY_HAS_NONE : "This node feeds no follower.";
-  const nothing = status.fleet.length > 0 ? "No follower matches." : hasNone;
 
   drawNode(status);
   show("group", groupView(status, overdue > 0));
@@ -162,7 +179,7 @@ function draw() {
     "table",
     rows.length > 0
       ? tableView(rows, chosen.order, chosen.page, chosen.follower)
-      : element("p", { class: "empty" }, nothing),
+      : element("p", { class: "empty" }, whyNoRows(status, found)),
   );
 }
 

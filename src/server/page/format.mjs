@@ -67,14 +67,50 @@ export const bytes = (amount) =>
     [1e12, "TB"],
   ]);
 
-/** @type {(transfer: import("./model.mjs").Transfer) => Element | undefined} */
-export function transferProgress({ kind, permille, bytes_done, bytes_total }) {
+/** @typedef {Pick<import("./model.mjs").Follower, "transfer" | "delay" | "month_bytes">} Receiver */
+
+/** @type {(permille: number) => import("./dom.mjs").Child[]} */
+const bar = (permille) => [
+  element("progress", { max: 1000, value: permille }),
+  `${Math.floor(permille / 10)}% `,
+];
+
+/**
+ * Each transfer starts from nothing, so its part is shown only if that of the whole way is not known.
+ * @type {(node: Receiver) => Element | undefined}
+ */
+export function transferProgress({ transfer: { kind, permille, bytes_done, bytes_total }, delay }) {
   if (kind === "none") return undefined;
   const size = bytes(bytes_done) + (bytes_total > 0 ? ` of ${bytes(bytes_total)}` : "");
+  return element("span", { class: "transfer" }, delay.permille === 0 && bar(permille), `${kind}, ${size}`);
+}
+
+/**
+ * The state says all that there is to say of the other causes.
+ * @type {(node: Receiver) => boolean}
+ */
+export const hasDelay = ({ delay }) =>
+  ["link", "source", "follower", "max_rate", "budget", "unknown", "no_primary"].includes(delay.cause);
+
+/** @type {(node: Receiver) => Element | undefined} */
+export function delayView(node) {
+  if (!hasDelay(node)) return undefined;
+  const { reason, bytes_per_second, forecast, time_left_ms, permille, monthly_budget } = node.delay;
+  const figures = [
+    monthly_budget > 0 && `${bytes(node.month_bytes ?? 0)} of ${bytes(monthly_budget)}`,
+    bytes_per_second > 0 && `${bytes(bytes_per_second)}/s`,
+    time_left_ms !== null && `${stateName(forecast)} ${duration(Math.max(time_left_ms, 1000))} left`,
+  ];
   return element(
     "span",
-    { class: "transfer" },
-    element("progress", { max: 1000, value: permille }),
-    `${Math.floor(permille / 10)}% ${kind}, ${size}`,
+    { class: "delay", "data-forecast": forecast },
+    element("span", {}, reason),
+    element(
+      "small",
+      {},
+      permille > 0 && bar(permille),
+      permille > 0 && figures.some(Boolean) && "· ",
+      figures.filter(Boolean).join(" · "),
+    ),
   );
 }

@@ -6,7 +6,7 @@ import { count, duration } from "./format.mjs";
 const SILENCE_MS = 750;
 
 /**
- * Only a primary reports the last four.
+ * Only a member that leads reports the last four.
  * @typedef {object} Member
  * @property {string} name
  * @property {string} role
@@ -22,6 +22,7 @@ const SILENCE_MS = 750;
  * @typedef {object} Group
  * @property {string} name
  * @property {boolean} has_majority
+ * @property {boolean} leads
  * @property {string[]} waits_for
  * @property {boolean} alone
  * @property {string} etcd_trouble

@@ -4,6 +4,16 @@ import { stateName } from "./format.mjs";
 
 /** @typedef {{kind: string, permille: number, bytes_done: number, bytes_total: number}} Transfer */
 /**
+ * @typedef {object} Delay
+ * @property {string} cause
+ * @property {string} reason
+ * @property {number} bytes_per_second
+ * @property {string} forecast
+ * @property {number | null} time_left_ms
+ * @property {number} permille
+ * @property {number} monthly_budget
+ */
+/**
  * @typedef {object} Follower
  * @property {string} id
  * @property {string} name
@@ -27,6 +37,8 @@ import { stateName } from "./format.mjs";
  * @property {string | null} software_version
  * @property {string | null} slice
  * @property {Transfer} transfer
+ * @property {Delay} delay
+ * @property {boolean} [away] Set by the page, since an absent follower may be shown in another state.
  */
 /**
  * @typedef {object} Status
@@ -44,11 +56,15 @@ import { stateName } from "./format.mjs";
  * @property {number} damaged_ranges
  * @property {{name: string} | null} slice
  * @property {Transfer} transfer
+ * @property {Delay} delay
+ * @property {number} month_bytes
  * @property {Follower[]} fleet
+ * @property {import("./group.mjs").Member[]} [members]
  * @property {import("./group.mjs").Group} [group]
  */
 /**
- * A node that feeds others, or a group of followers that have no place in the tree.
+ * A node that feeds others, or a group of followers that have no place in the tree. Those that a relay fed
+ * last, and that are away, are `below` it too.
  * @typedef {{id: string, name: string, fed: Follower[], below: Follower[], branches: Branch[]}} Branch
  */
 
@@ -65,19 +81,32 @@ export function asShown(status, overdueMs) {
   /** @type {(state: string) => string} */
   const known = (state) => (overdueMs > 0 && state !== "absent" ? "unknown" : state);
   /** @type {(row: Follower) => string} */
-  const stateOf = ({ state, budget_spent }) =>
-    budget_spent && ["in_step", "catching_up", "loading"].includes(state) ? "budget_spent" : state;
+  const stateOf = ({ state, silent, budget_spent, delay }) => {
+    if (budget_spent && delay.cause === "budget") return "budget_spent";
+    return silent ? "silent" : state;
+  };
+  /** @type {(delay: Delay) => Delay} */
+  const knownDelay = (delay) => (overdueMs > 0 ? { ...delay, cause: "none", permille: 0 } : delay);
   const fleet = status.fleet.map((row) => ({
     ...row,
     name: nameOf(row),
     source: isRecalled(row) ? "unknown" : (names.get(row.source_id) ?? row.source),
-    state: row.revoked ? "revoked" : known(row.silent ? "silent" : stateOf(row)),
+    state: row.revoked ? "revoked" : known(stateOf(row)),
+    away: row.revoked || row.state === "absent",
+    delay: knownDelay(row.delay),
     lag_ms: row.lag_ms + overdueMs,
     last_contact_ms: row.last_contact_ms + overdueMs,
   }));
   const waits = status.group?.has_majority === false && ["serving", "offline"].includes(status.state);
+  // A pair's primary that waits calls itself a standby, so that clients look for another.
+  const leads = status.group?.leads;
   return {
     ...status,
+    role: leads ? "primary" : status.role,
+    members: status.members?.map((member) =>
+      leads && member.self ? { ...member, role: "primary" } : member,
+    ),
+    delay: knownDelay(status.delay),
     state: known(waits ? "waiting" : status.state),
     lag_ms: status.lag_ms + overdueMs,
     fleet,
@@ -100,7 +129,7 @@ export const isRecalled = (row) => row.depth === 0;
  * One that is `offline` still reports through its source, which hears no working primary.
  * @type {(row: Follower) => boolean}
  */
-const hasSource = ({ state }) => state !== "absent" && state !== "revoked";
+const hasSource = ({ away }) => !away;
 
 /** @type {(row: Follower) => boolean} */
 export const isConnected = (row) => hasSource(row) && row.state !== "offline";
@@ -134,6 +163,10 @@ export function searchFor(fleet, query) {
 export function relayTree(status) {
   const connected = status.fleet.filter(hasSource);
   const placed = new Set();
+  const lostBy = Map.groupBy(
+    status.fleet.filter((row) => !hasSource(row)),
+    (row) => row.source_id,
+  );
   /** @type {Map<string, Follower[]>} */
   const bySource = new Map();
   for (const row of connected) {
@@ -149,8 +182,9 @@ export function relayTree(status) {
     const branches = fed
       .filter((row) => row.relay)
       .map((row) => grow(row.id, row.name, bySource.get(row.id) ?? []))
-      .filter((branch) => branch.fed.length > 0);
-    return { id, name, fed, branches, below: [...fed, ...branches.flatMap((branch) => branch.below)] };
+      .filter((branch) => branch.below.length > 0);
+    const below = [...fed, ...(lostBy.get(id) ?? []), ...branches.flatMap((branch) => branch.below)];
+    return { id, name, fed, branches, below };
   }
 
   const root = grow(
@@ -159,7 +193,9 @@ export function relayTree(status) {
     connected.filter((row) => row.depth === status.depth + 1),
   );
   const moving = grow("moving", "Between sources", connected);
-  const away = grow("away", "Not connected", status.fleet);
+  const gone = status.fleet.filter((row) => !placed.has(row));
+  const away = { id: "away", name: "Not connected", fed: gone, below: gone, branches: [] };
+  root.below = status.fleet;
   return [root, ...[moving, away].filter((group) => group.fed.length > 0)];
 }
 

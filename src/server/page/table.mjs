@@ -1,7 +1,17 @@
 // @ts-check
 // The table of followers, a page at a time.
 import { element } from "./dom.mjs";
-import { STATES, bytes, count, duration, lag, stateBadge, transferProgress } from "./format.mjs";
+import {
+  STATES,
+  bytes,
+  count,
+  delayView,
+  duration,
+  hasDelay,
+  lag,
+  stateBadge,
+  transferProgress,
+} from "./format.mjs";
 import { isRecalled, lateMs } from "./model.mjs";
 
 /** @typedef {import("./model.mjs").Follower} Follower */
@@ -40,6 +50,9 @@ const label = (field, missing) => ({
 /** @type {(row: Follower) => number} */
 const progress = ({ transfer }) => (transfer.kind === "none" ? 1001 : transfer.permille);
 
+/** @type {(row: Follower) => number} */
+const timeLeft = ({ delay }) => (delay.forecast === "never" ? Number.MAX_VALUE : (delay.time_left_ms ?? -1));
+
 /** @type {Record<string, Column>} */
 const COLUMNS = {
   Name: {
@@ -65,6 +78,7 @@ const COLUMNS = {
     compare: (a, b) => alphabet.compare(a.source, b.source),
   },
   "Last contact": figure("last_contact_ms", (ms, row) => (row.second_hand ? "≤ " : "") + duration(ms)),
+  "Why behind": { cell: delayView, compare: (a, b) => timeLeft(b) - timeLeft(a), needed: hasDelay },
   Pace: {
     cell: (row) => (isRecalled(row) ? "unknown" : row.pace_ms > 0 && duration(row.pace_ms)),
     compare: (a, b) => b.pace_ms - a.pace_ms,
@@ -72,7 +86,7 @@ const COLUMNS = {
     needed: (row) => row.pace_ms > 0 || isRecalled(row),
   },
   Transfer: {
-    cell: (row) => transferProgress(row.transfer),
+    cell: (row) => transferProgress(row),
     compare: (a, b) => progress(a) - progress(b),
     needed: (row) => row.transfer.kind !== "none",
   },
@@ -101,7 +115,9 @@ export function tableView(rows, order, page, chosen) {
     element(
       "tr",
       { class: row.id === chosen && "chosen" },
-      columns.map(([, { cell, numeric }]) => element("td", { class: numeric && "figure" }, cell(row))),
+      columns.map(([title, { cell, numeric }]) =>
+        element("td", { class: numeric && "figure", "data-title": title }, cell(row)),
+      ),
     ),
   );
   return element("table", {}, element("thead", {}, element("tr", {}, heads)), element("tbody", {}, lines));

@@ -20,7 +20,9 @@ export function treeView(branches, shown, chosen) {
 
   /** @type {(branch: Branch) => Element} */
   function item(branch) {
-    const worst = branch.below.reduce((most, row) => Math.max(most, lateMs(row)), 0);
+    const lost = branch.id === "away" ? [] : branch.below.filter((row) => row.away);
+    const counted = branch.id === "away" ? branch.below : branch.below.filter((row) => !row.away);
+    const worst = counted.reduce((most, row) => Math.max(most, lateMs(row)), 0);
     return element(
       "li",
       {},
@@ -28,7 +30,13 @@ export function treeView(branches, shown, chosen) {
         "button",
         { "data-branch": branch.id, "aria-pressed": String(branch.id === chosen), title: branch.name },
         element("bdi", {}, branch.name),
-        element("small", {}, count(branch.below.length), worst > 0 && ` · worst ${duration(worst)}`),
+        element(
+          "small",
+          {},
+          count(counted.length),
+          lost.length > 0 && ` + ${count(lost.length)} away`,
+          worst > 0 && ` · worst ${duration(worst)}`,
+        ),
       ),
       element("div", { class: "squares" }, branch.fed.map(square)),
       branch.branches.length > 0 && treeView(branch.branches, shown, chosen),

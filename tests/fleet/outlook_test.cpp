@@ -1,0 +1,113 @@
+// A late follower says why it is late and for how much longer, and the primary hears it through a relay.
+#include "fleet/context.h"
+#include "fleet/fleet_rig.h"
+
+namespace tidemark::fleet_test {
+namespace {
+
+class Outlooks : public Fleet {
+ protected:
+  Outlooks() {
+    load(2000);
+    ship.options.source = join(add_relay("relay")).address();
+    join(ship);
+  }
+
+  // It misses that many keys, and comes back on a link of that rate.
+  void return_on(uint64_t rate, unsigned keys) {
+    stop(ship);
+    for (unsigned missed = 0; missed < keys; missed += 10) {
+      write(10, 20'000);
+      run_for(100ms);
+    }
+    network.set_conditions(ship.name, {.bytes_per_second = rate, .delay = 50ms});
+    start(ship);
+  }
+
+  void expect_near(const Outlook& outlook, Instant asked) {
+    const uint64_t taken_ms = to_millis(world.clock.now() - asked);
+    RecordProperty("forecast_and_taken_ms", fmt::format("{} {}", outlook.time_left_ms, taken_ms));
+    EXPECT_NEAR(outlook.time_left_ms, taken_ms, taken_ms / 3.0);
+  }
+
+  Host& ship = add("ship");
+};
+
+TEST_F(Outlooks, TheTimeLeftComesTrue) {
+  return_on(20'000, 10'000);
+  run_for(15s);
+  const Outlook outlook = row_of(ship).outlook;
+  EXPECT_EQ(outlook.cause, Cause::kLink);
+  EXPECT_EQ(outlook.forecast, Forecast::kAbout);
+  EXPECT_NEAR(outlook.bytes_per_second, 20'000, 4000);
+  const Instant asked = world.clock.now();
+  ASSERT_TRUE(in_step(ship, 200s));
+  expect_near(outlook, asked);
+  run_for(3s);
+  EXPECT_EQ(row_of(ship).outlook, Outlook());
+}
+
+TEST_F(Outlooks, TheTimeLeftCountsWhatIsCommittedMeanwhile) {
+  return_on(20'000, 10'000);
+  const auto commit_until = [&](Duration limit, const std::function<bool()>& done) {
+    for (const Instant end = world.clock.now() + limit; world.clock.now() < end && !done(); run_for(200ms))
+      write(10, 20'000);
+  };
+  commit_until(20s, [] { return false; });
+  const Outlook outlook = ship.status().outlook;
+  const Instant asked = world.clock.now();
+  commit_until(400s, [&] { return ship.state() == NodeState::kInStep; });
+  EXPECT_EQ(outlook.forecast, Forecast::kAbout);
+  expect_near(outlook, asked);
+}
+
+TEST_F(Outlooks, ProgressNeverGoesBackThroughCuts) {
+  return_on(20'000, 10'000);
+  uint32_t whole = 0;
+  TransferProgress part;
+  const auto done = [&] {
+    const NodeStatus status = ship.node->status(false);
+    if (status.state == NodeState::kInStep) return true;
+    EXPECT_GE(status.outlook.permille, whole);
+    whole = status.outlook.permille;
+    if (status.transfer.kind == TransferKind::kNone) return false;
+    if (status.transfer.target == part.target) {
+      EXPECT_GE(status.transfer.permille, part.permille);
+    }
+    part = status.transfer;
+    return false;
+  };
+  for (int cuts = 0; cuts < 3; ++cuts) {
+    ASSERT_FALSE(within(10s, done));
+    write(10);
+    network.block("relay", ship.name);
+    network.cut(ship.name);
+    ASSERT_FALSE(within(5s, done));
+    network.heal();
+  }
+  ASSERT_TRUE(within(200s, done));
+  EXPECT_GT(whole, 900);
+}
+
+TEST_F(Outlooks, ALinkThatCannotKeepUpIsNamed) {
+  network.set_conditions(ship.name, {.bytes_per_second = 8000, .delay = 50ms});
+  churn(4);
+  run_for(60s);
+  EXPECT_EQ(row_of(ship).outlook.cause, Cause::kLink);
+  EXPECT_EQ(row_of(ship).outlook.forecast, Forecast::kNever);
+  expect_all_exact(200s);
+}
+
+TEST_F(Outlooks, ARateThatWasAskedForIsNotBlamedOnTheLink) {
+  ship.options.max_bytes_per_second = 20'000;
+  return_on(1'000'000, 10'000);
+  run_for(15s);
+  EXPECT_EQ(row_of(ship).outlook.cause, Cause::kMaxRate);
+}
+
+TEST(OutlookFrame, OneThatDoesNotMatchItsReportIsRefused) {
+  EXPECT_THROW(decode_frame(*encode_frame(ReportWithOutlooks{.outlooks = {Outlook()}})), Error);
+}
+
+}  // namespace
+}  // namespace tidemark::fleet_test
