@@ -41,3 +41,19 @@ I guessed that halving each part would do. It gained 26 MiB of the 60 that are n
 What is left to try is one budget for all of them, in which a relay begins no new target while the old ones hold their share. [A part of that](one-planner.md#the-budget) has been built since.
 
 The script's control compared roots before the restarted primary had sealed a version. It now waits until every node shows one.
+
+## A profile of the return
+
+With one budget, and relays that make their own deltas, the script still kills the relay: it is 106 MiB beyond its cache while the ships are away, and dies as the first returns. With no cap it reaches 185.
+This is its heap at the peak, by heaptrack, in one run. The record cache's 64 MiB of mostly untouched mappings are left out.
+
+| | MiB | In the budget |
+|---|---:|---|
+| Frames that are arriving | 17 | No |
+| Its own chunks, unpacked ahead and as they came | 33 | No |
+| Ships' packed chunks | 14 | Yes |
+| The encoders' buffers and leaves, and chunks that are being made | 26 | Only the last |
+| Steps, pieces and all else | 30 | Partly |
+
+Beside those, glibc kept 40 to 70 MiB free between them, and six or seven targets kept the pages at up to 96 MiB, in a cache of 64. So the budget covers about a sixth of what is over.
+The next things to try are one target at a time on a relay, resting every encoder that waits for its link, and a smaller look-ahead for a relay's own body.
