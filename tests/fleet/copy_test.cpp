@@ -1,5 +1,5 @@
-// Who encodes. Each source makes its own followers' deltas. A snapshot is made once, and reaches many
-// followers through relays as the same bytes.
+// Who encodes. Each source makes its own followers' deltas, unless it would read its disk for them. Those,
+// and snapshots, are made once, and reach many followers through relays as the same bytes.
 #include "fleet/fleet_rig.h"
 
 namespace tidemark::fleet_test {
