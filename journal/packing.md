@@ -4,7 +4,7 @@ With cells copied by stamp, one shift of `freight` was 173 MB raw and 40.0 MB th
 bottleneck, at 0.16 s a MB. Adding up the randomness in the workload's fields gave about 17 MB, so more than half of
 zstd's output was waste: digits coded as letters, and the same punctuation found again in every record.
 
-The method and machine are those of [delta-encoding.md](delta-encoding.md).
+These are now the packer's tables. Bodies go in [columns by name](columns-by-name.md). The method and machine are those of [delta-encoding.md](delta-encoding.md).
 
 ## Options
 
