@@ -183,6 +183,20 @@ void put_wide(Writer& out, std::span<const uint64_t> numbers, Scale scale) {
   }
 }
 
+template <bool kHasPlainBits>
+[[gnu::noinline]] void read_places(Reader& in, std::span<uint64_t> numbers, Scale scale, auto bin_for) {
+  Reader reader = in;  // a copy that the numbers cannot alias stays in registers
+  for (uint64_t& number : numbers) {
+    const Bin& bin = bin_for(reader.slot());
+    const uint32_t slot = reader.slot() - bin.first_slot;
+    auto place = static_cast<uint64_t>(static_cast<unsigned __int128>(slot) * bin.inverse >> 64);
+    reader.take_choice(bin.slots, slot - static_cast<uint32_t>(place) * bin.slots);
+    if constexpr (kHasPlainBits) place = place << bin.plain_bits | reader.bits(bin.plain_bits);
+    number = scale.least + scale.step * (bin.low + place);
+  }
+  in = reader;
+}
+
 }  // namespace
 
 void put_binned(Writer& out, std::span<const uint64_t> numbers) {
@@ -216,16 +230,17 @@ void read_binned(Reader& in, std::span<uint64_t> numbers) {
     first += weight;
     next = low + span + 1;
   }
-  Reader reader = in;  // a copy that the numbers cannot alias stays in registers
-  for (uint64_t& number : numbers) {
-    const Bin& bin = bins[bin_at[reader.slot() >> shift]];
-    const uint32_t slot = reader.slot() - bin.first_slot;
-    auto place = static_cast<uint64_t>(static_cast<unsigned __int128>(slot) * bin.inverse >> 64);
-    reader.take_choice(bin.slots, slot - static_cast<uint32_t>(place) * bin.slots);
-    if (any_plain_bits != 0) place = place << bin.plain_bits | reader.bits(bin.plain_bits);
-    number = scale.least + scale.step * (bin.low + place);
+  const auto bin_for = [all = bins.data(), &bin_at, shift](uint32_t slot) -> const Bin& {
+    return all[bin_at[slot >> shift]];
+  };
+  const auto only_bin = [only = bins.front()](uint32_t) -> const Bin& { return only; };
+  if (any_plain_bits == 0) {
+    bins.size() == 1 ? read_places<false>(in, numbers, scale, only_bin)
+                     : read_places<false>(in, numbers, scale, bin_for);
+  } else {
+    bins.size() == 1 ? read_places<true>(in, numbers, scale, only_bin)
+                     : read_places<true>(in, numbers, scale, bin_for);
   }
-  in = reader;
 }
 
 }  // namespace tidemark::columns

@@ -18,7 +18,7 @@ ColumnReader::ColumnReader(Reader& in, PackedReader& text, std::deque<SeriesRead
   std::vector<uint64_t> sizes(count);
   read_binned(in, sizes);
   entries_.reserve(count);
-  one_entry_ = count == 1;
+  entry_count_ = count;
   if (coding == EntryCoding::kSorted) {
     read_sorted(in, text, sizes, budget);
   } else {

@@ -34,8 +34,8 @@ class ColumnReader {
 
   // Returns the field's end. Both `out` and that are less than kMostSlotBytes past `end`.
   char* write(char* out, const char* end, unsigned sibling) {
-    const uint64_t label = one_entry_ ? 0 : labels_->next(sibling);
-    if (label >= entries_.size()) malformed();
+    const uint64_t label = entry_count_ == 1 ? 0 : labels_->next(sibling);
+    if (label >= entry_count_) malformed();
     const Entry& entry = entries_[label];
     for (const Piece& piece : std::span(pieces_.data() + entry.first_piece, entry.pieces))
       out = piece.slot.write(copy_with_slack(piece.text, out), piece.numbers->next(sibling));
@@ -61,7 +61,7 @@ class ColumnReader {
 
   SeriesReader* labels_;
   SeriesReader* tails_ = nullptr;
-  bool one_entry_ = false;
+  size_t entry_count_ = 0;
   std::vector<Entry> entries_;
   std::vector<Piece> pieces_;
   std::unique_ptr<char[]> sorted_;

@@ -93,7 +93,7 @@ char* write_time(char* out, uint64_t number, uint8_t width) {
   out = write_two(write_two(out, ':', second / 60 % 60), ':', second % 60);
   if (digits == 0) return out;
   *out = '.';
-  return write_up_to_eight(out + 1, number % kTicksPerSecond[digits], Radix::kDecimal, digits);
+  return write_up_to_eight(out + 1, number - seconds * kTicksPerSecond[digits], Radix::kDecimal, digits);
 }
 
 }  // namespace

@@ -127,7 +127,8 @@ void read_rows(Reader& in, PackedReader& text, std::span<const RowNote> notes, s
   constexpr size_t kSpare = 10 + 2 * kMostLengthBytes;
   RowsReader reader(in, text, size);
   const size_t start = out.size();
-  out.resize(start + size + 2 * kSpare + kWriteSlack);
+  const size_t room = start + size + 2 * kSpare + kWriteSlack;
+  out.resize_and_overwrite(room, [&](char*, size_t) { return room; });
   char* const end = out.data() + start + size;
   if (reader.write(notes, out.data() + start, end + kSpare) != end) malformed();
   out.resize(start + size);
