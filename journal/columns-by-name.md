@@ -38,8 +38,8 @@ Each row is one set of raw chunks, packed both ways in turn by one process, on a
 
 | Columns over tables | Shift's bytes | Pack | Unpack | Snapshot's bytes |
 |---|---:|---:|---:|---:|
-| `manifests` | **0.60** | 1.15 | 1.29 | 0.60 |
-| `freight` | **0.965** | 1.05 | 0.90 | 0.97 |
+| `manifests` | **0.60** | 1.15 | 1.26 | 0.60 |
+| `freight` | **0.965** | 1.07 | 0.85 | 0.97 |
 | `voyages` | 0.96 | 1.2 | 0.9 | 0.97 |
 | `dispatch` | 0.96 | 0.95 | 0.8 | 0.92 |
 | `churn` | 0.99 | 1.05 | 0.95 | 1.00 |
@@ -116,6 +116,8 @@ Five minutes went from 806 to 755 kB on `freight` at 1,000 MB, and from 737 to 6
 | **The form belongs to the body** | Chosen. The planner lists a body that the receiver cannot unpack as one that it cannot join. |
 
 Steps are made once for all, so they stay in tables. Backups and archives do too: any release's commands can then fetch and restore them, with no option to ask for.
+
+A relay also makes a step of a short delta that it receives, with the chunks as they came. I missed that, and a reader found it. It now does so only for tables, and otherwise passes the stored body on.
 
 ## Not built
 

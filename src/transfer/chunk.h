@@ -57,6 +57,8 @@ enum class Packing : uint8_t {
 };
 
 std::string pack(Bytes raw, Effort effort = Effort::kNormal, Packing packing = Packing::kTables);
+// From its first byte alone.
+bool is_in_columns(Bytes packed);
 // Throws Error(kCorrupt) for bad bytes, and Error(kInvalid) for an unknown format.
 std::string unpack(Bytes packed);
 

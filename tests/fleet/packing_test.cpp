@@ -1,6 +1,5 @@
 // Bodies are packed in columns for all who can unpack them, and no such chunk reaches a node of 0.5.0.
 #include "fleet/fleet_rig.h"
-#include "transfer/instruction.h"
 
 namespace tidemark::fleet_test {
 namespace {
@@ -16,6 +15,9 @@ class Packings : public Fleet {
       if (std::holds_alternative<BodyStart>(frame)) within_chunk_[{to, 0}] = false;
       if (const auto* piece = std::get_if<Piece>(&frame)) note(to, 0, *piece);
       if (const auto* copy = std::get_if<CopyPiece>(&frame)) note(to, copy->serial, copy->piece);
+      if (const auto* step = std::get_if<Step>(&frame)) {
+        for (const std::string& chunk : step->chunks) count(to, chunk);
+      }
       return std::vector{message};
     });
   }
@@ -33,9 +35,9 @@ class Packings : public Fleet {
 
  private:
   void note(const std::string& to, uint64_t serial, const Piece& piece) {
-    if (std::exchange(within_chunk_[{to, serial}], !piece.ends_chunk)) return;
-    in_columns[to] += (piece.bytes.at(0) & kPackedInColumns) != 0 ? 1 : 0;
+    if (!std::exchange(within_chunk_[{to, serial}], !piece.ends_chunk)) count(to, piece.bytes);
   }
+  void count(const std::string& to, Bytes chunk) { in_columns[to] += is_in_columns(chunk) ? 1 : 0; }
 
   std::map<std::pair<std::string, uint64_t>, bool> within_chunk_;
 };
@@ -76,6 +78,23 @@ TEST_F(Packings, AStoredDeltaIsNotSharedWithTheReleaseBefore) {
   join(old_ship);
   expect_all_exact();
   EXPECT_GT(in_columns[ship.name], 0U);
+  EXPECT_EQ(in_columns[old_ship.name], 0U);
+}
+
+// A relay makes a step of a short delta that it receives, and steps go to everyone.
+TEST_F(Packings, ARelaysOwnDeltaDoesNotGoOnAsAStepInColumns) {
+  Host& relay = add_below(first, "relay");
+  relay.options.fleet.step_bytes = 4 << 20;
+  Host& old_ship = join(add_below(join(relay), "old_ship", PeerRelease::k0_5));
+  stop(old_ship);
+  network.isolate(relay.name);
+  load(3000);
+  run_for(20min);
+  network.rejoin(relay.name);
+  ASSERT_TRUE(in_step(relay, 2min));
+  join(old_ship);
+  expect_all_exact();
+  EXPECT_GT(in_columns[relay.name], 0U);
   EXPECT_EQ(in_columns[old_ship.name], 0U);
 }
 

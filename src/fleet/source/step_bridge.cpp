@@ -13,11 +13,12 @@ void StepBridge::begin(const BodyStart* start) {
 std::optional<LiveStep> StepBridge::take(const Piece& piece) {
   if (!offer_) return std::nullopt;
   bytes_ += piece.bytes.size();
-  if (bytes_ > most_bytes_ || chunks_.size() > kMaxListItems) {
+  chunks_.back() += piece.bytes;
+  // Steps go to followers of any release. A body in columns leads over the gap as a stored one.
+  if (bytes_ > most_bytes_ || chunks_.size() > kMaxListItems || is_in_columns(chunks_.back())) {
     begin(nullptr);
     return std::nullopt;
   }
-  chunks_.back() += piece.bytes;
   if (!piece.ends_chunk) return std::nullopt;
   if (!piece.ends_body) {
     chunks_.emplace_back();

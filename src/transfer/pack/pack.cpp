@@ -77,12 +77,14 @@ std::string pack(Bytes raw, Effort effort, Packing packing) {
   return std::move(packed && packed->size() < tables.size() ? *packed : tables);
 }
 
+bool is_in_columns(Bytes packed) { return !packed.empty() && (packed.front() & kPackedInColumns) != 0; }
+
 std::string unpack(Bytes packed) {
   ByteReader reader(packed);
   ChunkParts parts{read_header(reader)};
   if (parts.header.patched != 0) return unpack_blind_chunk(parts.header, reader);
   if (parts.header.has_stored_leaves) return unpack_stored_chunk(parts.header, reader);
-  if ((packed.front() & kPackedInColumns) != 0) return columns::unpack_chunk(parts.header, reader);
+  if (is_in_columns(packed)) return columns::unpack_chunk(parts.header, reader);
   PackedReader in(reader, kMaxChunkBytes);
   std::array<std::string, kSections> sections;
   sections[kOps] = read_ops(in.numbers, kMaxChunkItems);
