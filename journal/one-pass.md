@@ -72,6 +72,7 @@ The one pass is tested against the way that it left for large values. A leaf tha
 | Write each leaf's record during its step, in place of a pending leaf | A replay must read no leaf, so it still needs pending leaves, and the log still needs their patches. It would add a way, and not replace one. Saving them is 12% of following at 200 GB, of which it might spare half. |
 | Delete the delta in memory | It exists to put off compressing on one core, which is as dear as ever. |
 | Make patches from the known copies | The search is 2% of following at 200 GB, and 1% of a body. |
+| Cache the parents that the tip drops during a checkpoint, which the next one builds from their records | Tried. It gained 1 to 2% of following at 10 GB, with frequent checkpoints. |
 | Other settings of zstd | See below. |
 | Our own writer of zstd frames, with fixed tables | Reckoned at a tenth of a body, for some 350 lines that every stored byte would depend on. |
 

@@ -47,9 +47,31 @@ A member's copy goes one piece at a time, and its rate includes the applying. So
 Backups stay packed. One would be two to two and a half times as large for as long as it is kept, the node would save only a quarter to a half of its time, and 0.5.0 could not restore it.
 A restore would take a third of the time, so an option may be worth having.
 
+## Seeding, measured
+
+```sh
+tidemark bench seed --size-mb 3000 --rate 100 --link fast --hold 1
+```
+
+One run of each, side by side, with files in memory and the follower on two cores. The machine's load was 125, and threads waited two to six times as long as they ran, so only the processor time and the bytes carry over.
+
+| | 0.5.0 | Now | Now, scaled to 200 GB |
+|---|---:|---:|---|
+| The follower, processor time | 30.3 s | **11.8 s** | 6.6 minutes on two cores |
+| Its busiest thread | 13.8 s | 5.4 s | 6 minutes |
+| The primary, processor time | 43.3 s | 23.0 s | 8 minutes on 3.2 cores |
+| Sent | 235 MB | 584 MB | 5.2 minutes at 1 Gbit/s |
+| Written by the follower | 822 MB | 626 MB | About 6 minutes of its disk |
+| In step after | 65 s | 35 s | |
+
+So each part fits in 8 minutes, narrowly. **The target is not shown:** they must overlap almost wholly, and following at full load afterwards comes on top. It needs a run on quiet machines.
+In a run at 15,000 commits a second, a primary that was starved of cores sent 32 Mbit/s, and so never turned to stored leaves.
+
 ## What failed
 
 The source first flattened each leaf into a buffer of its thread's. The simulator's tasks share one thread and change at any lock, and compressing takes one, so about one seed in a thousand sent a garbled leaf. The follower refused it.
+
+Four minutes of libFuzzer under the sanitizers found nothing in 34,000 stored chunks, 345,000 packed forms of them and 37,000 deltas. That is a short run.
 
 ## Open
 
