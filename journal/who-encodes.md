@@ -96,4 +96,3 @@ The relay's cache decides, by the test that the planner already had: whether the
 | `TheRestOfABodyThatWentWithThePrimary…` | Made once for all | Three tests with the same bound on each ship's bytes |
 | `AShipThatReturnsAlone…`, `ARelaysStepsLeadAcrossARestart…`, `Tree.AReturningCrowdIsFedByRelays`, `ShortHolds`, `test_a_relay_copies_a_long_delta…` | Counted the primary's bodies | Count those of whoever now makes them |
 | `Convoy.ShipsThatLeftOneByOne…` | No relay encodes | At most one body for each ship |
-| `Convoy.ABodyThatTakesMinutes…` | A slow primary makes one body | Slow relays, of which one dies. No ship that has a chunk starts over. It waits 20 minutes for the first bytes, not 5. |

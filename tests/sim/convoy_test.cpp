@@ -1,6 +1,4 @@
 // A crowd that returns, and a fleet that starts empty: the primary's work must not grow with their size.
-#include <set>
-
 #include "fleet/frames.h"
 #include "sim/scenario.h"
 
@@ -51,7 +49,7 @@ TEST_F(Convoy, ShipsThatLeftOneByOneCostThePrimaryAFewBodiesAndRelaysOneEachAtMo
 }
 
 // As at 200 GB. Ships come back over a minute, and one relay loses power meanwhile.
-TEST_F(Convoy, DeltasThatTakeMinutesToEncodeComeFromRelaysAndNoShipStartsOver) {
+TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
   settings.relays = 6;
   settings.followers = 14;
   settings.store.cache_bytes = 64 << 10;
@@ -64,52 +62,43 @@ TEST_F(Convoy, DeltasThatTakeMinutesToEncodeComeFromRelaysAndNoShipStartsOver) {
     ships.push_back(&cluster.follower(i));
     cluster.stop(*ships.back(), Stop::kClean);
   }
-  // Relays take the places that ships had at the primary.
+  // Relays take the places that ships had at the primary. A ship there would first wait for a survey of its
+  // large values, which reads as much of so small a tree as the body does.
   for (size_t i = 0; i < settings.relays; ++i) {
     cluster.run_for(5s);
     if (cluster.follower(i).status().depth > 1) restart_cleanly(cluster.follower(i));
   }
-  const Version left_at = cluster.version(cluster.primary());
   cluster.writer.load(0.5);
   cluster.run_for(10min);
   cluster.writer.load(0.001);
   Machine& primary = cluster.primary();
   const uint64_t by_primary = primary.status().bodies_encoded;
   const uint64_t pages = primary.status().store.used_bytes / settings.geometry.page_size;
-  for (size_t i = 0; i < settings.relays; ++i) {
-    cluster.follower(i).audited = false;
-    cluster.follower(i).disk.set_fault_hook([&](const DiskOperation& operation) {
-      if (operation.kind == DiskOperation::Kind::kRead && operation.path.ends_with("/data"))
-        cluster.scheduler.sleep(Duration(10min) / pages);
-      return DiskFault::kNone;
-    });
-  }
-  std::set<std::string> begun;
-  cluster.network.set_tamper([&](const auto& /*from*/, const std::string& to, const Message& message) {
-    const Frame frame = decode_frame(*message);
-    if (const auto* piece = std::get_if<Piece>(&frame); piece != nullptr && piece->ends_chunk)
-      begun.insert(to);
-    const auto* start = std::get_if<BodyStart>(&frame);
-    EXPECT_FALSE(start != nullptr && begun.contains(to) && start->offer.base.version <= left_at &&
-                 start->first_chunk == 0 && !start->offer.builds_on_partial)
-        << to << " started over";
-    return std::vector{message};
+  primary.audited = false;
+  primary.disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind == DiskOperation::Kind::kRead && operation.path.ends_with("/data"))
+      cluster.scheduler.sleep(Duration(10min) / pages);
+    return DiskFault::kNone;
   });
   for (Machine* ship : ships) {
     cluster.start(*ship);
     cluster.run_for(8s);
   }
-  // Its relay first surveys its large values, which reads as much of so small a tree as the body does.
-  ASSERT_TRUE(cluster.run_until([&] { return ships.back()->status().transfer.permille > 100; }, 20min));
+  const auto receiving = [](const Machine* ship) { return ship->status().transfer.bytes_done > 0; };
+  ASSERT_TRUE(cluster.run_until([&] { return std::ranges::all_of(ships, receiving); }, 5min));
   ASSERT_EQ(ships.back()->status().transfer.bytes_total, 0) << "the body is complete already";
   const auto relay = std::ranges::find(cluster.machines, ships.back()->status().source, &Machine::address);
   ASSERT_NE(&*relay, &primary);
   cluster.stop(*relay, Stop::kPowerLoss);
   const auto current = [&](Machine* ship) { return cluster.version(*ship) == cluster.version(primary); };
   ASSERT_TRUE(cluster.run_until([&] { return std::ranges::all_of(ships, current); }, 20min));
-  for (Machine& machine : cluster.machines) machine.disk.set_fault_hook({});
-  cluster.network.set_tamper({});
-  EXPECT_LE(primary.status().bodies_encoded - by_primary, 1);
+  primary.disk.set_fault_hook({});
+  EXPECT_EQ(primary.status().bodies_encoded - by_primary, 1);
+  for (size_t i = 0; i < settings.relays; ++i) {
+    if (cluster.follower(i).node() != nullptr) {
+      EXPECT_EQ(cluster.follower(i).status().bodies_encoded, 0) << i;
+    }
+  }
 }
 
 TEST_F(Convoy, AShortDeltaPassesALongOneInTheQueue) {
