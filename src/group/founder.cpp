@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "replica/token_hold.h"
+
 namespace tidemark::group {
 namespace {
 
@@ -121,12 +123,21 @@ std::string Founder::trouble() const {
   return fmt::format("this member founds the group once all are there, but {}", fmt::join(reasons, ", and "));
 }
 
+// A doubt is the founder's alone. As a hold in the log's start, it binds whoever leads, however soon.
+std::vector<std::string> Founder::first_revocations(Version version) const {
+  const Revocations& list = core_.context.fleet.revoked;
+  std::vector<std::string> names(list.names().begin(), list.names().end());
+  if (root_.source().revocations().in_doubt() && root_.source().token_gate().hold() == 0)
+    names.push_back(start_of_hold(hold_for_doubt(version)));
+  return names;
+}
+
 void Founder::found(std::vector<Member> others) {
   founding_ = true;
   const FleetContext& fleet = core_.context.fleet;
   fleet.offload(
       core_.engine.applier().writer(), [this] { return core_.engine.found_group(); },
-      [this, &fleet, members = std::move(others)](const std::expected<Version, Error>& version) mutable {
+      [this, members = std::move(others)](const std::expected<Version, Error>& version) mutable {
         founding_ = false;
         if (!version) {
           if (failure_.empty()) spdlog::error("{}", version.error().what());
@@ -139,12 +150,10 @@ void Founder::found(std::vector<Member> others) {
         const MemberId id = core_.log.state().id;
         core_.take_seat(id, id);
         members.insert(members.begin(), {core_.self, Seat::kConfirmed, core_.self.run});
-        const auto& revoked = fleet.revoked.names();
         // Index 1, so that no empty log can pass for its start.
-        core_.move_to(
-            {.index = 1,
-             .version = *version,
-             .config = {.members = std::move(members), .revoked = {revoked.begin(), revoked.end()}}});
+        core_.move_to({.index = 1,
+                       .version = *version,
+                       .config = {.members = std::move(members), .revoked = first_revocations(*version)}});
         core_.engine.applier().resume(1);
       });
 }

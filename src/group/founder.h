@@ -3,13 +3,14 @@
 // of an existing group have had time to object.
 #pragma once
 
+#include "fleet/source/root.h"
 #include "group/core.h"
 
 namespace tidemark::group {
 
 class Founder {
  public:
-  explicit Founder(Core& core) : core_(core) {}
+  Founder(Core& core, Root& root) : core_(core), root_(root) {}
 
   // These are for a member that has no log.
   void take_record(const GroupRecord& record);
@@ -35,9 +36,11 @@ class Founder {
   [[nodiscard]] std::vector<Member> partners() const;
   // The list, or else all that have called.
   [[nodiscard]] std::vector<std::string> expected() const;
+  [[nodiscard]] std::vector<std::string> first_revocations(Version version) const;
   void found(std::vector<Member> others);
 
   Core& core_;
+  Root& root_;
   std::map<std::string, Caller> callers_;  // by address
   std::optional<Instant> gathering_since_;
   bool founding_ = false;

@@ -72,7 +72,7 @@ class GroupMember {
   IdExchange ids_{core_};
   Election election_;
   Takeover takeover_{core_, election_};
-  Founder founder_{core_};
+  Founder founder_{core_, root_};
   Joining joining_{core_};
   std::optional<Recorder> recorder_;
   FenceRelay fence_{core_};
