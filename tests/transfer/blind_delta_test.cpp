@@ -201,18 +201,24 @@ TEST_F(BlindDeltaOfALargeTree, AsksAheadForTheLeavesWhoseStacksAreFullAndNoOther
     const Body body = next_delta(0, 1000);
     stage_blind(follower, body, newest());
   }
-  const Body body = next_delta(0, 500);
-  ASSERT_EQ(body.size(), 1);
-  std::vector<Extent> asked;
-  follower.disk().set_prefetch_hook([&](uint64_t offset, uint64_t size) { asked.push_back({offset, size}); });
-  Rebuilder(follower->stager().stage()).read_ahead(body[0], {}, nullptr);
-  follower.disk().set_prefetch_hook({});
-  for (int number = 0; number < kKeys; number += 500) {
-    const bool full = FileLayout::stack_height(leaf_of(number)) == FileLayout::kHighestStack;
-    const uint64_t offset = FileLayout({4096}).extent(leaf_of(number)).offset;
-    EXPECT_EQ(full, number % 1000 == 0);
-    EXPECT_EQ(std::ranges::any_of(asked, [&](Extent each) { return offset - each.offset < each.size; }), full)
-        << number;
+  // A delta for each kind, since the window around a full leaf's record may take in a neighbour.
+  for (const bool full : {false, true}) {
+    const int first = full ? 0 : 500;
+    const Body body = next_delta(first, 1000);
+    ASSERT_EQ(body.size(), 1);
+    std::vector<Extent> asked;
+    follower.disk().set_prefetch_hook(
+        [&](uint64_t offset, uint64_t size) { asked.push_back({offset, size}); });
+    Rebuilder(follower->stager().stage()).read_ahead(body[0], {}, nullptr);
+    follower.disk().set_prefetch_hook({});
+    for (int number = first; number < kKeys; number += 1000) {
+      const uint64_t offset = FileLayout({4096}).extent(leaf_of(number)).offset;
+      EXPECT_EQ(FileLayout::stack_height(leaf_of(number)) == FileLayout::kHighestStack, full);
+      EXPECT_EQ(std::ranges::any_of(asked, [&](Extent each) { return offset - each.offset < each.size; }),
+                full)
+          << number;
+    }
+    stage_blind(follower, body, newest());
   }
 }
 
