@@ -102,6 +102,7 @@ auto fields(Is<PrintRequest> auto& v) {
 auto fields(Is<Prints> auto& v) { return std::tie(v.serial, v.prints, v.last); }
 auto fields(Is<KeyRank> auto& v) { return std::tie(v.number, v.hash); }
 auto fields(Is<LaterKeys> auto& v) { return std::tie(v.list); }
+auto fields(Is<Redundant> auto& v) { return std::tie(v.held); }
 auto fields(Is<SizeRequest> auto& v) { return std::tie(v.base); }
 auto fields(Is<SizeReply> auto& v) { return std::tie(v.base, v.stored_bytes); }
 auto fields(Is<Revoked> auto& v) { return std::tie(v.list); }

@@ -473,6 +473,11 @@ struct SizeReply {
   uint64_t stored_bytes = 0;  // as in DeltaSize
 };
 
+// To a follower that has no room and serves nothing: two other nodes serve its version, or a later one.
+struct Redundant {
+  Point held;
+};
+
 // Holds the place of a kind that is not in use.
 template <int>
 struct FreeKind {
@@ -491,7 +496,7 @@ using Frame =
                  CopyCredit, CopyPiece, CopyEnd, Move, StepToPass, Tunnelled, BlindCopyRequest,
                  BlindCopyStart, NewLimits, SignRequest, SigningStart, SliceSignatures, PrintRequest, Prints,
                  SliceNews, Dating, StepPatches, PatchesToPass, Part, ParcelManifest, Lacking, Scrap, KeyRank,
-                 LaterKeys, FreeKind<52>, FreeKind<53>, FreeKind<54>, FreeKind<55>, ReportWithOutlooks,
+                 LaterKeys, FreeKind<52>, FreeKind<53>, FreeKind<54>, Redundant, ReportWithOutlooks,
                  SizeRequest, SizeReply, ColumnCopyRequest>;
 
 Message encode_frame(const Frame& frame);

@@ -32,11 +32,11 @@ class SmallDisk : public Fleet {
     start_primary(first);
   }
   // Its data is then older than what it has shown, so it does not serve.
-  void leave_with_old_data(uint64_t free_bytes) {
+  void leave_with_old_data(uint64_t free_bytes, unsigned changed = kAllKeys) {
     stop(join(ship));
     SimDisk old;
     old.copy_tree(ship.disk, "/db", "/db");
-    load(kAllKeys);
+    load(changed);
     stop(join(ship));
     for (const Path& file : ship.disk.files("/db")) ship.disk.remove(file);
     ship.disk.copy_tree(old, "/db", "/db");
@@ -44,6 +44,8 @@ class SmallDisk : public Fleet {
     restart_primary();
     ship.disk.set_capacity(ship.disk.bytes_in_use() + free_bytes);
   }
+  // With the primary's, that is enough copies to do without the ship's.
+  void join_depot() { join(add("depot")); }
   // Returns the bytes that it had received by then.
   uint64_t start_until_told() {
     const uint64_t before = received(ship);
@@ -126,6 +128,7 @@ TEST_F(SmallDisk, AsksNothingOfASourceOfTheReleaseBefore) {
 
 TEST_F(SmallDisk, ThatServesNothingNeedsNoRoomForTwoVersions) {
   leave_with_old_data(kDataBytes / 2);
+  join_depot();
   start_until_told();
   EXPECT_FALSE(within(10s, [&] { return ship.status().ready || ship.version() == 0; }));
   expect_all_exact();
@@ -136,6 +139,7 @@ TEST_F(SmallDisk, LikewiseOnARelayThatIsFeedingTheOldVersionToAnother) {
   ship.options.fleet_listen = ship.address();
   ship.options.fleet.spool_budget_bytes = 64 << 10;
   leave_with_old_data(kDataBytes / 2);
+  join_depot();
   start_until_told();
   Host& below = add("below");
   below.options.source = ship.address();
@@ -147,6 +151,7 @@ TEST_F(SmallDisk, LikewiseOnARelayThatIsFeedingTheOldVersionToAnother) {
 TEST_F(SmallDisk, OutlastsAPowerLossAtAnyPointOfErasing) {
   ship.options.replica.room_patience = 1s;
   leave_with_old_data(kDataBytes / 2);
+  join_depot();
   start_until_told();
   for (uint64_t operations = 1; ship.version() != 0; operations += 2) {
     run_for(900ms);
@@ -161,10 +166,63 @@ TEST_F(SmallDisk, OutlastsAPowerLossAtAnyPointOfErasing) {
   expect_all_exact();
 }
 
+TEST_F(SmallDisk, LikewiseBelowARelayThatIsInStep) {
+  leave_with_old_data(kDataBytes / 2);
+  ship.options.source = join(add_relay("relay")).address();
+  start_until_told();
+  expect_all_exact();
+  EXPECT_EQ(ship.status().snapshots_applied, 1);
+}
+
+TEST_F(SmallDisk, KeepsItsVersionBelowARelayThatHasLostThePrimary) {
+  leave_with_old_data(kDataBytes / 2);
+  ship.options.source = join(add_relay("relay")).address();
+  ship.options.replica.room_patience = 30s;
+  start_until_told();
+  const Version old = ship.version();
+  run_for(5s);
+  lose_power(first);
+  run_for(120s);
+  EXPECT_EQ(ship.version(), old);
+}
+
+TEST_F(SmallDisk, KeepsTheLastCopyOnceThePrimaryIsLost) {
+  leave_with_old_data(kDataBytes / 2);
+  start_until_told();
+  const Version old = ship.version();
+  run_for(10s);
+  lose_power(first);
+  run_for(60s);
+  EXPECT_NE(old, 0);
+  EXPECT_EQ(ship.version(), old);
+}
+
+TEST_F(SmallDisk, KeepsTheOnlySoundCopyOfAPageThatThePrimaryHasYetToFindDamaged) {
+  first.options.replica.scrub_bytes_per_second = 0;
+  leave_with_old_data(kDataBytes / 2, kAllKeys - 1000);
+  run_for(2s);
+  const std::string unchanged = TestStore::key(kAllKeys - 500);
+  const std::string value = *first.node->replica().view()->get(unchanged);
+  stop(first);
+  const std::string data = read_file(first.disk, "/db/data");
+  for (size_t at = data.find(value); at != std::string::npos; at = data.find(value, at + 1))
+    first.disk.ruin("/db/data", at);
+  first.disk.evict_cache();
+  start_primary(first);
+  start_until_told();
+  run_for(60s);
+  const auto is_lost = [&] {
+    return code_thrown_by([&] { EXPECT_EQ(first.node->replica().view()->get(unchanged), value); })
+        .has_value();
+  };
+  EXPECT_TRUE(within(30s, [&] { return !is_lost(); }));
+}
+
 TEST_F(SmallDisk, KeepsItsOldVersionIfTheNewOneWouldNotFitEither) {
   leave_with_old_data(kDataBytes / 2);
   load(3 * kAllKeys);
   restart_primary();
+  join_depot();
   start_until_told();
   const Version old = ship.version();
   run_for(60s);

@@ -276,6 +276,7 @@ void Source::note(Child& child, FollowerReport follower, Duration age) {
   if (follower.takes_patches) live_->patches()->expect_a_need();
   child.follower = std::move(follower);
   if (child.feed) child.feed->take(child.follower);
+  if (child.feed) tell_if_redundant(child);
   if (!believes(child.follower)) return;
   clones_.see(child.follower);
   if (roster_.update(child.follower)) upstream_.take(child.follower);

@@ -223,6 +223,7 @@ class Source {
 
   // In size_answer.cpp.
   void handle(Child& child, SizeRequest& request);
+  void tell_if_redundant(const Child& child);
 
   // In pings.cpp.
   void remember(const Heartbeat& heartbeat);

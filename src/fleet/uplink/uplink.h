@@ -62,6 +62,7 @@ class Uplink final : private SourceFinder::Client, private Call::Owner, private 
   void handle(const Ping& echo);
   void handle(const Proof& proof);
   void handle(const Dating& dating) { status_.take(dating); }
+  void handle(const Redundant& redundant) { follower_.allow_erasing(redundant.held); }
   void handle(const SizeReply& size) { follower_.expect_size(size.base, size.stored_bytes); }
   void handle(SliceNews& news);
   void handle(const SigningStart& start) { source_.deliver(start); }

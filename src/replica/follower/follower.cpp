@@ -19,6 +19,7 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kStepsWhenBehind = 8;
+constexpr Duration kRedundantFor = std::chrono::seconds(3);  // a source repeats it after each report
 
 class FollowerEngine final : public Follower, private Applier::Work {
  public:
@@ -66,6 +67,13 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   void expect_size(Version base, uint64_t stored_bytes) override {
     applier_.run_settled([=, this] { forecast_.expect(base, stored_bytes); });
+  }
+
+  void allow_erasing(const Point& held) override {
+    applier_.run_settled([=, this] {
+      redundant_ = held;
+      redundant_until_ = environment().clock.now() + kRedundantFor;
+    });
   }
 
   void make_way() override {
@@ -415,6 +423,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   void retry() {
     stall_.lift();
+    starting_over_ = false;
     try {
       if (!assembler_) recover_store();
       make_room();
@@ -428,13 +437,13 @@ class FollowerEngine final : public Follower, private Applier::Work {
     applier_.settle();
   }
 
-  // Whether the old version is of no use to anyone, and the new one would fit without it. A primary has
-  // vouched for a later version, so the fleet has all that would go.
+  // Whether the old version is of no use to anyone, and the new one would fit without it.
   bool gains_by_erasing() {
     const std::optional<Position>& tip = assembler_->tip();
     const Offer* offer = assembler_->offer();
+    const Instant now = environment().clock.now();
     if (showing() || purpose_ != Purpose::kFollowing || !tip || offer == nullptr ||
-        environment().clock.now() - *full_since_ < tuning().room_patience)
+        now - *full_since_ < tuning().room_patience || tip->point() != redundant_ || now >= redundant_until_)
       return false;
     const Standing standing = witness().standing();
     if (!standing.has_voucher() || standing.state() == Standing::State::kWasPrimary ||
@@ -594,6 +603,8 @@ class FollowerEngine final : public Follower, private Applier::Work {
   bool body_stalled_ = false;
   std::optional<Instant> full_since_;  // when a body first lacked room, since the last version
   bool starting_over_ = false;
+  Point redundant_;
+  Instant redundant_until_;
   RoomWait room_wait_{environment().clock, [this](RoomWish wish) { return ask_for_room(wish); }};
 
   std::mutex mutex_;

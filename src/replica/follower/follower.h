@@ -70,6 +70,9 @@ class Follower : public Replica {
   // A source's estimate of the disk that a body from that version, or from 0, will take. One that clearly
   // would not fit stops as on a full disk, for at most ReplicaTuning::size_trusted.
   virtual void expect_size(Version base, uint64_t stored_bytes) = 0;
+  // A source says that two other nodes have that version. If it serves nothing and needs the room, it may
+  // erase its own copy in the next few seconds.
+  virtual void allow_erasing(const Point& held) = 0;
   // On a full disk: gives up the body that does not fit, keeping most of its pages, and takes data again so
   // that a newer target can be tried.
   virtual void make_way() = 0;
