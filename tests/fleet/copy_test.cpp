@@ -442,6 +442,21 @@ TEST_F(Copies, ASpoiltCopyCostsOnlyTime) {
   EXPECT_GT(ship.status().transfers_refused, 0);
 }
 
+TEST_F(Copies, ASpoiltCopyOfADeltaCostsNoSnapshot) {
+  expects_refusals = true;
+  grow();
+  shrink_cache(*left);
+  Host& ship = add_ship(*left);
+  send_ships_away();
+  tamper<CopyPiece>([](const auto&, const std::string& to, CopyPiece& copy) {
+    if (to == "left") copy.piece.bytes.back() ^= 1;
+  });
+  start_ships();
+  expect_all_exact();
+  EXPECT_EQ(ship.status().snapshots_applied, 0);
+  EXPECT_GT(ship.status().transfers_refused, 0);
+}
+
 TEST(Floors, ServeOnlyWhereNoneIsHigher) {
   const auto built_up_to = [](const char* key, Version base) {
     Floors floors(base);
