@@ -71,6 +71,34 @@ TEST_F(Slices, ANewOneIsServedAtOnceAndShowsEachCommitSoon) {
   EXPECT_EQ(primary->status().bodies_encoded, 1);
 }
 
+TEST_F(Slices, OneWithoutAPaceIsSignedBetweenThePartsOfALongRound) {
+  load(2000);
+  const Host& relay = join(add_relay("relay"));
+  std::vector<KeyRange> scattered;
+  for (int i = 0; i < 256; ++i) scattered.push_back(keys(4 * i, 4 * i + 1));
+  for (int i = 0; i < 70; ++i) {
+    define(fmt::format("wide{}", i), scattered);
+    start(tie(add_ship(fmt::format("ship{}", i), fmt::format("wide{}", i), 10s), relay));
+  }
+  define("a", {keys(100, 200)});
+  Host& ship = join(tie(add_ship("ship", "a"), relay));
+  run_for(5s);
+  std::vector<size_t> parts;
+  tamper<SliceSignatures>([&](const auto& /*from*/, const auto& /*to*/, SliceSignatures& each) {
+    if (each.signatures.size() > 1) parts.push_back(each.signatures.size());
+  });
+  for (int i = 0; i < 12; ++i) {
+    const Version version = write();
+    EXPECT_TRUE(within(500ms, [&] { return ship.version() == version; }));
+    run_for(800ms);
+  }
+  network.set_tamper({});
+  ASSERT_GE(parts.size(), 3);
+  EXPECT_LE(std::ranges::max(parts), 33);
+  expect_exact(*std::next(hosts.begin(), 70));
+  expect_exact(ship);
+}
+
 TEST_F(Slices, NeitherALongerPaceNorAnAbsenceCostsMoreBytes) {
   Commit commit;
   std::vector<std::string> values(4000);

@@ -6,37 +6,84 @@
 namespace tidemark {
 namespace {
 
-// Signing takes this part of a core at most, over ten report intervals...
+// A queue takes this part of a core at most, over ten report intervals...
 constexpr int kShareOfACore = 7;
 constexpr int kReportsOfCredit = 10;
 // ...unless requests would then wait for longer than this many.
 constexpr int kMostReportsOfRest = 5;
+// About a tenth of a second of clipping.
+constexpr size_t kLeastRangesInAPart = 8192;
+// Each part is at another version, which relays must hold.
+constexpr size_t kMostParts = 8;
 
 }  // namespace
 
 void SliceSigner::take(const SignRequest& request) {
-  requested_.insert(request.slices.begin(), request.slices.end());
+  const Instant lately = context_.now() - 2 * context_.tuning.report_interval;
+  for (const SliceId id : request.slices) {
+    const auto has_it = [&](const Queue& queue) {
+      return queue.waiting.contains(id) || queue.round.contains(id);
+    };
+    if (std::ranges::any_of(queues_, has_it)) continue;
+    const auto last = signed_at_.find(id);
+    queues_[last != signed_at_.end() && last->second >= lately ? 1 : 0].waiting.insert(id);
+  }
   schedule();
 }
 
 void SliceSigner::schedule() {
-  if (requested_.empty() || std::exchange(busy_, true)) return;
-  context_.loop.post_after(std::max(next_ - context_.now(), Duration()), [this] { sign(); });
+  Instant due = Instant::max();
+  for (const Queue& queue : queues_) {
+    if (!queue.round.empty()) due = next_;
+    if (!queue.waiting.empty()) due = std::min(due, std::max(next_, queue.rested));
+  }
+  if (busy_ || due == Instant::max() || std::exchange(wake_, due) == due) return;
+  context_.loop.post_after(std::max(due - context_.now(), Duration()), [this, due] {
+    if (wake_ != due) return;
+    wake_ = Instant::max();
+    sign();
+  });
+}
+
+size_t SliceSigner::ranges_in(const std::set<SliceId>& ids) const {
+  size_t ranges = 0;
+  for (const SliceId id : ids) {
+    if (const SlicePtr slice = context_.slices.find(id)) ranges += slice->ranges().ranges().size();
+  }
+  return ranges;
+}
+
+void SliceSigner::take_part(Queue& queue, std::vector<SlicePtr>& slices) {
+  for (size_t ranges = 0;
+       !queue.round.empty() && ranges < queue.part_ranges && slices.size() < kMaxListItems;) {
+    const SliceId id = queue.round.extract(queue.round.begin()).value();
+    SlicePtr slice = context_.slices.find(id);
+    if (!slice || names_.overruled().contains(id)) continue;
+    ranges += slice->ranges().ranges().size();
+    slices.push_back(std::move(slice));
+  }
 }
 
 void SliceSigner::sign() {
-  std::vector<SlicePtr> slices;
-  for (const SliceId id : std::exchange(requested_, {})) {
-    if (names_.overruled().contains(id)) continue;
-    if (SlicePtr slice = context_.slices.find(id); slice && slices.size() < kMaxListItems)
-      slices.push_back(std::move(slice));
+  for (Queue& queue : queues_) {
+    if (!queue.round.empty() || context_.now() < queue.rested) continue;
+    queue.round.swap(queue.waiting);
+    queue.part_ranges = std::max(kLeastRangesInAPart, ranges_in(queue.round) / kMostParts + 1);
   }
+  if (!queues_[1 - turn_].round.empty()) turn_ = 1 - turn_;
+  Queue& queue = queues_[turn_];
+  Queue& other = queues_[1 - turn_];
+  const bool both_fit = ranges_in(queue.round) + ranges_in(other.round) < kLeastRangesInAPart;
+  std::vector<SlicePtr> slices;
+  take_part(queue, slices);
+  if (both_fit) take_part(other, slices);
+
   const SealedPtr whole = source_.head();
   busy_ = whole && !slices.empty() && !context_.slices_in_doubt && !source_.token_gate().shut();
-  if (!busy_) return;
+  if (!busy_) return schedule();
   next_ = context_.now() + context_.tuning.tick / 2;
   source_.deliver(SigningStart{whole->position.point()});
-  context_.workers.post([this, whole, slices = std::move(slices)] {
+  context_.workers.post([this, &queue, whole, slices = std::move(slices)] {
     const Instant began = context_.now();
     SliceSignatures made{whole->position.header};
     for (const SlicePtr& slice : slices) {
@@ -45,17 +92,22 @@ void SliceSigner::sign() {
       sliced->position.header.sign(primary_.key());
       made.signatures.push_back({slice->id(), slice->number(), sliced->position.header.signature});
     }
-    context_.loop.post([this, made = std::move(made), cost = context_.now() - began] { finish(made, cost); });
+    context_.loop.post(
+        [this, &queue, made = std::move(made), cost = context_.now() - began] { finish(queue, made, cost); });
   });
 }
 
-void SliceSigner::finish(const SliceSignatures& signed_slices, Duration cost) {
+void SliceSigner::finish(Queue& queue, const SliceSignatures& signed_slices, Duration cost) {
   const Instant now = context_.now();
   const Duration report = context_.tuning.report_interval;
-  paid_ = std::max(paid_, now - kReportsOfCredit * report) + kShareOfACore * cost;
-  next_ = std::max(next_, std::min(paid_, now + kMostReportsOfRest * report));
-  // Requests were repeated meanwhile. Whoever missed the start asks again on delivery.
-  for (const SliceSignature& each : signed_slices.signatures) requested_.erase(each.slice);
+  queue.paid = std::max(queue.paid, now - kReportsOfCredit * report) + kShareOfACore * cost;
+  queue.rested = std::min(queue.paid, now + kMostReportsOfRest * report);
+  std::erase_if(signed_at_, [&](const auto& each) { return now - each.second > 2 * report; });
+  for (const SliceSignature& each : signed_slices.signatures) {
+    signed_at_[each.slice] = now;
+    // Requests were repeated meanwhile. Whoever missed the start asks again on delivery.
+    for (Queue& any : queues_) any.waiting.erase(each.slice);
+  }
   source_.deliver(signed_slices);
   busy_ = false;
   schedule();

@@ -1,6 +1,7 @@
 // The primary signs a slice only when a source asks for it, at the version that the fleet was sent last.
 #pragma once
 
+#include <array>
 #include <set>
 
 #include "fleet/source/source.h"
@@ -18,18 +19,32 @@ class SliceSigner {
   void take(const SignRequest& request);
 
  private:
+  // Signing thousands takes seconds. So the slices that are asked for often have a queue of their own, and a
+  // long round is signed in parts, between which the other queue has its turn.
+  struct Queue {
+    std::set<SliceId> waiting;
+    std::set<SliceId> round;  // what is left of it
+    size_t part_ranges = 0;
+    Instant paid;  // when the time spent so far is within its share of a core
+    Instant rested;
+  };
+
   void schedule();
+  [[nodiscard]] size_t ranges_in(const std::set<SliceId>& ids) const;
+  void take_part(Queue& queue, std::vector<SlicePtr>& slices);
   void sign();
-  void finish(const SliceSignatures& signed_slices, Duration cost);
+  void finish(Queue& queue, const SliceSignatures& signed_slices, Duration cost);
 
   const FleetContext& context_;
   const Primary& primary_;
   SliceNames& names_;
   Source& source_;
-  std::set<SliceId> requested_;
-  bool busy_ = false;  // a signing is scheduled or under way
-  Instant paid_;       // when the time spent so far is within its share of a core
+  std::array<Queue, 2> queues_;  // the second is for those that were signed lately
+  size_t turn_ = 0;
+  std::map<SliceId, Instant> signed_at_;
+  bool busy_ = false;
   Instant next_;
+  Instant wake_ = Instant::max();
 };
 
 }  // namespace tidemark
