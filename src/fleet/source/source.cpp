@@ -127,7 +127,11 @@ void Source::receive(Child& child, const Message& arrived) try {
 
 void Source::handle(Child& child, Hello& hello) {
   child.promoting = hello.approach == Approach::kPromoting;
-  take_evidence(hello.ask, hello.question);
+  // A base of this node's own history is no evidence, and a caller that is sent on need not prove it.
+  const std::optional<Position> base = hello.ask.want ? hello.ask.want->base : std::nullopt;
+  const SealedPtr newest = context_.replica.newest();
+  const bool familiar = base && !base->slice && newest && newest->position.includes(base->point());
+  if (!familiar) take_evidence(hello.ask, hello.question);
   handle(child, hello.question);
   // An Inquiry gets only a position, which a replaced primary must hear of even during a hold.
   auto refusal = hello.follower.row.id == 0 ? upstream_.refusal() : refusal_of(child);
@@ -149,6 +153,7 @@ void Source::handle(Child& child, Hello& hello) {
     return close(child, Pulse{.clones = {hello.run}});
   }
   auto redirect = turn_away(child, hello);
+  if (!redirect && familiar) take_evidence(hello.ask, hello.question);
   if (!redirect) return admit(child, hello);
   note_if_ahead(child, hello.follower);
   close(child, std::move(*redirect));
