@@ -165,16 +165,14 @@ void Source::send_list(Child& child) {
   // A long list is lost with its link, and could take the whole of every short contact.
   const bool crowds_out_data = child.short_contact && fleet_list_.known().list.followers.size() > kLongList;
   if ((returning || crowds_out_data) && !cut_off && child.link->age() < context_.tuning.drop_limit) return;
-  if (auto changes = fleet_list_.changes_since(child.list_held, cut_off)) {
-    const ListRevision revision = changes->fleet.list.revision;
-    Message frame = encode_frame(std::move(*changes));
+  if (Message frame = fleet_list_.changes_since(child.list_held, cut_off)) {
     // A quiet follower earns the changes to its first list by its pings.
     if (child.follower.quiet_ms != 0 && child.list_held.edition != 0) {
       child.list_waits = frame->size() > child.list_credit;
       if (child.list_waits) return;
       child.list_credit -= frame->size();
     }
-    child.list_held = revision;
+    child.list_held = fleet_list_.known().list.revision;
     child.link->send(std::move(frame));
   }
 }

@@ -28,10 +28,11 @@ FleetList::~FleetList() {
   }
 }
 
-std::optional<ListChanges> FleetList::changes_since(const ListRevision& held, bool cut_off) const {
+Message FleetList::changes_since(const ListRevision& held, bool cut_off) {
   const FollowerList& list = known_.list;
   const bool same_edition = held.edition == list.revision.edition;
   if (list.revision.edition == 0 || (same_edition ? held >= list.revision : cut_off)) return {};
+  if (changes_.frame && changes_.since == held && changes_.until == list.revision) return changes_.frame;
   ListChanges changes{.since = same_edition ? held.serial : 0,
                       .fleet = {.list = {list.revision, list.as_of}}};
   if (changes.since == 0) changes.fleet.list.forgotten = list.forgotten;
@@ -39,10 +40,12 @@ std::optional<ListChanges> FleetList::changes_since(const ListRevision& held, bo
     if (changes.since == 0 || follower.serial > changes.since)
       changes.fleet.list.followers.emplace(id, follower);
   }
-  return changes;
+  changes_ = {held, list.revision, encode_frame(std::move(changes))};
+  return changes_.frame;
 }
 
 void FleetList::tick() {
+  changes_ = {};
   if (leads_ && context_.now() >= next_review_) review_list();
   save_if_due();
 }
@@ -234,7 +237,8 @@ void FleetList::take(ListChanges changes) {
         list.followers, [&](const auto& each) { return !held.followers.contains(each.first); });
     if (held.followers.size() + added > kMostKnownFollowers)
       fail(Code::kIo, "its list of followers is too long");
-    list.followers.merge(held.followers);
+    for (auto& [id, follower] : list.followers) held.followers.insert_or_assign(id, std::move(follower));
+    list.followers = std::move(held.followers);
     list.forgotten = std::move(held.forgotten);
   }
   std::swap(held, list);

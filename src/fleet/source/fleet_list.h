@@ -17,8 +17,9 @@ class FleetList {
   ~FleetList();
 
   [[nodiscard]] const KnownFleet& known() const { return known_; }
-  // What a follower with that list lacks. A source that is `cut_off` cannot tell if its edition is the later.
-  [[nodiscard]] std::optional<ListChanges> changes_since(const ListRevision& held, bool cut_off) const;
+  // The frame with what that list lacks, or null. A source that is `cut_off` cannot tell if its edition is
+  // the later.
+  Message changes_since(const ListRevision& held, bool cut_off);
   // For pulses, so that whoever is promoted knows how recent each follower's last report was.
   [[nodiscard]] const std::optional<ListNews>& news() const { return news_; }
   void tick();
@@ -67,6 +68,12 @@ class FleetList {
   const FleetContext& context_;
   const std::function<void()> changed_;
   KnownFleet known_;
+  // The last that was made in this tick, since most followers need the same.
+  struct {
+    ListRevision since;
+    ListRevision until;
+    Message frame;
+  } changes_;
   std::optional<ListNews> news_;  // the latest made or taken
   bool unsaved_ = false;
   bool reports_unsaved_ = false;  // which can wait longer
