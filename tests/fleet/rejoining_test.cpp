@@ -62,5 +62,21 @@ TEST_F(Rejoining, TakesFourRoundTripsOnceARelayHasBeenSilentForTooLong) {
   expect_all_exact();
 }
 
+TEST_F(Rejoining, RepeatsACheckOfItsStateThatWasLostInAMove) {
+  Host& ship = *ships.front();
+  const std::string old_source = ship.status().source;
+  const std::string next = join(add_relay("next")).address();
+  network.set_tamper([&](const std::string& from, const std::string& to, const Message& message) {
+    const bool lost = from + ":7" == old_source && to == ship.name && is_one_of<Voucher>(message);
+    return std::vector{lost ? encode_frame(Redirect{{next}}) : message};
+  });
+  bool checked = false;
+  ship.node->confirm_step([&] { checked = true; });
+  EXPECT_TRUE(within(1500ms, [&] { return checked; }));
+  EXPECT_EQ(ship.state(), NodeState::kInStep);
+  EXPECT_EQ(ship.status().source, next);
+  network.set_tamper({});
+}
+
 }  // namespace
 }  // namespace tidemark::fleet_test

@@ -123,6 +123,7 @@ TEST_F(Lateness, AFollowerThatIsLateByItsOwnDiskKeepsItsLateRelay) {
   }));
   cluster.stop(cluster.follower(3 - below), Stop::kClean);  // so that the primary has room
   EXPECT_FALSE(cluster.run_until([&] { return slow.status().source != relay.address(); }, 30s));
+  EXPECT_TRUE(cluster.run_until([&] { return slow.status().limit == Limit::kFollower; }, 10s));
 }
 
 }  // namespace

@@ -25,6 +25,8 @@ class StepCheck {
   void set_patience(Duration patience) { patience_ = patience; }
 
   void await(Task done);
+  // The answer to its last challenge may have been lost with the link before.
+  void begin_link() { asked_ = {}; }
   // A challenge that was sent then has its voucher.
   void answered(Instant asked);
   // Whether a client has waited too long, and no voucher has come since.

@@ -110,6 +110,7 @@ void Uplink::joined(CallPtr call, const Hello& hello, const Welcome& welcome) {
   history_.begin_link();
   watch_.begin_link(call_->address);
   chatter_.begin_link();
+  step_check_.begin_link();
   status_.begin_link(call_->address);
   asker_.cancel();
   receiver_.expect(hello.ask);
