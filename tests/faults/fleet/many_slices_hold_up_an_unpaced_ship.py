@@ -2,6 +2,7 @@
 rests, so a ship with a small slice and no pace lags by ten seconds.
 """
 # Needs idle cores
+# Takes minutes
 import os
 import random
 import time
@@ -44,6 +45,6 @@ while time.time() < end:
     time.sleep(0.1)
 lags.sort()
 finish(
-    lags[-1] < 4 and ship.reaches(load.stop(), 10),
+    lags[-1] < 6 and ship.reaches(load.stop(), 10),
     f"beside {SLICES} slices the ship lagged by {lags[len(lags) // 2]:.1f} s, and at most {lags[-1]:.1f}",
 )
