@@ -300,6 +300,26 @@ TEST_F(BlindDeltas, AreFewHoweverManyFollowersReturnFromDifferentVersions) {
 }
 
 // The root still comes out right, since no hash has changed.
+// A restart leaves out so many versions that a cell of them reaches back to the first.
+TEST_F(BlindDeltas, ThatAreSharedDoNotReachBackIntoALoad) {
+  Host& one = join(add_ship(first));
+  Host& other = join(add_ship(first));
+  load_for(1s);
+  lose_power(one);
+  load_for(1s);
+  lose_power(other);
+  Host& stays = join(add_ship(first));
+  lose_power(first);
+  start_primary(first);
+  ASSERT_TRUE(in_step(stays));
+  load_for(40s);
+  // The later base first, so that its delta does not serve the other.
+  for (Host* ship : {&other, &one}) come_back(*ship);
+  EXPECT_EQ(one.status().blind_deltas, 1);
+  EXPECT_LT(one.status().fleet_bytes_received, 1.5 * other.status().fleet_bytes_received);
+  expect_all_exact();
+}
+
 TEST_F(BlindDeltas, AreRefusedIfARelayHasChangedAPatch) {
   expects_refusals = true;
   restart_primary([](FleetTuning& tuning) { tuning.chunk_bytes = tuning.piece_bytes = 1 << 20; });

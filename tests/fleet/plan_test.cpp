@@ -120,6 +120,8 @@ struct Facts {
                   .has_edits_for = always(false),
                   .has_patches = always(true),
                   .step_around = std::identity(),
+                  .patches_start = always(1),
+                  .bases_alike = [](Version, BaseRange cell) { return cell; },
                   .allows = always(true),
                   .is_redefined = always(false)};
 };
@@ -225,9 +227,9 @@ TEST(Plan, ABlindDelta) {
     {"alone", kEncode, "blind_delta", [](Facts& f) { f.takes_blind_deltas(); }, for_bases<1000, 1000>},
     {"with others of its age", kEncode, "blind_delta",
      [](Facts& f) { f.takes_blind_deltas(); f.store_blind({1200, 1200}, 2000); }, for_bases<896, 1023>},
-    {"from the start of a step", kEncode, "blind_delta",
+    {"as far as the patches allow", kEncode, "blind_delta",
      [](Facts& f) { f.takes_blind_deltas(); f.store_blind({1200, 1200}, 2000);
-                    f.catalog.step_around = [](Version version) { return version / 10 * 10; }; },
+                    f.catalog.bases_alike = always(BaseRange{890, 1023}); },
      for_bases<890, 1023>},
     {"with others far younger", kEncode, "blind_delta",
      [](Facts& f) { f.takes_blind_deltas(); f.store_blind({1600, 1600}, 2000); }, for_bases<1000, 1000>},
@@ -235,7 +237,8 @@ TEST(Plan, ABlindDelta) {
     {"stale", kEncode, "blind_delta", [](Facts& f) { f.takes_blind_deltas(); f.store_blind({896, 1023}, 1600); }},
     {"for earlier bases", kEncode, "blind_delta", [](Facts& f) { f.takes_blind_deltas(); f.store_blind({896, 999}, 2000); }},
     {"within a step", kEncode, "blind_delta",
-     [](Facts& f) { f.takes_blind_deltas(); f.store_blind({896, 1023}, 2000); f.catalog.step_around = always(999); },
+     [](Facts& f) { f.takes_blind_deltas(); f.store_blind({896, 1023}, 2000); f.catalog.step_around = always(999);
+                    f.catalog.bases_alike = always(BaseRange{1000, 1000}); },
      for_bases<1000, 1000>},
     {"in its turn", kAwaitTurn, "awaiting_encoder",
      [](Facts& f) { f.takes_blind_deltas(); f.catalog.has_a_turn = always(false); }},
@@ -249,6 +252,9 @@ TEST(Plan, ABlindDelta) {
     {"nor again after a refusal", kEncode, "no_steps",
      [](Facts& f) { f.takes_blind_deltas(); f.relay(); f.follower.settled.blind_delta.answer = answer(kNoBodyId); },
      [](const Plan& p) { return p.settled.no_blind_delta_until > Instant(1h); }},
+    {"most pages changed before the kept ones", kEncode, "no_steps",
+     [](Facts& f) { f.takes_blind_deltas(); f.catalog.patches_start = always(1010);
+                    f.catalog.delta_pages = [](auto&, Version floor) { return floor == 1000 ? 201 : 100; }; }},
     {"no patches are kept", kEncode, "no_steps", [](Facts& f) { f.takes_blind_deltas(); f.catalog.has_patches = always(false); }},
     {"a few seconds late", kSendStep, "blind_steps",
      [](Facts& f) { f.takes_blind_deltas(); f.old_steps(1); f.follower.blind = true;

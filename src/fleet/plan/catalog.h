@@ -6,6 +6,7 @@
 
 #include "fleet/frames.h"
 #include "fleet/plan/sharing.h"
+#include "transfer/base_range.h"
 #include "transfer/delta_size.h"
 
 namespace tidemark {
@@ -105,9 +106,11 @@ struct Catalog {
   std::function<bool(const Need&, Version floor, double part)> floor_adds_at_most;
   std::function<bool(const Need&)> has_large_values;  // that its delta would carry
   std::function<bool(const Need&)> has_edits_for;     // as EndedTargets::serve
-  // As PatchHistory::suits_a_delta, and PatchHistory::step_around.
+  // As in PatchHistory.
   std::function<bool(Version base, const Position& head)> has_patches;
   std::function<Version(Version)> step_around;
+  std::function<Version()> patches_start;
+  std::function<BaseRange(Version base, BaseRange cell)> bases_alike;
   // As in TokenGate, for the follower.
   std::function<bool(const SlicePtr&)> allows;
   std::function<bool(const SlicePtr&)> is_redefined;

@@ -104,9 +104,18 @@ BaseRange bases_to_serve(Version base, Version head, const Catalog& catalog) {
   const bool has_company = std::ranges::any_of(catalog.bodies, [&](const StoredBody& body) {
     return body.transfer->last_base && are_about_as_old(body.transfer->floors.lowest(), base, head);
   });
-  if (!has_company || catalog.step_around(base) != base) return {base, base};
-  const BaseRange cell = grid_cell_of(base, head);
-  return {catalog.step_around(cell.first), cell.last};
+  return has_company ? catalog.bases_alike(base, grid_cell_of(base, head)) : BaseRange{base, base};
+}
+
+// A few commits from before the kept patches can have changed more than all since.
+bool has_patches_for(const Need& need, const Catalog& catalog) {
+  const Version base = need.base->version();
+  if (!catalog.has_patches(base, need.head->position)) return false;
+  const Version start = catalog.patches_start();
+  if (start <= base) return true;
+  const auto all = catalog.delta_pages(*need.head, base);
+  const auto since_start = catalog.delta_pages(*need.head, start);
+  return !all || !since_start || *all <= 2 * *since_start;
 }
 
 }  // namespace
@@ -120,7 +129,7 @@ bool choose_blind_delta(Plan& plan, CopyWait& wait, const Catalog& catalog) {
     return catalog.copies.has_blind_deltas && !need.only_head && choose_copy(plan, request, wait, catalog);
   }
   if (!need.floors || need.floors->lowest() == 0 || need.head->position.version() <= need.held ||
-      !catalog.has_patches(need.base->version(), need.head->position))
+      !has_patches_for(need, catalog))
     return false;
   choose_encoding(plan, catalog);
   if (!plan.encoded) return true;

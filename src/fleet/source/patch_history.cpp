@@ -1,5 +1,7 @@
 #include "fleet/source/patch_history.h"
 
+#include <numeric>
+
 #include "replica/version_gaps.h"
 
 namespace tidemark {
@@ -160,6 +162,41 @@ bool PatchHistory::suits_a_delta(Version base, const Position& head) const {
     spared_bytes += kept.spared_bytes;
   });
   return 2 * commits > commits_after_base(base, head.version()) && spared_bytes < raw_bytes;
+}
+
+Version PatchHistory::start() const {
+  Version start = 0;
+  for_each_kept([&](const Kept& kept) {
+    if (const Version base = kept.run->steps.front().base; start == 0 || base < start) start = base;
+  });
+  return start;
+}
+
+// Numbers of versions say nothing of bytes. A gap may hide an import, and so may a few steps.
+BaseRange PatchHistory::bases_alike(Version base, BaseRange cell) const {
+  struct Sized : ChangeRun::Step {
+    uint64_t bytes = 0;
+  };
+  std::vector<Sized> steps;
+  for_each_kept([&](const Kept& kept) {
+    for (const ChangeRun::Step& step : kept.run->steps)
+      steps.push_back({step, (kept.raw_bytes + kept.spared_bytes) / kept.run->steps.size()});
+  });
+  std::ranges::sort(steps, {}, &Sized::base);
+  const BaseRange alone{base, base};
+  auto first = std::ranges::lower_bound(steps, base, {}, &Sized::base);
+  if (first == steps.end() || first->base != base) return alone;
+  auto last = first;
+  while (first != steps.begin() && first->base > cell.first && std::prev(first)->target == first->base)
+    --first;
+  while (std::next(last) != steps.end() && last->target <= cell.last && std::next(last)->base == last->target)
+    ++last;
+  const auto bytes = [](auto from, auto to) {
+    return std::accumulate(from, to, uint64_t{0},
+                           [](uint64_t sum, const Sized& step) { return sum + step.bytes; });
+  };
+  if (2 * bytes(first, last) > bytes(last, steps.end())) return alone;
+  return {first->base, std::min(cell.last, last->target - 1)};
 }
 
 Version PatchHistory::step_around(Version version) const {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "fleet/source/cache_budget.h"
+#include "transfer/base_range.h"
 #include "transfer/leaf_changes.h"
 
 namespace tidemark {
@@ -28,6 +29,11 @@ class PatchHistory : public std::enable_shared_from_this<PatchHistory> {
   [[nodiscard]] bool suits_a_delta(Version base, const Position& head) const;
   // The base of the kept step that passes over that version, or else the version itself.
   [[nodiscard]] Version step_around(Version version) const;
+  // The base of the oldest kept step, or 0.
+  [[nodiscard]] Version start() const;
+  // The bases in that cell that can share a delta with `base` at little cost. Kept steps lead through them
+  // with no gap, and have few bytes beside the later ones.
+  [[nodiscard]] BaseRange bases_alike(Version base, BaseRange cell) const;
   // They do not keep their files, so a slow reader holds no room.
   [[nodiscard]] ChangeRuns runs() const;
 

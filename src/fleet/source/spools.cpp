@@ -94,7 +94,9 @@ Catalog Spools::catalog(SealedPtr newest, Packing packing) const {
           .has_edits_for = [this](const Need& need) { return ended_.serve(need); },
           .has_patches = [this](Version base,
                                 const Position& head) { return patches_->suits_a_delta(base, head); },
-          .step_around = [this](Version version) { return patches_->step_around(version); }};
+          .step_around = [this](Version version) { return patches_->step_around(version); },
+          .patches_start = [this] { return patches_->start(); },
+          .bases_alike = [this](Version base, BaseRange cell) { return patches_->bases_alike(base, cell); }};
 }
 
 std::shared_ptr<Body> Spools::carry_out(const Plan& plan, CopyWait& wait) {
