@@ -41,4 +41,5 @@ The first run blamed the source for a 4 MB step on a link of 40 kB/s. The send w
 as data, and the window's `Waiting` was taken for a source with nothing ready. An untied follower would have looked for another source.
 Parts now count, and `Waiting` inside a frame only excuses the source.
 
-A step's parts do not give its size, so one long step has a cause and a rate but no time. A length in the first part would mend that.
+Versions stand still during one long step, so it had no time left either. A part cannot gain a length, because of 0.5.0, but the step's
+beginning gives the number of its chunks and the size of the present one. That is near enough, and needs nothing new on the wire.

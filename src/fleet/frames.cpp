@@ -341,6 +341,26 @@ Frame decode_frame(Bytes bytes) {
   return frame;
 }
 
+uint64_t rest_of_step(Bytes beginning) try {
+  static const size_t kStep = Frame(std::in_place_type<Step>).index();
+  if (beginning.empty()) return 0;
+  ByteReader reader(beginning);
+  if ((reader.fixed<uint8_t>() & kKindMask) != kStep) return 0;
+  Step step;
+  get(reader, step.base);
+  get(reader, step.target);
+  for (uint64_t chunks = get_up_to(reader, kMaxListItems); chunks > 0; --chunks) {
+    const uint64_t size = get_up_to(reader, kMaxMessageBytes);
+    // The later chunks are likely as long as this one, and the last half as long.
+    if (size > reader.rest().size())
+      return size - reader.rest().size() + (chunks > 1 ? (chunks - 2) * size + size / 2 : 0);
+    reader.take(size);
+  }
+  return 0;
+} catch (const Error&) {
+  return 0;
+}
+
 Message uncompressed(const Message& message) {
   if (kind_of(message) != kSqueezed) return message;
   return std::make_shared<const std::string>(unsqueeze(Bytes(*message).substr(1)));

@@ -504,6 +504,9 @@ Message encode_frame(const Frame& frame);
 Message encode_report(Report report, const Link& link);
 // Throws Error(kCorrupt), or Error(kInvalid) for an unknown version.
 Frame decode_frame(Bytes bytes);
+// About how many bytes are to come of the Step that begins so. 0 for any other frame, or for too little of
+// it.
+uint64_t rest_of_step(Bytes beginning);
 // The same frame, as it was before any compression.
 Message uncompressed(const Message& message);
 // An encoded frame's place in that list.

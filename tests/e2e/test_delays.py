@@ -16,6 +16,7 @@ def test_one_long_step_is_put_down_to_the_link(lab, primary):
     wait_until(lambda: ship.status()["delay"]["cause"] not in ("none", "unknown"))
     delay = ship.status()["delay"]
     assert delay["cause"] == "link" and 0 < delay["bytes_per_second"] < 80_000
+    assert 20_000 < delay["time_left_ms"] < 600_000, "it takes 50 s"
     ship.kill()
 
 

@@ -105,6 +105,26 @@ TEST_F(Outlooks, ARateThatWasAskedForIsNotBlamedOnTheLink) {
   EXPECT_EQ(row_of(ship).outlook.cause, Cause::kMaxRate);
 }
 
+TEST_F(Outlooks, TheBeginningOfAStepSaysAboutHowMuchIsToCome) {
+  Message step;
+  tamper<Step>([&](const auto&, const auto&, Step seen) {
+    seen.chunks = {std::string(1000, 'a'), std::string(1000, 'b'), std::string(400, 'c')};
+    step = encode_frame(seen);
+  });
+  write();
+  ASSERT_TRUE(within(5s, [&] { return step != nullptr; }));
+  network.set_tamper(nullptr);
+  for (size_t size = 0; size <= step->size(); ++size) {
+    const uint64_t rest = rest_of_step(Bytes(*step).substr(0, size));
+    const size_t truly = step->size() - size;
+    EXPECT_LE(rest, truly + 100);
+    if (truly < 2400 && truly % 100 == 50) {
+      EXPECT_GE(rest + 4, truly);
+    }
+  }
+  EXPECT_EQ(rest_of_step(*encode_frame(Part{.bytes = *step})), 0);
+}
+
 TEST(OutlookFrame, OneThatDoesNotMatchItsReportIsRefused) {
   EXPECT_THROW(decode_frame(*encode_frame(ReportWithOutlooks{.outlooks = {Outlook()}})), Error);
 }

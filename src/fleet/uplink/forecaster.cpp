@@ -80,6 +80,7 @@ void Forecaster::take(const Reading& reading) {
                                                     to_seconds(sample.at - first.at));
   name_cause(reading);
   predict(reading, first, sample);
+  allow_for_a_long_step(reading);
   if (outlook_.forecast != Forecast::kAbout && outlook_.forecast != Forecast::kAtLeast) return;
   // Time that has passed takes its share of what was left, so a worse forecast only slows the progress.
   const double passed = to_seconds(progress_ == 0 ? reading.at - linked_at_ : reading.at - before.at);
@@ -119,6 +120,15 @@ void Forecaster::predict(const Reading& reading, const Sample& first, const Samp
   } else if (gains > 0 && reading.transfer.target > reading.held) {
     foresee(Forecast::kAtLeast, reading.transfer.target, gains);
   }
+}
+
+// Versions stand still until it is whole.
+void Forecaster::allow_for_a_long_step(const Reading& reading) {
+  if (reading.rest_of_step == 0 || outlook_.bytes_per_second == 0 || outlook_.forecast == Forecast::kNever)
+    return;
+  if (outlook_.forecast == Forecast::kUnknown) outlook_.forecast = Forecast::kAtLeast;
+  outlook_.time_left_ms =
+      std::max(outlook_.time_left_ms, 1000 * reading.rest_of_step / outlook_.bytes_per_second);
 }
 
 }  // namespace tidemark

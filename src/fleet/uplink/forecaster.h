@@ -22,8 +22,9 @@ class Forecaster {
     Version held = 0;
     Point newest;  // of the primary, when it was last heard
     TransferProgress transfer;
-    uint64_t bytes = 0;      // of data, on all links so far
-    uint64_t unapplied = 0;  // of those
+    uint64_t bytes = 0;         // of data, on all links so far
+    uint64_t unapplied = 0;     // of those
+    uint64_t rest_of_step = 0;  // in bytes, while a long one arrives
   };
 
   // Call it several times a second.
@@ -44,6 +45,7 @@ class Forecaster {
 
   [[nodiscard]] Sample sample_of(const Reading& reading);
   void name_cause(const Reading& reading);
+  void allow_for_a_long_step(const Reading& reading);
   void predict(const Reading& reading, const Sample& first, const Sample& last);
 
   Outlook outlook_;

@@ -149,7 +149,7 @@ NodeStatus LinkStatus::publish() {
   return status;
 }
 
-void LinkStatus::forecast(NodeState state, size_t part_bytes) {
+void LinkStatus::forecast(NodeState state, Bytes parts) {
   forecaster_.take({.at = context_.now(),
                     .state = state,
                     .linked = !view_.source.empty(),
@@ -159,8 +159,9 @@ void LinkStatus::forecast(NodeState state, size_t part_bytes) {
                     .held = view_.held,
                     .newest = newest_,
                     .transfer = receiver_.transfer(),
-                    .bytes = receiver_.bytes_taken() + part_bytes,
-                    .unapplied = receiver_.bytes_unapplied()});
+                    .bytes = receiver_.bytes_taken() + parts.size(),
+                    .unapplied = receiver_.bytes_unapplied(),
+                    .rest_of_step = rest_of_step(parts)});
   view_.outlook = forecaster_.outlook();
 }
 

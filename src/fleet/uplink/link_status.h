@@ -56,7 +56,7 @@ class LinkStatus {
   // Likewise, and gives the follower's whole status.
   NodeStatus publish();
   // At each tick, with the state that it has published and what it has of an unfinished frame.
-  void forecast(NodeState state, size_t part_bytes);
+  void forecast(NodeState state, Bytes parts);
   [[nodiscard]] const LinkView& view() const { return view_; }
   // From any thread.
   [[nodiscard]] LinkView shared_view() const;

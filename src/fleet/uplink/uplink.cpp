@@ -328,7 +328,7 @@ void Uplink::tick() {
   tunnels_.tick();
   const NodeStatus status = status_.publish();
   step_check_.review(status.state == NodeState::kInStep);
-  status_.forecast(status.state, call_ ? call_->parts.size() : 0);
+  status_.forecast(status.state, call_ ? Bytes(call_->parts) : Bytes());
   if (call_) {
     reporter_.report(status);
     if (receiver_.owed_bytes() > 0 && chatter_.time_to_acknowledge()) receiver_.acknowledge();

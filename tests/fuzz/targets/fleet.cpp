@@ -14,6 +14,7 @@ namespace tidemark::fuzz {
 namespace {
 
 void parse_frame(Bytes input) {
+  rest_of_step(input);
   const Message again = encode_frame(decode_frame(input));
   TIDEMARK_CHECK(*encode_frame(decode_frame(*again)) == *again);
   if (const Frame frame = decode_frame(input); std::holds_alternative<Revoked>(frame)) {
