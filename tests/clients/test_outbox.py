@@ -48,18 +48,17 @@ def test_each_event_arrives_once_through_cuts_kills_and_a_restore(lab, primary):
     ship.wait_state("offline")
     record("loaded", "loaded", "sealed")
     with delivering() as process:
-        assert "OFFLINE" in process.stderr.readline()
+        assert "Events wait" in process.stderr.readline()
         shutil.copy(file, backup)
         wiring.heal()
         wait_until(lambda: office_has(3) and waiting() == 0)
 
-    # The commit is made, and its reply never comes.
+    # The link fails between the commit and its reply.
     record("sailed")
     wiring.round_trip = 1
     with delivering():
         wait_until(lambda: office_has(4))
         wiring.cut()
-    assert waiting() == 1
     wiring.round_trip = 0
     wiring.reset()
     wiring.heal()

@@ -27,7 +27,7 @@ def test_a_late_ship_keeps_its_link_to_a_relay_of_the_last_release(lab, primary)
     wiring = lab.wiring(0)
     ship = in_step(behind_wiring(wiring, in_step(relay.start()), lab, primary, name="ship"))
     wiring.rates["ship"] = 100_000
-    primary.put({f"key{number}": os.urandom(4000) for number in range(300)})
+    primary.put({f"key{number}": os.urandom(4000) for number in range(800)})
 
     states = set()
 
@@ -37,7 +37,7 @@ def test_a_late_ship_keeps_its_link_to_a_relay_of_the_last_release(lab, primary)
         return status["delay"]["cause"] == "link"
 
     wait_until(says_why)
-    assert primary.status()["fleet"][1]["delay"]["cause"] == "unknown"
+    wait_until(lambda: [row["delay"]["cause"] for row in primary.status()["fleet"]] == ["none", "unknown"])
     del wiring.rates["ship"]
     ship.wait_version(primary.version())
     assert "offline" not in states
