@@ -59,9 +59,12 @@ So neither wins. The own tree is better wherever a relay need not read its disk,
 The relay's cache decides, by the test that the planner already had: whether the stored data is over three times as large.
 
 - A relay that holds its data makes its own deltas. The primary's work then does not grow with the ships, and its loss breaks no body.
-- Any other asks the primary. That makes the follower's own delta while it has a turn. Next it offers one under way with up to three times the bytes, then makes up to four more, and only then turns the relay down.
+- Any other asks the primary. Once that is making two bodies, it offers one under way with up to three times the bytes. Failing that it makes up to eight, and only then turns the relay down.
   So its work is bounded, and a large fleet's overflow goes to the relays.
 - The relay takes the body that the answer names. It used to survey that floor again, on the very disk that it meant to spare.
+
+The first version offered wide deltas only from four bodies on (5d8df4a0). In the capped run its slowest ship took 74 s, and the worst 2.5 times its bound. The primary made 17 bodies, read twice the rival's pages, and got only 0.7 cores at a load average of 190.
+Three ships moved to the primary, which gained them nothing, and a direct follower is offered no wide delta. At 30 GB four bodies had each come at under 4 MB/s, so the limit is now two. **That has not been timed.**
 
 | What went | Why it is not needed |
 |---|---|

@@ -384,8 +384,10 @@ TEST(Plan, ARelaysRequestForACopy) {
     {"a busy one does not", kGiveUp, "",
      [](Facts& f) { f.empty(); f.catalog.on_primary = false; f.catalog.yielding = true; }},
     {"nor any a delta", kGiveUp, "", [](Facts& f) { f.catalog.on_primary = false; }},
-    {"with a turn free, no wide one", kEncode, "", [](Facts& f) { f.store(100, 2000); }, from_floor<1000>},
-    {"with none, the narrowest", kSendStored, "", [](Facts& f) { f.busy(4); f.store(100, 2000); f.store(500, 2000); },
+    {"beside one body, no wide one", kEncode, "",
+     [](Facts& f) { f.catalog.encoding = always(1U); f.store(100, 2000); }, from_floor<1000>},
+    {"beside two, the narrowest", kSendStored, "",
+     [](Facts& f) { f.catalog.encoding = always(2U); f.store(100, 2000); f.store(500, 2000); },
      [](const Plan& p) { return p.stored == 1; }},
     {"once it has been surveyed", kAwaitSurveys, "",
      [](Facts& f) { f.busy(4); f.store(100, 2000);

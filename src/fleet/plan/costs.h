@@ -44,7 +44,8 @@ struct CostModel {
 
   // What sharing may add to a follower's bytes, as a part of a body of its own
   double most_extra = 0.2;
-  // If the primary has no turn free. A relay that reads its disk would take longer still.
+  // Once the primary makes so many, another would slow them all below the speed of their links.
+  unsigned bodies_at_full_speed = 2;
   double most_extra_of_a_wide_one = 2;
   double kept_for_staleness = 0.05;  // of the first, for ending at a version that is held already
   double staleness_weight = 3;       // missed commits come in a short delta, where fewer overwrite others

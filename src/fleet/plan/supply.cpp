@@ -227,7 +227,9 @@ Plan plan_copy(const CopyRequest& request, const CopyWait& wait, const Catalog& 
     need.shareable = need.recent = false;
   }
   const bool busy = catalog.on_primary && !catalog.has_a_turn(need.recent);
-  need.takes_a_wide_one = busy && request.takes_a_wide_one && is_a_shared_delta(need);
+  need.takes_a_wide_one = catalog.on_primary &&
+                          catalog.encoding() >= catalog.tuning.costs.bodies_at_full_speed &&
+                          request.takes_a_wide_one && is_a_shared_delta(need);
   if (choose_stored_or_copy(plan, request, catalog)) return plan;
   if (catalog.on_primary && weigh_sharing(plan, catalog)) {
     plan.action = Plan::Action::kAwaitSurveys;
