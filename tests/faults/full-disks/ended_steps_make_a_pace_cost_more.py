@@ -3,6 +3,7 @@ second. Its workers' reads take 0.1 ms, so a paced step takes a few seconds. A f
 not receive more than twice what one without a pace does. PIN_MB sets that option, and CONTROL=1 leaves it
 out. Needs cc.
 """
+# Needs idle cores
 from faults import CONTROL, own_mounts, sh
 
 own_mounts()
