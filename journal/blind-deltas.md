@@ -197,7 +197,7 @@ There I had dropped the steps' patches, and the rule that prefers such steps to 
 
 With disks of 100 MB and a delta of 60, the follower was told after 8 MB. The frames are apart from the planner, and a follower with room for a second copy sends none.
 
-One that serves nothing erases its version and takes a snapshot. Freeing the base's pages as the delta passes them would keep the delta's few bytes. But a crash would then leave neither version, and the store has no such state.
+One that serves nothing erases its version and takes a snapshot, [if two other nodes have it](second-reading-of-the-followers-side.md). Freeing the base's pages as the delta passes them would keep the delta's few bytes. But a crash would then leave neither version, and the store has no such state.
 So on a thin link the price is hours, against waiting for an operator.
 
 ## What failed
