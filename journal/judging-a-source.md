@@ -33,9 +33,9 @@ Seconds from the fault until the ships were in step elsewhere, one run each. The
 
 | Case | Before | Simulated | Real processes |
 |---|---:|---:|---:|
-| A relay's link carries a tenth | Never | 6.5 | 5.5 |
+| A relay's link carries a tenth | Not in 40 | 6.5 | 5.5 |
 | The relays are of 0.5.0 | | | 5.4 to 5.8 |
-| It is nearly dead for 0.9 s in each second | | | 5.4 to 5.8 |
+| It is nearly dead for 0.9 s in each second | Not in 40 | | 5.4 to 5.8 |
 | The next relay is as slow, from the first move on | | 8.0 | |
 | In the middle of a body, whose part is kept | | 4.3 | |
 
@@ -56,4 +56,5 @@ every source. It now takes two frames, and a ping's echo that was not held up be
 
 - A follower of the primary never leaves it, and one with `--source` cannot. They blame the link unless the source says that it waits.
 - A relay that pauses for under 1.9 s at a time, and then sends all that it owes, keeps its ships. They are then out of step for a moment at most.
+- A relay that is short of processor or disk was left only in the simulator, with a slow disk. In two small convoys with starved relays, no ship was late for long enough to move.
 - A source that gives a ship between half and all of its link is kept.
