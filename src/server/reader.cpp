@@ -126,14 +126,15 @@ bool Reader::scan(const Readable& from, const RangeQuery& query,
 std::string Reader::scan_keys(const Readable& from, const KeyQuery& query,
                               const std::function<void(Bytes key)>& visit) {
   user_.require(Right::kRead);
-  spend(query.pattern.effort() + kEffortPerRange * user_.readable.ranges().size());
+  const SliceRanges& listed = user_.readable_but_for_slice ? *user_.readable_but_for_slice : user_.readable;
+  spend(query.pattern.effort() + kEffortPerRange * listed.ranges().size());
   const KeyRange whole = query.pattern.range();
   std::vector<KeyRange> parts;
-  for (const KeyRange& own : user_.readable.ranges()) {
+  for (const KeyRange& own : listed.ranges()) {
     KeyRange part{std::max(own.low, whole.low),
                   own.high.empty() || whole.ends_by(own.high) ? whole.high : own.high};
     if (part.ends_by(part.low)) continue;
-    require_inside(from.label(), part);
+    admit(from, part);
     if (part.ends_by(query.start)) continue;
     part.low = std::max(part.low, query.start);
     parts.push_back(std::move(part));

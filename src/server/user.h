@@ -24,6 +24,9 @@ struct User {
   SliceRanges readable;
   SliceRanges writable;
   bool has_read_password = false;  // and so is refused with kReadOnly
+  // A guest's `readable` before its token's slice narrowed that. A pattern must not pass for whole without
+  // the rest.
+  std::optional<SliceRanges> readable_but_for_slice{};
 
   // The default user, with all keys.
   static User with_full_password();

@@ -127,16 +127,46 @@ def test_nothing_reaches_beyond_the_token(primary, ship):
     wire, before = Wire(ship.address), primary.version()
     beyond = """SET b/1 x, MSET a/1 x secret x, COMMIT IF secret old PUT a/1 x, WATCH secret,
         COMMIT IFABSENT out/1 PUT out/1 x, COMMIT DELRANGE a/ b0, INCR out/1, GETDEL out/1,
-        LATEST READ secret, LATEST RANGE a/ z"""
+        LATEST READ secret, LATEST RANGE a/ z, LATEST KEYS *"""
     for request in beyond.split(","):
         assert wire.call(*request.split()).startswith("NOPERM"), request
     replies = [wire.call(*words.split()) for words in ("MULTI", "SET a/1 x", "GET secret", "EXEC")]
     assert replies[-1].startswith("NOPERM")
-    assert wire.call("LATEST", "KEYS", "*") == [b"a/1", b"b/1"]
+    assert wire.call("LATEST", "KEYS", "a/*") == [b"a/1"]
     assert fetch(ship, "/v1/keys/secret?latest").json["error"] == "NOPERM"
     assert fetch(ship, "/v1/commit", body={"operations": [{"op": "del", "key": "b/1"}]}).status == 403
     assert primary.version() == before
     assert wire.call("SET", "out/1", "blind") == "OK" and primary.read("out/1") == b"blind"
+
+
+def test_after_a_write_a_pattern_beyond_the_slice_still_gets_no_part_of_its_keys(ship):
+    wire = Wire(ship.address)
+    assert wire.call("KEYS", "*").startswith("OUTSIDE") and wire.call("SET", "a/2", "new") == "OK"
+    for request in "KEYS *", "KEYS secret", "SCAN 0":
+        assert str(wire.call(*request.split())).startswith("NOPERM"), request
+    assert wire.call("KEYS", "a/*") == [b"a/1", b"a/2"]
+
+
+def test_a_scan_goes_on_wherever_each_call_is_answered(lab, primary):
+    keys = [b"%03d\r\n" % number for number in range(200)]
+    primary.put(dict.fromkeys(keys, ":1"))
+    depot = writer(lab, primary, *SLOW, "--plain-reads")
+    reader, wrote = Wire(depot.address), Wire(depot.address)
+    assert wrote.call("SET", keys[0], ":2") == "OK"
+
+    def in_a_transaction(*scan):
+        for request in ["MULTI"], ["MGET", *keys[:2]], ["SCAN", ":"], scan, ["SET", keys[0], ":2"]:
+            wrote.call(*request)
+        values, refusal, page, _ = wrote.call("EXEC")
+        assert (values, refusal) == ([b":2", b":1"], "ERR invalid cursor")
+        return page
+
+    ways = reader.call, wrote.call, in_a_transaction, lambda *scan: reader.call("LATEST", *scan)
+    cursor, found = 0, []
+    for call in ways * 5:
+        cursor, page = call("SCAN", int(cursor))
+        found += page
+    assert (cursor, found) == (b"0", keys)
 
 
 def test_the_followers_users_keep_their_limits(lab, primary):

@@ -91,7 +91,8 @@ Guest GuestBook::admit(ChannelCall call) {
                    .rights = static_cast<uint8_t>(
                        own.rights & rights_of(Right::kRead, Right::kWrite, Right::kEraseRanges)),
                    .readable = shared_by(own.readable, call.readable),
-                   .writable = shared_by(own.writable, call.writable)};
+                   .writable = shared_by(own.writable, call.writable),
+                   .readable_but_for_slice = own.readable};
   TokenSharePtr& share = shares_[call.token];
   if (!share) share = std::make_shared<TokenShare>(requests_per_second_);
   ++share->connections;

@@ -91,7 +91,7 @@ bool RespConnection::handle(Arguments whole) {
     const bool may_run_on_primary = errand == Errand::kLatestRead || (transaction_ && forwards_writes());
     if (command.run == &RespConnection::plain_read && !may_run_on_primary) require_plain_reads(command.name);
     if (exec_came_last_ && forwards_writes()) require_runnable(errand);
-    if (!(errand ? send_to_primary(*errand, whole) : run(prefixed, whole))) return false;
+    if (!(errand ? send_to_primary(*errand, prefixed, whole) : run(prefixed, whole))) return false;
   } catch (const Error& error) {
     out().resize(reply_start);
     reply_with_error(error);
@@ -424,8 +424,11 @@ void RespConnection::multi(Arguments /*request*/) {
 void RespConnection::queue(const Command& command, Arguments request, Arguments whole) {
   try {
     add_to_transaction(command, request);
-    if (forwards_writes())
-      transaction_->add_to_script(whole, command.run == &RespConnection::plain_read ? command.name : "");
+    if (forwards_writes()) {
+      word_for_primary(command, request, whole, [&](Arguments words) {
+        transaction_->add_to_script(words, command.run == &RespConnection::plain_read ? command.name : "");
+      });
+    }
   } catch (const Error& error) {
     if (error.code() != Code::kNoSpace) throw;
     transaction_->starve(error);

@@ -55,6 +55,9 @@ class RespConnection final : public Connection {
     WriteReply reply;
     std::shared_ptr<Transaction> transaction;
     size_t deferred_before;  // how much of deferred_ comes before its reply
+    // Of a forwarded request: whether it is SCAN, or the places of SCAN in its transaction.
+    bool is_scan = false;
+    std::vector<size_t> places_of_scans{};
   };
 
   size_t take_request(Bytes input) override;
@@ -130,7 +133,10 @@ class RespConnection final : public Connection {
   std::optional<Errand> errand_of(const Command& command, Arguments request, bool latest);
   std::optional<Errand> errand_of_reads();
   // With the transaction that it ends, if any. Returns false if it must wait.
-  bool send_to_primary(Errand errand, Arguments request);
+  bool send_to_primary(Errand errand, const Prefixed& prefixed, Arguments whole);
+  // Gives `take` the request as the primary is to have it.
+  void word_for_primary(const Command& command, Arguments request, Arguments whole,
+                        const std::function<void(Arguments)>& take);
   // Throws, and ends the transaction, if it cannot run where it would.
   void require_runnable(std::optional<Errand> errand);
   // What a request that stays here waits for.

@@ -1,6 +1,7 @@
 // Which of a RESP client's requests a follower sends on to the primary, and what it makes of the answers.
 #include "server/epochs.h"
 #include "server/resp/resp_connection.h"
+#include "server/resp/resp_scan.h"
 
 namespace tidemark::server {
 
@@ -60,11 +61,21 @@ Least RespConnection::least_of(const Prefixed& prefixed) {
   return {own_is_later ? newest_own_write() : prefixed.least.point, prefixed.least.patience};
 }
 
-bool RespConnection::send_to_primary(Errand errand, Arguments request) {
+void RespConnection::word_for_primary(const Command& command, Arguments request, Arguments whole,
+                                      const std::function<void(Arguments)>& take) {
+  if (command.name != "SCAN") return take(whole);
+  const std::string cursor = cursor_for_primary(request[1], *context().cursors);
+  std::vector<Bytes> words(whole.begin(), whole.end());
+  words[whole.size() - request.size() + 1] = cursor;
+  take(words);
+}
+
+bool RespConnection::send_to_primary(Errand errand, const Prefixed& prefixed, Arguments whole) {
   const Dialect dialect = protocol_ == resp::Protocol::kResp2 ? Dialect::kResp2 : Dialect::kResp3;
   if (wait_to_forward(dialect)) return false;
   std::string requests;
   size_t replies = 1;
+  PendingCommit pending{.deferred_before = deferred_.size(), .is_scan = prefixed.command.name == "SCAN"};
   if (const auto transaction = std::exchange(transaction_, nullptr)) {
     // The primary keeps the watch, and forgets it with the channel.
     if (const auto watched = std::exchange(watched_in_, {}); watched && watched != channel_for(dialect)) {
@@ -75,10 +86,12 @@ bool RespConnection::send_to_primary(Errand errand, Arguments request) {
     resp::put_request(requests, {"MULTI"});
     requests += transaction->script();
     replies += 1 + transaction->size();
+    pending.places_of_scans = transaction->places_of_scans();
   }
-  resp::put_request(requests, request);
+  word_for_primary(prefixed.command, prefixed.request, whole,
+                   [&](Arguments words) { resp::put_request(requests, words); });
   forward(dialect, errand, requests, replies);
-  pending_.push_back({.deferred_before = deferred_.size()});
+  pending_.push_back(std::move(pending));
   if (errand == Errand::kWrite) ++writes_forwarded_;
   last_write_submitted_ |= errand == Errand::kWrite;
   // Where the next requests go depends on its answer.
@@ -87,11 +100,13 @@ bool RespConnection::send_to_primary(Errand errand, Arguments request) {
 }
 
 void RespConnection::reply_with_answer(const Forwarder::Answer& answer) {
-  const size_t deferred_before = pending_.front().deferred_before;
+  const PendingCommit finished = std::move(pending_.front());
   pending_.pop_front();
   const bool refused = !answer.reply || answer.reply->starts_with('-');
   if (answer.reply) {
-    output() += *answer.reply;
+    finished.is_scan
+        ? put_primarys_scan(output(), *answer.reply, *context().cursors)
+        : put_primarys_scans(output(), *answer.reply, finished.places_of_scans, *context().cursors);
     note_read(answer.head.last_read);
   } else {
     resp::put_error(output(), code_name(answer.reply.error().code()), answer.reply.error().what());
@@ -102,7 +117,7 @@ void RespConnection::reply_with_answer(const Forwarder::Answer& answer) {
   }
   if (answer.errand == Errand::kWatch && !refused && !watched_in_) watched_in_ = channels_opened();
   if (refused && pending_.empty()) note_refused_exec();
-  release_deferred(deferred_before);
+  release_deferred(finished.deferred_before);
 }
 
 void RespConnection::end_watch() {

@@ -80,6 +80,7 @@ void Transaction::add_to_script(Arguments request, Bytes plain_read) {
   claim_.require(memory() + OwnedArguments::memory_for(request));
   resp::put_request(script_, request);
   if (!plain_read.empty()) plain_read_ = plain_read;
+  if (plain_read == "SCAN") places_of_scans_.push_back(queued_.size() - 1);
 }
 
 void Transaction::make_room(size_t bytes) {

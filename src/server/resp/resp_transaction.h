@@ -39,7 +39,8 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   void queue_read(Arguments request, Point least = {});
   // For a request whose reply is known already, such as PING.
   void queue_reply(std::string reply);
-  // On a follower that may forward it: each request as it came, with its name if it is one of Redis's reads.
+  // On a follower that may forward it: each request as the primary is to have it, with its name if it is one
+  // of Redis's reads.
   void add_to_script(Arguments request, Bytes plain_read);
   // Drops what is queued and what comes later, so that EXEC does nothing.
   void spoil();
@@ -50,6 +51,7 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   [[nodiscard]] bool can_run(const SessionPtr& session) const { return !dropped() && session == session_; }
   [[nodiscard]] size_t size() const { return queued_.size(); }
   [[nodiscard]] Bytes script() const { return script_; }
+  [[nodiscard]] const std::vector<size_t>& places_of_scans() const { return places_of_scans_; }
   [[nodiscard]] Bytes plain_read() const { return plain_read_; }
   // Whether it asks for what only the node that queued it has.
   [[nodiscard]] bool needs_this_node() const {
@@ -128,7 +130,8 @@ class Transaction final : public Procedure, public std::enable_shared_from_this<
   Commit commit_;
   boost::container::small_vector<Queued, 1> queued_;
   std::string script_;
-  Bytes plain_read_;  // a literal
+  std::vector<size_t> places_of_scans_;  // in that
+  Bytes plain_read_;                     // a literal
   size_t queued_bytes_ = 0;
   size_t likely_reply_bytes_ = 0;
   size_t computed_bytes_ = 0;
