@@ -28,7 +28,8 @@ std::string RootNode::prepare_rotation(bool abandon) {
   Primary& primary = root().primary();
   // A fenced one may have been replaced, and a rotation would stop its successor.
   const NodeStatus status = primary.status();
-  const bool lifts_fence = abandon && status.state == NodeState::kFenced;
+  // One whose data may be an old copy needs a restore, which could fetch nothing after a rotation.
+  const bool lifts_fence = abandon && status.state == NodeState::kFenced && primary.fence_can_be_lifted();
   // A fenced group has no primary, so each member says what to carry.
   const bool speaks = !primary.stands_by() || lifts_fence;
   if (speaks && !lifts_fence) primary.view();

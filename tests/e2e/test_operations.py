@@ -394,6 +394,39 @@ def test_a_follower_goes_back_with_no_link(lab, primary, follower, steps, killed
 
 
 @needs_previous
+@pytest.mark.parametrize("kind", ["pair", "group"])
+def test_a_group_goes_back(lab, kind):
+    group = getattr(lab, kind)()
+    depot = lab.follower(group)
+    with Load(group.members):
+        lab.run("switchover", group.primary().address)
+    primary, others = group.primary(), group.standbys()
+    keep_up(primary, depot)
+    contents, restore_id = primary.contents(), depot.restore_id()
+    lab.run("backup", primary.address, "back", "--previous-release")
+    for member in *others, primary:
+        member.stop()
+        member.binary = PREVIOUS_RELEASE
+        member.directory.rename(f"{member.directory}.newer")
+        member.directory.mkdir()
+        if "--key-file" not in member.options:
+            member.options += ["--key-file", str(group.key_file)]
+    shutil.copy(group.key_file, primary.key_file)
+    words = "--from", "back", "--force", "--peers", ",".join(member.fleet_address for member in others)
+    lab.run_on(primary, "restore", *words, "--patience", "3s", binary=PREVIOUS_RELEASE)
+    if group.etcd:
+        group.delete_record()
+    primary.confirms_at_start = False
+    for member in *others, primary:
+        member.start()
+    group.wait_whole()
+    lab.run("token", "confirm", group.primary().address, binary=PREVIOUS_RELEASE)
+    assert group.primary().contents() == contents
+    keep_up(group.primary(), depot)
+    assert (snapshots(depot), depot.restore_id()) == (1, restore_id)
+
+
+@needs_previous
 def test_the_previous_release_restores_a_running_or_killed_primary(lab, primary):
     with Load([primary]):
         lab.run("backup", primary.address, "running", "--previous-release")

@@ -285,6 +285,19 @@ def test_a_member_that_was_down_needs_the_new_key(lab):
     group.wait_whole()
 
 
+def test_a_pair_that_has_lost_a_member_rotates_after_a_takeover(lab):
+    pair = lab.pair()
+    primary, [down] = pair.primary(), pair.standbys()
+    down.kill()
+    primary.wait_state("waiting")
+    assert "takeover" in rotate(lab, primary, "--without", down.address, expect=6).stderr
+    lab.run("takeover", primary.address)
+    rotate(lab, primary, "--without", down.address)
+    shutil.copy(primary.key_file, down.key_file)
+    down.start()
+    pair.wait_whole()
+
+
 @pytest.mark.skipif(not PREVIOUS_RELEASE.exists(), reason="needs the previous release")
 def test_a_follower_of_the_previous_release_waits_for_its_upgrade(lab, primary):
     ship = lab.follower(primary, name="aurora", start=False)

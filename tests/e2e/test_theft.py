@@ -1,6 +1,8 @@
 """What a thief has done with a stolen key, and how `key rotate --abandon` undoes it."""
 
+import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
@@ -58,6 +60,46 @@ def test_a_fence_is_lifted_and_a_fooled_relay_takes_a_lower_version(lab, primary
     assert below.restore_id() > false_id and false_version != primary.version()
     assert (snapshots(honest), snapshots(absent), honest.restore_id()) == (1, 1, restore_id)
     assert relay.status()["key_number"] == primary.status()["key_number"] > 0
+
+
+def test_a_fooled_follower_that_calls_while_the_primary_starts_is_put_right(lab, primary):
+    absent = lab.follower(primary)  # for which the primary waits as it starts
+    keep_up(primary, absent)
+    thief = thief_with_the_key(lab, primary).start()
+    fooled = lab.follower(primary, source=thief.fleet_address)
+    fooled.wait_version(thief.put({"false": "record"}))
+    thief.stop()
+    rotate(lab, primary, "--abandon")
+    for node in fooled, primary, absent:
+        node.stop()
+    with ThreadPoolExecutor() as pool:
+        started = pool.submit(primary.start)
+        wait_until(lambda: primary.log().count("feeding followers") == 2)
+        fooled.options[fooled.options.index("--primary") + 1] = primary.fleet_address
+        fooled.start()
+        started.result()
+    await_the_truth(fooled)
+
+
+def test_a_primary_on_an_old_copy_abandons_nothing_and_can_fetch_its_commits(lab, primary):
+    follower = lab.follower(primary, relay=True)
+    keep_up(primary, follower)
+    primary.stop()
+    folders = primary.directory, primary.state_dir
+    for folder in folders:
+        shutil.copytree(folder, f"{folder}.copy")
+    primary.start().wait_state("serving")
+    follower.wait_version(primary.put({"true": "record"}))
+    primary.stop()
+    for folder in folders:
+        shutil.rmtree(folder)
+        shutil.copytree(f"{folder}.copy", folder)
+    primary.start().wait_state("fenced")
+    assert "tidemark restore" in rotate(lab, primary, "--abandon", expect=None).stderr
+    primary.stop()
+    lab.run_on(primary, "restore", "--patience", "10s")
+    primary.start().wait_state("serving")
+    assert primary.read("true") == b"record"
 
 
 def test_a_fooled_ship_is_put_right_by_file_after_later_rotations(lab, primary):

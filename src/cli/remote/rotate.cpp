@@ -45,7 +45,14 @@ class Rotation {
       pool_offers();
     } else {
       members_.push_back({command.remote.address, connect_to_primary(command.remote), command.abandon});
-      reach_members(members_.front().client, members_.front().client.info()["group_primary"]);
+      info = members_.front().client.info();
+      // A member that has stepped down offers no token or slice, and one that waits may have a successor.
+      if (members_.front().offer.epochs.empty() || (info["group_has_majority"] == "0" && !was_fenced_)) {
+        fail(Code::kConflict,
+             "no member takes commits now, so nothing was rotated. A pair that has lost a member needs "
+             "'tidemark takeover' first");
+      }
+      reach_members(members_.front().client, info["group_primary"]);
     }
   }
 

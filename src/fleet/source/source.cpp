@@ -131,10 +131,10 @@ void Source::handle(Child& child, Hello& hello) {
   const std::optional<Position> base = hello.ask.want ? hello.ask.want->base : std::nullopt;
   const SealedPtr newest = context_.replica.newest();
   const bool familiar = base && !base->slice && newest && newest->position.includes(base->point());
-  if (!familiar) take_evidence(hello.ask, hello.question);
+  const bool judged = familiar || take_evidence(hello.ask, hello.question);
   handle(child, hello.question);
   // An Inquiry gets only a position, which a replaced primary must hear of even during a hold.
-  auto refusal = hello.follower.row.id == 0 ? upstream_.refusal() : refusal_of(child);
+  auto refusal = hello.follower.row.id == 0 ? upstream_.refusal() : refusal_of(child, judged);
   // A fenced primary may be the only node that knows of one.
   if (refusal || hello.follower.row.id == 0) revocations_.send_to_caller(*child.link, hello.revoked);
   if (refusal && hello.follower.row.id != 0 && token_gate_.asks_for_revocations(hello.run)) {
@@ -161,9 +161,9 @@ void Source::handle(Child& child, Hello& hello) {
 
 void Source::handle(Child& child, Ask& ask) {
   Question question;
-  take_evidence(ask, question);
+  const bool judged = take_evidence(ask, question);
   handle(child, question);
-  if (auto refusal = refusal_of(child)) return close(child, std::move(*refusal));
+  if (auto refusal = refusal_of(child, judged)) return close(child, std::move(*refusal));
   if (child.link->unsent_bytes() > kMaxMessageBytes) fail(Code::kIo, "the follower asks but does not read");
   child.link->send(encode_frame(answer(ask)));
   child.feed->take(std::move(ask));
@@ -187,9 +187,9 @@ bool Source::awaits_the_new_key() {
   return false;
 }
 
-std::optional<Refusal> Source::refusal_of(const Child& child) {
+std::optional<Refusal> Source::refusal_of(const Child& child, bool base_is_judged) {
   // A promotion must hear how far it has got all the same.
-  if (awaits_the_new_key() && !child.promoting && !upstream_.refusal())
+  if ((awaits_the_new_key() || !base_is_judged) && !child.promoting && !upstream_.refusal())
     return Refusal{Code::kLoading, "it has no version yet that the database's new key has signed"};
   return upstream_.refusal().or_else([&] { return token_gate_.refusal(child.link->peer()); });
 }
@@ -200,20 +200,21 @@ Answer Source::answer(const Ask& ask) const {
 }
 
 // Proves the follower's base. One that this node's history lacks is for the primary to judge.
-void Source::take_evidence(Ask& ask, Question& question) {
-  if (!ask.want || !ask.want->base) return;
+bool Source::take_evidence(Ask& ask, Question& question) {
+  if (!ask.want || !ask.want->base) return true;
   const Position& base = *ask.want->base;
   if (!base.authentic(context_.replica.keys().for_hints())) {
     fail(Code::kCorrupt, "the follower's base is not signed by this database's key");
   }
   learn_slice_from(base);
   const SealedPtr newest = context_.replica.newest();
-  if (newest && is_overruled(base.header, context_.replica.keys()) &&
-      forget_false_base(ask, *newest, context_))
-    return;
-  if (newest && newest->position.includes(base.point())) return;
+  const bool overruled = is_overruled(base.header, context_.replica.keys());
+  const bool judged = !overruled || (newest && newest->position.authentic(context_.replica.keys()));
+  if (newest && overruled && forget_false_base(ask, *newest, context_)) return judged;
+  if (newest && newest->position.includes(base.point())) return judged;
   question.evidence.push_back(base.header);
   upstream_.hear_of(base);
+  return judged;
 }
 
 void Source::handle(Child& child, Question& question) {

@@ -204,7 +204,8 @@ class Source {
   static void handle(Child& child, Receipt& receipt) { child.link->take(receipt); }
   void handle(Child& child, Tunnelled& frame) { upstream_.take(*child.link, std::move(frame)); }
   [[nodiscard]] Answer answer(const Ask& ask) const;
-  void take_evidence(Ask& ask, Question& question);
+  // Returns false if the base is overruled, and it has no version of the current key to hold that against.
+  bool take_evidence(Ask& ask, Question& question);
   void note(Child& child, FollowerReport follower, Duration age);
   // How long a message that is read now may have been waiting, because this node was not running.
   Duration time_unread();
@@ -214,7 +215,7 @@ class Source {
   void close(Child& child, const std::optional<Frame>& farewell = std::nullopt);
   [[nodiscard]] Pulse full_pulse() const;
   bool awaits_the_new_key();
-  std::optional<Refusal> refusal_of(const Child& child);
+  std::optional<Refusal> refusal_of(const Child& child, bool base_is_judged = true);
   void hear_bytes(Child& child);
   [[nodiscard]] bool is_silent(const Child& child) const;
   void count_followers();

@@ -81,6 +81,13 @@ class LonePrimary final : public Primary {
     return true;
   }
 
+  bool fence_can_be_lifted() override {
+    PrimaryFacts facts = start_;
+    facts.data = current_place();
+    facts.asking = false;
+    return witness().standing().after(event::FenceLifted()).as_primary(facts).action == Start::kServe;
+  }
+
   void stop_asking() override {
     start_.asking = false;
     if (!fenced_ && follow_decision() == Start::kServe) seal_soon();

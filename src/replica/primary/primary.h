@@ -33,6 +33,8 @@ class Primary : public Replica {
   [[nodiscard]] const PrimaryKey& key() const { return *key_; }
   // Whether it has heard of a later key, whose secret it lacks. It then serves nothing, and will not start.
   [[nodiscard]] bool is_retired() const { return retired_; }
+  // Whether a rotation that abandons would end its fence, if it has one. For the fleet's loop.
+  virtual bool fence_can_be_lifted() { return true; }
   void seal_current(Done<SealedPtr> done) final;
   // Both give nothing unless it serves as the primary. For the fleet's loop.
   std::optional<Heartbeat> heartbeat();
