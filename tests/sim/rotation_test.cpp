@@ -1,6 +1,7 @@
 // Rotations of the primary's key, with faults at each of their steps.
 #include <ranges>
 
+#include "replica/follower/abandoned_records.h"
 #include "replica/logged_step.h"
 #include "replica/saved_keys.h"
 #include "replica/stored_history.h"
@@ -146,6 +147,10 @@ TEST_P(Forgeries, AreAbandonedThroughAPowerLossAtAnyWrite) {
     ASSERT_TRUE(cluster.run_until(is_rid_of_it)) << cluster.describe();
     EXPECT_GT(fooled.status().label.restore_id, false_id);
     fooled.disk.fault_after(0, DiskFault::kNone);
+    // They might have been the only copy of true commits.
+    const Path saved = newest_abandoned_file(fooled.disk, kDataDirectory);
+    ASSERT_FALSE(saved.empty());
+    EXPECT_TRUE(read_file(fooled.disk, saved).contains(R"("record")"));
     cluster.auditor.forget(fooled.name, 0);
     fooled.audited = true;
     commit_for(1s);

@@ -62,6 +62,17 @@ void visit_changed_gaps(const Snapshot& snapshot, Version since, const KeyRange&
   if (error.code() != Code::kCorrupt) throw;  // the caller has met that page too, and reports it
 }
 
+// A thief, or a primary that was resumed from an image, can make a second history within one epoch. The two
+// may then have parted anywhere in it.
+Version last_sure_in_common(const Position& held, const Position& target) {
+  const uint64_t epoch = held.point().epoch;
+  const bool has_two_histories =
+      target.includes(held.point()) ? !supersedes(held.slice, target.slice) : target.point().epoch == epoch;
+  if (!has_two_histories) return last_common_version(held, target);
+  // Version 1 has no records.
+  return std::max<Version>(1, std::ranges::find(held.lineage->epochs(), epoch, &Epoch::id)->after);
+}
+
 }  // namespace
 
 void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draft, const Position& held,
@@ -75,7 +86,7 @@ void save_abandoned_records(Disk& disk, const Path& directory, const Draft& draf
   // An earlier try got this far, though perhaps not to the sync.
   if (disk.exists(path)) return disk.sync_directory(folder);
 
-  const Version parted = last_common_version(held, target);
+  const Version parted = last_sure_in_common(held, target);
   const PageSource& pages = draft.pages();
   AbandonedFile file(disk, path);
   ChangedGaps gaps(draft.base(), parted);
