@@ -106,7 +106,11 @@ void Connection::note_guests_commit(const CommitResult& result) {
 // Each is told once that a write of its own is lost.
 void Connection::require_own_writes(const Label& label) {
   const auto reached = attempt([&] { require_reached(label, own_writes_.newest); });
-  if (!reached && reached.error().code() == Code::kTimeout) throw Error(reached.error());
+  if (!reached && reached.error().code() == Code::kTimeout) {
+    // A primary that lacks it may never get there. With no reply, the follower lets its client start anew.
+    if (is_guest()) close();
+    throw Error(reached.error());
+  }
   if (!reached || !is_guest()) own_writes_.newest = {};
   if (!reached) throw Error(reached.error());
   if (is_guest() && own_writes_.in_doubt) own_writes_ = {{epoch_at(label, label.version), label.version}};

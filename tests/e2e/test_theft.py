@@ -9,6 +9,7 @@ import redis
 
 from harness import free_address, records, wait_until
 from harness.rotation import issue, keep_up, rotate, snapshots, thief_with_the_key
+from harness.wire import Wire
 
 
 @pytest.fixture
@@ -179,6 +180,25 @@ def test_a_token_that_the_thief_issued_forwards_nothing(lab, primary):
     assert not writes(intruder, "port/after")
     wait_until(lambda: writes(honest, "port/later"))
     assert not writes(intruder, "port/after") and primary.read("port/after") is None
+
+
+def test_a_connection_whose_write_the_thief_took_is_closed(lab, primary):
+    token = issue(lab, primary, "ship", "--write-all")
+    thief = thief_with_the_key(lab, primary).start()
+    ship = lab.follower(
+        primary, source=f"{thief.fleet_address},{primary.fleet_address}", token_file=token, start=False
+    )
+    primary.stop()
+    keep_up(thief, ship.start())
+    wire = Wire(ship.address)
+    ship.wait_version(wire.call("COMMIT", "PUT", "false", "record"))
+    thief.stop()
+    primary.start().wait_state("fenced")
+    rotate(lab, primary, "--abandon")
+    primary.stop()
+    primary.start()
+    await_the_truth(ship)
+    assert wire.call("READ", "false").startswith("TIMEOUT") and wire.rest() == b""
 
 
 def writes(follower, key):
