@@ -28,4 +28,4 @@ The restore needs no `--force`. The state directory stays, so 0.5.0 compares the
 
 `tests/e2e/test_operations.py` runs the manual's procedure with the real 0.5.0. Four writers go on throughout, each with a counter that would conflict if a commit were lost.
 A whole follower and a slice's follower, both of 0.6.0, go on by delta under their restore ids. A follower with no link goes back with the same version and contents, after a stop or a kill.
-Going back from a group was not tested.
+A pair and a group of three go back too, with their writers stopped. Their restore needs `--force` and `--peers`.

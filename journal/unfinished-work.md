@@ -25,4 +25,4 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | `diff` rebuilds an encrypted archive as a plain, nameless file in `--temp-dir`. The archiver of 0.5.0 adds plain files to an encrypted archive. | [Tried](second-reading-of-files-and-restores.md) |
 | `power_loss` in `tests/faults/faults.py` cuts the disk before its SIGSTOP has taken hold, as the benchmark did. | By reading |
 
-A second reading, model-labelled, found the tests that 72a0d633 and 68eb3053 changed as strict as before. The move of `import_stops_commits` to tmpfs has had none.
+A second reading, model-labelled, found the tests that 72a0d633 and 68eb3053 changed as strict as before.
