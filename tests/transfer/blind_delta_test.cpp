@@ -201,10 +201,10 @@ TEST_F(BlindDeltaOfALargeTree, AsksAheadForTheLeavesWhoseStacksAreFullAndNoOther
     const Body body = next_delta(0, 1000);
     stage_blind(follower, body, newest());
   }
-  // A delta for each kind, since the window around a full leaf's record may take in a neighbour.
+  // The others are judged in a delta of their own: the window around a full leaf may take in a neighbour.
   for (const bool full : {false, true}) {
     const int first = full ? 0 : 500;
-    const Body body = next_delta(first, 1000);
+    const Body body = next_delta(first, full ? 500 : 1000);
     ASSERT_EQ(body.size(), 1);
     std::vector<Extent> asked;
     follower.disk().set_prefetch_hook(
