@@ -374,6 +374,12 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--memory-percent", &Options::memory_percent, "The cache is twice this much of the data")
       .with("--disk-iops", &Options::disk_iops, "Each member's disk, each way; 0 for no limit")
       .with_group();
+  add("reload", "What followers pay when every record is put again, and few differ", reload,
+      {.trace = {.size_mb = 300}, .link = "ship"})
+      .with_link()
+      .with("--changed", &Options::changed_percent, "Percent of the records that differ")
+      .with("--job-keys", &Options::job_keys, "Records in each commit")
+      .with("--empty-first", &Options::empties_first, "Each commit deletes its range before it fills it");
   add("overload", "How evenly a primary serves connections that offer more than it can take", overload,
       {.trace = {.size_mb = 200}, .cores = 1, .clients = 64})
       .prepared_by(prepare_overload)

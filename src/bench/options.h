@@ -84,6 +84,8 @@ struct Options {
   unsigned threads = 4;
   unsigned jobs = 2;
   uint64_t job_keys = 700;  // in each commit
+  double changed_percent = 2;
+  bool empties_first = false;
 
   unsigned returning = 0;
   bool seed_at_once = false;

@@ -305,6 +305,9 @@ struct MendReply {
 // For the prints of the large values that the follower has in those ranges, once it is at that base. The last
 // three are as ValuePrinter takes them.
 struct PrintRequest {
+  // With this grain, the ranges are the questions for a RowPrinter. 0.5.0 does not know it.
+  static constexpr uint32_t kOfRows = 0;
+
   uint64_t serial = 0;
   Point base;
   std::string ranges;

@@ -71,7 +71,10 @@ class Encoder::Walk {
     return chunk;
   }
 
-  void borrow_from(Lender lender) { lender_ = std::move(lender); }
+  void borrow_from(Lender lender) {
+    lender_ = std::move(lender);
+    if (lender_.rows && lender_.rows->newest() > target_.version) lender_.rows.reset();
+  }
 
   void patch_with(EditSeries edits) { edits_ = std::move(edits); }
 
@@ -99,6 +102,8 @@ class Encoder::Walk {
   }
 
   [[nodiscard]] uint64_t joining_bytes() const { return joiner_ ? joiner_->memory_bytes() : 0; }
+
+  [[nodiscard]] uint64_t spared_bytes() const { return leaves_ ? leaves_->spared_bytes() : 0; }
 
   void move_to(TargetTree copy) {
     walk_.leave_for(*copy.pages);
@@ -364,6 +369,7 @@ Chunk Encoder::next(SpareThreads threads) {
 
 void Encoder::rest() { walk_->rest(); }
 uint64_t Encoder::joining_bytes() const { return walk_->joining_bytes(); }
+uint64_t Encoder::spared_bytes() const { return walk_->spared_bytes(); }
 void Encoder::move_to(TargetTree copy) { walk_->move_to(std::move(copy)); }
 bool Encoder::done() const { return walk_->done(); }
 double Encoder::progress() const { return walk_->progress(); }

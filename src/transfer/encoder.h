@@ -68,6 +68,8 @@ class Encoder {
   [[nodiscard]] bool done() const;
   // Of its chunks so far.
   [[nodiscard]] uint64_t raw_bytes() const { return raw_bytes_; }
+  // What they would have had beyond that, with whole values in place of patches.
+  [[nodiscard]] uint64_t spared_bytes() const;
   // An estimate, from 0 to 1, of how much of the tree has been passed.
   [[nodiscard]] double progress() const;
 

@@ -61,6 +61,9 @@ uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
     comes_next = index < held.count() && held.key(index).compare(key_) == 0;
     old = comes_next ? held.cell(index) : base_->cell(key_);
   }
+  const bool known_equal = lender_.rows && !cell.large() && floor == lender_.rows->base() &&
+                           lender_.rows->comes_next(cursor_, key_, cell.stamp);
+  comes_next |= known_equal;
   Record record{cell.stamp, comes_next ? Bytes() : without_known_prefix()};
 
   const Version written = cell.value_version();
@@ -69,12 +72,18 @@ uint64_t LeafEncoder::add_changed(const Cell& cell, Version floor) {
     return 0;
   }
   if (written != cell.stamp) out_.add({.op = Op::kWritten, .number = cell.stamp - written});
+  if (known_equal) {
+    out_.add({.op = Op::kPatchBytes, .record = record});
+    return 0;
+  }
   record.value = value_on_path(*pages_, cell, value_);
+  const size_t whole_bytes = record.value.size();
   Op op = old ? patch_against(*old, record.value) : patch_by_edits(floor, written, record.value);
   if ((op == Op::kReplace || op == Op::kLiteral) && cell.large() && borrow(record.value)) {
     op = Op::kBorrow;
     if (comes_next) record.key = key_;  // a borrow takes the place of no held cell
   }
+  spared_bytes_ += whole_bytes - std::min(whole_bytes, record.value.size());
   out_.add({.op = op, .record = record});
   return cell.large() ? pages_of_value(cell.large_size, pages_->geometry()) : 0;
 }
@@ -94,7 +103,11 @@ Bytes LeafEncoder::without_known_prefix() {
 Op LeafEncoder::patch_against(const Cell& old, Bytes& value) {
   const Bytes old_value = value_on_path(base_->pages(), old, old_value_);
   Op op = Op::kReplace;
-  if (field_patcher_.make(old_value, value, patch_)) {
+  if (old_value == value) {
+    // Not the empty patch, since steps go to followers of 0.5.0 too.
+    patch_ = byte_patch_with(std::array{ByteCopy{.size = value.size()}}, value);
+    if (patch_.size() < value.size()) op = Op::kPatchBytes;
+  } else if (field_patcher_.make(old_value, value, patch_)) {
     op = Op::kPatchFields;
   } else if (make_byte_patch(old_value, value, old.large() ? value.size() * 7 / 8 : value.size() / 2,
                              patch_)) {
@@ -116,7 +129,7 @@ Op LeafEncoder::patch_by_edits(Version floor, Version written, Bytes& value) {
 
 bool LeafEncoder::borrow(Bytes& value) {
   std::string patch;
-  const std::optional<Bytes> origin = lender_ ? lender_(key_, value, patch) : std::nullopt;
+  const std::optional<Bytes> origin = lender_.patch ? lender_.patch(key_, value, patch) : std::nullopt;
   if (!origin) return false;
   patch_.clear();
   put_sized(patch_, origin == key_ ? Bytes() : *origin);

@@ -22,6 +22,8 @@ class LeafEncoder {
   // can be far larger than a chunk. Returns the pages that the value counts for. A leaf that
   // goes `whole` takes nothing from the receiver's.
   uint64_t encode(const Page& leaf, const KeyRange& range, size_t& next, bool whole);
+  // By which patches have been smaller than their values.
+  [[nodiscard]] uint64_t spared_bytes() const { return spared_bytes_; }
   void read_from(const PageSource& pages) { pages_ = &pages; }
   // Frees its copies of large values.
   void rest() {
@@ -52,6 +54,7 @@ class LeafEncoder {
   std::string value_;
   std::string old_value_;
   std::string patch_;
+  uint64_t spared_bytes_ = 0;
 };
 
 }  // namespace tidemark

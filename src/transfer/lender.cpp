@@ -21,12 +21,12 @@ std::shared_ptr<const ValuePrints> print_replaced(const TargetTree& target, cons
 }  // namespace
 
 Lender lender_by_prints(std::shared_ptr<const ValuePrints> prints) {
-  return std::bind_front(&ValuePrints::make_patch, std::move(prints));
+  return {std::bind_front(&ValuePrints::make_patch, std::move(prints))};
 }
 
 Lender lender_by_base(TargetTree target, TargetTree base) {
-  return [target = std::move(target), base = std::move(base), prints = std::shared_ptr<const ValuePrints>()](
-             Bytes key, Bytes value, std::string& patch) mutable -> std::optional<Bytes> {
+  return {[target = std::move(target), base = std::move(base), prints = std::shared_ptr<const ValuePrints>()](
+              Bytes key, Bytes value, std::string& patch) mutable -> std::optional<Bytes> {
     if (!prints) prints = print_replaced(target, base);
     const std::optional<Bytes> origin = prints->make_patch(key, value, patch);
     if (!origin) return std::nullopt;
@@ -34,7 +34,7 @@ Lender lender_by_base(TargetTree target, TargetTree base) {
     std::string buffer;
     const Bytes old_value = value_on_path(*base.pages, tree.cell(*origin).value(), buffer);
     return make_byte_patch(old_value, value, value.size(), patch) ? origin : std::nullopt;
-  };
+  }};
 }
 
 }  // namespace tidemark

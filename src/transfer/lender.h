@@ -1,15 +1,22 @@
-// Ways to find, anywhere in the receiver's base, a value against which a large one can be sent as a patch.
+// What a body can take from the receiver's base, beyond the cells that have not been written since.
 #pragma once
 
 #include <functional>
 
+#include "transfer/equal_rows.h"
 #include "transfer/target_tree.h"
 #include "transfer/value_prints.h"
 
 namespace tidemark {
 
-// Takes a key and its new value. Makes a byte patch, and returns the key of the value that it applies to.
-using Lender = std::function<std::optional<Bytes>(Bytes key, Bytes value, std::string& patch)>;
+struct Lender {
+  // Takes a key and its new large value. Makes a byte patch, and returns the key of the value, anywhere in
+  // the base, that it applies to.
+  std::function<std::optional<Bytes>(Bytes key, Bytes value, std::string& patch)> patch{};
+  std::shared_ptr<const EqualRows> rows{};
+
+  explicit operator bool() const { return patch || rows; }
+};
 
 // For a source that has only what the receiver has said of its base.
 Lender lender_by_prints(std::shared_ptr<const ValuePrints> prints);

@@ -54,6 +54,7 @@ std::string FieldPatcher::apply(Bytes old_value, Bytes patch) {
 }
 
 std::string patched_value(Bytes old_value, Bytes byte_patch) {
+  if (byte_patch.empty()) return std::string(old_value);
   std::string value;
   if (!apply_byte_patch(old_value, byte_patch, kMaxValueBytes, value)) does_not_fit();
   return value;

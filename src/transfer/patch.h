@@ -20,7 +20,7 @@ class FieldPatcher {
   Fields other_;
 };
 
-// For any bytes: see base/byte_patch.h.
+// For any bytes: see base/byte_patch.h. An empty patch, which 0.5.0 refuses, leaves the value as it is.
 std::string patched_value(Bytes old_value, Bytes byte_patch);
 
 }  // namespace tidemark

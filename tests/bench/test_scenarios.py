@@ -188,6 +188,12 @@ def test_commits_are_timed_beside_a_batch_job(lab, members):
     assert (figures["wrong"], figures["result"]) == ("0", "ok")
 
 
+def test_a_reload_costs_followers_a_part_of_a_snapshot(lab):
+    figures, _ = bench(lab, "reload", *SMALL, "--link=fast")
+    assert float(figures["connected_over_snapshot"]) < 0.5 and float(figures["away_over_snapshot"]) < 0.5
+    assert (figures["wrong"], figures["result"]) == ("0", "ok")
+
+
 @needs_root
 def test_a_crowd_returns_through_relays_after_a_hurried_shift(lab):
     fleet = ("--followers=4", "--returning=2", "--shifts=2", "--lead-in=1")

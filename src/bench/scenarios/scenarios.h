@@ -19,6 +19,7 @@ void live_lag(Rig& rig);
 void peak(Rig& rig);
 void commit_rate(Rig& rig);
 void batch_job(Rig& rig);
+void reload(Rig& rig);
 void prepare_overload(Options& options);
 void overload(Rig& rig);
 void crash(Rig& rig);

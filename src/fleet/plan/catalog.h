@@ -104,8 +104,8 @@ struct Catalog {
   // As in FloorCosts.
   std::function<bool(const Need&, Version floor)> knows_floor;
   std::function<bool(const Need&, Version floor, double part)> floor_adds_at_most;
-  std::function<bool(const Need&)> has_large_values;  // that its delta would carry
-  std::function<bool(const Need&)> has_edits_for;     // as EndedTargets::serve
+  std::function<bool(const Need&)> worth_comparing;  // with the values that the follower has
+  std::function<bool(const Need&)> has_edits_for;    // as EndedTargets::serve
   // As in PatchHistory.
   std::function<bool(Version base, const Position& head)> has_patches;
   std::function<Version(Version)> step_around;

@@ -381,7 +381,7 @@ class Planner {
     if (stage == kAsking) return decide(kAwaitSurveys, "comparing_values");
     const bool has_a_base = at_ && !(need.built && opening_->want.partial->offer.base.none());
     return has_a_base && !(opening_ != nullptr && opening_->fresh) && !follower_.full_at &&
-           catalog_.has_large_values(need) && decide(kAskForPrints, "comparing_values");
+           catalog_.worth_comparing(need) && decide(kAskForPrints, "comparing_values");
   }
 
   const FollowerState& follower_;

@@ -40,7 +40,7 @@ struct Opening {
   Duration cut_off_for{};  // for how much of its time this source has had no way to newer versions
 };
 
-// What a follower has said of its large values, for its next body.
+// What a follower has said of its values, for its next body.
 struct KnownValues {
   enum class Stage : uint8_t { kNotToBeAsked, kUnasked, kAsking, kAnswered };
 

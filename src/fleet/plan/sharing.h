@@ -29,7 +29,7 @@ struct Need {
   bool lost_a_part = false;        // its contact ended early in a body, and that is gone
   uint64_t round_trip_ms = 0;      // of the follower's link
   SliceId slice = kWholeDatabase;  // of its token
-  Lender lender;                   // if the follower has said what large values it has
+  Lender lender;                   // if the follower has said what values it has
 };
 
 // For a delta if the base is in the head's history, and for a snapshot if it is missing, abandoned or of

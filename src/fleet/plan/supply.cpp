@@ -62,7 +62,7 @@ bool choose_stored(Plan& plan, std::optional<size_t> stored) {
 void begin_encoding(Plan& plan, const Catalog& catalog) {
   plan.action = Plan::Action::kEncode;
   plan.encoded = {
-      .floors = *plan.need->floors, .own = plan.need->lender != nullptr, .packing = catalog.packing};
+      .floors = *plan.need->floors, .own = static_cast<bool>(plan.need->lender), .packing = catalog.packing};
 }
 
 void choose_encoding(Plan& plan, const Catalog& catalog) {

@@ -15,7 +15,7 @@ Chunk next_chunk(Encoder& encoder, Replica& replica, SpareThreads threads) {
   return noting_damage(replica, [&] { return encoder.next(threads); });
 }
 
-std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes,
+std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, WholeLimits limits,
                                                    MadePatches* patches, const std::atomic<bool>& ended) {
   std::vector<std::string> chunks;
   for (size_t bytes = 0; !encoder.done();) {
@@ -27,7 +27,8 @@ std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& re
       patches->changes.spared_bytes += chunk.value_bytes - std::min(chunk.value_bytes, chunks.back().size());
     }
     bytes += chunks.back().size();
-    if (bytes > max_raw_bytes || chunks.size() > kMaxListItems || ended) return std::nullopt;
+    const size_t limit = encoder.spared_bytes() > bytes ? limits.patched_bytes : limits.bytes;
+    if (bytes > limit || chunks.size() > kMaxListItems || ended) return std::nullopt;
   }
   for (std::string& chunk : chunks) {
     if (ended) return std::nullopt;

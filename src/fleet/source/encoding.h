@@ -31,8 +31,14 @@ struct MadePatches {
   StepChanges changes;
 };
 
-// The whole body, packed. Nothing if it is over `max_raw_bytes`, or once `ended` is set.
-std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, size_t max_raw_bytes,
+// Of raw bytes. The second holds for as long as patches spare a body more bytes than it has.
+struct WholeLimits {
+  size_t bytes = 0;
+  size_t patched_bytes = bytes;
+};
+
+// The whole body, packed. Nothing if it is over its limit, or once `ended` is set.
+std::optional<std::vector<std::string>> pack_whole(Encoder& encoder, Replica& replica, WholeLimits limits,
                                                    MadePatches* patches = nullptr,
                                                    const std::atomic<bool>& ended = false);
 

@@ -196,6 +196,9 @@ Catalog Feed::gather_facts() {
   catalog.resumable = [this](const Offer& offer, uint64_t chunk) {
     return spools_.resumable(offer, chunk, link_.speaks_0_6());
   };
+  catalog.worth_comparing = [this](const Need& need) {
+    return ValueQuery::may_help(context_.tuning, need, may_compare_rows());
+  };
   catalog.allows = [this](const SlicePtr& keys) { return tokens_.allows(link_.peer(), keys); };
   catalog.is_redefined = [this](const SlicePtr& keys) { return tokens_.is_redefined(keys); };
   return catalog;
@@ -338,8 +341,11 @@ void Feed::ask_for_prints(const Need& need) {
   };
   query_ = std::make_shared<ValueQuery>(context_, link_, spools_.queries(), end,
                                         [this] { wake_(context_.now()); });
-  query_->start(id_, need, follower_.position->point());
+  query_->start(id_, need, follower_.position->point(), may_compare_rows());
 }
+
+// It answers only once it has applied its body, and the link is idle until then.
+bool Feed::may_compare_rows() const { return link_.speaks_0_6() && (!follower_.in_body || had_equal_rows_); }
 
 void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (!token_allows(body->target())) return;
@@ -348,6 +354,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   times_.snapshot_began = start.offer.base.none() ? context_.now() : Instant::max();
   start.own = body->transfer().own || body->transfer().last_base;
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
+  had_equal_rows_ = query_ && query_->found_equal_rows();
   query_.reset();
   spools_.queries().tries.erase(id_);
   advance_to(body->target());

@@ -115,6 +115,7 @@ class Feed {
 
   void send_step(const LiveStep& step);
   void ask_for_prints(const Need& need);
+  [[nodiscard]] bool may_compare_rows() const;
   void start_body(std::shared_ptr<Body> body, BodyStart start);
   BodyReader& read_from(std::shared_ptr<Body> body, uint64_t chunk, uint64_t byte);
   // The follower will stand there once what is being sent has been applied.
@@ -153,6 +154,7 @@ class Feed {
   bool silent_ = false;
   std::optional<Queued> queued_;
   std::shared_ptr<ValueQuery> query_;  // for the next body
+  bool had_equal_rows_ = false;        // in its last body
 
   // Since the last Ask.
   uint64_t serial_ = 0;

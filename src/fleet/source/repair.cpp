@@ -27,7 +27,7 @@ std::vector<std::string> find_same_page(Replica& replica, const SnapshotPtr& sna
   if (auto value = encode_value(*snapshot, damage)) return {std::move(*value)};
   auto encoder = Encoder::for_damage(snapshot, damage);
   if (!encoder) return {};
-  return pack_whole(*encoder, replica, kLargestWholeBytes).value_or(std::vector<std::string>());
+  return pack_whole(*encoder, replica, {kLargestWholeBytes}).value_or(std::vector<std::string>());
 }
 
 // Damage of its own does not keep it from offering the rest.

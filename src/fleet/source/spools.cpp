@@ -90,7 +90,6 @@ Catalog Spools::catalog(SealedPtr newest, Packing packing) const {
                             Version floor) { return estimate_delta_pages(*head.snapshot, floor); },
           .knows_floor = [this](const Need& need, Version floor) { return floor_costs_.knows(need, floor); },
           .floor_adds_at_most = [this](auto&&... what) { return floor_costs_.adds_at_most(what...); },
-          .has_large_values = ValueQuery::may_help,
           .has_edits_for = [this](const Need& need) { return ended_.serve(need); },
           .has_patches = [this](Version base,
                                 const Position& head) { return patches_->suits_a_delta(base, head); },

@@ -8,7 +8,8 @@
 namespace tidemark {
 namespace {
 
-// A paced step may be this many times as large before packing as a live one.
+// A paced step may be this many times as large before packing as a live one. So may one that is
+// mostly patches, since a body would have to send its values whole.
 constexpr size_t kPacedStepGrowth = 8;
 constexpr int kMostStepsPerPace = 16;
 constexpr int kStepsBetweenTries = 360;
@@ -116,7 +117,8 @@ void StepChain::encode_step() {
           if (key != nullptr) exact.make_leaf_patches();
           return exact;
         });
-        auto chunks = pack_whole(encoder, context.replica, growth * context.tuning.step_bytes,
+        const size_t limit = context.tuning.step_bytes;
+        auto chunks = pack_whole(encoder, context.replica, {growth * limit, kPacedStepGrowth * limit},
                                  key != nullptr ? made.get() : nullptr, *ended);
         *raw_bytes = encoder.raw_bytes();
         if (!chunks) return std::nullopt;

@@ -1,6 +1,9 @@
 #include "fleet/source/value_query.h"
 
+#include <spdlog/spdlog.h>
+
 #include "transfer/delta_size.h"
+#include "transfer/row_comparison.h"
 
 namespace tidemark {
 namespace {
@@ -10,6 +13,18 @@ constexpr double kLeastSaving = 0.5;
 // What a changed leaf costs in a delta at the least.
 constexpr uint64_t kLeastBytesPerLeaf = 32;
 constexpr unsigned kMostTries = 3;
+
+uint64_t least_rewritten_bytes(const FleetTuning& tuning) { return tuning.piece_bytes / 4; }
+
+bool has_large_values(const Need& need) {
+  return need.head->snapshot->pages().newest_large_value() > need.floors->lowest();
+}
+
+bool may_have_rewritten_rows(const FleetTuning& tuning, const Need& need) {
+  const Snapshot& target = *need.head->snapshot;
+  const std::optional<uint64_t> pages = estimate_delta_pages(target, need.floors->lowest());
+  return !pages || *pages * target.pages().geometry().page_size >= 2 * least_rewritten_bytes(tuning);
+}
 
 }  // namespace
 
@@ -35,6 +50,19 @@ struct ValueQuery::Values {
   ValuePrints prints;
   size_t samples_tried = 0;
   double samples_saved = 0;
+};
+
+struct ValueQuery::Rows {
+  Rows(const Account& all, const Floors& floors, Version base, uint64_t least_bytes)
+      : taken(all), comparison(floors, base, least_bytes) {}
+
+  Charge taken;
+  RowComparison comparison;  // a worker's while it is `busy`
+  bool busy = false;
+  // Of the answer to the last questions
+  std::string unread;
+  uint64_t answer_bytes = 0;
+  bool answered = false;
 };
 
 // Estimates what large values take of the delta. Only if that is much, and their prints would fit, does it
@@ -97,47 +125,66 @@ class ValueQuery::Search {
   ValueFinder finder_;
 };
 
-bool ValueQuery::may_help(const Need& need) {
-  const Version floor = need.floors->lowest();
-  return floor != 0 && need.head->snapshot->pages().newest_large_value() > floor;
+bool ValueQuery::may_help(const FleetTuning& tuning, const Need& need, bool with_rows) {
+  return need.floors->lowest() != 0 &&
+         (has_large_values(need) || (with_rows && may_have_rewritten_rows(tuning, need)));
 }
 
-void ValueQuery::start(uint64_t follower, const Need& need, const Point& base) {
+void ValueQuery::start(uint64_t follower, const Need& need, const Point& base, bool with_rows) {
   if (home_.tries.size() >= kMostKnownFollowers) home_.tries.erase(home_.tries.begin());
   ++home_.tries[follower];
+  base_ = base;
   least_target_ = need.head->position.version();
+  if (with_rows) {
+    rows_ = std::make_shared<Rows>(home_.budget.prints, *need.floors, base.version,
+                                   least_rewritten_bytes(context_.tuning));
+  }
+  disproved_ = !has_large_values(need);
+  if (disproved_) return turn_to_rows();
   const auto search = std::make_shared<Search>(context_.tuning, home_.budget, *need.floors);
-  survey_ = home_.surveyor.add({.head = head_,
-                                .part = std::bind_front(&Search::advance, search),
-                                .done = [this, search, base](const SealedPtr& last) {
-                                  disproved_ = search->too_few;
-                                  values_ = std::move(search->values);
-                                  if (!last || !values_) return finish();
-                                  ask(base, last);
-                                }});
+  const auto done = [this, search](const SealedPtr& last) {
+    disproved_ = search->too_few;
+    values_ = std::move(search->values);
+    if (!last || !values_) return turn_to_rows();
+    ChangedValues& changed = values_->changed;
+    ask(last, {.ranges = std::exchange(changed.own_keys, {}) + std::exchange(changed.gaps, {}),
+               .most_bytes = changed.worth_reading(),
+               .least_grain = values_->grain});
+  };
+  survey_ = home_.surveyor.add({head_, std::bind_front(&Search::advance, search), done});
 }
 
-void ValueQuery::ask(const Point& base, const SealedPtr& target) {
-  // A newer target would have more values that the follower was not asked about.
-  if (target->position.version() >= least_target_) {
-    target_ = target;
-    hold_ = context_.hold(target_->position.version(), [this] { target_.reset(); });
+void ValueQuery::ask(const SealedPtr& target, PrintRequest request) {
+  if (!std::exchange(asked_, true)) {
+    serial_ = context_.environment.random.next();
+    // A newer target would have more values that the follower was not asked about.
+    if (target->position.version() >= least_target_) {
+      target_ = target;
+      hold_ = context_.hold(target_->position.version(), [this] { target_.reset(); });
+    }
   }
-  asked_ = true;
-  serial_ = context_.environment.random.next();
-  answer_due_ = context_.now() + 6 * context_.tuning.drop_limit;
-  ChangedValues& changed = values_->changed;
-  link_.send(encode_frame(PrintRequest{serial_, base,
-                                       std::exchange(changed.own_keys, {}) + std::exchange(changed.gaps, {}),
-                                       changed.worth_reading(), values_->grain}));
+  await_answer();
+  request.serial = serial_;
+  request.base = base_;
+  link_.send(encode_frame(std::move(request)));
+}
+
+// A follower is seldom asked about rows while it has a body to apply first.
+void ValueQuery::await_answer() {
+  answer_due_ = context_.now() + (values_ ? 6 : 1) * context_.tuning.drop_limit;
 }
 
 void ValueQuery::take(const Prints& prints) {
-  if (prints.serial != serial_ || answer_due_ == Instant::max() || done()) return;
+  if (!asked_ || prints.serial != serial_ || done()) return;
   if (prints.prints.size() > kMostPrintsBytes) fail(Code::kCorrupt, "it sent too many prints at once");
+  if (!values_) return take_rows(prints);
+  if (answer_due_ == Instant::max()) return;
   values_->prints.add(prints.prints);
-  answer_due_ = context_.now() + 6 * context_.tuning.drop_limit;
-  if (prints.last || values_->prints.memory_bytes() >= values_->most_print_bytes) try_samples();
+  await_answer();
+  if (!prints.last && values_->prints.memory_bytes() < values_->most_print_bytes) return;
+  // The rest of an answer that is cut short would be taken for rows.
+  if (!prints.last) rows_.reset();
+  try_samples();
 }
 
 void ValueQuery::try_samples() {
@@ -153,9 +200,54 @@ void ValueQuery::try_samples() {
     const auto samples = static_cast<double>(values_->changed.samples.size());
     fruitful_ = last && values_->share * values_->samples_saved >= kLeastSaving * samples;
     disproved_ = last && !fruitful_;
-    finish();
+    if (fruitful_) rows_.reset();
+    fruitful_ ? finish() : turn_to_rows();
   };
-  survey_ = home_.surveyor.add({[this] { return target_ ? target_ : head_(); }, part, done});
+  survey_ = home_.surveyor.add({[this] { return version_to_read(); }, part, done});
+}
+
+void ValueQuery::turn_to_rows() {
+  values_.reset();
+  rows_ ? compare_rows() : finish();
+}
+
+void ValueQuery::take_rows(const Prints& prints) {
+  rows_->answer_bytes += prints.prints.size();
+  if (rows_->answer_bytes > RowComparison::kMostAnswerBytes)
+    fail(Code::kCorrupt, "it sent too many prints of rows");
+  rows_->unread += prints.prints;
+  rows_->answered = prints.last;
+  if (!rows_->busy) compare_rows();
+}
+
+void ValueQuery::compare_rows() {
+  answer_due_ = Instant::max();
+  rows_->busy = true;
+  rows_->comparison.add_answers(std::exchange(rows_->unread, {}));
+  survey_ =
+      home_.surveyor.add({[this] { return version_to_read(); },
+                          [rows = rows_](const TargetTree& tree) { return rows->comparison.advance(tree); },
+                          [this](const SealedPtr& last) { go_on_with_rows(last); }});
+}
+
+// Whatever ends it early, the rows that have not been compared travel whole.
+void ValueQuery::go_on_with_rows(const SealedPtr& last) {
+  RowComparison& comparison = rows_->comparison;
+  rows_->busy = false;
+  rows_->taken.set(comparison.equal().memory_bytes() + rows_->answer_bytes);
+  if (last && !comparison.done() && home_.budget.prints.bytes() < home_.budget.memory_for_prints()) {
+    if (std::string questions = comparison.take_questions(); !questions.empty()) {
+      rows_->answer_bytes = 0;
+      rows_->answered = false;
+      return ask(last, {.ranges = std::move(questions), .least_grain = PrintRequest::kOfRows});
+    }
+    if (!rows_->unread.empty()) return compare_rows();
+    if (!rows_->answered) return await_answer();
+  }
+  fruitful_ = !comparison.equal().empty();
+  if (fruitful_) spdlog::debug("a follower has rows that were put again since version {}", base_.version);
+  disproved_ = disproved_ && comparison.done() && !fruitful_;
+  finish();
 }
 
 void ValueQuery::finish() {
@@ -163,14 +255,16 @@ void ValueQuery::finish() {
   if (!fruitful_) {
     target_.reset();
     hold_.reset();
-    values_.reset();
+    rows_.reset();
   }
   ready_();
 }
 
 KnownValues ValueQuery::known() const {
-  return {done() ? KnownValues::Stage::kAnswered : KnownValues::Stage::kAsking,
-          fruitful_ ? lender_by_prints({values_, &values_->prints}) : nullptr, target_};
+  Lender lender;
+  if (fruitful_ && values_) lender = lender_by_prints({values_, &values_->prints});
+  if (fruitful_ && rows_) lender.rows = {rows_, &rows_->comparison.equal()};
+  return {done() ? KnownValues::Stage::kAnswered : KnownValues::Stage::kAsking, std::move(lender), target_};
 }
 
 }  // namespace tidemark

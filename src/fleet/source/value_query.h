@@ -1,5 +1,6 @@
-// Before a delta that has much in large values, asks the follower for the prints of those that it has in
-// their place. The delta is then made for it alone, with patches for values: journal/large-values.md.
+// Before a delta that has much in large values or in rewritten rows, asks the follower for the prints of what
+// it has in their place. The delta is then made for it alone, and takes what it can from those:
+// journal/large-values.md and journal/equal-puts.md.
 #pragma once
 
 #include <map>
@@ -25,14 +26,15 @@ struct QueryHome {
 class ValueQuery {
  public:
   // Whether one may be of use for that need, as far as can be said at once.
-  static bool may_help(const Need& need);
+  // Rows are compared only `with_rows`.
+  static bool may_help(const FleetTuning& tuning, const Need& need, bool with_rows);
 
   // `head` says where a body would end now. `ready` is called once it is done.
   ValueQuery(const FleetContext& context, Link& link, QueryHome& home, std::function<SealedPtr()> head,
              std::function<void()> ready)
       : context_(context), link_(link), home_(home), head_(std::move(head)), ready_(std::move(ready)) {}
 
-  void start(uint64_t follower, const Need& need, const Point& base);
+  void start(uint64_t follower, const Need& need, const Point& base, bool with_rows);
   // Throws Error(kCorrupt).
   void take(const Prints& prints);
   // It gives up on a follower that does not answer.
@@ -40,17 +42,26 @@ class ValueQuery {
   [[nodiscard]] KnownValues known() const;
   // The follower will need the steps from that version on.
   [[nodiscard]] const SealedPtr& target() const { return target_; }
+  [[nodiscard]] bool found_equal_rows() const { return fruitful_ && rows_; }
   // Whether it troubled the follower for nothing.
   [[nodiscard]] bool fruitless() const { return asked_ && !fruitful_; }
   // Whether it has shown that patches would save little, which then holds for others with a like base.
-  [[nodiscard]] bool disproved() const { return disproved_; }
+  [[nodiscard]] bool disproved() const { return done_ && disproved_; }
 
  private:
   struct Values;
+  struct Rows;
   class Search;
 
-  void ask(const Point& base, const SealedPtr& target);
+  [[nodiscard]] SealedPtr version_to_read() const { return target_ ? target_ : head_(); }
+  void ask(const SealedPtr& target, PrintRequest request);
+  void await_answer();
   void try_samples();
+  // Once large values have proved to be of no use.
+  void turn_to_rows();
+  void take_rows(const Prints& prints);
+  void compare_rows();
+  void go_on_with_rows(const SealedPtr& last);
   void finish();
 
   const FleetContext& context_;
@@ -58,6 +69,7 @@ class ValueQuery {
   QueryHome& home_;
   const std::function<SealedPtr()> head_;
   const std::function<void()> ready_;
+  Point base_;
   Version least_target_ = 0;
   SealedPtr target_;  // from when it asks, until its old pages are needed back
   std::shared_ptr<void> hold_;
@@ -65,6 +77,7 @@ class ValueQuery {
   uint64_t serial_ = 0;
   Instant answer_due_ = Instant::max();
   std::shared_ptr<Values> values_;
+  std::shared_ptr<Rows> rows_;  // unless they are not to be compared
   bool asked_ = false;
   bool fruitful_ = false;
   bool disproved_ = false;

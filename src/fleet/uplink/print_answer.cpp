@@ -9,14 +9,20 @@ void PrintAnswer::start() {
   const SealedPtr newest = context_.replica.newest();
   if (!newest || newest->position.point() != request_.base)
     return link_.send(encode_frame(Prints{.serial = request_.serial, .last = true}));
-  printer_ = std::make_shared<ValuePrinter>(TargetTree::of(newest->snapshot), std::move(request_.ranges),
-                                            request_.most_bytes, request_.least_grain);
+  const TargetTree tree = TargetTree::of(newest->snapshot);
+  if (request_.least_grain == PrintRequest::kOfRows) {
+    printer_ = std::make_shared<Printer>(std::in_place_type<RowPrinter>, tree, std::move(request_.ranges));
+  } else {
+    printer_ = std::make_shared<Printer>(std::in_place_type<ValuePrinter>, tree, std::move(request_.ranges),
+                                         request_.most_bytes, request_.least_grain);
+  }
   send_more();
 }
 
 void PrintAnswer::send(Message frame) {
   if (const uint64_t rate = ration_.max_bytes_per_second; rate != 0)
     next_send_ = context_.now() + from_millis(1000 * frame->size() / rate);
+  last_sent_ = context_.now();
   link_.send(std::move(frame));
 }
 
@@ -33,12 +39,14 @@ void PrintAnswer::send_more() {
       context_.workers,
       [&replica = context_.replica, printer = printer_, bytes] {
         const PatientReads patient;
-        return noting_damage(replica, [&] { return printer->next(bytes); });
+        return noting_damage(
+            replica, [&] { return std::visit([&](auto& each) { return each.next(bytes); }, *printer); });
       },
       [weak = weak_from_this()](std::expected<std::string, Error> prints) {
         const auto self = weak.lock();
         if (!self) return;
-        const bool last = !prints || self->printer_->done();
+        const bool last =
+            !prints || std::visit([](const auto& each) { return each.done(); }, *self->printer_);
         self->send(encode_frame(Prints{self->request_.serial, std::move(prints).value_or(""), last}));
         last ? self->printer_.reset() : self->send_more();
       });

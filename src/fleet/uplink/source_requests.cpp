@@ -18,7 +18,7 @@ void SourceRequests::take(MendRequest& request) {
 }
 
 void SourceRequests::take(PrintRequest& request) {
-  if (!print_tries_.admit(request.base)) {
+  if (!print_tries_.admit(request)) {
     print_answer_.reset();
     return call_->link->send(encode_frame(Prints{.serial = request.serial, .last = true}));
   }

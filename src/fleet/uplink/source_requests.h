@@ -18,6 +18,7 @@ class SourceRequests {
   void take(RepairRequest& request);
   void take(MendRequest& request);
   void take(PrintRequest& request);
+  [[nodiscard]] bool is_printing() const { return print_answer_ && print_answer_->is_recent(); }
   void stop_printing() { print_answer_.reset(); }
   // It must come before the end of the call.
   void end_link();

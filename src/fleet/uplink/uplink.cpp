@@ -355,7 +355,7 @@ void Uplink::review_source() {
   NodeState state = status.state;
   // No other source would get it further.
   const bool held_back = ration.spending != Spending::kWithin && above_.follow_state == FollowState::kInStep;
-  if (held_back || !ration.takes_data()) state = NodeState::kInStep;
+  if (held_back || !ration.takes_data() || requests_.is_printing()) state = NodeState::kInStep;
 
   const SourceFacts facts{
       .state = state,

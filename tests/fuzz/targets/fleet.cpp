@@ -9,6 +9,8 @@
 #include "transfer/encoder.h"
 #include "transfer/range_proof.h"
 #include "transfer/rebuilder.h"
+#include "transfer/row_prints.h"
+#include "transfer/row_sketch.h"
 
 namespace tidemark::fuzz {
 namespace {
@@ -94,6 +96,14 @@ void count_traffic(Bytes input) {
   });
 }
 
+const RowQuestion kAllRows{.samples = 4, .end_sum = 300};
+
+std::string question_about_rows() {
+  std::string bytes;
+  kAllRows.encode(bytes);
+  return bytes;
+}
+
 // A store at a base, and bodies that lead from there to a later version.
 class Receiver {
  public:
@@ -126,6 +136,9 @@ class Receiver {
   std::string print(Bytes input) {
     return ValuePrinter(TargetTree::of(store_->sync()), std::string(input), 1 << 20, kFinestGrain)
         .next(SIZE_MAX);
+  }
+  std::string print_rows(Bytes input) {
+    return RowPrinter(TargetTree::of(store_->sync()), std::string(input)).next(SIZE_MAX);
   }
   Samples ranges;
   Samples prints;
@@ -241,6 +254,14 @@ Targets fleet_targets() {
           prints.add(input);
           std::string patch;
           if (!input.empty()) prints.make_patch(ByteReader(input).sized(), input, patch);
+        }}},
+      {"row_questions",
+       {[] { return Samples{question_about_rows()}; },
+        [](Bytes input) { Receiver::get().print_rows(input); }}},
+      {"row_prints",
+       {[] { return Samples{Receiver::get().print_rows(question_about_rows())}; },
+        [](Bytes input) {
+          if (const auto print = RowPrint::take(input, kAllRows)) rows_apart({}, print->sums);
         }}},
       {"packed", {[] { return Receiver::get().packed; }, unpack}},
   };

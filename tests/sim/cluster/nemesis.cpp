@@ -49,6 +49,7 @@ Nemesis::Plan Nemesis::draw_plan(uint64_t seed) {
     plan.settings.replica.unshipped_log_share = 1e6;
   add_some({&Nemesis::copy_the_primary_back, &Nemesis::lose_a_restored_primary});
   add_some({&Nemesis::rotate_key, &Nemesis::rotate_key});
+  add_some({&Nemesis::reload, &Nemesis::reload});
   return plan;
 }
 

@@ -62,6 +62,8 @@ class Nemesis {
   void damage_what_no_follower_holds(Machine& machine);
   // People.
   void load(Machine& machine);
+  // While a follower is away, for long enough to need a body.
+  void reload(Machine& machine);
   void pin(Machine& machine);
   void wait_for_version(Machine& machine);
   void reconfigure(Machine& machine);

@@ -23,6 +23,16 @@ void expect_fenced(Cluster& cluster, Machine& old) {
 
 void Nemesis::load(Machine& /*machine*/) { cluster_.writer.plan_load(0.5); }
 
+void Nemesis::reload(Machine& machine) {
+  cluster_.note("reloads", machine.name);
+  const Duration away = std::chrono::milliseconds(random_.between(300, 1500));
+  if (!machine.is_primary) cluster_.restart(machine, draw_stop(), away);
+  cluster_.writer.plan_reload(random_.pick(std::array{0.5, 1.0}));
+  cluster_.run_for(away / 2);
+  // It forgets its steps.
+  if (random_.chance(0.7)) cluster_.restart(cluster_.primary(), Stop::kClean, {});
+}
+
 void Nemesis::pin(Machine& machine) {
   if (!cluster_.view(machine)) return;
   const Duration span = draw_span();

@@ -24,7 +24,7 @@ void Writer::load(double share) {
 }
 
 void Writer::purge(double share) {
-  purging_ = true;
+  draw_planned_ = &History::draw_purge;
   load(share);
 }
 
@@ -35,7 +35,7 @@ void Writer::tick() {
   cluster_.scheduler.after(random.between({}, cluster_.settings.commit_gap), [this] { tick(); });
   if (!find_tip() || calls_in_flight_ >= 6) return;
   if (planned_load_ > 0) {
-    const auto draw = std::exchange(purging_, false) ? &History::draw_purge : &History::draw_load;
+    const auto draw = std::exchange(draw_planned_, &History::draw_load);
     tip_ =
         (cluster_.history.*draw)(*tip_, cluster_.settings.guarded_commits, std::exchange(planned_load_, 0));
     return send({*tip_}, false);

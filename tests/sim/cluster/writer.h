@@ -20,7 +20,12 @@ class Writer {
   void pause() { active_ = false; }
   // Makes the next commit one with new values for this share of the keys.
   void plan_load(double share) { planned_load_ = share; }
-  // The same, and waits for it.
+  // Likewise, with nearly all values as they were.
+  void plan_reload(double share) {
+    draw_planned_ = &History::draw_reload;
+    plan_load(share);
+  }
+  // As plan_load(), and waits for it.
   void load(double share);
   // Likewise, a commit that deletes this share of the keys.
   void purge(double share);
@@ -41,7 +46,7 @@ class Writer {
   bool active_ = false;
   bool ticking_ = false;
   double planned_load_ = 0;
-  bool purging_ = false;
+  decltype(&History::draw_load) draw_planned_ = &History::draw_load;
   std::pair<const Machine*, uint64_t> connection_;  // with the machine's life
   std::optional<StateId> tip_;                      // if every call in flight succeeds
   std::vector<StateId> in_doubt_;                   // failed in a way that lets them take effect later

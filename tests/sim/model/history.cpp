@@ -73,6 +73,22 @@ StateId History::draw_load(StateId parent, bool guarded, double share) {
   return finish_entry(entry);
 }
 
+StateId History::draw_reload(StateId parent, bool guarded, double share) {
+  Entry& entry = begin_entry(parent, guarded);
+  const auto end = static_cast<size_t>(share * static_cast<double>(keys_.size() - 1));
+  const bool empties_first = random_.chance(0.5);
+  if (empties_first) entry.commit.erase_range("", keys_[end]);
+  for (size_t key = 0; key < end; ++key) {
+    if (empties_first && random_.chance(0.01)) entry.values[key] = nullptr;
+    if (random_.chance(0.02)) {
+      put(entry, key);
+    } else if (entry.values[key] != nullptr) {
+      entry.commit.put(keys_[key], *entry.values[key]);
+    }
+  }
+  return finish_entry(entry);
+}
+
 StateId History::draw_purge(StateId parent, bool guarded, double share) {
   Entry& entry = begin_entry(parent, guarded);
   const auto end = static_cast<size_t>(share * static_cast<double>(keys_.size() - 1));

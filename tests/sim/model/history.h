@@ -35,6 +35,8 @@ class History {
   StateId draw_commit(StateId parent, bool guarded);
   // Puts a new value under about this share of all keys.
   StateId draw_load(StateId parent, bool guarded, double share);
+  // Puts this share of all keys again, from the lowest on. Few get a new value, come or go.
+  StateId draw_reload(StateId parent, bool guarded, double share);
   // Deletes this share of all keys, from the lowest on.
   StateId draw_purge(StateId parent, bool guarded, double share);
 
