@@ -3,6 +3,7 @@
 
 #include "fleet/context.h"
 #include "group/tuning.h"
+#include "io/speed_trial.h"
 
 namespace tidemark::group {
 
@@ -13,6 +14,7 @@ struct GroupContext {
   // The fleet addresses of those who found the group, and where to look for it later. May be empty with a
   // coordinator.
   std::vector<std::string> members;
+  SpeedTrial try_speed{};
 
   [[nodiscard]] Instant now() const { return fleet.now(); }
 };

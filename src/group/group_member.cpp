@@ -79,6 +79,7 @@ void GroupMember::tick() {
   if (leader_) leader_->seats().share_revocations(root_.revocations().names());
   if (leader_) leader_->tick();
   if (leader_ && leader_->should_give_way()) give_way();
+  speed_watch_.tick(leader_ ? &*leader_ : nullptr);
   if (leader_) takeover_.tick_as_primary(*leader_);
   if (standby_) {
     standby_->tick();
@@ -256,6 +257,8 @@ void GroupMember::dispatch(const Process& from, Term term, Content& message) {
           if (standby_ && term == log.term()) fleet_.take(from, content);
         } else if constexpr (std::same_as<T, NotesHeld>) {
           if (leader_ && term == log.term()) fleet_.take(from, content);
+        } else if constexpr (std::same_as<T, SpeedRequest> || std::same_as<T, SpeedReport>) {
+          if (term == log.term()) speed_watch_.take(from, content);
         } else if constexpr (std::same_as<T, HandOver>) {
           if (standby_) election_.take(content);
         } else if constexpr (std::same_as<T, StandFor>) {

@@ -11,6 +11,7 @@
 #include "group/page_exchange.h"
 #include "group/recorder.h"
 #include "group/slice_share.h"
+#include "group/speed_watch.h"
 #include "group/takeover.h"
 
 namespace tidemark::group {
@@ -81,6 +82,7 @@ class GroupMember {
   SliceShare slices_{core_, root_.source().slice_file(),
                      [this] { return leader_ ? &leader_->roster() : nullptr; }};
   FleetShare fleet_{core_, root_};
+  SpeedWatch speed_watch_{core_};
   // Exactly one of the two.
   std::optional<Leader> leader_;
   std::optional<Standby> standby_;

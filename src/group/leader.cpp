@@ -338,7 +338,7 @@ void Leader::review_rehearsals() {
   core_.engine.applier().rehearse_fully(roster_.goes_alone() || !core_.engine.damage().empty());
 }
 
-bool Leader::has_standing_queue() const {
+Duration Leader::usual_wait() const {
   // Negated, since a quorum has the highest value, and this is the shortest time.
   const auto minus_round_trip = roster_.by_quorum([&](MemberId id) -> std::optional<Duration> {
     if (id == core_.self.id) return Duration();
@@ -346,7 +346,19 @@ bool Leader::has_standing_queue() const {
     return roster_.others().at(id).round_trip.transform(std::negate());
   });
   // Twice, since a long link also has more jitter.
-  const auto [commits, bytes] = core_.engine.applier().backlog(-2 * minus_round_trip.value_or(Duration()));
+  return -2 * minus_round_trip.value_or(Duration());
+}
+
+// An entry that is still there at the next tick was made before the last, so half a tick stands for a whole
+// one.
+bool Leader::commits_are_late() const {
+  return (!unshown_.empty() &&
+          core_.context.now() - unshown_.front().second > usual_wait() + tuning_.tick / 2) ||
+         has_standing_queue();
+}
+
+bool Leader::has_standing_queue() const {
+  const auto [commits, bytes] = core_.engine.applier().backlog(usual_wait());
   // Batches that fill the window go no faster to one that is behind than they are made.
   return commits >= tuning_.queued_commits ||
          bytes >= std::min(tuning_.backlog_bytes, tuning_.window_bytes / 2);
@@ -443,8 +455,11 @@ void Leader::tick() {
   advance();
   review_refusal();
   if (refusal_ && refusal_->code() == Code::kNoSpace) lease_.show_without();
-  if (undecided_.empty() || undecided_.back().first < log_.last()) undecided_.emplace_back(log_.last(), now);
-  while (!undecided_.empty() && undecided_.front().first <= core_.decided()) undecided_.pop_front();
+  for (const auto& [ends, passed] :
+       {std::pair(&undecided_, core_.decided()), std::pair(&unshown_, core_.applied())}) {
+    if (ends->empty() || ends->back().first < log_.last()) ends->emplace_back(log_.last(), now);
+    while (!ends->empty() && ends->front().first <= passed) ends->pop_front();
+  }
 }
 
 Duration Leader::longest_wait() const {

@@ -48,6 +48,8 @@ class Leader {
   [[nodiscard]] const std::optional<Error>& refusal() const { return refusal_; }
   // How long its oldest entry has waited for a quorum.
   [[nodiscard]] Duration longest_wait() const;
+  // Whether they now take a tick longer than their round trips explain, or many queue.
+  [[nodiscard]] bool commits_are_late() const;
   // The members that keep an entry from being committed for seconds, or nothing.
   [[nodiscard]] std::string laggards() const;
   // Whether it is unfit, and another member could win a term now and do better.
@@ -69,6 +71,7 @@ class Leader {
   [[nodiscard]] std::optional<Error> no_quorum() const;
   [[nodiscard]] bool brakes();
   [[nodiscard]] bool outruns_every_heir();
+  [[nodiscard]] Duration usual_wait() const;
   [[nodiscard]] bool has_standing_queue() const;
   void wait_for_those_behind();
   void review_rehearsals();
@@ -94,6 +97,7 @@ class Leader {
   std::optional<Error> refusal_;
   bool seeks_heir_ = false;
   std::deque<std::pair<Index, Instant>> undecided_;  // the log's end at some ticks
+  std::deque<std::pair<Index, Instant>> unshown_;    // likewise
 };
 
 }  // namespace tidemark::group

@@ -22,7 +22,8 @@ ReplicaOptions with_directory(Disk& disk, ReplicaOptions options) {
 MemberEngine::MemberEngine(Environment environment, Scheduler& scheduler, ReplicaOptions options,
                            const PrimaryKey& key)
     : Primary(environment, scheduler, with_directory(environment.disk, std::move(options)), key),
-      files_writer_(scheduler.make_prompt_executor("entries", 1)) {
+      files_writer_(scheduler.make_prompt_executor("entries", 1)),
+      trial_runner_(scheduler.make_prompt_executor("trial", 1)) {
   Disk& disk = environment.disk;
   const Path& directory = this->options().directory;
   take_back_leaving(disk, directory);
@@ -156,6 +157,7 @@ void MemberEngine::repair(Damage damage, std::vector<std::string> chunks, Done<v
 void MemberEngine::halt_role() {
   if (applier_) applier_->stop();
   files_writer_->stop();
+  trial_runner_->stop();
   stop_sealing();
 }
 

@@ -25,6 +25,7 @@ class MemberEngine final : public Primary {
   [[nodiscard]] Applier& applier() { return *applier_; }
   [[nodiscard]] MemberFiles& files() { return *files_; }
   [[nodiscard]] Executor& files_writer() { return *files_writer_; }
+  [[nodiscard]] Executor& trial_runner() { return *trial_runner_; }
   [[nodiscard]] PageHolders& page_holders() { return page_holders_; }
   // Not as a standby, since a repair would discard its refill.
   void take_repairs(bool takes) { takes_repairs_ = takes; }
@@ -116,6 +117,7 @@ class MemberEngine final : public Primary {
 
   PageHolders page_holders_;
   std::unique_ptr<Executor> files_writer_;
+  std::unique_ptr<Executor> trial_runner_;
   std::optional<MemberFiles> files_;
   bool store_lost_ = false;  // an empty one could not be made again; for the applier's writer alone
   bool opened_without_ids_ = false;

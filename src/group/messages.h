@@ -7,6 +7,7 @@
 #include "fleet/slice_news.h"
 #include "group/entry.h"
 #include "history/position.h"
+#include "io/speed_trial.h"
 #include "replica/known_fleet.h"
 #include "store/id_reach.h"
 #include "store/room_policy.h"
@@ -329,6 +330,20 @@ struct IdPiece {
   static auto fields(auto& v) { return std::tie(v.serial, v.piece, v.reach, v.record); }
 };
 
+// From a primary that has found its machine slow. The standby runs the same trial.
+struct SpeedRequest {
+  uint64_t serial = 0;
+
+  static auto fields(auto& v) { return std::tie(v.serial); }
+};
+
+struct SpeedReport {
+  uint64_t serial = 0;
+  MachineSpeed speed;
+
+  static auto fields(auto& v) { return std::tie(v.serial, v.speed.thousandths, v.speed.sync_micros); }
+};
+
 // Holds the place of a kind that is not in use.
 struct FreeKind {
   static auto fields(auto& /*v*/) { return std::tie(); }
@@ -336,9 +351,10 @@ struct FreeKind {
 
 // A message's kind is its place in this list. The fields of a kind that 0.5.0 knows cannot change, and any
 // other kind goes only to a member that Peers::speaks_0_6().
-using Content = std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, RefillRequest,
-                             RefillPiece, FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece,
-                             Seating, StandFor, FreeKind, SliceNews, AlreadySent, NotesPart, NotesHeld>;
+using Content =
+    std::variant<Join, JoinRefusal, VoteRequest, Vote, Append, Appended, HandOver, RefillRequest, RefillPiece,
+                 FleetNotes, PageRequest, PageReply, Fence, IdRequest, IdPiece, Seating, StandFor, FreeKind,
+                 SliceNews, AlreadySent, NotesPart, NotesHeld, SpeedRequest, SpeedReport>;
 
 struct GroupMessage {
   uint64_t group = 0;  // the id of its founder; 0 if the sender has yet to learn it

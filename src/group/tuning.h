@@ -17,8 +17,9 @@ struct GroupTuning {
   Duration silence = Millis(750);
   Duration retry = Millis(150);  // of an election, a dial or a write
   Duration coordinator_interval = Millis(2000);
-  Duration fleet_interval = Millis(2000);  // between copies of the list of followers
-  Duration patience = Millis(5000);        // for a silent seat, a command or a piece of a refill
+  Duration fleet_interval = Millis(2000);       // between copies of the list of followers
+  Duration patience = Millis(5000);             // for a silent seat, a command or a piece of a refill
+  Duration slow_member_rest = Millis(600'000);  // before one that handed over is tried as the faster
 
   // Of applied entries, in memory and on disk. A standby that is further behind is sent pages.
   size_t kept_bytes = size_t{64} << 20;

@@ -79,8 +79,8 @@ class MemberNode final : public RootNode {
         has_coordinator_(coordinator != nullptr),
         port_(std::move(port)),
         root_(context(), engine_, options.fleet_listen),
-        member_({context(), options.group_tuning, options.group, options.members}, engine_, coordinator,
-                *port_, root_, contact_of(options, port_->address())),
+        member_({context(), options.group_tuning, options.group, options.members, options.speed_trial},
+                engine_, coordinator, *port_, root_, contact_of(options, port_->address())),
         loopback_warning_(loopback_warning(options, port_->address())) {
     if (!loopback_warning_.empty()) spdlog::warn("{}", loopback_warning_);
     const Duration interval = options.group_tuning.fleet_interval;

@@ -12,6 +12,7 @@
 #include "group/coordinator.h"
 #include "group/tuning.h"
 #include "io/executor.h"
+#include "io/speed_trial.h"
 #include "node/node.h"
 #include "replica/options.h"
 
@@ -49,6 +50,7 @@ struct MemberNodeOptions : NodeOptions {
   std::string http_address;    // likewise, or empty
   GroupTuning group_tuning;
   std::vector<std::string> members;  // the fleet addresses of all; may be empty with a coordinator
+  SpeedTrial speed_trial = try_speed;
 };
 
 std::unique_ptr<Node> open_primary(Environment environment, Scheduler& scheduler, Network& network,

@@ -76,9 +76,10 @@ void Machine::put_key_back() {
 void Machine::start() {
   boot();
   if (coordinator != nullptr || !members.empty()) {
-    node_ = open_member(environment(), *process_, *attachment_, coordinator,
-                        {options, "region", primary_key().text(), options.advertise, name + ":7400", "",
-                         group_tuning, members});
+    node_ =
+        open_member(environment(), *process_, *attachment_, coordinator,
+                    {options, "region", primary_key().text(), options.advertise, name + ":7400", "",
+                     group_tuning, members, [this](Disk& /*disk*/, const Path& /*file*/) { return speed; }});
     return;
   }
   put_key_back();

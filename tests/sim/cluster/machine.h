@@ -1,6 +1,7 @@
 // A simulated computer with one production node on it.
 #pragma once
 
+#include "io/speed_trial.h"
 #include "node/succession.h"
 #include "sim/cluster/settings.h"
 #include "simnet/sim_network.h"
@@ -75,7 +76,8 @@ class Machine {
   std::optional<Token> slice_token;       // in place of the usual follower's
   std::optional<PrimaryKey> rotated_key;  // the operator's copy, in place of the founding one
   GroupTuning group_tuning;
-  FollowerNodeOptions options;  // the directories, sizes and intervals come from the settings
+  MachineSpeed speed{.sync_micros = 500};  // that a trial finds
+  FollowerNodeOptions options;             // the directories, sizes and intervals come from the settings
 
   // The faults that it is under, which excuse some errors.
   bool failing = false;  // until it next stops

@@ -72,6 +72,25 @@ class GroupNemesis {
     if (random_.chance(0.5)) strike();
   }
 
+  // Some machines are slow and commits are late, so other faults meet the hand-overs that follow.
+  void slow_machines() {
+    region_.note("slow machines");
+    for (Machine& machine : region_.members) {
+      if (&machine == region_.primary() || random_.chance(0.3)) machine.speed.thousandths = 100;
+    }
+    const uint64_t strike_at = random_.between(20, 89);
+    for (uint64_t round = 0; round < 90; ++round) {
+      if (Machine* primary = region_.primary()) {
+        region_.hang_disk(*primary, 100ms, [](const DiskOperation& operation) {
+          return operation.kind == DiskOperation::Kind::kSync && operation.path.contains("entries");
+        });
+      }
+      region_.run_for(100ms);
+      if (round == strike_at) strike();
+    }
+    for (Machine& machine : region_.members) machine.speed.thousandths = 1000;
+  }
+
   // Something is wrong with one member, or all have moved, and then a minority stays down.
   void lose_a_minority() {
     Machine& hurt = victim();
@@ -540,6 +559,12 @@ Tally run_group_seed(uint64_t seed) {
   if (random.chance(0.3)) {
     nemesis.hang_disk();
     region.run_for(10s);
+    nemesis.calm();
+    drills.recover();
+  }
+  if (seed % 4 == 3) {
+    nemesis.slow_machines();
+    region.run_for(6s);
     nemesis.calm();
     drills.recover();
   }

@@ -1,0 +1,34 @@
+# A slow primary
+
+## The problem
+
+With a tenth of a core, or a disk of 200 operations a second, a group's primary kept the lead and took a third of the load ([the stress test](0.5.0-stress-test.md)). Only a stall of 750 ms counted as a fault.
+But overload must cause no change, and nor must three slow members.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Hand over when commits queue and a standby keeps up | Not built. A standby does less, so under overload it always keeps up. |
+| Compare the members' times to apply and to sync | Not built. A capped machine runs at full speed until it has used its ration. Of three slow members only the primary uses all of it, so the standbys would look fast. |
+| Read the control group's limits | Not built. It misses a noisy neighbour and a failing disk. |
+| **While commits are late, each member runs the same trial** | Built |
+
+The trial keeps one thread busy for 200 ms and takes the processor time of the whole process, so the member's own load counts for it and not against it. It then syncs a scratch file for 300 ms. That does
+compete with the log and the witness, so a disk must lead by far more than a processor.
+
+A load of reads could slow whichever disk leads. So a member that has handed over stays out of trials for ten minutes, and the lead goes round at most once in that time.
+A pair never hands over by itself: its operator chose where the primary is.
+
+## Figures
+
+Three members on loop devices, offered 15,000 commits a second. Single runs, on a host so crowded that the healthy group took only 7,500 to 9,100. A standby then had to win two rounds; the third adds 1.5 s.
+
+| Fault | The primary's trial | A standby's | Handed over after | Commits a second then |
+|---|---|---|---:|---:|
+| A tenth of a core on the primary | 0.08 to 0.10 cores | 0.15 to 0.93 | 8.0 s | 13,800 |
+| On all three | 0.09 to 0.11 | 0.09 to 0.13 | Not in 30 s | 6,500 |
+| 200 operations a second on the primary | 23 to 40 ms | 0.1 ms | 9.4 s | 12,500 |
+| On all three | 30 to 197 ms | 14 to 249 ms | Not in 30 s | 6,900 |
+
+I had guessed that equal machines would give nearly equal trials. On that host, members without any cap got from 0.12 to 1.0 cores. Hence the third round, and a limit of a fifth of a core in place of a quarter.
