@@ -37,7 +37,9 @@ TEST_F(Rotations, APowerLossAtAnyWriteLeavesOneKeyOrTheOther) {
       cluster.run_for(3s);
       cluster.stop(victim, Stop::kPowerLoss);
       cluster.start(victim);
-      if (rotated) EXPECT_NE(rank_on(cluster.primary()), KeyList::Rank());
+      if (rotated) {
+        EXPECT_NE(rank_on(cluster.primary()), KeyList::Rank());
+      }
       expect_all_went_on_by_delta(cluster);
     }
   }
@@ -81,7 +83,9 @@ TEST_F(Rotations, ALongTransferKeepsWhatHasArrived) {
     cluster.network.set_conditions(ship.name, {.bytes_per_second = 2000});
     cluster.start(ship);
     EXPECT_TRUE(cluster.run_until([&] { return ship.status().transfer.permille > 700; }, 1h));
-    if (rotates) EXPECT_TRUE(Rotator(cluster).rotate({&cluster.primary()}));
+    if (rotates) {
+      EXPECT_TRUE(Rotator(cluster).rotate({&cluster.primary()}));
+    }
     if (restarts) {
       EXPECT_TRUE(cluster.run_until([&] { return rank_on(ship) != KeyList::Rank(); }));
       restart_cleanly(ship);
