@@ -40,7 +40,9 @@ Nothing is known of a link before a body begins, and a link that waits for the s
 
 Only snapshots do so. On `freight` a delta would gain as much, but a leaf of random data with one changed value is forty times as large, and the source has no cheap way to tell.
 
-The follower's inbox would have written every byte a second time, which makes 11 minutes of that disk. So such a body stays out of it, and a crash can cost the 128 MiB between two saves.
+The follower's inbox writes every byte a second time, which makes 11 minutes of that disk, against a target of 8. So such a body at first stayed out of it, and the figures here are from then.
+But that broke the promise that a kill repeats at most 18 MiB: `killed_follower_repeats_more_than_promised` measured 42 to 48, in six runs of six. It had passed a whole run, probably because its
+snapshot did not turn to stored leaves there. So the inbox takes them again. To do without it, the window must shrink and progress be saved every 8 MiB, which is untried.
 
 A member's copy goes one piece at a time, and its rate includes the applying. So it tries stored leaves once, and keeps to them while pieces pass at 12 MB/s. That is about where the extra bytes cost as much as the processor time that they save. **It is tested in the simulator, and was not timed.**
 

@@ -50,10 +50,9 @@ class FastLinks : public Fleet {
   std::map<std::string, bool> within_a_chunk_;
 };
 
-TEST_F(FastLinks, CarryASnapshotAsStoredLeavesThatAreWrittenOnlyOnce) {
+TEST_F(FastLinks, CarryASnapshotAsStoredLeaves) {
   churn(2);
-  Host& depot = well_begun(add("depot"));
-  EXPECT_FALSE(depot.disk.exists(depot.options.directory / kInboxFile));
+  well_begun(add("depot"));
   expect_all_exact();
   EXPECT_GT(stored_chunks["depot"], 300);
 }

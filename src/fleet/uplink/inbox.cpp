@@ -106,7 +106,6 @@ bool Inbox::begin(const BodyStart& start) {
 
 Inbox::ChunkPtr Inbox::add(const Piece& piece, uint64_t mark) {
   ChunkPtr chunk = chunks_.back();
-  if (chunk->size() == 0 && has_stored_leaves(piece.bytes)) unfiled_offer_ = chunk->offer;
   *chunk->memory += piece.bytes;
   chunk->mark = mark;
   chunk->whole = piece.ends_chunk;
@@ -170,8 +169,7 @@ void Inbox::tend_soon() {
 
 void Inbox::tend() {
   // With no file to keep them in, chunks that the engine has taken would only fill memory.
-  const bool unwanted = short_of_room_ || (!chunks_.empty() && chunks_.back()->offer == unfiled_offer_);
-  const bool writable = !unwanted && !write_failed_ && !read_failed_;
+  const bool writable = !short_of_room_ && !write_failed_ && !read_failed_;
   const uint64_t done_with = writable && new_bytes_ < context_.tuning.window_bytes ? saved_ : taken_;
   for (; !chunks_.empty() && chunks_.front()->whole && chunks_.front()->mark <= done_with;
        chunks_.pop_front()) {
@@ -181,7 +179,7 @@ void Inbox::tend() {
 
   const auto job = std::make_shared<Job>();
   job->offer = chunks_.empty() ? nullptr : chunks_.front()->offer;
-  job->removes = file_offer_ && (file_offer_ != job->offer || (unwanted && !chunks_.front()->file));
+  job->removes = file_offer_ && (file_offer_ != job->offer || (short_of_room_ && !chunks_.front()->file));
   job->file = file_;
   job->next_file = next_file_;
   new_bytes_ = 0;

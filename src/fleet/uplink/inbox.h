@@ -3,8 +3,7 @@
 // It goes to a file at once, and leaves memory. So the link never waits for staging, and a transfer goes on
 // from its last byte after a lost link or a restart. The file holds one body, and only while the disk can
 // spare the room. The next body waits in a temporary file, which then takes its place. What neither takes
-// stays in memory, where the source's window limits it. So does the rest of a body once it has stored leaves:
-// they come as fast as a disk can write them once.
+// stays in memory, where the source's window limits it.
 #pragma once
 
 #include "fleet/context.h"
@@ -94,7 +93,6 @@ class Inbox {
   OfferPtr file_offer_;  // set while a file may exist
   std::shared_ptr<InboxFile> next_file_;
   OfferPtr next_offer_;
-  OfferPtr unfiled_offer_;     // the last that had stored leaves
   bool write_failed_ = false;  // of this file
   bool read_failed_ = false;   // of any, so none is written again
   bool short_of_room_ = false;
