@@ -148,10 +148,10 @@ void HoldBudget::review(const StoreStats& stats, const BytesByVersion& held_disk
     const uint64_t disk_bytes = holders_part(held_disk);
     const double of_budget = holders == 0 ? 0 : spent(stats, disk_bytes);
     const double of_spare_disk = part_of(disk_bytes, std::max<uint64_t>(disk_share, 1));
-    part_used_ = std::max(spent(stats, disk_bytes), of_spare_disk);
     const uint64_t chosen = options_.tuning.hold_budget_bytes;
     const uint64_t most = chosen != 0 ? std::min(chosen, disk_share) : disk_share;
     disk_left_ = most - std::min(most, disk_bytes);
+    part_used_ = part_of(disk_bytes, std::max<uint64_t>(most, 1));
     // A newcomer can come to cost a copy of the data. If the chosen budget has room for one, that is set
     // aside.
     const bool reserved = chosen > data_bytes(stats) && disk_bytes + data_bytes(stats) > chosen;

@@ -33,7 +33,7 @@ class HoldBudget {
   // promised their time, so they end only past their share of the disk, or a budget that the operator chose.
   void review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t disk_share);
 
-  // The part of what holders may keep that they kept at the last review. Beyond 1, some may be ended.
+  // The part of their disk that holders kept at the last review. Beyond 1, even a lone one is ended.
   [[nodiscard]] double part_used() const { return part_used_; }
   // What counts against that share. It leaves out what newer snapshots keep, such as the node's own.
   [[nodiscard]] uint64_t disk_bytes(const BytesByVersion& held_disk);
