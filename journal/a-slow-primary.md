@@ -32,3 +32,7 @@ Three members on loop devices, offered 15,000 commits a second. Single runs, on 
 | On all three | 30 to 197 ms | 14 to 249 ms | Not in 30 s | 6,900 |
 
 I had guessed that equal machines would give nearly equal trials. On that host, members without any cap got from 0.12 to 1.0 cores. Hence the third round, and a limit of a fifth of a core in place of a quarter.
+
+That limit was wrong. In a whole run the script's primary kept the lead for 30 s. With the trials logged, it got 0.06 to 0.36 cores, so it was often just over the limit. Its standbys' lead in processor time, 0.96 against 0.22,
+then counted for nothing, only their disks were compared, and one such round began the count again. A standby was also barred by a slow disk that all shared. Now either lead wins, and the limit is a quarter again.
+The failed run itself logged no trials, so this cause is inferred from three later runs, of which one took 14 s instead of 6.

@@ -7,7 +7,7 @@
 namespace tidemark::group {
 namespace {
 
-constexpr uint64_t kSlowThousandths = 200;
+constexpr uint64_t kSlowThousandths = 250;
 constexpr uint64_t kProcessorLead = 3;
 constexpr uint64_t kSlowSyncMicros = 8000;
 // A trial shares its disk with the log and the witness, which a primary syncs more often.
@@ -19,11 +19,12 @@ bool is_slow(const MachineSpeed& speed) {
   return speed.thousandths < kSlowThousandths || speed.sync_micros > kSlowSyncMicros;
 }
 
-// Without a processor, syncs take long on any disk.
+// Either lead will do, since without a processor syncs take long on any disk.
 bool is_much_faster(const MachineSpeed& other, const MachineSpeed& own) {
-  if (is_slow(other)) return false;
-  return own.thousandths < kSlowThousandths ? other.thousandths >= kProcessorLead * own.thousandths
-                                            : own.sync_micros >= kDiskLead * other.sync_micros;
+  const bool more_processor =
+      other.thousandths >= std::max(kSlowThousandths, kProcessorLead * own.thousandths);
+  if (more_processor) return other.sync_micros <= std::max(kSlowSyncMicros, own.sync_micros);
+  return !is_slow(other) && own.sync_micros >= kDiskLead * other.sync_micros;
 }
 
 }  // namespace
