@@ -17,14 +17,24 @@ The speed work for 0.6.0 starts from these runs and trials.
 ## Toward 0.6.0
 
 - [Making the real size routine](real-size-benchmark.md)
-- [One planner, and one budget](one-planner.md)
+- Where the time goes: [at 200 GB](blind-deltas-at-200-gb.md), and [in a crowd at 30 GB](crowd-with-encoding-relays.md)
+- [One command for a fleet on many machines](benchmark-on-many-machines.md)
+- [One planner, and one budget](one-planner.md), and [who encodes a returning ship's delta](who-encodes.md)
+- [Judging a source](judging-a-source.md), [placing ten thousand](placing-ten-thousand.md), and [the fixed seconds of a return](the-fixed-seconds.md)
+- [Blind deltas](blind-deltas.md)
+- [One pass for a leaf](one-pass.md), and [stored leaves](stored-leaves.md)
+- [Packing irregular records](columns-by-name.md)
+- [Equal puts and refilled tables](equal-puts.md), and [a slow primary](a-slow-primary.md)
+- [Forwarding writes and fresh reads](forwarding.md), and [why a follower is behind](time-left.md)
 - [Cheaper checkpoints, and what a start reads](cheap-checkpoints.md)
 - [Admission](admission.md), and [a far group's throttle](a-far-groups-throttle.md)
-- [Rotating the primary's key](key-rotation.md), and [encrypted files](encrypted-files.md)
+- [Rotating the primary's key](key-rotation.md), [encrypted files](encrypted-files.md), and [going back to 0.5.0](the-way-back.md)
 - [Speaking only to the previous release](only-the-previous-release.md)
 - [All checks in 15 minutes](checks-in-15-minutes.md)
 - [A second reading: encrypted files, restores, reads and their tests](second-reading-of-files-and-restores.md)
 - [A second reading: checkpoints and admission](second-reading-of-checkpoints-and-admission.md)
+- [A second reading: the follower's side](second-reading-of-the-followers-side.md)
+- [A second reading: rotation and forwarding](0.6.0-keys-and-forwarding-checked.md)
 - [Work that has not landed, and open findings](unfinished-work.md)
 
 ## Deltas and catching up

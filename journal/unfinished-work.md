@@ -5,6 +5,7 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 
 | Work | Range | Entry | What bars it |
 |---|---|---|---|
+| Rare checkpoints with a start that reads only the log | `19f9dd53..21539d1c` | `following-at-size.md` | Only the first of its seven steps is built, and no node uses it. |
 | Two syncs for a reply | `68eb3053..0533dff6`, and `two-syncs.md` from b07b7ab9 | `two-syncs.md` | One corner may narrow promise P6. The gain was within the noise, and the simulator has not run it. |
 | Rarer checkpoints on a follower | 098f6bc8 | `cheap-checkpoints.md` | A start at 200 GB [already misses its target](one-pass.md#what-stands-in-the-way), and this would lengthen it. |
 
@@ -12,7 +13,13 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 
 | Finding | Evidence |
 |---|---|
-| At 50 GB the primary took 240 MiB beyond its cache while it encoded a shift's delta, and the field case's cap killed it. The [one budget](one-planner.md) has since let a large primary keep about twice as many chunks. | One run of `real-size`, not traced |
+| At 200 GB the primary took 592 MiB beyond its cache, against a limit of 512. Its budget for transfers has since been cut to 256 MiB, with an effect that is unmeasured. | [One run](blind-deltas-at-200-gb.md) |
+| A busy primary's bodies come at half the link's speed, and commits then have a p99 of 191 ms. | [The crowd at 30 GB](crowd-with-encoding-relays.md#what-stands-in-the-way) |
+| Seeding through stored leaves writes every byte twice, and has not been shown to be faster at size. | The same entry, and [stored leaves](stored-leaves.md) |
+| A forwarded request misses its bound on some links of 128 kbit/s, and snapshots there are up to 5% slower. | [Forwarding](forwarding.md) |
+| Equal puts still add a whole copy to the disk. | [Equal puts](equal-puts.md) |
+| Packing takes up to 2.4 times as long on about ten of 25 outside sets of records, and one made-up set takes 11% more bytes. The planner still estimates sizes by the older form. | [Columns by name](columns-by-name.md) |
+| Ships at sea took 13.9 kbit/s over 30 s, against 11.9 earlier, with equal bytes over the whole run. | [Too short a run](who-encodes.md) |
 | Since [admission](admission.md), wide commits peak at 270 MiB where 0.5.0 took 182, and load 30 to 47% more slowly. | [Single runs](second-reading-of-checkpoints-and-admission.md) |
 | Since admission, a closed connection's waiting write can land after a later one from a new connection. No promise breaks, but 0.5.0 kept that order in the same test. | The same entry |
 | With the [cheaper checkpoints](cheap-checkpoints.md), `churn` reads its disk almost twice as often during a catch-up. | That entry |
@@ -25,4 +32,10 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | `diff` rebuilds an encrypted archive as a plain, nameless file in `--temp-dir`. The archiver of 0.5.0 adds plain files to an encrypted archive. | [Tried](second-reading-of-files-and-restores.md) |
 | `power_loss` in `tests/faults/faults.py` cuts the disk before its SIGSTOP has taken hold, as the benchmark did. | By reading |
 
-A second reading, model-labelled, found the tests that 72a0d633 and 68eb3053 changed as strict as before.
+## Still to be checked by someone else
+
+- **Nobody but its author has tried to break** the rule of who encodes, judging and placing sources, equal puts, or the slow primary's hand-over. Stored leaves were only read.
+- **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0; `Copies.AShipKeepsARelayFromItsList`, the `Shape`, `Judging` and `Dialling` tests; `ended_steps_make_a_pace_cost_more`,
+  which failed twice under load and now runs on idle cores; four tests in `small_disk_test.cpp`; `GroupRotations.PauseCommitsForUnderASecond`; `largeFleet` in the browser; `LATEST KEYS` on a slice; and the check that `stored_leaves_test.cpp` made of the inbox.
+- **Found weaker, and not yet made as strict** (model-labelled): `SmallDisk.OneThatNothingFits`, a bound in `copy_test`, `convoy_test`, the forgery test, and two allowances for rotations in the simulator.
+  See [the follower's side](second-reading-of-the-followers-side.md) and [rotation and forwarding](0.6.0-keys-and-forwarding-checked.md).
