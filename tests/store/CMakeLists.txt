@@ -6,3 +6,6 @@ target_link_libraries(start_measure PRIVATE tidemark_store tidemark_test_support
 
 add_executable(churn_measure EXCLUDE_FROM_ALL measure/churn.cpp)
 target_link_libraries(churn_measure PRIVATE tidemark_store tidemark_test_support tidemark_workload)
+
+add_executable(lists_measure EXCLUDE_FROM_ALL measure/lists.cpp)
+target_link_libraries(lists_measure PRIVATE tidemark_store tidemark_test_support tidemark_workload)
