@@ -1,5 +1,7 @@
 #include "store/tree/listed_tree.h"
 
+#include <thread>
+
 #include "store/random_commits.h"
 #include "store_fixture.h"
 #include "support/step_list.h"
@@ -80,7 +82,7 @@ TEST(RandomListedTrees, EveryStepsTreeIsBuiltExactly) {
     std::vector<std::pair<SnapshotPtr, Ref>> steps;
     for (int step = 0; step < 60; ++step) {
       for (int i = 0; i <= step % 4; ++i) store.commit(commits.next(model));
-      steps.emplace_back(store->current(), tree.add(step_list(*last, *store->current())));
+      steps.emplace_back(store->current(), tree.add(step_list(*last, *store->current(), step % 2 == 0)));
       last = store->current();
     }
     for (const auto& [real, root] : steps)
@@ -125,6 +127,26 @@ TEST_F(ListedTrees, AKeyOfEveryStepHasItsValueInEach) {
     roots.push_back(tree.add(list_of(put(TestStore::key(7), std::to_string(step)))));
   for (int step = 0; step < 300; ++step)
     EXPECT_EQ(value_in(tree, roots[step], TestStore::key(7)), std::to_string(step));
+}
+
+TEST_F(ListedTrees, ReadersKeepTheirVersionWhileListsAreAdded) {
+  ListedTree tree(base);
+  const Ref first = tree.add(list_of_scattered(0));
+  std::vector<std::string> lists;
+  for (int round = 1; round < 200; ++round) lists.push_back(list_of_scattered(round));
+  std::atomic<int> reads = 0;
+  const std::jthread reader([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++reads) {
+      EXPECT_EQ(value_in(tree, first, TestStore::key(499)), fmt::format("{:40}", 0));
+      EXPECT_EQ(value_in(tree, first, TestStore::key(500)), "first");
+    }
+  });
+  Ref root;
+  for (std::string& list : lists) {
+    for (const int seen = reads; reads == seen;) std::this_thread::yield();
+    root = tree.add(std::move(list));
+  }
+  expect_current(tree, root);
 }
 
 TEST_F(ListedTrees, ATreeLosesItsLevelsAndGrowsThemAgain) {

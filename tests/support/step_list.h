@@ -22,12 +22,14 @@ inline FoundLeaf find_leaf(const PageSource& pages, const Ref& root, Bytes key) 
   return found;
 }
 
-inline std::string step_list(const Snapshot& before, const Snapshot& after) {
+// A leaf is a patch on the old one at its low bound, or else at its last key.
+inline std::string step_list(const Snapshot& before, const Snapshot& after, bool by_last_key = false) {
   PageListWriter writer(after.version());
   for_each_newer_page(after.pages(), after.root(), before.version(), [&](ListedPage page) {
     if (page.level > 0) return writer.add(page);
-    const FoundLeaf base = find_leaf(before.pages(), before.root(), page.low);
     const PageHandle leaf = find_leaf(after.pages(), after.root(), page.low).page;
+    const std::string key(by_last_key && leaf->count() > 0 ? leaf->key(leaf->count() - 1).str() : page.low);
+    const FoundLeaf base = find_leaf(before.pages(), before.root(), key);
     if (base.page->ref_count() + leaf->ref_count() > 0) return writer.add(page);
     std::string from;
     std::string to;

@@ -68,103 +68,96 @@ class ListedTree::StoredRow {
 uint64_t ListedTree::fingerprint(unsigned level, Bytes low) { return std::hash<Bytes>()(low) + level; }
 
 // No record is empty, so these places name none.
-Ref ListedTree::ref_to(Index index) const {
-  const Entry& entry = entries_[index];
-  return {entry.birth, entry.hash, FileLayout::where({index, 0}) | (entry.patched ? Ref::kChildless : 0)};
+Ref ListedTree::Entry::ref() const {
+  return {birth, hash, FileLayout::where({index, 0}) | (patched ? Ref::kChildless : 0)};
 }
 
-std::optional<ListedTree::Index> ListedTree::index_of(const Ref& ref) const {
-  if (ref.unsaved() != nullptr || ref.patch()) return std::nullopt;
+const ListedTree::Entry* ListedTree::entry_of(const Ref& ref) const {
+  if (ref.unsaved() != nullptr || ref.patch()) return nullptr;
   const Extent extent = FileLayout(geometry()).extent(ref.where);
-  return extent.size == 0 && extent.offset < entries_.size() ? std::optional<Index>(extent.offset)
-                                                             : std::nullopt;
-}
-
-Bytes ListedTree::low_of(const Entry& entry) const {
-  return Bytes(bounds_).substr(entry.bounds_start, entry.low_size);
-}
-
-Bytes ListedTree::high_of(const Entry& entry) const {
-  return Bytes(bounds_).substr(entry.bounds_start + entry.low_size, entry.high_size);
-}
-
-Bytes ListedTree::base_low_of(const Entry& entry) const {
-  return Bytes(bounds_).substr(entry.bounds_start + entry.low_size + entry.high_size, entry.base_low_size);
+  if (extent.size != 0) return nullptr;
+  const std::shared_lock lock(mutex_);
+  return extent.offset < entries_.size() ? &entries_[extent.offset] : nullptr;
 }
 
 Ref ListedTree::add(std::string list) {
+  auto kept = std::make_unique<const std::string>(std::move(list));
+  auto bounds = std::make_unique<std::string>();
+  std::vector<Entry> added;
+  read_page_list(*kept, [&](const ListedPage& page) {
+    const auto [base_low, patch] = page.patch.value_or(ListedPage::Patch{});
+    added.push_back({.hash = page.hash,
+                     .birth = page.birth,
+                     .patch = patch,
+                     .low_size = static_cast<uint16_t>(page.low.size()),
+                     .high_size = static_cast<uint16_t>(page.high.size()),
+                     .base_low_size = static_cast<uint16_t>(base_low.size()),
+                     .level = static_cast<uint8_t>(page.level),
+                     .patched = page.patch.has_value()});
+    bounds->append(page.low).append(page.high).append(base_low);
+  });
+  if (added.empty()) return root_;
+  if (added.back().low_size + added.back().high_size != 0)
+    fail(Code::kCorrupt, "a list of pages ends before its root");
+  if (entries_.size() + added.size() > UINT32_MAX) fail(Code::kCorrupt, "the lists have too many pages");
+  const char* next_bounds = bounds->data();
+  viewed_.push_back(std::move(kept));
+  viewed_.push_back(std::move(bounds));
+
+  const std::lock_guard lock(mutex_);
   const auto first = static_cast<Index>(entries_.size());
-  const size_t bounds_before = bounds_.size();
-  try {
-    read_page_list(lists_.emplace_back(std::move(list)), [&](const ListedPage& page) {
-      if (entries_.size() == kNone) fail(Code::kCorrupt, "the lists have too many pages");
-      const auto [base_low, patch] = page.patch.value_or(ListedPage::Patch{});
-      entries_.push_back({page.hash, page.birth, patch, bounds_.size(),
-                          static_cast<uint16_t>(page.low.size()), static_cast<uint16_t>(page.high.size()),
-                          static_cast<uint16_t>(base_low.size()), static_cast<uint8_t>(page.level),
-                          page.patch.has_value(), first});
-      bounds_.append(page.low).append(page.high).append(base_low);
-    });
-    if (entries_.size() > first && entries_.back().low_size + entries_.back().high_size != 0)
-      fail(Code::kCorrupt, "a list of pages ends before its root");
-  } catch (const Error&) {
-    entries_.resize(first);
-    bounds_.resize(bounds_before);
-    lists_.pop_back();
-    throw;
+  for (Index index = first; const Entry& each : added) {
+    Entry& entry = entries_.emplace_back(each);
+    entry.bounds = next_bounds;
+    next_bounds += entry.low_size + entry.high_size + entry.base_low_size;
+    entry.index = index++;
+    entry.first_of_list = first;
+    entry.earlier = std::exchange(last_[fingerprint(entry.level, entry.low())], &entry);
   }
-  for (Index index = first; index < entries_.size(); ++index) {
-    Entry& entry = entries_[index];
-    Index& last = last_.try_emplace(fingerprint(entry.level, low_of(entry)), kNone).first->second;
-    entry.earlier = std::exchange(last, index);
-  }
-  if (entries_.size() > first) root_ = ref_to(static_cast<Index>(entries_.size() - 1));
-  return root_;
+  return root_ = entries_.back().ref();
 }
 
 // A page keeps its range for life. So if one is known to begin at a key, it is the last that was listed as
 // beginning there, or else the snapshot's. Pages that have gone need no mark, since nobody asks for them.
-ListedTree::Index ListedTree::find(unsigned level, Bytes low, Index end) const {
+const ListedTree::Entry* ListedTree::find(unsigned level, Bytes low, Index end) const {
+  const std::shared_lock lock(mutex_);
   const auto last = last_.find(fingerprint(level, low));
-  return last == last_.end() ? kNone : find_from(last->second, level, low, end);
+  return last == last_.end() ? nullptr : find_from(last->second, level, low, end);
 }
 
-ListedTree::Index ListedTree::find_from(Index from, unsigned level, Bytes low, Index end) const {
-  for (; from != kNone; from = entries_[from].earlier) {
-    if (from < end && entries_[from].level == level && low_of(entries_[from]) == low) break;
-  }
+const ListedTree::Entry* ListedTree::find_from(const Entry* from, unsigned level, Bytes low, Index end) {
+  while (from != nullptr && (from->index >= end || from->level != level || from->low() != low))
+    from = from->earlier;
   return from;
 }
 
-void ListedTree::build_interior(Index index, Access access, Page& page) const {
-  const Entry& entry = entries_[index];
+void ListedTree::build_interior(const Entry& entry, Access access, Page& page) const {
   const unsigned below = entry.level - 1U;
   StoredRow stored(*base_, below, access);
   Cells cells;
   cells.reserve(page.size() / sizeof(Ref));
-  Key next{low_of(entry), {}};
-  for (std::string low(low_of(entry)); cells.empty() || low != high_of(entry);) {
+  Key next{entry.low(), {}};
+  for (std::string low(entry.low()); cells.empty() || low != entry.high();) {
     if (!cells.empty() && (low.empty() || cells.size() * sizeof(Ref) > page.size())) list_does_not_fit();
-    const Index listed = find(below, low, index);
-    cells.push_back({.key = next, .ref = listed != kNone ? ref_to(listed) : stored.move_to(low)});
-    next = listed != kNone ? Key{high_of(entries_[listed]), {}} : stored.high();
+    const Entry* listed = find(below, low, entry.index);
+    cells.push_back({.key = next, .ref = listed != nullptr ? listed->ref() : stored.move_to(low)});
+    next = listed != nullptr ? Key{listed->high(), {}} : stored.high();
     low.assign(next.head).append(next.tail);
   }
   if (encoded_size(entry.level, cells) > page.size()) list_does_not_fit();
   PageWriter(page).fill(entry.level, cells);
 }
 
-void ListedTree::build_leaf(Index index, Access access, Page& page) const {
+void ListedTree::build_leaf(const Entry& entry, Access access, Page& page) const {
   std::vector<Bytes> patches;
   Bytes base_low;
-  while (index != kNone) {
-    const Entry& entry = entries_[index];
-    if (!entry.patched) fail(Code::kLoading, "this key can be read once the log has been replayed");
-    patches.push_back(entry.patch);
-    base_low = base_low_of(entry);
+  for (const Entry* leaf = &entry; leaf != nullptr;) {
+    if (!leaf->patched) fail(Code::kLoading, "this key can be read once the log has been replayed");
+    patches.push_back(leaf->patch);
+    base_low = leaf->base_low();
     // A search from the newest each time would be quadratic for a leaf that every step changes.
-    index = base_low == low_of(entry) ? find_from(entry.earlier, 0, base_low, entry.first_of_list)
-                                      : find(0, base_low, entry.first_of_list);
+    leaf = base_low == leaf->low() ? find_from(leaf->earlier, 0, base_low, leaf->first_of_list)
+                                   : find(0, base_low, leaf->first_of_list);
   }
   const PageHandle stored = base_->pages().load(StoredRow(*base_, 0, access).move_to(base_low), access);
   if (stored->ref_count() > 0) list_does_not_fit();
@@ -179,17 +172,17 @@ void ListedTree::build_leaf(Index index, Access access, Page& page) const {
 }
 
 PageHandle ListedTree::load(const Ref& ref, Access access) const {
-  const std::optional<Index> index = index_of(ref);
-  if (!index) return base_->pages().load(ref, access);
+  const Entry* entry = entry_of(ref);
+  if (entry == nullptr) return base_->pages().load(ref, access);
   Page* page = PagePool::take(geometry().page_size);
   PageHandle handle = PageHandle::adopt(page);
-  entries_[*index].level == 0 ? build_leaf(*index, access, *page) : build_interior(*index, access, *page);
+  entry->level == 0 ? build_leaf(*entry, access, *page) : build_interior(*entry, access, *page);
   if (page->hash() != ref.hash) list_does_not_fit();
   return handle;
 }
 
 void ListedTree::prefetch(const Ref& ref) const {
-  if (!index_of(ref)) base_->pages().prefetch(ref);
+  if (entry_of(ref) == nullptr) base_->pages().prefetch(ref);
 }
 
 }  // namespace tidemark
