@@ -73,7 +73,7 @@ A leaf is listed with the patch that the log has today, and with the low bound o
 
 A start then reads the log, puts its pages in a hash table, and has the newest root. A read costs about the disk's reads that a cold key costs anyway.
 
-| `lists_measure`: 250 steps of 1,800 commits, one run on a busy machine | `freight`, 6,000 MB | `manifests`, 1,500 MB |
+| `lists_measure`: 250 steps of 1,800 commits; one run on a busy machine, before the tree had its lock | `freight`, 6,000 MB | `manifests`, 1,500 MB |
 |---|---:|---:|
 | Leaves; parents listed | 465,574; 271,401 | 431,214; 154,025 |
 | Bytes for a page; of patch for a leaf, unpacked | 47; 114 | 47; 178 |
@@ -130,7 +130,7 @@ The cleaner has never run in a measurement at this size, and may take more.
 |---|---|---|
 | 1 | **Built:** the list's format, and the tree that lists make (`store/tree/page_list`, `listed_tree`) | |
 | 2 | Log a list with each step. Take the pages from the draft, not by their births, since a body can make a page with an old birth. Join the patches of composed bodies. The replay takes its patches from the list, so that they are logged once. | In the simulator, every start compares the listed tree with the replayed one. |
-| 3 | Serve from it. `Snapshot` and `TreeReader` take a `PageFile`, so its `load` must pass listed places on, and cache the result. `add()` needs a lock against readers, and `prefetch` must ask for a listed page's stored ones. The replay moves behind the start, and the tree holds the checkpoint's snapshot until then. | Serves in 5 s with `--replay-pages 100000`. Kills during the replay show nothing older. |
+| 3 | Serve from it. `Snapshot` and `TreeReader` take a `PageFile`, so its `load` must pass listed places on, and cache the result. `prefetch` must ask for a listed page's stored ones. The replay moves behind the start, and the tree holds the checkpoint's snapshot until then. | Serves in 5 s with `--replay-pages 100000`. Kills during the replay show nothing older. |
 | 4 | Take steps into it, by a `Draft` that writes only a list. A body that needs staging, a repair or a large value waits for the replay. Try three patches at most. | In step in 10 s |
 | 5 | Stop counting listed pages in `Tip::replaced_pages`. The interval and the log's size then bound a follower's start. | About 0.84 cores |
 | 6 | A pending leaf keeps its whole record's place, and its patch joined with the stored one, when the step has read the chain. An amended parent keeps its stored predecessor's chain, and the pointers that changed. A dropped page goes on the list with its chain. A new segment's old places are forgotten together. | 6 calls for each leaf |
@@ -140,4 +140,4 @@ Steps 6 and 7 need none of the others. Time them at 200 GB: the model at 20 GB h
 After the power loss, a blind delta of 10 MB took 4.4 s of computing after its last byte. That is untraced, and step 4 needs it to be about one.
 
 The first step's tests compare every page of every step with the real tree, over 40 random histories of 60 steps with splits, erased ranges and large values. Others show that taking lists reads no page,
-that lists fit the same tree in other places, and that a missing list or a flipped bit gives no wrong value. The fuzz target `page_list` has had only the 200 mutations of the unit tests.
+that lists fit the same tree in other places, that readers keep their version while lists are added, and that a missing list or a flipped bit gives no wrong value. The fuzz target `page_list` has had only the 200 mutations of the unit tests.
