@@ -37,5 +37,6 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 - **Nobody but its author has tried to break** the rule of who encodes, judging and placing sources, equal puts, or the slow primary's hand-over. Stored leaves were only read.
 - **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0; `Copies.AShipKeepsARelayFromItsList`, the `Shape`, `Judging` and `Dialling` tests; `ended_steps_make_a_pace_cost_more`,
   which failed twice under load and now runs on idle cores; four tests in `small_disk_test.cpp`; `GroupRotations.PauseCommitsForUnderASecond`; `largeFleet` in the browser; `LATEST KEYS` on a slice; and the check that `stored_leaves_test.cpp` made of the inbox.
+- The two tests of `test_forwarded_scans.py` are unchanged, but no longer run under sanitizers: under ThreadSanitizer their scans took over a second each, and timed out.
 - **Found weaker, and not yet made as strict** (model-labelled): `SmallDisk.OneThatNothingFits`, a bound in `copy_test`, `convoy_test`, the forgery test, and two allowances for rotations in the simulator.
   See [the follower's side](second-reading-of-the-followers-side.md) and [rotation and forwarding](0.6.0-keys-and-forwarding-checked.md).

@@ -1,5 +1,7 @@
 """Followers whose tokens let them forward writes."""
 
+SLOW = "--pace", "1h"  # so whatever new it shows has come from the primary
+
 
 def issue(lab, primary, name, *options):
     """Returns the token's file. `primary` is a running one, also of a group."""
@@ -11,6 +13,11 @@ def issue(lab, primary, name, *options):
 def in_step(node):
     node.wait_state("in_step")
     return node
+
+
+def writer(lab, primary, *options, name="depot", **more):
+    token = issue(lab, primary, name, "--write-all")
+    return in_step(lab.follower(primary, *options, token_file=token, **more))
 
 
 def behind_wiring(wiring, source, lab, primary, *options, name, **more):

@@ -3,7 +3,6 @@
 import http.client
 import json
 import random
-import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,12 +10,10 @@ import pytest
 import redis
 
 from harness import wait_until
-from harness.forwarding import in_step, issue
+from harness.forwarding import SLOW, in_step, issue, writer
 from harness.wire import Wire, encode, fetch
 
 pytestmark = pytest.mark.sanitized
-
-SLOW = "--pace", "1h"  # so whatever new it shows has come from the primary
 
 
 @pytest.fixture
@@ -30,11 +27,6 @@ def ship(lab, primary):
     node = lab.follower(primary, *options, token_file=token, http=True)
     node.wait_version(primary.version())
     return node
-
-
-def writer(lab, primary, *options, name="depot", **more):
-    token = issue(lab, primary, name, "--write-all")
-    return in_step(lab.follower(primary, *options, token_file=token, **more))
 
 
 def random_request(draw):
@@ -319,34 +311,3 @@ def test_a_token_leaves_connections_for_others_and_gets_its_own_back(lab):
     for wire in wires:
         wire.close()
     wait_until(lambda: Wire(greedy.address).call("SET", "k", 2) == "OK")
-
-
-SLOW_SCAN = "KEYS", "*x?y*"
-
-
-@pytest.fixture
-def scanners(lab, primary):
-    """A follower of many long keys, and 100 connections to it."""
-    for start in range(0, 40_000, 10_000):
-        primary.put({f"{number}{'x' * 100}": "" for number in range(start, start + 10_000)})
-    depot = writer(lab, primary, *SLOW)
-    return depot, [Wire(depot.address) for _ in range(100)]
-
-
-def test_a_tokens_scans_do_not_queue_ahead_of_other_clients(primary, scanners):
-    own, (_, wires) = Wire(primary.address), scanners
-    for wire in wires:
-        wire.send(encode("LATEST", *SLOW_SCAN))
-    wait_until(lambda: int(primary.info()["clients_pooled_reads"]) >= 100)
-    assert own.call(*SLOW_SCAN) == []
-    assert len(select.select([wire.socket for wire in wires], [], [], 0)[0]) < 70
-    assert all(wire.reply() == [] for wire in wires)
-
-
-def test_a_tokens_transactions_that_scan_do_not_queue_ahead_of_other_commits(primary, scanners):
-    own, (depot, wires) = Wire(primary.address), scanners
-    for wire in wires:
-        wire.send(encode("MULTI") + encode("INCR", "n") + encode(*SLOW_SCAN) + encode("EXEC"))
-    wait_until(lambda: int(depot.info()["clients_forwarded"]) == 100)
-    assert own.call("INCRBY", "n", 0) < 70
-    assert sorted([wire.reply() for _ in range(4)][-1][0] for wire in wires) == list(range(1, 101))
