@@ -34,5 +34,8 @@ Three members on loop devices, offered 15,000 commits a second. Single runs, on 
 I had guessed that equal machines would give nearly equal trials. On that host, members without any cap got from 0.12 to 1.0 cores. Hence the third round, and a limit of a fifth of a core in place of a quarter.
 
 That limit was wrong. In a whole run the script's primary kept the lead for 30 s. With the trials logged, it got 0.06 to 0.36 cores, so it was often just over the limit. Its standbys' lead in processor time, 0.96 against 0.22,
-then counted for nothing, only their disks were compared, and one such round began the count again. A standby was also barred by a slow disk that all shared. Now either lead wins, and the limit is a quarter again.
+then counted for nothing, only their disks were compared, and one such round began the count again. A standby was also barred by a slow disk that all shared. Now either lead wins.
 The failed run itself logged no trials, so this cause is inferred from three later runs, of which one took 14 s instead of 6.
+
+That was only half of it: with a limit of a quarter, the next whole run failed likewise. My trials had been on a busy machine. On idle cores the same primary gets 0.24 to 0.41 cores, and kept the lead in three runs of three,
+though its standbys had a whole core and synced 25 to 80 times as fast. The limit is now half a core, and it handed over in four of four, after 6 to 12 s. The table's faults have not been timed since.

@@ -7,7 +7,7 @@
 namespace tidemark::group {
 namespace {
 
-constexpr uint64_t kSlowThousandths = 250;
+constexpr uint64_t kSlowThousandths = 500;
 constexpr uint64_t kProcessorLead = 3;
 constexpr uint64_t kSlowSyncMicros = 8000;
 // A trial shares its disk with the log and the witness, which a primary syncs more often.
