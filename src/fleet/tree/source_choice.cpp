@@ -49,8 +49,9 @@ SourceVerdict judge_delivery(const SourceFacts& facts, const FleetTuning& tuning
   // Only other sources can show which end of a link is the slow one.
   const bool same_elsewhere = std::ranges::all_of(
       got.rates_elsewhere, [&](double rate) { return got.rate > rate / 2 && got.rate < 2 * rate; });
+  const bool known_late = source_is_late && !got.no_recent_pulse;
   const bool by_link =
-      !got.source_waits && (fast || (!source_is_late && (stays || same_elsewhere || got.looked)));
+      !got.source_waits && (fast || (!known_late && (stays || same_elsewhere || got.looked)));
   const Limit limit = by_link ? Limit::kLink : Limit::kSource;
 
   // A source that is making a body gets longer, as any other may have to make it too.

@@ -12,11 +12,12 @@ namespace tidemark {
 // How a follower has been served over the last judging_window(). Rates are in bytes a second.
 struct SourceDelivery {
   double rate = 0;
-  double busy = 0;              // the part of the time in which it had data to apply
-  bool source_waits = false;    // for data of its own making, or from above, by its own word
-  bool nearly_through = false;  // another such window would get it in step, or to the end of its body
-  Duration late_for{};          // with this source
-  bool looked = false;          // for another, in vain
+  double busy = 0;               // the part of the time in which it had data to apply
+  bool source_waits = false;     // for data of its own making, or from above, by its own word
+  bool no_recent_pulse = false;  // as behind a long frame, so the source's state is out of date
+  bool nearly_through = false;   // another such window would get it in step, or to the end of its body
+  Duration late_for{};           // with this source
+  bool looked = false;           // for another, in vain
   // And before that.
   double rate_in_step = 0;
   std::array<double, 2> rates_elsewhere{};  // from the last sources that it left, or 0 for one that waited

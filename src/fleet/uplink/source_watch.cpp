@@ -55,6 +55,7 @@ void SourceWatch::measure(const SourceFacts& facts, Instant now, const Reading& 
   delivery_.busy = to_seconds(latest_.busy - first.busy) / seconds;
   // It says so at the start of nearly any body, even while those before it fill the link.
   delivery_.source_waits = now - waited_before_ <= window && queue_ < context_.tuning.tick;
+  delivery_.no_recent_pulse = now - last_pulse_ > window;
   // Its lag falls only at the end of a body.
   if (facts.in_transfer && first.transfer.target == reading.transfer.target) {
     delivery_.nearly_through = 2 * reading.transfer.permille >= 1000 + first.transfer.permille;
