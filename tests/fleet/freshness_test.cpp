@@ -91,6 +91,33 @@ TEST_F(RelayedProofs, CountNoLongerOnceAVoucherIsOfAnotherRun) {
   EXPECT_FALSE(freshness.current_at());
 }
 
+TEST_F(RelayedProofs, OutlastARestartOnlyIfBothClocksHaveCountedTheSameTime) {
+  struct Row {
+    Duration on_the_primary;
+    Duration frozen_after_the_pulse;
+    bool kept;
+  };
+  for (const auto& [on_the_primary, frozen, kept] :
+       {Row{10s, 0s, true}, {11s, 0s, false}, {5s, 0s, false}, {-5s, 0s, false}, {10s, 1s, false}}) {
+    ++beat.run;
+    beat.newest = lineage.point_at(50);
+    beat.unix_ms = 1'000'000;
+    freshness.take({freshness.stamp(now), beat}, true, now);
+    now = now.after(10s);
+    Heartbeat restarted{.newest = lineage.point_at(60),
+                        .run = ++beat.run,
+                        .uptime_ms = 4000,
+                        .unix_ms = beat.unix_ms + on_the_primary / 1ms};
+    freshness.take(restarted, now);
+    restarted.uptime_ms += frozen / 1ms;
+    freshness.take(Voucher::of(freshness.challenge(8, now).nonce, restarted), now);
+    ASSERT_EQ(freshness.current_at().has_value(), kept) << on_the_primary << " " << frozen;
+    if (kept) {
+      EXPECT_EQ(lag(), 10s);
+    }
+  }
+}
+
 TEST_F(RelayedProofs, DoNotCountOnAVoucherWithoutAnUptime) {
   EXPECT_FALSE(
       freshness.take(Voucher{.nonce = freshness.challenge(7, now).nonce, .current = beat.newest}, now));

@@ -9,6 +9,8 @@ constexpr size_t kMaxPings = 256;
 constexpr size_t kMaxSightings = 64;
 // The most that a clock is believed when nothing bears it out.
 constexpr Duration kTolerance = std::chrono::milliseconds(250);
+// A heartbeat that seems older than this on arrival may come from a clock that was set back.
+constexpr Duration kLongestWay = std::chrono::seconds(3);
 // Of the primary's uptime after an anchor, which is taken to run this much too fast.
 constexpr Duration kAnchorReach = std::chrono::minutes(10);
 constexpr int kDriftOneIn = 1000;
@@ -31,8 +33,8 @@ std::optional<Instant> Freshness::take(const Proof& proof, bool from_primary, Mo
   if (ping == pings_.end()) return std::nullopt;
   const Moment sent = *ping;
   pings_.erase(pings_.begin(), ping + 1);
-  // Nothing shows whether this node's clock has stood still since it heard another run.
-  if (proof_ && proof_->heartbeat.run != proof.heartbeat.run) forget_dates();
+  note_next_run(proof.heartbeat, now);
+  if (proof_ && proof_->heartbeat.run != proof.heartbeat.run) change_run(proof.heartbeat, now);
   proof_before_ = proof_;
   proof_ = {proof.heartbeat, sent.after(std::min(from_millis(proof.waited_ms), now.steady - sent.steady))};
   if (from_primary) anchor(*proof_);
@@ -61,9 +63,8 @@ std::optional<Instant> Freshness::take(const Voucher& voucher, Moment now) {
   const std::optional<Heartbeat> heartbeat = voucher.heartbeat();
   if (!heartbeat) return std::nullopt;
   check_clocks(*heartbeat, now);
-  // As for a proof.
   if (const auto& known = proof_ ? proof_ : anchor_; known && known->heartbeat.run != heartbeat->run)
-    forget_dates();
+    change_run(*heartbeat, now);
   const auto found = std::ranges::find(challenges_, voucher.nonce, &Asked::nonce);
   if (found == challenges_.end()) return std::nullopt;
   const Asked asked = *found;
@@ -87,6 +88,7 @@ bool Freshness::take(const Heartbeat& heartbeat, Moment now) {
   if (last_ && last_->heartbeat.run == heartbeat.run && heartbeat.uptime_ms <= last_->heartbeat.uptime_ms)
     return false;
   last_ = {heartbeat, now};
+  note_next_run(heartbeat, now);
   check_clocks(heartbeat, now);
   const auto date =
       date_of(heartbeat, proof_).and_then([&](Moment at) { return anchored(heartbeat, at, now); });
@@ -122,7 +124,25 @@ void Freshness::check_clocks(const Heartbeat& heartbeat, Moment now) {
   challenges_.clear();
 }
 
+void Freshness::note_next_run(const Heartbeat& heartbeat, Moment now) {
+  if (!proof_ || proof_->heartbeat.run == heartbeat.run || heartbeat.unix_ms <= proof_->heartbeat.unix_ms)
+    return;
+  const Moment date = proof_->at.after(from_millis(heartbeat.unix_ms - proof_->heartbeat.unix_ms));
+  next_run_.reset();
+  if (date.age_at(now) <= kLongestWay) next_run_ = {heartbeat, date};
+}
+
+// Uptimes cannot show whether this node's clocks have stood still since it heard another run. So its version
+// keeps its date only if the primary's wall clock has counted the same time.
+void Freshness::change_run(const Heartbeat& answer, Moment now) {
+  const auto date = date_of(answer, next_run_);
+  const auto kept = date && date->age_at(now) >= -kTolerance ? current_at_ : std::nullopt;
+  forget_dates();
+  current_at_ = kept;
+}
+
 void Freshness::forget_dates() {
+  next_run_.reset();
   proof_.reset();
   proof_before_.reset();
   anchor_.reset();

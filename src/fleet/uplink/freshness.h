@@ -53,6 +53,8 @@ class Freshness {
   [[nodiscard]] std::optional<Moment> anchored(const Heartbeat& heartbeat, Moment at, Moment now) const;
   void anchor(const Sighting& sighting) { anchor_before_ = std::exchange(anchor_, sighting); }
   void check_clocks(const Heartbeat& heartbeat, Moment now);
+  void note_next_run(const Heartbeat& heartbeat, Moment now);
+  void change_run(const Heartbeat& answer, Moment now);
   void forget_dates();
   void sight(const Heartbeat& heartbeat, Moment at, Moment now);
   void settle(Moment now);
@@ -61,7 +63,8 @@ class Freshness {
   std::optional<Sighting> last_;   // with the time of its arrival
   std::optional<Sighting> proof_;  // the latest
   std::optional<Sighting> proof_before_;
-  std::deque<Asked> challenges_;  // unanswered
+  std::optional<Sighting> next_run_;  // after that of the proof, dated by the primary's wall clock
+  std::deque<Asked> challenges_;      // unanswered
   Instant last_challenge_;
   std::optional<Sighting> anchor_;
   std::optional<Sighting> anchor_before_;
