@@ -102,10 +102,6 @@ class Disk {
   virtual Path canonical(const Path& path) = 0;
   // Nothing if the file system cannot say, for whatever reason. It never throws.
   virtual std::optional<uint64_t> free_bytes(const Path& directory) = 0;
-  // With room that the caller has besides.
-  uint64_t free_bytes_plus(const Path& directory, uint64_t spare) {
-    return room_in(free_bytes(directory)) + spare;
-  }
   // A flag in the machine's memory. It outlasts the process, but not a reboot, and no snapshot of a volume
   // brings it back. Raising may fail in silence. Of all who lower it, at most one is told that it was up.
   virtual void raise_flag(const std::string& /*name*/) {}

@@ -56,7 +56,6 @@ bool RowComparison::advance(const TargetTree& target) {
 }
 
 void RowComparison::ask(Asked asked) {
-  has_asked_ = true;
   asked.question.encode(questions_);
   awaited_.push_back(std::move(asked));
 }

@@ -27,7 +27,6 @@ class RowComparison {
   void add_answers(Bytes bytes) { answers_ += bytes; }
 
   [[nodiscard]] bool done() const { return stage_ == Stage::kDone; }
-  [[nodiscard]] bool has_asked() const { return has_asked_; }
   // What has been found so far. A body may use it whether or not the rest is.
   [[nodiscard]] const EqualRows& equal() const { return equal_; }
 
@@ -55,7 +54,6 @@ class RowComparison {
   const uint64_t least_bytes_;
   RewriteFinder finder_;
   Stage stage_ = Stage::kSampling;
-  bool has_asked_ = false;
   RewriteSample sample_;
   double promised_bytes_ = 0;  // by the sample's leaves
   std::deque<Asked> awaited_;
