@@ -45,7 +45,8 @@ Settings Settings::draw(SeededRandom& random) {
   fleet.piece_bytes = random.skewed(256, 1 << 16);
   fleet.window_bytes = random.skewed(4096, 1 << 20);
   fleet.spool_budget_bytes = random.chance(0.3) ? random.skewed(4096, 1 << 20) : 0;
-  fleet.memory_bytes = 128 * fleet.chunk_bytes;
+  // From 16 chunks to a primary's 256. A small relay has 48.
+  fleet.memory_bytes = (size_t{16} << fleet.piece_bytes % 5) * fleet.chunk_bytes;
   fleet.spool_linger = millis(100, 15'000);
   fleet.spool_keep = millis(1000, 60'000);
   fleet.max_encoders = random.between(1, 4);
