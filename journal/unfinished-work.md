@@ -23,8 +23,6 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | Since [admission](admission.md), wide commits peak at 270 MiB where 0.5.0 took 182, and load 30 to 47% more slowly. | [Single runs](second-reading-of-checkpoints-and-admission.md) |
 | Since admission, a closed connection's waiting write can land after a later one from a new connection. No promise breaks, but 0.5.0 kept that order in the same test. | The same entry |
 | With the [cheaper checkpoints](cheap-checkpoints.md), `churn` reads its disk almost twice as often during a catch-up. | That entry |
-| A survey that is stopped counts as an unreadable tree, so old steps seem cheaper and large values go without patches. | By reading |
-| The simulator never draws a small relay's budget. | By reading |
 | A starved follower took no blind step for 35 s. Its script now runs on idle cores, which hides that. | [Once in four runs](checks-in-15-minutes.md#failures) |
 | On a disk of 120 MB a paced follower stayed in `no_space` with 66 MB used. 0.5.0 does the same. | One seed of two, not traced |
 | A primary that is restored after losing its state directory too forgets earlier promotions, until a second `restore --force`. | The manual says so |

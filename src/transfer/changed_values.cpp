@@ -58,6 +58,8 @@ class ValueFinder::Walk {
  private:
   // Returns false if the part ends within it, which is always after a parent of leaves.
   bool visit(const Subtree& subtree) {
+    // If the read fails, another call goes on from here.
+    if (next_key < subtree.range.low) next_key = subtree.range.low;
     const PageHandle page = load_on_path(*pages_, subtree.ref, Access::kOnce, subtree.range.low);
     if (reads_left_ > 0) --reads_left_;
     if (subtree.level == 0) {

@@ -1,6 +1,8 @@
 #include "transfer/delta_size.h"
 
+#include "base/attempt.h"
 #include "transfer/fixture.h"
+#include "transfer/stoppable_tree.h"
 
 namespace tidemark {
 namespace {
@@ -54,6 +56,25 @@ TEST_F(Surveys, FindTheSameValuesInPartsOfNewerVersionsAsAtOnce) {
   unsigned parts = 1;
   while (!finder.advance(TargetTree::of(write("a", 1, 8)), 20)) ++parts;
   EXPECT_GT(parts, 5);
+  EXPECT_EQ(finder.found().count, 3000);
+  EXPECT_TRUE(finder.found().own_keys == whole.own_keys && finder.found().gaps == whole.gaps);
+}
+
+TEST_F(Surveys, GoOnFromWhereTheyWereStopped) {
+  const Floors floors(write("a", 1, 8)->version());
+  const TargetTree tree = TargetTree::of(write("m", 3000, 600));
+  const ChangedValues whole = ChangedValues::find(tree, floors);
+  const auto stopped = std::make_shared<std::atomic<bool>>();
+  unsigned seen = 0;
+  ValueFinder finder(floors, ValueFinder::Aim::kRanges, [&](const Cell&, uint64_t) {
+    if (++seen % 100 == 0) *stopped = true;
+  });
+  unsigned stops = 0;
+  while (!attempt([&] { return finder.advance(stoppable(tree, stopped), UINT64_MAX); })) {
+    ASSERT_LT(++stops, 100);
+    *stopped = false;
+  }
+  EXPECT_GT(stops, 10);
   EXPECT_EQ(finder.found().count, 3000);
   EXPECT_TRUE(finder.found().own_keys == whole.own_keys && finder.found().gaps == whole.gaps);
 }

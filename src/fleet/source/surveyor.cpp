@@ -7,6 +7,12 @@
 #include "transfer/stoppable_tree.h"
 
 namespace tidemark {
+namespace {
+
+// Where no version lasts for one part, none would last for a body either.
+constexpr unsigned kMostStopsInARow = 3;
+
+}  // namespace
 
 Surveyor::Ticket Surveyor::add(Survey survey) {
   auto added = std::make_shared<Survey>(std::move(survey));
@@ -41,8 +47,12 @@ void Surveyor::run_next() {
       },
       [this, head, hold = std::move(hold),
        weak = std::weak_ptr(next)](const std::expected<bool, Error>& last) {
-        if (const auto survey = weak.lock(); survey && last.value_or(true))
-          std::exchange(*survey, {}).done(last ? head : nullptr);
+        if (const auto survey = weak.lock()) {
+          const bool stopped = !last && last.error().code() == Code::kExpired;
+          survey->stops = stopped ? survey->stops + 1 : 0;
+          if (stopped ? survey->stops > kMostStopsInARow : last.value_or(true))
+            std::exchange(*survey, {}).done(last ? head : nullptr);
+        }
         run_next();
       });
 }

@@ -15,11 +15,13 @@ class Surveyor {
   struct Survey {
     // The version that the next part reads. Null ends the survey.
     std::function<SealedPtr()> head;
-    // Runs on a worker, and returns whether it was the last. It must own what it uses.
+    // Runs on a worker, and returns whether it was the last. It must own what it uses. If its version has to
+    // go, a read throws Error(kExpired), and it is run again on the next.
     std::function<bool(const TargetTree&)> part;
     // Gets the version that the last part read, or null after a failure.
     std::function<void(const SealedPtr&)> done;
     uint64_t parts = 0;
+    unsigned stops = 0;  // in a row
   };
   // The survey ends when this is dropped.
   using Ticket = std::shared_ptr<const Survey>;
