@@ -307,6 +307,8 @@ struct MendReply {
 struct PrintRequest {
   // With this grain, the ranges are the questions for a RowPrinter. 0.5.0 does not know it.
   static constexpr uint32_t kOfRows = 0;
+  // Nor this one, with which they are the version for an UnchangedPrinter.
+  static constexpr uint32_t kOfUnchanged = 1;
 
   uint64_t serial = 0;
   Point base;

@@ -15,7 +15,9 @@ class ChangedPages {
   [[nodiscard]] std::span<const PageVisit> path() const { return {path_.data(), depth_}; }
   PageVisit& top() { return path_[depth_ - 1]; }
 
-  // Before it opens the root, for a walk that will open few leaves.
+  // Before it opens the root.
+  void raise_floors(std::shared_ptr<const UnchangedRanges> over) { floors_.raise_over(std::move(over)); }
+  // Likewise, for a walk that will open few leaves.
   void read_no_leaves_ahead() { leaves_ahead_ = false; }
   void open_root(const Subtree& root);
   // Passes the held children that come next in the top page, and returns how many.

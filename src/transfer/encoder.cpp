@@ -74,6 +74,7 @@ class Encoder::Walk {
   void borrow_from(Lender lender) {
     lender_ = std::move(lender);
     if (lender_.rows && lender_.rows->newest() > target_.version) lender_.rows.reset();
+    if (lender_.unchanged) walk_.raise_floors(lender_.unchanged);
   }
 
   void patch_with(EditSeries edits) { edits_ = std::move(edits); }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "page/geometry.h"
+#include "transfer/unchanged_ranges.h"
 
 namespace tidemark {
 
@@ -34,9 +35,32 @@ void Floors::set_all(std::span<const KeyRange> ranges, Version floor) {
   for (; next != old.end(); ++next) add(std::move(*next));
 }
 
-Version Floors::at(Bytes key) const { return spans_[span_at(key)].floor; }
+void Floors::raise_over(std::shared_ptr<const UnchangedRanges> unchanged) {
+  if (spans_.back().floor == 0) unchanged_ = std::move(unchanged);
+}
+
+// Not the key at which an unfinished body ends, since that hides the base's leaf around it.
+bool Floors::may_be_raised(Bytes key) const {
+  return unchanged_ && (spans_.size() == 1 || key > spans_.back().from);
+}
+
+Version Floors::at(Bytes key) const {
+  return may_be_raised(key) ? lowest(key, std::string(key) + '\0') : spans_[span_at(key)].floor;
+}
 
 Version Floors::lowest(Bytes low, Bytes high) const {
+  if (!may_be_raised(low)) return lowest_span(low, high);
+  return unchanged_->cover(low, high) ? unchanged_->since() : 0;
+}
+
+// Pages above the leaves can be merged with no sign in any leaf. A leaf that has taken in the next one may show
+// it only at the key where it used to end.
+Version Floors::of_page(unsigned level, const KeyRange& range) const {
+  if (level > 0 || !may_be_raised(range.low)) return lowest_span(range.low, range.high);
+  return lowest(range.low, range.high.empty() ? "" : range.high + '\0');
+}
+
+Version Floors::lowest_span(Bytes low, Bytes high) const {
   size_t index = span_at(low);
   Version floor = spans_[index].floor;
   while (++index < spans_.size() && (high.empty() || spans_[index].from < high)) {

@@ -2,6 +2,7 @@
 // A snapshot has floor 0, a delta has its base, and a repair has the base with 0 on the damaged ranges.
 #pragma once
 
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,6 +13,8 @@ namespace tidemark {
 
 // Whether what dates from `version` is held where the floor is `floor`.
 inline bool is_held(Version version, Version floor) { return floor != 0 && version <= floor; }
+
+class UnchangedRanges;
 
 class Floors {
  public:
@@ -24,10 +27,15 @@ class Floors {
   void set(const KeyRange& range, Version floor);
   // The same in one pass, for ranges that ascend and do not overlap.
   void set_all(std::span<const KeyRange> ranges, Version floor);
+  // If they end with floor 0, raises that wherever the receiver has an abandoned base unchanged. They can then
+  // no longer be set, listed or encoded.
+  void raise_over(std::shared_ptr<const UnchangedRanges> unchanged);
 
   [[nodiscard]] Version at(Bytes key) const;
   [[nodiscard]] Version lowest(Bytes low = {}, Bytes high = {}) const;
-  [[nodiscard]] bool uniform() const { return spans_.size() == 1; }
+  // A page of that level and range is held if it was born by this version.
+  [[nodiscard]] Version of_page(unsigned level, const KeyRange& range) const;
+  [[nodiscard]] bool uniform() const { return spans_.size() == 1 && !unchanged_; }
   [[nodiscard]] std::vector<KeyRange> ranges_at(Version floor) const;
   // Whether they are nowhere above those, so that a body made with them serves that receiver too.
   [[nodiscard]] bool serve(const Floors& held) const;
@@ -45,8 +53,11 @@ class Floors {
     bool operator==(const Span&) const = default;
   };
   [[nodiscard]] size_t span_at(Bytes key) const;
+  [[nodiscard]] Version lowest_span(Bytes low, Bytes high) const;
+  [[nodiscard]] bool may_be_raised(Bytes key) const;
 
   std::vector<Span> spans_;  // ascending from the empty key; neighbours differ in floor
+  std::shared_ptr<const UnchangedRanges> unchanged_;
 };
 
 }  // namespace tidemark

@@ -9,13 +9,16 @@
 
 namespace tidemark {
 
+class UnchangedRanges;
+
 struct Lender {
   // Takes a key and its new large value. Makes a byte patch, and returns the key of the value, anywhere in
   // the base, that it applies to.
   std::function<std::optional<Bytes>(Bytes key, Bytes value, std::string& patch)> patch{};
   std::shared_ptr<const EqualRows> rows{};
+  std::shared_ptr<const UnchangedRanges> unchanged{};  // for a snapshot
 
-  explicit operator bool() const { return patch || rows; }
+  explicit operator bool() const { return patch || rows || unchanged; }
 };
 
 // For a source that has only what the receiver has said of its base.

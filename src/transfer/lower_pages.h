@@ -24,7 +24,7 @@ struct ReadLeaf {
 };
 
 inline bool is_held(const Subtree& subtree, const Floors& floors) {
-  return is_held(subtree.ref.birth, floors.lowest(subtree.range.low, subtree.range.high));
+  return is_held(subtree.ref.birth, floors.of_page(subtree.level, subtree.range));
 }
 // The first child of an interior page, from `index` on, that is not held; or else the count.
 size_t next_changed(const Floors& floors, const Subtree& parent, const Page& page, size_t index);

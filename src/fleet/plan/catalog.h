@@ -48,6 +48,8 @@ struct Transfer {
   bool own = false;                    // as in BodyStart
   Packing packing = Packing::kTables;  // its readers must know that one
   std::optional<Version> last_base;    // of a blind delta, which serves no later one
+  // What a snapshot leaves out. It serves whoever has that.
+  std::shared_ptr<const UnchangedRanges> unchanged{};
 };
 
 struct StoredBody {

@@ -2,6 +2,7 @@
 
 #include "fleet/plan/supply.h"
 #include "replica/sliced.h"
+#include "transfer/unchanged_ranges.h"
 
 namespace tidemark {
 namespace {
@@ -350,6 +351,7 @@ class Planner {
     need.slice = follower_.slice;
     need.narrow = link_.narrow;
     need.lost_a_part = follower_.lost_a_part;
+    need.fork = fork_for(need);
     need.round_trip_ms = to_millis(link_.round_trip);
     // An answer about values takes long, and other bodies may begin meanwhile.
     const bool weighing = weigh_sharing(plan_, catalog_);
@@ -366,11 +368,21 @@ class Planner {
     return plan_.encoded ? &*plan_.encoded : nullptr;
   }
 
+  [[nodiscard]] Version fork_for(const Need& need) const {
+    const Position& target = need.head->position;
+    if (!at_ || (opening_ != nullptr && opening_->want.damaged()) ||
+        relate(*at_, target) != Relation::kAbandoned || at_->header.slice_hash != target.header.slice_hash ||
+        (need.built && need.built->header.slice_hash != target.header.slice_hash))
+      return 0;
+    return last_common_version(*at_, target);
+  }
+
   // Once the follower has answered, the need is for patches if they save enough.
   bool compare_values(Need& need) {
     using enum KnownValues::Stage;
     const auto& [stage, lender, target] = follower_.values;
-    if (stage == kAnswered && lender && need.floors->lowest() != 0) {
+    const bool fits = lender.unchanged ? lender.unchanged->since() == need.fork : need.floors->lowest() != 0;
+    if (stage == kAnswered && lender && fits) {
       if (target && relate(target->position, need.head->position) == Relation::kAncestor) need.head = target;
       need.shareable = false;
       need.lender = lender;
@@ -380,7 +392,7 @@ class Planner {
       return false;
     if (stage == kAsking) return decide(kAwaitSurveys, "comparing_values");
     const bool has_a_base = at_ && !(need.built && opening_->want.partial->offer.base.none());
-    return has_a_base && !(opening_ != nullptr && opening_->fresh) && !follower_.full_at &&
+    return (need.fork != 0 || (has_a_base && !follower_.full_at)) && !(opening_ != nullptr && opening_->fresh) &&
            catalog_.worth_comparing(need) && decide(kAskForPrints, "comparing_values");
   }
 

@@ -30,6 +30,7 @@ struct Need {
   uint64_t round_trip_ms = 0;      // of the follower's link
   SliceId slice = kWholeDatabase;  // of its token
   Lender lender;                   // if the follower has said what values it has
+  Version fork = 0;                // if its base was abandoned but can be read: the last version in common
 };
 
 // For a delta if the base is in the head's history, and for a snapshot if it is missing, abandoned or of

@@ -15,7 +15,14 @@ double most_extra(const Need& need, const CostModel& costs) {
 
 // As extra_cost.
 std::optional<double> cost_of_joining(const Need& need, const StoredBody& body, const CostModel& costs) {
-  if (!body.shareable || !body.joinable) return std::nullopt;
+  if (!body.joinable) return std::nullopt;
+  if (need.lender.unchanged && need.lender.unchanged == body.transfer->unchanged && !need.built &&
+      body.transfer->floors == Floors()) {
+    Need shared = need;
+    shared.shareable = true;
+    return extra_cost(costs, shared, 0, body.transfer->target, body.churn);
+  }
+  if (!body.shareable) return std::nullopt;
   return extra_cost(costs, need, body.transfer->floors.lowest(), body.transfer->target, body.churn);
 }
 
@@ -62,7 +69,8 @@ bool choose_stored(Plan& plan, std::optional<size_t> stored) {
 void begin_encoding(Plan& plan, const Catalog& catalog) {
   plan.action = Plan::Action::kEncode;
   plan.encoded = {
-      .floors = *plan.need->floors, .own = static_cast<bool>(plan.need->lender), .packing = catalog.packing};
+      .floors = *plan.need->floors, .own = static_cast<bool>(plan.need->lender), .packing = catalog.packing,
+      .unchanged = plan.need->lender.unchanged};
 }
 
 void choose_encoding(Plan& plan, const Catalog& catalog) {

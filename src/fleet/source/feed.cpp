@@ -341,7 +341,7 @@ void Feed::ask_for_prints(const Need& need) {
   };
   query_ = std::make_shared<ValueQuery>(context_, link_, spools_.queries(), end,
                                         [this] { wake_(context_.now()); });
-  query_->start(id_, need, follower_.position->point(), may_compare_rows());
+  query_->start(id_, need, *follower_.position, may_compare_rows());
 }
 
 // It answers only once it has applied its body, and the link is idle until then.
@@ -351,7 +351,7 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (!token_allows(body->target())) return;
   start.offer.target = body->target();
   start.offer.body_id = body->id();
-  times_.snapshot_began = start.offer.base.none() ? context_.now() : Instant::max();
+  times_.snapshot_began = start.offer.base.none() && !body->transfer().unchanged ? context_.now() : Instant::max();
   start.own = body->transfer().own || body->transfer().last_base;
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   had_equal_rows_ = query_ && query_->found_equal_rows();

@@ -126,17 +126,25 @@ class ValueQuery::Search {
 };
 
 bool ValueQuery::may_help(const FleetTuning& tuning, const Need& need, bool with_rows) {
+  if (need.fork != 0) {
+    const SignedHeader& target = need.head->position.header;
+    return with_rows && target.most_pages * target.page_size >= tuning.piece_bytes;
+  }
   return need.floors->lowest() != 0 &&
          (has_large_values(need) || (with_rows && may_have_rewritten_rows(tuning, need)));
 }
 
-void ValueQuery::start(uint64_t follower, const Need& need, const Point& base, bool with_rows) {
+void ValueQuery::start(uint64_t follower, const Need& need, const Position& base, bool with_rows) {
   if (home_.tries.size() >= kMostKnownFollowers) home_.tries.erase(home_.tries.begin());
   ++home_.tries[follower];
-  base_ = base;
+  if (need.fork != 0) {
+    fork_ = std::make_shared<ForkQuery>(context_, link_, home_.budget, home_.fork_answers, base, need.fork, ready_);
+    return fork_->review();
+  }
+  base_ = base.point();
   least_target_ = need.head->position.version();
   if (with_rows) {
-    rows_ = std::make_shared<Rows>(home_.budget.prints, *need.floors, base.version,
+    rows_ = std::make_shared<Rows>(home_.budget.prints, *need.floors, base_.version,
                                    least_rewritten_bytes(context_.tuning));
   }
   disproved_ = !has_large_values(need);
@@ -175,8 +183,9 @@ void ValueQuery::await_answer() {
 }
 
 void ValueQuery::take(const Prints& prints) {
-  if (!asked_ || prints.serial != serial_ || done()) return;
+  if (!fork_ && (!asked_ || prints.serial != serial_ || done())) return;
   if (prints.prints.size() > kMostPrintsBytes) fail(Code::kCorrupt, "it sent too many prints at once");
+  if (fork_) return fork_->take(prints);
   if (!values_) return take_rows(prints);
   if (answer_due_ == Instant::max()) return;
   values_->prints.add(prints.prints);
@@ -264,6 +273,7 @@ KnownValues ValueQuery::known() const {
   Lender lender;
   if (fruitful_ && values_) lender = lender_by_prints({values_, &values_->prints});
   if (fruitful_ && rows_) lender.rows = {rows_, &rows_->comparison.equal()};
+  if (fork_) lender.unchanged = fork_->unchanged();
   return {done() ? KnownValues::Stage::kAnswered : KnownValues::Stage::kAsking, std::move(lender), target_};
 }
 

@@ -1,12 +1,13 @@
 // Before a delta that has much in large values or in rewritten rows, asks the follower for the prints of what
 // it has in their place. The delta is then made for it alone, and takes what it can from those:
-// journal/large-values.md and journal/equal-puts.md.
+// journal/large-values.md and journal/equal-puts.md. Before a snapshot, a ForkQuery takes its place.
 #pragma once
 
 #include <map>
 
 #include "fleet/plan/plan.h"
 #include "fleet/source/cache_budget.h"
+#include "fleet/source/fork_query.h"
 #include "fleet/source/surveyor.h"
 
 namespace tidemark {
@@ -17,6 +18,7 @@ struct QueryHome {
   const CacheBudget& budget;
   // How many queries each follower has begun since its last body.
   std::map<uint64_t, unsigned> tries;
+  ForkQuery::Answers fork_answers{};
 
   // A query ends with its link, and a body can be resumed. So a follower whose link keeps dropping soon gets
   // the values whole.
@@ -34,11 +36,11 @@ class ValueQuery {
              std::function<void()> ready)
       : context_(context), link_(link), home_(home), head_(std::move(head)), ready_(std::move(ready)) {}
 
-  void start(uint64_t follower, const Need& need, const Point& base, bool with_rows);
+  void start(uint64_t follower, const Need& need, const Position& base, bool with_rows);
   // Throws Error(kCorrupt).
   void take(const Prints& prints);
   // It gives up on a follower that does not answer.
-  [[nodiscard]] bool done() const { return done_ || context_.now() > answer_due_; }
+  [[nodiscard]] bool done() const { return fork_ ? fork_->done() : done_ || context_.now() > answer_due_; }
   [[nodiscard]] KnownValues known() const;
   // The follower will need the steps from that version on.
   [[nodiscard]] const SealedPtr& target() const { return target_; }
@@ -78,6 +80,7 @@ class ValueQuery {
   Instant answer_due_ = Instant::max();
   std::shared_ptr<Values> values_;
   std::shared_ptr<Rows> rows_;  // unless they are not to be compared
+  std::shared_ptr<ForkQuery> fork_;
   bool asked_ = false;
   bool fruitful_ = false;
   bool disproved_ = false;

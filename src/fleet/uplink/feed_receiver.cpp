@@ -205,6 +205,7 @@ void FeedReceiver::take(BodyStart& start) {
   if (!inbox_.begin(start))
     return finished({Verdict::kSkipped, "the body does not go on where it stopped"}, 0);
   in_body_ = true;
+  reuses_abandoned_base_ = start.own && start.offer.base.none();
   if (!has_had_data()) offered_history_ = target.header.lineage_hash;
   // This is the body that it asked for, so a later Ask is for its rest.
   if (std::exchange(asked_for_fresh_, false)) fresh_ = false;
@@ -243,7 +244,8 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
   const Inbox::ChunkPtr chunk = inbox_.add(piece, mark_);
   if (!chunk) return;
   chunk_began_.reset();
-  if (chunk->index == 0 && !chunk->ends_body && !has_room_for_all_of(chunk->offer->target))
+  // The source would give the size of a whole snapshot.
+  if (chunk->index == 0 && !chunk->ends_body && !reuses_abandoned_base_ && !has_room_for_all_of(chunk->offer->target))
     events_.may_not_fit(*chunk->offer);
   if (chunk->ends_body) {
     in_body_ = false;

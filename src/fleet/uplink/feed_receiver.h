@@ -151,6 +151,7 @@ class FeedReceiver {
   bool after_long_body_ = false;
   uint64_t steps_aside_ = 0;  // a mark
   SlicePtr slice_;            // of the steps to come, since only a body changes it
+  bool reuses_abandoned_base_ = false;  // the latest body
   bool in_body_ = false;
   // See fleet/leftover.h. It lasts until it is used or replaced, or a step or a body has come whole.
   std::string leftover_;

@@ -1,5 +1,5 @@
-// A follower's answer to a ValueQuery: the prints of its large values or rows, made as fast as the link and
-// the rate allow.
+// A follower's answer to a ValueQuery: the prints of its large values or rows, or its unchanged ranges, made
+// as fast as the link and the rate allow.
 #pragma once
 
 #include "fleet/context.h"
@@ -7,6 +7,7 @@
 #include "fleet/uplink/ration.h"
 #include "transfer/changed_values.h"
 #include "transfer/row_prints.h"
+#include "transfer/unchanged_ranges.h"
 
 namespace tidemark {
 
@@ -42,7 +43,7 @@ class PrintAnswer : public std::enable_shared_from_this<PrintAnswer> {
   }
 
  private:
-  using Printer = std::variant<ValuePrinter, RowPrinter>;
+  using Printer = std::variant<ValuePrinter, RowPrinter, UnchangedPrinter>;
 
   void send(Message frame);
   void send_more();

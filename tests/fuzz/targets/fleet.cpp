@@ -11,6 +11,7 @@
 #include "transfer/rebuilder.h"
 #include "transfer/row_prints.h"
 #include "transfer/row_sketch.h"
+#include "transfer/unchanged_ranges.h"
 
 namespace tidemark::fuzz {
 namespace {
@@ -140,6 +141,10 @@ class Receiver {
   std::string print_rows(Bytes input) {
     return RowPrinter(TargetTree::of(store_->sync()), std::string(input)).next(SIZE_MAX);
   }
+  std::string print_unchanged() {
+    const SnapshotPtr held = store_->sync();
+    return UnchangedPrinter(TargetTree::of(held), held->version()).next(SIZE_MAX);
+  }
   Samples ranges;
   Samples prints;
 
@@ -262,6 +267,13 @@ Targets fleet_targets() {
        {[] { return Samples{Receiver::get().print_rows(question_about_rows())}; },
         [](Bytes input) {
           if (const auto print = RowPrint::take(input, kAllRows)) rows_apart({}, print->sums);
+        }}},
+      {"unchanged_ranges",
+       {[] { return Samples{Receiver::get().print_unchanged()}; },
+        [](Bytes input) {
+          UnchangedRanges ranges(1);
+          ranges.add(input);
+          static_cast<void>(ranges.cover(input.substr(input.size() / 2), input));
         }}},
       {"packed", {[] { return Receiver::get().packed; }, unpack}},
   };
