@@ -60,6 +60,7 @@ class RewriteSampler {
     const auto raw = static_cast<double>(rows_.bytes());
     sample_.bytes = rewritten_raw_ * static_cast<double>(pack(rows_.take({})).size()) / raw;
     sample_.share = rewritten_raw_ / all_raw_;
+    sample_.share_of_small = rewritten_raw_ / (all_raw_ - large_raw_);
     sample_.bytes_per_row = sample_.bytes / rewritten_rows_;
     return std::move(sample_);
   }
@@ -101,6 +102,7 @@ class RewriteSampler {
       const double raw =
           spot.weight * static_cast<double>(cell.key.size() + cell.value.size() + cell.large_size);
       all_raw_ += raw;
+      large_raw_ += spot.weight * cell.large_size;
       if (!rewritten || cell.large()) continue;
       rewritten_raw_ += raw;
       rows += spot.weight;
@@ -116,6 +118,7 @@ class RewriteSampler {
   RewriteSample sample_;
   InstructionWriter rows_;
   double all_raw_ = 0;
+  double large_raw_ = 0;
   double rewritten_raw_ = 0;
   double rewritten_rows_ = 0;
 };

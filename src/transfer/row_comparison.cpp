@@ -62,6 +62,7 @@ void RowComparison::ask(Asked asked) {
 
 void RowComparison::ask_about_sample(const TargetTree& target) {
   sample_ = RewriteSample::of(target, floors_, base_);
+  if (!with_large_values_) sample_.share = sample_.share_of_small;
   const bool may_pay = sample_.bytes >= static_cast<double>(least_bytes_) &&
                        sample_.share * bytes_saved(1, 0) > kLeastSavedShare * sample_.bytes_per_row;
   stage_ = may_pay ? Stage::kProbing : Stage::kDone;

@@ -18,6 +18,8 @@ class RowComparison {
   RowComparison(const Floors& floors, Version base, uint64_t least_bytes)
       : floors_(floors), base_(base), least_bytes_(least_bytes), finder_(floors, base) {}
 
+  // Before the first advance(), if the delta will have little of those.
+  void leave_out_large_values() { with_large_values_ = false; }
   // Works for some megabytes of reading, and returns whether it now waits or is done. It may leave questions.
   // Throws LocalDamage, or Error(kCorrupt) for a malformed answer.
   bool advance(const TargetTree& target);
@@ -54,6 +56,7 @@ class RowComparison {
   const uint64_t least_bytes_;
   RewriteFinder finder_;
   Stage stage_ = Stage::kSampling;
+  bool with_large_values_ = true;
   RewriteSample sample_;
   double promised_bytes_ = 0;  // by the sample's leaves
   std::deque<Asked> awaited_;

@@ -365,7 +365,7 @@ TEST(Plan, WhereABodyComesFrom) {
     {"large values", kAskForPrints, "comparing_values",
      [](Facts& f) { f.follower.values.stage = kUnasked; f.catalog.worth_comparing = always(true); }},
     {"that others could not patch", kSendStored, "no_steps",
-     [](Facts& f) { f.follower.values.stage = kAsking; f.store(1000, 2000); f.catalog.bodies[0].unpatchable = true; }},
+     [](Facts& f) { f.follower.values.stage = kAsking; f.store(1000, 2000); f.catalog.bodies[0].unpatchable = Unpatchable::kLargeValues; }},
     {"that can be patched", kEncode, "no_steps",
      [](Facts& f) { f.follower.values = {kAnswered, always(std::nullopt)}; f.store(1000, 2000); },
      [](const Plan& p) { return p.encoded->own; }},

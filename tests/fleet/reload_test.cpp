@@ -100,6 +100,41 @@ TEST_F(Reload, OfASlicesEmptiedTableCostsTwiceTheChangeAndTwoBytesARow) {
   EXPECT_LT(traffic(ship) - before, 2 * (kSliceRows / 50 * kValueBytes) + 2 * kSliceRows);
 }
 
+TEST_F(Reload, CostsLittleWhateverPartOfTheBytesIsInLargeValues) {
+  Host& ship = join(add("ship"));
+  Commit large;
+  for (int count = 0; const int total : {3, 12, 60}) {
+    for (; count < total; ++count) large.put(fmt::format("scan/{}", count), world.random.bytes(30'000));
+    apply(large);
+    ASSERT_TRUE(in_step(ship));
+    stop(ship);
+    put_again(0, kRows, 2);
+    apply(large);
+    restart_primary();
+    const uint64_t before = traffic(ship);
+    start(ship);
+    expect_all_exact();
+    EXPECT_LT(traffic(ship) - before, (kRows * kValueBytes + total * 30'000) / 10) << total;
+  }
+}
+
+TEST_F(Reload, IsComparedThoughAFollowerOfTheReleaseBeforeHasHadItWhole) {
+  Host& old_ship = add("old_ship");
+  network.set_release(old_ship.name, PeerRelease::k0_5);
+  Commit large;
+  large.put("scan", world.random.bytes(30'000));
+  apply(large);
+  stop(join(old_ship));
+  Host& ship = miss_a_reload(2);
+  const uint64_t snapshot = traffic(ship);
+  apply(large);
+  start(old_ship);
+  ASSERT_TRUE(in_step(old_ship));
+  start(ship);
+  expect_all_exact();
+  EXPECT_LT(traffic(ship) - snapshot, snapshot / 5);
+}
+
 TEST_F(Reload, IsComparedWhileCommitsGoOn) {
   Host& ship = miss_a_reload(2);
   const uint64_t snapshot = traffic(ship);

@@ -52,11 +52,14 @@ struct Transfer {
   std::shared_ptr<const UnchangedRanges> unchanged{};
 };
 
+// What a follower's prints have been shown not to improve on.
+enum class Unpatchable : uint8_t { kNothing, kLargeValues, kRowsToo };
+
 struct StoredBody {
   const Transfer* transfer = nullptr;
   bool shareable = true;     // it serves any base from its floor on
   bool joinable = true;      // the receiver would get all of it, unpack it, and hold nobody up
-  bool unpatchable = false;  // prints of a follower's values have been shown not to improve on it
+  Unpatchable unpatchable = Unpatchable::kNothing;
   double churn = 0;          // since it began, as a part of its size
 };
 

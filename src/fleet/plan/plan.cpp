@@ -388,7 +388,8 @@ class Planner {
       need.lender = lender;
     }
     if (stage == kAnswered || stage == kNotToBeAsked) return false;
-    if (const auto place = find_stored(need, catalog_); place && catalog_.bodies[*place].unpatchable)
+    const Unpatchable in_vain = follower_.compares_rows ? Unpatchable::kRowsToo : Unpatchable::kLargeValues;
+    if (const auto place = find_stored(need, catalog_); place && catalog_.bodies[*place].unpatchable >= in_vain)
       return false;
     if (stage == kAsking) return decide(kAwaitSurveys, "comparing_values");
     const bool has_a_base = at_ && !(need.built && opening_->want.partial->offer.base.none());

@@ -89,6 +89,7 @@ struct FollowerState {
   // What has been found out for it.
   bool finding_out = false;  // steps are being weighed, or read from a file
   std::optional<Weights> weights;
+  bool compares_rows = false;  // if it is asked about its values
   KnownValues values;
   Settled settled;
 

@@ -183,6 +183,7 @@ Catalog Feed::gather_facts() {
   follower_.keeps_up = flow_.keeps_up(now);
   follower_.is_the_limit = flow_.waits_to_be_applied();
   follower_.in_body = !unapplied_.empty();
+  follower_.compares_rows = may_compare_rows();
   follower_.deep_in_body = unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
   follower_.in_two_bodies = follower_.in_body && unapplied_.front().reader != unapplied_.back().reader;
   follower_.loses_ground = speed_->loses_ground();
@@ -300,7 +301,7 @@ bool Feed::send_body(const Plan& plan) {
     // A load that brings new values will most likely bring more.
     if (query_->done() && query_->fruitless())
       times_.next_query = context_.now() + context_.tuning.spool_linger;
-    if (body && query_->disproved()) spools_.note_unpatchable(body);
+    spools_.note_unpatchable(body, query_->disproved());
   }
   if (plan.need && plan.action >= Plan::Action::kAwaitCopy) {
     const Queued queued{std::min(queued_at(), context_.now() + handicap(context_.tuning.costs, *plan.need)),

@@ -110,8 +110,10 @@ void Spools::make_bridge(Version base, const SealedPtr& end) {
   begin({.head = end, .recent = true, .slice = slice_id_of(end->position.slice)}, {.floors = Floors(base)});
 }
 
-void Spools::note_unpatchable(const std::shared_ptr<Body>& body) {
-  for (Entry& entry : entries_) entry.unpatchable |= entry.body == body;
+void Spools::note_unpatchable(const std::shared_ptr<Body>& body, Unpatchable what) {
+  for (Entry& entry : entries_) {
+    if (entry.body == body) entry.unpatchable = std::max(entry.unpatchable, what);
+  }
 }
 
 // Only a body that a link is waiting for counts, so no number of slow or absent followers takes a turn away.

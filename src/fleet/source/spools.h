@@ -24,7 +24,7 @@ class Spools {
   // Does what a plan for a body asks, with the catalog unchanged since. Null if the receiver must wait.
   std::shared_ptr<Body> carry_out(const Plan& plan, CopyWait& wait);
   // A ValueQuery has shown that patches would not improve on that body.
-  void note_unpatchable(const std::shared_ptr<Body>& body);
+  void note_unpatchable(const std::shared_ptr<Body>& body, Unpatchable what);
   // As EndedTargets::outrun.
   [[nodiscard]] bool edits_outrun(const Need& need) const { return ended_.outrun(need); }
   // Begins a body that leads over a gap in a chain of steps, if there is a turn for it.
@@ -73,7 +73,7 @@ class Spools {
     uint64_t churn_bytes = 0;  // when it began
     Origin origin = Origin::kEncoded;
     bool retired = false;
-    bool unpatchable = false;
+    Unpatchable unpatchable = Unpatchable::kNothing;
     uint64_t turn = 0;                // when it was last walked
     Duration work{};                  // how long it took to make, without waits for a link
     bool overtaking = false;          // it is in the fast lane

@@ -10,6 +10,8 @@ namespace {
 
 // Of the delta's bytes. Less is not worth the loss of a shared body.
 constexpr double kLeastSaving = 0.5;
+// Once the body is the follower's own, the other kind of value is worth asking about from this share on.
+constexpr double kLeastFurtherShare = 0.03;
 // What a changed leaf costs in a delta at the least.
 constexpr uint64_t kLeastBytesPerLeaf = 32;
 constexpr unsigned kMostTries = 3;
@@ -69,8 +71,9 @@ struct ValueQuery::Rows {
 // read all their leaves.
 class ValueQuery::Search {
  public:
-  Search(const FleetTuning& tuning, const CacheBudget& budget, const Floors& floors)
+  Search(const FleetTuning& tuning, const CacheBudget& budget, const Floors& floors, bool rows_are_equal)
       : tuning_(tuning),
+        rows_are_equal_(rows_are_equal),
         memory_(budget.prints),
         most_memory_(budget.memory_for_prints()),
         estimate_(floors),
@@ -90,7 +93,7 @@ class ValueQuery::Search {
     if (too_few || !done) return too_few;
     const DeltaSize& size = estimate_.size();
     const double share = static_cast<double>(size.value_bytes) / static_cast<double>(size.bytes + 1);
-    too_few = share < kLeastSaving;
+    too_few = share < (rows_are_equal_ ? kLeastFurtherShare : kLeastSaving);
     if (too_few) return true;
 
     // Each takes at most half of what is left, so a crowd gets coarser prints before it gets none.
@@ -119,6 +122,7 @@ class ValueQuery::Search {
   }
 
   const FleetTuning& tuning_;
+  const bool rows_are_equal_;
   const Account memory_;
   const uint64_t most_memory_;
   DeltaSurvey estimate_;
@@ -147,11 +151,17 @@ void ValueQuery::start(uint64_t follower, const Need& need, const Position& base
     rows_ = std::make_shared<Rows>(home_.budget.prints, *need.floors, base_.version,
                                    least_rewritten_bytes(context_.tuning));
   }
-  disproved_ = !has_large_values(need);
-  if (disproved_) return turn_to_rows();
-  const auto search = std::make_shared<Search>(context_.tuning, home_.budget, *need.floors);
+  floors_ = *need.floors;
+  if (has_large_values(need)) return search_values();
+  disproved_ = Unpatchable::kLargeValues;
+  turn_to_rows();
+}
+
+void ValueQuery::search_values() {
+  const auto search = std::make_shared<Search>(context_.tuning, home_.budget, floors_, found_equal_rows());
   const auto done = [this, search](const SealedPtr& last) {
-    disproved_ = search->too_few;
+    values_were_too_few_ = search->too_few;
+    if (search->too_few) disproved_ = Unpatchable::kLargeValues;
     values_ = std::move(search->values);
     if (!last || !values_) return turn_to_rows();
     ChangedValues& changed = values_->changed;
@@ -159,7 +169,7 @@ void ValueQuery::start(uint64_t follower, const Need& need, const Position& base
                .most_bytes = changed.worth_reading(),
                .least_grain = values_->grain});
   };
-  survey_ = home_.surveyor.add({head_, std::bind_front(&Search::advance, search), done});
+  survey_ = home_.surveyor.add({[this] { return version_to_read(); }, std::bind_front(&Search::advance, search), done});
 }
 
 void ValueQuery::ask(const SealedPtr& target, PrintRequest request) {
@@ -186,7 +196,7 @@ void ValueQuery::take(const Prints& prints) {
   if (!fork_ && (!asked_ || prints.serial != serial_ || done())) return;
   if (prints.prints.size() > kMostPrintsBytes) fail(Code::kCorrupt, "it sent too many prints at once");
   if (fork_) return fork_->take(prints);
-  if (!values_) return take_rows(prints);
+  if (!values_) return rows_ ? take_rows(prints) : void();
   if (answer_due_ == Instant::max()) return;
   values_->prints.add(prints.prints);
   await_answer();
@@ -207,10 +217,14 @@ void ValueQuery::try_samples() {
   };
   const auto done = [this](const SealedPtr& last) {
     const auto samples = static_cast<double>(values_->changed.samples.size());
-    fruitful_ = last && values_->share * values_->samples_saved >= kLeastSaving * samples;
-    disproved_ = last && !fruitful_;
-    if (fruitful_) rows_.reset();
-    fruitful_ ? finish() : turn_to_rows();
+    if (last && (equal_rows_ || values_->share * values_->samples_saved >= kLeastSaving * samples)) {
+      like_values_ = values_;
+      if (1 - values_->share < kLeastFurtherShare) rows_.reset();
+      if (rows_) rows_->comparison.leave_out_large_values();
+    } else if (last) {
+      disproved_ = Unpatchable::kLargeValues;
+    }
+    turn_to_rows();
   };
   survey_ = home_.surveyor.add({[this] { return version_to_read(); }, part, done});
 }
@@ -253,26 +267,33 @@ void ValueQuery::go_on_with_rows(const SealedPtr& last) {
     if (!rows_->unread.empty()) return compare_rows();
     if (!rows_->answered) return await_answer();
   }
-  fruitful_ = !comparison.equal().empty();
-  if (fruitful_) spdlog::debug("a follower has rows that were put again since version {}", base_.version);
-  disproved_ = disproved_ && comparison.done() && !fruitful_;
+  const std::shared_ptr<Rows> rows = std::exchange(rows_, {});
+  if (!comparison.equal().empty()) {
+    spdlog::debug("a follower has rows that were put again since version {}", base_.version);
+    equal_rows_ = rows;
+    // The rest of an answer that is cut short would be taken for prints.
+    if (values_were_too_few_ && comparison.done() && rows->answered) return search_values();
+  } else if (comparison.done() && disproved_ == Unpatchable::kLargeValues) {
+    disproved_ = Unpatchable::kRowsToo;
+  }
   finish();
 }
 
 void ValueQuery::finish() {
   done_ = true;
-  if (!fruitful_) {
+  if (fruitful()) {
+    disproved_ = Unpatchable::kNothing;
+  } else {
     target_.reset();
     hold_.reset();
-    rows_.reset();
   }
   ready_();
 }
 
 KnownValues ValueQuery::known() const {
   Lender lender;
-  if (fruitful_ && values_) lender = lender_by_prints({values_, &values_->prints});
-  if (fruitful_ && rows_) lender.rows = {rows_, &rows_->comparison.equal()};
+  if (like_values_) lender = lender_by_prints({like_values_, &like_values_->prints});
+  if (equal_rows_) lender.rows = {equal_rows_, &equal_rows_->comparison.equal()};
   if (fork_) lender.unchanged = fork_->unchanged();
   return {done() ? KnownValues::Stage::kAnswered : KnownValues::Stage::kAsking, std::move(lender), target_};
 }

@@ -44,11 +44,11 @@ class ValueQuery {
   [[nodiscard]] KnownValues known() const;
   // The follower will need the steps from that version on.
   [[nodiscard]] const SealedPtr& target() const { return target_; }
-  [[nodiscard]] bool found_equal_rows() const { return fruitful_ && rows_; }
+  [[nodiscard]] bool found_equal_rows() const { return equal_rows_ != nullptr; }
   // Whether it troubled the follower for nothing.
-  [[nodiscard]] bool fruitless() const { return asked_ && !fruitful_; }
-  // Whether it has shown that patches would save little, which then holds for others with a like base.
-  [[nodiscard]] bool disproved() const { return done_ && disproved_; }
+  [[nodiscard]] bool fruitless() const { return asked_ && !fruitful(); }
+  // Where it has shown that patches would save little, which then holds for others with a like base.
+  [[nodiscard]] Unpatchable disproved() const { return done_ ? disproved_ : Unpatchable::kNothing; }
 
  private:
   struct Values;
@@ -56,10 +56,12 @@ class ValueQuery {
   class Search;
 
   [[nodiscard]] SealedPtr version_to_read() const { return target_ ? target_ : head_(); }
+  [[nodiscard]] bool fruitful() const { return like_values_ || equal_rows_; }
+  void search_values();
   void ask(const SealedPtr& target, PrintRequest request);
   void await_answer();
   void try_samples();
-  // Once large values have proved to be of no use.
+  // Once it is done with large values.
   void turn_to_rows();
   void take_rows(const Prints& prints);
   void compare_rows();
@@ -72,18 +74,21 @@ class ValueQuery {
   const std::function<SealedPtr()> head_;
   const std::function<void()> ready_;
   Point base_;
+  Floors floors_;
   Version least_target_ = 0;
   SealedPtr target_;  // from when it asks, until its old pages are needed back
   std::shared_ptr<void> hold_;
   Surveyor::Ticket survey_;
   uint64_t serial_ = 0;
   Instant answer_due_ = Instant::max();
-  std::shared_ptr<Values> values_;
-  std::shared_ptr<Rows> rows_;  // unless they are not to be compared
+  std::shared_ptr<Values> values_;  // while it asks about them
+  std::shared_ptr<Rows> rows_;      // until it is done with them
+  std::shared_ptr<Values> like_values_;
+  std::shared_ptr<Rows> equal_rows_;
+  bool values_were_too_few_ = false;  // beside the rows
   std::shared_ptr<ForkQuery> fork_;
   bool asked_ = false;
-  bool fruitful_ = false;
-  bool disproved_ = false;
+  Unpatchable disproved_ = Unpatchable::kNothing;
   bool done_ = false;
 };
 
