@@ -53,8 +53,8 @@ Version Floors::lowest(Bytes low, Bytes high) const {
   return unchanged_->cover(low, high) ? unchanged_->since() : 0;
 }
 
-// Pages above the leaves can be merged with no sign in any leaf. A leaf that has taken in the next one may show
-// it only at the key where it used to end.
+// Pages above the leaves can be merged with no sign in any leaf. A leaf that has taken in the next one may
+// show it only at the key where it used to end.
 Version Floors::of_page(unsigned level, const KeyRange& range) const {
   if (level > 0 || !may_be_raised(range.low)) return lowest_span(range.low, range.high);
   return lowest(range.low, range.high.empty() ? "" : range.high + '\0');

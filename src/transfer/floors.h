@@ -27,8 +27,8 @@ class Floors {
   void set(const KeyRange& range, Version floor);
   // The same in one pass, for ranges that ascend and do not overlap.
   void set_all(std::span<const KeyRange> ranges, Version floor);
-  // If they end with floor 0, raises that wherever the receiver has an abandoned base unchanged. They can then
-  // no longer be set, listed or encoded.
+  // If they end with floor 0, raises that wherever the receiver has an abandoned base unchanged. They can
+  // then no longer be set, listed or encoded.
   void raise_over(std::shared_ptr<const UnchangedRanges> unchanged);
 
   [[nodiscard]] Version at(Bytes key) const;

@@ -21,9 +21,9 @@ struct RewriteSample {
     RewrittenRange keys;
     double rows_in_all = 0;  // that it stands for
   };
-  std::vector<Leaf> leaves;  // those that were rewritten
-  double bytes = 0;          // packed, of all rewritten rows
-  double share = 0;          // that these have of the delta
+  std::vector<Leaf> leaves;   // those that were rewritten
+  double bytes = 0;           // packed, of all rewritten rows
+  double share = 0;           // that these have of the delta
   double share_of_small = 0;  // and of the delta without its large values
   double bytes_per_row = 0;
 };

@@ -87,7 +87,8 @@ TEST_F(RestoredPrimary, ACrowdNeedsOneAnswerAndOneBody) {
   stop(hosts.back());
   change(100);
   std::set<uint64_t> questions;
-  tamper<PrintRequest>([&](const auto&, const auto&, PrintRequest& request) { questions.insert(request.serial); });
+  tamper<PrintRequest>(
+      [&](const auto&, const auto&, PrintRequest& request) { questions.insert(request.serial); });
   for (Host& ship : hosts) {
     if (ship.node) stop(ship);
   }

@@ -15,7 +15,8 @@ struct Fork {
       lost.advance(40);
     }
     lost.below(2);
-    for (uint64_t rounds = 1 + seed % 3; rounds > 0; --rounds) abandoned.push_back(lost.advance(1 + seed % 7));
+    for (uint64_t rounds = 1 + seed % 3; rounds > 0; --rounds)
+      abandoned.push_back(lost.advance(1 + seed % 7));
     // As a jump does, it passes every abandoned version.
     const std::vector<Commit> nothing(abandoned.back()->version() - common);
     kept.primary->commit(nothing);
@@ -29,14 +30,16 @@ struct Fork {
   SnapshotPtr target;
 };
 
-std::shared_ptr<UnchangedRanges> unchanged_in(const TargetTree& tree, Version since, size_t most_calls = SIZE_MAX) {
+std::shared_ptr<UnchangedRanges> unchanged_in(const TargetTree& tree, Version since,
+                                              size_t most_calls = SIZE_MAX) {
   auto ranges = std::make_shared<UnchangedRanges>(since);
-  for (UnchangedPrinter printer(tree, since); !printer.done() && most_calls-- > 0;) ranges->add(printer.next(40));
+  for (UnchangedPrinter printer(tree, since); !printer.done() && most_calls-- > 0;)
+    ranges->add(printer.next(40));
   return ranges;
 }
 
-Encoder without(std::shared_ptr<const UnchangedRanges> ranges, const TargetTree& target, ChunkLimits limits = {},
-                Floors floors = Floors()) {
+Encoder without(std::shared_ptr<const UnchangedRanges> ranges, const TargetTree& target,
+                ChunkLimits limits = {}, Floors floors = Floors()) {
   Encoder encoder(target, std::move(floors), limits);
   encoder.borrow_from({.unchanged = std::move(ranges)});
   return encoder;
@@ -59,8 +62,10 @@ TEST(UnchangedRanges, ServeEveryVersionOfTheAbandonedHistoryUpToTheirs) {
     SCOPED_TRACE(seed);
     Fork fork(seed);
     const TargetTree target = TargetTree::of(fork.target);
-    const auto ranges = unchanged_in(TargetTree::of(fork.abandoned.back()), fork.common, seed % 5 == 0 ? 2 : SIZE_MAX);
-    const Body body = drain(without(ranges, target, seed % 2 == 0 ? fork.kept.small_chunks() : ChunkLimits()));
+    const auto ranges =
+        unchanged_in(TargetTree::of(fork.abandoned.back()), fork.common, seed % 5 == 0 ? 2 : SIZE_MAX);
+    const Body body =
+        drain(without(ranges, target, seed % 2 == 0 ? fork.kept.small_chunks() : ChunkLimits()));
     for (const SnapshotPtr& held : fork.abandoned) {
       TestStore follower;
       follower.stage_to(drain(Encoder(held, Floors())), *held);

@@ -57,10 +57,10 @@ enum class Unpatchable : uint8_t { kNothing, kLargeValues, kRowsToo };
 
 struct StoredBody {
   const Transfer* transfer = nullptr;
-  bool shareable = true;     // it serves any base from its floor on
-  bool joinable = true;      // the receiver would get all of it, unpack it, and hold nobody up
+  bool shareable = true;  // it serves any base from its floor on
+  bool joinable = true;   // the receiver would get all of it, unpack it, and hold nobody up
   Unpatchable unpatchable = Unpatchable::kNothing;
-  double churn = 0;          // since it began, as a part of its size
+  double churn = 0;  // since it began, as a part of its size
 };
 
 // A relay's way to copies of bodies.

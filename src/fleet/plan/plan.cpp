@@ -389,12 +389,14 @@ class Planner {
     }
     if (stage == kAnswered || stage == kNotToBeAsked) return false;
     const Unpatchable in_vain = follower_.compares_rows ? Unpatchable::kRowsToo : Unpatchable::kLargeValues;
-    if (const auto place = find_stored(need, catalog_); place && catalog_.bodies[*place].unpatchable >= in_vain)
+    if (const auto place = find_stored(need, catalog_);
+        place && catalog_.bodies[*place].unpatchable >= in_vain)
       return false;
     if (stage == kAsking) return decide(kAwaitSurveys, "comparing_values");
     const bool has_a_base = at_ && !(need.built && opening_->want.partial->offer.base.none());
-    return (need.fork != 0 || (has_a_base && !follower_.full_at)) && !(opening_ != nullptr && opening_->fresh) &&
-           catalog_.worth_comparing(need) && decide(kAskForPrints, "comparing_values");
+    return (need.fork != 0 || (has_a_base && !follower_.full_at)) &&
+           !(opening_ != nullptr && opening_->fresh) && catalog_.worth_comparing(need) &&
+           decide(kAskForPrints, "comparing_values");
   }
 
   const FollowerState& follower_;

@@ -68,9 +68,10 @@ bool choose_stored(Plan& plan, std::optional<size_t> stored) {
 
 void begin_encoding(Plan& plan, const Catalog& catalog) {
   plan.action = Plan::Action::kEncode;
-  plan.encoded = {
-      .floors = *plan.need->floors, .own = static_cast<bool>(plan.need->lender), .packing = catalog.packing,
-      .unchanged = plan.need->lender.unchanged};
+  plan.encoded = {.floors = *plan.need->floors,
+                  .own = static_cast<bool>(plan.need->lender),
+                  .packing = catalog.packing,
+                  .unchanged = plan.need->lender.unchanged};
 }
 
 void choose_encoding(Plan& plan, const Catalog& catalog) {

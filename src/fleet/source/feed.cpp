@@ -352,7 +352,8 @@ void Feed::start_body(std::shared_ptr<Body> body, BodyStart start) {
   if (!token_allows(body->target())) return;
   start.offer.target = body->target();
   start.offer.body_id = body->id();
-  times_.snapshot_began = start.offer.base.none() && !body->transfer().unchanged ? context_.now() : Instant::max();
+  times_.snapshot_began =
+      start.offer.base.none() && !body->transfer().unchanged ? context_.now() : Instant::max();
   start.own = body->transfer().own || body->transfer().last_base;
   if (const Body::Part* part = body->part(start.first_chunk)) start.bytes_before = part->bytes_before;
   had_equal_rows_ = query_ && query_->found_equal_rows();

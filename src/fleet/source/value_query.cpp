@@ -142,7 +142,8 @@ void ValueQuery::start(uint64_t follower, const Need& need, const Position& base
   if (home_.tries.size() >= kMostKnownFollowers) home_.tries.erase(home_.tries.begin());
   ++home_.tries[follower];
   if (need.fork != 0) {
-    fork_ = std::make_shared<ForkQuery>(context_, link_, home_.budget, home_.fork_answers, base, need.fork, ready_);
+    fork_ = std::make_shared<ForkQuery>(context_, link_, home_.budget, home_.fork_answers, base, need.fork,
+                                        ready_);
     return fork_->review();
   }
   base_ = base.point();
@@ -169,7 +170,8 @@ void ValueQuery::search_values() {
                .most_bytes = changed.worth_reading(),
                .least_grain = values_->grain});
   };
-  survey_ = home_.surveyor.add({[this] { return version_to_read(); }, std::bind_front(&Search::advance, search), done});
+  survey_ = home_.surveyor.add(
+      {[this] { return version_to_read(); }, std::bind_front(&Search::advance, search), done});
 }
 
 void ValueQuery::ask(const SealedPtr& target, PrintRequest request) {

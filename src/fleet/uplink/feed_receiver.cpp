@@ -245,7 +245,8 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
   if (!chunk) return;
   chunk_began_.reset();
   // The source would give the size of a whole snapshot.
-  if (chunk->index == 0 && !chunk->ends_body && !reuses_abandoned_base_ && !has_room_for_all_of(chunk->offer->target))
+  if (chunk->index == 0 && !chunk->ends_body && !reuses_abandoned_base_ &&
+      !has_room_for_all_of(chunk->offer->target))
     events_.may_not_fit(*chunk->offer);
   if (chunk->ends_body) {
     in_body_ = false;

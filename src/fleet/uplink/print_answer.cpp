@@ -12,7 +12,8 @@ void PrintAnswer::start() {
   const TargetTree tree = TargetTree::of(newest->snapshot);
   if (request_.least_grain == PrintRequest::kOfRows) {
     printer_ = std::make_shared<Printer>(std::in_place_type<RowPrinter>, tree, std::move(request_.ranges));
-  } else if (request_.least_grain == PrintRequest::kOfUnchanged && request_.ranges.size() == sizeof(Version)) {
+  } else if (request_.least_grain == PrintRequest::kOfUnchanged &&
+             request_.ranges.size() == sizeof(Version)) {
     printer_ = std::make_shared<Printer>(std::in_place_type<UnchangedPrinter>, tree,
                                          load_fixed<Version>(request_.ranges.data()));
   } else {
