@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fleet/frames.h"
-
 namespace tidemark {
 
 struct ForkQuery::Answer {

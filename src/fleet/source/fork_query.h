@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "fleet/frames.h"
 #include "fleet/source/cache_budget.h"
 #include "transfer/unchanged_ranges.h"
 
