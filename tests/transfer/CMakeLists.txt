@@ -7,3 +7,8 @@ target_link_libraries(blind_measure PRIVATE tidemark_transfer tidemark_test_supp
 
 add_executable(transfer_measure EXCLUDE_FROM_ALL measure/main.cpp)
 target_link_libraries(transfer_measure PRIVATE tidemark_transfer tidemark_test_support tidemark_workload)
+
+# It allocates as the program does.
+add_executable(follow_measure EXCLUDE_FROM_ALL measure/follow.cpp ${PROJECT_SOURCE_DIR}/src/cli/large_allocations.cpp)
+target_link_libraries(follow_measure PRIVATE tidemark_transfer tidemark_test_support tidemark_workload)
+set_source_files_properties(measure/follow.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
