@@ -70,6 +70,7 @@ class alignas(64) Page {
   friend class PageHandle;
   friend class PageImage;
   friend class PageHasher;
+  friend class LeafComparison;
   friend class SmallFrames;
   friend class SplicedLeaf;
   friend struct PendingLeaf;
@@ -106,10 +107,12 @@ class alignas(64) Page {
   [[nodiscard]] std::atomic_ref<uint64_t> hash_mark(size_t index) const {
     return std::atomic_ref(*reinterpret_cast<uint64_t*>(refs()[index].hash.data()));
   }
-  // The child, if it is in memory and the pointer lacks its hash.
+  // The child, if it is in memory and the pointer lacks its hash. Few do, whereas the processor cannot
+  // foresee which children are in memory.
   [[nodiscard]] const Page* child_to_ask(size_t index) const {
-    const Page* child = Ref{.where = where(index)}.unsaved();
-    return child != nullptr && hash_mark(index).load(std::memory_order_acquire) == 0 ? child : nullptr;
+    if (hash_mark(index).load(std::memory_order_acquire) != 0) [[likely]]
+      return nullptr;
+    return Ref{.where = where(index)}.unsaved();
   }
   [[nodiscard]] bool hashed() const { return hashing_.load(std::memory_order_acquire) == Hashing::kDone; }
   // Several threads may.
