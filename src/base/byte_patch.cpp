@@ -1,5 +1,8 @@
 #include "base/byte_patch.h"
 
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -9,6 +12,9 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kShortestCopy = 8;
+// What one takes in a patch, at least.
+constexpr size_t kBytesPerCopy = 3;
+constexpr size_t kUsualPatchBytes = 256;
 constexpr size_t kBlock = 16;
 
 // Finds where a block of the old value occurs, for blocks at multiples of kBlock.
@@ -31,19 +37,8 @@ class BlockIndex {
   }
 
   unsigned shift_;
-  std::vector<uint32_t> starts_;
+  boost::container::small_vector<uint32_t, 128> starts_;
 };
-
-size_t long_common_prefix(Bytes old_rest, Bytes rest) {
-  // Most of a page is in a few long copies, which memcmp passes several times faster.
-  constexpr size_t kStride = 256;
-  size_t size = common_prefix(old_rest.substr(0, kStride), rest);
-  if (size < kStride) return size;
-  while (size + kStride <= std::min(old_rest.size(), rest.size()) &&
-         std::memcmp(old_rest.data() + size, rest.data() + size, kStride) == 0)
-    size += kStride;
-  return size + common_prefix(old_rest.substr(size), rest.substr(size));
-}
 
 // It is tried twice at each new byte, and mostly fails at once.
 [[gnu::always_inline]] inline size_t match_at(Bytes old_value, size_t from, Bytes new_value, size_t at) {
@@ -82,13 +77,9 @@ bool for_each_piece(Bytes patch, const auto& visit) {
   }
 }
 
-[[noreturn]] void does_not_fit() { fail(Code::kCorrupt, "a patch does not fit the one before it"); }
-
-}  // namespace
-
-bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::string& patch) {
+// Gives each copy to `found`. Returns false once `goes_on` does, which is asked at bytes that match nothing.
+bool search(Bytes old_value, Bytes new_value, const auto& goes_on, const auto& found) {
   const BlockIndex index(old_value);
-  patch.clear();
   size_t sent = 0;     // of the new value
   size_t old_end = 0;  // of the last copy
   for (size_t at = 0; at < new_value.size();) {
@@ -101,25 +92,76 @@ bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::s
         std::tie(from, size) = std::tie(moved, moved_size);
     }
     if (size == 0) {
-      // A copy is found within a few blocks of its start.
-      if (patch.size() + (at - sent) > 2 * most_bytes + 4 * kBlock) return false;
+      if (!goes_on(at)) return false;
       at += 1 + 2 * ((at - sent) >> 10);  // odd steps, so that every alignment is still met
       continue;
     }
     for (; at > sent && from > 0 && new_value[at - 1] == old_value[from - 1]; --at, --from) ++size;
-    put_piece(patch, {new_value.substr(sent, at - sent), from, size}, old_end);
+    found(ByteCopy{at, from, size});
     sent = at += size;
+    old_end = from + size;
   }
-  if (patch.size() + (new_value.size() - sent) > most_bytes) return false;
+  return true;
+}
+
+[[noreturn]] void does_not_fit() { fail(Code::kCorrupt, "a patch does not fit the one before it"); }
+
+}  // namespace
+
+size_t long_common_prefix(Bytes old_rest, Bytes rest) {
+  // Most of a page is in a few long copies, which memcmp passes several times faster.
+  constexpr size_t kStride = 256;
+  size_t size = common_prefix(old_rest.substr(0, kStride), rest);
+  if (size < kStride) return size;
+  while (size + kStride <= std::min(old_rest.size(), rest.size()) &&
+         std::memcmp(old_rest.data() + size, rest.data() + size, kStride) == 0)
+    size += kStride;
+  return size + common_prefix(old_rest.substr(size), rest.substr(size));
+}
+
+bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::string& patch) {
+  patch.clear();
+  size_t sent = 0;  // of the new value
+  uint64_t old_end = 0;
+  // A copy is found within a few blocks of its start.
+  const auto may_fit = [&](size_t at) { return patch.size() + (at - sent) <= 2 * most_bytes + 4 * kBlock; };
+  const bool searched = search(old_value, new_value, may_fit, [&](const ByteCopy& copy) {
+    put_piece(patch, {new_value.substr(sent, copy.at - sent), copy.from, copy.size}, old_end);
+    sent = copy.at + copy.size;
+  });
+  if (!searched || patch.size() + (new_value.size() - sent) > most_bytes) return false;
   put_sized(patch, new_value.substr(sent));
   return patch.size() <= most_bytes;
 }
 
+void add_copy(std::vector<ByteCopy>& copies, const ByteCopy& copy) {
+  if (ByteCopy* last = copies.empty() ? nullptr : &copies.back();
+      last != nullptr && last->at + last->size == copy.at && last->from + last->size == copy.from) {
+    last->size += copy.size;
+  } else {
+    copies.push_back(copy);
+  }
+}
+
+void find_copies(Bytes old_part, uint64_t from, Bytes new_part, uint64_t at, std::vector<ByteCopy>& copies) {
+  // The search would miss a short end that has moved.
+  const size_t same_end =
+      std::ranges::mismatch(old_part | std::views::reverse, new_part | std::views::reverse).in1 -
+      old_part.rbegin();
+  new_part.remove_suffix(same_end);
+  search(
+      old_part, new_part, [](size_t) { return true; },
+      [&](const ByteCopy& copy) { add_copy(copies, {at + copy.at, from + copy.from, copy.size}); });
+  add_copy(copies, {at + new_part.size(), from + old_part.size() - same_end, same_end});
+}
+
 std::string byte_patch_with(std::span<const ByteCopy> copies, Bytes new_value) {
   std::string patch;
+  patch.reserve(kUsualPatchBytes);
   uint64_t sent = 0;
   uint64_t old_end = 0;
   for (const auto& [at, from, size] : copies) {
+    if (size <= kBytesPerCopy) continue;
     put_piece(patch, {new_value.substr(sent, at - sent), from, size}, old_end);
     sent = at + size;
   }

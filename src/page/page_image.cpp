@@ -8,7 +8,7 @@ struct FlatCounts {
   uint16_t refs;
   uint16_t prefix;
 };
-constexpr size_t kFlatHeader = 1 + sizeof(FlatCounts);
+static_assert(PageImage::kFlatHeader == 1 + sizeof(FlatCounts));
 
 }  // namespace
 

@@ -16,6 +16,8 @@ class PageImage {
   // The same, with these in place of its own pointers.
   static void flatten(const Page& page, std::span<const Ref> children, std::string& flat);
   static constexpr size_t kSaved = 9;
+  // Its level and counts, which the prefix follows.
+  static constexpr size_t kFlatHeader = 7;
 
   // These fill the page, and return whether it is the one that `ref` names. If not, nothing may look at it.
   static bool from_flat(Bytes flat, const Ref& ref, Page& page);

@@ -1,7 +1,7 @@
 #include "transfer/leaf_patches.h"
 
-#include "base/byte_patch.h"
 #include "base/per_thread.h"
+#include "page/leaf_comparison.h"
 #include "page/page_image.h"
 
 namespace tidemark {
@@ -45,10 +45,9 @@ const Subtree* find_source(HeldTree& base, const KeyRange& range, uint64_t sourc
 }
 
 void make_leaf_patch(const Page& source, const Page& leaf, std::string& patch) {
-  auto& [from, to] = per_thread<std::pair<std::string, std::string>, struct Flats>();
-  PageImage::flatten(source, from);
-  PageImage::flatten(leaf, to);
-  TIDEMARK_CHECK(make_byte_patch(from, to, 2 * leaf.size(), patch));
+  std::string& flat = per_thread<std::string, struct Flat>();
+  PageImage::flatten(leaf, flat);
+  patch = LeafComparison::patch(source, leaf, flat);
 }
 
 void LeafPatchWriter::add(HeldTree& base, const Page& leaf, const KeyRange& range, Version birth) {

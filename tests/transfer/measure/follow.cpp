@@ -221,7 +221,7 @@ class Follower {
       if (count % options_.steps_per_line != 0) continue;
       const StoreStats now = store_->stats();
       const auto commits = static_cast<double>(options_.steps_per_line * options_.step_commits);
-      const auto each = [&](uint64_t StoreStats::*count_of) {
+      const auto each = [&](uint64_t StoreStats::* count_of) {
         return static_cast<double>(now.*count_of - before.*count_of) / commits;
       };
       fmt::print(
