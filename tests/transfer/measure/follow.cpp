@@ -185,6 +185,14 @@ class Follower {
     return static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
   }
 
+  static uint64_t reads_so_far() {
+    std::ifstream io("/proc/self/io");
+    uint64_t count = 0;
+    for (std::string name; io >> name >> count && name != "syscr:";) {
+    }
+    return count;
+  }
+
   static Target checked(const Ref& root, const Move& move) {
     TIDEMARK_CHECK(hash_of(root) == move.root);
     return {root, {.version = move.version}};
@@ -212,6 +220,7 @@ class Follower {
     double applying = 0;
     double upkeep = 0;
     StoreStats before = store_->stats();
+    uint64_t reads = reads_so_far();
     for (uint64_t count = 1; count <= options_.steps; ++count) {
       const std::optional<Move> step = Move::read(in);
       if (!step) break;
@@ -226,12 +235,13 @@ class Follower {
       };
       fmt::print(
           "step {}: for a commit, {:.2f} us applying, {:.2f} us upkeep; {:.3f} pages read, {:.3f} written, "
-          "{:.3f} moved, {:.0f} bytes; {} checkpoints; needs {} MB of {}\n",
+          "{:.3f} moved, {:.0f} bytes, {:.3f} reads; {} checkpoints; needs {} MB of {}\n",
           count, 1e6 * std::exchange(applying, 0) / commits, 1e6 * std::exchange(upkeep, 0) / commits,
           each(&StoreStats::pages_read), each(&StoreStats::pages_written), each(&StoreStats::pages_moved),
-          each(&StoreStats::bytes_written), now.checkpoints - before.checkpoints, now.used_bytes >> 20,
-          now.file_bytes >> 20);
+          each(&StoreStats::bytes_written), static_cast<double>(reads_so_far() - reads) / commits,
+          now.checkpoints - before.checkpoints, now.used_bytes >> 20, now.file_bytes >> 20);
       before = now;
+      reads = reads_so_far();
     }
   }
 
