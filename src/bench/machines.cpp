@@ -51,7 +51,15 @@ size_t machine_of_member(const Options& options, size_t member) {
 size_t machine_of_follower(const Options& options, size_t follower) {
   const size_t first = machine_of_member(options, options.members);
   const size_t count = std::max<size_t>(all_followers(options), follower + 1);
-  return first + follower * (last_machine(options) + 1 - first) / count;
+  const size_t machines = last_machine(options) + 1 - first;
+  if (options.ship_machines == 0) return first + follower * machines / count;
+  const size_t ships = options.returning + options.at_sea;
+  const size_t relays = count - ships;
+  if (options.ship_machines >= machines)
+    fail(Code::kInvalid, "--ship-machines must leave one of the followers' {} machines to the relays", machines);
+  const size_t ashore = machines - options.ship_machines;
+  if (follower < relays) return first + follower * ashore / relays;
+  return first + ashore + (follower - relays) * options.ship_machines / ships;
 }
 
 unsigned followers_here(const Options& options) {

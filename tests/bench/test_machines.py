@@ -93,6 +93,14 @@ def test_a_group_and_its_fleet_go_through_a_calm_return_and_one_with_losses(mach
         assert [line.split()[0] for line in lines if "peak memory" in line] == names
 
 
+def test_the_ships_get_the_machines_that_are_set_aside_for_them(machines):
+    machines.start_all(5, "--followers=5", "--returning=2", "--ship-machines=2", "--hold=1")
+    assert float(figures_of(machines.end(0, 0))["ship_cpu_s"]) < 60
+    for machine, names in enumerate([["depot-1", "depot-2", "depot-3"], ["ship-1"], ["ship-2"]], 2):
+        lines = machines.end(machine, 0).splitlines()
+        assert [line.split()[0] for line in lines if "peak memory" in line] == names
+
+
 def test_a_wrong_answer_fails_every_machine(machines):
     machines.start_all(2, "--followers=2", "--returning=1", "--hold=1")
     machines.await_step("steady")

@@ -228,6 +228,10 @@ class ReturnTables {
     report.figure("worst against the bound", "{:.2f} of {} times its link's time plus {} s, on {}",
                   worst.over_bound(), kBoundTimesLink, kBoundSeconds, worst.ship().name());
     report.figure("MB to a ship", "{}", megabytes.summary(2));
+    const Spread work = spread([](const ShipRow& row) {
+      return row.ship().log->growth(&StatusSample::cpu_seconds, row.found.start, row.found.ends.back());
+    });
+    report.figure("a ship's processor, s", "{}", work.summary(2));
     report.figure("thrown away", "{:.1f} MB", thrown / kMb);
     report.figure("snapshots to ships", "{}", snapshots);
     report.figure("a ship's peak MB", "{}", spread([&](const ShipRow& row) {
@@ -237,6 +241,7 @@ class ReturnTables {
     report.headline(prefix + "slowest_s", times.quantile(1));
     report.headline(prefix + "over_bound", worst.over_bound());
     report.headline(prefix + "most_mb", megabytes.quantile(1));
+    report.headline(prefix + "ship_cpu_s", work.quantile(0.5));
     report.headline(prefix + "thrown_mb", thrown / kMb, 1);
     report.headline(prefix + "snapshots", snapshots, 0);
   }
