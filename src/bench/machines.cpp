@@ -56,7 +56,8 @@ size_t machine_of_follower(const Options& options, size_t follower) {
   const size_t ships = options.returning + options.at_sea;
   const size_t relays = count - ships;
   if (options.ship_machines >= machines)
-    fail(Code::kInvalid, "--ship-machines must leave one of the followers' {} machines to the relays", machines);
+    fail(Code::kInvalid, "--ship-machines must leave one of the followers' {} machines to the relays",
+         machines);
   const size_t ashore = machines - options.ship_machines;
   if (follower < relays) return first + follower * ashore / relays;
   return first + ashore + (follower - relays) * options.ship_machines / ships;

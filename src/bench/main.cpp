@@ -116,7 +116,8 @@ class Scenario {
       return app_->add_option(name, value, help)->needs(machines);
     };
     add("--machine", options_.machine, "Which of them this is, from 0");
-    add("--ship-machines", options_.ship_machines, "The last so many run the ships; 0 shares all followers out evenly");
+    add("--ship-machines", options_.ship_machines,
+        "The last so many run the ships; 0 shares all followers out evenly");
     add("--database", options_.database, "A copy of one directory that `tidemark init` made")
         ->check(CLI::ExistingDirectory);
     add("--password-file", options_.password_file, "For every node")->check(CLI::ExistingFile);

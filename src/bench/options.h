@@ -32,7 +32,7 @@ struct Options {
 
   // Machines that they are spread over
   std::vector<std::string> machines;
-  size_t machine = 0;  // this one
+  size_t machine = 0;        // this one
   size_t ship_machines = 0;  // the last of them; 0 to give each as many followers
   std::filesystem::path database;
   unsigned first_port = 7400;

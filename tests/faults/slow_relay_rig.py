@@ -10,8 +10,9 @@ RATE_OF_CHANGE = 200 * 500
 
 
 class Fleet:
-    def __init__(self, old_relays=None):
+    def __init__(self, old_relays=None, primary_rate=0):
         self.primary = Node("primary").init().primary("--max-children", 3)
+        self.address = ThinLink(self.primary, primary_rate).addr if primary_rate else self.primary.addr
         self.relays, self.ships = [Node(f"relay{n}") for n in range(3)], [Node(f"ship{n}") for n in range(6)]
         for relay in self.relays:
             relay.link, relay.program = ThinLink(relay), old_relays or []
@@ -23,7 +24,7 @@ class Fleet:
         time.sleep(5)
 
     def join(self, node, *options):
-        node.follower(self.primary.addr, "--cache-mb", 16, *options)
+        node.follower(self.address, "--cache-mb", 16, *options)
         assert until(lambda: node.status().get("state") == "in_step", 30)
 
     def ships_of(self, relay):

@@ -311,6 +311,8 @@ TEST_F(Copies, ShipsKeepWhatTheyHaveOfASnapshotThatWentWithThePrimary) {
   start_primary(first);
   write(4, kCopiedKeys);
   ASSERT_TRUE(all_in_step(20s));
+  EXPECT_LE(first.status().bodies_encoded, 2) << "one is for the relays";
+  EXPECT_LE(encoded().second, ships.size()) << "each ship gets the rest for its own part";
   for (const Host* ship : ships) EXPECT_LT(ship->status().fleet_bytes_received, 1.2 * whole);
   expect_all_exact();
 }

@@ -163,6 +163,18 @@ TEST_F(Shape, NobodyGoesFromOneSlowRelayToAnother) {
   EXPECT_THAT(sent_to(ship), IsEmpty()) << "nor to one that is as busy";
 }
 
+TEST_F(Shape, TheShipsOfACrowdAreOfferedDifferentRelaysToFallBackOn) {
+  source.capacity = 8;
+  for (uint64_t id = 1; id <= 400; ++id) add(id, (id - 1) / 8, 8);
+  Placer placer(tree());
+  std::set<uint64_t> offered;
+  for (uint64_t id = 1000; id < 1012; ++id) {
+    for (const PlacedNode* relay : placer.place({.id = id, .lack = Lack::kDelta}).relays)
+      offered.insert(relay->id);
+  }
+  EXPECT_EQ(offered.size(), 36);
+}
+
 TEST_F(Shape, ThePrimaryLeavesMostOfACrowdToIdleRelays) {
   source.capacity = 16;
   for (uint64_t id = 1; id <= 4; ++id) add(id, 0);

@@ -96,22 +96,81 @@ TEST_F(SlowSource, ARelayThatStuttersLosesItsShip) {
   expect_in_step_elsewhere(slow, began + 15s - world.clock.now());
 }
 
-TEST_F(SlowSource, AShipKeepsThePartOfItsBodyWhenItMoves) {
-  churn(0);
-  stop(ship());
-  for (int i = 0; i < 20; ++i) write(400, 8000);
-  run_for(30s);
-  write();
-  network.set_conditions(ship().name, {.bytes_per_second = 300'000, .delay = 50ms});
-  const uint64_t before = received(ship());
-  start(ship());
-  ASSERT_TRUE(within(10s, [&] { return ship().status().transfer.permille > 400; }));
-  const uint64_t body_bytes = ship().status().transfer.bytes_total;
-  ASSERT_GT(body_bytes, 400'000);
+// The ship is half way through its body.
+class WayBack : public SlowSource {
+ protected:
+  void SetUp() override {
+    churn(0);
+    stop(ship());
+    for (int i = 0; i < 20; ++i) write(400, 8000);
+    run_for(30s);
+    write();
+    network.set_conditions(ship().name, {.bytes_per_second = 300'000, .delay = 50ms});
+    before = received(ship());
+    start(ship());
+    ASSERT_TRUE(within(10s, [&] { return ship().status().transfer.permille > 400; }));
+    body_bytes = ship().status().transfer.bytes_total;
+    ASSERT_GT(body_bytes, 400'000);
+  }
+
+  uint64_t before = 0;
+  uint64_t body_bytes = 0;
+};
+
+TEST_F(WayBack, AShipKeepsThePartOfItsBodyWhenItMoves) {
   Host& slow = source_of(ship());
   throttle(slow, 5000);
   expect_in_step_elsewhere(slow, 15s);
   EXPECT_LT(received(ship()) - before, body_bytes * 5 / 4);
+  expect_all_exact();
+}
+
+TEST_F(WayBack, AShipWhoseRelayIsLostWithThePrimaryGoesOnAtAnotherThatItWasOffered) {
+  const Host& lost = source_of(ship());
+  const Version version = first.version();
+  network.isolate(lost.name);
+  network.isolate(first.name);
+  EXPECT_TRUE(within(1500ms, [&] {
+    const std::string source = ship().status().source;
+    return !source.empty() && source != lost.address();
+  }));
+  EXPECT_TRUE(within(5s, [&] { return ship().version() == version; }));
+  EXPECT_LT(received(ship()) - before, body_bytes * 5 / 4);
+  network.rejoin(lost.name);
+  network.rejoin(first.name);
+  expect_all_exact();
+}
+
+TEST_F(WayBack, AShipWhoseOwnLinkWasDownKeepsItsRelay) {
+  const std::string relay = ship().status().source;
+  network.isolate(ship().name);
+  run_for(1200ms);
+  network.rejoin(ship().name);
+  ASSERT_TRUE(in_step(ship()));
+  EXPECT_EQ(ship().status().source, relay);
+}
+
+TEST_F(SlowSource, ARelayThatWasSlowIsTriedAgainWhenNoOtherIsLeft) {
+  for (int i = 0; i < 3; ++i) {
+    add(fmt::format("tied{}", i)).options.source = first.address();
+    join(hosts.back());
+  }
+  for (int turn = 0; turn < 3; ++turn) {
+    Host& slow = source_of(ship());
+    throttle(slow, rate_of_change / 10);
+    expect_in_step_elsewhere(slow, 15s);
+    throttle(slow, UINT64_MAX);
+    run_for(30s);
+  }
+}
+
+TEST_F(SlowSource, APrimaryThatHasTakenMoreThanItCanFeedGivesThemBack) {
+  throttle(first, 4 * rate_of_change);
+  for (const Host* relay : relays) throttle(*relay, rate_of_change / 10);
+  const auto at_the_primary = [&](const Host* each) { return each->status().source == first.address(); };
+  ASSERT_TRUE(within(30s, [&] { return std::ranges::all_of(ships, at_the_primary); }));
+  for (const Host* relay : relays) throttle(*relay, UINT64_MAX);
+  EXPECT_TRUE(all_in_step(1min));
   expect_all_exact();
 }
 

@@ -34,6 +34,19 @@ TEST_F(Judging, ASilentSourceIsReplacedAndAtLastDropped) {
   EXPECT_EQ(course(), Course::kDrop);
 }
 
+TEST_F(Judging, OneThatHasFallbacksTriesThemSooner) {
+  facts.round_trip = 100ms;
+  facts.has_fallbacks = true;
+  facts.silence = 650ms;
+  EXPECT_EQ(course(), Course::kStay);
+  facts.silence = 750ms;
+  EXPECT_EQ(course(), Course::kFallBack);
+  facts.at_stake = 1s;
+  EXPECT_EQ(course(), Course::kStay);
+  facts.silence = 3s;
+  EXPECT_EQ(course(), Course::kSearch);
+}
+
 TEST_F(Judging, ASourceIsJudgedByWhatItDelivers) {
   using enum Course;
   using enum Limit;
@@ -63,6 +76,11 @@ TEST_F(Judging, ASourceIsJudgedByWhatItDelivers) {
       {"far below its cap", [&] { facts.max_rate = 1'000'000; }, kSource, kLookForAny},
       {"paced, with more than it needs", [&] { facts.pace = 10s, late(30s), got.rate_in_step = 5e3; }, kLink,
        kStay},
+      {"by satellite, with more than it needs", [&] { facts.round_trip = 600ms, late(9s), got.rate = 1e6; },
+       kLink, kStay},
+      {"by satellite, with a tenth", [&] { facts.round_trip = 600ms, late(9s); }, kSource, kLookForAny},
+      {"its last pulse is old", [&] { relay_is(kCatchingUp), got.no_recent_pulse = facts.tied = true; },
+       kLink, kStay},
       {"paced, with a tenth", [&] { facts.pace = 10s, late(30s); }, kSource, kLookForAny},
       {"it cannot compare", [&] { facts.tied = true; }, kLink, kStay},
       {"nor below the primary", [&] { facts.depth = 0; }, kLink, kStay},

@@ -28,15 +28,18 @@ unsigned Source::load() const {
 }
 
 FleetTree Source::subtree() const {
+  const bool overwhelmed = context_.now() - last_coped_ > context_.tuning.absent_after;
   std::set<uint64_t> free_to_go;
   for (const auto& [serial, child] : children_) {
-    if (child.feed && !child.tied && child.feed->live()) free_to_go.insert(child.follower.row.id);
+    if (child.feed && !child.tied && (child.feed->live() || overwhelmed))
+      free_to_go.insert(child.follower.row.id);
   }
   const TreeNode self{.id = context_.id,
                       .capacity = context_.tuning.max_children,
                       .load = load(),
                       .round_trip_ms = pulse_.round_trip_ms,
-                      .follow_state = pulse_.follow_state};
+                      .follow_state = pulse_.follow_state,
+                      .overwhelmed = overwhelmed};
   return roster_.subtree(self, pulse_.path.size(), [&](const FollowerReport& follower) {
     if (follower.parent == context_.id) return free_to_go.contains(follower.row.id);
     return !follower.anchored && follower.row.state == NodeState::kInStep;
@@ -199,6 +202,14 @@ std::shared_ptr<StepChain> Source::chain_for(const Child& child, Duration pace) 
 }
 
 void Source::advise() {
+  const auto keeps_pace = [&](const auto& each) {
+    const FollowerReport& follower = each.second.follower;
+    return follower.capacity > 0 &&
+           (follower.row.state == NodeState::kInStep || follower.row.state == NodeState::kLoading);
+  };
+  if (load() <= context_.tuning.max_children || pulse_.follow_state != FollowState::kInStep ||
+      std::ranges::any_of(children_, keeps_pace))
+    last_coped_ = context_.now();
   if (children_.empty() || context_.now() < next_advice_) return;
   next_advice_ = context_.now() + context_.tuning.report_interval;
   send_slices_to_relays();

@@ -297,7 +297,8 @@ class Source {
   Instant stalled_;  // the start and the end of this node's last long pause
   Instant resumed_;
   Instant next_advice_;
-  std::optional<Placer> placer_;  // until the next pulse
+  Instant last_coped_ = context_.now();  // with the followers that it has
+  std::optional<Placer> placer_;         // until the next pulse
   uint64_t pages_read_ = 0;
   Instant last_disk_read_;                 // when that last rose
   Instant last_fed_;                       // when this node was last not cut off

@@ -25,6 +25,7 @@ struct TreeNode {
   bool lossy = false;   // its link from its source
   bool slow = false;    // a follower has lately left it for that
   bool cold = false;    // its data outgrows its cache, which has had little time to fill
+  bool overwhelmed = false;  // it feeds too many, and has long kept none of its relays in step
   bool feeds_slices = false;
   bool movable = true;  // it would take advice, and has had none lately
   unsigned times_advised = 0;

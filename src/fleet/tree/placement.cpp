@@ -88,10 +88,11 @@ Placer::Rank Placer::rank(const PlacedNode& relay, Lack lack) {
   const bool encodes = lack == Lack::kDelta;
   const bool slow = is_slow(relay, lack);
   const uint32_t work = encodes ? share_of(relay, relay.late_children) + (slow ? kBodiesForSlowness : 0) : 0;
-  return {{relay.path_lossy, slow && !encodes, overload, relay.path_unsure, behind, relay.round_trip_ms / 50,
-           work, encodes && relay.cold},
-          {copies(tree_, relay, lack), relay.depth, relay.load, relay.id},
-          &relay};
+  return {
+      {relay.path_lossy, slow && !encodes, overload, relay.path_unsure, behind, relay.round_trip_ms / 50,
+       work, encodes && relay.cold},
+      {encodes ? offers_[tree_.index(relay)] : copies(tree_, relay, lack), relay.depth, relay.load, relay.id},
+      &relay};
 }
 
 // Each follower that is placed makes some relays worse, so a rank is checked as it comes to the top.
@@ -204,12 +205,14 @@ Placement Placer::decide(const Applicant& applicant) {
     // A move throws away what its relay has begun, so the next must be better. Steps cost this source little.
     const PlacedNode* present = tree_.find(applicant.last_source);
     const uint32_t most_others = present == nullptr ? 0 : present->late_children / 2;
-    std::erase_if(relays, [&](const PlacedNode* relay) {
+    Sources better = relays;
+    std::erase_if(better, [&](const PlacedNode* relay) {
       return is_slow(*relay, applicant.lack) ||
              (applicant.lack == Lack::kDelta && relay->late_children > most_others);
     });
-    if (relays.empty())
-      return {.taken = applicant.lack == Lack::kSteps && source.load < 2 * uint64_t{source.capacity}};
+    if (!better.empty() || applicant.lack != Lack::kSteps) return {.relays = std::move(better)};
+    // Failing that, a relay that was slow may be so no longer.
+    if (source.load < 2 * uint64_t{source.capacity}) return {.taken = true};
   }
   const bool last_resort = relays.empty() && !applicant.patient;
   return {last_resort, std::move(relays)};
@@ -219,6 +222,9 @@ Placement Placer::place(const Applicant& applicant) {
   ++callers_;
   Placement placement = decide(applicant);
   if (applicant.has_slice || applicant.invited) return placement;
+  // A ship falls back on the others, so a crowd must not all be offered the same.
+  for (const PlacedNode* relay : placement.relays)
+    offers_[tree_.index(*relay)] += applicant.lack == Lack::kDelta ? 1 : 0;
   if (placement.taken) tree_.expect_at(tree_.source());
   if (!placement.relays.empty()) tree_.expect_at(*placement.relays.front());
   return placement;

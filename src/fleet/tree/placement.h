@@ -73,6 +73,7 @@ class Placer {
   FleetTree tree_;
   // Heaps of relays, by what callers lack and whether they are patient. A rank in one may be out of date.
   std::map<std::pair<Lack, bool>, std::vector<Rank>> queues_;
+  std::vector<uint32_t> offers_ = std::vector<uint32_t>(tree_.places().size());  // of each, for a delta
   size_t callers_ = 0;
   size_t rankings_ = 0;
 };

@@ -49,7 +49,9 @@ std::optional<Relocation> shed_from(Placer& placer, const PlacedNode& source) {
     return other.follow_state == FollowState::kCatchingUp && other.load == 0;
   });
   if (child->load > 0 && !source.lossy && source.load <= source.capacity + passing) return std::nullopt;
-  const Applicant applicant{.id = child->id, .patient = true, .round_trip_ms = child->round_trip_ms};
+  // No relay will get in step until this source has less to send.
+  const Applicant applicant{
+      .id = child->id, .patient = !source.overwhelmed, .round_trip_ms = child->round_trip_ms};
   auto sources = placer.choose_sources(applicant, &source == &tree.source());
   if (sources.empty()) return std::nullopt;
   return Relocation{&*child, std::move(sources)};

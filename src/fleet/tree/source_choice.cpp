@@ -8,6 +8,7 @@ namespace {
 constexpr unsigned kRedirectsBeforeInsisting = 3;
 constexpr unsigned kMostWaitDoublings = 5;
 constexpr size_t kRoundsBetweenRelayDials = 4;
+constexpr Duration kSatellitesRoundTrip = std::chrono::milliseconds(400);
 
 Duration doubled(Duration duration, unsigned times) {
   return duration * (1 << std::min(times, kMostWaitDoublings));
@@ -40,8 +41,9 @@ SourceVerdict judge_delivery(const SourceFacts& facts, const FleetTuning& tuning
   if (got.late_for < window || got.nearly_through) return {};
   if (got.busy > 0.5) return {.limit = Limit::kFollower};
 
-  // A pace is a sign of a thin link.
-  double enough = std::max(got.rate_in_step, facts.pace == Duration() ? tuning.costs.usual_link / 2 : 0);
+  // A pace is a sign of a thin link. So is a satellite's round trip, at which a move also takes seconds.
+  const bool thin = facts.pace != Duration() || facts.round_trip >= kSatellitesRoundTrip;
+  double enough = std::max(got.rate_in_step, thin ? 0 : tuning.costs.usual_link / 2);
   if (facts.max_rate != 0) enough = std::min(enough, static_cast<double>(facts.max_rate) / 2);
   const bool fast = got.rate > enough;
   const bool stays = fast || facts.tied || facts.depth == 0;
@@ -83,6 +85,9 @@ SourceVerdict judge_source(const SourceFacts& facts, const FleetTuning& tuning) 
   if (takes_data && facts.withheld > 2 * (tuning.in_step_lag + facts.pace) &&
       facts.state != NodeState::kDiverged)
     return {.course = Course::kDrop, .reason = "it has newer versions and sends none"};
+  // A handshake elsewhere shows that its own link works, so it need not wait out an outage of that.
+  if (facts.has_fallbacks && facts.silence - facts.round_trip - facts.at_stake > tuning.silence_limit * 2 / 5)
+    return {Course::kFallBack};
   // The handshakes are then over by the time that it must search.
   if (silence > tuning.silence_limit * 2 / 3 && facts.pace == Duration()) return {Course::kDialAhead};
   if (facts.state == NodeState::kInStep) return {};

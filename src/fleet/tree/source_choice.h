@@ -31,7 +31,8 @@ struct SourceFacts {
   uint64_t max_rate = 0;
   bool tied = false;
   bool in_transfer = false;
-  Duration at_stake{};  // spent on the part of a chunk that a move would throw away
+  bool has_fallbacks = false;  // other relays that it was offered, on its way back
+  Duration at_stake{};         // spent on the part of a chunk that a move would throw away
   // Its source
   unsigned depth = 0;  // 0 for the primary
   FollowState follow_state = FollowState::kInStep;
@@ -45,6 +46,7 @@ enum class Course : uint8_t {
   kStay,
   kLookForBetter,  // one that is in step and has room
   kLookForAny,
+  kFallBack,  // to whichever of those answers before this one speaks again
   kDialAhead,
   kSearch,  // until it has another, or this one speaks again, perhaps with its data still in flight
   kDrop,

@@ -165,7 +165,7 @@ void HistoryWatch::found_elsewhere(const std::string& address, const std::option
   call_->send(Question{.evidence = {position->header}});
   if (newest && !position->explains(newest->position.point())) return;
   spdlog::info("{} is on a later history than {}, so this follower moves", address, call_->address);
-  finder_.follow({{address}});
+  finder_.follow({{address}}, /*patient=*/true);
   rival_probe_.look_again(context_.tuning.report_interval);
 }
 

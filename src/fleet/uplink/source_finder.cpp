@@ -1,7 +1,11 @@
 #include "fleet/uplink/source_finder.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "base/printable.h"
 #include "fleet/tree/source_choice.h"
 
 namespace tidemark {
@@ -25,7 +29,10 @@ SourceFinder::SourceFinder(const FleetContext& context, Client& client, std::vec
       listed_turn_(context.id) {}
 
 void SourceFinder::search(const std::string& last, bool silent, Duration delay) {
+  // Its own link may be down, and afterwards its last relay has the rest of its body.
+  if (mode_ == Mode::kFallBack) stop();
   if (std::exchange(mode_, Mode::kSearch) == Mode::kSearch) return;
+  fallbacks_.clear();
   patient_ = false;
   began_ = context_.now();
   failing_since_ = failing_since_.value_or(began_);
@@ -47,6 +54,18 @@ void SourceFinder::dial_ahead(const std::string& current) {
     const std::string& address = addresses_[(primary_.value_or(0) + turn) % addresses_.size()];
     if (address != current) spares_.push_back(Call::dial(context_, address, Approach::kConfigured, *this));
   }
+}
+
+void SourceFinder::fall_back() {
+  if (mode_ != Mode::kIdle) return;
+  spdlog::info("its source is silent, so it tries {}",
+               plain_text(fmt::to_string(fmt::join(fallbacks_, " and "))));
+  mode_ = Mode::kFallBack;
+  patient_ = false;
+  for (std::string& address : std::exchange(fallbacks_, {})) {
+    if (!shuns(address)) leads_.push_back({std::move(address), Approach::kConfigured, true});
+  }
+  dial_after({});
 }
 
 bool SourceFinder::puts_primary_first() const {
@@ -128,18 +147,18 @@ AddressesLead SourceFinder::addresses_lead() const {
                                                            : AddressesLead::kUnknown;
 }
 
-void SourceFinder::follow(const Redirect& advice) {
+void SourceFinder::follow(const Redirect& advice, bool patient) {
   if (advice.addresses.empty()) return probe({}, true);
   if (mode_ != Mode::kIdle || tied_) return;
   mode_ = Mode::kOnce;
-  patient_ = true;
+  patient_ = patient;
   add_leads(advice);
   std::erase_if(leads_, [&](const Lead& lead) { return shuns(lead.address); });
   dial_after({});
 }
 
 void SourceFinder::stop() {
-  if (!greeting_) reset();
+  if (!greeting_ && mode_ >= Mode::kFallBack) reset();
 }
 
 void SourceFinder::reset() {
@@ -203,9 +222,9 @@ void SourceFinder::dial() {
   std::erase_if(resting_, [&](const auto& each) { return each.second <= now; });
   const bool rests = lead->approach != Approach::kRedirected && thrift_.rests(kind_of(lead->address));
   if (mute_ || rests || resting_.contains(lead->address)) return dial_after(context_.tuning.redial);
-  if (const auto found = std::ranges::find(spares_, lead->address, &Call::address); found != spares_.end()) {
-    const CallPtr spare = dials_.emplace_back(*found);
-    spares_.erase(found);
+  for (const CallPtr& spare : std::vector(spares_)) {
+    if (spare->address != lead->address) continue;
+    std::erase(spares_, dials_.emplace_back(spare));
     spare->approach = lead->approach;
     if (spare->open) return choose(*spare);
   }
@@ -217,8 +236,11 @@ void SourceFinder::dial() {
   if (lead->approach == Approach::kRemembered) return dial_after(redial / 4);
   if (lead->with_the_next) return dial_after({});
   if (puts_primary_first() && remembers()) {
-    std::erase_if(spares_, [](const CallPtr& spare) { return !spare->open; });
-    if (std::ranges::count(spares_, last_, &Call::address) == 0 && dials_.back()->address != last_)
+    // The last one may be about to open.
+    std::erase_if(spares_,
+                  [&](const CallPtr& spare) { return !spare->open && now - spare->dialled > 2 * redial; });
+    const auto is_ready = [&](const CallPtr& spare) { return spare->open && spare->address == last_; };
+    if (std::ranges::none_of(spares_, is_ready) && dials_.back()->address != last_)
       spares_.push_back(Call::dial(context_, last_, Approach::kConfigured, *this));
   }
   const Duration handshake = lead->approach == Approach::kRedirected ? 3 * round_trip_ : round_trip_;
@@ -258,7 +280,8 @@ void SourceFinder::choose(Call& call) {
   for (CallPtr& other : dials_) {
     if (other.get() == &call) {
       greeting_ = other;
-    } else if (other->approach == Approach::kRedirected && other->dialled < call.dialled) {
+    } else if (other->approach == Approach::kRedirected && other->dialled < call.dialled &&
+               other->address != call.address) {
       shun(other->address, true);
     } else if (other->address == last_ && call.address != last_) {
       spares_.push_back(other);
@@ -297,7 +320,8 @@ void SourceFinder::greet(Hello hello) {
   greeted_ = context_.now();
   // A dial that has waited for the link to come back makes the round trip look far longer than it is.
   const Duration likely = std::min(round_trip_, std::exchange(answered_in_, Duration::max()));
-  await_answer(context_.tuning.silence_limit + 6 * likely);
+  const bool has_choice = greeting_->approach == Approach::kRedirected && !leads_.empty() && !thrift_.paced();
+  await_answer(context_.tuning.silence_limit / (has_choice ? 3 : 1) + (has_choice ? 4 : 6) * likely);
 }
 
 void SourceFinder::await_answer(Duration limit) {
@@ -339,6 +363,7 @@ void SourceFinder::received(Call& call, Frame& frame, const Message& /*message*/
   if (call.approach == Approach::kConfigured && listed_.contains(call.address))
     next_look_home_ = context_.now() + context_.jittered(thrift_.stretch(context_.tuning.drop_limit));
   listed_.clear();
+  if (std::erase(fallbacks_, call.address) == 0) fallbacks_.clear();
   failing_since_.reset();
   reset();
   client_.joined(std::exchange(greeting_, nullptr), hello, *welcome);
@@ -383,7 +408,10 @@ void SourceFinder::add_leads(const Redirect& redirect) {
   for (size_t i = std::min(redirect.addresses.size(), kMaxLeads); i-- > 0;) {
     leads_.push_front({redirect.addresses[i], Approach::kRedirected});
   }
-  if (!redirect.addresses.empty() && leads_.size() > kMaxLeads) leads_.resize(kMaxLeads);
+  if (redirect.addresses.empty()) return;
+  leads_.resize(std::min(leads_.size(), kMaxLeads));
+  fallbacks_ = redirect.addresses;
+  fallbacks_.resize(std::min(fallbacks_.size(), kMaxLeads));
 }
 
 void SourceFinder::end_greeting(Duration delay, bool denied) {

@@ -39,12 +39,15 @@ class SourceFinder final : private Call::Owner {
   void probe(const std::string& current, bool patient);
   // Its source may be dead. Opens links to its own addresses, which a search will use first.
   void dial_ahead(const std::string& current);
+  // One try at the other relays that it was offered with its source, all at once.
+  void fall_back();
+  void forget_fallbacks() { fallbacks_.clear(); }
   // One try at these relays, or without any at the primary.
-  void follow(const Redirect& advice);
+  void follow(const Redirect& advice, bool patient);
   // Call it while the source is of use. One from the list was nobody's choice, and is left when that can be.
   // A move throws away what is in flight, so it waits while a source that is in step is `catching_it_up`.
   void content(bool catching_it_up);
-  // Does nothing once a hello is on its way.
+  // Its source has spoken. Ends what the silence began, unless a hello is on its way.
   void stop();
   // Keeps away from that relay for a while.
   void shun(const std::string& address, bool only_unready = false);
@@ -59,13 +62,14 @@ class SourceFinder final : private Call::Owner {
   void note_frame(const Call& call, const Frame& frame);
 
   [[nodiscard]] bool searching() const { return mode_ == Mode::kSearch; }
+  [[nodiscard]] bool has_fallbacks() const { return !fallbacks_.empty() || mode_ == Mode::kFallBack; }
   // Whether the addresses that it was given lead only to relays, as far as it has seen.
   [[nodiscard]] bool anchored() const { return tied_ || !met_primary_; }
   // As far as this run has seen.
   [[nodiscard]] AddressesLead addresses_lead() const;
 
  private:
-  enum class Mode : uint8_t { kIdle, kOnce, kSearch };
+  enum class Mode : uint8_t { kIdle, kOnce, kFallBack, kSearch };
   struct Lead {
     std::string address;
     Approach approach = Approach::kConfigured;
@@ -126,6 +130,7 @@ class SourceFinder final : private Call::Owner {
   Instant began_;
   std::string last_;
   std::deque<Lead> leads_;
+  std::vector<std::string> fallbacks_;
   std::map<std::string, Instant> resting_;  // until then, addresses of a release that it cannot speak with
   std::optional<size_t> primary_;           // the configured address at which one last answered
   size_t turn_ = 0;

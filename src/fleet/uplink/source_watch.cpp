@@ -57,7 +57,9 @@ void SourceWatch::measure(const SourceFacts& facts, Instant now, const Reading& 
   delivery_.source_waits = now - waited_before_ <= window && queue_ < context_.tuning.tick;
   delivery_.no_recent_pulse = now - last_pulse_ > window;
   // Its lag falls only at the end of a body.
-  if (facts.in_transfer && first.transfer.target == reading.transfer.target) {
+  const bool one_body =
+      first.transfer.kind == TransferKind::kNone || first.transfer.target == reading.transfer.target;
+  if (facts.in_transfer && one_body) {
     delivery_.nearly_through = 2 * reading.transfer.permille >= 1000 + first.transfer.permille;
   } else {
     delivery_.nearly_through = 2 * reading.lag < first.lag + context_.tuning.in_step_lag + facts.pace;

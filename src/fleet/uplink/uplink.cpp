@@ -167,7 +167,7 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
   chatter_.hear();
   if (message->size() > kLongFrameBytes && !std::holds_alternative<Pulse>(frame)) watch_.excuse();
   // Before a dial that has waited out the same stall takes this link's place.
-  if (finder_.searching()) finder_.stop();
+  finder_.stop();
   finder_.note_frame(call, frame);
   std::visit(
       [&]<class T>(T& record) {
@@ -189,7 +189,7 @@ void Uplink::received(Call& call, Frame& frame, const Message& message) {
         } else if constexpr (std::same_as<T, Voucher>) {
           vouched(record);
         } else if constexpr (std::same_as<T, Redirect>) {
-          finder_.follow(record);
+          finder_.follow(record, status_.publish().state != NodeState::kCatchingUp);
         } else if constexpr (std::same_as<T, Move>) {
           source_.deliver(record);
         } else if constexpr (std::same_as<T, Revoked>) {
@@ -356,6 +356,9 @@ void Uplink::review_source() {
   // No other source would get it further.
   const bool held_back = ration.spending != Spending::kWithin && above_.follow_state == FollowState::kInStep;
   if (held_back || !ration.takes_data() || requests_.is_printing()) state = NodeState::kInStep;
+  // They are for the way back, and every dial costs a thin link.
+  if (status.state == NodeState::kInStep || !follower_.newest() || ration.pace != Duration())
+    finder_.forget_fallbacks();
 
   const SourceFacts facts{
       .state = state,
@@ -363,6 +366,7 @@ void Uplink::review_source() {
       .max_rate = ration.max_bytes_per_second,
       .tied = tied_,
       .in_transfer = receiver_.transfer().kind != TransferKind::kNone,
+      .has_fallbacks = finder_.has_fallbacks(),
       .at_stake = std::min(receiver_.time_in_chunk(), context_.tuning.absent_after / 2),
       .depth = call_->link->peer().is_primary ? 0 : std::max<unsigned>(above_.path.size(), 1),
       .follow_state = above_.follow_state,
@@ -382,7 +386,8 @@ void Uplink::review_source() {
     status_.set_trouble(fmt::format("its source, {}, has gone silent", call_->address));
     return finder_.search(call_->address, true);
   }
-  if (finder_.searching()) finder_.stop();
+  if (verdict.course == Course::kFallBack) return finder_.fall_back();
+  finder_.stop();
   status_.set_source(call_->address);
   if (verdict.course == Course::kDialAhead) return finder_.dial_ahead(call_->address);
   if (verdict.course != Course::kLookForAny)
