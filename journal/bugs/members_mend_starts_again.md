@@ -15,10 +15,20 @@ Entries that wait for a refill no longer count as a disk that does not answer, w
 **What it costs.** A standby that loses its primary in the middle of a mend shows the version from before the mend for up to 10 s more. If it takes over, it applies the waiting entries after
 the election, and not just before. That was not timed.
 
-**Still open: `mend-starts-over`.** A member that restarts applies its entries before it has found its damage again. No fix was built. To hold the entries back would leave it `LOADING` for the whole mend.
-A silence of 10 s also loses the copy. A fix that lasts needs a staged tree that outlives commits.
+**That left a restart,** a takeover and a silence of 10 s, each of which lost the copy. It was the known issue `mend-starts-over`.
+
+**The fix that replaced it.** A standby now asks the primary for one page at a time, through the `Mender` and the messages by which a primary asks its members. Each page is grafted and synced, so nothing that has come can be lost,
+and entries are applied meanwhile. The rules above that held entries back are gone. A refill still mends all at once when an entry meets the damage, or when no page has come for 10 s, as with a large value on a slow link.
+
+| Option | Verdict |
+|---|---|
+| A staged tree that outlives commits | Not built. Each commit would have to be applied to it too. |
+| Refills of a few hundred pages each | Not built. Each costs the primary a checkpoint, and one damaged page high in the tree is still all or nothing. |
+| **A page at a time** | Kept. It costs a round trip and a sync for each: 3,300 leaves took 26 s on a busy machine, where their link needs 10. |
+
+Its first runs fetched an eighth of the pages twice. A review of the damage takes long, and put back the pages that had been mended meanwhile.
 
 **Wrong guess.** The first script sent its load into a damaged leaf. That member cannot apply at all, and takes another path.
 
-**Tests.** In `tests/faults/members`: `silence_restarts_a_members_mend.py`, `change_of_primary_restarts_a_members_mend.py`, and the open `restart_begins_a_members_mend_again.py`.
+**Tests.** In `tests/faults/members`: `silence_restarts_a_members_mend.py`, `change_of_primary_restarts_a_members_mend.py`, and `restart_begins_a_members_mend_again.py`.
 `member_takes_over_in_the_middle_of_its_mend.py` guards what the old rule was for, and passes with either.

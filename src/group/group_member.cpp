@@ -48,12 +48,14 @@ GroupMember::GroupMember(GroupContext context, MemberEngine& engine, Coordinator
 void GroupMember::start() {
   root_.source().slice_file().on_change([this] { slices_.review(); });
   root_.source().fleet_list().stand_by();
-  const auto answering = [this] { return leader_ ? leader_->roster().answering() : std::vector<Contact>(); };
-  root_.mender().ask_first({.count = [=] { return answering().size(); },
-                            .ask =
-                                [=, this](const RepairRequest& request, size_t which) {
-                                  if (leader_) pages_.ask(answering().at(which), request);
-                                }});
+  const auto holders = [this] {
+    const Process* primary = standby_ ? standby_->page_holder() : nullptr;
+    if (primary != nullptr) return std::vector<Contact>{*primary};
+    return leader_ ? leader_->roster().answering() : std::vector<Contact>();
+  };
+  root_.mender().ask_first({.count = [=] { return holders().size(); },
+                            .ask = [=, this](const RepairRequest& request,
+                                             size_t which) { pages_.ask(holders().at(which), request); }});
   port_.open(
       {.take_member = [this](std::unique_ptr<Link> link,
                              const Message& greeting) { core_.peers.accept(std::move(link), greeting); },

@@ -149,7 +149,7 @@ Commit MemberEngine::rebuild(const Damage& /*page*/, Bytes /*proof*/) {
 void MemberEngine::repair(Damage damage, std::vector<std::string> chunks, Done<void> done) {
   applier_->writer().post(
       [this, damage = std::move(damage), chunks = std::move(chunks), done = std::move(done)]() mutable {
-        if (!takes_repairs_) return done(std::unexpected(Error(Code::kReadOnly, "this is a standby")));
+        if (!takes_repairs_) return done(std::unexpected(Error(Code::kReadOnly, "it is being refilled")));
         done(graft(damage, chunks));
       });
 }

@@ -27,7 +27,7 @@ class MemberEngine final : public Primary {
   [[nodiscard]] Executor& files_writer() { return *files_writer_; }
   [[nodiscard]] Executor& trial_runner() { return *trial_runner_; }
   [[nodiscard]] PageHolders& page_holders() { return page_holders_; }
-  // Not as a standby, since a repair would discard its refill.
+  // Not during a refill, which a repair would discard.
   void take_repairs(bool takes) { takes_repairs_ = takes; }
   void note_full(bool full) { full_ = full; }
   using Replica::ask_for_room;

@@ -1,4 +1,4 @@
-// How the primary gets its damaged pages from the other members.
+// How the primary gets its damaged pages from the other members, and a standby its own from the primary.
 #pragma once
 
 #include "fleet/source/root.h"

@@ -187,7 +187,6 @@ void RefillIn::take(RefillPiece piece) {
   const auto* failure = std::get_if<RefillFailure>(&piece.content);
   if (failure != nullptr && failure->reason == kRefillGivenUp && !state.has_pages) return begin();
   if (const auto* start = std::get_if<RefillStart>(&piece.content)) state.base = start->base;
-  if (std::holds_alternative<RefillPages>(piece.content)) state.moved = core_.context.now();
   if (state.request.piece != 0) size_next_piece();
   state.working = true;
   // Not for long, since a new primary may need this member before it can apply anything.
@@ -270,6 +269,8 @@ void RefillIn::abandon() {
         if (work->spoiled) work->engine.store().stager().discard();
       },
       [](const std::expected<void, Error>& /*discarded*/) {});
+  // Until its first refill the store may be replaced, so nothing else uses it.
+  if (core_.log.last() != 0 && !core_.log.state().refilling) core_.engine.applier().resume(0);
 }
 
 }  // namespace tidemark::group

@@ -15,14 +15,12 @@ class RefillIn {
   void tick();
   void take(RefillPiece piece);
   void take(const AlreadySent& sent);
-  // It must be called before the refill is dropped, unless it is done(). The applier stays suspended.
+  // It must be called before the refill is dropped, unless it is done().
   void abandon();
 
   [[nodiscard]] const Process& primary() const { return primary_; }
   // Whether the store and the log are at the refill's version.
   [[nodiscard]] bool installed() const { return state_->installed; }
-  // When pages last came, if any have.
-  [[nodiscard]] Instant moved() const { return state_->moved; }
   [[nodiscard]] bool done() const { return state_->done; }
   [[nodiscard]] const std::string& failure() const { return state_->failure; }
   [[nodiscard]] bool lacked_room() const { return state_->lacked_room; }
@@ -34,7 +32,6 @@ class RefillIn {
     RefillRequest request;
     Instant asked;
     Instant wanted;  // when it first asked for this piece
-    Instant moved;
     bool working = false;
     bool has_pages = false;
     bool installed = false;

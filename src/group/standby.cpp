@@ -235,11 +235,7 @@ void Standby::take(const AlreadySent& sent) {
 }
 
 void Standby::stop_refill() {
-  if (refill_ && !refill_->done()) {
-    refill_->abandon();
-    // Until its first refill the store may be replaced, so nothing else uses it.
-    if (core_.log.last() != 0 && !core_.log.state().refilling) core_.engine.applier().resume(0);
-  }
+  if (refill_ && !refill_->done()) refill_->abandon();
   refill_.reset();
 }
 
@@ -249,10 +245,15 @@ bool Standby::needs_refill() const {
          (trouble && trouble->code() == Code::kCorrupt);
 }
 
-// A piece is lost whole with its connection, so on a link that keeps failing it may never come.
-bool Standby::refill_gets_on() const {
-  const GroupTuning& tuning = core_.context.tuning;
-  return core_.context.now() - refill_moved_ < 2 * tuning.patience && backlog() < tuning.kept_bytes;
+const Process* Standby::page_holder() const { return refill_ || needs_refill() ? nullptr : primary(); }
+
+// Damage is mended a page at a time, while entries are applied, so nothing that has come is ever lost. A
+// refill is for the pages that do not come that way.
+void Standby::review_repairs() {
+  core_.engine.take_repairs(!refill_ && !needs_refill() && core_.log.last() != 0);
+  const size_t damaged = core_.engine.damage().size();
+  if (std::exchange(damaged_, damaged) != damaged || damaged == 0 || primary() == nullptr)
+    next_repair_ = std::max(next_repair_, core_.context.now() + 2 * core_.context.tuning.patience);
 }
 
 // What it cannot free for the next entry, later commits may have freed, and a refill goes straight to those.
@@ -276,7 +277,6 @@ void Standby::review_refill() {
   const Instant now = core_.context.now();
   const GroupTuning& tuning = core_.context.tuning;
   if (refill_) {
-    refill_moved_ = std::max(refill_moved_, refill_->moved());
     if (refill_->done()) {
       refill_failure_.clear();
       out_of_reach_ = false;
@@ -288,13 +288,9 @@ void Standby::review_refill() {
       refill_failure_ = refill_->failure();
       next_refill_ = now + tuning.silence;
       if (refill_->lacked_room()) short_of_room_until_ = now + tuning.patience;
-    } else if (refill_->primary().run == primary_.run) {
-      if (silence() < tuning.silence || needs_refill() || refill_gets_on()) return refill_->tick();
-    } else if (!forked_ && core_.log.last() != 0 && !core_.engine.damage().empty() && refill_gets_on()) {
-      // No entry is applied in between, since that would discard the staged pages.
-      refill_->abandon();
-      refill_.emplace(core_, primary_, primarys_ids_);
-      return;
+    } else if (refill_->primary().run == primary_.run && (silence() < tuning.silence || needs_refill())) {
+      // In a silence only one that could take over gives up its refill, which keeps it from applying entries.
+      return refill_->tick();
     }
     return stop_refill();
   }
@@ -306,12 +302,13 @@ void Standby::review_refill() {
     return refill_failure_.clear();
   next_repair_ = now + 4 * tuning.patience;
   room_before_refill_ = room;
-  refill_moved_ = now;
+  core_.engine.take_repairs(false);
   refill_.emplace(core_, primary_, primarys_ids_);
 }
 
 void Standby::tick() {
   review_room();
+  review_repairs();
   review_refill();
   review_reads();
   if (primary_serves() && !needs_refill()) ids_.fetch(primary_, primarys_ids_);

@@ -39,6 +39,8 @@ class Standby {
   [[nodiscard]] Instant current_at() const { return current_at_; }
   // Whether entries alone cannot bring it further.
   [[nodiscard]] bool needs_refill() const;
+  // Whom it may ask for a damaged page, or null.
+  [[nodiscard]] const Process* page_holder() const;
   // Whether the primary's log contradicts entries that it must keep.
   [[nodiscard]] bool forked() const { return forked_; }
   // Why it is not in step, or nothing.
@@ -60,8 +62,7 @@ class Standby {
   void answer();
   [[nodiscard]] std::string why_no_primary() const;
   [[nodiscard]] bool may_refill() const;
-  // Whether the refill is worth keeping through a silence or a change of primary, while entries wait for it.
-  [[nodiscard]] bool refill_gets_on() const;
+  void review_repairs();
   void review_room();
   void review_refill();
   void review_reads();
@@ -95,9 +96,9 @@ class Standby {
   const std::shared_ptr<bool> trying_coordinator_ = std::make_shared<bool>();
   Instant could_claim_until_;
   std::optional<RefillIn> refill_;
-  Instant refill_moved_;  // when it began or last had pages, from any primary
   Instant next_refill_;
-  Instant next_repair_;
+  Instant next_repair_;  // by a refill
+  size_t damaged_ = 0;   // pages
   bool asked_for_room_ = false;
   Instant short_of_room_until_;
   uint64_t room_before_refill_ = 0;

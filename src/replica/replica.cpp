@@ -375,6 +375,7 @@ void Replica::note_repairs_among(std::vector<Damage> damaged) {
 
 size_t Replica::strike_off(const Damage& mended) {
   const std::lock_guard lock(mutex_);
+  struck_off_.push_back(mended.hash);
   for (auto page = damage_.begin(); page != damage_.end(); ++page) {
     if (!page->range.contains(mended.range.low)) continue;
     std::erase_if(page->values,
@@ -386,13 +387,17 @@ size_t Replica::strike_off(const Damage& mended) {
 }
 
 void Replica::review_damage() {
+  std::unique_lock lock(mutex_);
+  struck_off_.clear();
+  lock.unlock();
   std::vector<Damage> found = store_->damage().list();
   // A bad sector holds several pages, which would otherwise be found and fetched one by one.
   if (!found.empty() && damage().empty() && !found.front().range.high.empty()) {
     store_->damage().look_from(found.front().range.low, kNeighbourPages);
     found = store_->damage().list();
   }
-  const std::lock_guard lock(mutex_);
+  lock.lock();
+  std::erase_if(found, [&](const Damage& page) { return std::ranges::count(struck_off_, page.hash) != 0; });
   if (found.size() > damage_.size()) {
     spdlog::error("{} key ranges are damaged on disk; asking other nodes for them; check the disk",
                   found.size());

@@ -207,6 +207,7 @@ class Replica {
   const std::shared_ptr<bool> borrowers_ = std::make_shared<bool>();
   SealedPtr newest_;
   std::vector<Damage> damage_;
+  std::vector<Digest> struck_off_;  // since the last review began, which may have listed them
   Path abandoned_file_;
   std::mutex looking_;  // for that file, so that no older finding replaces a newer one
 

@@ -18,8 +18,8 @@ std::vector<std::string> unpack_repair(std::vector<std::string> chunks);
 void answer_repair(const FleetContext& context, RepairRequest request,
                    std::function<void(RepairReply)> reply);
 
-// On the primary. Asks its own cache, and one other node at a time, for one damaged page, until there is
-// none.
+// On the primary or a standby. Asks its own cache, and one other node at a time, for one damaged page, until
+// there is none.
 class Mender {
  public:
   Mender(const FleetContext& context, Primary& primary, Source& source)

@@ -1,7 +1,6 @@
 """A pair takes commits while its standby mends 10 MB of damaged leaves. Partway, the standby restarts. It
 must become sound, and be sent each page about once. CONTROL=1 leaves out the restart.
 """
-# Known issue: mend-starts-over
 from faults import CONTROL
 from mend_rig import Mend
 
