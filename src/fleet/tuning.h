@@ -59,7 +59,7 @@ struct FleetTuning {
 
   // Tree
   unsigned max_children = 8;  // beyond this, newcomers are sent to a relay further down, if there is one
-  unsigned workers = 0;       // threads that encode and pack; 0 for half the cores, up to 8 (2 on a follower)
+  unsigned workers = 0;       // threads that encode and pack; 0: by its role and its cores
 };
 
 }  // namespace tidemark

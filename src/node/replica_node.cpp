@@ -12,9 +12,11 @@
 namespace tidemark {
 namespace {
 
-// Half the cores are left for commits and reads, and a follower's machine is mostly for its readers.
-constexpr unsigned kMostPrimaryWorkers = 8;
-constexpr unsigned kMostFollowerWorkers = 2;
+// Workers wait for the disk and for each other about a third of the time, so a primary's take about half of
+// its cores. A follower's machine is mostly for its readers.
+unsigned workers_for(unsigned cores, bool is_primary) {
+  return is_primary ? std::clamp(cores * 3 / 4, 1U, 12U) : std::clamp(cores / 2, 1U, 2U);
+}
 
 // Half of what the manual asks for beside a primary's cache. A relay shares far less with its own updates.
 uint64_t memory_for_transfers(uint64_t cache_bytes, bool is_primary) {
@@ -24,10 +26,9 @@ uint64_t memory_for_transfers(uint64_t cache_bytes, bool is_primary) {
 
 FleetTuning fleet_tuning(const NodeOptions& options, bool is_primary) {
   FleetTuning tuning = options.fleet;
-  const unsigned most_workers = is_primary ? kMostPrimaryWorkers : kMostFollowerWorkers;
   if (tuning.memory_bytes == 0)
     tuning.memory_bytes = memory_for_transfers(options.store.cache_bytes, is_primary);
-  if (tuning.workers == 0) tuning.workers = std::clamp(usable_cores() / 2, 1U, most_workers);
+  if (tuning.workers == 0) tuning.workers = workers_for(usable_cores(), is_primary);
   if (tuning.backlog_bytes == 0) tuning.backlog_bytes = options.store.cache_bytes / 8;
   return tuning;
 }

@@ -1,5 +1,7 @@
 #include "transfer/lower_pages.h"
 
+#include "base/give_way.h"
+
 namespace tidemark {
 namespace {
 
@@ -10,7 +12,10 @@ constexpr size_t kPagesPerJob = 16;
 
 void in_groups(SpareThreads threads, size_t count, const std::function<void(size_t)>& each) {
   threads.share((count + kPagesPerJob - 1) / kPagesPerJob, [&](size_t job) {
-    for (size_t i = job * kPagesPerJob; i < std::min(count, (job + 1) * kPagesPerJob); ++i) each(i);
+    for (size_t i = job * kPagesPerJob; i < std::min(count, (job + 1) * kPagesPerJob); ++i) {
+      give_way();
+      each(i);
+    }
   });
 }
 

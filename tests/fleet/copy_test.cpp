@@ -1,5 +1,7 @@
 // Who encodes. Each source makes its own followers' deltas, unless it would read its disk for them. Those,
 // and snapshots, are made once, and reach many followers through relays as the same bytes.
+#include <ranges>
+
 #include "fleet/fleet_rig.h"
 
 namespace tidemark::fleet_test {
@@ -150,6 +152,46 @@ TEST_F(Copies, ARelayThatReadsItsDiskGetsTheRestOfADeltaThatWentWithThePrimary) 
   ASSERT_TRUE(all_in_step(20s));
   EXPECT_EQ(encoded().second, 0);
   EXPECT_LT(ship.status().fleet_bytes_received, 1.2 * whole);
+  expect_all_exact();
+}
+
+TEST_F(Copies, ShipsThatCallTogetherShareTheBodyOfTheOneThatLeftFirst) {
+  stop(first);
+  first.options.fleet.costs.least_gathered_pages = 1;
+  start_primary(first);
+  grow();
+  for (Host* relay : {left, right}) shrink_cache(*relay);
+  for (int i = 0; i < 6; ++i) add_ship(i % 2 == 0 ? *left : *right);
+  send_ships_away(600);
+  for (Host* ship : std::views::reverse(ships)) {
+    start(*ship);
+    run_for(50ms);
+  }
+  ASSERT_TRUE(all_in_step(20s));
+  EXPECT_EQ(encoded(), Encoded(1, 0));
+  expect_all_exact();
+}
+
+TEST_F(Copies, ShipsThatSharedADeltaShareItsRest) {
+  grow();
+  for (Host* relay : {left, right}) shrink_cache(*relay);
+  for (int i = 0; i < 6; ++i) add_ship(i % 2 == 0 ? *left : *right);
+  send_ships_away();
+  network.set_conditions("upper", {.bytes_per_second = 60'000});
+  for (Host* ship : ships) {
+    start(*ship);
+    run_for(100ms);
+  }
+  ASSERT_TRUE(within(10s, [&] { return ships[0]->status().transfer.permille > 500; }));
+  const uint64_t whole = first.status().spool_bytes;
+  write(4, kCopiedKeys);
+  lose_power(first);
+  run_for(1s);
+  start_primary(first);
+  ASSERT_TRUE(all_in_step(20s));
+  EXPECT_LE(first.status().bodies_encoded, 2) << "one is for the relays, if they missed the last step";
+  EXPECT_EQ(encoded().second, 0);
+  for (const Host* ship : ships) EXPECT_LT(ship->status().fleet_bytes_received, 1.2 * whole);
   expect_all_exact();
 }
 

@@ -25,6 +25,12 @@ auto always(T value) {
 
 auto answer(uint64_t body_id) { return std::make_shared<const CopyAnswer>(body_id); }
 
+Floors built_until(const char* key, Version floor) {
+  Floors floors(floor);
+  floors.set({"", key}, 1900);
+  return floors;
+}
+
 struct Facts {
   void step(size_t bytes = 100) {
     next = {follower.position->point(), position_at(1001), std::make_shared<const std::string>(bytes, 'x')};
@@ -92,13 +98,29 @@ struct Facts {
     catalog.has_a_turn = always(false);
     catalog.encoding = always(bodies);
   }
+  void large() { catalog.delta_pages = always(1'000'000); }
+  void waiting(std::initializer_list<Version> floors, Duration since) {
+    large();
+    for (const Version floor : floors) gathering.note_waiting({.floors = Floors(floor)}, catalog.now - since);
+  }
+  // It has read 100 chunks of body 99, up to "m".
+  void ask_with_half_a_body() {
+    ask_with_part(1900, 100);
+    opening.want.partial->floors = built_until("m", 1000);
+  }
+  void store_rest(uint64_t chunks, const char* key, Version floor) {
+    store(floor, 2000).rest_of = {99, chunks};
+    stored.back().floors = built_until(key, floor);
+    catalog.bodies.back().shareable = false;
+  }
   void empty() { follower.position.reset(); }
   void ask_damaged() {
     ask();
     opening.want.floors.set({"a", "b"}, 0);
   }
 
-  FleetTuning tuning;
+  FleetTuning tuning{.workers = 6};
+  Gathering gathering;
   LiveStep next;
   Backlog backlog;
   Opening opening;
@@ -109,6 +131,7 @@ struct Facts {
                   .on_primary = true,
                   .newest = sealed_at(2000),
                   .steps = {.head = sealed_at(2000), .stuck = always(false), .backlog = always(std::nullopt)},
+                  .gathering = &gathering,
                   .resumable = always(std::nullopt),
                   .encoding = always(0U),
                   .has_a_turn = always(true),
@@ -372,6 +395,50 @@ TEST(Plan, WhereABodyComesFrom) {
   });
 }
 
+TEST(Plan, ALargeBodyWaitsForOthersThatMayShareIt) {
+  check({
+    {"a small one does not", kEncode, "no_steps", [](Facts& f) { f.catalog.delta_pages = always(399'999); }},
+    {"nor a snapshot", kEncode, "no_common_version", [](Facts& f) { f.large(); f.empty(); }},
+    {"the first", kAwaitTurn, "awaiting_encoder", [](Facts& f) { f.large(); }, [](const Plan& p) { return p.gathers; }},
+    {"for a moment", kAwaitTurn, "awaiting_encoder", [](Facts& f) { f.waiting({1000}, 599ms); }},
+    {"the earliest base then goes", kEncode, "no_steps", [](Facts& f) { f.waiting({1000, 1100}, 600ms); }},
+    {"before the others", kAwaitTurn, "awaiting_encoder", [](Facts& f) { f.waiting({900, 1000}, 600ms); }},
+    {"unless it is held up", kEncode, "no_steps", [](Facts& f) { f.waiting({900, 1000}, 1800ms); }},
+    {"a stored one goes at once", kSendStored, "no_steps", [](Facts& f) { f.large(); f.store(1000, 2000); }},
+    {"a rest waits too", kAwaitTurn, "awaiting_encoder", [](Facts& f) { f.large(); f.ask_with_half_a_body(); }},
+    {"a direct follower takes a wide one", kSendStored, "no_steps",
+     [](Facts& f) { f.cold(); f.busy(4); f.store(100, 2000); }},
+    {"only if it reads its disk", kAwaitTurn, "awaiting_encoder", [](Facts& f) { f.busy(4); f.store(100, 2000); }},
+    {"and its link is not narrow", kAwaitTurn, "awaiting_encoder",
+     [](Facts& f) { f.cold(); f.busy(4); f.store(100, 2000); f.follower.link.narrow = true; }},
+  });
+}
+
+TEST(Plan, ThoseThatSharedABodyShareItsRest) {
+  check({
+    {"it has the broken body's floor", kEncode, "rest_of_body",
+     [](Facts& f) { f.ask_with_half_a_body(); f.store(400, 1900).id = 99; },
+     [](const Plan& p) { return p.encoded->floors == built_until("m", 400) && p.encoded->rest_of.chunks == 100; }},
+    {"and a relay asks for that", kAwaitCopy, "awaiting_copy",
+     [](Facts& f) { f.ask_with_half_a_body(); f.store(400, 1900).id = 99; f.relay(); f.cold();
+                    f.follower.settled.resumed_body.answer = answer(kNoBodyId); },
+     [](const Plan& p) { return p.copy->rest->floors == built_until("m", 400); }},
+    {"unless the follower has lost pages since", kEncode, "rest_of_body",
+     [](Facts& f) { f.ask_with_half_a_body(); f.store(400, 1900).id = 99; f.opening.want.partial->floors.set({"x", "y"}, 0); },
+     [](const Plan& p) { return p.encoded->floors.at("x") == 0; }},
+    {"from a little earlier", kSendStored, "rest_of_body",
+     [](Facts& f) { f.ask_with_half_a_body(); f.store_rest(81, "k", 400); },
+     [](const Plan& p) { return p.start->offer.builds_on_partial; }},
+    {"not over a fifth", kEncode, "rest_of_body", [](Facts& f) { f.ask_with_half_a_body(); f.store_rest(79, "k", 400); }},
+    {"nor from later", kEncode, "rest_of_body", [](Facts& f) { f.ask_with_half_a_body(); f.store_rest(101, "n", 400); }},
+    {"nor for later bases", kEncode, "rest_of_body", [](Facts& f) { f.ask_with_half_a_body(); f.store_rest(100, "m", 1001); }},
+    {"nor that of another body", kEncode, "rest_of_body",
+     [](Facts& f) { f.ask_with_half_a_body(); f.store_rest(100, "m", 400); f.stored[0].rest_of.body_id = 98; }},
+    {"nor after a bad one", kEncode, "rest_of_body",
+     [](Facts& f) { f.ask_with_half_a_body(); f.opening.fresh = true; f.store_rest(100, "m", 400); }},
+  });
+}
+
 TEST(Plan, ARelaysRequestForACopy) {
   check({
     {"stored", kSendStored, "", [](Facts& f) { f.empty(); f.store(0, 2000); }},
@@ -386,6 +453,9 @@ TEST(Plan, ARelaysRequestForACopy) {
     {"nor any a delta", kGiveUp, "", [](Facts& f) { f.catalog.on_primary = false; }},
     {"beside one body, no wide one", kEncode, "",
      [](Facts& f) { f.catalog.encoding = always(1U); f.store(100, 2000); }, from_floor<1000>},
+    {"unless more are waiting", kSendStored, "",
+     [](Facts& f) { f.catalog.encoding = always(1U); f.waiting({1000, 1200}, 1s); f.store(100, 2000); }},
+    {"a large one waits for others", kAwaitTurn, "", [](Facts& f) { f.large(); }},
     {"beside two, the narrowest", kSendStored, "",
      [](Facts& f) { f.catalog.encoding = always(2U); f.store(100, 2000); f.store(500, 2000); },
      [](const Plan& p) { return p.stored == 1; }},

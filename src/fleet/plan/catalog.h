@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "fleet/frames.h"
-#include "fleet/plan/sharing.h"
+#include "fleet/plan/gathering.h"
 #include "transfer/base_range.h"
 #include "transfer/delta_size.h"
 
@@ -40,6 +40,11 @@ struct Weights {
 
 // What a body's chunks lead to, and from where. Wherever one id is found, it has the same chunks.
 struct Transfer {
+  struct Built {
+    uint64_t body_id = kNoBodyId;
+    uint64_t chunks = 0;
+  };
+
   uint64_t id = 0;
   Position target;
   Floors floors;
@@ -50,6 +55,7 @@ struct Transfer {
   std::optional<Version> last_base;    // of a blind delta, which serves no later one
   // What a snapshot leaves out. It serves whoever has that.
   std::shared_ptr<const UnchangedRanges> unchanged{};
+  Built rest_of{};                     // if it serves others that have that much of a broken body
 };
 
 // What a follower's prints have been shown not to improve on.
@@ -97,6 +103,7 @@ struct Catalog {
   Packing packing = Packing::kTables;  // the latest that the receiver knows
   StepsAhead steps;
   std::vector<StoredBody> bodies;  // oldest first
+  const Gathering* gathering = nullptr;
   CopyRoute copies;
 
   // The place in `bodies` of one that can go on from that chunk.

@@ -37,6 +37,8 @@ struct CostModel {
   double most_missed_by_a_blind_delta = 1.0 / 3;  // of the follower's way, which the next one must then bring
 
   // The source's processor
+  uint64_t least_gathered_pages = 400'000;  // about ten seconds of a core
+  std::chrono::milliseconds gathering{600};  // ships whose links come back together call within this
   uint64_t most_recent_commits = 250'000;  // in a short delta: about a quarter of a second of encoding
   uint64_t round_trip_slack_ms = 20;       // by which a relay's own link may be longer than the follower's
   int absence_per_handicap = 100;          // six hours take about four minutes to encode
@@ -44,8 +46,8 @@ struct CostModel {
 
   // What sharing may add to a follower's bytes, as a part of a body of its own
   double most_extra = 0.2;
-  // Once the primary makes so many, another would slow them all below the speed of their links.
-  unsigned bodies_at_full_speed = 2;
+  // Beyond one body for so many workers, they come slower than their links, and wide ones are offered.
+  double workers_for_a_body = 3;
   double most_extra_of_a_wide_one = 2;
   double kept_for_staleness = 0.05;  // of the first, for ending at a version that is held already
   double staleness_weight = 3;       // missed commits come in a short delta, where fewer overwrite others

@@ -264,7 +264,7 @@ class Planner {
     // Another source could make it just as well.
     const bool is_plain = !fresh && !follower_.full_at && !link_.narrow && part.offer.body_id != kNoBodyId;
     std::optional<Partial> rest;
-    if (is_plain) rest = {part.offer, part.chunks, floors};
+    if (is_plain) rest = {part.offer, part.chunks, floors_for_all(part.offer, floors)};
     if (obtain({.head = head_,
                 .floors = std::move(floors),
                 .built = part.offer.target,
@@ -274,6 +274,16 @@ class Planner {
                "rest_of_body") != nullptr)
       plan_.start = {.offer = {.base = part.offer.base, .builds_on_partial = true}};
     return true;
+  }
+
+  // The same for all who have read that much of the body, whatever their bases, so that they share its rest.
+  [[nodiscard]] Floors floors_for_all(const Offer& broken, const Floors& own) const {
+    const auto body =
+        std::ranges::find(catalog_.bodies, broken.body_id, [](const auto& each) { return each.transfer->id; });
+    if (body == catalog_.bodies.end() || body->transfer->last_base) return own;
+    Floors shared = body->transfer->floors;
+    shared.set_all(own.ranges_at(broken.target.version()), broken.target.version());
+    return shared.serve(own) ? shared : own;
   }
 
   // Its target may never come here, and an earlier version is better than none. But that costs the follower
@@ -350,6 +360,7 @@ class Planner {
     }
     need.slice = follower_.slice;
     need.narrow = link_.narrow;
+    need.takes_a_wide_one = !need.narrow && !need.recent && reads_its_disk();
     need.lost_a_part = follower_.lost_a_part;
     need.fork = fork_for(need);
     need.round_trip_ms = to_millis(link_.round_trip);

@@ -126,6 +126,7 @@ struct Plan {
   Purpose purpose = Purpose::kCatchUp;
   std::optional<Need> need;      // if a body is to be obtained
   std::vector<Version> surveys;  // floors whose cost it waits for
+  bool gathers = false;          // the need is one of the source's Gathering
   std::optional<CopyRequest> copy;
   std::optional<Transfer> encoded;  // but for its id and target
   size_t stored = 0;                // a place in the catalog

@@ -19,8 +19,8 @@ struct Need {
   Version held = 0;                // no earlier target is of use
   std::optional<Floors> floors;    // of a body that is made here; nothing if the head is of no use
   std::optional<Position> built;   // the target of the part that those floors build on
-  std::optional<Partial> rest;     // that part, if the primary may make the body
-  bool takes_a_wide_one = false;   // a stored delta may add much to its bytes
+  std::optional<Partial> rest;     // that part, if others may make or share the body
+  bool takes_a_wide_one = false;   // while the source is busy, a stored delta may add much to its bytes
   bool shareable = true;           // the floors are just the base, or 0, and any stored body will do
   bool recent = false;             // the base is so new that the body is short
   bool fresh = false;              // its last body did not rebuild

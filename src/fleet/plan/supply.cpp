@@ -1,5 +1,7 @@
 #include "fleet/plan/supply.h"
 
+#include <cmath>
+
 #include "transfer/base_range.h"
 
 namespace tidemark {
@@ -9,8 +11,24 @@ bool is_a_shared_delta(const Need& need) {
   return need.shareable && need.floors && need.floors->lowest() != 0;
 }
 
-double most_extra(const Need& need, const CostModel& costs) {
-  return need.takes_a_wide_one ? costs.most_extra_of_a_wide_one : costs.most_extra;
+double most_extra(const Need& need, const Catalog& catalog) {
+  const CostModel& costs = catalog.tuning.costs;
+  if (!need.takes_a_wide_one || !catalog.on_primary || !is_a_shared_delta(need)) return costs.most_extra;
+  const auto wanted = static_cast<double>(catalog.encoding() + std::max<size_t>(1, catalog.gathering->size()));
+  const double slowdown = wanted / std::max(1.0, catalog.tuning.workers / costs.workers_for_a_body) - 1;
+  // A body of its own would slow the others as well.
+  return std::clamp(2 * slowdown, costs.most_extra, costs.most_extra_of_a_wide_one);
+}
+
+// The part of what the follower has built that this rest would bring again. It is no wider than the body
+// that they both go on with.
+std::optional<double> cost_of_the_rest(const Need& need, const StoredBody& body) {
+  const Transfer& stored = *body.transfer;
+  if (!body.joinable || stored.rest_of.body_id != need.rest->offer.body_id ||
+      !serves_the_rest(need, stored.floors, stored.target))
+    return std::nullopt;
+  const uint64_t built = std::max({need.rest->chunks, stored.rest_of.chunks, uint64_t{1}});
+  return 1 - static_cast<double>(stored.rest_of.chunks) / static_cast<double>(built);
 }
 
 // As extra_cost.
@@ -27,9 +45,10 @@ std::optional<double> cost_of_joining(const Need& need, const StoredBody& body, 
 }
 
 // Nothing if that is too much.
-std::optional<double> cost_of_sharing(const Need& need, const StoredBody& body, const CostModel& costs) {
-  const auto cost = cost_of_joining(need, body, costs);
-  return cost <= most_extra(need, costs) ? cost : std::nullopt;
+std::optional<double> cost_of_sharing(const Need& need, const StoredBody& body, const Catalog& catalog) {
+  const auto cost =
+      need.rest ? cost_of_the_rest(need, body) : cost_of_joining(need, body, catalog.tuning.costs);
+  return cost && *cost <= most_extra(need, catalog) ? cost : std::nullopt;
 }
 
 // Nothing if this node makes the body itself. A snapshot is the same for all, so the primary makes it once.
@@ -72,11 +91,33 @@ void begin_encoding(Plan& plan, const Catalog& catalog) {
                   .own = static_cast<bool>(plan.need->lender),
                   .packing = catalog.packing,
                   .unchanged = plan.need->lender.unchanged};
+  const std::optional<Partial>& rest = plan.need->rest;
+  if (!rest || plan.need->slice != kWholeDatabase) return;
+  plan.encoded->floors = rest->floors;
+  plan.encoded->rest_of = {rest->offer.body_id, rest->chunks};
 }
 
 void choose_encoding(Plan& plan, const Catalog& catalog) {
   plan.action = Plan::Action::kAwaitTurn;
   if (catalog.has_a_turn(plan.need->recent)) begin_encoding(plan, catalog);
+}
+
+// A snapshot is the same whoever comes first, and a small body costs less than the wait.
+bool is_worth_gathering(const Need& need, const Catalog& catalog) {
+  if (!need.floors || need.recent || need.slice != kWholeDatabase || !(need.rest || is_a_shared_delta(need)))
+    return false;
+  // If the pages that would tell are not in memory, the tree's size must.
+  const uint64_t guess = need.head->position.header.most_pages / 8;
+  return catalog.delta_pages(*need.head, need.floors->lowest()).value_or(guess) >=
+         catalog.tuning.costs.least_gathered_pages;
+}
+
+bool waits_for_others(Plan& plan, const Catalog& catalog) {
+  plan.gathers = is_worth_gathering(*plan.need, catalog);
+  if (!plan.gathers || !catalog.gathering->holds_back(*plan.need, catalog.tuning.costs.gathering, catalog.now))
+    return false;
+  plan.action = Plan::Action::kAwaitTurn;
+  return true;
 }
 
 bool choose_copy(Plan& plan, const CopyRequest& request, CopyWait& wait, const Catalog& catalog) {
@@ -148,16 +189,15 @@ bool choose_blind_delta(Plan& plan, CopyWait& wait, const Catalog& catalog) {
 }
 
 std::optional<size_t> find_stored(const Need& need, const Catalog& catalog) {
-  const CostModel& costs = catalog.tuning.costs;
   std::optional<size_t> cheapest;
-  double least_cost = most_extra(need, costs);
+  double least_cost = INFINITY;
   for (size_t place = 0; place < catalog.bodies.size(); ++place) {
     const StoredBody& body = catalog.bodies[place];
-    const auto cost = cost_of_sharing(need, body, costs);
+    const auto cost = cost_of_sharing(need, body, catalog);
     // A relay that has nothing newer than the base cannot tell the bytes, and has nothing else to offer.
     if (cost && *cost <= least_cost &&
         (!is_a_shared_delta(need) ||
-         catalog.floor_adds_at_most(need, body.transfer->floors.lowest(), most_extra(need, costs))))
+         catalog.floor_adds_at_most(need, body.transfer->floors.lowest(), most_extra(need, catalog))))
       std::tie(cheapest, least_cost) = std::pair(place, *cost);
   }
   return cheapest;
@@ -186,14 +226,17 @@ bool weigh_sharing(Plan& plan, const Catalog& catalog) {
     return false;
   for (const StoredBody& body : catalog.bodies) {
     const Version floor = body.transfer->floors.lowest();
-    if (cost_of_sharing(need, body, catalog.tuning.costs) && !catalog.knows_floor(need, floor))
+    if (cost_of_sharing(need, body, catalog) && !catalog.knows_floor(need, floor))
       plan.surveys.push_back(floor);
   }
+  plan.gathers = !plan.surveys.empty() && is_worth_gathering(need, catalog);
   return !plan.surveys.empty();
 }
 
 void choose_supply(Plan& plan, const Catalog& catalog) {
-  if (!choose_stored_or_copy(plan, request_for(*plan.need, catalog), catalog)) choose_encoding(plan, catalog);
+  if (!choose_stored_or_copy(plan, request_for(*plan.need, catalog), catalog) &&
+      !waits_for_others(plan, catalog))
+    choose_encoding(plan, catalog);
 }
 
 // A silence is noticed, a group chooses a primary, and the relay that was cut off finds it.
@@ -236,14 +279,13 @@ Plan plan_copy(const CopyRequest& request, const CopyWait& wait, const Catalog& 
     need.shareable = need.recent = false;
   }
   const bool busy = catalog.on_primary && !catalog.has_a_turn(need.recent);
-  need.takes_a_wide_one = catalog.on_primary &&
-                          catalog.encoding() >= catalog.tuning.costs.bodies_at_full_speed &&
-                          request.takes_a_wide_one && is_a_shared_delta(need);
+  need.takes_a_wide_one = request.takes_a_wide_one;
   if (choose_stored_or_copy(plan, request, catalog)) return plan;
   if (catalog.on_primary && weigh_sharing(plan, catalog)) {
     plan.action = Plan::Action::kAwaitSurveys;
     return plan;
   }
+  if (catalog.on_primary && waits_for_others(plan, catalog)) return plan;
   // With twice as many bodies as it has turns, the primary makes each no faster than the relay that asks.
   // Another relay helps out only with a snapshot, and while it is idle.
   if (need.floors &&

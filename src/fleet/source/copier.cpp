@@ -14,7 +14,7 @@ Copier::Copier(const FleetContext& context, Keep keep, std::function<void()> ans
 void Copier::attach(Link* link) {
   link_ = link;
   for (const auto& [serial, copy] : std::exchange(copies_, {})) adrift_.push_back({copy.body});
-  pending_.reset();
+  asked_.clear();
   context_.loop.post([this] {
     review();
     answered_();
@@ -31,18 +31,21 @@ CopyRoute Copier::route() const {
   CopyRoute route = route_;
   route.linked = link_ != nullptr;
   route.has_blind_deltas = link_ != nullptr && link_->speaks_0_6();
-  route.takes_requests = pending_ || copies_.size() < kMostCopies;
+  route.takes_requests = !asked_.empty() || copies_.size() < kMostCopies;
   return route;
 }
 
 void Copier::ask(CopyRequest request, CopyWait& wait, bool long_body) {
-  if (link_ == nullptr || pending_) return;
+  if (link_ == nullptr || asked_.size() + copies_.size() >= kMostCopies ||
+      std::ranges::any_of(asked_, [&](const auto& each) { return each.second.answer == wait.answer; }))
+    return;
   request.serial = ++serial_;
-  wait.answer = pending_ = std::make_shared<CopyAnswer>();
-  answer_due_ = context_.now() + patience_for_copy(long_body, route_, context_.tuning);
-  asked_packing_ = request.blind ? Packing::kColumns : std::min(request.packing, packing_of_link());
+  Asked& asked = asked_[serial_] = {
+      std::make_shared<CopyAnswer>(), context_.now() + patience_for_copy(long_body, route_, context_.tuning),
+      request.blind ? Packing::kColumns : std::min(request.packing, packing_of_link())};
+  wait.answer = asked.answer;
   if (request.blind) return link_->send(encode_frame(BlindCopyRequest{request}));
-  link_->send(asked_packing_ == Packing::kColumns ? encode_frame(ColumnCopyRequest{request})
+  link_->send(asked.packing == Packing::kColumns ? encode_frame(ColumnCopyRequest{request})
                                                   : encode_frame(request));
 }
 
@@ -50,9 +53,10 @@ Packing Copier::packing_of_link() const {
   return link_ == nullptr || link_->speaks_0_6() ? Packing::kColumns : Packing::kTables;
 }
 
-void Copier::settle() {
-  if (!pending_) return;
-  *std::exchange(pending_, nullptr) = kNoBodyId;
+void Copier::settle(uint64_t serial) {
+  const auto asked = asked_.extract(serial);
+  if (!asked) return;
+  *asked.mapped().answer = kNoBodyId;
   context_.loop.post([this] {
     review();
     answered_();
@@ -71,7 +75,8 @@ std::shared_ptr<Body> Copier::take_up(const CopyStart& start) {
 
 void Copier::take(CopyStart& start, std::optional<Version> last_base) {
   if (link_ == nullptr || copies_.contains(start.serial)) fail(Code::kCorrupt, "a copy begins out of place");
-  if (!pending_ || start.serial != serial_) return link_->send(encode_frame(CopyEnd{start.serial}));
+  const auto asked = asked_.extract(start.serial);
+  if (!asked) return link_->send(encode_frame(CopyEnd{start.serial}));
   if (!start.target.authentic(context_.replica.keys()))
     fail(Code::kCorrupt, "the target of a copy is not signed");
   std::shared_ptr<Body> body = take_up(start);
@@ -81,12 +86,14 @@ void Copier::take(CopyStart& start, std::optional<Version> last_base) {
                   .floors = start.builds_on ? start.builds_on->floors : Floors(start.floor),
                   .first_chunk = start.first_chunk,
                   .bytes_before = start.bytes_before,
-                  .packing = asked_packing_,
-                  .last_base = last_base},
+                  .packing = asked.mapped().packing,
+                  .last_base = last_base,
+                  .rest_of = start.builds_on ? Transfer::Built{start.builds_on->offer.body_id, start.builds_on->chunks}
+                                             : Transfer::Built()},
                  Origin::kCopied);
   }
   copies_[start.serial].body = body;  // without one, review() ends the copy
-  *std::exchange(pending_, nullptr) = start.body_id;
+  *asked.mapped().answer = start.body_id;
   review();
   answered_();
 }
@@ -101,12 +108,14 @@ void Copier::take(const CopyPiece& piece) {
 }
 
 void Copier::take(const CopyEnd& end) {
-  if (end.serial == serial_) settle();
+  settle(end.serial);
   if (const auto copy = copies_.extract(end.serial)) cut(copy.mapped(), "the source has no more of it");
 }
 
 void Copier::review() {
-  if (context_.now() > answer_due_) settle();
+  for (auto next = asked_.begin(); next != asked_.end();) {
+    if (const auto asked = next++; context_.now() > asked->second.due) settle(asked->first);
+  }
   adrift_.remove_if([&](Adrift& copy) {
     const auto body = copy.body.lock();
     if (!body || !body->open()) return true;

@@ -26,7 +26,7 @@ class Copier {
   void set_follow_state(const Pulse& pulse);
 
   [[nodiscard]] CopyRoute route() const;
-  // One request is out at a time, since its answer often serves the next as well. So this may do nothing yet.
+  // It does nothing while that wait's last request is out, or the link has all that it may.
   void ask(CopyRequest request, CopyWait& wait, bool long_body);
   // Each throws Error(kCorrupt) for a frame that is out of place.
   void take(CopyStart& start, std::optional<Version> last_base = {});
@@ -47,6 +47,12 @@ class Copier {
     uint64_t until = 0;  // as last granted
   };
 
+  struct Asked {
+    std::shared_ptr<CopyAnswer> answer;  // as in CopyWait
+    Instant due;
+    Packing packing = Packing::kTables;
+  };
+
   // A copy whose link has gone.
   struct Adrift {
     std::weak_ptr<Body> body;
@@ -57,7 +63,7 @@ class Copier {
   std::shared_ptr<Body> take_up(const CopyStart& start);
   static void add_piece(Incoming& incoming, Body& body, const Piece& piece);
   static void cut(const Incoming& incoming, std::string_view why);
-  void settle();
+  void settle(uint64_t serial);
   // What the source may have used, unless it was told otherwise.
   [[nodiscard]] Packing packing_of_link() const;
 
@@ -67,9 +73,7 @@ class Copier {
   Link* link_ = nullptr;
   CopyRoute route_;
   uint64_t serial_ = 0;
-  std::shared_ptr<CopyAnswer> pending_;  // as in CopyWait, until request serial_ is answered
-  Instant answer_due_;
-  Packing asked_packing_ = Packing::kTables;  // in that request
+  std::map<uint64_t, Asked> asked_;  // by serial, until answered
   std::list<Adrift> adrift_;
   std::map<uint64_t, Incoming> copies_;  // by serial
   Incoming own_;

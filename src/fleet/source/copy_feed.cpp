@@ -82,7 +82,7 @@ void CopyFeed::begin(Copy& copy) {
   const Body::Part* part = body->part(first);
   CopyStart start{request.serial,       sent.target, sent.id,
                   sent.floors.lowest(), first,       part != nullptr ? part->bytes_before : 0};
-  if (request.rest) start.builds_on = {request.rest->offer, request.rest->chunks, sent.floors};
+  if (request.rest) start.builds_on = {request.rest->offer, sent.rest_of.chunks, sent.floors};
   if (!request.rest && !sent.floors.uniform()) start.builds_on = {{.target = sent.target}, 0, sent.floors};
   link_.send(sent.last_base ? encode_frame(BlindCopyStart{start, *sent.last_base}) : encode_frame(start));
   copy.reader = std::make_unique<BodyReader>(context_, std::move(body), relay_, first, request.narrow);

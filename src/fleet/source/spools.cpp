@@ -81,6 +81,7 @@ Catalog Spools::catalog(SealedPtr newest, Packing packing) const {
           .newest = std::move(newest),
           .packing = packing,
           .bodies = std::move(bodies),
+          .gathering = &gathering_,
           .copies = copier_.route(),
           .resumable = [this](const Offer& offer, uint64_t chunk) { return resumable(offer, chunk); },
           .encoding = [this] { return encoding(); },
@@ -100,6 +101,8 @@ Catalog Spools::catalog(SealedPtr newest, Packing packing) const {
 
 std::shared_ptr<Body> Spools::carry_out(const Plan& plan, CopyWait& wait) {
   for (const Version floor : plan.surveys) floor_costs_.survey(*plan.need, floor);
+  if (plan.gathers) gathering_.note_waiting(*plan.need, context_.now());
+  if (plan.need && plan.need->floors && plan.action >= Plan::Action::kEncode) gathering_.note_served(*plan.need);
   if (plan.copy) copier_.ask(*plan.copy, wait, !plan.need || !plan.need->recent);
   if (plan.encoded) return begin(*plan.need, *plan.encoded);
   return plan.action == Plan::Action::kSendStored ? body(plan.stored) : nullptr;
@@ -367,6 +370,7 @@ unsigned Spools::encoding() const { return std::ranges::count_if(entries_, &Entr
 
 void Spools::tick() {
   copier_.review();
+  gathering_.forget_before(context_.now() - 3 * context_.tuning.tick);
   ended_.tick();
   patches_->tick();
   budget_.trim_files();

@@ -135,6 +135,7 @@ class Spools {
   Surveyor surveyor_{context_};
   QueryHome queries_{surveyor_, budget_};
   FloorCosts floor_costs_;
+  Gathering gathering_;
   EndedTargets ended_;
   SpoolSpace space_;
   std::vector<Entry> entries_;  // oldest first
