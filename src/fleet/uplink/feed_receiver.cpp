@@ -221,7 +221,9 @@ void FeedReceiver::take(BodyStart& start) {
   const TransferKind kind = start.offer.base.none() ? TransferKind::kSnapshot
                             : start.repair          ? TransferKind::kRepair
                                                     : TransferKind::kDelta;
-  bytes_before_ = start.bytes_before + start.first_byte;
+  if (!start.offer.builds_on_partial) built_bytes_ = 0;
+  if (start.offer.builds_on_partial && start.first_chunk + start.first_byte == 0) built_bytes_ = reached_bytes_;
+  reached_bytes_ = bytes_before_ = built_bytes_ + start.bytes_before + start.first_byte;
   transfer_ = {.kind = kind, .target = start.offer.target.version(), .bytes_done = bytes_before_};
   transfer_began_ = context_.now();
 }
@@ -236,10 +238,10 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
   last_piece_ = context_.now();
   chunk_began_ = chunk_began_.value_or(last_piece_);
   bytes_since_leftover_ += piece.bytes.size();
-  transfer_.bytes_done += piece.bytes.size();
-  transfer_.bytes_total = piece.body_bytes;
+  reached_bytes_ = transfer_.bytes_done += piece.bytes.size();
+  transfer_.bytes_total = piece.body_bytes == 0 ? 0 : built_bytes_ + piece.body_bytes;
   const uint64_t permille =
-      piece.body_bytes == 0 ? piece.permille : transfer_.bytes_done * 1000 / piece.body_bytes;
+      piece.body_bytes == 0 ? piece.permille : transfer_.bytes_done * 1000 / transfer_.bytes_total;
   transfer_.permille = std::min<uint64_t>(permille, 1000);
   const Inbox::ChunkPtr chunk = inbox_.add(piece, mark_);
   if (!chunk) return;
