@@ -117,7 +117,7 @@ auto fields(Is<CopyStart> auto& v) {
   return std::tie(v.serial, v.target, v.body_id, v.floor, v.first_chunk, v.bytes_before, v.builds_on,
                   v.for_a_crowd);
 }
-auto fields(Is<ColumnCopyRequest> auto& v) { return std::tie(v.request); }
+auto fields(Is<ColumnCopyRequest> auto& v) { return std::tie(v.request, v.request.from_an_idle_relay); }
 auto fields(Is<BlindCopyRequest> auto& v) { return std::tie(v.request); }
 auto fields(Is<BlindCopyStart> auto& v) { return std::tie(v.start, v.last_base); }
 auto fields(Is<CopyCredit> auto& v) { return std::tie(v.serial, v.until); }

@@ -348,6 +348,7 @@ struct CopyRequest {
   bool takes_a_wide_one = false;       // as in Need
   bool blind = false;                  // it travels as a BlindCopyRequest
   Packing packing = Packing::kTables;  // or else it travels as a ColumnCopyRequest
+  bool from_an_idle_relay = false;     // which could make the body; only that frame says so
 };
 
 // The body may be packed in columns.

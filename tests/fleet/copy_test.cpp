@@ -195,6 +195,27 @@ TEST_F(Copies, ShipsThatSharedADeltaShareItsRest) {
   expect_all_exact();
 }
 
+TEST_F(Copies, ThePrimarysWorkDoesNotGrowWithTheShipsThatReturnOneByOne) {
+  stop(first);
+  CostModel& costs = first.options.fleet.costs;
+  costs = {.least_gathered_pages = 1, .spared_pages_per_second = 0.1, .most_spared_part = 1};
+  start_primary(first);
+  grow();
+  for (Host* relay : {left, right}) shrink_cache(*relay);
+  for (int i = 0; i < 8; ++i) add_ship(i % 2 == 0 ? *left : *right);
+  send_ships_away();
+  for (Host* ship : ships) {
+    start(*ship);
+    ASSERT_TRUE(in_step(*ship, 20s));
+    run_for(1min);
+  }
+  const auto [by_primary, by_relays] = encoded();
+  EXPECT_GE(by_primary, 1);
+  EXPECT_LE(by_primary, 2);
+  EXPECT_EQ(by_primary + by_relays, 8);
+  expect_all_exact();
+}
+
 TEST_F(Copies, AShipThatReturnsAloneDoesNotPayForTheOthers) {
   add_free_ships(8);
   send_ships_away(320);

@@ -13,7 +13,7 @@ using enum Plan::Action;
 // A version a second.
 Position position_at(Version version) {
   static const auto lineage = std::make_shared<const Lineage>(Lineage().with_run(7, 0, 0));
-  return {{.point = lineage->point_at(version), .commit_time_ms = 1000 * version}, lineage};
+  return {{.point = lineage->point_at(version), .commit_time_ms = 1000 * version, .most_pages = 10'000'000}, lineage};
 }
 
 SealedPtr sealed_at(Version version) { return std::make_shared<const Sealed>(nullptr, position_at(version)); }
@@ -136,7 +136,7 @@ struct Facts {
                   .encoding = always(0U),
                   .has_a_turn = always(true),
                   .data_outgrows = always(false),
-                  .delta_pages = always(std::nullopt),
+                  .delta_pages = always(100'000),
                   .knows_floor = always(true),
                   .floor_adds_at_most = always(true),
                   .worth_comparing = always(false),
@@ -366,6 +366,9 @@ TEST(Plan, WhereABodyComesFrom) {
      [](const Plan& p) { return p.surveys == std::vector<Version>{900}; }},
     {"every turn is taken", kAwaitTurn, "awaiting_encoder", [](Facts& f) { f.catalog.has_a_turn = always(false); }},
     {"a relay that reads its disk asks for a delta", kAwaitCopy, "awaiting_copy", [](Facts& f) { f.relay(); f.cold(); }},
+    {"and says whether it could make it", kAwaitCopy, "awaiting_copy",
+     [](Facts& f) { f.relay(); f.cold(); f.catalog.encoding = always(1U); },
+     [](const Plan& p) { return !p.copy->from_an_idle_relay; }},
     {"with no survey of its own", kAwaitCopy, "awaiting_copy",
      [](Facts& f) { f.relay(); f.cold(); f.store(900, 2000);
                     f.catalog.knows_floor = always(false); f.catalog.floor_adds_at_most = always(false); }},
@@ -465,6 +468,27 @@ TEST(Plan, ARelaysRequestForACopy) {
     {"up to three times the bytes", kEncode, "",
      [](Facts& f) { f.busy(4); f.follower.position = position_at(1700); f.store(1000, 2000); }, from_floor<1700>},
   }, [](const Facts& f) { return plan_copy({.base = f.follower.position, .takes_a_wide_one = true}, {}, f.catalog); });
+}
+
+TEST(Plan, AnIdleRelaysRequest) {
+  check({
+    {"the primary is faster", kEncode, "", [](Facts& f) { f.waiting({1000}, 1s); },
+     [](const Plan& p) { return p.favours_paid_at == Instant(1h + 100s); }},
+    {"while it has saved enough", kEncode, "",
+     [](Facts& f) { f.waiting({1000}, 1s); f.catalog.favours_paid_at = f.catalog.now + 100s; }},
+    {"and no longer", kGiveUp, "",
+     [](Facts& f) { f.waiting({1000}, 1s); f.catalog.favours_paid_at = f.catalog.now + 101s; }},
+    {"never for over a fifth of the tree", kGiveUp, "",
+     [](Facts& f) { f.waiting({1000}, 1s); f.catalog.delta_pages = always(2'000'001); }},
+    {"nor at half speed", kGiveUp, "", [](Facts& f) { f.waiting({1000, 1100}, 1s); f.busy(4); }},
+    {"a crowd is not counted", kEncode, "",
+     [](Facts& f) { f.waiting({1000, 1100}, 1s); f.catalog.favours_paid_at = f.catalog.now + 1h; },
+     [](const Plan& p) { return !p.favours_paid_at; }},
+    {"nor a small one", kEncode, "",
+     [](Facts& f) { f.catalog.delta_pages = always(1000); f.catalog.favours_paid_at = f.catalog.now + 1h; }},
+    {"nor one that is stored", kSendStored, "",
+     [](Facts& f) { f.large(); f.store(1000, 2000); f.catalog.favours_paid_at = f.catalog.now + 1h; }},
+  }, [](const Facts& f) { return plan_copy({.base = f.follower.position, .from_an_idle_relay = true}, {}, f.catalog); });
 }
 // clang-format on
 

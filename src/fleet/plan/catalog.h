@@ -104,6 +104,7 @@ struct Catalog {
   StepsAhead steps;
   std::vector<StoredBody> bodies;  // oldest first
   const Gathering* gathering = nullptr;
+  Instant favours_paid_at;  // when the primary will have made up for the deltas that idle relays left to it
   CopyRoute copies;
 
   // The place in `bodies` of one that can go on from that chunk.

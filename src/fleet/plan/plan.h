@@ -127,6 +127,7 @@ struct Plan {
   std::optional<Need> need;      // if a body is to be obtained
   std::vector<Version> surveys;  // floors whose cost it waits for
   bool gathers = false;          // the need is one of the source's Gathering
+  std::optional<Instant> favours_paid_at;  // as in Catalog, once this body has begun
   std::optional<CopyRequest> copy;
   std::optional<Transfer> encoded;  // but for its id and target
   size_t stored = 0;                // a place in the catalog

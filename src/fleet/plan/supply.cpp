@@ -11,11 +11,15 @@ bool is_a_shared_delta(const Need& need) {
   return need.shareable && need.floors && need.floors->lowest() != 0;
 }
 
+double bodies_at_full_speed(const FleetTuning& tuning) {
+  return std::max(1.0, tuning.workers / tuning.costs.workers_for_a_body);
+}
+
 double most_extra(const Need& need, const Catalog& catalog) {
   const CostModel& costs = catalog.tuning.costs;
   if (!need.takes_a_wide_one || !catalog.on_primary || !is_a_shared_delta(need)) return costs.most_extra;
   const auto wanted = static_cast<double>(catalog.encoding() + std::max<size_t>(1, catalog.gathering->size()));
-  const double slowdown = wanted / std::max(1.0, catalog.tuning.workers / costs.workers_for_a_body) - 1;
+  const double slowdown = wanted / bodies_at_full_speed(catalog.tuning) - 1;
   // A body of its own would slow the others as well.
   return std::clamp(2 * slowdown, costs.most_extra, costs.most_extra_of_a_wide_one);
 }
@@ -64,7 +68,8 @@ std::optional<CopyRequest> request_for(const Need& need, const Catalog& catalog)
                      .round_trip_ms = need.round_trip_ms,
                      .rest = need.rest,
                      .takes_a_wide_one = !need.narrow,
-                     .packing = catalog.packing};
+                     .packing = catalog.packing,
+                     .from_an_idle_relay = catalog.encoding() == 0 && !catalog.yielding};
 }
 
 // The node that answered has weighed it.
@@ -102,14 +107,17 @@ void choose_encoding(Plan& plan, const Catalog& catalog) {
   if (catalog.has_a_turn(plan.need->recent)) begin_encoding(plan, catalog);
 }
 
+double pages_of(const Need& need, const Catalog& catalog) {
+  // If the pages that would tell are not in memory, the tree's size must.
+  const uint64_t guess = need.head->position.header.most_pages / 8;
+  return static_cast<double>(catalog.delta_pages(*need.head, need.floors->lowest()).value_or(guess));
+}
+
 // A snapshot is the same whoever comes first, and a small body costs less than the wait.
 bool is_worth_gathering(const Need& need, const Catalog& catalog) {
   if (!need.floors || need.recent || need.slice != kWholeDatabase || !(need.rest || is_a_shared_delta(need)))
     return false;
-  // If the pages that would tell are not in memory, the tree's size must.
-  const uint64_t guess = need.head->position.header.most_pages / 8;
-  return catalog.delta_pages(*need.head, need.floors->lowest()).value_or(guess) >=
-         catalog.tuning.costs.least_gathered_pages;
+  return pages_of(need, catalog) >= catalog.tuning.costs.least_gathered_pages;
 }
 
 bool waits_for_others(Plan& plan, const Catalog& catalog) {
@@ -118,6 +126,25 @@ bool waits_for_others(Plan& plan, const Catalog& catalog) {
     return false;
   plan.action = Plan::Action::kAwaitTurn;
   return true;
+}
+
+// Whether the primary leaves a large body to the idle relay that has asked for it. So its work does not grow
+// with the ships that return one by one. A crowd shares its bodies, as do those who lost one with a primary.
+bool leaves_to_the_relay(Plan& plan, const Catalog& catalog) {
+  const Need& need = *plan.need;
+  const CostModel& costs = catalog.tuning.costs;
+  if (catalog.encoding() >= 2 * bodies_at_full_speed(catalog.tuning)) return true;
+  if (catalog.gathering->size() > 1 || need.floors->lowest() == 0 ||
+      (need.built && need.built->point().epoch != need.head->position.point().epoch))
+    return false;
+  const auto time_for = [&](double pages) {
+    return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(pages / costs.spared_pages_per_second));
+  };
+  const Instant paid_at = std::max(catalog.favours_paid_at, catalog.now) + time_for(pages_of(need, catalog));
+  const auto all_pages = static_cast<double>(need.head->position.header.most_pages);
+  if (paid_at > catalog.now + time_for(costs.most_spared_part * all_pages)) return true;
+  plan.favours_paid_at = paid_at;
+  return false;
 }
 
 bool choose_copy(Plan& plan, const CopyRequest& request, CopyWait& wait, const Catalog& catalog) {
@@ -286,6 +313,7 @@ Plan plan_copy(const CopyRequest& request, const CopyWait& wait, const Catalog& 
     return plan;
   }
   if (catalog.on_primary && waits_for_others(plan, catalog)) return plan;
+  if (plan.gathers && request.from_an_idle_relay && leaves_to_the_relay(plan, catalog)) return plan;
   // With twice as many bodies as it has turns, the primary makes each no faster than the relay that asks.
   // Another relay helps out only with a snapshot, and while it is idle.
   if (need.floors &&

@@ -82,6 +82,7 @@ Catalog Spools::catalog(SealedPtr newest, Packing packing) const {
           .packing = packing,
           .bodies = std::move(bodies),
           .gathering = &gathering_,
+          .favours_paid_at = favours_paid_at_,
           .copies = copier_.route(),
           .resumable = [this](const Offer& offer, uint64_t chunk) { return resumable(offer, chunk); },
           .encoding = [this] { return encoding(); },
@@ -102,7 +103,9 @@ Catalog Spools::catalog(SealedPtr newest, Packing packing) const {
 std::shared_ptr<Body> Spools::carry_out(const Plan& plan, CopyWait& wait) {
   for (const Version floor : plan.surveys) floor_costs_.survey(*plan.need, floor);
   if (plan.gathers) gathering_.note_waiting(*plan.need, context_.now());
-  if (plan.need && plan.need->floors && plan.action >= Plan::Action::kEncode) gathering_.note_served(*plan.need);
+  const bool is_settled = plan.action >= Plan::Action::kEncode || plan.action == Plan::Action::kGiveUp;
+  if (is_settled && plan.need && plan.need->floors) gathering_.note_served(*plan.need);
+  if (plan.encoded) favours_paid_at_ = plan.favours_paid_at.value_or(favours_paid_at_);
   if (plan.copy) copier_.ask(*plan.copy, wait, !plan.need || !plan.need->recent);
   if (plan.encoded) return begin(*plan.need, *plan.encoded);
   return plan.action == Plan::Action::kSendStored ? body(plan.stored) : nullptr;

@@ -136,6 +136,7 @@ class Spools {
   QueryHome queries_{surveyor_, budget_};
   FloorCosts floor_costs_;
   Gathering gathering_;
+  Instant favours_paid_at_;  // as in Catalog
   EndedTargets ended_;
   SpoolSpace space_;
   std::vector<Entry> entries_;  // oldest first

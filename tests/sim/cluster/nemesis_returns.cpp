@@ -18,7 +18,7 @@ Nemesis Nemesis::with_returns(uint64_t seed) {
   fleet.costs.longest_blind_steps = 100ms;
   fleet.costs.narrow_link = 0;
   fleet.patch_keep += 3s;
-  fleet.costs.least_gathered_pages = seed % 2;
+  fleet.costs.least_gathered_pages = static_cast<double>(seed % 2);
   plan.faults.resize(3 * plan.faults.size(), &Nemesis::strike_a_return);
   return {seed, std::move(plan)};
 }
