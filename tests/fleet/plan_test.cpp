@@ -13,7 +13,8 @@ using enum Plan::Action;
 // A version a second.
 Position position_at(Version version) {
   static const auto lineage = std::make_shared<const Lineage>(Lineage().with_run(7, 0, 0));
-  return {{.point = lineage->point_at(version), .commit_time_ms = 1000 * version, .most_pages = 10'000'000}, lineage};
+  return {{.point = lineage->point_at(version), .commit_time_ms = 1000 * version, .most_pages = 10'000'000},
+          lineage};
 }
 
 SealedPtr sealed_at(Version version) { return std::make_shared<const Sealed>(nullptr, position_at(version)); }
@@ -465,6 +466,11 @@ TEST(Plan, ARelaysRequestForACopy) {
     {"once it has been surveyed", kAwaitSurveys, "",
      [](Facts& f) { f.busy(4); f.store(100, 2000);
                     f.catalog.knows_floor = always(false); f.catalog.floor_adds_at_most = always(false); }},
+    {"and so has any that may be narrower", kAwaitSurveys, "",
+     [](Facts& f) { f.busy(4); f.store(100, 2000); f.store(500, 2000);
+                    f.catalog.knows_floor = [](auto&, Version floor) { return floor == 100; };
+                    f.catalog.floor_adds_at_most = [](auto&, Version floor, double) { return floor == 100; }; },
+     [](const Plan& p) { return p.surveys == std::vector<Version>{500}; }},
     {"up to three times the bytes", kEncode, "",
      [](Facts& f) { f.busy(4); f.follower.position = position_at(1700); f.store(1000, 2000); }, from_floor<1700>},
   }, [](const Facts& f) { return plan_copy({.base = f.follower.position, .takes_a_wide_one = true}, {}, f.catalog); });

@@ -55,7 +55,7 @@ struct Transfer {
   std::optional<Version> last_base;    // of a blind delta, which serves no later one
   // What a snapshot leaves out. It serves whoever has that.
   std::shared_ptr<const UnchangedRanges> unchanged{};
-  Built rest_of{};                     // if it serves others that have that much of a broken body
+  Built rest_of{};  // if it serves others that have that much of a broken body
 };
 
 // What a follower's prints have been shown not to improve on.

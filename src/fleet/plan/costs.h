@@ -37,11 +37,11 @@ struct CostModel {
   double most_missed_by_a_blind_delta = 1.0 / 3;  // of the follower's way, which the next one must then bring
 
   // The source's processor
-  double least_gathered_pages = 400'000;  // about ten seconds of a core
+  double least_gathered_pages = 400'000;     // about ten seconds of a core
   std::chrono::milliseconds gathering{600};  // ships whose links come back together call within this
-  uint64_t most_recent_commits = 250'000;  // in a short delta: about a quarter of a second of encoding
-  uint64_t round_trip_slack_ms = 20;       // by which a relay's own link may be longer than the follower's
-  int absence_per_handicap = 100;          // six hours take about four minutes to encode
+  uint64_t most_recent_commits = 250'000;    // in a short delta: about a quarter of a second of encoding
+  uint64_t round_trip_slack_ms = 20;         // by which a relay's own link may be longer than the follower's
+  int absence_per_handicap = 100;            // six hours take about four minutes to encode
   std::chrono::minutes longest_handicap{10};
 
   // What the primary spends on large deltas that an idle relay could make, though at half the speed. It saves

@@ -278,8 +278,8 @@ class Planner {
 
   // The same for all who have read that much of the body, whatever their bases, so that they share its rest.
   [[nodiscard]] Floors floors_for_all(const Offer& broken, const Floors& own) const {
-    const auto body =
-        std::ranges::find(catalog_.bodies, broken.body_id, [](const auto& each) { return each.transfer->id; });
+    const auto body = std::ranges::find(catalog_.bodies, broken.body_id,
+                                        [](const auto& each) { return each.transfer->id; });
     if (body == catalog_.bodies.end() || body->transfer->last_base) return own;
     Floors shared = body->transfer->floors;
     shared.set_all(own.ranges_at(broken.target.version()), broken.target.version());

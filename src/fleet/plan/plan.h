@@ -124,9 +124,9 @@ struct Plan {
   const LiveStep* step = nullptr;
 
   Purpose purpose = Purpose::kCatchUp;
-  std::optional<Need> need;      // if a body is to be obtained
-  std::vector<Version> surveys;  // floors whose cost it waits for
-  bool gathers = false;          // the need is one of the source's Gathering
+  std::optional<Need> need;                // if a body is to be obtained
+  std::vector<Version> surveys;            // floors whose cost it waits for
+  bool gathers = false;                    // the need is one of the source's Gathering
   std::optional<Instant> favours_paid_at;  // as in Catalog, once this body has begun
   std::optional<CopyRequest> copy;
   std::optional<Transfer> encoded;  // but for its id and target

@@ -18,7 +18,8 @@ double bodies_at_full_speed(const FleetTuning& tuning) {
 double most_extra(const Need& need, const Catalog& catalog) {
   const CostModel& costs = catalog.tuning.costs;
   if (!need.takes_a_wide_one || !catalog.on_primary || !is_a_shared_delta(need)) return costs.most_extra;
-  const auto wanted = static_cast<double>(catalog.encoding() + std::max<size_t>(1, catalog.gathering->size()));
+  // Most of those who wait will share.
+  const double wanted = catalog.encoding() + (catalog.gathering->size() > 1 ? 2 : 1);
   const double slowdown = wanted / bodies_at_full_speed(catalog.tuning) - 1;
   // A body of its own would slow the others as well.
   return std::clamp(2 * slowdown, costs.most_extra, costs.most_extra_of_a_wide_one);
@@ -122,7 +123,8 @@ bool is_worth_gathering(const Need& need, const Catalog& catalog) {
 
 bool waits_for_others(Plan& plan, const Catalog& catalog) {
   plan.gathers = is_worth_gathering(*plan.need, catalog);
-  if (!plan.gathers || !catalog.gathering->holds_back(*plan.need, catalog.tuning.costs.gathering, catalog.now))
+  if (!plan.gathers ||
+      !catalog.gathering->holds_back(*plan.need, catalog.tuning.costs.gathering, catalog.now))
     return false;
   plan.action = Plan::Action::kAwaitTurn;
   return true;
@@ -138,7 +140,8 @@ bool leaves_to_the_relay(Plan& plan, const Catalog& catalog) {
       (need.built && need.built->point().epoch != need.head->position.point().epoch))
     return false;
   const auto time_for = [&](double pages) {
-    return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(pages / costs.spared_pages_per_second));
+    return std::chrono::duration_cast<Duration>(
+        std::chrono::duration<double>(pages / costs.spared_pages_per_second));
   };
   const Instant paid_at = std::max(catalog.favours_paid_at, catalog.now) + time_for(pages_of(need, catalog));
   const auto all_pages = static_cast<double>(need.head->position.header.most_pages);
@@ -227,7 +230,12 @@ std::optional<size_t> find_stored(const Need& need, const Catalog& catalog) {
          catalog.floor_adds_at_most(need, body.transfer->floors.lowest(), most_extra(need, catalog))))
       std::tie(cheapest, least_cost) = std::pair(place, *cost);
   }
-  return cheapest;
+  const auto may_be_narrower = [&](const StoredBody& body) {
+    return cost_of_sharing(need, body, catalog).value_or(INFINITY) < least_cost &&
+           !catalog.knows_floor(need, body.transfer->floors.lowest());
+  };
+  const bool is_wide = cheapest && most_extra(need, catalog) > catalog.tuning.costs.most_extra;
+  return is_wide && std::ranges::any_of(catalog.bodies, may_be_narrower) ? std::nullopt : cheapest;
 }
 
 // A relay may not yet have applied the body that it is receiving.

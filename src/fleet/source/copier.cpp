@@ -46,7 +46,7 @@ void Copier::ask(CopyRequest request, CopyWait& wait, bool long_body) {
   wait.answer = asked.answer;
   if (request.blind) return link_->send(encode_frame(BlindCopyRequest{request}));
   link_->send(asked.packing == Packing::kColumns ? encode_frame(ColumnCopyRequest{request})
-                                                  : encode_frame(request));
+                                                 : encode_frame(request));
 }
 
 Packing Copier::packing_of_link() const {
@@ -81,16 +81,17 @@ void Copier::take(CopyStart& start, std::optional<Version> last_base) {
     fail(Code::kCorrupt, "the target of a copy is not signed");
   std::shared_ptr<Body> body = take_up(start);
   if (!body) {
-    body = keep_({.id = start.body_id,
-                  .target = std::move(start.target),
-                  .floors = start.builds_on ? start.builds_on->floors : Floors(start.floor),
-                  .first_chunk = start.first_chunk,
-                  .bytes_before = start.bytes_before,
-                  .packing = asked.mapped().packing,
-                  .last_base = last_base,
-                  .rest_of = start.builds_on ? Transfer::Built{start.builds_on->offer.body_id, start.builds_on->chunks}
-                                             : Transfer::Built()},
-                 Origin::kCopied);
+    body = keep_(
+        {.id = start.body_id,
+         .target = std::move(start.target),
+         .floors = start.builds_on ? start.builds_on->floors : Floors(start.floor),
+         .first_chunk = start.first_chunk,
+         .bytes_before = start.bytes_before,
+         .packing = asked.mapped().packing,
+         .last_base = last_base,
+         .rest_of = start.builds_on ? Transfer::Built{start.builds_on->offer.body_id, start.builds_on->chunks}
+                                    : Transfer::Built()},
+        Origin::kCopied);
   }
   copies_[start.serial].body = body;  // without one, review() ends the copy
   *asked.mapped().answer = start.body_id;

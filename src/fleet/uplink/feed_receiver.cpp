@@ -222,7 +222,8 @@ void FeedReceiver::take(BodyStart& start) {
                             : start.repair          ? TransferKind::kRepair
                                                     : TransferKind::kDelta;
   if (!start.offer.builds_on_partial) built_bytes_ = 0;
-  if (start.offer.builds_on_partial && start.first_chunk + start.first_byte == 0) built_bytes_ = reached_bytes_;
+  if (start.offer.builds_on_partial && start.first_chunk + start.first_byte == 0)
+    built_bytes_ = reached_bytes_;
   reached_bytes_ = bytes_before_ = built_bytes_ + start.bytes_before + start.first_byte;
   transfer_ = {.kind = kind, .target = start.offer.target.version(), .bytes_done = bytes_before_};
   transfer_began_ = context_.now();

@@ -160,8 +160,8 @@ class FeedReceiver {
   Instant last_piece_;
   TransferProgress transfer_;
   Instant transfer_began_;
-  uint64_t bytes_before_ = 0;  // that it had then
-  uint64_t built_bytes_ = 0;   // of the broken bodies that it builds on
+  uint64_t bytes_before_ = 0;   // that it had then
+  uint64_t built_bytes_ = 0;    // of the broken bodies that it builds on
   uint64_t reached_bytes_ = 0;  // those and its own, which outlast the link
   std::deque<Arrived> arrived_;
 };
