@@ -9,6 +9,8 @@
 
 namespace tidemark::bench {
 
+constexpr double kActivityInterval = 0.05;
+
 // Fractions of the samples, by the kernel's state of the threads. The rest is waiting.
 struct Shares {
   double computing = 0;  // running, or ready to

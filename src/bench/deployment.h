@@ -48,6 +48,8 @@ class Deployment {
   void run_tool(std::vector<std::string> arguments) const;
   [[nodiscard]] const std::filesystem::path& scratch() const { return scratch_; }
   [[nodiscard]] std::string state_option() const { return "--state-dir=" + (scratch_ / "state").string(); }
+  // On its own disk, if it has one.
+  [[nodiscard]] std::string state_option(const NodeUnderTest& node) const;
 
  private:
   void start_primary();
@@ -60,8 +62,6 @@ class Deployment {
   void add_given(const std::string& name, const std::string& group, const std::string& address);
   // And a cache that fits it, unless the options name one.
   void give_computer(NodeUnderTest& node, std::vector<std::string>& node_options);
-  // On its own disk, if it has one.
-  [[nodiscard]] std::string state_option(const NodeUnderTest& node) const;
   Cores next_followers_cores();
   NodeUnderTest& add_own(const std::string& name, const std::string& role, size_t machine);
 

@@ -336,7 +336,25 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
        .lead_in_seconds = 60})
       .with_field_parts()
       .with("--warm", &Options::warm_seconds, "Seconds to follow in real time before leaving")
-      .with("--kept", &Options::kept, "A folder to start from; if it is empty, the set-up is kept there");
+      .with("--kept", &Options::kept, "A folder to start from; if it is empty, the set-up is kept there")
+      .with("--from-backup", &Options::from_backup,
+            "The follower returns as a restored backup, which was taken when it left")
+      .with("--kill-halfway", &Options::kill_halfway, "It is killed once half of its delta has arrived");
+  add("depot", "An empty follower of the field case is seeded over 1 Gbit/s. Needs root", seed_depot,
+      {.trace = {.size_mb = 20'000},
+       .link = "1000/2",
+       .link_kind = "stream",
+       .own_computers = true,
+       .primary_spare_mib = 1024,
+       .primary_directory = "/dev/shm",
+       .shortcuts = true,
+       .hold_seconds = 10,
+       .give_up_seconds = 0,
+       .age_shifts = 0.1})
+      .prepared_by(prepare_field)
+      .with_hold()
+      .with_computers()
+      .with("--primary-dir", &Options::primary_directory, "Where the primary's disk lies; if empty, in --dir");
   add("seed", "An empty follower gets in step over a link", seed_over_link,
       {.link = "ship", .give_up_seconds = 900})
       .with_hold()

@@ -54,6 +54,8 @@ struct Options {
   bool shortcuts = false;
   std::filesystem::path kept;
   std::vector<std::string> parts;
+  bool from_backup = false;
+  bool kill_halfway = false;
 
   // Nodes that are already running
   std::string primary;

@@ -100,10 +100,8 @@ void Rig::hurry(uint64_t commits) {
     return committer.finish();
   }
   report.shortcut("hurried commits were folded into their net effect, and sent in key order");
-  // A fold's tables grow with its steps.
-  const uint64_t most = std::min(feed.workload().shift_commits(), workload::kMostFoldedSteps - 1);
   for (const uint64_t end = committer.steps() + commits; committer.steps() < end;)
-    committer.fold(std::min(most, end - committer.steps()));
+    committer.fold(std::min(workload::kMostFoldedSteps, end - committer.steps()));
 }
 
 std::vector<NodeUnderTest*> Rig::seed(unsigned count, const std::string& group, Route route) {

@@ -19,6 +19,7 @@ StatusSample sample_of(std::map<std::string, std::string>& info) {
           .transfer_target = number("transfer_target"),
           .transfer_bytes = number("transfer_bytes_done"),
           .transfer_total = number("transfer_bytes_total"),
+          .transfer_permille = number("transfer_permille"),
           .cpu_seconds = number("processor_ms") / 1e3,
           .bytes_received = number("fleet_bytes_received"),
           .bytes_sent = number("fleet_bytes_sent"),

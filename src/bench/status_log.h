@@ -26,6 +26,7 @@ struct StatusSample {
   double transfer_target = 0;
   double transfer_bytes = 0;
   double transfer_total = 0;  // once known
+  double transfer_permille = 0;
   // Since the node started.
   double cpu_seconds = 0;
   double bytes_received = 0;

@@ -19,14 +19,15 @@ class Shortcuts {
  public:
   // Instead of the load.
   virtual void load_sorted(const BulkSender& send) const = 0;
-  // Instead of that many steps, which must be under kMostFoldedSteps. With an empty `send` it only moves on.
+  // Instead of that many steps, which must be at most kMostFoldedSteps. With an empty `send` it only moves on.
   virtual void fold(uint64_t steps, const BulkSender& send) = 0;
 
  protected:
   ~Shortcuts() = default;
 };
 
-constexpr uint64_t kMostFoldedSteps = UINT32_MAX;
+// A fold's tables grow with its steps. This is a shift at 200 GB, and takes about 1 GB.
+constexpr uint64_t kMostFoldedSteps = 324'000'000;
 
 using AddItem = std::function<void(Batch& batch, uint64_t item)>;
 

@@ -232,6 +232,22 @@ def test_real_size_starts_again_from_a_kept_set_up(lab, workload):
 
 
 @needs_root
+def test_a_restored_backup_returns_by_a_delta_that_outlasts_a_kill(lab):
+    case = ("--size-mb=60", "--link=5/100", "--shifts=28", "--parts=return", "--from-backup", "--kill-halfway")
+    figures, output = bench(lab, *[word for word in brief_real_size(lab) if word != "--size-mb=10"], *case)
+    assert 0 < float(figures["killed_at_s"]) < float(figures["seconds"]) and "| Killed |" in output
+    assert float(figures["backup_mb"]) > 0 and float(figures["link_s"]) > float(figures["killed_at_s"])
+    assert (figures["wrong"], figures["snapshots"], figures["result"]) == ("0", "0", "ok")
+
+
+@needs_root
+def test_a_depot_is_seeded_on_a_computer_of_its_own(lab):
+    figures, output = bench(lab, "depot", *SMALL, "--hold=0", "--primary-dir", lab.directory)
+    assert float(figures["written_mb"]) > 0 and "| In step |" in output
+    assert (figures["wrong"], figures["result"]) == ("0", "ok")
+
+
+@needs_root
 def test_real_size_fails_if_the_follower_never_gets_in_step(lab):
     words = brief_real_size(lab, "--link=0.01/100", "--give-up=2", "--parts=return,cold")
     figures, output = bench(lab, *words, expect=1)

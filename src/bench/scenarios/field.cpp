@@ -13,7 +13,6 @@ namespace tidemark::bench {
 namespace {
 
 constexpr size_t kScansAtOnce = 16;
-constexpr double kSampleInterval = 0.05;
 
 void report_cost(Report& report, const std::string& phase, const NodeUnderTest& node, const Meter& used) {
   const DeviceTraffic& disk = used.device;
@@ -81,7 +80,7 @@ class FieldCase {
     }
     rig_.committer.stop();
     lift_limits();
-    report_memory();
+    report_memory(rig_);
     if (wants("space")) report_space(rig_, sizes_);
     rig_.await_caught_up({&node_});
   }
@@ -170,7 +169,7 @@ class FieldCase {
   // Call at the moment that the follower's link or process comes up. Also returns the link's limit.
   std::pair<Arrival, double> time_comeback(bool restarted) {
     const double start = now();
-    Activity activity(node_, rig_.primary(), kSampleInterval);
+    Activity activity(node_, rig_.primary(), kActivityInterval);
     const Arrival arrival = await_arrival(rig_, ship_);
     activity.stop();
     return {arrival,
@@ -179,13 +178,42 @@ class FieldCase {
                             arrival.in_step, rig_.timeline.version_at(start)})};
   }
 
+  // The same, with a table for each life of the follower.
+  std::pair<Arrival, double> time_interrupted_comeback() {
+    const double start = now();
+    const uint64_t link_before = node_.link->bytes();
+    rig_.committer.take_latencies();
+    Activity activity(node_, rig_.primary(), kActivityInterval);
+    const auto reported = [&] { return activity.status().at(now()); };
+    rig_.wait_until(options_.give_up_seconds, "half of a delta", [&] {
+      return reported().transfer_permille >= 500 && reported().transfer_bytes >= kLeastBodyBytes;
+    });
+    activity.stop();
+    const Latencies first_half{rig_.committer.take_latencies(), reads_.take_latencies()};
+    node_.kill();
+    const double killed = now();
+    const auto first_bytes = static_cast<double>(node_.link->bytes() - link_before);
+    print_time_table(activity, start, {{"Killed", killed}});
+    report_.step("{} was killed with {:.0f} MB of its delta, and starts at once", node_.name(),
+                 reported().transfer_bytes / kMb);
+    report_.headline("killed_at_s", killed - start);
+    node_.start();
+    auto [arrival, link_seconds] = time_comeback(true);
+    arrival.seconds += killed - start;
+    arrival.bytes += first_bytes;
+    arrival.meanwhile.commits.merge(first_half.commits);
+    arrival.meanwhile.reads.merge(first_half.reads);
+    return {arrival, link_seconds};
+  }
+
   void leave_and_return() {
     Absence absence(rig_, ship_);
     if (!recalled_) {
       // A follower that has fallen behind must not be away for more than was asked.
       catch_up_freely();
-      absence.leave({});
       lift_limits();
+      if (options_.from_backup) replace_by_a_backup(rig_, node_);
+      absence.leave({});
       end_absence_set_up(rig_, node_);
     }
     if (!wants("return")) {
@@ -199,7 +227,8 @@ class FieldCase {
     const Histogram calm_commits = absence.lead_in().value_or(Histogram());
     end_set_up();
     absence.come_back();
-    const auto [arrival, link_seconds] = time_comeback(options_.away == "kill");
+    const auto [arrival, link_seconds] =
+        options_.kill_halfway ? time_interrupted_comeback() : time_comeback(options_.away == "kill");
     absence.report(arrival, calm_commits);
     report_.headline("link_s", link_seconds);
     headline_latencies("return.", arrival.meanwhile);
@@ -217,7 +246,7 @@ class FieldCase {
                      ? fmt::format(", or up to {:.0f} for a whole cycle of the cleaner", longest)
                      : "");
     const double start = now();
-    Activity activity(node_, rig_.primary(), kSampleInterval);
+    Activity activity(node_, rig_.primary(), kActivityInterval);
     const auto cycles_so_far = [&] { return find_cleaner_cycles(activity.status().between(start, now())); };
     measure_stretch("", [&] {
       rig_.pass_time(options_.seconds);
@@ -298,16 +327,6 @@ class FieldCase {
     rig_.committer.start(rig_.rate());
   }
 
-  void report_memory() {
-    for (const NodeUnderTest& node : rig_.deployment.nodes()) {
-      if (node.cache_mib == 0) continue;
-      const double peak_mib = node.peak_memory() / (1 << 20);
-      report_.figure(node.name() + "'s memory", "at most {:.0f} MiB resident, with a cache of {:.0f}",
-                     peak_mib, node.cache_mib);
-      report_.headline(node.group + "_beyond_cache_mib", peak_mib - node.cache_mib, 0);
-    }
-  }
-
   Rig& rig_;
   const Options& options_;
   Report& report_;
@@ -324,7 +343,9 @@ class FieldCase {
 void prepare_field(Options& options) {
   // A return may take a few seconds for each GB.
   if (options.give_up_seconds == 0)
-    options.give_up_seconds = 120 + static_cast<double>(options.trace.size_mb) / 100;
+    options.give_up_seconds =
+        120 + static_cast<double>(options.trace.size_mb) / 100 * std::sqrt(std::max(1.0, options.shifts));
+  if (options.from_backup) options.away = "kill";
   fit_to_machine(options);
 }
 

@@ -5,19 +5,6 @@
 namespace tidemark::bench {
 namespace {
 
-void describe_computers(Rig& rig) {
-  for (const NodeUnderTest& node : rig.deployment.nodes()) {
-    const std::filesystem::space_info disk = std::filesystem::space(node.directory.parent_path());
-    rig.report.figure(node.name(), "a disk of {:.0f} MB, with {:.0f} MB free",
-                      static_cast<double>(disk.capacity) / kMb, static_cast<double>(disk.available) / kMb);
-  }
-  if (rig.options.shortcuts && rig.primary().cache_mib > 0)
-    rig.report.shortcut(
-        fmt::format("the primary may take {} MiB beyond its cache", rig.options.primary_spare_mib));
-  if (!rig.options.primary_directory.empty())
-    rig.report.shortcut(fmt::format("the primary's disk lies in {}", rig.options.primary_directory.string()));
-}
-
 // A follower fills its cache when it starts, which is quick while its disk is fast.
 void await_warm_cache(const NodeUnderTest& ship) {
   constexpr double kLeastGrowth = 4e6;  // in a second, which is more than the benchmark's own reads add
@@ -54,6 +41,47 @@ void start_while_away(Rig& rig, NodeUnderTest& ship) {
 }
 
 }  // namespace
+
+void describe_computers(Rig& rig) {
+  for (const NodeUnderTest& node : rig.deployment.nodes()) {
+    const std::filesystem::space_info disk = std::filesystem::space(node.directory.parent_path());
+    rig.report.figure(node.name(), "a disk of {:.0f} MB, with {:.0f} MB free",
+                      static_cast<double>(disk.capacity) / kMb, static_cast<double>(disk.available) / kMb);
+  }
+  if (rig.options.shortcuts && rig.primary().cache_mib > 0)
+    rig.report.shortcut(
+        fmt::format("the primary may take {} MiB beyond its cache", rig.options.primary_spare_mib));
+  if (!rig.options.primary_directory.empty())
+    rig.report.shortcut(fmt::format("the primary's disk lies in {}", rig.options.primary_directory.string()));
+}
+
+void report_memory(Rig& rig) {
+  for (const NodeUnderTest& node : rig.deployment.nodes()) {
+    if (node.cache_mib == 0) continue;
+    const double peak_mib = node.peak_memory() / (1 << 20);
+    rig.report.figure(node.name() + "'s memory", "at most {:.0f} MiB resident, with a cache of {:.0f}", peak_mib,
+                      node.cache_mib);
+    rig.report.headline(node.group + "_beyond_cache_mib", peak_mib - node.cache_mib, 0);
+  }
+}
+
+void replace_by_a_backup(Rig& rig, NodeUnderTest& ship) {
+  const std::filesystem::path backup = rig.deployment.scratch() / "backup";
+  const auto time_tool = [&](const std::vector<std::string>& words) {
+    const double seconds = timed([&] { rig.deployment.run_tool(words); });
+    rig.report.figure(words.front(), "{:.0f} s", seconds);
+    rig.report.headline(words.front() + "_s", seconds, 0);
+  };
+  rig.report.step("{} is replaced by a restored backup", ship.name());
+  ship.kill();
+  std::filesystem::remove_all(ship.directory);
+  std::filesystem::remove_all(ship.directory.parent_path() / "state");
+  time_tool({"backup", rig.primary().endpoint.address, backup});
+  rig.report.headline("backup_mb", static_cast<double>(std::filesystem::file_size(backup)) / kMb, 0);
+  time_tool({"restore", ship.directory, "--from", backup, rig.deployment.state_option(ship)});
+  std::filesystem::remove(backup);
+  ship.computer->disk().remount();
+}
 
 void age_nodes(Rig& rig) {
   const auto commits = static_cast<uint64_t>(rig.options.age_shifts * rig.shift_commits());

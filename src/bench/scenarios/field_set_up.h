@@ -5,7 +5,13 @@
 
 namespace tidemark::bench {
 
+void describe_computers(Rig& rig);
+// Each node's peak, beside its cache.
+void report_memory(Rig& rig);
+
 void age_nodes(Rig& rig);
+// With the load stopped. It leaves the follower switched off, with none of its old files.
+void replace_by_a_backup(Rig& rig, NodeUnderTest& ship);
 // With the load stopped, and before they start. It restarts the primary.
 void copy_the_primary(Rig& rig, const std::vector<NodeUnderTest*>& followers);
 

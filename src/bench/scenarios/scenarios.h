@@ -15,6 +15,7 @@ void catch_up(Rig& rig);
 void prepare_field(Options& options);
 void field(Rig& rig);
 void seed_over_link(Rig& rig);
+void seed_depot(Rig& rig);
 void live_lag(Rig& rig);
 void peak(Rig& rig);
 void commit_rate(Rig& rig);
