@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/node_files.h"
+#include "transfer/chunk.h"
 
 namespace tidemark {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 // Named as a spool is, so that a start removes it.
 constexpr const char* kNextInboxFile = "0000000000000000";
 constexpr uint64_t kWritesPerWindow = 8;
+// Twice what the engine leaves unsaved, so that the link has room while it saves.
+constexpr uint64_t kWindowsPerRing = 8;
 // Of an unfinished chunk, in the file and in memory. Only one with a large value is longer.
 constexpr uint64_t kMostKeptTwice = 1200 << 10;
 
@@ -31,6 +34,7 @@ struct Inbox::Job {
   OfferPtr next_offer;  // if the writes are for that file
   std::vector<Write> writes;
   bool saves = false;
+  bool in_ring = false;  // all that is needed
   std::optional<uint64_t> needed;
   bool short_of_room = false;
 };
@@ -124,7 +128,9 @@ void Inbox::taken(uint64_t mark, bool saved) {
     if (chunk->index == 0) saved_ = std::max(saved_, chunk->mark - 1);
     if (saved || chunk->ends_body) saved_ = std::max(saved_, chunk->mark);
   }
-  if (!chunks_.empty()) tend_soon();
+  if (chunks_.empty()) return;
+  // The link may be waiting for room in a ring.
+  saved && chunks_.front()->file ? tend() : tend_soon();
 }
 
 void Inbox::give_up_rest() {
@@ -182,6 +188,7 @@ void Inbox::tend() {
   job->removes = file_offer_ && (file_offer_ != job->offer || (short_of_room_ && !chunks_.front()->file));
   job->file = file_;
   job->next_file = next_file_;
+  if (job->offer && chunks_.front()->file) job->needed = chunks_.front()->extent.begin;
   new_bytes_ = 0;
   if (job->removes) {
     read_failed_ |= file_ && file_->failed_a_read();
@@ -193,11 +200,14 @@ void Inbox::tend() {
   } else if (writable) {
     gather_parts(*job);
   }
+  job->in_ring = file_ && !job->removes && file_->is_in_ring(job->needed);
+  if (job->in_ring && unsaved_since_)
+    unsaved_since_ = job->needed ? std::optional(std::max(*unsaved_since_, chunks_.front()->written_since))
+                                 : std::nullopt;
   const bool overdue = unsaved_since_ && context_.now() - *unsaved_since_ >= context_.tuning.inbox_sync;
   job->saves =
       file_ && !job->removes && !write_failed_ && unsaved_since_ && (overdue || flushed_ || short_of_room_);
   if (job->saves || !file_ || write_failed_) unsaved_since_.reset();
-  if (job->offer && chunks_.front()->file) job->needed = chunks_.front()->extent.begin;
   if (job->next_offer) next_offer_ = job->next_offer;
   if (!job->writes.empty()) file_offer_ = job->offer;
 
@@ -220,9 +230,13 @@ void Inbox::gather_parts(Job& job) const {
     if (!file_ || (next_offer_ && next_offer_ != offer)) return;
     job.next_offer = offer;
   }
+  uint64_t room = file_ && !job.next_offer ? file_->room(job.needed) : UINT64_MAX;
   for (; next != chunks_.end() && (*next)->offer == offer; ++next) {
     const InboxChunk& chunk = **next;
     if (!chunk.whole && chunk.written == chunk.size()) break;
+    const uint64_t bytes = InboxFile::kPartOverhead + chunk.size() - chunk.written;
+    if (bytes > room) break;
+    room -= bytes;
     job.writes.push_back({*next,
                           chunk.mark,
                           {chunk.index, chunk.written, chunk.whole, chunk.ends_body,
@@ -245,6 +259,7 @@ void Inbox::run(Job& job) const {
   for (const auto& file : {job.file, job.next_file}) bytes += file ? file->bytes() : 0;
   job.short_of_room = bytes > context_.replica.measure_room().spools;
   if (job.short_of_room) job.writes.clear();
+  if (job.in_ring) job.file->pass(job.needed);
   for (Job::Write& write : job.writes) {
     if (job.next_offer && !job.next_file) {
       disk.make_directory(next_path_.parent_path());
@@ -254,6 +269,12 @@ void Inbox::run(Job& job) const {
     write.extent = (job.next_offer ? job.next_file : job.file)->append(write.part);
     job.needed = job.needed.value_or(write.extent->begin);
   }
+  // Only now, since these writes were not fitted into one.
+  const auto is_stored = [](const Job::Write& write) {
+    return write.part.offset == 0 && has_stored_leaves(write.part.bytes);
+  };
+  if (!job.next_offer && std::ranges::any_of(job.writes, is_stored))
+    job.file->become_ring(kWindowsPerRing * context_.tuning.window_bytes);
   if (job.saves) job.file->save(job.needed);
 }
 
@@ -269,6 +290,7 @@ void Inbox::finish(const Job& job, const std::expected<void, Error>& result) {
     chunk->extent = {
         std::exchange(chunk->file, job.next_offer ? next_file_ : file_) ? chunk->extent.begin : extent->begin,
         extent->end};
+    if (part.offset == 0) chunk->written_since = context_.now();
     chunk->written += part.bytes.size();
     if (!job.saves && !job.next_offer && !unsaved_since_) unsaved_since_ = context_.now();
     if (!chunk->whole && chunk->written - chunk->dropped > kMostKeptTwice) {

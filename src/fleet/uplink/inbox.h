@@ -4,6 +4,9 @@
 // from its last byte after a lost link or a restart. The file holds one body, and only while the disk can
 // spare the room. The next body waits in a temporary file, which then takes its place. What neither takes
 // stays in memory, where the source's window limits it.
+//
+// Stored leaves come as fast as the disk can write them once. So from the first of those on, the file is a
+// ring, and is synced only if the engine is slow to save what it holds: journal/stored-leaves.md.
 #pragma once
 
 #include "fleet/context.h"
@@ -32,6 +35,7 @@ struct InboxChunk {
   std::shared_ptr<InboxFile> file;
   InboxFile::Extent extent;
   uint64_t written = 0;
+  Instant written_since{};
   // The first bytes of a large one are only in the file, up to that offset, and `memory` has the rest.
   uint64_t dropped = 0;
   uint64_t dropped_end = 0;

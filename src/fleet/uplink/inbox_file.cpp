@@ -5,7 +5,7 @@
 namespace tidemark {
 namespace {
 
-constexpr Envelope kInboxEnvelope{"TIDEINBX"};
+constexpr Envelope kInboxEnvelope{.magic = "TIDEINBX", .format = 2, .oldest = 1};
 
 struct Head {
   uint64_t first_part;
@@ -21,17 +21,13 @@ struct PartHead {
   uint16_t ends_body;
 };
 
+static_assert(sizeof(PartHead) == InboxFile::kPartOverhead);
+
 uint32_t checksum_of(const PartHead& head, Bytes bytes, uint32_t seed) {
   return crc32c(bytes, crc32c(bytes_of(head).substr(sizeof head.checksum), seed));
 }
 
 uint32_t seed_of(const Offer& offer) { return crc32c(bytes_of(offer.body_id)); }
-
-std::optional<std::string> read_exactly(File& file, uint64_t offset, uint64_t size) {
-  if (size > kMaxChunkBytes) return std::nullopt;
-  std::string bytes(size, '\0');
-  return file.read(offset, bytes) == size ? std::optional(std::move(bytes)) : std::nullopt;
-}
 
 }  // namespace
 
@@ -39,21 +35,29 @@ InboxFile::InboxFile(Disk& disk, const Path& path, const Offer& offer) : seed_(s
   std::string encoded;
   offer.encode(encoded);
   encoded = kInboxEnvelope.wrap(encoded);
-  first_ = end_ = given_back_ = sizeof(Head) + encoded.size();
+  ring_note_ = sizeof(Head) + encoded.size();
+  first_ = end_ = given_back_ = ring_note_ + sizeof(Ring);
   disk.remove(path);
   file_ = disk.open(path, Open::kCreate);
-  file_->write(0, encoded.insert(0, bytes_of(Head{first_, encoded.size()})));
+  file_->write(0, encoded.insert(0, bytes_of(Head{first_, encoded.size()})).append(bytes_of(Ring{})));
   disk.sync_directory(path.parent_path());
 }
 
 InboxFile::InboxFile(Disk& disk, const Path& path, Found& found) : file_(disk.open(path, Open::kExisting)) {
-  const auto head = ByteReader(read_exactly(*file_, 0, sizeof(Head)).value_or("")).fixed<Head>();
-  const std::string wrapped = read_exactly(*file_, sizeof head, head.offer_bytes).value_or("");
-  ByteReader offer(kInboxEnvelope.unwrap(wrapped, "what had arrived of a transfer").value_or(""));
+  const auto head = ByteReader(read_at(0, sizeof(Head)).value_or("")).fixed<Head>();
+  const std::string wrapped = read_at(sizeof head, head.offer_bytes).value_or("");
+  const auto opened = kInboxEnvelope.open(wrapped, "what had arrived of a transfer");
+  ByteReader offer(opened ? opened->content : Bytes());
   found.offer = Offer::decode(offer);
   seed_ = seed_of(found.offer);
   given_back_ = sizeof head + wrapped.size();
-  if (head.first_part < given_back_ || head.first_part > file_->size())
+  if (opened && opened->format > 1) {
+    ring_note_ = std::exchange(given_back_, given_back_ + sizeof(Ring));
+    ring_ = ByteReader(read_at(ring_note_, sizeof(Ring)).value_or("")).fixed<Ring>();
+  }
+  const Ring ring = ring_;
+  if (std::min(head.first_part, ring.begin()) < given_back_ ||
+      std::min(head.first_part, ring.end()) > file_->size() || head.first_part > INT64_MAX)
     fail(Code::kCorrupt, "its head is damaged");
   first_ = end_ = head.first_part;
 
@@ -80,7 +84,58 @@ InboxFile::InboxFile(Disk& disk, const Path& path, Found& found) : file_(disk.op
       chunk.bytes += part->bytes;
     }
   }
-  file_->truncate(end_);
+  if (end_ < ring.end()) file_->truncate(end_);
+}
+
+void InboxFile::become_ring(uint64_t bytes) {
+  if (ring_.load().blocks != 0 || ring_note_ == 0) return;
+  const Ring ring{static_cast<uint32_t>(end_ / kBlockBytes + 1), static_cast<uint32_t>(bytes / kBlockBytes + 1)};
+  file_->write(ring_note_, bytes_of(ring));
+  ring_ = ring;
+}
+
+uint64_t InboxFile::room(std::optional<uint64_t> needed) const {
+  const Ring ring = ring_;
+  if (ring.blocks == 0) return UINT64_MAX;
+  const uint64_t limit = std::max(needed.value_or(end_), ring.begin()) + ring.bytes();
+  return limit - std::min(limit, end_);
+}
+
+void InboxFile::pass(std::optional<uint64_t> needed) {
+  move_first(needed);
+  give_back();
+}
+
+template <class Run>
+void InboxFile::for_each_run(uint64_t at, size_t size, Run run) const {
+  const Ring ring = ring_;
+  for (size_t done = 0; done < size;) {
+    const uint64_t next = at + done;
+    const uint64_t place = next < ring.end() ? next : ring.begin() + (next - ring.begin()) % ring.bytes();
+    const size_t count = std::min<uint64_t>(size - done, ring.end() - place);
+    run(place, done, count);
+    done += count;
+  }
+}
+
+void InboxFile::write_at(uint64_t at, Bytes bytes) {
+  for_each_run(at, bytes.size(),
+               [&](uint64_t place, size_t from, size_t count) { file_->write(place, bytes.substr(from, count)); });
+}
+
+std::optional<std::string> InboxFile::read_at(uint64_t at, uint64_t size) {
+  if (size > kMaxChunkBytes) return std::nullopt;
+  std::string bytes(size, '\0');
+  size_t found = 0;
+  for_each_run(at, size, [&](uint64_t place, size_t from, size_t count) {
+    found += file_->read(place, std::span(bytes).subspan(from, count));
+  });
+  return found == size ? std::optional(std::move(bytes)) : std::nullopt;
+}
+
+// So that a part of an earlier lap is not taken for the next.
+uint32_t InboxFile::seed_at(uint64_t at) const {
+  return at < ring_.load().begin() ? seed_ : crc32c(bytes_of(at), seed_);
 }
 
 InboxFile::Extent InboxFile::append(const Part& part) {
@@ -90,19 +145,19 @@ InboxFile::Extent InboxFile::append(const Part& part) {
                 static_cast<uint32_t>(part.offset),
                 static_cast<uint16_t>(part.ends_chunk),
                 static_cast<uint16_t>(part.ends_body)};
-  head.checksum = checksum_of(head, part.bytes, seed_);
-  file_->write(end_, bytes_of(head));
-  file_->write(end_ + sizeof head, part.bytes);
+  head.checksum = checksum_of(head, part.bytes, seed_at(end_));
+  write_at(end_, bytes_of(head));
+  write_at(end_ + sizeof head, part.bytes);
   const uint64_t begin = std::exchange(end_, end_ + sizeof head + part.bytes.size());
   return {begin, end_};
 }
 
 std::optional<InboxFile::Part> InboxFile::read_part(uint64_t& at) {
-  const auto head_bytes = read_exactly(*file_, at, sizeof(PartHead));
+  const auto head_bytes = read_at(at, sizeof(PartHead));
   if (!head_bytes) return std::nullopt;
   const auto head = load_fixed<PartHead>(head_bytes->data());
-  auto bytes = read_exactly(*file_, at + sizeof head, head.bytes);
-  if (!bytes || head.offset > kMaxChunkBytes || checksum_of(head, *bytes, seed_) != head.checksum)
+  auto bytes = read_at(at + sizeof head, head.bytes);
+  if (!bytes || head.offset > kMaxChunkBytes || checksum_of(head, *bytes, seed_at(at)) != head.checksum)
     return std::nullopt;
   at += sizeof head + head.bytes;
   return Part{head.chunk, head.offset, head.ends_chunk != 0, head.ends_body != 0, std::move(*bytes)};
@@ -111,9 +166,9 @@ std::optional<InboxFile::Part> InboxFile::read_part(uint64_t& at) {
 std::string InboxFile::read(Extent extent) try {
   std::string bytes;
   for (uint64_t at = extent.begin; at < extent.end;) {
-    const auto part = read_part(at);
+    auto part = read_part(at);
     if (!part) fail(Code::kIo, "it is damaged at {}", at);
-    bytes += part->bytes;
+    bytes.empty() ? bytes = std::move(part->bytes) : bytes += part->bytes;
   }
   return bytes;
 } catch (const Error& error) {
@@ -122,11 +177,19 @@ std::string InboxFile::read(Extent extent) try {
 }
 
 void InboxFile::save(std::optional<uint64_t> needed) {
+  move_first(needed);
+  file_->sync();
+  give_back();
+}
+
+void InboxFile::move_first(std::optional<uint64_t> needed) {
   if (std::exchange(first_, needed.value_or(end_)) != needed.value_or(end_))
     file_->write(0, bytes_of(first_));
-  file_->sync();
+}
+
+void InboxFile::give_back() {
   // A file system frees only whole blocks.
-  const uint64_t until = first_ / 4096 * 4096;
+  const uint64_t until = std::min(first_, ring_.load().begin()) / kBlockBytes * kBlockBytes;
   if (until > given_back_ && file_->discard(given_back_, until - given_back_)) given_back_ = until;
 }
 

@@ -18,6 +18,8 @@ constexpr uint64_t kLoneStepMemory = uint64_t{32} << 20;
 constexpr uint64_t kPendingLeavesPerPage = 8;
 // Every core idles through the syncs of a save, so they are this much rarer while chunks are waiting.
 constexpr uint64_t kSavesJoined = 16;
+// Likewise, by the bytes that the link carried. An inbox that has become a ring holds twice as many.
+constexpr uint64_t kSavesJoinedAsPacked = 4;
 constexpr size_t kFirstLookPages = 1024;
 constexpr unsigned kMostLookGrowths = 8;
 
@@ -425,9 +427,12 @@ void Assembler::stage(Body& body) {
     const auto& [raw, packed, coming] = body.waiting.front();
     body.staged->apply(raw.empty() ? Bytes(unpack(packed)) : raw, threads_, coming);
     if (!coming.empty()) save_bytes = kSavesJoined * options_.tuning.save_bytes;
+    body.unsaved_packed_bytes += packed.size();
   }
+  if (body.unsaved_packed_bytes >= kSavesJoinedAsPacked * options_.tuning.save_bytes) save_bytes = 1;
   body.bytes = body.pages = body.patched = 0;
   body.staged->save(body.complete ? UINT64_MAX : was_in_memory ? 0 : save_bytes - 1);
+  if (body.staged->saved()) body.unsaved_packed_bytes = 0;
 }
 
 void Assembler::drop_body() {

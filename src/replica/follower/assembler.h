@@ -80,6 +80,7 @@ class Assembler {
     uint64_t pages = 0;                // likewise
     uint64_t patched = 0;              // of those pages
     uint64_t all_pages = 0;
+    uint64_t unsaved_packed_bytes = 0;
     uint64_t foreseen_bytes = 0;  // of its rest, while those keep it from being staged
     uint32_t permille = 0;
     bool blind = false;  // some chunk has had patched leaves

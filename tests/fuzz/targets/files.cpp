@@ -125,7 +125,13 @@ Samples inbox_samples() {
   InboxFile file(copy.disk, kDataDirectory / kInboxFile, want.partial.value().offer);
   file.append({.ends_chunk = true, .bytes = "a whole chunk"});
   file.append({.chunk = 1, .bytes = "part of one"});
-  return {read_file(copy.disk, kDataDirectory / kInboxFile)};
+  const std::string plain = read_file(copy.disk, kDataDirectory / kInboxFile);
+  file.become_ring(1);
+  for (uint64_t chunk = 1; chunk < 12; ++chunk) {
+    const InboxFile::Extent part = file.append({.chunk = chunk, .ends_chunk = true, .bytes = std::string(999, 'r')});
+    if (file.is_in_ring(part.begin)) file.pass(part.begin);
+  }
+  return {plain, read_file(copy.disk, kDataDirectory / kInboxFile)};
 }
 
 void open_inbox(Bytes input) {
