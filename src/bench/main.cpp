@@ -355,6 +355,10 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with_hold()
       .with_computers()
       .with("--primary-dir", &Options::primary_directory, "Where the primary's disk lies; if empty, in --dir");
+  add("member-copy", "A member that has lost its disk copies the database from its group", copy_to_member,
+      {.members = 3, .give_up_seconds = 3600})
+      .with_group()
+      .with_shortcuts();
   add("seed", "An empty follower gets in step over a link", seed_over_link,
       {.link = "ship", .give_up_seconds = 900})
       .with_hold()

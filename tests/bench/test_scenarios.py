@@ -188,6 +188,11 @@ def test_commits_are_timed_beside_a_batch_job(lab, members):
     assert (figures["wrong"], figures["result"]) == ("0", "ok")
 
 
+def test_an_emptied_member_counts_again(lab):
+    figures, _ = bench(lab, "member-copy", *SMALL, "--no-etcd")
+    assert float(figures["seconds"]) > 0 and (figures["wrong"], figures["result"]) == ("0", "ok")
+
+
 def test_a_reload_costs_followers_a_part_of_a_snapshot(lab):
     figures, _ = bench(lab, "reload", *SMALL, "--link=fast")
     assert float(figures["connected_over_snapshot"]) < 0.5 and float(figures["away_over_snapshot"]) < 0.5

@@ -94,7 +94,7 @@ TEST_F(FastLinks, TheReleaseBeforeNeitherJoinsNorResumesSuchABody) {
   EXPECT_TRUE(stored_chunks.empty());
 }
 
-TEST_F(FastLinks, ARelayDoesNotPassThemOn) {
+TEST_F(FastLinks, ARelayDoesNotPassThemOnToTheReleaseBefore) {
   Host& relay = well_begun(add_relay("relay"));
   Host& ship = add("ship");
   ship.options.source = relay.address();
@@ -102,6 +102,51 @@ TEST_F(FastLinks, ARelayDoesNotPassThemOn) {
   begin(ship);
   expect_all_exact();
   EXPECT_FALSE(stored_chunks.contains("ship"));
+}
+
+TEST_F(FastLinks, FollowersThatComeSoonAfterTheTurnShareTheSnapshot) {
+  stop(first);
+  first.options.fleet.spool_budget_bytes = 0;
+  first.options.fleet.costs.link_sample = {};
+  first.options.fleet.costs.least_tried_link = 0;
+  start_primary(first);
+  Host& relay = begin(add_relay("relay"));
+  ASSERT_TRUE(within(5s, [&] { return stored_chunks["relay"] > 0; }));
+  Host& ship = add("ship");
+  ship.options.source = relay.address();
+  begin(ship);
+  begin(add("depot"));
+  expect_all_exact();
+  EXPECT_EQ(first.status().bodies_encoded, 1);
+  EXPECT_GT(stored_chunks["ship"], 0);
+}
+
+TEST_F(FastLinks, ASlowLinkThatComesLateGetsNone) {
+  Host& relay = begin(add_relay("relay"));
+  ASSERT_TRUE(within(5s, [&] { return stored_chunks["relay"] > 200; }));
+  Host& ship = add("ship");
+  ship.options.source = relay.address();
+  begin(ship, {.bytes_per_second = 200'000, .delay = 1ms});
+  expect_all_exact();
+  EXPECT_FALSE(stored_chunks.contains("ship"));
+}
+
+TEST_F(FastLinks, KillsCostLittleThoughTheInboxStopsGrowing) {
+  Host& whole = begin(add("whole"));
+  expect_all_exact();
+  const uint64_t window = whole.options.fleet.window_bytes;
+  Host& depot = well_begun(add("depot"));
+  const auto inbox_bytes = [&] {
+    return depot.disk.open(depot.options.directory / kInboxFile, Open::kExisting)->size();
+  };
+  for (const uint64_t tenths : {5, 6, 7, 8}) {
+    ASSERT_TRUE(within(5s, [&] { return received(depot) > received(whole) / 10 * tenths; }));
+    EXPECT_LT(inbox_bytes(), received(whole) / 10 + 12 * window);
+    stop(depot);
+    begin(depot);
+  }
+  expect_all_exact();
+  EXPECT_LT(received(depot), received(whole) + 4 * 2 * window);
 }
 
 TEST_F(FastLinks, AFollowerThatLosesPowerGoesOnFromWhatItHadSaved) {

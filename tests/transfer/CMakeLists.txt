@@ -12,3 +12,7 @@ target_link_libraries(transfer_measure PRIVATE tidemark_transfer tidemark_test_s
 add_executable(follow_measure EXCLUDE_FROM_ALL measure/follow.cpp ${PROJECT_SOURCE_DIR}/src/cli/large_allocations.cpp)
 target_link_libraries(follow_measure PRIVATE tidemark_transfer tidemark_test_support tidemark_workload)
 set_source_files_properties(measure/follow.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+
+add_executable(pack_measure EXCLUDE_FROM_ALL measure/pack.cpp ${PROJECT_SOURCE_DIR}/src/cli/large_allocations.cpp)
+target_link_libraries(pack_measure PRIVATE tidemark_transfer)
+set_source_files_properties(measure/pack.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

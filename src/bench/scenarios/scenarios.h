@@ -16,6 +16,7 @@ void prepare_field(Options& options);
 void field(Rig& rig);
 void seed_over_link(Rig& rig);
 void seed_depot(Rig& rig);
+void copy_to_member(Rig& rig);
 void live_lag(Rig& rig);
 void peak(Rig& rig);
 void commit_rate(Rig& rig);

@@ -26,6 +26,9 @@ void Body::add(const ChunkInfo& info, size_t most_bytes, std::move_only_function
   if (!open_) return;
   ends_ = info.last;
   open_ = !info.last;
+  const uint32_t before = std::exchange(added_permille_, std::max(added_permille_, info.permille));
+  if (info.has_stored_leaves) stored_permille_ += added_permille_ - before;
+  has_stored_leaves_ |= info.has_stored_leaves;
   // A short body never touches the disk.
   const CacheBudget& budget = space_.budget;
   const bool early = added_ - transfer_.first_chunk < 2 &&
@@ -126,10 +129,15 @@ bool Body::narrow() const {
 }
 
 bool Body::choose_stored_leaves() {
-  const bool wanted = floors().lowest() == 0 && !bookmarks_.empty() &&
+  const bool wanted = floors().lowest() == 0 && transfer_.packing == Packing::kColumns && !bookmarks_.empty() &&
                       std::ranges::all_of(bookmarks_, &Bookmark::wants_stored_leaves);
   has_stored_leaves_ |= wanted;
   return wanted;
+}
+
+bool Body::suits_any_link() const {
+  constexpr double kExtraOfAStoredLeaf = 2;  // it usually has two to three times the bytes of a packed one
+  return stored_permille_ * kExtraOfAStoredLeaf <= 1000 * context_.tuning.costs.most_extra;
 }
 
 const Body::Part* Body::part(uint64_t chunk) const {

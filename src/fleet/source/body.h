@@ -95,8 +95,10 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] bool narrow() const;
   // Whether the next chunk is to have stored leaves, which every reader must want.
   bool choose_stored_leaves();
-  // It then takes no new reader, whose link may be slow, or whose release may not know them.
+  // Only a body in columns can have any, since 0.5.0 knows neither.
   [[nodiscard]] bool has_stored_leaves() const { return has_stored_leaves_; }
+  // Whether so few are stored that they cost a slow link no more than sharing may.
+  [[nodiscard]] bool suits_any_link() const;
   // Whether a link has been idle for want of chunks since the last call.
   bool take_hurry() { return std::exchange(hurried_, false); }
 
@@ -160,6 +162,8 @@ class Body : public std::enable_shared_from_this<Body> {
   uint64_t ready_;
   uint64_t ready_bytes_;
   uint32_t ready_permille_ = 0;
+  uint32_t added_permille_ = 0;
+  uint32_t stored_permille_ = 0;  // the part of the body that has stored leaves
   Charge in_memory_{space_.budget.chunks};
   Charge in_file_{space_.budget.chunk_files};
   uint64_t packing_bytes_ = 0;

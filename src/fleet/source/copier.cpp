@@ -170,7 +170,7 @@ void Copier::receive(const Piece& piece) {
   // This node does not hold itself back for its followers.
   if (piece.ends_chunk && !body->has_room() && body->added() >= body->wanted() + 2)
     return body->cut("this relay has no room for it");
-  if (own_.chunk.empty() && has_stored_leaves(piece.bytes)) return body->cut("it suits only a fast link");
+  if (!body->suits_any_link()) return body->cut("it suits only a fast link");
   add_piece(own_, *body, piece);
 }
 
@@ -180,7 +180,8 @@ void Copier::add_piece(Incoming& incoming, Body& body, const Piece& piece) {
   incoming.chunk += piece.bytes;
   if (!piece.ends_chunk) return;
   const size_t size = incoming.chunk.size();
-  body.add({.last = piece.ends_body, .permille = piece.permille}, size,
+  const ChunkInfo info{.last = piece.ends_body, .permille = piece.permille, .has_stored_leaves = has_stored_leaves(incoming.chunk)};
+  body.add(info, size,
            [packed = std::exchange(incoming.chunk, {})]() mutable { return std::move(packed); });
 }
 

@@ -194,9 +194,6 @@ Catalog Feed::gather_facts() {
 
   Catalog catalog = spools_.catalog(live_.head(), link_.speaks_0_6() ? Packing::kColumns : Packing::kTables);
   catalog.steps = old_steps_->ahead_of(follower_.position);
-  catalog.resumable = [this](const Offer& offer, uint64_t chunk) {
-    return spools_.resumable(offer, chunk, link_.speaks_0_6());
-  };
   catalog.worth_comparing = [this](const Need& need) {
     return ValueQuery::may_help(context_.tuning, need, may_compare_rows());
   };
@@ -401,8 +398,8 @@ bool Feed::send_piece(const std::shared_ptr<BodyReader>& reader) {
   return true;
 }
 
-// A delta's leaf can be forty times as large that way. A relay could not pass such a body on, and one that
-// ends at once had better be shared.
+// A delta's leaf can be forty times as large that way. A relay's followers may have slow links, and a link
+// shows its speed only after a while.
 void Feed::review_stored_leaves(BodyReader& reader, bool idle) {
   const CostModel& costs = context_.tuning.costs;
   const bool may = link_.speaks_0_6() && !follower_.has_followers && gate_.pace() == Duration() &&

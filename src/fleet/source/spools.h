@@ -84,7 +84,7 @@ class Spools {
 
     // In the fast lane, its own reader would have to wait for a slower one.
     [[nodiscard]] bool takes_readers() const {
-      return !overtaking && !retired && body->whole() && !body->has_stored_leaves();
+      return !overtaking && !retired && body->whole() && body->suits_any_link();
     }
     [[nodiscard]] bool hungry() const { return encoder && body->hungry(); }
     [[nodiscard]] bool running() const { return hungry() || (encoder && body->has_room()); }
