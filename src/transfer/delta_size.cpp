@@ -35,6 +35,11 @@ std::vector<size_t> spread(const std::vector<size_t>& changed, size_t samples) {
   return taken;
 }
 
+// A follower of 0.5.0 gets tables, which take up to two thirds more.
+size_t packed_size(InstructionWriter& out) {
+  return pack(out.take({}), Effort::kNormal, Packing::kColumns).size();
+}
+
 size_t share_of(size_t samples, size_t takers) { return (samples + takers - 1) / takers; }
 
 // Spreads the samples evenly over the changed children, and scales up what they find.
@@ -82,7 +87,7 @@ class Sampler {
     double bytes = 0;
     for (auto& [order, stratum] : strata_) {
       const auto raw = static_cast<double>(stratum.out.bytes());
-      bytes += stratum.raw_in_all / raw * static_cast<double>(pack(stratum.out.take({})).size());
+      bytes += stratum.raw_in_all / raw * static_cast<double>(packed_size(stratum.out));
     }
     // Every new page takes a hash in its parent.
     const double stored = tree_pages_ * sizeof(Digest) +
@@ -228,10 +233,10 @@ class SampledCells {
     InstructionWriter out;
     size_t bytes = 0;
     for (const auto& [version, item] : group) {
-      if (out.bytes() >= ChunkLimits().bytes) bytes += pack(out.take({})).size();
+      if (out.bytes() >= ChunkLimits().bytes) bytes += packed_size(out);
       out.add({.op = item->op, .record = {version, item->key, item->value}});
     }
-    return bytes + pack(out.take({})).size();
+    return bytes + packed_size(out);
   }
 
   std::map<Version, std::vector<Item>> by_version_;

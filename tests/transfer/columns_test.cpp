@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <random>
+#include <set>
 #include <sstream>
 
 #include "base/attempt.h"
@@ -131,6 +132,26 @@ TEST(Columns, SortedPathsLeaveOutWhatTheyShare) {
     return path;
   });
   EXPECT_LT(bits, 20);
+}
+
+TEST(Columns, AnIndexsKeysAreCutAtTheirWords) {
+  SplitMix random{3};
+  const auto word = [&](uint64_t among) {
+    return fmt::format("{:x}z", SplitMix{random.below(among)}.next() >> 30);
+  };
+  // With thirteen numbers, the last part has more than the room that its heads leave.
+  for (const unsigned numbers : {1, 13}) {
+    std::set<std::string> keys{"index", "index/a", "index/b/"};
+    while (keys.size() < 8000) {
+      std::string key = fmt::format("index/{}/{}/", word(100), word(500));
+      for (unsigned i = 0; i < numbers; ++i) key += fmt::format("-{}", 1024 + random.below(1024));
+      keys.insert(key);
+    }
+    auto next = keys.begin();
+    const std::string raw =
+        chunk_of(keys.size(), [&](uint64_t) { return std::pair(*next++, std::string()); });
+    EXPECT_LT(in_columns(raw).size(), pack(raw).size() * (numbers == 1 ? 1 : 2)) << numbers;
+  }
 }
 
 TEST(Columns, BinaryRecordsHaveFieldsToo) {

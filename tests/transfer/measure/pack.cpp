@@ -1,4 +1,6 @@
 // Compares columns with tables on files of records, each of which is a sized key and a sized value.
+#include <malloc.h>
+
 #include <ctime>
 
 #include "io/posix_disk.h"
@@ -52,8 +54,11 @@ struct Cost {
 }  // namespace tidemark
 
 int main(int argc, char** argv) {
+  mallopt(M_MMAP_THRESHOLD, 2 << 20);  // as in the program, since fresh pages are a tenth of the time
+  mallopt(M_TRIM_THRESHOLD, 512 << 10);
   using namespace tidemark;
-  fmt::print("| Columns over tables | Bytes | Pack | Unpack | Columns: kB | ns a byte to pack | To unpack |\n");
+  fmt::print(
+      "| Columns over tables | Bytes | Pack | Unpack | Columns: kB | ns a byte to pack | To unpack |\n");
   for (const Path path : std::span(argv, argc).subspan(1)) {
     const std::string records = read_file(posix_disk(), path);
     const std::vector<std::string> chunks = chunks_of(records);

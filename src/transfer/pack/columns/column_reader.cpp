@@ -10,9 +10,13 @@ SeriesReader& add_series(std::deque<SeriesReader>& all) {
   return all.emplace_back();
 }
 
-ColumnReader::ColumnReader(Reader& in, PackedReader& text, std::deque<SeriesReader>& all, Budget& budget)
+EntryCoding read_coding(Reader& in, EntryCoding last) {
+  return static_cast<EntryCoding>(in.number(static_cast<uint64_t>(last)));
+}
+
+ColumnReader::ColumnReader(EntryCoding coding, Reader& in, PackedReader& text, std::deque<SeriesReader>& all,
+                           Budget& budget)
     : labels_(&add_series(all)) {
-  const auto coding = static_cast<EntryCoding>(in.number(static_cast<uint64_t>(EntryCoding::kPatterns)));
   const uint64_t count = in.number(kMostNumbers);
   spend(budget.numbers, kNumbersPerEntry * count);
   std::vector<uint64_t> sizes(count);

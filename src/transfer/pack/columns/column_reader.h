@@ -11,6 +11,7 @@ enum class EntryCoding : uint8_t {
   kTexts,
   kSorted,  // each leaves out what it shares with the one before
   kPatterns,
+  kHead,  // no coding: the column that follows has the keys' next part, and another comes after it
 };
 
 // What is left of the limits on one chunk.
@@ -30,7 +31,8 @@ inline char* write_text(Bytes text, char* out, const char* end) {
 class ColumnReader {
  public:
   // Adds its series to `all`, to be read later.
-  ColumnReader(Reader& in, PackedReader& text, std::deque<SeriesReader>& all, Budget& budget);
+  ColumnReader(EntryCoding coding, Reader& in, PackedReader& text, std::deque<SeriesReader>& all,
+               Budget& budget);
 
   // Returns the field's end. Both `out` and that are less than kMostSlotBytes past `end`.
   char* write(char* out, const char* end, unsigned sibling) {
@@ -67,6 +69,7 @@ class ColumnReader {
   std::unique_ptr<char[]> sorted_;
 };
 
+EntryCoding read_coding(Reader& in, EntryCoding last = EntryCoding::kPatterns);
 // Throws Error(kCorrupt) if there are too many.
 SeriesReader& add_series(std::deque<SeriesReader>& all);
 

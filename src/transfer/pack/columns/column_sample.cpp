@@ -6,6 +6,8 @@ namespace tidemark::columns {
 namespace {
 
 constexpr size_t kFieldsSampled = 48;
+constexpr size_t kKeysCounted = 512;
+constexpr size_t kLeastUses = 4;  // of a part of keys, on average
 constexpr size_t kLongestTail = 18;
 constexpr size_t kLongestCut = 400;
 constexpr size_t kMostWordsCut = 16;
@@ -107,8 +109,44 @@ bool begin_alike(const Column& column) {
   return fields.size() > kFieldsSampled && 3 * shared > 2 * all;
 }
 
+Bytes head_of(Bytes key) {
+  const auto end = std::ranges::find_if(
+      key, [](char byte) { return byte == '/' || byte == ':' || byte == '|' || byte == '#'; });
+  return end == key.end() ? Bytes() : Bytes(key.begin(), end + 1);
+}
+
+// Leaving out what a key shares with the one before does nothing for the first part in which they differ.
+size_t heads_of(const Column& keys) {
+  const std::vector<Field>& fields = keys.fields;
+  if (fields.size() < kKeysCounted) return 0;
+  const auto part_of = [&](size_t row, size_t place) {
+    Bytes key = fields[row].bytes();
+    for (; place > 0; --place) key.remove_prefix(head_of(key).size());
+    return head_of(key);
+  };
+  for (size_t place = kMostHeads; place-- > 0;) {
+    size_t changes = 0;
+    size_t lacking = 0;
+    for (size_t i = 0; i < kFieldsSampled; ++i) {
+      const size_t row = 1 + i * (fields.size() - 1) / kFieldsSampled;
+      changes += part_of(row, place) != part_of(row - 1, place) ? 1 : 0;
+      lacking += part_of(row, place).empty() ? 1 : 0;
+    }
+    if (changes < kFieldsSampled / 4 || lacking > kFieldsSampled / 8) continue;
+    std::vector<Bytes> parts(kKeysCounted);
+    for (size_t i = 0; i < parts.size(); ++i) parts[i] = part_of(i * fields.size() / parts.size(), place);
+    // With fewer repeats, each part would come only a few times in the chunk.
+    const size_t repeats = parts.size() - count_distinct(parts, hash_of_start);
+    if (repeats * fields.size() >= kLeastUses * parts.size() * parts.size() / 2) return place + 1;
+  }
+  return 0;
+}
+
+bool may_be_cut(const Column& column) {
+  return column.content == Column::kText && column.fields.size() >= 2 * kFieldsSampled;
+}
+
 std::optional<Context::Ending> finer_ending_for(const Column& column) {
-  if (column.content != Column::kText || column.fields.size() < 2 * kFieldsSampled) return std::nullopt;
   const std::vector<Bytes> sample = sample_of(column);
   const size_t size = sample.size();
   if (std::ranges::max(sample, {}, &Bytes::size).size() > kLongestCut ||

@@ -16,6 +16,12 @@ bool has_tails(const Column& column);
 Bytes tail_of(Bytes field);
 // Whether most of a field is what the one before begins with, as in a list of paths.
 bool begin_alike(const Column& column);
+// How many of the keys' first parts are better held as words of a dictionary than as text. Often none.
+size_t heads_of(const Column& keys);
+// A key's first part, with the punctuation that ends it. Empty if it has none.
+Bytes head_of(Bytes key);
+// Whether it is text, and has enough fields for the next function.
+bool may_be_cut(const Column& column);
 // kPiece or kWord, if the fields have parts of their own in a few arrangements, as URLs and lines of a log
 // do.
 std::optional<Context::Ending> finer_ending_for(const Column& column);

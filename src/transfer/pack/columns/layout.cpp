@@ -8,6 +8,7 @@ namespace tidemark::columns {
 namespace {
 
 constexpr size_t kRowsPerTurn = 64;
+constexpr size_t kPartJudged = 8;
 // Keys of many looks, in short runs, are names or paths, whose looks say nothing of their records.
 constexpr size_t kFewLooks = 8;
 constexpr size_t kShortestRuns = 12;
@@ -81,23 +82,53 @@ Layout Layout::of(Bytes bytes, std::span<const RowNote> notes, bool whole) {
   ByteReader reader(bytes);
   for (Record& record : records) record = read_record(reader);
   TIDEMARK_CHECK(reader.done());
-  Layout layout(records, notes, whole, {});
-  FinerEndings finer;
-  for (const Column& column : layout.columns) {
-    if (const auto ending = finer_ending_for(column)) finer.emplace(column.name, *ending);
+  Layout layout;
+  layout.add_tables(records);
+  const auto add_rows = [&](size_t from, size_t to) { layout.add_rows(records, notes, whole, from, to); };
+  // Cutting a column further means starting again, so most are judged early.
+  for (size_t done = 0; const size_t end : {records.size() / kPartJudged, records.size()}) {
+    add_rows(std::exchange(done, end), end);
+    if (!layout.judge_columns()) continue;
+    layout.forget_values();
+    add_rows(0, end);
   }
-  return finer.empty() ? std::move(layout) : Layout(records, notes, whole, std::move(finer));
+  return layout;
 }
 
-Layout::Layout(std::span<const Record> records, std::span<const RowNote> notes, bool whole,
-               FinerEndings finer)
-    : finer_(std::move(finer)) {
-  add_tables(records);
-  for (size_t i = 0; i < records.size(); ++i) {
+bool Layout::judge_columns() {
+  bool cuts = false;
+  for (const Column& column : columns) {
+    const auto ending = static_cast<Context::Ending>(column.name & 15);
+    if (ending >= Context::kPiece || !may_be_cut(column) || !judged_.insert(column.name).second) continue;
+    if (const auto finer = finer_ending_for(column)) cuts |= finer_.emplace(column.name, *finer).second;
+  }
+  return cuts;
+}
+
+void Layout::forget_values() {
+  nodes.assign(tables.size(), {});
+  columns.resize(tables.size());
+  for (Column& keys : columns) keys.fields.clear();
+  for (Table& table : tables) table.binary = 0;
+  visits.clear();
+  node_with_.clear();
+  column_with_.clear();
+  choice_between_.clear();
+}
+
+void Layout::add_rows(std::span<const Record> records, std::span<const RowNote> notes, bool whole,
+                      size_t from, size_t to) {
+  // Growing step by step would copy them all, into pages that are yet to be touched.
+  if (from > 0) {
+    const auto reserve = [&](auto& items) { items.reserve(items.size() * to / from * 9 / 8); };
+    reserve(visits);
+    for (Column& column : columns) reserve(column.fields);
+  }
+  for (size_t i = from; i < to; ++i) {
     if (i % kRowsPerTurn == 0) give_way();
     const auto& [stamp, key, value] = records[i];
     Row& row = rows[i];
-    row.position |= static_cast<Position>(visits.size()) * kPositionsPerField;
+    row.position = static_cast<Position>(visits.size()) * kPositionsPerField | (row.position & 1);
     columns[row.table].fields.push_back({key.data(), static_cast<uint32_t>(key.size()), row.position + 2});
     visits.push_back({UINT16_MAX});
     row.written = stamp - notes[i].age;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "transfer/pack/columns/column_writer.h"
 #include "transfer/pack/columns/row_notes.h"
@@ -54,12 +55,18 @@ struct Layout {
  private:
   using FinerEndings = boost::unordered_flat_map<uint64_t, Context::Ending>;  // by the columns' names
 
-  Layout(std::span<const Record> records, std::span<const RowNote> notes, bool whole, FinerEndings finer);
+  Layout() = default;
   void add_tables(std::span<const Record> records);
+  void add_rows(std::span<const Record> records, std::span<const RowNote> notes, bool whole, size_t from,
+                size_t to);
+  // Those that have become long enough to tell. Returns whether any is to be cut further.
+  bool judge_columns();
+  void forget_values();
   void add_value(const Row& row, Bytes value, Syntax syntax);
   uint32_t add_choice(uint32_t from, uint64_t scope, Syntax syntax, Bytes rest);
 
   FinerEndings finer_;
+  boost::unordered_flat_set<uint64_t> judged_;
   boost::unordered_flat_map<uint64_t, uint32_t> node_with_;
   boost::unordered_flat_map<uint64_t, uint32_t> column_with_;
   boost::unordered_flat_map<uint32_t, uint32_t> choice_between_;

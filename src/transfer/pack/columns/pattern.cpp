@@ -165,7 +165,7 @@ void PatternFinder::split_text(Bytes& field) {
   size_t done = 0;
   size_t word_end = notation_ == Notation::kDecimal ? field.size() : 0;
   bool hex = false;
-  for (size_t at = 0; at < field.size() && slots_ < kMostSlots;) {
+  for (size_t at = 0; at < field.size() && slots_ < most_slots_;) {
     if (at >= word_end) {
       const auto [size, kinds] = word_at(field.substr(at));
       word_end = at + size;
@@ -190,12 +190,10 @@ Bytes PatternFinder::split(Bytes field) {
   slots_ = 0;
   if (field.size() > kLongestPatterned) return long_pattern_.assign(1, '\0').append(field);
   size_ = 1;
-  if (notation_ == Notation::kVarint) {
-    add({}, {{Slot::kVarint}, ByteReader(std::exchange(field, {})).varint()});
-  } else if (notation_ == Notation::kFixed) {
-    Found found{{Slot::kFixed, static_cast<uint8_t>(field.size())}};
-    std::memcpy(&found.number, field.data(), field.size());
-    add(field = {}, found);
+  if (is_binary()) {
+    const Slot slot = notation_ == Notation::kVarint ? Slot{Slot::kVarint}
+                                                     : Slot{Slot::kFixed, static_cast<uint8_t>(field.size())};
+    add({}, {slot, number_of(std::exchange(field, {}))});
   } else {
     split_text(field);
   }

@@ -7,6 +7,7 @@
 namespace tidemark::columns {
 
 constexpr size_t kMostSlots = 12;
+constexpr size_t kMostHeads = 4;  // parts of a key that are columns of their own
 constexpr size_t kLongestPatterned = 127;
 // No slot writes or spoils more.
 constexpr size_t kMostSlotBytes = 48;
@@ -58,6 +59,14 @@ class PatternFinder {
 
   // The result is valid until the next call.
   Bytes split(Bytes field);
+  // Any further numbers stay in the pattern.
+  void limit_slots(size_t most) { most_slots_ = most; }
+  // Whether every field is one number, which number_of() gives, under one pattern.
+  [[nodiscard]] bool is_binary() const { return notation_ >= Notation::kVarint; }
+  [[nodiscard]] uint64_t number_of(Bytes field) const {
+    if (notation_ == Notation::kVarint) return ByteReader(field).varint();
+    return field.size() == 4 ? load_fixed<uint32_t>(field.data()) : load_fixed<uint64_t>(field.data());
+  }
   [[nodiscard]] uint64_t number(size_t slot) const { return numbers_[slot]; }
   [[nodiscard]] size_t slots() const { return slots_; }
 
@@ -76,6 +85,7 @@ class PatternFinder {
   std::array<uint8_t, kMostSlots> padded_to_{};  // so that 042 and 942 have one pattern
   std::array<uint64_t, kMostSlots> numbers_{};
   size_t slots_ = 0;
+  size_t most_slots_ = kMostSlots;
   std::array<char, kLongestPatterned + 2 * kMostSlots + 2> pattern_{};
   size_t size_ = 0;
   std::string long_pattern_;

@@ -38,7 +38,9 @@ class RowsReader {
     siblings_ = &add_series(series_);
     while (stamps_.size() < tables) stamps_.push_back(&add_series(series_));
     for (Node& node : nodes_) node.choices = node.next.size() > 1 ? &add_series(series_) : nullptr;
-    while (columns_.size() < columns) columns_.emplace_back(in, text, series_, budget_);
+    heads_.resize(tables);
+    for (std::vector<ColumnReader>& heads : heads_) read_keys(in, text, heads);
+    while (columns_.size() < columns) columns_.emplace_back(read_coding(in), in, text, series_, budget_);
     for (SeriesReader& series : series_) series.read(in, series_, budget_.numbers);
   }
 
@@ -56,7 +58,9 @@ class RowsReader {
       // The stamp may be guessed from the key, but is written before it.
       char* const key = out + stamp_room_ + key_room;
       if (key > end) malformed();
-      char* const key_end = put_length(key, columns_[table].write(key, end, sibling), key_room);
+      char* rest = key;
+      for (ColumnReader& head : heads_[table]) rest = head.write(rest, end, sibling);
+      char* const key_end = put_length(key, columns_[table].write(rest, end, sibling), key_room);
       out = put_stamp(out, key_end, stamps_[table]->next(sibling) + notes[row].age);
       if (notes[row].op == Op::kRestamp) {
         *out++ = 0;
@@ -90,6 +94,15 @@ class RowsReader {
     return write_varint(start, stamp) + size;
   }
 
+  void read_keys(Reader& in, PackedReader& text, std::vector<ColumnReader>& heads) {
+    EntryCoding coding = read_coding(in, EntryCoding::kHead);
+    for (; coding == EntryCoding::kHead; coding = read_coding(in, EntryCoding::kHead)) {
+      if (heads.size() == kMostHeads) malformed();
+      heads.emplace_back(read_coding(in), in, text, series_, budget_);
+    }
+    columns_.emplace_back(coding, in, text, series_, budget_);
+  }
+
   void read_graph(Reader& in, PackedReader& text, size_t columns) {
     for (uint64_t index = 0, column = 0; Node & node : nodes_) {
       node.filler = text.text(in.number());
@@ -111,8 +124,9 @@ class RowsReader {
 
   Budget budget_;
   std::deque<SeriesReader> series_;
-  std::vector<Node> nodes_;            // the first are the tables' starts
-  std::vector<ColumnReader> columns_;  // and their keys
+  std::vector<Node> nodes_;                       // the first are the tables' starts
+  std::vector<ColumnReader> columns_;             // and their keys
+  std::vector<std::vector<ColumnReader>> heads_;  // the first parts of those
   SeriesReader* tables_ = nullptr;
   SeriesReader* siblings_ = nullptr;
   std::vector<SeriesReader*> stamps_;
