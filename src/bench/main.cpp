@@ -354,7 +354,8 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .prepared_by(prepare_field)
       .with_hold()
       .with_computers()
-      .with("--primary-dir", &Options::primary_directory, "Where the primary's disk lies; if empty, in --dir");
+      .with("--primary-dir", &Options::primary_directory,
+            "Where the primary's disk lies; if empty, in --dir");
   add("member-copy", "A member that has lost its disk copies the database from its group", copy_to_member,
       {.members = 3, .give_up_seconds = 3600})
       .with_group()

@@ -34,7 +34,8 @@ double expected_directory_bytes(const Options& options) {
 // The workload's state, the ledger and a fold's tables grow with the data. The buffers of a sort stop
 // growing.
 double driver_bytes(const Options& options) {
-  const double further_shifts = std::min(1e9, 0.005 * data_bytes(options) * std::max(0.0, options.shifts - 1));
+  const double further_shifts =
+      std::min(1e9, 0.005 * data_bytes(options) * std::max(0.0, options.shifts - 1));
   return 200e6 + 0.012 * data_bytes(options) + further_shifts + std::min(1e9, 0.05 * data_bytes(options));
 }
 

@@ -19,7 +19,8 @@ class Shortcuts {
  public:
   // Instead of the load.
   virtual void load_sorted(const BulkSender& send) const = 0;
-  // Instead of that many steps, which must be at most kMostFoldedSteps. With an empty `send` it only moves on.
+  // Instead of that many steps, which must be at most kMostFoldedSteps. With an empty `send` it only moves
+  // on.
   virtual void fold(uint64_t steps, const BulkSender& send) = 0;
 
  protected:

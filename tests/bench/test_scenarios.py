@@ -238,7 +238,14 @@ def test_real_size_starts_again_from_a_kept_set_up(lab, workload):
 
 @needs_root
 def test_a_restored_backup_returns_by_a_delta_that_outlasts_a_kill(lab):
-    case = ("--size-mb=60", "--link=5/100", "--shifts=28", "--parts=return", "--from-backup", "--kill-halfway")
+    case = (
+        "--size-mb=60",
+        "--link=5/100",
+        "--shifts=28",
+        "--parts=return",
+        "--from-backup",
+        "--kill-halfway",
+    )
     figures, output = bench(lab, *[word for word in brief_real_size(lab) if word != "--size-mb=10"], *case)
     assert 0 < float(figures["killed_at_s"]) < float(figures["seconds"]) and "| Killed |" in output
     assert float(figures["backup_mb"]) > 0 and float(figures["link_s"]) > float(figures["killed_at_s"])

@@ -11,7 +11,8 @@ class InboxRing : public Fleet {
   static constexpr uint64_t kRingBytes = 40'000;
 
   InboxRing() {
-    tamper<BodyStart>([this](const auto& /*from*/, const auto& /*to*/, BodyStart& start) { offer = start.offer; });
+    tamper<BodyStart>(
+        [this](const auto& /*from*/, const auto& /*to*/, BodyStart& start) { offer = start.offer; });
     write();
     join(add("ship"));
     network.set_tamper({});

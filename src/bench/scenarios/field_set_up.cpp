@@ -59,8 +59,8 @@ void report_memory(Rig& rig) {
   for (const NodeUnderTest& node : rig.deployment.nodes()) {
     if (node.cache_mib == 0) continue;
     const double peak_mib = node.peak_memory() / (1 << 20);
-    rig.report.figure(node.name() + "'s memory", "at most {:.0f} MiB resident, with a cache of {:.0f}", peak_mib,
-                      node.cache_mib);
+    rig.report.figure(node.name() + "'s memory", "at most {:.0f} MiB resident, with a cache of {:.0f}",
+                      peak_mib, node.cache_mib);
     rig.report.headline(node.group + "_beyond_cache_mib", peak_mib - node.cache_mib, 0);
   }
 }

@@ -5,7 +5,8 @@ namespace tidemark::bench {
 
 void copy_to_member(Rig& rig) {
   Report& report = rig.report;
-  if (rig.options.members < 3) fail(Code::kInvalid, "commits go on without a member only in a group of 3 or 5");
+  if (rig.options.members < 3)
+    fail(Code::kInvalid, "commits go on without a member only in a group of 3 or 5");
   rig.load();
   rig.deployment.lead_from_first_member();
   NodeUnderTest& member = *rig.deployment.members().back();
@@ -24,8 +25,8 @@ void copy_to_member(Rig& rig) {
   });
   const Meter primary = rig.primary().meter() - before;
   const Meter own = member.meter();
-  report.figure("counts again after", "{:.1f} s, in which it took {:.2f} cores and the primary {:.2f}", seconds,
-                own.cpu_seconds / seconds, primary.cores());
+  report.figure("counts again after", "{:.1f} s, in which it took {:.2f} cores and the primary {:.2f}",
+                seconds, own.cpu_seconds / seconds, primary.cores());
   report.figure("commits meanwhile", "{}", rig.committer.take_latencies().summary());
   report.headline("seconds", seconds);
   report.headline("member_core_s", own.cpu_seconds);

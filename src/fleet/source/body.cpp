@@ -129,8 +129,8 @@ bool Body::narrow() const {
 }
 
 bool Body::choose_stored_leaves() {
-  const bool wanted = floors().lowest() == 0 && transfer_.packing == Packing::kColumns && !bookmarks_.empty() &&
-                      std::ranges::all_of(bookmarks_, &Bookmark::wants_stored_leaves);
+  const bool wanted = floors().lowest() == 0 && transfer_.packing == Packing::kColumns &&
+                      !bookmarks_.empty() && std::ranges::all_of(bookmarks_, &Bookmark::wants_stored_leaves);
   has_stored_leaves_ |= wanted;
   return wanted;
 }

@@ -180,9 +180,10 @@ void Copier::add_piece(Incoming& incoming, Body& body, const Piece& piece) {
   incoming.chunk += piece.bytes;
   if (!piece.ends_chunk) return;
   const size_t size = incoming.chunk.size();
-  const ChunkInfo info{.last = piece.ends_body, .permille = piece.permille, .has_stored_leaves = has_stored_leaves(incoming.chunk)};
-  body.add(info, size,
-           [packed = std::exchange(incoming.chunk, {})]() mutable { return std::move(packed); });
+  const ChunkInfo info{.last = piece.ends_body,
+                       .permille = piece.permille,
+                       .has_stored_leaves = has_stored_leaves(incoming.chunk)};
+  body.add(info, size, [packed = std::exchange(incoming.chunk, {})]() mutable { return std::move(packed); });
 }
 
 void Copier::cut(const Incoming& incoming, std::string_view why) {

@@ -84,7 +84,9 @@ Catalog Spools::catalog(SealedPtr newest, Packing packing) const {
           .gathering = &gathering_,
           .favours_paid_at = favours_paid_at_,
           .copies = copier_.route(),
-          .resumable = [this, packing](const Offer& offer, uint64_t chunk) { return resumable(offer, chunk, packing == Packing::kColumns); },
+          .resumable = [this, packing](
+                           const Offer& offer,
+                           uint64_t chunk) { return resumable(offer, chunk, packing == Packing::kColumns); },
           .encoding = [this] { return encoding(); },
           .has_a_turn = [this](bool recent) { return has_a_turn(recent); },
           .data_outgrows = [this](uint64_t cache_bytes) { return context_.data_outgrows(cache_bytes); },

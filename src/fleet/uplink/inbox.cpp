@@ -130,7 +130,7 @@ void Inbox::taken(uint64_t mark, bool saved) {
   }
   if (chunks_.empty()) return;
   // The link may be waiting for room in a ring.
-  saved && chunks_.front()->file ? tend() : tend_soon();
+  saved&& chunks_.front()->file ? tend() : tend_soon();
 }
 
 void Inbox::give_up_rest() {
@@ -202,8 +202,8 @@ void Inbox::tend() {
   }
   job->in_ring = file_ && !job->removes && file_->is_in_ring(job->needed);
   if (job->in_ring && unsaved_since_)
-    unsaved_since_ = job->needed ? std::optional(std::max(*unsaved_since_, chunks_.front()->written_since))
-                                 : std::nullopt;
+    unsaved_since_ =
+        job->needed ? std::optional(std::max(*unsaved_since_, chunks_.front()->written_since)) : std::nullopt;
   const bool overdue = unsaved_since_ && context_.now() - *unsaved_since_ >= context_.tuning.inbox_sync;
   job->saves =
       file_ && !job->removes && !write_failed_ && unsaved_since_ && (overdue || flushed_ || short_of_room_);

@@ -89,7 +89,8 @@ InboxFile::InboxFile(Disk& disk, const Path& path, Found& found) : file_(disk.op
 
 void InboxFile::become_ring(uint64_t bytes) {
   if (ring_.load().blocks != 0 || ring_note_ == 0) return;
-  const Ring ring{static_cast<uint32_t>(end_ / kBlockBytes + 1), static_cast<uint32_t>(bytes / kBlockBytes + 1)};
+  const Ring ring{static_cast<uint32_t>(end_ / kBlockBytes + 1),
+                  static_cast<uint32_t>(bytes / kBlockBytes + 1)};
   file_->write(ring_note_, bytes_of(ring));
   ring_ = ring;
 }
@@ -119,8 +120,9 @@ void InboxFile::for_each_run(uint64_t at, size_t size, Run run) const {
 }
 
 void InboxFile::write_at(uint64_t at, Bytes bytes) {
-  for_each_run(at, bytes.size(),
-               [&](uint64_t place, size_t from, size_t count) { file_->write(place, bytes.substr(from, count)); });
+  for_each_run(at, bytes.size(), [&](uint64_t place, size_t from, size_t count) {
+    file_->write(place, bytes.substr(from, count));
+  });
 }
 
 std::optional<std::string> InboxFile::read_at(uint64_t at, uint64_t size) {

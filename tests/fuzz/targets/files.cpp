@@ -128,7 +128,8 @@ Samples inbox_samples() {
   const std::string plain = read_file(copy.disk, kDataDirectory / kInboxFile);
   file.become_ring(1);
   for (uint64_t chunk = 1; chunk < 12; ++chunk) {
-    const InboxFile::Extent part = file.append({.chunk = chunk, .ends_chunk = true, .bytes = std::string(999, 'r')});
+    const InboxFile::Extent part =
+        file.append({.chunk = chunk, .ends_chunk = true, .bytes = std::string(999, 'r')});
     if (file.is_in_ring(part.begin)) file.pass(part.begin);
   }
   return {plain, read_file(copy.disk, kDataDirectory / kInboxFile)};
