@@ -192,7 +192,8 @@ size_t put_column(Writer& out, PackedWriter& text, Column& column, SeriesSet& se
   const size_t heads = !finder && column.content == Column::kKeys ? heads_of(column) : 0;
   size_t entries = 0;
   for (size_t head = 0; head < heads; ++head) entries += put_heads(out, text, column, set);
-  if (heads > 0 && (finder = finder_for(column))) finder->limit_slots(kMostSlots - heads);
+  if (heads > 0) finder = finder_for(column);
+  if (finder) finder->limit_slots(kMostSlots - heads);
   return entries +
          (finder ? put_patterns(out, text, column, set, *finder) : put_texts(out, text, column, set));
 }
