@@ -175,6 +175,26 @@ TEST_F(Shape, TheShipsOfACrowdAreOfferedDifferentRelaysToFallBackOn) {
   EXPECT_EQ(offered.size(), 36);
 }
 
+TEST_F(Shape, ACrowdIsSpreadOverMachinesWhateverRelaysItHad) {
+  source.capacity = 8;
+  for (uint64_t id = 1; id <= 90; ++id)
+    add(id, (id - 1) / 8, 8).address = fmt::format("host{}:{}", id % 9, id);
+  for (const bool rebuilt : {false, true}) {
+    Placer placer(tree());
+    std::map<uint64_t, unsigned> on_host;
+    for (uint64_t ship = 0; ship < 10; ++ship) {
+      if (rebuilt) placer = Placer(tree());
+      const uint64_t relay =
+          placer.place({.id = 100 + ship, .lack = Lack::kDelta, .last_source = 90 - 9 * (ship % 8)})
+              .relays.at(0)
+              ->id;
+      if (rebuilt) add(100 + ship, relay, 0).follow_state = FollowState::kCatchingUp;
+      ++on_host[relay % 9];
+    }
+    EXPECT_EQ(on_host[0], 4);
+  }
+}
+
 TEST_F(Shape, ThePrimaryLeavesMostOfACrowdToIdleRelays) {
   source.capacity = 16;
   for (uint64_t id = 1; id <= 4; ++id) add(id, 0);

@@ -13,6 +13,7 @@ constexpr uint32_t kEasyCopies = 2;
 constexpr uint32_t kPrimarysShare = 2;
 // Every relay may be slow, and a crowd must not all go to the last of which nobody has said so.
 constexpr uint32_t kBodiesForSlowness = 2;
+constexpr uint32_t kStepsOfCrowding = 3;
 // Each of a slice's versions waits for a round trip from its relay to the primary.
 constexpr uint64_t kFarthestSliceRelayMs = 250;
 
@@ -79,6 +80,17 @@ bool owes_a_place(const FleetTree& tree, const PlacedNode& source) {
   return relays < (source.capacity + 1) / 2;
 }
 
+Placer::Machine& Placer::machine_of(const PlacedNode& relay) {
+  const auto host_of = [](std::string_view address) { return address.substr(0, address.rfind(':')); };
+  if (machines_.empty()) {
+    for (const PlacedNode& each : tree_.places()) {
+      Machine& machine = machines_[host_of(each.address)];
+      machine = {machine.relays + 1, machine.bodies + each.late_children};
+    }
+  }
+  return machines_[host_of(relay.address)];
+}
+
 Placer::Rank Placer::rank(const PlacedNode& relay, Lack lack) {
   ++rankings_;
   const uint32_t overload = relay.has_room() ? 0 : 1 + relay.load - relay.capacity;
@@ -88,9 +100,12 @@ Placer::Rank Placer::rank(const PlacedNode& relay, Lack lack) {
   const bool encodes = lack == Lack::kDelta;
   const bool slow = is_slow(relay, lack);
   const uint32_t work = encodes ? share_of(relay, relay.late_children) + (slow ? kBodiesForSlowness : 0) : 0;
+  const Machine machine = encodes && relay.depth > 0 ? machine_of(relay) : Machine{1, work};
+  // In coarse steps, since a ship that cannot have its last relay takes longer to join.
+  const uint32_t crowding = encodes ? kStepsOfCrowding * machine.bodies / machine.relays : 0;
   return {
       {relay.path_lossy, slow && !encodes, overload, relay.path_unsure, behind, relay.round_trip_ms / 50,
-       work, encodes && relay.cold},
+       work, crowding, encodes && relay.cold},
       {encodes ? offers_[tree_.index(relay)] : copies(tree_, relay, lack), relay.depth, relay.load, relay.id},
       &relay};
 }
@@ -226,7 +241,9 @@ Placement Placer::place(const Applicant& applicant) {
   for (const PlacedNode* relay : placement.relays)
     offers_[tree_.index(*relay)] += applicant.lack == Lack::kDelta ? 1 : 0;
   if (placement.taken) tree_.expect_at(tree_.source());
-  if (!placement.relays.empty()) tree_.expect_at(*placement.relays.front());
+  if (placement.relays.empty()) return placement;
+  if (!machines_.empty()) ++machine_of(*placement.relays.front()).bodies;
+  tree_.expect_at(*placement.relays.front());
   return placement;
 }
 

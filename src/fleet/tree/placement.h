@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 
 #include "fleet/tree/fleet_tree.h"
 
@@ -57,7 +58,7 @@ class Placer {
   // The lowest is the best.
   struct Rank {
     // How well it would serve the follower: see rank().
-    std::tuple<bool, bool, uint32_t, bool, bool, uint64_t, uint32_t, bool> service;
+    std::tuple<bool, bool, uint32_t, bool, bool, uint64_t, uint32_t, uint32_t, bool> service;
     // What that would cost the tree.
     std::tuple<uint32_t, unsigned, uint32_t, uint64_t> shape;
     const PlacedNode* relay = nullptr;
@@ -65,6 +66,13 @@ class Placer {
     auto operator<=>(const Rank&) const = default;
   };
 
+  // Relays that share a machine share its processors.
+  struct Machine {
+    uint32_t relays = 0;
+    uint32_t bodies = 0;
+  };
+
+  Machine& machine_of(const PlacedNode& relay);
   Rank rank(const PlacedNode& relay, Lack lack);
   std::vector<Rank> best_relays(const Applicant& applicant);
   Placement decide(const Applicant& applicant);
@@ -74,6 +82,7 @@ class Placer {
   // Heaps of relays, by what callers lack and whether they are patient. A rank in one may be out of date.
   std::map<std::pair<Lack, bool>, std::vector<Rank>> queues_;
   std::vector<uint32_t> offers_ = std::vector<uint32_t>(tree_.places().size());  // of each, for a delta
+  std::unordered_map<std::string_view, Machine> machines_;  // by host, once a delta is to be placed
   size_t callers_ = 0;
   size_t rankings_ = 0;
 };
