@@ -22,30 +22,59 @@ class Convoy : public Scenario {
       bodies += machine.is_primary || machine.node() == nullptr ? 0 : machine.status().bodies_encoded;
     return bodies;
   }
+
+  struct Encoded {
+    uint64_t by_primary = 0;
+    uint64_t by_relays = 0;
+    uint64_t most_by_a_relay = 0;
+  };
+
+  // Thirty ships leave forty relays one by one, and return together.
+  Encoded bodies_for_a_return() {
+    settings.relays = 40;
+    settings.followers = 70;
+    Cluster& cluster = begin();
+    const auto commit = [&](int count) {
+      for (; count > 0; --count) {
+        cluster.writer.load(0.005);
+        cluster.run_for(1100ms);
+      }
+    };
+    for (size_t i = settings.relays; i < settings.followers; ++i) {
+      cluster.stop(cluster.follower(i), Stop::kPowerLoss);
+      cluster.network.set_conditions(cluster.follower(i).name, {.bytes_per_second = 50'000, .delay = 50ms});
+      commit(i % 2 == 0 ? 1 : 0);
+    }
+    commit(54);
+    const uint64_t by_primary = cluster.primary().status().bodies_encoded;
+    std::vector<uint64_t> by_relay;
+    for (size_t i = 0; i < settings.relays; ++i)
+      by_relay.push_back(cluster.follower(i).status().bodies_encoded);
+    for (size_t i = settings.relays; i < settings.followers; ++i) cluster.start(cluster.follower(i));
+    converge(10s);
+    Encoded encoded{cluster.primary().status().bodies_encoded - by_primary};
+    for (size_t i = 0; i < settings.relays; ++i) {
+      const uint64_t bodies = cluster.follower(i).status().bodies_encoded - by_relay[i];
+      encoded.by_relays += bodies;
+      encoded.most_by_a_relay = std::max(encoded.most_by_a_relay, bodies);
+    }
+    return encoded;
+  }
 };
 
 TEST_F(Convoy, ShipsThatLeftOneByOneCostThePrimaryAFewBodiesAndRelaysOneEachAtMost) {
-  settings.relays = 40;
-  settings.followers = 70;
-  Cluster& cluster = begin();
-  const auto commit = [&](int count) {
-    for (; count > 0; --count) {
-      cluster.writer.load(0.005);
-      cluster.run_for(1100ms);
-    }
-  };
-  for (size_t i = settings.relays; i < settings.followers; ++i) {
-    cluster.stop(cluster.follower(i), Stop::kPowerLoss);
-    cluster.network.set_conditions(cluster.follower(i).name, {.bytes_per_second = 50'000, .delay = 50ms});
-    commit(i % 2 == 0 ? 1 : 0);
-  }
-  commit(54);
-  const uint64_t by_primary = cluster.primary().status().bodies_encoded;
-  const uint64_t by_relays = encoded_by_followers(cluster);
-  for (size_t i = settings.relays; i < settings.followers; ++i) cluster.start(cluster.follower(i));
-  converge(10s);
-  EXPECT_LE(cluster.primary().status().bodies_encoded - by_primary, 3);
-  EXPECT_LE(encoded_by_followers(cluster) - by_relays, settings.followers - settings.relays);
+  const Encoded encoded = bodies_for_a_return();
+  EXPECT_LE(encoded.by_primary, 3);
+  EXPECT_LE(encoded.by_relays, settings.followers - settings.relays);
+  EXPECT_LE(encoded.most_by_a_relay, 1);
+}
+
+TEST_F(Convoy, TheyShareAFewBodiesAndNoRelayEncodesWhereRelaysReadTheirDisks) {
+  settings.store.cache_bytes = 64 << 10;
+  settings.store.checkpoint_interval = 1s;
+  const Encoded encoded = bodies_for_a_return();
+  EXPECT_LE(encoded.by_primary, 5);
+  EXPECT_EQ(encoded.by_relays, 0);
 }
 
 // As at 200 GB. Ships come back over a minute, and one relay loses power meanwhile.
