@@ -13,6 +13,8 @@ constexpr int kReportsOfCredit = 10;
 constexpr int kMostReportsOfRest = 5;
 // About a tenth of a second of clipping.
 constexpr size_t kLeastRangesInAPart = 8192;
+// Clipping so few takes little longer than the signature.
+constexpr size_t kFewRanges = 8;
 // Each part is at another version, which relays must hold.
 constexpr size_t kMostParts = 8;
 
@@ -26,7 +28,8 @@ void SliceSigner::take(const SignRequest& request) {
     };
     if (std::ranges::any_of(queues_, has_it)) continue;
     const auto last = signed_at_.find(id);
-    queues_[last != signed_at_.end() && last->second >= lately ? 1 : 0].waiting.insert(id);
+    const bool often = last != signed_at_.end() && last->second >= lately;
+    queues_[often || ranges_in({id}) <= kFewRanges ? 1 : 0].waiting.insert(id);
   }
   schedule();
 }

@@ -39,7 +39,7 @@ class SliceSigner {
   const Primary& primary_;
   SliceNames& names_;
   Source& source_;
-  std::array<Queue, 2> queues_;  // the second is for those that were signed lately
+  std::array<Queue, 2> queues_;  // the second is for small ones, and those signed lately
   size_t turn_ = 0;
   std::map<SliceId, Instant> signed_at_;
   bool busy_ = false;
