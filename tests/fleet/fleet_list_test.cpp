@@ -53,6 +53,22 @@ TEST_F(ListOfMembers, AFollowerThatComesBackIsSentOnlyWhatChanged) {
   EXPECT_THAT(listed(ship), UnorderedElementsAre("relay relay:7", "ship ", "depot "));
 }
 
+TEST_F(ListOfMembers, ALongOneIsSavedAtOnceForAnAddressAndLaterForAnAbsence) {
+  for (int i = 0; i < 64; ++i) start(add_relay(fmt::format("depot{}", i)));
+  ASSERT_TRUE(all_in_step());
+  run_for(3s);
+  stop(ship);
+  ASSERT_TRUE(within(20s, [&] { return std::ranges::count(listed(first), "ship  away") == 1; }));
+  run_for(3s);
+  EXPECT_THAT(listed(relay), testing::Contains("ship "));
+  join(add_relay("late"));
+  run_for(3s);
+  EXPECT_THAT(listed(relay), testing::IsSupersetOf({"ship  away", "late late:7"}));
+  join(ship);
+  run_for(20s);
+  EXPECT_THAT(listed(relay), testing::Contains("ship "));
+}
+
 TEST_F(ListOfMembers, KeepsOneThatIsAwayAcrossARestartAndBesideANamesake) {
   stop(ship);
   run_for(200ms);

@@ -230,6 +230,13 @@ void FleetList::take(ListChanges changes) {
   FollowerList& list = changes.fleet.list;
   if (list.revision == held.revision) take_reports(list);
   if (list.revision.edition == held.revision.edition && list.revision <= held.revision) return;
+  // Who is away or behind changes all through a crowd's return, and after a crash only addresses are missed.
+  const bool can_wait =
+      changes.since != 0 && held.followers.size() > kSmallFleet &&
+      std::ranges::all_of(list.followers, [&](const auto& each) {
+        const auto known = held.followers.find(each.first);
+        return known != held.followers.end() && known->second.address == each.second.address;
+      });
   if (changes.since != 0) {
     if (list.revision.edition != held.revision.edition || changes.since > held.revision.serial)
       fail(Code::kIo, "it sent changes to a list of followers that this node does not have");
@@ -242,7 +249,9 @@ void FleetList::take(ListChanges changes) {
     list.forgotten = std::move(held.forgotten);
   }
   std::swap(held, list);
-  unsaved_ = true;
+  if (!can_wait) next_save_ = std::min(next_save_, context_.now() + context_.tuning.report_interval);
+  if (!std::exchange(unsaved_, true) && can_wait)
+    next_save_ = context_.now() + context_.jittered(context_.tuning.absent_after);
   if (held.followers.size() <= kSmallFleet) changed_();
 }
 
