@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kShortestCopy = 8;
 // What one takes in a patch, at least.
 constexpr size_t kBytesPerCopy = 3;
-constexpr size_t kUsualPatchBytes = 256;
 constexpr size_t kBlock = 16;
 
 // Finds where a block of the old value occurs, for blocks at multiples of kBlock.
@@ -55,13 +54,57 @@ struct Piece {
   uint64_t size = 0;
 };
 
-// `old_end` is that of the last copy.
-void put_piece(std::string& patch, const Piece& piece, uint64_t& old_end) {
-  const uint64_t expected = std::exchange(old_end, piece.from + piece.size) + piece.fresh.size();
-  put_sized(patch, piece.fresh);
-  put_varint(patch, piece.size);
-  put_varint(patch, piece.from >= expected ? 2 * (piece.from - expected) : 2 * (expected - piece.from) - 1);
-}
+// It writes in place, since a patch has a piece for every ten bytes or so, and a string checks each append.
+class PieceWriter {
+ public:
+  [[nodiscard]] size_t size() const { return size_; }
+
+  void add_fresh(Bytes bytes) {
+    if (const size_t most = size_ + bytes.size() + 3 * kLongestVarint; most > buffer_.size())
+      buffer_.resize(2 * most);
+    size_ += bytes.copy(&buffer_[size_], bytes.size());
+  }
+
+  void add(const Piece& piece) {
+    add_fresh(piece.fresh);
+    const uint64_t expected = std::exchange(old_end_, piece.from + piece.size) + end_fresh();
+    put(piece.size);
+    put(piece.from >= expected ? 2 * (piece.from - expected) : 2 * (expected - piece.from) - 1);
+    start_ = size_++;
+  }
+
+  std::string finish(Bytes fresh) {
+    add_fresh(fresh);
+    end_fresh();
+    return {buffer_.data(), size_};
+  }
+
+ private:
+  static constexpr size_t kLongestVarint = 10;
+
+  void put(uint64_t number) {
+    char* to = &buffer_[size_];
+    for (; number >= 0x80; number >>= 7) *to++ = static_cast<char>(number | 0x80);
+    *to++ = static_cast<char>(number);
+    size_ = to - buffer_.data();
+  }
+
+  // Puts their count before the new bytes, and returns it.
+  size_t end_fresh() {
+    const size_t count = size_ - start_ - 1;
+    if (count >= 0x80)
+      std::memmove(&buffer_[start_ + (std::bit_width(count) + 6) / 7], &buffer_[start_ + 1], count);
+    size_ = start_;
+    put(count);
+    size_ += count;
+    return count;
+  }
+
+  boost::container::small_vector<char, 2048> buffer_{2048, boost::container::default_init};
+  size_t start_ = 0;  // of the piece that is being written, where a byte is kept for that count
+  size_t size_ = 1;
+  uint64_t old_end_ = 0;  // of the last copy
+};
 
 // Returns false as soon as `visit` does.
 bool for_each_piece(Bytes patch, const auto& visit) {
@@ -120,17 +163,16 @@ size_t long_common_prefix(Bytes old_rest, Bytes rest) {
 }
 
 bool make_byte_patch(Bytes old_value, Bytes new_value, size_t most_bytes, std::string& patch) {
-  patch.clear();
+  PieceWriter out;
   size_t sent = 0;  // of the new value
-  uint64_t old_end = 0;
   // A copy is found within a few blocks of its start.
-  const auto may_fit = [&](size_t at) { return patch.size() + (at - sent) <= 2 * most_bytes + 4 * kBlock; };
+  const auto may_fit = [&](size_t at) { return out.size() + (at - sent) <= 2 * most_bytes + 4 * kBlock; };
   const bool searched = search(old_value, new_value, may_fit, [&](const ByteCopy& copy) {
-    put_piece(patch, {new_value.substr(sent, copy.at - sent), copy.from, copy.size}, old_end);
+    out.add({new_value.substr(sent, copy.at - sent), copy.from, copy.size});
     sent = copy.at + copy.size;
   });
-  if (!searched || patch.size() + (new_value.size() - sent) > most_bytes) return false;
-  put_sized(patch, new_value.substr(sent));
+  if (!searched || out.size() + (new_value.size() - sent) > most_bytes) return false;
+  patch = out.finish(new_value.substr(sent));
   return patch.size() <= most_bytes;
 }
 
@@ -156,17 +198,14 @@ void find_copies(Bytes old_part, uint64_t from, Bytes new_part, uint64_t at, std
 }
 
 std::string byte_patch_with(std::span<const ByteCopy> copies, Bytes new_value) {
-  std::string patch;
-  patch.reserve(kUsualPatchBytes);
+  PieceWriter out;
   uint64_t sent = 0;
-  uint64_t old_end = 0;
   for (const auto& [at, from, size] : copies) {
     if (size <= kBytesPerCopy) continue;
-    put_piece(patch, {new_value.substr(sent, at - sent), from, size}, old_end);
+    out.add({new_value.substr(sent, at - sent), from, size});
     sent = at + size;
   }
-  put_sized(patch, new_value.substr(sent));
-  return patch;
+  return out.finish(new_value.substr(sent));
 }
 
 bool apply_byte_patch(Bytes old_value, Bytes patch, size_t most_bytes, std::string& value) {
@@ -190,13 +229,10 @@ std::string join_byte_patches(Bytes first, Bytes second) {
     if (__builtin_add_overflow(made + piece.fresh.size(), piece.size, &made)) does_not_fit();
     return between.emplace_back(piece, made), true;
   });
-  std::string patch;
-  patch.reserve(first.size() + second.size() + kBlock);
-  std::string& fresh = per_thread<std::string, struct Fresh>();
-  fresh.clear();
-  uint64_t old_end = 0;
+  PieceWriter out;
+  auto next = between.begin();
   for_each_piece(second, [&](Piece wanted) {
-    fresh.append(wanted.fresh);
+    out.add_fresh(wanted.fresh);
     if (wanted.size == 0) return true;
     if (wanted.from > made || wanted.size > made - wanted.from) does_not_fit();
     // Takes what is wanted of the `size` bytes that end there: where that starts among them, and its size.
@@ -207,21 +243,20 @@ std::string join_byte_patches(Bytes first, Bytes second) {
       wanted.size -= taken;
       return std::pair(start, taken);
     };
+    // Most copies go on in the piece where the last one ended.
     const auto ends = [](const auto& each) { return each.second; };
-    for (auto next = std::ranges::upper_bound(between, wanted.from, {}, ends); wanted.size != 0; ++next) {
+    if (wanted.from >= next->second || (next != between.begin() && wanted.from < next[-1].second))
+      next = std::ranges::upper_bound(between, wanted.from, {}, ends);
+    for (;; ++next) {
       const auto& [piece, end] = *next;
       const auto [fresh_start, fresh_size] = overlap(end - piece.size, piece.fresh.size());
-      Bytes bytes = piece.fresh.substr(fresh_start, fresh_size);
+      const Bytes bytes = piece.fresh.substr(fresh_start, fresh_size);
       const auto [start, size] = overlap(end, piece.size);
-      if (size == 0 || !fresh.empty()) bytes = fresh.append(bytes);
-      if (size == 0) continue;
-      put_piece(patch, {bytes, piece.from + start, size}, old_end);
-      fresh.clear();
+      size == 0 ? out.add_fresh(bytes) : out.add({bytes, piece.from + start, size});
+      if (wanted.size == 0) return true;
     }
-    return true;
   });
-  put_sized(patch, fresh);
-  return patch;
+  return out.finish({});
 }
 
 }  // namespace tidemark
