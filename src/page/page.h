@@ -129,6 +129,8 @@ class alignas(64) Page {
   mutable std::atomic<bool> recently_used = false;
   mutable std::atomic<uint64_t> saved_where = 0;  // as Ref::where, once a checkpoint has written the page
   uint64_t maker = 0;                             // the edit that made the page, which alone may change it
+  // It differs from its predecessor in the last checkpoint to have begun only by its pointers into memory.
+  bool only_repointed = false;
 
  private:
   bool pending_ = false;

@@ -36,14 +36,13 @@ void PageImage::flatten(const Page& page, std::span<const Ref> children, std::st
 void PageImage::flatten(const Page& page, std::string& flat) {
   flatten_cells(page, flat);
   const size_t start = flat.size();
-  flat.resize_and_overwrite(start + page.ref_count() * sizeof(Ref), [&](char* bytes, size_t size) {
-    for (size_t i = 0, at = start; i < page.ref_count(); ++i, at += sizeof(Ref)) {
-      const Ref child = saved_ref(page.ref(i));
-      TIDEMARK_CHECK(child.where != 0);
-      store_fixed(bytes + at, child);
-    }
-    return std::min(size, start + page.ref_count() * sizeof(Ref));
-  });
+  flat.append(reinterpret_cast<const char*>(page.refs()), page.ref_count() * sizeof(Ref));
+  for (size_t i = 0; i < page.ref_count(); ++i) {
+    if ((page.where(i) & Ref::kInMemory) == 0) continue;
+    const Ref child = saved_ref(page.ref(i));
+    TIDEMARK_CHECK(child.where != 0);
+    store_fixed(&flat[start + i * sizeof(Ref)], child);
+  }
 }
 
 bool PageImage::from_flat(Bytes flat, const Ref& ref, Page& page) {

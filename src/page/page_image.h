@@ -10,8 +10,8 @@ namespace tidemark {
 
 class PageImage {
  public:
-  // Every page that `page` points to must have been saved. The result is kSaved bytes shorter than the page,
-  // at least.
+  // Every page that `page` points to must have been saved, and none may be settling. The result is kSaved
+  // bytes shorter than the page, at least.
   static void flatten(const Page& page, std::string& flat);
   // The same, with these in place of its own pointers.
   static void flatten(const Page& page, std::span<const Ref> children, std::string& flat);

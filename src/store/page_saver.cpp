@@ -80,14 +80,18 @@ std::optional<PageSaver::Record> PageSaver::make_patch(const Page& page, const R
   if (page.is_leaf() && old.patch() && !is_replaced(page, file_.layout().extent(old.where).size, page.size()))
     return std::nullopt;
   if (old.bare()) return std::nullopt;
-  if (const PageHandle cached = page.is_interior() ? file_.cache().find(old.place()) : PageHandle();
-      cached && cached->hash() == old.hash) {
+  const PageHandle cached =
+      page.is_interior() && !page.only_repointed ? file_.cache().find(old.place()) : PageHandle();
+  if (page.only_repointed || (cached && cached->hash() == old.hash)) {
     const ChainPlaces chain = file_.records().trace(old.where, Access::kOfferIfFree);
     Foundation foundation = choose_foundation(page, {chain.data(), chain.size()});
     if (foundation.records.empty()) return std::nullopt;
     if (foundation.records.size() + 1 >= chain.size() &&
-        file_.records().cache().contains(Ref{.where = chain.back()}.place()))
-      return patch_on_page(*cached, old, flat, std::move(foundation));
+        (!cached || file_.records().cache().contains(Ref{.where = chain.back()}.place()))) {
+      auto record = cached ? patch_record(old.where, *cached, flat, foundation.room)
+                           : repointing_record(old.where, page, flat, foundation.room);
+      return lay_on(std::move(foundation), old, std::move(record));
+    }
   }
   Chain chain;
   if (!file_.records().read_chain(old.where, {Access::kOfferIfFree}, chain)) return std::nullopt;
@@ -102,10 +106,9 @@ std::optional<PageSaver::Record> PageSaver::make_patch(const Page& page, const R
   return Record{std::move(*record), std::move(records)};
 }
 
-// The foundation lacks at most the newest of the old page's records.
-std::optional<PageSaver::Record> PageSaver::patch_on_page(const Page& old_page, const Ref& old, Bytes flat,
-                                                          Foundation foundation) const {
-  std::optional<std::string> record = patch_record(old.where, old_page, flat, foundation.room);
+// Takes a patch on the old page. The foundation lacks at most the newest of that one's records.
+std::optional<PageSaver::Record> PageSaver::lay_on(Foundation foundation, const Ref& old,
+                                                   std::optional<std::string> record) const {
   if (record && foundation.records.front() != old.where) {
     const auto base = PatchBase::of(file_, old.where, Access::kOfferIfFree);
     record = base ? base->adapt(std::move(*record), foundation.room) : std::nullopt;

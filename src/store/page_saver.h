@@ -58,8 +58,8 @@ class PageSaver {
   [[nodiscard]] bool is_unfit(uint64_t where) const;
   [[nodiscard]] Foundation choose_foundation(const Page& page, std::span<const uint64_t> chain) const;
   [[nodiscard]] std::optional<Record> make_patch(const Page& page, const Ref& old, Bytes flat) const;
-  [[nodiscard]] std::optional<Record> patch_on_page(const Page& old_page, const Ref& old, Bytes flat,
-                                                    Foundation foundation) const;
+  [[nodiscard]] std::optional<Record> lay_on(Foundation foundation, const Ref& old,
+                                             std::optional<std::string> record) const;
   [[nodiscard]] std::optional<Record> record_of_pending(const Ref& ref, Access access) const;
   [[nodiscard]] std::optional<Record> try_whole(const Ref& pending, Access access) const;
   [[nodiscard]] bool may_stack(const Page& pending) const;

@@ -95,6 +95,21 @@ std::optional<std::string> patch_record(uint64_t earlier_where, const Page& earl
   return patch_record(earlier_where, earlier_flat, flat, most_bytes);
 }
 
+std::optional<std::string> repointing_record(uint64_t earlier_where, const Page& page, Bytes flat,
+                                             size_t most_bytes) {
+  boost::container::small_vector<ByteCopy, 16> copies;
+  size_t same_from = 0;
+  for (size_t i = 0, at = flat.size() - page.ref_count() * sizeof(Ref); at < flat.size();
+       ++i, at += sizeof(Ref)) {
+    if ((page.where(i) & Ref::kInMemory) == 0) continue;
+    copies.push_back({same_from, same_from, at - same_from});
+    same_from = at + sizeof(Ref);
+  }
+  copies.push_back({same_from, same_from, flat.size() - same_from});
+  std::string record = patch_record(earlier_where, byte_patch_with({copies.data(), copies.size()}, flat));
+  return record.size() <= most_bytes ? std::optional(std::move(record)) : std::nullopt;
+}
+
 std::string joined_patch_record(Bytes earlier, Bytes later) {
   std::string record(earlier.substr(0, kPatchHeaderBytes));
   record += join_byte_patches(earlier.substr(kPatchHeaderBytes), later.substr(kPatchHeaderBytes));

@@ -22,6 +22,9 @@ std::optional<std::string> patch_record(uint64_t earlier_where, Bytes earlier_fl
                                         size_t most_bytes);
 std::optional<std::string> patch_record(uint64_t earlier_where, const Page& earlier, Bytes flat,
                                         size_t most_bytes);
+// The same without the earlier page, where Page::only_repointed holds.
+std::optional<std::string> repointing_record(uint64_t earlier_where, const Page& page, Bytes flat,
+                                             size_t most_bytes);
 
 // Of a byte patch on the flat form of that record's page.
 std::string patch_record(uint64_t earlier_where, Bytes byte_patch);

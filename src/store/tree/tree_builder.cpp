@@ -134,10 +134,25 @@ Ref MemoryDraft::in_place_of(const Ref& held, const Ref& added) {
 
 Ref MemoryDraft::amend_page(const Ref& held, const Page& page, std::span<const Amendment> amendments,
                             Version birth) {
+  const bool only_repointed = stays_only_repointed(held, amendments);
   Page* own = page_to_alter(held);
-  if (own == nullptr) return in_place_of(held, builder_.amend_page(page, amendments, birth));
-  PageWriter(*own).amend(amendments);
-  return altered(*own, birth);
+  if (own != nullptr) PageWriter(*own).amend(amendments);
+  const Ref made =
+      own != nullptr ? altered(*own, birth) : in_place_of(held, builder_.amend_page(page, amendments, birth));
+  change_.own_page(made)->only_repointed = only_repointed;
+  // No checkpoint will need it, and the next new page can have its memory.
+  if (only_repointed && held.unsaved() == nullptr && page.level() == 1)
+    base_.file().cache().erase(held.place());
+  return made;
+}
+
+bool MemoryDraft::stays_only_repointed(const Ref& held, std::span<const Amendment> amendments) const {
+  const PageFile& file = base_.file();
+  const Page* page = held.unsaved();
+  const bool was = page != nullptr ? page->only_repointed || file.is_captured(*page)
+                                   : !held.bare() && file.layout().extent(held.where).size != 0;
+  const auto is_new = [&](const Amendment& each) { return change_.own_page(each.child) != nullptr; };
+  return was && patcher_.saves_memory() && std::ranges::all_of(amendments, is_new);
 }
 
 Ref MemoryDraft::amend_leaf(const Ref& held, const Page& /*page*/, const SplicedLeaf& leaf, Version birth) {

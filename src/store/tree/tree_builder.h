@@ -60,6 +60,8 @@ class MemoryDraft final : public Draft {
  private:
   // Null unless the held page is its own, and may be changed in place.
   [[nodiscard]] Page* page_to_alter(const Ref& held) const;
+  // As Page::only_repointed. Only where memory is short, since a patch then builds on unread records.
+  [[nodiscard]] bool stays_only_repointed(const Ref& held, std::span<const Amendment> amendments) const;
   Ref altered(Page& own, Version birth);
   Ref in_place_of(const Ref& held, const Ref& added);
   void hash_in_turn(Page& page);
