@@ -162,9 +162,9 @@ Ref Tip::settle_page(const Ref& ref) {
   if (!page->pending()) {
     page->recently_used.store(page->level() != Page::kValueLevel, std::memory_order_relaxed);
     file_.cache().insert(saved.place(), PageHandle::share(page));
-  } else if (--pending_leaves_; PageHandle built = file_.cache().find(PageFile::cache_place(*page))) {
-    file_.cache().erase(PageFile::cache_place(*page));
-    file_.cache().insert(saved.place(), std::move(built));
+  } else {
+    --pending_leaves_;
+    file_.cache().move_leaf(PageFile::cache_place(*page), saved.place());
   }
   unsaved_memory_ -= page->footprint();
   lifetimes_.retire_memory(page);

@@ -112,6 +112,20 @@ void PageCache::erase(Place place) {
   if (const auto* found = shard.index.find(place)) remove(shard, *found);
 }
 
+void PageCache::move_leaf(Place from, Place to) {
+  PageHandle leaf;
+  {
+    Shard& shard = shard_of(from);
+    const std::lock_guard lock(shard.mutex);
+    const auto* found = shard.index.find(from);
+    if (found == nullptr) return;
+    expect(to);
+    leaf = std::move(shard.slots[found->value.slot].page);
+    remove(shard, *found);
+  }
+  insert(to, std::move(leaf), true);
+}
+
 void PageCache::reserve(size_t pages) {
   // Some room always stays, so that the upper levels are not read again for every key.
   const size_t available = std::max(capacity_ - std::min(pages, capacity_), capacity_ / 32);

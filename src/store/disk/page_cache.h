@@ -30,6 +30,8 @@ class PageCache {
   // evicts nothing, however many requests it takes for each.
   void offer(Place place, const PageHandle& page);
   void erase(Place place);
+  // Gives a leaf another place, if it is there. It does not touch the page.
+  void move_leaf(Place from, Place to);
   // Leaves this much of the capacity to pages that cannot be evicted.
   void reserve(size_t pages);
   // After it has lost capacity for good.

@@ -224,7 +224,9 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
   const Digest& hash = unsaved != nullptr ? unsaved->hash() : ref.hash;
   const Caching caching = caching_of(access);
   if (PageHandle page = uses_cache(access) ? cache_.find(place) : PageHandle();
-      page && page->hash() == hash) {
+      page && page->hash() != hash) {
+    cache_.erase(place);
+  } else if (page) {
     if (caching.leaf != Caching::Leaf::kSkip && !page->recently_used.load(std::memory_order_relaxed))
       page->recently_used.store(true, std::memory_order_relaxed);
     return page;
@@ -372,8 +374,8 @@ void PageFile::drop_cached_copies() {
 }
 
 void PageFile::forget(const Ref& added) {
-  records_.cache().expect(added.place());
-  cache_.erase(added.place());
+  // The hash tells a page without pointers from any other.
+  if (!added.childless()) cache_.erase(added.place());
   records_.cache().erase(added.place());
   if (added.patch() && !added.childless()) records_.cache().chains().erase(added.place());
 }

@@ -116,6 +116,7 @@ uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Ge
   const Extent extent{open.batch.end(), record.size()};
   const Ref ref{.where = flags | (stack_height != 0 ? FileLayout::stacked(extent, stack_height)
                                                     : FileLayout::where(extent))};
+  file_.records().cache().expect(ref.place());
   file_.records().seal(record, ref.place());
   // Growing by steps would keep the other threads waiting.
   if (open.batch.bytes.size() >= kSinkBatchBytes / 16)

@@ -224,6 +224,9 @@ size_t RecordRing::pop(bool second_chance) {
   const size_t offset = tail_ % capacity_;
   Header header = capacity_ - offset < sizeof(Header) ? Header{} : load_fixed<Header>(&buffer_[offset]);
   tail_ += header.size == 0 ? capacity_ - offset : span(sizeof(Header) + header.size);
+  // Several are popped in a row. A wrong guess at the next one's place does no harm.
+  if (const size_t next = tail_ % capacity_; tail_ < head_ && capacity_ - next >= sizeof(Header))
+    slots_.expect(load_fixed<Place>(&buffer_[next]));
   auto* const found = header.size == 0 ? nullptr : slots_.find(Place{header.place});
   if (found == nullptr || found->value.offset != offset) return 0;
   header.size = static_cast<uint16_t>(found->value.bytes - sizeof(Header));
