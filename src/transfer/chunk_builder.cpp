@@ -2,6 +2,9 @@
 
 #include <ranges>
 
+#include "base/hash_lanes.h"
+#include "base/prefetch.h"
+#include "page/page_hasher.h"
 #include "transfer/bounds_walker.h"
 
 namespace tidemark {
@@ -99,11 +102,18 @@ void ChunkBuilder::read_branches_ahead(const BranchList& branch_list) {
 }
 
 void ChunkBuilder::build_branch_list(BranchList& branch_list) {
-  for (Branch& branch : branch_list) {
-    for (InstructionReader reader = begin_branch(branch); !reader.done();) execute(reader);
-    branch.subtree.ref = draft_.lasting(state_.open.front().cells.at(0).ref);
-    hash_of(branch.subtree.ref);  // on this thread, too
-  }
+  // Most branches of a dense body are single leaves, which are hashed faster side by side.
+  PageHasher hasher;
+  in_runs<Branch>(branch_list, 2 * kHashLanes, [&](std::span<Branch> run) {
+    std::vector<Page*> roots;
+    for (Branch& branch : run) {
+      for (InstructionReader reader = begin_branch(branch); !reader.done();) execute(reader);
+      branch.subtree.ref = state_.open.front().cells.at(0).ref;
+      if (const Page* root = branch.subtree.ref.unsaved()) roots.push_back(const_cast<Page*>(root));
+    }
+    hasher.hash_each(roots);
+    for (Branch& branch : run) branch.subtree.ref = draft_.lasting(branch.subtree.ref);
+  });
 }
 
 // As if the branch were the root of a body.
