@@ -27,6 +27,8 @@ struct Options {
   size_t cache_mb = 800;
   uint64_t steps = UINT64_MAX;
   uint64_t steps_per_line = 1040;
+  bool in_memory = false;
+  size_t threads = 0;
   unsigned checkpoint_ms = 25'000;
 };
 
@@ -240,14 +242,14 @@ class Follower {
           each(&StoreStats::pages_read), each(&StoreStats::pages_written), each(&StoreStats::pages_moved),
           each(&StoreStats::bytes_written), static_cast<double>(reads_so_far() - reads) / commits,
           now.checkpoints - before.checkpoints, now.used_bytes >> 20, now.file_bytes >> 20);
+      static_cast<void>(std::fflush(stdout));
       before = now;
       reads = reads_so_far();
     }
   }
 
-  // As a follower does, it builds a short one in memory.
   [[gnu::noinline]] void take_body(const std::string& name, const Move& body) {
-    const bool in_memory = name.starts_with("short");
+    const bool in_memory = options_.in_memory;
     Rebuilder rebuilder(in_memory ? store_->steps().open() : store_->stager().stage());
     rebuilder.trust_patches();
     double unpacking = 0;
@@ -257,7 +259,8 @@ class Follower {
       std::string raw;
       unpacking += seconds_of([&] { raw = unpack(chunk); });
       pages += describe_chunk(raw).pages;
-      building += seconds_of([&] { rebuilder.apply(raw); });
+      building +=
+          seconds_of([&] { rebuilder.apply(raw, {system_spare_threads().executor, options_.threads}); });
     }
     const double finishing = seconds_of([&] {
       const Target target = checked(rebuilder.root(), body);
@@ -295,6 +298,8 @@ int main(int argc, char** argv) {
   follow->add_option("--steps", options.steps);
   follow->add_option("--steps-per-line", options.steps_per_line);
   follow->add_option("--checkpoint-ms", options.checkpoint_ms);
+  follow->add_flag("--in-memory", options.in_memory, "Build bodies so, and do not stage them");
+  follow->add_option("--threads", options.threads, "That help to stage a body");
   CLI11_PARSE(app, argc, argv);
   // Until a process has had a second thread, its locks and allocations use no atomic operation.
   std::thread([] {}).join();
