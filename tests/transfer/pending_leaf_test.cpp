@@ -441,6 +441,56 @@ TEST_F(ColdFollower, SpillsPendingLeavesUnreadAndEncodesFromThem) {
   EXPECT_TRUE(TestStore({4096}).rebuilds(drain(Encoder(spilled.tree, Floors(0))), *then));
 }
 
+// Its data outgrows its cache, so it makes patches of its own.
+class WarmFollower : public ColdFollower {
+ protected:
+  WarmFollower() : ColdFollower({.cache_bytes = 96 << 10}) {}
+
+  void follow_unaided(int number) {
+    Step step = change(number);
+    step.patches.clear();
+    follow(step);
+  }
+  PageFile& file() { return follower->current()->file(); }
+  void expect_level_after_a_crash() {
+    follower.expect_equal(*newest);
+    follower.crash_and_reopen();
+    follower.expect_equal(*newest);
+  }
+};
+
+TEST_F(WarmFollower, NeedsNeitherTheStoredPatchNorTheOldParentAfterItsStep) {
+  follow_unaided(1500);
+  follower->checkpoint();
+  const Ref leaf = page_of(*follower->current(), key(1500));
+  const Ref parent = page_of(*follower->current(), key(1500), 1);
+  ASSERT_TRUE(leaf.patch());
+  follow_unaided(1500);
+  EXPECT_FALSE(file().records().cache().contains(leaf.place()));
+  EXPECT_FALSE(file().cache().find(parent.place()));
+  follower.rot(leaf);
+  follower->checkpoint();
+  for (const unsigned level : {0, 1}) EXPECT_TRUE(page_of(*follower->current(), key(1500), level).patch());
+  expect_level_after_a_crash();
+}
+
+TEST_F(WarmFollower, CountsAWholeRecordThatRotsBelowAPendingLeaf) {
+  const Ref whole = page_of(*follower->current(), key(1500));
+  follow_unaided(1500);
+  follower->checkpoint();
+  follow_unaided(1500);
+  follower.rot(whole);
+  while (!follower->damage().scrub(1000)) {
+  }
+  ASSERT_TRUE(file().is_rotten(whole.where));
+  file().cache().erase(PageFile::cache_place(*page_of(*follower->current(), key(1500)).unsaved()));
+  file().records().cache().erase(whole.place());
+  follower->checkpoint();
+  follower.rot(whole);
+  follower.crash_and_reopen();
+  follower.expect_equal(*newest);
+}
+
 // Each step changes every leaf, and fills so much of the cache that its checkpoint is pressed.
 class PressedFollower : public ColdFollower {
  protected:
