@@ -56,9 +56,9 @@ struct ReplicaTuning {
   // checkpoint's pages. Sharing costs processor time.
   unsigned rebuild_threads = std::min(6U, usable_cores() / 2);
   size_t shared_step_pages = 8192;
-  // A larger delta goes through the log too, if its pages fit the cache. With no core to compress them on
-  // meanwhile, its version is then shown far sooner: journal/cheap-staging.md.
-  bool deltas_in_memory = usable_cores() == 1;
+  // A larger delta goes through the log too, if its pages fit the cache. It then takes half the processor
+  // time before its version is shown: journal/a-ships-processor-time.md.
+  bool deltas_in_memory = true;
   uint64_t machine_memory_bytes = 0;    // 0 if unknown
   size_t save_bytes = size_t{8} << 20;  // of a staged body, unpacked, between durable notes of its progress
 };

@@ -46,6 +46,26 @@ TEST_F(DeltaInMemory, WritesNoPageBeforeItIsShownAndSurvivesAPowerLoss) {
   expect_level();
 }
 
+TEST_F(DeltaInMemory, IsNotBegunIfItsStartPromisesTooMuchAndOtherCoresCanStageIt) {
+  ASSERT_EQ(send(ship_a, delta), Verdict::kApplied);
+  const auto chunks_before_it_stages = [&](unsigned threads) {
+    ship_a.stop();
+    ship_a.options.tuning.rebuild_threads = threads;
+    ship_a.options.store.cache_bytes = 1 << 20;
+    start_follower(ship_a);
+    vouch(head, ship_a);
+    write(60'000);
+    const EncodedBody large = body_for(want(ship_a), head);
+    size_t sent = 0;
+    while (!stages() && send(ship_a, large, sent, sent + 1) == Verdict::kTaken) ++sent;
+    EXPECT_EQ(send(ship_a, large, sent), Verdict::kApplied);
+    return sent;
+  };
+  EXPECT_GT(chunks_before_it_stages(0), 30);
+  EXPECT_LT(chunks_before_it_stages(1), 10);
+  expect_level();
+}
+
 TEST_F(DeltaInMemory, BuildsOnTheUnsavedPagesOfTheOneBefore) {
   ASSERT_EQ(send(ship_a, delta), Verdict::kApplied);
   const uint64_t before = pages_written();
@@ -146,6 +166,7 @@ TEST_F(DeltaInMemory, MayHaveMoreBytesOnAMachineWithMemoryToSpare) {
 TEST_F(DeltaInMemory, IsStagedOnceItOutgrowsTheCache) {
   ship_a.stop();
   ship_a.options.store.cache_bytes = 256 << 10;
+  ship_a.options.tuning.rebuild_threads = 0;
   start_follower(ship_a);
   vouch(head, ship_a);
   write(10'000, Values::kNoise);

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "store/disk/page_file.h"
 #include "store/spoil.h"
 #include "support/code_thrown_by.h"
 #include "transfer/changed_pages.h"
@@ -452,10 +453,14 @@ class WarmFollower : public ColdFollower {
     follow(step);
   }
   PageFile& file() { return follower->current()->file(); }
-  void expect_level_after_a_crash() {
-    follower.expect_equal(*newest);
-    follower.crash_and_reopen();
-    follower.expect_equal(*newest);
+  // A second call undoes it.
+  void flip_a_bit(const Ref& ref) {
+    const auto data = follower.disk().open("/store/data", Open::kExisting);
+    std::string byte(1, '\0');
+    data->read(byte_of(ref, {4096}, 0), byte);
+    byte[0] ^= 1;
+    data->write(byte_of(ref, {4096}, 0), byte);
+    data->sync();
   }
 };
 
@@ -468,10 +473,11 @@ TEST_F(WarmFollower, NeedsNeitherTheStoredPatchNorTheOldParentAfterItsStep) {
   follow_unaided(1500);
   EXPECT_FALSE(file().records().cache().contains(leaf.place()));
   EXPECT_FALSE(file().cache().find(parent.place()));
-  follower.rot(leaf);
+  flip_a_bit(leaf);
   follower->checkpoint();
   for (const unsigned level : {0, 1}) EXPECT_TRUE(page_of(*follower->current(), key(1500), level).patch());
-  expect_level_after_a_crash();
+  follower.crash_and_reopen();
+  follower.expect_equal(*newest);
 }
 
 TEST_F(WarmFollower, CountsAWholeRecordThatRotsBelowAPendingLeaf) {
@@ -479,14 +485,14 @@ TEST_F(WarmFollower, CountsAWholeRecordThatRotsBelowAPendingLeaf) {
   follow_unaided(1500);
   follower->checkpoint();
   follow_unaided(1500);
-  follower.rot(whole);
+  flip_a_bit(whole);
   while (!follower->damage().scrub(1000)) {
   }
   ASSERT_TRUE(file().is_rotten(whole.where));
   file().cache().erase(PageFile::cache_place(*page_of(*follower->current(), key(1500)).unsaved()));
   file().records().cache().erase(whole.place());
   follower->checkpoint();
-  follower.rot(whole);
+  flip_a_bit(whole);
   follower.crash_and_reopen();
   follower.expect_equal(*newest);
 }

@@ -127,8 +127,9 @@ void prepare_for_a_delta(Node& node, bool& was_offline) {
   if (!std::exchange(was_offline, offline) || !offline || !held || !options.tuning.deltas_in_memory) return;
   const uint64_t cache = options.store.cache_bytes;
   const uint64_t unused = cache - std::min(cache, status.store.cached_bytes + status.store.unsaved_bytes);
-  PagePool::keep_ready(held->snapshot->pages().geometry().page_size,
-                       std::min({unused, cache / 2, status.store.tree_bytes / 3}));
+  PagePool::keep_ready(
+      held->snapshot->pages().geometry().page_size,
+      std::min({unused, cache / 2, status.store.room_for_unsaved_bytes, status.store.tree_bytes / 3}));
 }
 
 Token read_token(const Path& file) {

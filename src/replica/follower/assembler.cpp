@@ -14,18 +14,12 @@ namespace {
 constexpr uint64_t kLeastStepMemory = uint64_t{4} << 20;
 // Staging a step costs several syncs, so a single one may have half of a small cache, free or not.
 constexpr uint64_t kLoneStepMemory = uint64_t{32} << 20;
-// In memory. Most take a sixteenth of a page, or less.
-constexpr uint64_t kPendingLeavesPerPage = 8;
 // Every core idles through the syncs of a save, so they are this much rarer while chunks are waiting.
 constexpr uint64_t kSavesJoined = 16;
 // Likewise, by the bytes that the link carried. An inbox that has become a ring holds twice as many.
 constexpr uint64_t kSavesJoinedAsPacked = 4;
 constexpr size_t kFirstLookPages = 1024;
 constexpr unsigned kMostLookGrowths = 8;
-
-uint64_t pages_in_memory(uint64_t pages, uint64_t pending) {
-  return pages - std::min(pages, pending) + pending / kPendingLeavesPerPage;
-}
 
 }  // namespace
 

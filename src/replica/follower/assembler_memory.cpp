@@ -9,6 +9,10 @@
 namespace tidemark {
 namespace {
 
+// One that outgrows the memory is built twice. So where other cores can help to stage it, a body is not begun
+// in memory if its start promises that. Changes crowd into a few ranges, so the start may promise too much.
+constexpr uint64_t kMostOverestimate = 4;
+
 // A body in memory also keeps its packed chunks, outside the cache, and a restart rebuilds from them. One
 // that outgrows this is built twice, so a machine with memory to spare allows more:
 // journal/the-fleets-tails.md.
@@ -60,7 +64,10 @@ bool Assembler::fits_in_memory(const Body& body) const {
   }
   const uint64_t page_size = store_.geometry().page_size;
   const uint64_t room = store_.space().memory_for_a_change();
-  return body.pages * page_size <= std::min(room, (room + store_.stats().unsaved_bytes) / 3 * 2) &&
+  const uint64_t most = std::min(room, (room + store_.stats().unsaved_bytes) / 3 * 2);
+  const uint64_t bytes = pages_in_memory(body.pages, body.patched) * page_size;
+  const bool hopeless = bytes * 1000 / (body.permille + 1) > kMostOverestimate * most;
+  return bytes <= most && (body.in_memory || threads_.count == 0 || !hopeless) &&
          packed_bytes <= most_packed_bytes(options_) &&
          room_for_logged_transfer(2 * packed_bytes, (body.pages + kReservedPages) * page_size) <=
              store_.space().room_bytes();

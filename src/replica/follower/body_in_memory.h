@@ -8,6 +8,9 @@
 
 namespace tidemark {
 
+// The pages' worth of memory that they take, if so many of them are pending leaves.
+uint64_t pages_in_memory(uint64_t pages, uint64_t pending);
+
 // After any error it is good only for take_chunks().
 class BodyInMemory {
  public:

@@ -63,7 +63,7 @@ Settings Settings::draw(SeededRandom& random) {
   replica.long_replay_bytes = fleet.ring_bytes / 64;
   replica.rebuild_threads = random.below(4);
   replica.shared_step_pages = random.skewed(1, 100);
-  replica.deltas_in_memory = replica.rebuild_threads < 2;
+  replica.deltas_in_memory = replica.rebuild_threads < 3;
   replica.upkeep_patience = replica.rebuild_threads == 0 ? replica.seal_interval : Duration();
   return settings;
 }
