@@ -39,9 +39,13 @@ std::optional<FileTally> NamedTally::find(const Canary& file) {
   return highest;
 }
 
+FileTally NamedTally::noted() const { return disk_->exists(folder_) ? disk_->tally(folder_) : FileTally(); }
+
 Canary NamedTally::file(bool identities_last) try {
   // A state directory that was deleted is for FileGuard to put back.
   if (!file_.none() || !disk_->exists(folder_.parent_path())) return file_;
+  // An earlier witness may have counted further.
+  if (noted() != FileTally()) remove_folder();
   disk_->make_directory(folder_);
   for (const std::string& name : names()) disk_->remove(folder_ / name);
   name_ = name_of({});
@@ -60,14 +64,23 @@ bool NamedTally::has_gone() const {
   return !file_.none() && !(disk_->exists(folder_ / name_) && is(file_, folder_ / name_));
 }
 
-void NamedTally::raise(const FileTally& tally) try {
-  if (file_.none()) return;
+bool NamedTally::raise(const FileTally& tally) try {
+  if (file_.none()) return false;
   std::string name = name_of(tally);
   disk_->rename(folder_ / name_, folder_ / name);
   name_ = std::move(name);
-  unsynced_ = true;
+  return unsynced_ = true;
 } catch (const Error& error) {
   if (error.code() != Code::kNoSpace && !has_gone()) throw;
+  return false;
+}
+
+bool NamedTally::note_and_sync(const FileTally& tally) try {
+  unsynced_ = !disk_->raise_tally(folder_, tally);
+  return !unsynced_;
+} catch (const Error& error) {
+  if (error.code() != Code::kNoSpace && !has_gone()) throw;
+  return false;
 }
 
 void NamedTally::sync() try {

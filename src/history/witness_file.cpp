@@ -214,7 +214,9 @@ void WitnessFile::load(const Path& file, const Path& last_ran_at) {
   named_tally_ = {disk_, file};
   const std::optional<FileTally> named =
       newest ? find_tally(disk_, file, *newest, named_tally_) : FileTally();
-  const FileTally reached = std::max(tally, named).value_or(FileTally());
+  const bool uses_folder = newest && !newest->canary.none() && !newest->tally_file.none();
+  const FileTally reached = std::max(std::max(tally, named).value_or(FileTally()),
+                                     uses_folder ? named_tally_.noted() : FileTally());
   // An older release knows no count, and as with a canary its restore may have come after one.
   const bool superseded = newest && newest->copies < copies_run &&
                           (!newest->before_canaries ||
@@ -225,7 +227,7 @@ void WitnessFile::load(const Path& file, const Path& last_ran_at) {
                               newest->canary.none() ? disk_.times(file).changed : newest->canary.stamp);
   const bool copied =
       superseded || replaced ||
-      (newest && (!named || named->front() > newest->sequence || is_a_copy(disk_, file, *newest, tally)));
+      (newest && (!named || reached.front() > newest->sequence || is_a_copy(disk_, file, *newest, tally)));
   if (newest) {
     last_ = *newest;
     record_ = newest->record_at(reached);
@@ -318,7 +320,7 @@ bool WitnessFile::move_on(const WitnessRecord& record) try {
   if (!tally || tally <= last_.tally_for(*record_)) return false;
   std::optional<WitnessSlot> slot;
   if (record.header != record_->header) slot = write_slot(record, last_.canary);
-  if (!raise_tally(*tally)) return false;
+  if (!raise_tally(*tally, slot.has_value())) return false;
   note_saved(record, slot);
   return true;
 } catch (const Error& error) {
@@ -327,9 +329,13 @@ bool WitnessFile::move_on(const WitnessRecord& record) try {
 }
 
 // Either may land first. A file system with a journal takes both in the first sync.
-bool WitnessFile::raise_tally(const FileTally& tally) {
+bool WitnessFile::raise_tally(const FileTally& tally, bool with_slot) {
   // The name must not pass a deleted witness that is being put back, which no later write reaches.
-  if (disk_.failure().empty()) named_tally_.raise(tally);
+  const bool named = disk_.failure().empty() && named_tally_.raise(tally);
+  // The file's own attribute is still set, since it goes along when a deleted witness is put back.
+  if (named && !with_slot && !last_.tally_file.none() && file_->raise_tally_unsynced(tally) &&
+      named_tally_.note_and_sync(tally))
+    return true;
   const bool raised = file_->raise_tally(tally);
   named_tally_.sync();
   return raised;

@@ -5,7 +5,8 @@
 // or tears leaves the one before it whole. Each slot is kept in two blocks, so that one bad sector cannot
 // bring back an old version or restore id, or lift a fence. A change that only moves on, as nearly all do,
 // takes one sync where any other takes two: it goes to the file's tally, and to a slot if it has a new
-// header. A node that alone confirms commits also syncs a NamedTally.
+// header. A node that alone confirms commits also keeps a NamedTally, and without a new header syncs only
+// that.
 //
 // An error is no answer: where the disk cannot tell whether this is a copy, or where the witness is, opening
 // throws, and the next try finds what this one would have.
@@ -72,7 +73,7 @@ class WitnessFile {
   void count_copies(const WitnessRecord& next);
   void write_count();
   bool move_on(const WitnessRecord& record);
-  bool raise_tally(const FileTally& tally);
+  bool raise_tally(const FileTally& tally, bool with_slot = true);
   void write(const WitnessRecord& record, Canary canary, bool closes = false);
   WitnessSlot write_slot(const WitnessRecord& record, Canary canary, bool closes = false);
   void note_saved(const WitnessRecord& record, const std::optional<WitnessSlot>& slot);

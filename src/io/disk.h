@@ -59,6 +59,8 @@ class File {
   // nothing on a file system that has no extended attributes. Raising it makes it durable along with the
   // content, in no order. That returns false, and syncs nothing, where there is no room or right for one.
   virtual bool raise_tally(const FileTally& /*tally*/) { return false; }
+  // The same, but a power loss may undo it until the next raise_tally().
+  virtual bool raise_tally_unsynced(const FileTally& tally) { return raise_tally(tally); }
   virtual std::optional<FileTally> tally() { return std::nullopt; }
   // Takes the file's exclusive lock until it is closed. False if another holder has it. Readers share it.
   virtual bool try_lock() = 0;
@@ -95,6 +97,9 @@ class Disk {
   // With its parents, durably.
   virtual void make_directory(const Path& directory) = 0;
   virtual void sync_directory(const Path& directory) = 0;
+  // As with a File, but it is durable along with the directory's entries. Where there is none, it reads as 0.
+  virtual bool raise_tally(const Path& /*directory*/, const FileTally& /*tally*/) { return false; }
+  virtual FileTally tally(const Path& /*directory*/) { return {}; }
   virtual void rename(const Path& from, const Path& to) = 0;
   // Does nothing if the file is missing.
   virtual void remove(const Path& path) = 0;

@@ -197,9 +197,13 @@ class PosixFile final : public AllocatingFile {
   }
 
   bool raise_tally(const FileTally& tally) override {
-    if (!tidemark::raise_tally(fd_, path_, tally)) return false;
+    if (!raise_tally_unsynced(tally)) return false;
     sync_entries();
     return true;
+  }
+
+  bool raise_tally_unsynced(const FileTally& tally) override {
+    return tidemark::raise_tally(fd_, path_, tally);
   }
 
   std::optional<FileTally> tally() override { return tally_of(fd_, path_); }
@@ -327,6 +331,14 @@ class PosixDisk final : public Disk {
 
   void sync_directory(const Path& directory) override {
     open_directory(or_current(directory))->sync_entries();
+  }
+
+  bool raise_tally(const Path& directory, const FileTally& tally) override {
+    return open_directory(directory)->raise_tally(tally);
+  }
+
+  FileTally tally(const Path& directory) override {
+    return open_directory(directory)->tally().value_or(FileTally());
   }
 
   void rename(const Path& from, const Path& to) override {

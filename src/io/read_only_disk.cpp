@@ -46,6 +46,7 @@ class ReadOnlyDisk final : public Disk {
   uint64_t identity(const Path& path) override { return disk_.exists(path) ? disk_.identity(path) : 0; }
   std::string recall(const std::string& name) override { return disk_.recall(name); }
   std::vector<std::string> list(const Path& directory) override { return disk_.list(directory); }
+  FileTally tally(const Path& directory) override { return disk_.tally(directory); }
   Path canonical(const Path& path) override { return disk_.canonical(path); }
   std::optional<uint64_t> free_bytes(const Path& directory) override { return disk_.free_bytes(directory); }
 

@@ -207,6 +207,55 @@ TEST_P(WitnessOnAnyDisk, ACopyOfALonePrimarysLastMomentTakesNoVersionBackUntold)
   }
 }
 
+TEST(Witness, ALonePrimarysMovesOnInOneSyncAndKnowsItsVersionWhateverBefallsTheName) {
+  enum class Name : uint8_t { kStays, kIsRenamedBack, kIsRemoved };
+  for (const Name name : {Name::kStays, Name::kIsRenamedBack, Name::kIsRemoved}) {
+    SimEnvironment world;
+    Path folder;
+    Path old_name;
+    {
+      WitnessFile witness(world.disk, "/state", "/db");
+      witness.save(of_lone_primary(5));
+      witness.look_after();
+      folder = Path(witness.path()).replace_extension(".tally");
+      old_name = world.disk.files(folder).at(0);
+      int syncs = 0;
+      world.disk.set_fault_hook([&](const DiskOperation& operation) {
+        using enum DiskOperation::Kind;
+        syncs += operation.kind == kSync || operation.kind == kSyncDirectory ? 1 : 0;
+        return DiskFault::kNone;
+      });
+      for (Version version = 6; version <= 15; ++version) witness.save(of_lone_primary(version));
+      EXPECT_EQ(syncs, 10);
+      world.disk.set_fault_hook({});
+      world.disk.halt();
+    }
+    world.disk.crash(0);
+    if (name == Name::kIsRenamedBack) world.disk.rename(world.disk.files(folder).at(0), old_name);
+    if (name == Name::kIsRemoved) world.disk.remove(world.disk.files(folder).at(0));
+    const WitnessRecord found = WitnessFile(world.disk, "/state", "/db").read().value();
+    EXPECT_EQ(found.copied, name == Name::kIsRemoved);
+    EXPECT_EQ(found.shown.version, 15);
+  }
+}
+
+TEST(Witness, ANewOneIsNoCopyForWhatTheLastHadCounted) {
+  SimEnvironment world;
+  for (const Version last : {40, 2}) {
+    Path path;
+    {
+      WitnessFile witness(world.disk, "/state", "/db");
+      path = witness.path();
+      for (Version version = 1; version <= last; ++version) {
+        witness.look_after();
+        witness.save(of_lone_primary(version));
+      }
+    }
+    EXPECT_TRUE(WitnessFile(world.disk, "/state", "/db").read() == of_lone_primary(last));
+    world.disk.remove(path);
+  }
+}
+
 TEST_P(WitnessOnAnyDisk, NoCrashOrFailedCallMakesALonePrimarysWitnessPassForACopy) {
   for (uint64_t seed = 0; seed < 3000; ++seed) {
     SimEnvironment world(seed);

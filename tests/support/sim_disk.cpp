@@ -92,20 +92,30 @@ class SimDisk::Handle final : public File {
     auto [lock, fault] = begin(Kind::kSync);
     if (fault == DiskFault::kFull) return false;
     if ((fault != DiskFault::kError && fault != DiskFault::kHalt) || disk_.random_.chance(0.5))
-      inode_->tally = std::max(inode_->tally, tally);
+      inode_->tally.cached = std::max(inode_->tally.cached, tally);
     if (fault == DiskFault::kError) content().sync_partly(0.5, disk_.random_);
     disk_.strike(fault, path_);
     content().sync();
-    inode_->durable_tally = inode_->tally;
+    inode_->tally.durable = inode_->tally.cached;
     lock.unlock();
     if (disk_.wait_) disk_.wait_(Kind::kSync);
+    return true;
+  }
+
+  bool raise_tally_unsynced(const FileTally& tally) override {
+    if (!disk_.keeps_tallies_) return false;
+    auto [lock, fault] = begin(Kind::kResize);
+    if (fault == DiskFault::kFull) return false;
+    if ((fault != DiskFault::kError && fault != DiskFault::kHalt) || disk_.random_.chance(0.5))
+      inode_->tally.cached = std::max(inode_->tally.cached, tally);
+    disk_.strike(fault, path_);
     return true;
   }
 
   std::optional<FileTally> tally() override {
     const std::scoped_lock lock(disk_.mutex_);
     content();  // throws after a crash
-    return disk_.keeps_tallies_ ? std::optional(inode_->tally) : std::nullopt;
+    return disk_.keeps_tallies_ ? std::optional(inode_->tally.cached) : std::nullopt;
   }
 
   uint64_t size() override {
@@ -242,6 +252,27 @@ void SimDisk::sync_directory(const Path& directory) {
   });
 }
 
+bool SimDisk::raise_tally(const Path& directory, const FileTally& tally) {
+  if (!keeps_tallies_) return false;
+  const std::string name = full(directory);
+  {
+    const std::scoped_lock lock(mutex_);
+    require_directory(name);
+    directory_tallies_[name].cached = std::max(directory_tallies_[name].cached, tally);
+  }
+  sync_directory(name);
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = directory_tallies_.find(name); found != directory_tallies_.end())
+    found->second.durable = found->second.cached;
+  return true;
+}
+
+FileTally SimDisk::tally(const Path& directory) {
+  const std::scoped_lock lock(mutex_);
+  require_directory(full(directory));
+  return directory_tallies_[full(directory)].cached;
+}
+
 void SimDisk::rename(const Path& from, const Path& to) {
   const std::string name = full(from);
   strike(fault_for({Kind::kRename, name}), name);
@@ -305,13 +336,16 @@ void SimDisk::crash(std::optional<double> chance_to_last) {
     if (random_.chance(entry_chance)) apply(change, durable_entries_);
   }
   entries_ = durable_entries_;
+  const auto settle = [&](Tally& tally) {
+    if (tally.cached != tally.durable && random_.chance(entry_chance)) tally.durable = tally.cached;
+    tally.cached = tally.durable;
+  };
   for (const auto& [path, inode] : entries_) {
     inode->content.sync_partly(draw_chance(), random_);
     inode->content.evict();
-    if (inode->tally != inode->durable_tally && random_.chance(entry_chance))
-      inode->durable_tally = inode->tally;
-    inode->tally = inode->durable_tally;
+    settle(inode->tally);
   }
+  for (auto& [path, tally] : directory_tallies_) settle(tally);
 }
 
 void SimDisk::restart() {
@@ -392,6 +426,7 @@ void SimDisk::remove_tree(const Path& directory) {
   const auto inside = [&](const auto& entry) { return is_under(entry.first, name); };
   std::erase_if(entries_, inside);
   std::erase_if(durable_entries_, inside);
+  std::erase_if(directory_tallies_, inside);
   std::erase_if(unsynced_entries_, [&](const EntryChange& change) {
     return is_under(change.to.empty() ? change.from : change.to, name);
   });
@@ -400,14 +435,19 @@ void SimDisk::remove_tree(const Path& directory) {
 
 void SimDisk::copy_tree(const SimDisk& source, const Path& from, const Path& to) {
   Entries copies;
+  std::map<std::string, Tally> tallies;
   {
     const std::scoped_lock lock(source.mutex_);
+    for (const auto& [path, tally] : source.directory_tallies_) {
+      if (is_under(path, full(from)))
+        tallies[full(to / Path(path).lexically_relative(full(from)))] = {tally.cached, tally.cached};
+    }
     for (const Path& path : source.files(from)) {
       auto inode = std::make_shared<Inode>();
       inode->content.write(0, source.entries_.at(path)->content.cached());
       inode->content.sync();
       inode->stamp = source.entries_.at(path)->stamp;
-      inode->tally = inode->durable_tally = source.entries_.at(path)->tally;
+      inode->tally.cached = inode->tally.durable = source.entries_.at(path)->tally.cached;
       copies.emplace(full(to / path.lexically_relative(full(from))), std::move(inode));
     }
   }
@@ -419,6 +459,7 @@ void SimDisk::copy_tree(const SimDisk& source, const Path& from, const Path& to)
     make_directory(parent(path));
     entries_[path] = durable_entries_[path] = inode;
   }
+  directory_tallies_.merge(tallies);
   halted_ = was_halted;
 }
 

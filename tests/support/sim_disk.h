@@ -56,6 +56,8 @@ class SimDisk final : public Disk {
   std::vector<std::string> list(const Path& directory) override;
   void make_directory(const Path& directory) override;
   void sync_directory(const Path& directory) override;
+  bool raise_tally(const Path& directory, const FileTally& tally) override;
+  FileTally tally(const Path& directory) override;
   void rename(const Path& from, const Path& to) override;
   void remove(const Path& path) override;
   Path canonical(const Path& path) override;
@@ -121,12 +123,15 @@ class SimDisk final : public Disk {
  private:
   class Handle;
   static uint64_t next_stamp();
+  struct Tally {
+    FileTally cached{};
+    FileTally durable{};
+  };
   struct Inode {
     SimFile content;
     const Handle* locked_by = nullptr;
     uint64_t stamp = next_stamp();  // both of its times, which only touch_tree() moves
-    FileTally tally{};
-    FileTally durable_tally{};
+    Tally tally{};
   };
   using Entries = std::map<std::string, std::shared_ptr<Inode>>;
   // Creating has no `from`, and removing has no `to`.
@@ -156,6 +161,7 @@ class SimDisk final : public Disk {
   Entries durable_entries_;
   std::vector<EntryChange> unsynced_entries_;
   std::set<std::string> directories_{"/"};
+  std::map<std::string, Tally> directory_tallies_;
   std::set<std::string> flags_;
   std::map<std::string, std::string> remembered_;
   std::vector<Handle*> handles_;
