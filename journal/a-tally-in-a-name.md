@@ -14,7 +14,7 @@ both went back, and the canary was the same. To tell that, each acknowledged bat
 | A hard link for each batch, removed later | No. `rsync --delete` removes the newer ones. |
 | Files that exchange their names, as the digits of a counter | No name would vanish. But not every file system can exchange, and it takes many files. Not built. |
 | **One file, renamed for each batch, which the slot knows by its birth and handle** | Chosen. The old name comes back only on a new file. If the new name stays, the witness is exact. If it is removed, the witness is a copy. |
-| That in place of the attribute | It would save the third sync. But the attribute goes along when a deleted witness is put back, and it is the sync that finds a failing witness. Not built. |
+| That in place of the attribute | It would save the third sync. But the attribute goes along when a deleted witness is put back, and it is the sync that finds a failing witness. [Later both moved to the folder](two-syncs.md). |
 
 [The rename had been rejected](a-durable-witness.md#the-last-half-second) because a file would vanish under nearly every `cp -a` or `tar`. In a folder of its own it does so only under `rsync`, as far as was measured.
 The name counts from a durable slot, as the attribute does, so the two need no order. Followers and members keep none, since they already allow for a rollback.

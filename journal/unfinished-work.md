@@ -6,7 +6,6 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | Work | Range | Entry | What bars it |
 |---|---|---|---|
 | Rare checkpoints with a start that reads only the log | `19f9dd53..21539d1c` | `following-at-size.md` | Only the first of its seven steps is built, and no node uses it. |
-| Two syncs for a reply | `68eb3053..0533dff6`, and `two-syncs.md` from b07b7ab9 | `two-syncs.md` | One corner may narrow promise P6. The gain was within the noise, and the simulator has not run it. |
 | Rarer checkpoints on a follower | 098f6bc8 | `cheap-checkpoints.md` | A start at 200 GB [already misses its target](one-pass.md#what-stands-in-the-way), and this would lengthen it. |
 
 ## Found in what has landed, and not fixed
