@@ -31,6 +31,50 @@ void visit_spread(std::span<const Commit> commits, size_t total, size_t wanted, 
   }
 }
 
+// The key at which the leaf around this one ends, or an empty one for the last. It reads no leaf, and nothing
+// if that would wait.
+std::optional<std::string> end_of_leaf(const Snapshot& snapshot, Bytes key) try {
+  std::string end;
+  for (Ref ref = snapshot.root();;) {
+    const PageHandle page = snapshot.pages().load(ref, Access::kKeepIfPrompt);
+    if (page->is_leaf()) return end;
+    const size_t child = page->child_for(key);
+    if (child + 1 < page->count()) end = page->key(child + 1).str();
+    if (page->level() == 1) return end;
+    ref = page->ref(child);
+  }
+} catch (const NotCached&) {
+  return std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+// Or every thread would ask for the same leaf, for each of its keys. One range stands for them, which brings
+// the siblings too. It looks ever more seldom while keys are far apart.
+void fold_by_leaf(const Snapshot& snapshot, std::vector<Operation>& operations) {
+  constexpr size_t kLeastFolded = 4;
+  constexpr size_t kLongestPause = 256;
+  size_t kept = 0;
+  for (size_t next = 0, look_at = 0, pause = 1; next < operations.size();) {
+    const Operation first = operations[kept++] = operations[next++];
+    if (next <= look_at || first.kind == Operation::Kind::kEraseRange) continue;
+    const std::optional<std::string> end = end_of_leaf(snapshot, first.key);
+    const auto in_leaf = [&](const Operation& each) {
+      return end && each.kind == first.kind && each.key >= first.key && (end->empty() || each.key < *end);
+    };
+    const auto rest = std::span(operations).subspan(next);
+    const auto more = static_cast<size_t>(std::ranges::find_if_not(rest, in_leaf) - rest.begin());
+    if (more + 1 < kLeastFolded) {
+      look_at = next + std::exchange(pause, std::min(2 * pause, kLongestPause));
+      continue;
+    }
+    operations[kept - 1] = {Operation::Kind::kEraseRange, first.key, {}};
+    next += more;
+    pause = 1;
+  }
+  operations.resize(kept);
+}
+
 }  // namespace
 
 CommitLoader::CommitLoader(Clock& clock, Scheduler& scheduler, StoreOptions options, GetStore store)
@@ -60,6 +104,7 @@ std::vector<Operation> CommitLoader::find_cold(const Snapshot& current, std::spa
     // A miss is slow to report, so many threads should look at the rest.
     if ((!small && !cold.empty()) || !current.warm(operation, access)) cold.push_back(operation);
   });
+  if (!small) fold_by_leaf(current, cold);
   return cold;
 }
 
