@@ -14,6 +14,8 @@ constexpr size_t kUsualPageBytes = 4096;
 constexpr size_t kMostEntriesAtOnce = 64;
 // Enough to fill a round trip of tens of milliseconds. A dry run reads through all that are ahead of it.
 constexpr size_t kMostProposals = 64;
+// Of the pages that a scattered commit makes.
+constexpr uint64_t kWorstOverUsual = 2;
 constexpr Duration kPoll = std::chrono::milliseconds(1);
 
 Error ask_later() {
@@ -318,7 +320,10 @@ void Applier::work() {
   }
   if (to_skip_ == 0 && !unsure_ && can_rehearse()) {
     // Asked again, since what has just been applied may have taken the memory.
-    const Admission::Memory left = admission_.memory();
+    uint64_t promised = 0;
+    for (const Proposal& proposal : proposed_)
+      promised += proposal.heavy ? proposal.most_bytes / kWorstOverUsual : 0;
+    const Admission::Memory left = admission_.memory(promised);
     if (taken_.empty() && left != Admission::Memory::kForNone) take_batch(left);
     if (taken_.empty() && left == Admission::Memory::kForLight && !can_apply()) return again_after(kPoll);
     if (!taken_.empty() && !rehearse(lock)) {
@@ -507,7 +512,8 @@ bool Applier::rehearse(Lock& lock) {
 
   // Even if it changes nothing, since only a majority can tell that its answers are not stale.
   EntryPtr entry = std::make_shared<const Entry>(term, dry_run.version, std::move(dry_run.record), epoch);
-  proposed_.push_back({entry, std::move(batch), dry_run.most_bytes, clock_.now()});
+  const bool heavy = std::ranges::any_of(batch, [](const Waiting& each) { return each.call->part.heavy; });
+  proposed_.push_back({entry, std::move(batch), dry_run.most_bytes, clock_.now(), heavy});
   allowed_bytes_ -= std::min<uint64_t>(allowed_bytes_, entry->record.size());
   lock.unlock();
   commits.clear();

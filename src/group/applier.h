@@ -102,6 +102,7 @@ class Applier {
     Batch batch;              // empty once it has been told that its outcome is unknown
     uint64_t most_bytes = 0;  // of the disk
     Instant made{};
+    bool heavy = false;  // as in Admission
   };
   using Lock = std::unique_lock<std::mutex>;
 

@@ -168,12 +168,14 @@ bool Admission::check_again(Line& line, const PageCache& cache, Runs& pending) {
   return true;
 }
 
-Admission::Memory Admission::memory() const {
-  const Upkeep& upkeep = hooks_.store().upkeep();
-  if (!upkeep.needs_checkpoint_first()) return Memory::kForAll;
-  return clock_.now() < light_until_.load() && !upkeep.small_changes_need_checkpoint_first()
-             ? Memory::kForLight
-             : Memory::kForNone;
+Admission::Memory Admission::memory(uint64_t promised_bytes) const {
+  Store& store = hooks_.store();
+  const auto has_light = [this] { return clock_.now() < light_until_.load(); };
+  if (store.upkeep().needs_checkpoint_first())
+    return has_light() && !store.upkeep().small_changes_need_checkpoint_first() ? Memory::kForLight
+                                                                                : Memory::kForNone;
+  const bool is_promised = promised_bytes != 0 && promised_bytes >= store.space().memory_for_a_change();
+  return is_promised && has_light() ? Memory::kForLight : Memory::kForAll;
 }
 
 Admission::Parts Admission::take(size_t most_bytes, Memory memory) {
@@ -240,6 +242,7 @@ Admission::Parts Admission::parts_of(const Runs& runs) {
     size_t end = part.first;
     for (; next < runs.size() && runs[next]->call == &call && runs[next]->first == end; ++next) {
       end += runs[next]->count;
+      part.heavy |= runs[next]->work() >= kHeavyWork;
       std::ranges::move(runs[next]->pins, std::back_inserter(part.pins));
     }
     if (end - part.first == call.commits.size()) {

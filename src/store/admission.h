@@ -30,6 +30,7 @@ class Admission {
     std::shared_ptr<const CommitCall> call;
     size_t first = 0;
     std::vector<CommitLoader::Pin> pins;
+    bool heavy = false;
 
     void answer() { call->answer(first, std::move(results)); }
   };
@@ -47,9 +48,9 @@ class Admission {
   void add(CommitCall call);
   [[nodiscard]] bool has_ready() const { return has_ready_; }
   // Which commits the store has memory for, until its checkpoint gets further. Heavy ones wait first, if
-  // there are others.
+  // there are others. Heavy ones that were taken and are yet to be made may need `promised_bytes`.
   enum class Memory : uint8_t { kForAll, kForLight, kForNone };
-  [[nodiscard]] Memory memory() const;
+  [[nodiscard]] Memory memory(uint64_t promised_bytes = 0) const;
   // The next commits in the order, up to about so many bytes. There may be none after all.
   Parts take(size_t most_bytes, Memory memory);
   // Refuses all that has not been taken, and whatever is added until open().

@@ -127,6 +127,21 @@ TEST_F(Admitting, LoadsTheSiblingsThatOnlyEarlierEditsMakeNeeded) {
   EXPECT_EQ(read_by_writer, 0);
 }
 
+TEST_F(Admitting, LoadsEachLeafOfASortedCommitOnceWithItsSiblings) {
+  Commit commit;
+  for (int key = 1000; key < 1400; key += 20) {
+    for (int last = 0; last < 100; ++last) commit.put(fmt::format("{}/{:02}", TestStore::key(key), last), "");
+  }
+  store.world.disk.keep_all_in_memory();
+  CommitLoader loader(store.world.clock, store.world.scheduler, store.options,
+                      [this]() -> Store& { return *store.operator->(); });
+  EXPECT_EQ(loader.find_cold(*store->current(), {&commit, 1}).size(), 20);
+  loader.stop();
+  add({commit});
+  write_all();
+  EXPECT_LT(read_by_writer, 20) << "more than the siblings of pages above the leaves";
+}
+
 TEST_F(Admitting, AFewReadsDoNotWaitForAnImports) {
   for (int i = 0; i < 3; ++i) add({cold(1, 1500)});
   const uint64_t before = store->stats().pages_read;
@@ -247,6 +262,14 @@ TEST_F(AdmittingWithLittleCache, PagesThatLeftTheCacheAreLoadedAgainButOnlyOnce)
     write_batch();
   }
   EXPECT_TRUE(second[0]);
+}
+
+TEST_F(AdmittingWithLittleCache, HeavyCommitsWaitForThoseAheadOnlyBesideLightOnes) {
+  const uint64_t all = store.options.cache_bytes;
+  EXPECT_EQ(admission->memory(all), Admission::Memory::kForAll);
+  add({hot(2)});
+  EXPECT_EQ(admission->memory(all), Admission::Memory::kForLight);
+  EXPECT_EQ(admission->memory(all / 10), Admission::Memory::kForAll);
 }
 
 TEST_F(AdmittingWithLittleCache, OnlyHeavyCommitsWaitForTheMemoryThatOneHasOverdrawn) {
