@@ -94,6 +94,13 @@ void Ledger::restore(ByteReader& saved) {
   }
 }
 
+void Ledger::abandon_after(uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  for (Write& write : writes_) {
+    if (write.version > version) write.version = 0;
+  }
+}
+
 std::optional<Ledger::Key> Ledger::pick(workload::SplitMix& random) const {
   const std::lock_guard lock(mutex_);
   if (keys_.empty()) return std::nullopt;

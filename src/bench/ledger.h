@@ -46,6 +46,8 @@ class Ledger {
   // Before the commit is sent. One that is never acknowledged counts as never sent.
   Ticket note(const workload::Batch& batch);
   void acknowledge(Ticket ticket, uint64_t version);
+  // The primary was restored to that version. No answers at later ones may have been submitted.
+  void abandon_after(uint64_t version);
   // An earlier run made the commits up to this version, so what older ones held is not known.
   void begin_at(uint64_t version);
 

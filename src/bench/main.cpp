@@ -405,6 +405,34 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--changed", &Options::changed_percent, "Percent of the records that differ")
       .with("--job-keys", &Options::job_keys, "Records in each commit")
       .with("--empty-first", &Options::empties_first, "Each commit deletes its range before it fills it");
+  add("refill", "What a ship pays when its slice's table is emptied and filled again while it is away",
+      refill, {.trace = {.size_mb = 100}, .link = "ship", .seconds = 60})
+      .with_link()
+      .with_seconds()
+      .with("--rows", &Options::table_rows, "Rows in the table")
+      .with("--changed", &Options::changed_percent, "Percent of them that differ");
+  add("restore", "What followers pay when the primary is restored to an earlier backup", restore,
+      {.trace = {.size_mb = 1000}, .followers = 2, .link = "ship", .shifts = 1.0 / 36})
+      .with_link()
+      .with("--followers", &Options::followers, "Followers to start")
+      .with("--shifts", &Options::shifts, "How far it goes back; the default stands for ten minutes")
+      .with("--age", &Options::age_shifts, "Shifts of commits before the backup");
+  add("slow-primary", "When a group replaces a primary that lacks processor time or disk. Needs root",
+      slow_primary,
+      {.trace = {.size_mb = 100},
+       .members = 3,
+       .own_computers = true,
+       .cores = 0,
+       .memory_percent = 0,
+       .shortage = "processor:0.1",
+       .follows_primary = true})
+      .with("--shortage", &Options::shortage, "processor:SHARE, or disk:OPERATIONS a second")
+      .with_seconds();
+  add("rejoin", "A group's hurried commits, and what a member's return costs its commits", rejoin,
+      {.members = 2, .seconds = 10, .follows_primary = true})
+      .with("--shifts", &Options::shifts, "Hurried before the member is lost, and again while it is away")
+      .with_group()
+      .with_seconds();
   add("overload", "How evenly a primary serves connections that offer more than it can take", overload,
       {.trace = {.size_mb = 200}, .cores = 1, .clients = 64})
       .prepared_by(prepare_overload)

@@ -89,6 +89,7 @@ struct Options {
   uint64_t job_keys = 700;  // in each commit
   double changed_percent = 2;
   bool empties_first = false;
+  uint64_t table_rows = 200'000;
 
   unsigned returning = 0;
   bool seed_at_once = false;

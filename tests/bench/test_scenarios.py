@@ -199,6 +199,24 @@ def test_a_reload_costs_followers_a_part_of_a_snapshot(lab):
     assert (figures["wrong"], figures["result"]) == ("0", "ok")
 
 
+def test_a_refilled_slice_costs_about_what_changed(lab):
+    figures, _ = bench(lab, "refill", *SMALL, "--link=fast", "--rows=40000", "--seconds=1")
+    assert float(figures["over_bound"]) < 1
+    assert (figures["wrong"], figures["result"]) == ("0", "ok")
+
+
+def test_a_restore_costs_followers_a_part_of_a_snapshot(lab):
+    figures, _ = bench(lab, "restore", *SMALL, "--link=fast")
+    assert float(figures["over_snapshot"]) < 0.25
+    assert (figures["wrong"], figures["result"]) == ("0", "ok")
+
+
+def test_commits_are_timed_while_a_pairs_old_primary_rejoins(lab):
+    figures, _ = bench(lab, "rejoin", *SMALL, "--seconds=1")
+    assert float(figures["hurried_per_second"]) > 0 and float(figures["return_p99_ms"]) > 0
+    assert (figures["wrong"], figures["result"]) == ("0", "ok")
+
+
 @needs_root
 def test_a_crowd_returns_through_relays_after_a_hurried_shift(lab):
     fleet = ("--followers=4", "--returning=2", "--shifts=2", "--lead-in=1")

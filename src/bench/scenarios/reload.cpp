@@ -23,12 +23,7 @@ uint64_t put_every_record_again(Rig& rig) {
         value[random.below(value.size())] ^= 1;
       batch.put(words[i].text, value);
     }
-    std::string request;
-    batch.append_request(request);
-    const Ledger::Ticket ticket = rig.ledger.note(batch);
-    client.send_encoded(request);
-    version = static_cast<uint64_t>(client.receive_in_place().integer);
-    rig.ledger.acknowledge(ticket, version);
+    version = commit_now(rig, client, batch);
     from = end;
   }
 }
@@ -76,6 +71,16 @@ class ReloadCost {
 };
 
 }  // namespace
+
+uint64_t commit_now(Rig& rig, Client& client, const workload::Batch& batch) {
+  std::string request;
+  batch.append_request(request);
+  const Ledger::Ticket ticket = rig.ledger.note(batch);
+  client.send_encoded(request);
+  const auto version = static_cast<uint64_t>(client.receive_in_place().integer);
+  rig.ledger.acknowledge(ticket, version);
+  return version;
+}
 
 void reload(Rig& rig) {
   const Options& options = rig.options;

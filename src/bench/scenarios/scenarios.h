@@ -22,6 +22,10 @@ void peak(Rig& rig);
 void commit_rate(Rig& rig);
 void batch_job(Rig& rig);
 void reload(Rig& rig);
+void refill(Rig& rig);
+void restore(Rig& rig);
+void slow_primary(Rig& rig);
+void rejoin(Rig& rig);
 void prepare_overload(Options& options);
 void overload(Rig& rig);
 void crash(Rig& rig);
@@ -39,6 +43,8 @@ void prepare_convoy(Options& options);
 void convoy(Rig& rig);
 void returns(Rig& rig);
 
+// For reload and refill, while the committer is stopped. It goes in the ledger. Returns its version.
+uint64_t commit_now(Rig& rig, Client& client, const workload::Batch& batch);
 // A part of forwarding, which sends the workload's commits to that node.
 void measure_commits_through(Rig& rig, const NodeUnderTest& follower);
 // A part of other_requests.
