@@ -72,7 +72,12 @@ void SpeedWatch::end_round(Leader& leader) {
   const bool slow = round_.own && is_slow(*round_.own);
   for (const auto& [id, other] : leader.roster().others()) {
     const auto speed = round_.others.find(other.member.run);
-    if (!slow || speed == round_.others.end() || !is_much_faster(speed->second, *round_.own)) continue;
+    if (!slow || speed == round_.others.end()) continue;
+    spdlog::debug(
+        "in a trial this machine gives {} thousandths of a core and syncs in {} µs, and {} {} and {}",
+        round_.own->thousandths, round_.own->sync_micros, printable(other.member.name),
+        speed->second.thousandths, speed->second.sync_micros);
+    if (!is_much_faster(speed->second, *round_.own)) continue;
     const unsigned wins = faster_[other.member.run] = before[other.member.run] + 1;
     if (wins < kRoundsToWin || leader.switchover().under_way()) continue;
     spdlog::warn(
