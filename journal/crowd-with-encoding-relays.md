@@ -57,3 +57,8 @@ In the first run that hid [a bug](bugs/shared_blind_delta_reached_into_a_load.md
 ## The standard return
 
 On one idle machine of 32 cores, alternately, `tidemark bench catch-up --size-mb 2000 --hold 5 --lead-in 10` took 4.13, 4.23 and 4.15 s on 0.5.0, and 4.01, 4.12 and 4.06 s on 19f9dd53. It sent 18.2 and 17.5 MB.
+
+## The next question
+
+The primary now gathers the needs for large bodies, has more workers, and lets ships share a rest. Its disk and cores cannot be kept apart from eleven followers' on one machine.
+Do its bodies now fill the links, and does a takeover cost only its own seconds?
