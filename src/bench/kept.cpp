@@ -13,9 +13,9 @@ constexpr const char* kCaseFile = "case";
 constexpr const char* kLedgerFile = "ledger";
 
 std::string describe_case(const Options& options) {
-  return fmt::format("--workload {} --size-mb {} --seed {} --shifts {} --lead-in {} --rate {}\n",
+  return fmt::format("--workload {} --size-mb {} --seed {} --shifts {} --lead-in {} --rate {}{}\n",
                      options.workload, options.trace.size_mb, options.trace.seed, options.shifts,
-                     options.lead_in_seconds, options.rate);
+                     options.lead_in_seconds, options.rate, options.from_backup ? " --from-backup" : "");
 }
 
 std::string read_kept_file(const std::filesystem::path& path) {
