@@ -121,6 +121,23 @@ TEST_F(FastLinks, FollowersThatComeSoonAfterTheTurnShareTheSnapshot) {
   EXPECT_GT(stored_chunks["ship"], 0);
 }
 
+TEST_F(FastLinks, ALoneReadersStoredLeavesAreNotSpooled) {
+  stop(first);
+  first.options.fleet.spool_budget_bytes = 0;
+  first.options.fleet.costs.link_sample = {};
+  first.options.fleet.costs.least_tried_link = first.options.fleet.costs.fast_link = 0;
+  start_primary(first);
+  uint64_t most_spooled = 0;
+  Host& depot = begin(add("depot"));
+  ASSERT_TRUE(within(20s, [&] {
+    most_spooled = std::max(most_spooled, first.disk.bytes_in_use(first.options.directory / kSpoolDirectory));
+    return depot.state() == NodeState::kInStep;
+  }));
+  expect_all_exact();
+  EXPECT_GT(stored_chunks["depot"], 300);
+  EXPECT_LT(most_spooled, received(depot) / 4);
+}
+
 TEST_F(FastLinks, ASlowLinkThatComesLateGetsNone) {
   Host& relay = begin(add_relay("relay"));
   ASSERT_TRUE(within(5s, [&] { return stored_chunks["relay"] > 200; }));

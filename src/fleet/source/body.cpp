@@ -34,7 +34,7 @@ void Body::add(const ChunkInfo& info, size_t most_bytes, std::move_only_function
   const bool early = added_ - transfer_.first_chunk < 2 &&
                      budget.chunks.bytes() + budget.packing.bytes() + most_bytes < context_.tuning.ring_bytes;
   const bool spent = budget.spent();
-  const bool to_file = !early && (!spent || budget.files_take(most_bytes));
+  const bool to_file = !early && !only_passes() && (!spent || budget.files_take(most_bytes));
   packing_bytes_ += most_bytes;
   if (!info.last) space_.last_chunk_bytes = most_bytes;
   context_.offload(

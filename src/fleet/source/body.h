@@ -90,7 +90,9 @@ class Body : public std::enable_shared_from_this<Body> {
   [[nodiscard]] bool hungry() const { return open_ && added_ < wanted(); }
   // Whether a connected reader's very next chunk has yet to be begun.
   [[nodiscard]] bool starved() const;
-  [[nodiscard]] bool has_room() const { return !space_.budget.spent(space_.reserved) && !disk_full_; }
+  [[nodiscard]] bool has_room() const {
+    return !space_.budget.spent(space_.reserved) && !disk_full_ && !only_passes();
+  }
   // Whether the slowest packing saves every reader time.
   [[nodiscard]] bool narrow() const;
   // Whether the next chunk is to have stored leaves, which every reader must want.
@@ -143,6 +145,8 @@ class Body : public std::enable_shared_from_this<Body> {
  private:
   using Parts = std::map<uint64_t, Part>;
 
+  // Nobody else will read it, and its link is as fast as the disk: a file would be as large as the database.
+  [[nodiscard]] bool only_passes() const { return bookmarks_.size() == 1 && !suits_any_link(); }
   void store(uint64_t chunk, Part part, bool passing);
   [[nodiscard]] bool near(const Bookmark& bookmark, uint64_t chunk) const;
   void drop_unneeded();
