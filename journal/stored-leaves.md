@@ -36,18 +36,20 @@ Nothing is known of a link before a body begins, and a link that waits for the s
 |---|---|
 | The planner chooses, by the round trip | Not built. A relay on 100 Mbit/s has a short one too, and would stop passing snapshots on for nothing. |
 | By the rate at which data last queued | Not built. On a near link the socket holds too little for that ever to be measured. |
-| **Chunk by chunk: while the link carries 400 Mbit/s, or waits for the source** | Chosen. A link that fills up gets packed chunks again, so it is never the worse for a try. The planner did not change: a body that has such a chunk just takes no new reader. |
+| **Chunk by chunk: while the link carries 400 Mbit/s, or waits for the source** | Chosen. A link that fills up gets packed chunks again, so it is never the worse for a try. The planner did not change: a body that has [many such chunks](#sharing) just takes no new reader. |
 
 Only snapshots do so. On `freight` a delta would gain as much, but a leaf of random data with one changed value is forty times as large, and the source has no cheap way to tell.
 
 The follower's inbox writes every byte a second time, which makes 11 minutes of that disk, against a target of 8. So such a body at first stayed out of it, and the figures here are from then.
 But that broke the promise that a kill repeats at most 18 MiB: `killed_follower_repeats_more_than_promised` measured 42 to 48, in six runs of six. It had passed a whole run, probably because its
-snapshot did not turn to stored leaves there. So the inbox takes them again. To do without it, the window must shrink and progress be saved every 8 MiB, which is untried.
+snapshot did not turn to stored leaves there. So the inbox takes them again, [as a ring](#writing-them-once).
 
-A member's copy goes one piece at a time, and its rate includes the applying. So it tries stored leaves once, and keeps to them while pieces pass at 12 MB/s. That is about where the extra bytes cost as much as the processor time that they save. **It is tested in the simulator, and was not timed.**
+A member's copy goes one piece at a time, and its rate includes the applying. So it tries stored leaves once, and keeps to them while pieces pass at 12 MB/s. That is about where the extra bytes cost as much as the processor time that they save.
+`bench member-copy --size-mb 3000 --shortcuts --rate 1000` took **33 s** in one run on a busy machine, which scales to 36 minutes at 200 GB. The member computed for 14 s of them, or 19 µs a page, and
+waited for the rest, since making, carrying and applying a piece do not overlap. Making the next piece ahead reckons to 20 s, and is not built.
 
 Backups stay packed. One would be two to two and a half times as large for as long as it is kept, the node would save only a quarter to a half of its time, and 0.5.0 could not restore it.
-A restore would take a third of the time, so an option may be worth having.
+A restore would take a third of the time, so an option may be worth having. At 30 GB a packed backup took 214 s on two workers, and its restore 115 s on four cores.
 
 ## Seeding, measured
 
@@ -75,8 +77,68 @@ The source first flattened each leaf into a buffer of its thread's. The simulato
 
 Four minutes of libFuzzer under the sanitizers found nothing in 34,000 stored chunks, 345,000 packed forms of them and 37,000 deltas. That is a short run.
 
+## Writing them once
+
+A kill may repeat 18 MiB, which at 100 MB/s is under 0.2 s. A power loss has always been allowed 2 s more of the inbox. So the bytes need to be in the system's cache, and need not be on the disk.
+
+| Option | Verdict |
+|---|---|
+| No inbox, a window counted from the last save, and a save every 4 to 8 MiB | Not built. That is 12 to 25 saves a second, each with three syncs and a note that grows with the data. The link would stand during each, and a round trip of 50 ms would take a quarter of the window. |
+| A note that is not synced, and counts only until the machine restarts | Not built. A disk can lose power without that, and the follower would then adopt leaves that it never wrote. |
+| Punching out what has been saved, before the system writes it | Not built. XFS, and ext4 before Linux 6.15, write a range back before they punch it (from memory). |
+| **A ring of 64 MiB, synced only when a part has gone unsaved for 2 s** | Chosen. Each page is overwritten while it is still dirty. If the system writes one after all, that costs only time. |
+
+The engine now saves after 32 MiB of packed bytes at the latest, so half of the ring is left for the link to run ahead into. A full ring holds the source back, where a growing file would have sent a backlog to the disk and so slowed the follower further.
+
+| Written by the device, over the directory | |
+|---|---:|
+| Before: the inbox and the data file, reckoned | 1.95 |
+| 3 GB, with no cap on memory | **1.04** |
+| 3 GB, with 632 MiB for the process and the system's cache | 1.36 |
+| 20 GB, with 1,312 MiB | 1.39; 1.46 behind a slow source |
+
+A trace showed no sync of the inbox. With a cap, the data file's pages fill the system's cache within seconds, and reclaiming them makes the kernel write the ring too. That should fall with a larger cache. **At 200 GB, where the cap is over 8 GB, it is unmeasured.**
+
+A source also spooled the whole body, which at 200 GB is 39 GB. Once a body takes no new reader and has just one, its chunks now pass through memory.
+
+## Seeding at 20 GB
+
+    tidemark bench depot --size-mb 20000 --spare-mb 512
+
+One run of each, with the follower on two cores of its own and a disk of 125 MB/s. **The primary shared four cores with the driver and the link,** and was the limit in both. No answer of 203,494 was wrong. These two runs still spooled.
+
+| Phase | Ends, s | Link, Mbit/s | Follower's cores | Writes, MB/s | Computing, disk, waiting, % | Primary's cores |
+|---|---:|---:|---:|---:|---:|---:|
+| At 15,000 commits a second, with two workers: received | 133.3 | 235 | 0.84 | 45 | 55, 7, 38 | 2.85 |
+| In step | **142.9** | 21 | 1.66 | 23 | 99, 0, 1 | 2.45 |
+| At 500, with five workers: received | 61.8 | 503 | 1.31 | 91 | 77, 12, 11 | 2.91 |
+| In step | **64.2** | 0.6 | 0.57 | 5 | 34, 66, 0 | 0.21 |
+
+| What the second run needs of each, times ten | Minutes |
+|---|---:|
+| The link, for 3.9 GB | 5.4 |
+| The follower's disk: as measured; with no byte twice | 7.6; 5.5 |
+| The follower's two cores, for 17 µs a page | 6.9 |
+| The primary's 2.9 cores, for 35 µs a page | 10.3 |
+
+**So 8 minutes is not shown.** It needs 3.7 cores of the primary for the snapshot, beside about 2.3 for the commits, and the follower must then be busy for nine tenths of the time.
+Three tenths of the follower's time are zstd's, and a quarter is receiving. Commits had a p99 of 48 ms meanwhile, against 4 before, on that starved primary.
+
+## Sharing
+
+A body used to take no new reader from its first stored leaf on. A follower that came two seconds late then cost the primary a second snapshot, and so did a relay's first follower.
+
+| Option | Verdict |
+|---|---|
+| Let any near link join, and drop it if it proves slow | Not built. Each dropped reader would need a body of its own for the rest. |
+| A relay packs stored leaves again for a slow link | Not built. An offset would mean two things under one id. |
+| **It takes readers until a tenth of it is stored** | Chosen. That costs the slowest link about a fifth more, which is what sharing may cost anyway. It is at least 7 s at 30 GB, and 48 s at 200. A new reader that does not want stored leaves turns the body back. |
+
+This was the suspect for [a crowd's seeding](crowd-with-encoding-relays.md) that took 368 s where an earlier build took 232, and **it is probably not the cause.** In the faster run all eleven followers began within 70 ms,
+and shared one packed body, which arrived in 142 s. They then ended between 146 and 231 s, by their machines' speed. Eleven followers that began together on one machine also shared one packed body on the later build.
+The slower run kept no logs of its nodes. One of its machines later had 26% of its time stolen, so the likeliest cause is its slowest follower. That is not proven.
+
 ## Open
 
-- A follower that comes over a second after another cannot share its snapshot, if that has turned to stored leaves.
-- A relay that gets its first follower during such a snapshot cannot pass it on.
+- A follower that comes after a tenth of a snapshot is stored cannot share it, and a relay cannot pass it on to such a one.
 - Each new body trains its own dictionaries. A follower that has been seeded by very many bodies has no room for more, and compresses for itself again.
