@@ -175,8 +175,8 @@ A pin lasted its minute. At 2,000 lookups a second beside 15,000 commits a secon
 
 ## What is left
 
-- Spread a narrow link under BBR too, whatever its round trip, and shorten the queue of its pace. Those are the two misses above.
+- The two misses above are mended by [short queues](short-queues.md).
 - Measure the rate through one follower on a quiet machine, and put the figures in `docs/performance.md`.
-- phpredis has not been tried through faults. The history checker does not forward across a restore or a promotion.
+- The history checker does not forward across a restore or a promotion.
 - A fast link that turns thin keeps requests waiting until its old window has passed. After 20 s they get `TIMEOUT`.
 - A follower that moves to another source ends its tunnel, so requests under way get `TIMEOUT`.

@@ -9,10 +9,9 @@ namespace tidemark {
 namespace {
 
 constexpr Duration kLateTimer = std::chrono::milliseconds(15);
-constexpr double kWideRate = 50'000;
 constexpr double kLeastRate = 1000;
 constexpr double kFirstPacedPackets = 7;  // in a round trip
-constexpr double kLeastWindow = 10;
+constexpr double kFewestFirstPackets = 2;
 constexpr double kPacketsPerSample = 4;
 constexpr size_t kPacketsInAQueue = 3;
 constexpr size_t kRounds = 8;
@@ -30,6 +29,8 @@ NarrowPace::NarrowPace(Duration round_trip, Duration least_round_trip, size_t pa
       first_round_trip_(std::max(round_trip, kLateTimer)),
       least_round_trip_(least_round_trip),
       growth_(kGrowthAfterQueue),
+      bound_(std::max(kFewestFirstPackets,
+                      kFirstPacedPackets * to_seconds(least_round_trip) / to_seconds(first_round_trip_))),
       round_{.start = now} {
   if (round_trip >= kLongRoundTrip)
     rate_ = std::max(kLeastRate, kFirstPacedPackets * packet_bytes_ / to_seconds(round_trip));
@@ -47,8 +48,7 @@ void NarrowPace::sent(size_t bytes, Instant now) {
 }
 
 bool NarrowPace::has_room(size_t packets_in_flight, Instant now) const {
-  const double on_the_way = std::max(rate_.value_or(0), link_rate_) * to_seconds(route()) / packet_bytes_;
-  return now >= next_send_ && static_cast<double>(packets_in_flight) < std::max(kLeastWindow, on_the_way + 3);
+  return now >= next_send_ && static_cast<double>(packets_in_flight) < bound_.packets(now);
 }
 
 void NarrowPace::take(const LinkWindow::Progress& progress, size_t packets_in_flight, Instant now) {
@@ -61,7 +61,9 @@ void NarrowPace::take(const LinkWindow::Progress& progress, size_t packets_in_fl
   double rate = measure_rate(progress.bytes_delivered, now);
   if (late && rate_) rate = std::min(rate, *rate_);
   round_.best_rate = std::max(round_.best_rate, rate);
-  if (progress.least_round_trip) time_packet(*progress.least_round_trip, rate);
+  // A short packet passes a narrow link sooner, beside which a full one would seem to have queued.
+  const bool full = static_cast<double>(progress.bytes_delivered) >= 0.9 * packet_bytes_;
+  if (progress.least_round_trip && full) time_packet(*progress.least_round_trip, rate, now);
   // On a narrow link a full packet takes much longer than the handshake's. So a wide one loses no time.
   if (rounds_.empty() && static_cast<double>(progress.bytes_delivered) >= packet_bytes_ &&
       progress.least_round_trip.value_or(Duration::max()) <
@@ -71,6 +73,7 @@ void NarrowPace::take(const LinkWindow::Progress& progress, size_t packets_in_fl
   if (static_cast<double>(round_.progress.bytes_delivered) < sample ||
       now - round_.start < route() + time_for(sample, rate_.value_or(kWideRate)))
     return;
+  if (!round_trips_.empty()) bound_.end_round(round_.most_in_flight, std::ranges::min(round_trips_), now);
   end_round();
   round_ = {.start = now};
 }
@@ -87,7 +90,8 @@ double NarrowPace::measure_rate(uint64_t bytes, Instant now) {
   return since(0) < sample ? 0 : since(0) / to_seconds(std::max(now - deliveries_.front().first, kLateTimer));
 }
 
-void NarrowPace::time_packet(Duration taken, double rate) {
+void NarrowPace::time_packet(Duration taken, double rate, Instant now) {
+  bound_.time_packet(taken, time_for(packet_bytes_, rate_.value_or(kWideRate)), now);
   if (round_trips_.size() == kPacketsInAQueue) round_trips_.pop_front();
   round_trips_.push_back(taken);
   if (const Duration all = std::ranges::min(round_trips_); all > round_.longest_round_trip) {
@@ -96,11 +100,8 @@ void NarrowPace::time_packet(Duration taken, double rate) {
   }
 }
 
-// It forgets, since a route may lengthen.
 Duration NarrowPace::route() const {
-  Duration least = round_.progress.least_round_trip.value_or(Duration::max());
-  for (const Round& round : rounds_) least = std::min(least, round.progress.least_round_trip.value_or(least));
-  return least == Duration::max() ? first_round_trip_ : std::max(least, kLateTimer);
+  return std::max(bound_.route().value_or(first_round_trip_), kLateTimer);
 }
 
 void NarrowPace::slow_down(double gain, double growth) {

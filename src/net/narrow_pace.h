@@ -5,8 +5,11 @@
 #pragma once
 
 #include "net/link_window.h"
+#include "net/queue_bound.h"
 
 namespace tidemark {
+
+constexpr double kWideRate = 50'000;  // bytes a second
 
 class NarrowPace {
  public:
@@ -22,7 +25,7 @@ class NarrowPace {
   // Whether the link has held packets back, and not just dropped them.
   [[nodiscard]] bool has_a_queue() const { return rate_ && queued_; }
   [[nodiscard]] Instant next_send() const { return next_send_; }
-  // While it is narrow. The rate is corrected only after a round or two, so this bounds the queue meanwhile.
+  // While it is narrow.
   [[nodiscard]] bool has_room(size_t packets_in_flight, Instant now) const;
 
  private:
@@ -37,7 +40,7 @@ class NarrowPace {
   };
 
   [[nodiscard]] double measure_rate(uint64_t bytes, Instant now);
-  void time_packet(Duration taken, double rate);
+  void time_packet(Duration taken, double rate, Instant now);
   [[nodiscard]] Duration route() const;
   [[nodiscard]] Duration time_for(double bytes, double rate) const;
   void slow_down(double gain, double growth);
@@ -51,6 +54,7 @@ class NarrowPace {
   double link_rate_ = 0;
   double gain_ = 1;  // of the rate over the link's
   double growth_;    // of that, in the next round that has room
+  QueueBound bound_;
   bool queued_ = false;
   Instant next_send_;
   Instant looked_;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "fleet/context.h"
+
 namespace tidemark {
 namespace {
 
@@ -68,7 +70,11 @@ bool Spreader::may_help(const TlsConnection& main, const TcpReading& reading, bo
       reading.round_trip >= std::max(kNewRoundTrip, 8 * reading.least_round_trip) &&
       (reading.round_trip >= kLongRoundTrip || (reading.bytes_unsent > 0 && reading.packets_allowed == 0));
   // BBR takes many round trips to start, and idles for one in every 10 s. On a long way that costs a fifth.
-  return outgrown || reading.least_round_trip >= kLongRoundTrip;
+  // On a narrow one it keeps a queue.
+  const bool narrow = reading.round_trip >= kLongRoundTrip &&
+                      static_cast<double>(reading.packets_in_flight * reading.packet_bytes) <
+                          kWideRate * to_seconds(reading.round_trip);
+  return outgrown || narrow || reading.least_round_trip >= kLongRoundTrip;
 }
 
 void Spreader::greet(TlsConnection& side) { side.set_owner(std::make_shared<Side>()); }

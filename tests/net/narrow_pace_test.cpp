@@ -39,6 +39,7 @@ class NarrowWay {
   int kbit;
   Duration round_trip;
   int overflowed = 0;
+  Duration longest_wait{};
 
  private:
   [[nodiscard]] bool has_room() const {
@@ -47,6 +48,7 @@ class NarrowWay {
   void send() {
     pace.sent(kPacketBytes, now_);
     const bool overflows = busy_until_ - now_ > queue_;
+    longest_wait = std::max(longest_wait, busy_until_ - now_);
     overflowed += overflows ? 1 : 0;
     if (!overflows) busy_until_ = std::max(busy_until_, now_) + packet_time();
     in_flight_.emplace(busy_until_ + round_trip, overflows ? std::nullopt : std::optional(now_));
@@ -75,6 +77,25 @@ TEST(NarrowPace, FillsALinkWhateverItsQueue) {
       }
     }
   }
+}
+
+TEST(NarrowPace, KeepsALongQueueShortAndTheLinkFull) {
+  for (const Duration round_trip : {100ms, 250ms, 700ms}) {
+    SCOPED_TRACE(round_trip / 1ms);
+    NarrowWay way(128, round_trip, 10s);
+    way.carry(200);
+    way.longest_wait = {};
+    EXPECT_LT(way.carry(10'000), 10'400 * way.packet_time());
+    EXPECT_LT(way.longest_wait, 400ms);
+  }
+}
+
+TEST(NarrowPace, FillsALinkWhoseRouteHasLengthened) {
+  NarrowWay way(128, 500ms, 1s);
+  way.carry(200);
+  way.round_trip = 1200ms;
+  way.carry(200);
+  EXPECT_LT(way.carry(500), 550 * way.packet_time());
 }
 
 TEST(NarrowPace, StepsLargerThanTheQueueLoseNothing) {

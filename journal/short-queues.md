@@ -1,0 +1,1 @@
+# Short queues on narrow links
