@@ -50,6 +50,19 @@ TEST(LinkShares, WithoutARateABodyIsHeldBackOnlyWhileAnotherIsLate) {
   EXPECT_EQ(guess.review(uses, start + 2min), 0);
 }
 
+TEST(LinkShares, WithoutARateTheSmallestOfSeveralBodiesGoesFirst) {
+  RateGuess guess;
+  std::vector<LinkUse> uses{{.last = {.body_bytes_left = 900, .late = true}, .recent_rate = 8000},
+                            {.last = {.body_bytes_left = 9, .late = true}, .recent_rate = 8000}};
+  favour_smallest_body(uses);
+  guess.review(uses, Instant());
+  const double rate = guess.review(uses, Instant() + 6s);
+  EXPECT_GT(rate, 0);
+  EXPECT_LT(divide_rate(rate, uses)[0], 1600);
+  favour_smallest_body(uses);
+  EXPECT_EQ(uses[0].last.body_bytes_left, 900);
+}
+
 TEST(LinkShares, TheGuessFollowsTheLinkThoughAnotherIsAlwaysLate) {
   std::vector<LinkUse> uses{{}, {.last = {.late = true}}};
   RateGuess guess;

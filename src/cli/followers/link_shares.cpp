@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 namespace tidemark::cli {
@@ -95,6 +96,14 @@ std::vector<double> divide_bytes(double bytes, std::span<const LinkUse> uses) {
         bytes * (kAssuredPart / static_cast<double>(uses.size()) + (1 - kAssuredPart) * need(use) / total));
   }
   return shares;
+}
+
+void favour_smallest_body(std::span<LinkUse> uses) {
+  if (std::ranges::count_if(uses, has_body) < 2) return;
+  auto bodies = uses | std::views::filter(has_body);
+  std::ranges::min_element(bodies, {}, [](const LinkUse& use) {
+    return use.last.body_bytes_left;
+  })->last.body_bytes_left = 0;
 }
 
 double RateGuess::review(std::span<const LinkUse> uses, Instant now) {

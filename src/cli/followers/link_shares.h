@@ -34,6 +34,9 @@ class RateShares {
 // By what each has used this month, so that all run short together.
 std::vector<double> divide_bytes(double bytes, std::span<const LinkUse> uses);
 
+// Of several bodies, makes the smallest count as steps. A guess then holds the others back for it.
+void favour_smallest_body(std::span<LinkUse> uses);
+
 // Stands in for a rate that was not given: while a body makes another's steps late, a little under what the
 // link has carried. A limit hides what the link could carry, so it is lifted now and then, until the rate
 // has stopped rising.

@@ -135,12 +135,11 @@ class Supervisor {
   }
 
   // Calls `divide` with the uses of those that have no such limit of their own, and gives each its result.
-  void share_out(Shares& shares, uint64_t LinkLimits::* limit, const auto& divide) const {
+  static void share_out(Shares& shares, const std::vector<LinkUse>& all, uint64_t LinkLimits::* limit,
+                        const auto& divide) {
     std::vector<LinkUse> uses;
-    for (const auto& [child, share] : shares) {
-      if (share.link.*limit != 0) continue;
-      uses.push_back(child->use());
-      uses.back().last.month_bytes = counts_.charged(child->directory());
+    for (size_t index = 0; index < shares.size(); ++index) {
+      if (shares[index].second.link.*limit == 0) uses.push_back(all[index]);
     }
     const std::vector<double> parts = divide(uses);
     for (auto part = parts.begin(); auto& [child, share] : shares) {
@@ -148,20 +147,26 @@ class Supervisor {
     }
   }
 
+  std::vector<LinkUse> uses_of(const Shares& shares) const {
+    std::vector<LinkUse> uses;
+    for (const auto& [child, share] : shares)
+      uses.emplace_back(child->use()).last.month_bytes = counts_.charged(child->directory());
+    return uses;
+  }
+
   void divide_link(Shares& shares, Instant now) {
-    std::vector<LinkUse> all;
+    std::vector<LinkUse> uses = uses_of(shares);
     double taken = 0;
-    for (const auto& [child, share] : shares) {
-      all.push_back(child->use());
-      taken += static_cast<double>(share.link.max_bytes_per_second);
-    }
+    for (const auto& [child, share] : shares) taken += static_cast<double>(share.link.max_bytes_per_second);
     const auto given = static_cast<double>(plan_.shared.link.max_bytes_per_second);
-    const double rate = given != 0 ? given - taken : guess_.review(all, now);
+    if (given == 0) favour_smallest_body(uses);
+    const double rate = given != 0 ? given - taken : guess_.review(uses, now);
     if (rate == 0) return;
-    share_out(shares, &LinkLimits::max_bytes_per_second, std::bind_front(&RateShares::review, &rates_, rate));
+    share_out(shares, uses, &LinkLimits::max_bytes_per_second,
+              std::bind_front(&RateShares::review, &rates_, rate));
     // A guess holds back only bodies.
-    for (auto& [child, share] : shares) {
-      if (given == 0 && child->use().last.body_bytes_left == 0)
+    for (auto use = uses.begin(); auto& [child, share] : shares) {
+      if ((use++)->last.body_bytes_left == 0 && given == 0)
         share.link.max_bytes_per_second = child->own().link.max_bytes_per_second;
     }
   }
@@ -174,7 +179,7 @@ class Supervisor {
       taken +=
           share.link.monthly_bytes - std::min(share.link.monthly_bytes, counts_.charged(child->directory()));
     const auto left = static_cast<double>(budget - std::min(budget, taken));
-    share_out(shares, &LinkLimits::monthly_bytes, std::bind_front(divide_bytes, left));
+    share_out(shares, uses_of(shares), &LinkLimits::monthly_bytes, std::bind_front(divide_bytes, left));
     for (auto& [child, share] : shares) {
       if (child->own().link.monthly_bytes == 0) share.link.monthly_bytes += counts_.of(child->directory());
     }

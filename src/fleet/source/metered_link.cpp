@@ -1,13 +1,15 @@
 #include "fleet/source/metered_link.h"
 
 #include <cmath>
+#include <utility>
 
 namespace tidemark {
 namespace {
 
-// What TLS, TCP and acknowledgements add, and what pulses and proofs take, so that a rate holds on the wire.
+// What TLS and TCP add, so that a rate holds on the wire.
 constexpr double kWireOverhead = 1.05;
-constexpr double kPulseBytesPerSecond = 800;
+// The same for a frame in a packet of its own, with its acknowledgement and what the follower says in turn.
+constexpr size_t kLoneFrameOverhead = 200;
 constexpr uint64_t kLeastPart = 3 << 10;
 constexpr uint64_t kPartsPerSecond = 4;
 constexpr size_t kFullPacket = 1500;
@@ -20,8 +22,7 @@ bool is_routine(const Message& message) { return is_one_of<Pulse, Ping, Proof, W
 }  // namespace
 
 double MeteredLink::seconds_per_byte() const {
-  const auto rate = static_cast<double>(rate_);
-  return rate_ == 0 ? 0 : kWireOverhead / std::max(rate - kPulseBytesPerSecond, rate / 2);
+  return rate_ == 0 ? 0 : kWireOverhead / static_cast<double>(rate_);
 }
 
 Duration MeteredLink::time_for(size_t bytes) const {
@@ -61,8 +62,8 @@ MeteredLink::Room MeteredLink::room() const {
   if (!window_) return {};
   if (const std::optional<double> pace = link_->own_pace()) {
     if (std::isinf(*pace)) return {};
-    const auto part = std::max(2 * kFullPacket, static_cast<size_t>(*pace / 6));
-    return {.part_bytes = part, .most_unsent = part / 2};
+    const auto part = std::max(kFullPacket, static_cast<size_t>(*pace / 12));
+    return {.part_bytes = part, .most_unsent = part};
   }
   return {.open = window_->is_open(),
           .part_bytes = window_->part_bytes(),
@@ -83,7 +84,10 @@ bool MeteredLink::may_go_on() const {
 
 void MeteredLink::pass_on(std::vector<Message> messages) {
   const uint64_t before = sent_;
-  for (const Message& message : messages) sent_ += message->size();
+  for (const Message& message : messages) {
+    sent_ += message->size();
+    if (is_routine(message)) routine_bytes_ += message->size() + kLoneFrameOverhead;
+  }
   if (window_ && !link_->own_pace()) {
     window_->count(sent_ - before);
     if (const auto mark = window_->take_mark(context_.now()))
@@ -198,7 +202,9 @@ void MeteredLink::send_what_is_due() {
   timer_.reset();
   while (waiting_bytes_ > 0 && next_send_ <= now && may_go_on()) {
     Message message = take_next();
-    next_send_ = std::max(next_send_, now - context_.tuning.tick) + time_for(message->size());
+    // Pulses and the like take at most half of the rate, or they could starve all else.
+    const size_t routine = std::min(std::exchange(routine_bytes_, 0), message->size());
+    next_send_ = std::max(next_send_, now - context_.tuning.tick) + time_for(message->size() + routine);
     if (is_one_of<Tunnelled>(message)) note_tunnelled(message);
     pass_on({std::move(message)});
   }

@@ -1,7 +1,7 @@
 // A source's link to one follower, which holds whatever is sent on it to that follower's rate and credit.
 // Frames wait here for their turn, and not in buffers further on, so that forwarded requests' replies can go
-// first. Long ones go in parts. Pulses and the like have a share of their own,
-// and never wait.
+// first. Long ones go in parts. Pulses and the like never wait, and are paid for by
+// the next frame that does.
 #pragma once
 
 #include <deque>
@@ -74,6 +74,7 @@ class MeteredLink final : public Link {
   uint64_t rate_ = 0;
   uint64_t credit_ = UINT64_MAX;
   uint64_t sent_ = 0;
+  size_t routine_bytes_ = 0;  // that the rate has yet to pay for
   Instant next_send_;
   std::deque<Message> revocations_;  // they go first
   std::deque<Message> tunnelled_;    // and these next
