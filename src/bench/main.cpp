@@ -142,11 +142,15 @@ class Scenario {
     app_->add_option("--clients", options_.clients, help)->check(positive());
     return with_seconds();
   }
-  Scenario& with_field_parts() {
-    prepare_ = prepare_field;
+  Scenario& with_parts(const std::vector<std::string>& names) {
     app_->add_option("--parts", options_.parts, "What to measure, joined by commas")
         ->delimiter(',')
-        ->check(CLI::IsMember({"return", "following", "cold", "restarts", "primary-restarts", "space"}));
+        ->check(CLI::IsMember(names));
+    return *this;
+  }
+  Scenario& with_field_parts() {
+    prepare_ = prepare_field;
+    with_parts({"return", "following", "cold", "restarts", "primary-restarts", "space"});
     app_->get_option("--give-up")
         ->description("Seconds to wait for a follower; 0 for 120, and 10 more for each GB");
     return with_absence()
@@ -444,7 +448,12 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       {.seconds = 18})
       .with_seconds();
   add("forward", "Requests through a follower beside the primary, and through one whose link is full",
-      forwarding, {.trace = {.size_mb = 100}, .link = "0.128/700,loss:0.5,queue:1000", .seconds = 20})
+      forwarding,
+      {.trace = {.size_mb = 100},
+       .link = "0.128/700,loss:0.5,queue:1000",
+       .parts = {"near", "sea"},
+       .seconds = 20})
+      .with_parts({"near", "sea"})
       .with_link()
       .with_clients();
   add("wake", "How soon a commit wakes one of many clients that are blocked in CHANGES", wake,
@@ -477,6 +486,9 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
   add("archive", "An archive under load: its age, its room, its cost to commits, and restores", keep_archive,
       {.seconds = 600})
       .with_seconds();
+  add("encryption", "What encryption adds to backup, verify and restore", encryption,
+      {.workload = "uniform", .trace = {.size_mb = 300}, .trials = 7})
+      .with("--trials", &Options::trials, "Runs of each command, each way");
   add("requests", "Ranges, conditions, large values, restarts, backup, restore, verify and a purge",
       other_requests, {})
       .with_seconds();
@@ -520,6 +532,17 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
        .slices = true})
       .with_ships()
       .with("--pace", &Options::ship_pace, "The ships'");
+  add("urgent", "A ship returns over a thin link with a small urgent slice beside a large one. Takes an hour",
+      urgent_slice,
+      {.workload = "one-voyage",
+       .trace = {.size_mb = 3000},
+       .link = "0.128/700,loss:0.5,queue:1000",
+       .give_up_seconds = 5400})
+      .prepared_by(prepare_urgent_slice)
+      .with_hold()
+      .with("--shifts", &Options::shifts, "Its time away")
+      .with("--pace", &Options::ship_pace, "Its followers'")
+      .with("--max-rate", &Options::shared_rate, "That they share, such as 128kbit; by default none");
   add("returns", "A running follower's returns after a shift and after faults, until SIGINT", returns,
       {.outlasts_primary = true})
       .with("--shifts", &Options::shifts, "Its time away")

@@ -97,6 +97,7 @@ struct Options {
   unsigned at_sea = 0;  // further ships, which do
   std::string sea_link = "0.128/700,loss:0.5,queue:1000";
   std::string ship_pace = "10s";
+  std::string shared_rate;       // of a ship's followers; empty for none
   std::vector<double> absences;  // in shifts; the ships get these, and others between them
   double return_gap_seconds = 0;
   double slow_fraction = 0;

@@ -50,7 +50,7 @@ Rig::Rig(const Options& options, Report& report, Machines& machines)
       report(report),
       machines(machines),
       deployment(options, machines),
-      ledger(one_key_in(options), options.workload == "voyages" ? workload::kPortsPrefix.size() : 0),
+      ledger(one_key_in(options), options.workload.contains("voyage") ? workload::kPortsPrefix.size() : 0),
       feed(workload::make(options.workload, options.trace), ledger, timeline,
            resends(options) ? fmt::format("{}-", getpid()) : "", primary().version().value_or(0)),
       committer(primary().endpoint, feed, ledger, timeline, resends(options)),

@@ -25,6 +25,7 @@ std::unique_ptr<Workload> make_freight(Parameters parameters);
 std::unique_ptr<Workload> make_freight_part(FreightPart part);
 std::unique_ptr<Workload> make_manifests(Parameters parameters);
 std::unique_ptr<Workload> make_voyages(Parameters parameters);
+std::unique_ptr<Workload> make_one_voyage(Parameters parameters);
 std::unique_ptr<Workload> make_dispatch(Parameters parameters);
 std::unique_ptr<Workload> make_uniform(Parameters parameters);
 std::unique_ptr<Workload> make_churn(Parameters parameters);

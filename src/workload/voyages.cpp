@@ -1,5 +1,7 @@
 // `freight`, with every key under one of 200 voyages. A voyage's share of the data is its share of the
 // commits, and the busiest has three times the mean. Once a second at full load, a port's record changes.
+// `one-voyage` is the busiest alone, so that it can have its real size. Its urgent 1% lies under a second
+// prefix.
 #include "workload/voyages.h"
 
 #include <fmt/format.h>
@@ -15,16 +17,15 @@ namespace {
 
 constexpr uint64_t kPortCount = 100;
 
-double weight_of(unsigned voyage) { return std::pow(voyage + 1, -0.263); }
-
 class Voyages final : public Workload {
  public:
-  explicit Voyages(Parameters parameters) : size_mb_(parameters.size_mb), random_{parameters.seed} {
+  // Each step stands for `stride` commits of the whole fleet.
+  Voyages(Parameters parameters, const std::vector<double>& weights, uint64_t stride)
+      : size_mb_(parameters.size_mb), stride_(stride), random_{parameters.seed} {
     double total = 0;
-    for (unsigned voyage = 0; voyage < kVoyages; ++voyage)
-      weights_up_to_.push_back(total += weight_of(voyage));
-    for (unsigned voyage = 0; voyage < kVoyages; ++voyage) {
-      const double bytes = static_cast<double>(size_mb_) * 1e6 * weight_of(voyage) / total;
+    for (const double weight : weights) weights_up_to_.push_back(total += weight);
+    for (unsigned voyage = 0; voyage < weights.size(); ++voyage) {
+      const double bytes = static_cast<double>(size_mb_) * 1e6 * weights[voyage] / total;
       prefixes_.push_back(voyage_prefix(voyage));
       cargoes_.push_back(make_freight_part({.seed = random_.next(),
                                             .bytes = static_cast<uint64_t>(bytes),
@@ -40,15 +41,16 @@ class Voyages final : public Workload {
       for (uint64_t port = 0; port < kPortCount; ++port) put_port(batch, port, port % 30);
       return true;
     }
-    while (loading_ < kVoyages && !cargoes_[loading_]->load(cargo_)) ++loading_;
-    if (loading_ == kVoyages) return false;
+    while (loading_ < cargoes_.size() && !cargoes_[loading_]->load(cargo_)) ++loading_;
+    if (loading_ == cargoes_.size()) return false;
     add_cargo(batch, loading_);
     return true;
   }
 
   void step(Batch& batch) override {
     batch.clear();
-    if (++commits_ % static_cast<uint64_t>(kFullRate) == 0) {
+    commits_ += stride_;
+    if (commits_ % static_cast<uint64_t>(kFullRate) < stride_) {
       const uint64_t port = random_.below(kPortCount);
       return put_port(batch, port, random_.below(30));
     }
@@ -60,7 +62,7 @@ class Voyages final : public Workload {
   }
 
   [[nodiscard]] uint64_t shift_commits() const override { return size_mb_ * kShiftCommitsPerMb; }
-  [[nodiscard]] double full_rate() const override { return kFullRate; }
+  [[nodiscard]] double full_rate() const override { return kFullRate / static_cast<double>(stride_); }
 
  private:
   void add_cargo(Batch& batch, size_t voyage) {
@@ -77,6 +79,7 @@ class Voyages final : public Workload {
   }
 
   const uint64_t size_mb_;
+  const uint64_t stride_;
   SplitMix random_;
   uint64_t commits_ = 0;
   std::vector<double> weights_up_to_;
@@ -93,7 +96,13 @@ class Voyages final : public Workload {
 std::string voyage_prefix(unsigned voyage) { return fmt::format("v/{:03}/", voyage); }
 
 std::unique_ptr<Workload> make_voyages(Parameters parameters) {
-  return std::make_unique<Voyages>(parameters);
+  std::vector<double> weights;
+  for (unsigned voyage = 0; voyage < kVoyages; ++voyage) weights.push_back(std::pow(voyage + 1, -0.263));
+  return std::make_unique<Voyages>(parameters, weights, 1);
+}
+
+std::unique_ptr<Workload> make_one_voyage(Parameters parameters) {
+  return std::make_unique<Voyages>(parameters, std::vector{0.99, 0.01}, kVoyages / 3);
 }
 
 }  // namespace tidemark::workload

@@ -15,6 +15,7 @@ struct Shape {
 constexpr auto kShapes = std::to_array<Shape>({{"freight", make_freight},
                                                {"manifests", make_manifests},
                                                {"voyages", make_voyages},
+                                               {"one-voyage", make_one_voyage},
                                                {"dispatch", make_dispatch},
                                                {"uniform", make_uniform},
                                                {"churn", make_churn},

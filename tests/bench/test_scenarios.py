@@ -40,6 +40,8 @@ def test_a_follower_comes_back_by_delta(lab, away):
         (("overload", "--seconds", 0.5, "--clients", 4), "most_over_least"),
         (("crash", "--seconds", 0.5, "--workload", "uniform"), "after_commits_s"),
         (("forward", "--seconds", 1, "--clients", 4, "--link", "0.128/20"), "sea_max_s"),
+        (("urgent", "--link", "2/20", "--pace", "1s", "--hold", 0), "rest_over_link"),
+        (("encryption", "--trials", 1), "verify_processor_added_percent"),
         (("wake", "--seconds", 0.2, "--clients", 100), "loaded_p99_ms"),
         (("reads", "--seconds", 0.5, "--clients", 8, "--workload", "purge"), "per_second"),
         (("import", "--workload", "uniform"), "unsorted_mb_s"),

@@ -14,12 +14,6 @@ void await_warm_cache(const NodeUnderTest& ship) {
   }
 }
 
-void start_primary_again(Rig& rig) {
-  rig.primary().start();
-  rig.primary().await_serving(rig.set_up_limit());
-  rig.committer.connect_again();
-}
-
 NodeUnderTest& start_as_a_copy(Rig& rig) {
   NodeUnderTest& ship = rig.deployment.add_follower("ship", Route::kLinkToPrimary);
   copy_the_primary(rig, {&ship});
@@ -81,6 +75,12 @@ void replace_by_a_backup(Rig& rig, NodeUnderTest& ship) {
   time_tool({"restore", ship.directory, "--from", backup, rig.deployment.state_option(ship)});
   std::filesystem::remove(backup);
   ship.computer->disk().remount();
+}
+
+void start_primary_again(Rig& rig) {
+  rig.primary().start();
+  rig.primary().await_serving(rig.set_up_limit());
+  rig.committer.connect_again();
 }
 
 void age_nodes(Rig& rig) {

@@ -9,6 +9,7 @@ void describe_computers(Rig& rig);
 // Each node's peak, beside its cache.
 void report_memory(Rig& rig);
 
+void start_primary_again(Rig& rig);
 void age_nodes(Rig& rig);
 // With the load stopped. It leaves the follower switched off, with none of its old files.
 void replace_by_a_backup(Rig& rig, NodeUnderTest& ship);

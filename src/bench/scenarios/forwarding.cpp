@@ -14,8 +14,13 @@ void commit_and_read(Client& client, uint64_t count, Histogram& commits, Histogr
   }));
 }
 
-// In turns, so that both meet the same moods of the disk.
-void time_near(Rig& rig, const NodeUnderTest& depot) {
+void time_near(Rig& rig) {
+  NodeUnderTest& depot = rig.deployment.add_follower("depot", Route::kDirect);
+  rig.deployment.let_write(depot);
+  depot.start();
+  rig.await_caught_up({&depot});
+  measure_commits_through(rig, depot);
+  // In turns, so that both meet the same moods of the disk.
   rig.report.step("one client, in turns at the primary and through {}", depot.name());
   std::array clients{rig.primary().endpoint.connect(), depot.endpoint.connect()};
   std::array<Histogram, 2> commits;
@@ -62,13 +67,8 @@ void time_at_sea(Rig& rig) {
 
 void forwarding(Rig& rig) {
   rig.load();
-  NodeUnderTest& depot = rig.deployment.add_follower("depot", Route::kDirect);
-  rig.deployment.let_write(depot);
-  depot.start();
-  rig.await_caught_up({&depot});
-  measure_commits_through(rig, depot);
-  time_near(rig, depot);
-  time_at_sea(rig);
+  if (std::ranges::count(rig.options.parts, "near") > 0) time_near(rig);
+  if (std::ranges::count(rig.options.parts, "sea") > 0) time_at_sea(rig);
 }
 
 }  // namespace tidemark::bench

@@ -36,11 +36,14 @@ void neighbours(Rig& rig);
 void bulk_load(Rig& rig);
 void import_and_export(Rig& rig);
 void keep_archive(Rig& rig);
+void encryption(Rig& rig);
 void other_requests(Rig& rig);
 void fleet(Rig& rig);
 void takeover(Rig& rig);
 void prepare_convoy(Options& options);
 void convoy(Rig& rig);
+void prepare_urgent_slice(Options& options);
+void urgent_slice(Rig& rig);
 void returns(Rig& rig);
 
 // For reload and refill, while the committer is stopped. It goes in the ledger. Returns its version.
