@@ -52,12 +52,12 @@ void BodyFileWriter::finish() { write_record({}); }
 
 // Each checksum continues the last, so a record that is missing or out of place fails too.
 void BodyFileWriter::write_record(Bytes payload) {
-  std::string record;
-  put_fixed(record, static_cast<uint32_t>(payload.size()));
-  record.append(payload);
-  const uint32_t checksum = crc32c(record, checksum_);
-  put_fixed(record, checksum);
-  sink_(record);
+  record_.clear();
+  put_fixed(record_, static_cast<uint32_t>(payload.size()));
+  record_.append(payload);
+  const uint32_t checksum = crc32c(record_, checksum_);
+  put_fixed(record_, checksum);
+  sink_(record_);
   checksum_ = checksum;
 }
 

@@ -43,6 +43,7 @@ class BodyFileWriter {
   void write_record(Bytes payload);
 
   ByteSink sink_;
+  std::string record_;  // kept, since a new one would cost page faults
   uint32_t checksum_ = 0;
 };
 

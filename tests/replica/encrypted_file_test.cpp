@@ -121,11 +121,21 @@ TEST_F(EncryptedFile, RefusesChangesWhoseChecksumsAreRight) {
     }
   }
   const Records m = messages_in(encrypt(large, {key.recipient()}));
-  ASSERT_EQ(m.size(), 5);
+  // Three pieces, each after its key, and the last bytes.
+  ASSERT_EQ(m.size(), 8);
   ASSERT_TRUE(opens(m));
-  EXPECT_FALSE(opens({m[0], m[1], m[2], m[3]}));
-  EXPECT_FALSE(opens({m[0], m[1], m[3], m[2], m[4]}));
-  EXPECT_FALSE(opens({m[0], m[1], m[2], m[3], m[4], m[4]}));
+  for (size_t at = 1; at < m.size(); ++at) {
+    Records changed = m;
+    changed[at].back() ^= 1;
+    EXPECT_FALSE(opens(changed)) << at;
+    changed[at] = m[at].substr(0, m[at].size() - 1);
+    EXPECT_FALSE(opens(changed)) << at;
+    EXPECT_FALSE(opens(Records(m.begin(), m.begin() + at))) << at;
+  }
+  EXPECT_FALSE(opens({m[0], m[3], m[4], m[1], m[2], m[5], m[6], m[7]}));
+  EXPECT_FALSE(opens({m[0], m[1], m[4], m[3], m[2], m[5], m[6], m[7]}));
+  EXPECT_FALSE(opens({m[0], m[1], m[2], m[5], m[6], m[7]}));
+  EXPECT_FALSE(opens({m[0], m[1], m[2], m[3], m[4], m[5], m[6], m[7], m[7]}));
   EXPECT_FALSE(opens({m[0], m[1], "short"}));
   EXPECT_FALSE(opens({m[0], few[1]}));
 }

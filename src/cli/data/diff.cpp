@@ -10,6 +10,7 @@
 #include "cli/shell/progress.h"
 #include "cli/shell/text.h"
 #include "replica/offline/backup_file.h"
+#include "replica/offline/encrypted_disk.h"
 #include "replica/offline/scratch_store.h"
 #include "store/tree/cell_diff.h"
 
@@ -91,7 +92,8 @@ class Diff {
   SnapshotPtr rebuild(BackupFile& point) {
     if (!scratch_) {
       scratch_.emplace(
-          environment_, temp_directory_, Geometry{point.position().header.page_size},
+          Environment{*scratch_disk_, environment_.clock, environment_.random}, temp_directory_,
+          Geometry{point.position().header.page_size},
           StoreOptions{.cache_bytes = kScratchCacheBytes, .spare_threads = system_spare_threads()});
     }
     Store& store = scratch_->store();
@@ -192,6 +194,7 @@ class Diff {
   const bool from_archive_ = is_archive(command_.backup);
   UndoFile file_{command_.output, from_archive_};
   Progress progress_{"Comparing"};
+  const std::unique_ptr<Disk> scratch_disk_ = make_encrypted_disk(environment_.disk, environment_.random);
   std::optional<ScratchStore> scratch_;
 };
 
