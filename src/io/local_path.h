@@ -7,7 +7,7 @@
 
 namespace tidemark {
 
-// What to tell the user if the path is a URL, or has the form host:/folder or rclone's remote:bucket/folder.
+// What to tell the user if the path is a URL, or has the form host:file or rclone's remote:bucket.
 // Otherwise empty.
 std::string url_problem(const std::string& path);
 // Throws that as Error(kInvalid). `name` says where the path came from.

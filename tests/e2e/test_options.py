@@ -178,13 +178,20 @@ def test_every_path_refuses_a_url(lab):
     assert refuses_url(lab, "init", "db", env={"STATE_DIRECTORY": url})
     for other in "GS://bucket", "file:///srv/db", "git+ssh://host/db", "s3:/bucket", "me@host:/srv/db":
         assert refuses_url(lab, "init", other), other
-    for remote in "s3:bucket/north", "me@host:backups/north":
+    for remote in (
+        "s3:bucket/north",
+        "me@host:backups/north",
+        "s3:bucket",
+        "s3:2024-north",
+        "host:file",
+        "host:",
+    ):
         assert refuses_url(lab, "init", remote), remote
     assert not list(lab.directory.glob("*:*"))
 
 
 def test_a_local_path_may_have_colons(lab):
-    for path in "./s3://bucket", "db-12:00", "at-12:00/db":
+    for path in "./s3://bucket", "./s3:bucket", "db-12:00", "db-9:30", "at-12:00/db":
         lab.run("init", path, "--state-dir", "state")
         assert (lab.directory / path / "data").exists()
 
