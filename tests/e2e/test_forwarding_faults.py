@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import PREVIOUS_RELEASE, wait_until
-from harness.forwarded_counters import HttpCounter, NodeCounter, RedisPyCounter
+from harness.forwarded_counters import HttpCounter, ProgramCounter, RedisPyCounter
 from harness.forwarding import behind_wiring, in_step, issue
 from harness.wire import Wire, encode, fetch
 
@@ -70,7 +70,9 @@ def test_stock_clients_count_exactly_through_kills_cuts_and_takeovers(lab, group
     for node in ship, depot:
         key = f"n/{node.name}/"
         counters += [RedisPyCounter(key + "redis-py", node), HttpCounter(key + "http", node)]
-        counters += [NodeCounter(key + library, node, library) for library in ("node-redis", "ioredis")]
+        counters += [
+            ProgramCounter(key + library, node, library) for library in ("node-redis", "ioredis", "phpredis")
+        ]
     ending = threading.Event()
 
     def restart(node):

@@ -96,15 +96,18 @@ class HttpCounter(Counter):
         return self.add(f"{self.name}/plain")
 
 
-class NodeCounter(Counter):
+class ProgramCounter(Counter):
     def __init__(self, name, node, library):
         super().__init__(name, node)
-        self.library = library
+        script = ROOT / "tests/clients/forwarded_counts"
+        self.program = (
+            ["php", f"{script}.php"] if library == "phpredis" else ["node", f"{script}.mjs", library]
+        )
 
     def run(self, since, ending):
-        words = [ROOT / "tests/clients/forwarded_counts.mjs", self.library, self.node.port, self.name, since]
+        words = [*self.program, self.node.port, self.name, since]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-        with subprocess.Popen(["node", *map(str, words)], **pipes) as process:
+        with subprocess.Popen(list(map(str, words)), **pipes) as process:
             threading.Thread(target=lambda: ending.wait() and process.stdin.close(), daemon=True).start()
             for line in process.stdout:
                 vars(self).update(json.loads(line))
