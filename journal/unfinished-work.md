@@ -15,7 +15,7 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | At 200 GB the primary took 592 MiB beyond its cache, against a limit of 512. Its budget for transfers has since been cut to 256 MiB, with an effect that is unmeasured. | [One run](blind-deltas-at-200-gb.md) |
 | A busy primary's bodies come at half the link's speed, and commits then have a p99 of 191 ms. | [The crowd at 30 GB](crowd-with-encoding-relays.md#what-stands-in-the-way) |
 | Seeding through stored leaves writes every byte twice, and has not been shown to be faster at size. | The same entry, and [stored leaves](stored-leaves.md) |
-| A forwarded request misses its bound on some links of 128 kbit/s, and snapshots there are up to 5% slower. | [Forwarding](forwarding.md) |
+| A removal of a slice that the primary had lost is noted under a name that depends on the signing key. After a rotation and a restart it no longer matches, so a ship could bring that slice back if the list carries it. | By reading `SliceNames` |
 | Equal puts still add a whole copy to the disk. | [Equal puts](equal-puts.md) |
 | Packing takes up to 2.4 times as long on about ten of 25 outside sets of records, and one made-up set takes 11% more bytes. The planner still estimates sizes by the older form. | [Columns by name](columns-by-name.md) |
 | Ships at sea took 13.9 kbit/s over 30 s, against 11.9 earlier, with equal bytes over the whole run. | [Too short a run](who-encodes.md) |
@@ -25,15 +25,14 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | A starved follower took no blind step for 35 s. Its script now runs on idle cores, which hides that. | [Once in four runs](checks-in-15-minutes.md#failures) |
 | On a disk of 120 MB a paced follower stayed in `no_space` with 66 MB used. 0.5.0 does the same. | One seed of two, not traced |
 | A primary that is restored after losing its state directory too forgets earlier promotions, until a second `restore --force`. | The manual says so |
-| `archive ADDR s3:bucket` and `backup ADDR host:file`, with no slash, still write locally. | Tried |
-| `diff` rebuilds an encrypted archive as a plain, nameless file in `--temp-dir`. The archiver of 0.5.0 adds plain files to an encrypted archive. | [Tried](second-reading-of-files-and-restores.md) |
+| The archiver of 0.5.0 adds plain files to an encrypted archive. | [Tried](second-reading-of-files-and-restores.md) |
 | `power_loss` in `tests/faults/faults.py` cuts the disk before its SIGSTOP has taken hold, as the benchmark did. | By reading |
 
 ## Still to be checked by someone else
 
 - **Nobody but its author has tried to break** the rule of who encodes, judging and placing sources, equal puts, or the slow primary's hand-over. Stored leaves were only read.
 - **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0; `Copies.AShipKeepsARelayFromItsList`, the `Shape`, `Judging` and `Dialling` tests; `ended_steps_make_a_pace_cost_more`,
-  which failed twice under load and now runs on idle cores; four tests in `small_disk_test.cpp`; `GroupRotations.PauseCommitsForUnderASecond`; `largeFleet` in the browser; `LATEST KEYS` on a slice; and the check that `stored_leaves_test.cpp` made of the inbox.
+  which failed twice under load and now runs on idle cores; four tests in `small_disk_test.cpp`; `largeFleet` in the browser; and the check that `stored_leaves_test.cpp` made of the inbox.
 - The two tests of `test_forwarded_scans.py` are unchanged, but no longer run under sanitizers: under ThreadSanitizer their scans took over a second each, and timed out.
-- **Found weaker, and not yet made as strict** (model-labelled): `SmallDisk.OneThatNothingFits`, a bound in `copy_test`, `convoy_test`, the forgery test, and two allowances for rotations in the simulator.
-  See [the follower's side](second-reading-of-the-followers-side.md) and [rotation and forwarding](0.6.0-keys-and-forwarding-checked.md).
+- **Found weaker, and not yet made as strict** (model-labelled): `SmallDisk.OneThatNothingFits`, a bound in `copy_test`, `convoy_test`.
+  See [the follower's side](second-reading-of-the-followers-side.md).

@@ -368,7 +368,8 @@ void add_key_commands(App& root) {
       "--abandon", rotated.abandon,
       "Undo what the old key was used for: lift fences, and abandon versions that this primary lacks");
   add_addresses(rotate, "--without", rotated.without, "Client addresses of members that are down");
-  rotate.add_flag("--force", rotated.force, "Go on although some followers run release 0.5.0");
+  rotate.add_flag("--force", rotated.force,
+                  "Go on although followers run 0.5.0, or none has called since a restore");
   auto [recover, recovered] =
       add_command(key, "recover", run_recover_key, "Write the present primary.key from the root",
                   "tidemark key recover /srv/copy --root-key-file /media/safe/root.key --output primary.key");

@@ -19,6 +19,8 @@ class RootNode : public ReplicaNode {
   void define_slice(const std::string& name, const SliceRanges& ranges, Done<void> done) final;
   void remove_slice(const std::string& name, Done<void> done) final;
   void rotate_key(const RotationStep& step, Done<std::string> done) final;
+  // That it has tried, so that a rotated key signs a version.
+  [[nodiscard]] uint64_t empty_commits() const { return empty_commits_; }
 
  protected:
   using ReplicaNode::ReplicaNode;
@@ -66,6 +68,7 @@ class RootNode : public ReplicaNode {
   std::optional<std::pair<size_t, uint64_t>> offered_;  // how many revocations, and changes of slices
   std::optional<PublicKey> staged_;
   bool has_version_of_key_ = false;
+  std::atomic<uint64_t> empty_commits_ = 0;
   bool makes_versions_ = false;
 };
 

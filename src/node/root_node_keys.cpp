@@ -43,9 +43,15 @@ std::string RootNode::prepare_rotation(bool abandon) {
   if (!speaks) return offer.encode();
   offer.names = context().revoked.names_in_force(primary.keys());
   for (const auto& [id, definition] : context().slices.all()) offer.slices.push_back(definition.carried());
-  offer.epochs = lineage_in(status.label)->ids();
+  const LineagePtr lineage = lineage_in(status.label);
+  offer.epochs = lineage->ids();
+  const Version jump = lineage->latest_jump();
+  const bool rotated_since =
+      offer.list && std::ranges::count(offer.list->epochs, lineage->point_at(jump).epoch) != 0;
+  offer.may_have_forgotten = jump != 0 && !rotated_since;
   for (const FollowerRow& row : root().rows()) {
     if (!row.revoked && row.release.starts_with("0.5.")) offer.outdated.push_back(row.name);
+    if (row.version >= jump) offer.may_have_forgotten = false;
   }
   offered_ = {context().revoked.names().size(), context().slices.changes()};
   return offer.encode();
@@ -105,6 +111,7 @@ void RootNode::make_a_version(Task done) {
   Primary& primary = root().primary();
   if (has_version_of_key_ || primary.stands_by() || !primary.status().ready) return done();
   has_version_of_key_ = true;
+  ++empty_commits_;
   commit(std::vector<Commit>(1),
          [this, done = std::move(done)](const std::vector<CommitResult>& results) mutable {
            if (results.front().error) context().loop.post([this] { has_version_of_key_ = false; });

@@ -35,6 +35,7 @@ std::string RotationOffer::encode() const {
   put_fixed(out, proof);
   put_texts(out, names);
   put_texts(out, outdated);
+  put_varint(out, may_have_forgotten ? 1 : 0);
   put_varint(out, epochs.size());
   for (const uint64_t epoch : epochs) put_fixed(out, epoch);
   for (const CarriedHash& slice : slices) put_fixed(out, slice);
@@ -51,6 +52,7 @@ RotationOffer RotationOffer::decode(Bytes bytes) {
   offer.proof = reader.fixed<Signature>();
   offer.names = take_texts(reader);
   offer.outdated = take_texts(reader);
+  offer.may_have_forgotten = reader.varint() != 0;
   for (uint64_t left = reader.varint(); left > 0; --left) offer.epochs.push_back(reader.fixed<uint64_t>());
   while (!reader.done()) offer.slices.push_back(reader.fixed<CarriedHash>());
   return offer;

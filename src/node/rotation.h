@@ -19,6 +19,8 @@ struct RotationOffer {
   std::vector<CarriedHash> slices;
   std::vector<uint64_t> epochs;
   std::vector<std::string> outdated;  // followers that were last heard with an earlier release
+  // It was restored or promoted, and no follower has told it since what that may have cost it.
+  bool may_have_forgotten = false;
 
   void sign(const PrimaryKey& key);
   [[nodiscard]] std::string encode() const;

@@ -207,8 +207,12 @@ class Succession {
   }
 
   [[nodiscard]] Succeeded result(const Restored& restored) const {
-    return {restored, plan_.kept.version != began_at_, objection(plan_, findings_),
-            findings_.names_of_unheard(), brings_back_after(plan_, findings_)};
+    return {restored,
+            plan_.kept.version != began_at_,
+            objection(plan_, findings_),
+            findings_.names_of_unheard(),
+            findings_.nodes.empty(),
+            brings_back_after(plan_, findings_)};
   }
 
   [[nodiscard]] bool is_member() const { return disk_.exists(node_.directory / kMemberFile); }

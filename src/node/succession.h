@@ -30,9 +30,10 @@ struct SuccessionOptions {
 
 struct Succeeded : Restored {
   bool fetched = false;
-  std::string overruled;   // in words, what it abandoned
-  std::string unheard;     // the names of the followers that did not answer
-  Version back_after = 0;  // as brings_back_after()
+  std::string overruled;          // in words, what it abandoned
+  std::string unheard;            // the names of the followers that did not answer
+  bool key_is_unchecked = false;  // no node answered that could have known it to be retired
+  Version back_after = 0;         // as brings_back_after()
 };
 
 // Unless told to abandon, both throw Error(kConflict), in words, while a primary answers or a version is

@@ -42,7 +42,7 @@ def test_a_restored_primary_rotates_again_and_feeds_the_carried_token(lab, files
         shutil.copy(files / name, primary.directory)
     lab.run_on(primary, "restore", "--from", files / "backup", "--force", "--patience", "0")
     primary.start().wait_state("serving")
-    lab.run("key", "rotate", primary.address, "--root-key-file", files / "root.key")
+    lab.run("key", "rotate", primary.address, "--root-key-file", files / "root.key", "--force")
     assert "cannot be read" not in primary.log()
     ship = lab.follower(primary, token_file=files / "ship.token")
     ship.wait_version(primary.version())

@@ -99,15 +99,14 @@ TEST_F(Rotations, ALongTransferKeepsWhatHasArrived) {
 }
 
 // It gives a stopped follower false records, in a version of the primary's own epoch that is that far ahead.
-void forge_a_version(Machine& follower, Version ahead) {
+void forge_a_version(Machine& follower, Version ahead, bool in_every_leaf) {
   const PrimaryKey& stolen = follower.primary_key();
   Store store(follower.environment(), kDataDirectory, with_step_replay(follower.replica_options().store));
   Commit commit;
   commit.put("false", "record");
-  // In every leaf, or a delta might happen to replace all that is false.
   store.current()->scan({}, Direction::kForward, [&](Bytes key, Bytes /*value*/) {
-    commit.put(key, "false");
-    return true;
+    if (in_every_leaf) commit.put(key, "false");
+    return in_every_leaf;
   });
   store.commit(std::span(&commit, 1));
   Label label = store.sync()->label();
@@ -119,9 +118,10 @@ void forge_a_version(Machine& follower, Version ahead) {
   store.sync();
 }
 
-class Forgeries : public Rotations, public testing::WithParamInterface<Version> {};
+class Forgeries : public Rotations, public testing::WithParamInterface<std::tuple<Version, bool>> {};
 
 TEST_P(Forgeries, AreAbandonedThroughAPowerLossAtAnyWrite) {
+  const auto [ahead, in_every_leaf] = GetParam();
   for (uint64_t writes = 0; writes < 60; ++writes) {
     SCOPED_TRACE(writes);
     settings.replica.step_pages = writes % 2 == 0 ? 1 : 4096;  // staged, or logged
@@ -130,7 +130,7 @@ TEST_P(Forgeries, AreAbandonedThroughAPowerLossAtAnyWrite) {
     Machine& fooled = cluster.follower();
     cluster.stop(fooled, Stop::kClean);
     fooled.audited = false;
-    forge_a_version(fooled, GetParam());
+    forge_a_version(fooled, ahead, in_every_leaf);
     cluster.network.isolate(fooled.name);
     cluster.start(fooled);
     ASSERT_TRUE(cluster.run_until([&] { return cluster.version(fooled) != 0; }));
@@ -149,12 +149,19 @@ TEST_P(Forgeries, AreAbandonedThroughAPowerLossAtAnyWrite) {
       return shown && !shown->get("false");
     };
     ASSERT_TRUE(cluster.run_until(is_rid_of_it)) << cluster.describe();
-    EXPECT_GT(fooled.status().label.restore_id, false_id);
     fooled.disk.fault_after(0, DiskFault::kNone);
-    // They might have been the only copy of true commits.
-    const Path saved = newest_abandoned_file(fooled.disk, kDataDirectory);
-    ASSERT_FALSE(saved.empty());
-    EXPECT_TRUE(read_file(fooled.disk, saved).contains(R"("record")"));
+    // A delta may happen to replace the one false leaf, which nothing can tell afterwards.
+    const bool mended_by_chance =
+        !in_every_leaf && ahead == 1 && fooled.status().label.restore_id == false_id;
+    if (mended_by_chance) {
+      EXPECT_EQ(fooled.extra_snapshots(), 0);
+    } else {
+      EXPECT_GT(fooled.status().label.restore_id, false_id);
+      // They might have been the only copy of true commits.
+      const Path saved = newest_abandoned_file(fooled.disk, kDataDirectory);
+      ASSERT_FALSE(saved.empty());
+      EXPECT_TRUE(read_file(fooled.disk, saved).contains(R"("record")"));
+    }
     cluster.auditor.forget(fooled.name, 0);
     fooled.audited = true;
     commit_for(1s);
@@ -163,7 +170,8 @@ TEST_P(Forgeries, AreAbandonedThroughAPowerLossAtAnyWrite) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(BehindOrBeyondThePrimary, Forgeries, testing::Values(1, kVersionLimit / 2));
+INSTANTIATE_TEST_SUITE_P(BehindOrBeyondThePrimary, Forgeries,
+                         testing::Combine(testing::Values(1, kVersionLimit / 2), testing::Bool()));
 
 TEST_F(Rotations, AFollowerKnowsTheKeyOfARotationThatThePrimaryForgot) {
   Cluster& cluster = begin();
@@ -198,7 +206,6 @@ class GroupRotations : public Group, public testing::WithParamInterface<size_t> 
 TEST_P(GroupRotations, PauseCommitsForUnderASecond) {
   Region& region = begin();
   Rotator rotator(region);
-  region.most_empty_versions = 3;
   for (int round = 0; round < 3; ++round) {
     // The region's own clients rest for up to 2 s, at times all at once.
     const auto made = std::make_shared<size_t>();
@@ -209,11 +216,14 @@ TEST_P(GroupRotations, PauseCommitsForUnderASecond) {
     };
     const Instant began = region.clock.now();
     ASSERT_TRUE(rotator.rotate(primary_first(region), send_one));
-    send_one(0);
-    ASSERT_TRUE(region.run_until([&] { return *made == sent; }, 1s));
-    EXPECT_LT(region.clock.now() - began, 1s);
-    region.most_empty_versions += sent;
-    region.run_for(2s);
+    // A pause might also begin only after the command has ended.
+    for (Instant sent_at = began; sent_at < began + 2s; sent_at = region.clock.now()) {
+      region.run_for(20ms);
+      send_one(0);
+      ASSERT_TRUE(region.run_until([&] { return *made == sent; }, 1s));
+      EXPECT_LT(region.clock.now() - sent_at, 1s);
+    }
+    region.empty_commits += sent;
   }
   goes_on();
 }
@@ -223,7 +233,6 @@ TEST_P(GroupRotations, LoseNothingIfAnyMemberDiesAtAnyStep) {
     for (size_t victim = 0; victim < GetParam(); ++victim) {
       SCOPED_TRACE(fmt::format("member {} before step {}", victim, step));
       Region& region = begin(step);
-      region.most_empty_versions = 3;  // two rotations and a takeover
       const std::vector<Machine*> members = primary_first(region);
       Rotator rotator(region);
       rotator.rotate(members, [&](size_t now) {

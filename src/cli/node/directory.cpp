@@ -64,6 +64,12 @@ Succeeded succeed(decltype(promote)& procedure, const SuccessionCommand& command
   if (!done.overruled.empty()) fmt::print("Going on, although {}.\n", without_controls(done.overruled));
   if (!done.unheard.empty())
     fmt::print("There is no word of {}, which may have later commits.\n", without_controls(done.unheard));
+  if (done.key_is_unchecked) {
+    fmt::print(
+        "No node answered, so this primary.key may have been retired by a rotation. If it was, the first "
+        "follower that "
+        "calls stops this primary, which keeps its commits.\n");
+  }
   if (done.back_after != 0) {
     fmt::print(
         "This brings back the commits after version {}, which had been abandoned. A client that repeats one "

@@ -64,6 +64,13 @@ class Rotation {
            "upgraded: {}. Upgrade them, or give --force",
            without_controls(fmt::to_string(fmt::join(offer.outdated, ", "))));
     }
+    if (offer.may_have_forgotten && !command_.force && !command_.abandon) {
+      fail(Code::kConflict,
+           "no follower has caught up since this primary was restored or promoted. It may have lost tokens, "
+           "slices or "
+           "a rotation, which a new key would end for good. Let one call first, best one with the whole "
+           "database, or give --force");
+    }
     const std::optional<PrimaryKey> consenting =
         command_.new_root ? std::optional(present_key()) : std::nullopt;
     const PrimaryKey next = offer.next_key(root_key(), system_environment(), command_.abandon);

@@ -63,11 +63,17 @@ void Nemesis::restore_a_ship(Machine& ship) {
 // As the manual says for a promotion or a restore that has lost a slice. A ship with data brings it back,
 // unless only a retired key has signed it.
 bool Nemesis::replace_lost_tokens() {
+  const auto holds_only_a_retired_keys_word = [](Machine& ship) {
+    const SealedPtr held =
+        ship.rotated_key && ship.node() != nullptr ? ship.node()->replica().newest() : nullptr;
+    return held && !SignedSlice{held->position.slice, held->position.header}.signed_by(
+                       KeyRing(ship.rotated_key->database_key(), ship.rotated_key->list()));
+  };
   if (!cluster_.auditor.has_jumped() || cluster_.primary().node() == nullptr) return false;
   bool replaced = false;
   for (Machine& ship : cluster_.machines) {
     if (!ship.slice_token || knows_slice_of(cluster_, ship)) continue;
-    if (ship.newest_held() != 0 && !ship.rotated_key) continue;
+    if (ship.newest_held() != 0 && !holds_only_a_retired_keys_word(ship)) continue;
     cluster_.note("tokens of lost slices", ship.name);
     const std::string name = ship.slice_token->identity().slice_name;
     expect(sim::define_slice(cluster_, name, slices_[name]), "slice {} cannot be defined again", name);

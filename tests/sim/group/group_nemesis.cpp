@@ -13,7 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 // One for each run of a member that then leads.
-constexpr size_t kEmptyVersionsOfARotation = 50;
 
 class GroupNemesis {
  public:
@@ -201,7 +200,6 @@ class GroupNemesis {
     rotator.before_switch = [&](const PrimaryKey& next) {
       switching = true;
       region_.note("rotations");
-      region_.most_empty_versions += kEmptyVersionsOfARotation;
       for (Machine& machine : region_.members) machine.rotated_key = next;
     };
     const auto fault = [&](size_t /*step*/) {

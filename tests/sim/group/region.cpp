@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "group/codec.h"
+#include "node/root_node.h"
 
 namespace tidemark::sim {
 
@@ -237,6 +238,9 @@ void Region::trace_restore_id(const Machine& member, uint64_t id) {
 }
 
 void Region::observe(Machine& machine) {
+  if (const auto* root = dynamic_cast<const RootNode*>(machine.node()))
+    empty_commits += root->empty_commits() -
+                     std::exchange(empty_commits_seen_[{&machine, machine.life()}], root->empty_commits());
   const SnapshotPtr snapshot = view(machine);
   if (!snapshot) return;
   if (machine.is_primary) trace_restore_id(machine, snapshot->label().restore_id);

@@ -99,8 +99,7 @@ class Region {
   std::deque<Machine> followers;
   std::deque<Machine> clones;  // also those that have been stopped
   Tally tally;
-  // After a rotation, each member makes one as it first leads in a run.
-  size_t most_empty_versions = 0;
+  size_t empty_commits = 0;  // that members have tried after rotations, or a test has made
 
  private:
   // Sends one commit again and again, with the same id, until it has an answer.
@@ -155,6 +154,7 @@ class Region {
   std::set<const Machine*> rebooted_;  // by a power loss, as in each rollback
   std::map<std::pair<const Machine*, const Machine*>, Arriving> arriving_;
   std::map<group::RunId, Run> runs_;
+  std::map<std::pair<const Machine*, uint64_t>, uint64_t> empty_commits_seen_;  // by life
   // The names that have had cause for a new restore id, and the ids that they have shown since.
   std::set<std::string> unseated_;
   std::set<uint64_t> ids_of_unseated_;

@@ -126,7 +126,7 @@ void Region::check_content(const Snapshot& snapshot) {
     if (const Epoch& epoch = lineage.epochs()[next - 1]; epoch.id == Epoch::kSkipped)
       taken -= lineage.epochs()[next].first - epoch.after;
   }
-  expect(taken >= made.size() && taken <= made.size() + most_empty_versions, "{} commits took {} versions",
+  expect(taken >= made.size() && taken <= made.size() + empty_commits, "{} commits took {} versions",
          made.size(), taken);
 }
 
