@@ -13,7 +13,7 @@ def ship_with_a_slice(lab, primary, name, **options):
 
 @pytest.fixture
 def past(lab):
-    """The lost primary, its two keys, a depot, and ships from before the backup, after it, and after the rotation."""
+    """The lost primary, its two keys, a depot, and a ship from each stage of its life."""
     primary = lab.primary()
     primary.put(records(2000))
     rotate(lab, primary)
