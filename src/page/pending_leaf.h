@@ -14,8 +14,7 @@ struct PendingLeaf {
   const Page* built = nullptr;
   Version busy_since = 0;  // for the cache: its last few changes came after this
   uint32_t patch_size = 0;
-  uint16_t replaced_bytes = 0;  // of the stored patch that its own has taken in
-  bool blind = false;           // its last change read no record
+  bool blind = false;  // its last change read no record
   mutable bool holds_earlier = false;
 
   static size_t most_patch_bytes(size_t page_size) { return page_size - kStart - sizeof(PendingLeaf); }

@@ -34,7 +34,7 @@ void CheckpointRun::begin_to_stack() {
 void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
   // Blind steps have not read the patches that it replaces. In the order of the keys, each would be an
   // operation.
-  if (tree_.blind.changes != 0 && !old_patches_ && !stacks_)
+  if (tree_.has_pending && !old_patches_ && !stacks_)
     old_patches_.emplace(OrderedReads::of_patches(file_.records(), tree_.dropped.singles));
   if (old_patches_ && !stacks_ && old_patches_->step()) return;
   if (batch_.empty()) gather(pages);
@@ -50,9 +50,6 @@ void CheckpointRun::count_dropped(size_t most_pages, const SpareThreads& threads
   const auto still_needed = [&](uint64_t record) {
     return saver_.builds_on(record) || copied_.built_on.contains(record);
   };
-  const auto absorbed = absorbed_.first(std::min(most_pages - pages, absorbed_.size()));
-  absorbed_ = absorbed_.subspan(absorbed.size());
-  dropped_.add_absorbed(file_, absorbed, still_needed);
   std::vector<uint64_t> stacks;
   std::ranges::copy_if(places, std::back_inserter(stacks), [&](uint64_t where) {
     return FileLayout::stack_height(where) != 0 && !copied_.folded.contains(where);

@@ -16,9 +16,7 @@ class CheckpointRun {
   // With the tip's lock.
   CheckpointRun(Tip& tip, PageFile& file, PageSink& sink, const PageSaver::Plan& plan, CopiedLeaves copied);
 
-  [[nodiscard]] bool done() const {
-    return stack_.empty() && batch_.empty() && uncounted_.done() && absorbed_.empty();
-  }
+  [[nodiscard]] bool done() const { return stack_.empty() && batch_.empty() && uncounted_.done(); }
   // Saves about this many pages.
   void step(size_t pages, const SpareThreads& threads);
   // As PageSaver::stack_on.
@@ -55,7 +53,6 @@ class CheckpointRun {
   std::vector<Ref> batch_;
   uint64_t saved_ = 0;
   DroppedWalk uncounted_{file_, tree_.dropped};
-  std::span<const AbsorbedLeaf> absorbed_{tree_.dropped.absorbed};  // likewise
   DroppedRecords dropped_;
 };
 

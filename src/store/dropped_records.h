@@ -24,28 +24,11 @@ struct DroppedRecords {
     }
   }
 
-  void add_absorbed(PageFile& file, std::span<const AbsorbedLeaf> leaves, const auto& still_needed) {
-    RecordCache& cache = file.records().cache();
-    in_runs(leaves, RecordFile::kExpectedAtOnce, [&](std::span<const AbsorbedLeaf> run) {
-      ChainPlaces dead;
-      for (const auto& [where, whole] : run) {
-        if (!still_needed(whole)) cache.expect(dead.emplace_back(Ref{.where = whole}.place()));
-        try {
-          file.count(where == whole ? ChainPlaces{whole} : ChainPlaces{where, whole}, 0, use);
-        } catch (const Error&) {
-          leaked = true;
-        }
-      }
-      for (const Place place : dead) cache.erase(place);
-    });
-  }
-
   // `bequeaths` says whether a newer page takes over a page's count of its records, which are then not read.
   void add_all(
       PageFile& file, const DroppedPages& pages, const auto& still_needed,
       const std::function<bool(uint64_t)>& bequeaths = [](uint64_t) { return false; }) {
     constexpr size_t kAtOnce = 4096;
-    add_absorbed(file, pages.absorbed, still_needed);
     for (DroppedWalk walk(file, pages); !walk.done(); leaked |= walk.leaked()) {
       std::vector<uint64_t> places = walk.next(kAtOnce);
       use.add_pages_alone(std::erase_if(places, bequeaths));

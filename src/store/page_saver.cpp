@@ -167,9 +167,7 @@ std::optional<PageSaver::Record> PageSaver::record_of_pending(const Ref& ref, Ac
   std::optional<Record> patch;
   bool small = false;
   try {
-    // A whole record is counted unread, even if it has rotted.
-    const auto base =
-        Ref{.where = where}.patch() ? PatchBase::of(file_, where, access) : PatchBase{{.where = where}};
+    const auto base = PatchBase::of(file_, where, access);
     if (!base && !waits_for_disk(access)) return std::nullopt;
     if (auto record = base ? base->adapt(patch_record(where, patches.front()), file_.geometry().page_size)
                            : std::nullopt) {
@@ -177,7 +175,7 @@ std::optional<PageSaver::Record> PageSaver::record_of_pending(const Ref& ref, Ac
       if (!base->replaced.empty() && FileLayout::stack_height(where) == 0)
         file_.records().keep(where, base->replaced, std::nullopt);
       const size_t whole_bytes = file_.layout().extent(base->record.where).size;
-      small = is_replaced(leaf, base->replaced.size() + PendingLeaf::of(leaf).replaced_bytes, whole_bytes) &&
+      small = is_replaced(leaf, base->replaced.size(), whole_bytes) &&
               record->size() <= room_for_patches(leaf, whole_bytes);
       patch = Record{std::move(*record), file_.records().trace(base->record.where)};
     }

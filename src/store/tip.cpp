@@ -67,7 +67,6 @@ void Tip::adopt(TreeChange& change) {
     pending -= page->pending() ? 1 : 0;
     memory -= page->footprint();
   }
-  std::ranges::copy(change.dropped().absorbed, std::back_inserter(dropped_.absorbed));
   std::ranges::copy(change.dropped().subtrees, std::back_inserter(dropped_.subtrees));
   if (memory > unsaved_memory_ + largest_change_) largest_change_ = memory - unsaved_memory_;
   unsaved_pages_ = unsaved;

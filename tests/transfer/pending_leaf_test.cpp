@@ -452,47 +452,16 @@ class WarmFollower : public ColdFollower {
     step.patches.clear();
     follow(step);
   }
-  PageFile& file() { return follower->current()->file(); }
-  // A second call undoes it.
-  void flip_a_bit(const Ref& ref) {
-    const auto data = follower.disk().open("/store/data", Open::kExisting);
-    std::string byte(1, '\0');
-    data->read(byte_of(ref, {4096}, 0), byte);
-    byte[0] ^= 1;
-    data->write(byte_of(ref, {4096}, 0), byte);
-    data->sync();
-  }
 };
 
-TEST_F(WarmFollower, NeedsNeitherTheStoredPatchNorTheOldParentAfterItsStep) {
-  follow_unaided(1500);
-  follower->checkpoint();
-  const Ref leaf = page_of(*follower->current(), key(1500));
-  const Ref parent = page_of(*follower->current(), key(1500), 1);
-  ASSERT_TRUE(leaf.patch());
-  follow_unaided(1500);
-  EXPECT_FALSE(file().records().cache().contains(leaf.place()));
-  EXPECT_FALSE(file().cache().find(parent.place()));
-  flip_a_bit(leaf);
-  follower->checkpoint();
-  for (const unsigned level : {0, 1}) EXPECT_TRUE(page_of(*follower->current(), key(1500), level).patch());
-  follower.crash_and_reopen();
-  follower.expect_equal(*newest);
-}
-
-TEST_F(WarmFollower, CountsAWholeRecordThatRotsBelowAPendingLeaf) {
-  const Ref whole = page_of(*follower->current(), key(1500));
-  follow_unaided(1500);
-  follower->checkpoint();
-  follow_unaided(1500);
-  flip_a_bit(whole);
-  while (!follower->damage().scrub(1000)) {
+TEST_F(WarmFollower, PatchesAParentThatItHasLetGo) {
+  for (int round = 0; round < 3; ++round) {
+    const Ref parent = page_of(*follower->current(), key(1500), 1);
+    follow_unaided(1500 + 50 * round);
+    EXPECT_FALSE(follower->current()->file().cache().find(parent.place()));
+    follower->checkpoint();
+    EXPECT_TRUE(page_of(*follower->current(), key(1500), 1).patch());
   }
-  ASSERT_TRUE(file().is_rotten(whole.where));
-  file().cache().erase(PageFile::cache_place(*page_of(*follower->current(), key(1500)).unsaved()));
-  file().records().cache().erase(whole.place());
-  follower->checkpoint();
-  flip_a_bit(whole);
   follower.crash_and_reopen();
   follower.expect_equal(*newest);
 }

@@ -8,19 +8,12 @@
 
 namespace tidemark {
 
-// A stored leaf whose successor has taken in its patch, if it had one. The caches keep only its whole record.
-struct AbsorbedLeaf {
-  uint64_t where = 0;
-  uint64_t whole = 0;
-};
-
 struct DroppedPages {
   std::vector<uint64_t> singles;  // the Ref::where of each
-  std::vector<AbsorbedLeaf> absorbed;
   std::vector<Ref> subtrees;
 };
 
-// Goes through all but the absorbed ones. The subtrees must stay on the disk meanwhile.
+// Goes through them all. The subtrees must stay on the disk meanwhile.
 class DroppedWalk {
  public:
   DroppedWalk(const PageSource& pages, const DroppedPages& dropped)

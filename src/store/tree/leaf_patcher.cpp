@@ -7,7 +7,6 @@
 #include "page/page_pool.h"
 #include "page/page_writer.h"
 #include "page/pending_leaf.h"
-#include "store/disk/record.h"
 
 namespace tidemark {
 namespace {
@@ -41,9 +40,6 @@ std::optional<Ref> LeafPatcher::add(PatchedLeaf& leaf) {
   std::optional<Ref> made;
   if (leaf.held.childless())
     file_.cache().erase(held != nullptr ? PageFile::cache_place(*held) : leaf.held.place());
-  if (leaf.amends && leaf.built && held == nullptr) {
-    if (const std::optional<Ref> absorbing = add_absorbing(leaf)) return absorbing;
-  }
   if (leaf.held.childless() && (held != nullptr || !leaf.held.bare())) made = add_pending(leaf);
   if (!made && !leaf.built && held != nullptr && !held->pending() && held->ref_count() == 0)
     leaf.built = patched_leaf(*held, leaf);
@@ -52,37 +48,12 @@ std::optional<Ref> LeafPatcher::add(PatchedLeaf& leaf) {
   return made;
 }
 
-size_t LeafPatcher::most_patch_bytes(const PatchedLeaf& leaf) const {
-  const size_t page_size = file_.geometry().page_size;
-  return PendingLeaf::most_patch_bytes(leaf.built ? page_size / kPatchesPerPage : page_size);
-}
-
-// The stored patch has most likely just been read. At the checkpoint, each look at it would miss the
-// processor's cache.
-std::optional<Ref> LeafPatcher::add_absorbing(PatchedLeaf& leaf) {
-  const Ref held = leaf.held;
-  if (held.bare() || !held.childless() || file_.has_rot()) return std::nullopt;
-  RecordCache& records = file_.records().cache();
-  PendingLeaf fields{.stored = held.where};
-  std::string joined;
-  if (held.patch()) {
-    if (!records.find(held.place(), stored_patch_, false)) return std::nullopt;
-    fields = {.stored = earlier_record(stored_patch_),
-              .replaced_bytes = static_cast<uint16_t>(stored_patch_.size())};
-    if (Ref{.where = fields.stored}.patch()) return std::nullopt;
-    joined = join_byte_patches(Bytes(stored_patch_).substr(kPatchHeaderBytes), leaf.patch);
-  }
-  const Bytes patch = held.patch() ? joined : leaf.patch;
-  if (patch.size() > most_patch_bytes(leaf)) return std::nullopt;
-  if (held.patch()) records.erase(held.place());
-  change_.note_absorbed({held.where, fields.stored});
-  return make_pending(leaf, fields, patch);
-}
-
 std::optional<Ref> LeafPatcher::add_pending(PatchedLeaf& leaf) {
-  const size_t most_bytes = most_patch_bytes(leaf);
+  const size_t page_size = file_.geometry().page_size;
+  const size_t most_bytes =
+      PendingLeaf::most_patch_bytes(leaf.built ? page_size / kPatchesPerPage : page_size);
   if (leaf.patch.size() > most_bytes) return std::nullopt;
-  PendingLeaf fields{.stored = leaf.held.where, .earlier = leaf.held.unsaved()};
+  PendingLeaf fields{.stored = leaf.held.where, .earlier = leaf.held.unsaved(), .built = leaf.built.get()};
   Bytes patch = leaf.patch;
   std::string joined;
   if (fields.earlier != nullptr && !file_.is_captured(*fields.earlier)) {
@@ -91,16 +62,10 @@ std::optional<Ref> LeafPatcher::add_pending(PatchedLeaf& leaf) {
     if (patch.size() > most_bytes) return std::nullopt;
     fields.stored = held.stored;
     fields.earlier = held.earlier;
-    fields.replaced_bytes = held.replaced_bytes;
   }
   if (fields.earlier != nullptr && file_.is_saved(*fields.earlier))
     fields.stored = std::exchange(fields.earlier, nullptr)->saved_where;
   if (leaf.built && file_.is_rotten(fields.stored)) return std::nullopt;
-  return make_pending(leaf, fields, patch);
-}
-
-Ref LeafPatcher::make_pending(PatchedLeaf& leaf, PendingLeaf fields, Bytes patch) {
-  fields.built = leaf.built.get();
   fields.blind = !leaf.built;
   if (fields.blind)
     change_.note_blind(file_.records().clock().between(leaf.held.birth, leaf.birth) >

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "page/page_hasher.h"
-#include "page/pending_leaf.h"
 #include "store/disk/page_file.h"
 #include "store/draft.h"
 #include "store/tree/tree_change.h"
@@ -24,18 +23,13 @@ class LeafPatcher {
   void flush();
 
  private:
-  [[nodiscard]] size_t most_patch_bytes(const PatchedLeaf& leaf) const;
-  // As an AbsorbedLeaf's successor.
-  std::optional<Ref> add_absorbing(PatchedLeaf& leaf);
   std::optional<Ref> add_pending(PatchedLeaf& leaf);
-  Ref make_pending(PatchedLeaf& leaf, PendingLeaf fields, Bytes patch);
   Ref add_whole(const Page& built, Version birth);
   [[nodiscard]] Version busy_since(const PatchedLeaf& leaf) const;
 
   PageFile& file_;
   TreeChange& change_;
   PageHasher hasher_;
-  std::string stored_patch_;
   std::vector<Page*> unhashed_;
   std::vector<std::pair<const Page*, PageHandle>> built_;  // of those that are pending
 };

@@ -29,8 +29,6 @@ Page* TreeChange::take_pending(Page* leaf) {
 void TreeChange::drop(const Ref& ref) {
   if (Page* page = own_page(ref)) {
     just_dropped_.push_back(page);
-  } else if (const auto found = absorbed_.find(ref.where); found != absorbed_.end()) {
-    dropped_.absorbed.push_back({ref.where, found->second});
   } else {
     dropped_.singles.push_back(ref.where);
   }
@@ -65,7 +63,6 @@ void TreeChange::absorb(TreeChange& part) {
   move_all(part.pending_, pending_);
   move_all(part.spare_, spare_);
   move_all(part.dropped_.singles, dropped_.singles);
-  absorbed_.merge(part.absorbed_);
   move_all(part.dropped_.subtrees, dropped_.subtrees);
   pages_in_subtrees_ += std::exchange(part.pages_in_subtrees_, 0);
   patched_ += part.patched_;

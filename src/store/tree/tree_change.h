@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
 #include "store/generation.h"
@@ -27,8 +26,6 @@ class TreeChange {
   }
   // The page's bytes stay as they are until recycle().
   void drop(const Ref& ref);
-  // Before that leaf is dropped. It is then in neither dropped_count() nor patched().
-  void note_absorbed(const AbsorbedLeaf& leaf) { absorbed_.emplace(leaf.where, leaf.whole); }
   // Drops the page and all below it, except where `stays` says so. Returns whether the page itself went.
   template <class Stays>
   bool drop_tree(const Ref& ref, const Stays& stays);
@@ -88,7 +85,6 @@ class TreeChange {
   std::vector<Page*> just_dropped_;
   std::vector<Page*> spare_;
   DroppedPages dropped_;
-  boost::unordered_flat_map<uint64_t, uint64_t> absorbed_;
   uint64_t pages_in_subtrees_ = 0;
   uint64_t patched_ = 0;
   uint64_t exceptions_ = 0;  // pages that drop_tree() has let stay, or could not read
