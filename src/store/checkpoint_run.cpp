@@ -34,7 +34,7 @@ void CheckpointRun::begin_to_stack() {
 void CheckpointRun::step(size_t pages, const SpareThreads& threads) {
   // Blind steps have not read the patches that it replaces. In the order of the keys, each would be an
   // operation.
-  if (tree_.has_pending && !old_patches_ && !stacks_)
+  if (tree_.blind.changes != 0 && !old_patches_ && !stacks_)
     old_patches_.emplace(OrderedReads::of_patches(file_.records(), tree_.dropped.singles));
   if (old_patches_ && !stacks_ && old_patches_->step()) return;
   if (batch_.empty()) gather(pages);
