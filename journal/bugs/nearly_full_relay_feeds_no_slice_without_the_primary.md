@@ -2,6 +2,9 @@
 
 - **Found by:** the tester of the fix to slices' long transfers, in session 4.
 - **Showed:** The primary died just as the relay ended a transfer, and ships stayed `loading` until it returned: in 5 runs of 17, and in 1 of 14 before that fix. With it, one ship also waited 15.6 s for a signature that could not come.
-- **Cause:** Probably that the relay gives up its only signed version when old pages must go, and only the primary can sign another.
-- **Fix:** None was tried; it is the known issue `relay-unsigned`. To keep that version, the relay would need room that it lacks. Without the earlier fix, such a transfer may never finish even with the primary up.
-- **Test:** `tests/faults/large/nearly_full_relay_feeds_no_slice_without_the_primary.py`, expected to fail. It does so in about one run of six.
+- **Cause:** The relay gave up its only signed version, and only the primary can sign another. In three logs of three that came one or two seconds after the last commit, when nothing needed the room: a checkpoint had
+  only taken the version's old pages past their share. The signature was dropped even if it was for the relay's own version.
+- **Fix:** The share of the disk ends no holder of the last signed version while that is within 2 s of commits of the relay's own. With the primary up a later one takes its place, and without it the pages no longer grow.
+  A signature for the relay's own version is never dropped. RUNS
+- **Left:** A change that needs the room still ends that version, as do `--pin-mb` and the budget of memory. The ships then wait for the primary.
+- **Test:** `tests/faults/large/nearly_full_relay_feeds_no_slice_without_the_primary.py`, and `HoldsTest.ASparedVersionOutlastsTheShareOfTheDiskButNotAChangeThatNeedsIt`.

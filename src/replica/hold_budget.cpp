@@ -160,8 +160,10 @@ void HoldBudget::review(const StoreStats& stats, const BytesByVersion& held_disk
 
     // Only a few at a time: the next review shows what that freed.
     size_t count = 0;
-    if (of_spare_disk > 1 || (chosen != 0 && holders > 0 && disk_bytes > chosen)) {
+    if (chosen != 0 && holders > 0 && disk_bytes > chosen) {
       count = end_oldest(1 + holders / 8, true, ended);
+    } else if (of_spare_disk > 1) {
+      count = end_oldest(1 + holders / 8, true, ended, spared_from_);
     } else if (of_budget > 1 &&
                holders > 1) {  // one holder costs at most a copy of the data, and of the cache
       count = end_oldest(1 + holders / 8, false, ended);
@@ -223,9 +225,10 @@ void HoldBudget::end_hold(std::multimap<Version, Hold>::iterator hold, Ended& en
   if (auto let_go = holds_.extract(hold).mapped().let_go.lock()) ended.push_back(std::move(let_go));
 }
 
-size_t HoldBudget::end_oldest(size_t count, bool promised_too, Ended& ended) {
+size_t HoldBudget::end_oldest(size_t count, bool promised_too, Ended& ended, Version before) {
   size_t done = 0;
   for (; done < count && (promised_too || oldest_is_transfer()); ++done) {
+    if ((oldest_is_pin() ? pins_.begin()->first : holds_.begin()->first) >= before) break;
     if (oldest_is_pin()) {
       pins_.erase(pins_.begin());
     } else {

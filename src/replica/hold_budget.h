@@ -33,6 +33,8 @@ class HoldBudget {
   // promised their time, so they end only past their share of the disk, or a budget that the operator chose.
   void review(const StoreStats& stats, const BytesByVersion& held_disk, uint64_t disk_share);
 
+  // The share of the disk ends no holder from that version on. A change that needs the room still does.
+  void spare_from(Version version) { spared_from_ = version; }
   // The part of their disk that holders kept at the last review. Beyond 1, even a lone one is ended.
   [[nodiscard]] double part_used() const { return part_used_; }
   // What counts against that share. It leaves out what newer snapshots keep, such as the node's own.
@@ -82,7 +84,7 @@ class HoldBudget {
   // Those that no pin or backup keeps too, in order.
   [[nodiscard]] std::vector<Version> versions_of_transfers() const;
   void end_hold(std::multimap<Version, Hold>::iterator hold, Ended& ended);
-  size_t end_oldest(size_t count, bool promised_too, Ended& ended);
+  size_t end_oldest(size_t count, bool promised_too, Ended& ended, Version before = kVersionLimit);
   size_t end_transfers(Ended& ended);
   [[nodiscard]] uint64_t holders_part(const BytesByVersion& held_disk) const;
   // The part of the budget in use, of disk or of memory, whichever is more.
@@ -97,6 +99,7 @@ class HoldBudget {
   uint64_t disk_left_ = 0;  // of their share, since the last review
   bool refusing_ = false;
   std::atomic<double> part_used_ = 0;
+  std::atomic<Version> spared_from_ = kVersionLimit;
 };
 
 }  // namespace tidemark

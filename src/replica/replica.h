@@ -87,7 +87,8 @@ class Replica {
   // budget is overrun or the disk short, the oldest holder's `let_go` is called. Throws kNoSpace if it is
   // spent already, unless the hold is for a `transfer` or the only one beside the pins.
   std::shared_ptr<void> hold(Version version, Task let_go, bool transfer);
-  // As HoldBudget::part_used.
+  // As HoldBudget::spare_from and part_used.
+  void spare_holds_from(Version version) { hold_budget_.spare_from(version); }
   [[nodiscard]] double hold_budget_used() const { return hold_budget_.part_used(); }
 
   // For LocalDamage::key().

@@ -93,6 +93,18 @@ TEST_F(HoldsTest, ABriefHoldEndsALoneTransferOnlyIfItLasts) {
   EXPECT_TRUE(ended);
 }
 
+TEST_F(HoldsTest, ASparedVersionOutlastsTheShareOfTheDiskButNotAChangeThatNeedsIt) {
+  HoldBudget holds(world.clock, head.options);
+  std::vector<Version> ended;
+  const auto older = holds.hold(1, [&] { ended.push_back(1); }, true);
+  const auto spared = holds.hold(2, [&] { ended.push_back(2); }, true);
+  holds.spare_from(2);
+  for (int review = 0; review < 3; ++review) holds.review({}, {{1, 1000}, {2, 1000}}, 1);
+  EXPECT_EQ(ended, std::vector<Version>{1});
+  EXPECT_TRUE(holds.give_back(1000, {{.oldest = 2, .newest = 2, .bytes = 1000}}));
+  EXPECT_EQ(ended.size(), 2);
+}
+
 TEST_F(HoldsTest, TheDefaultBudgetRefusesNewcomersAndEndsNoPinOrBackup) {
   HoldBudget holds(world.clock, head.options);
   const Version pinned = write();

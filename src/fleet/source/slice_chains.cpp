@@ -105,6 +105,7 @@ void SliceChains::review(const SealedPtr& whole) {
   }
   std::erase_if(entries_, [&](const auto& each) { return now - each.second.used > keep; });
   limit_holds();
+  if (context_.id != 0) spare_last_signed(whole);
   if (!request.slices.empty()) events_.request(request);
 }
 
@@ -153,8 +154,8 @@ void SliceChains::take(const std::vector<SealedPtr>& slices) {
   if (slices.empty()) return;
   const Instant now = context_.now();
   const Version version = slices.front()->position.version();
-  if (auto& hold = holds_[version]; !hold)
-    hold = context_.hold(version, [this, version] { let_go(version); });
+  if (!holds_.contains(version)) hold(version);
+  last_signed_ = slices.front()->position;
   for (const SealedPtr& sealed : slices) {
     const SlicePtr& slice = sealed->position.slice;
     const auto found = entries_.find(slice->id());
@@ -197,7 +198,22 @@ void SliceChains::limit_holds() {
   }
 }
 
+// Should the primary die now, this relay could feed slices at no other version. Its pages no longer grow
+// then, and otherwise a later one soon takes its place.
+void SliceChains::spare_last_signed(const SealedPtr& whole) {
+  const bool is_recent = whole && last_signed_ && holds_.contains(last_signed_->version()) &&
+                         time_between(*last_signed_, whole->position) <= context_.tuning.in_step_lag;
+  context_.replica.spare_holds_from(is_recent ? last_signed_->version() : kVersionLimit);
+}
+
+void SliceChains::hold(Version version) {
+  holds_[version] = context_.hold(version, [this, version] { let_go(version); });
+}
+
 void SliceChains::let_go(Version version) {
+  // For the node's own version, review() gives up the old pages and keeps the signature.
+  if (const SealedPtr own = context_.replica.newest(); own && own->position.version() == version)
+    return hold(version);
   holds_.erase(version);
   for (auto& [id, entry] : entries_) {
     for (auto& [pace, lane] : entry.lanes) {

@@ -73,6 +73,8 @@ class SliceChains {
   bool review(Entry& entry, const SlicePtr& slice, const SealedPtr& whole);
   void aim(Lane& lane, SealedPtr target);
   void limit_holds();
+  void spare_last_signed(const SealedPtr& whole);
+  void hold(Version version);
   void let_go(Version version);
 
   const ChainHome& home_;
@@ -80,6 +82,7 @@ class SliceChains {
   const Events events_;
   std::map<SliceId, Entry> entries_;
   std::map<Version, std::shared_ptr<void>> holds_;
+  std::optional<Position> last_signed_;
   size_t unpaced_ = 0;  // slices that are followed without a pace
   bool late_ = false;
 };

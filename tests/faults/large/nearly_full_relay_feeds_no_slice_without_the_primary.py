@@ -1,8 +1,7 @@
 """A relay with a nearly full disk feeds three empty ships with slices, while values are edited. The primary
 dies just as the relay has to end a transfer. The relay has not restarted, so each ship must load within 45 s.
-It is a race, which shows in about one run of six. CONTROL=1 gives the relay a large disk.
+It is a race. CONTROL=1 gives the relay a large disk.
 """
-# Known issue: relay-unsigned
 from faults import CONTROL, Disk, own_mounts
 
 own_mounts()
