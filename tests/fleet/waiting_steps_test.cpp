@@ -92,50 +92,12 @@ class WaitingSteps : public Fleet {
   unsigned asks = 0;  // since the brake was released
 };
 
-TEST_F(WaitingSteps, BehindALongBodyGoToAFileOfUpToHalfItsSize) {
-  const uint64_t body = receive_a_body_and_apply_none();
-  run_for(18s);
-  EXPECT_GT(filed_bytes(), body / 3);
-  EXPECT_LE(filed_bytes(), body / 2);
-  EXPECT_LT(received(ship), body + filed_bytes() + 4 * window);
-  expect_recovery();
-  EXPECT_EQ(asks, 0);
-}
-
-TEST_F(WaitingSteps, TravelAgainIfTheirFileIsDamaged) {
-  receive_a_body_and_apply_none();
-  run_for(8s);
-  ASSERT_GT(filed_bytes(), window);
-  ship.disk.ruin(spool / ship.disk.list(spool).front(), window);
-  expect_recovery();
-  EXPECT_EQ(asks, 1);
-}
-
-TEST_F(WaitingSteps, TravelAgainIfTheirFileCannotBeRead) {
-  receive_a_body_and_apply_none();
-  run_for(8s);
-  ASSERT_GT(filed_bytes(), window);
-  int failed_reads = 0;
-  ship.disk.set_fault_hook([&](const DiskOperation& operation) {
-    const bool fails = operation.kind == DiskOperation::Kind::kRead && operation.path.contains("spool");
-    failed_reads += fails ? 1 : 0;
-    return fails ? DiskFault::kError : DiskFault::kNone;
-  });
-  expect_recovery();
-  ship.disk.set_fault_hook({});
-  EXPECT_GT(failed_reads, 0);
-}
-
-TEST_F(WaitingSteps, StopComingIfTheirFileCannotBeWritten) {
-  ship.disk.set_fault_hook([](const DiskOperation& operation) {
-    return operation.kind == DiskOperation::Kind::kWrite && operation.path.contains("spool")
-               ? DiskFault::kError
-               : DiskFault::kNone;
-  });
+TEST_F(WaitingSteps, BehindALongBodyStayWithinTheWindow) {
   const uint64_t body = receive_a_body_and_apply_none();
   run_for(18s);
   EXPECT_LT(received(ship), body + 4 * window);
   expect_recovery();
+  EXPECT_EQ(asks, 0);
 }
 
 class WaitingBodies : public WaitingSteps {

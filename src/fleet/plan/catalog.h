@@ -18,8 +18,7 @@ struct LiveStep {
   Point base;
   Position target;
   Message frame;
-  uint64_t pages = 0;       // that it makes
-  bool was_a_body = false;  // the relays below have been sent it as that
+  uint64_t pages = 0;  // that it makes
 };
 
 // The steps from some version up to the head.
@@ -27,7 +26,7 @@ struct Backlog {
   Duration age{};  // of the first
   uint64_t bytes = 0;
   uint64_t pages = 0;
-  bool bridged = false;  // stored bodies lead over gaps in it, and count by their bytes alone
+  bool bridged = false;  // long bodies lead over gaps in it, and count by their bytes alone
 };
 
 // The two ways from a version to the head, as a survey has found them.

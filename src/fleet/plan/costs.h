@@ -27,7 +27,6 @@ struct CostModel {
   unsigned step_pages_per_delta_page = 8;
 
   // The follower's disk, if its data outgrows its cache
-  double seconds_per_read_page = 1e-3;  // of a delta, at 3,000 operations a second and with next to no cache
   unsigned read_step_pages_per_delta_page = 2;    // steps read at random, and a delta in key order
   unsigned blind_step_pages_per_delta_page = 12;  // these read nothing, but the link carries their patches
 
@@ -66,7 +65,6 @@ struct CostModel {
   std::chrono::seconds weighed_choice_lasts{5};  // if that took a survey
   std::chrono::seconds patience{1};              // for a repair or for patches, while steps could go
   std::chrono::milliseconds link_sample{1000};   // of a snapshot, before it may turn to stored leaves
-  std::chrono::seconds speed_sample{1};          // of the steps that a follower applies
 };
 
 }  // namespace tidemark

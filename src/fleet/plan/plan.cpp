@@ -61,12 +61,11 @@ class Planner {
   // A follower composes the steps that it is late with, so it gets them for as long as it has room. But one
   // that reads its disk gains little on steps, and only those that wait here can give way to a delta.
   bool hold_back() {
-    const bool late = !follower_.keeps_up || settled_.steps.old;
-    // Steps that it can keep up with wait behind its body, where they cannot lose their patches.
-    const bool measured = late && (!follower_.in_body || follower_.loses_ground);
+    // Steps may wait behind its body, where they cannot lose their patches.
+    const bool late = !follower_.in_body && (!follower_.keeps_up || settled_.steps.old);
     // Only when it is nearly through a body can one tell whether steps will do for the rest.
     const bool busy = follower_.in_body ? follower_.deep_in_body : !follower_.keeps_up;
-    if (((measured && follower_.has_enough_steps) || (busy && !follower_.blind)) && reads_its_disk())
+    if (((late && follower_.has_enough_steps) || (busy && !follower_.blind)) && reads_its_disk())
       return decide(kWait, "follower_busy");
     if (follower_.awaits_patches) return decide(kWait, "awaiting_patches");
     const bool is_astray = head_ && at_ &&
@@ -108,8 +107,7 @@ class Planner {
     const std::optional<Backlog> steps = steps_.backlog();
     if (!steps || steps->bridged) return {};
     // The estimate is rough for a short delta, and a cold follower takes many times as long for one.
-    if ((steps->age > tuning_.ring_keep || follower_.loses_ground) &&
-        delta_saves_pages(*steps, as_measured(costs_.blind_step_pages_per_delta_page)))
+    if (steps->age > tuning_.ring_keep && delta_saves_pages(*steps, costs_.blind_step_pages_per_delta_page))
       return {};
     settled_.steps.until = catalog_.now + costs_.choice_lasts;
     return "blind_steps";
@@ -168,14 +166,7 @@ class Planner {
   }
 
   [[nodiscard]] unsigned step_pages_per_delta_page() const {
-    return reads_its_disk() ? as_measured(costs_.read_step_pages_per_delta_page)
-                            : costs_.step_pages_per_delta_page;
-  }
-
-  // Fewer than usual, if the follower has shown that its steps are slow.
-  [[nodiscard]] unsigned as_measured(unsigned usual) const {
-    const double shown = follower_.step_pages_per_second * costs_.seconds_per_read_page;
-    return follower_.loses_ground ? static_cast<unsigned>(std::clamp<double>(shown, 1, usual)) : usual;
+    return reads_its_disk() ? costs_.read_step_pages_per_delta_page : costs_.step_pages_per_delta_page;
   }
 
   bool step(const LiveStep& next, std::string_view reason) {

@@ -77,14 +77,12 @@ struct FollowerState {
   // What has been measured.
   LinkSpeed link;
   bool received_any = true;
-  bool keeps_up = true;        // it has applied all that is not recent
-  bool is_the_limit = false;   // so much has arrived and waits that the link's speed is unknown
-  bool in_body = false;        // it has chunks to apply...
-  bool deep_in_body = false;   // ...and two or more have arrived
-  bool in_two_bodies = false;  // one waits behind another
-  bool loses_ground = false;   // these three as in StepSpeed
-  bool has_enough_steps = false;
-  double step_pages_per_second = 0;
+  bool keeps_up = true;           // it has applied all that is not recent
+  bool is_the_limit = false;      // so much has arrived and waits that the link's speed is unknown
+  bool in_body = false;           // it has chunks to apply...
+  bool deep_in_body = false;      // ...and two or more have arrived
+  bool in_two_bodies = false;     // one waits behind another
+  bool has_enough_steps = false;  // as in Flow
 
   // What has been found out for it.
   bool finding_out = false;  // steps are being weighed, or read from a file

@@ -36,7 +36,6 @@ void Feed::enter(State state) {
 }
 
 void Feed::join_chain() {
-  speed_.emplace(context_);
   old_steps_ = std::make_shared<OldSteps>(context_, *chain_, [this] { wake_(context_.now()); });
   follower_.settled.steps = {};
   // It joins by a delta, which had better be short.
@@ -92,11 +91,8 @@ void Feed::take(const Ack& ack) {
   for (auto sent = std::ranges::upper_bound(unapplied_, settled, {}, &SentChunk::end);
        sent != unapplied_.end() && sent->end <= flow_.settled(); ++sent)
     sent->reader->pass(sent->chunk);
-  const bool in_body = !unapplied_.empty();
-  if (in_body) times_.last_in_body = context_.now();
+  if (!unapplied_.empty()) times_.last_in_body = context_.now();
   while (!unapplied_.empty() && unapplied_.front().end <= flow_.applied()) unapplied_.pop_front();
-  if (in_body && unapplied_.empty() && !is<Sending>() && course_ == Course::kByBodies) speed_->restart();
-  speed_->note_applied(flow_.applied());
   pump();
 }
 
@@ -186,9 +182,7 @@ Catalog Feed::gather_facts() {
   follower_.compares_rows = may_compare_rows();
   follower_.deep_in_body = unapplied_.size() > 1 && unapplied_.at(1).end <= flow_.received();
   follower_.in_two_bodies = follower_.in_body && unapplied_.front().reader != unapplied_.back().reader;
-  follower_.loses_ground = speed_->loses_ground();
-  follower_.has_enough_steps = speed_->has_enough();
-  follower_.step_pages_per_second = speed_->pages_per_second();
+  follower_.has_enough_steps = flow_.has_enough_steps();
   follower_.finding_out = old_steps_->busy_since() != Instant::max();
   follower_.weights = old_steps_->weights();
 
@@ -255,8 +249,7 @@ void Feed::pass_steps() {
   if (gate_.pace() != Duration::zero() || flow_.speed().cap != 0) return;
   for (const LiveStep* step = nullptr;
        (step = chain_->kept().step_after(steps_sent_)) != nullptr && link_takes_more();) {
-    if (!step->was_a_body)
-      link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
+    link_.send(encode_frame(StepToPass{*step->target.lineage, std::get<Step>(decode_frame(*step->frame))}));
     steps_sent_ = step->target.version();
   }
 }
@@ -276,12 +269,10 @@ void Feed::send_step(const LiveStep& step) {
   if (std::exchange(lineage_sent_, lineage) != lineage)
     link_.send(encode_frame(NewLineage{*step.target.lineage}));
   if (Message patches = patches_.before(step)) send_data(std::move(patches));
-  send_data(step.frame);
+  send_data(step.frame, step.pages);
   leftover_.reset();
-  speed_->note_sent(step, flow_.sent());
   advance_to(step.target);
-  const bool late = may_need_a_body() && head() && version_sent() < head()->position.version();
-  course_ = late ? Course::kByLateSteps : Course::kBySteps;
+  late_ = late_ && head() && version_sent() < head()->position.version();
   steps_sent_ = std::max(steps_sent_, version_sent());
 }
 
@@ -326,7 +317,7 @@ bool Feed::send_body(const Plan& plan) {
                       : "a snapshot");
     if (plan.purpose == kBlindDelta) patches_.begin_trial(lateness());
     follower_.last_body = context_.now();
-    course_ = Course::kByBodies;
+    late_ = true;
   }
   start_body(body, std::move(start));
   return true;
@@ -428,8 +419,8 @@ void Feed::wake_at(Instant time) {
   if (std::exchange(times_.wake, time) != time) wake_(time);
 }
 
-void Feed::send_data(Message frame) {
-  flow_.count_sent(frame->size(), context_.now());
+void Feed::send_data(Message frame, uint64_t step_pages) {
+  flow_.count_sent(frame->size(), context_.now(), step_pages);
   link_.send(std::move(frame));
 }
 

@@ -10,7 +10,6 @@
 #include "fleet/source/pace_gate.h"
 #include "fleet/source/patch_sender.h"
 #include "fleet/source/spools.h"
-#include "fleet/source/step_speed.h"
 #include "fleet/source/token_gate.h"
 
 namespace tidemark {
@@ -42,7 +41,7 @@ class Feed {
   }
   // The follower has been told that its slices are signed at that version.
   void offer_signed(const SealedPtr& version);
-  [[nodiscard]] bool may_need_a_body() const { return course_ != Course::kBySteps; }
+  [[nodiscard]] bool may_need_a_body() const { return late_; }
   // Sends what can be sent now. Call it when the link has drained, or the chain or a body has changed.
   void pump();
 
@@ -82,8 +81,6 @@ class Feed {
   };
   using State = std::variant<Idle, Opening, Following, Sending, SetAside>;
 
-  // How it has got on since its last body.
-  enum class Course : uint8_t { kByBodies, kByLateSteps, kBySteps };
   struct Queued {
     Instant place;
     bool outrun = false;  // until its slice is signed at a newer version
@@ -130,7 +127,7 @@ class Feed {
   // Of the version that has been sent, by the times of the commits.
   [[nodiscard]] Duration lateness() const;
   void wake_at(Instant time);
-  void send_data(Message frame);
+  void send_data(Message frame, uint64_t step_pages = 0);
 
   const FleetContext& context_;
   const TokenGate& tokens_;
@@ -144,11 +141,10 @@ class Feed {
   PaceGate gate_;
   Flow flow_;
   PatchSender patches_{context_, link_, flow_, live_};
-  std::optional<StepSpeed> speed_;
   std::shared_ptr<OldSteps> old_steps_;
 
   State state_;
-  Course course_ = Course::kBySteps;
+  bool late_ = false;  // from a body until steps have brought it to the head
   FollowerState follower_;
   std::string_view reason_;
   bool silent_ = false;

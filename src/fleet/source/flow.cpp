@@ -1,11 +1,15 @@
 #include "fleet/source/flow.h"
 
+#include <cmath>
+
 #include <algorithm>
 
 namespace tidemark {
 namespace {
 
 constexpr size_t kLeastPiece = 512;
+// The slowest disks take some seconds for them.
+constexpr double kLeastPagesQueued = 16'384;
 
 }  // namespace
 
@@ -20,14 +24,15 @@ void Flow::set_cap(uint64_t max_bytes_per_second) {
 }
 
 void Flow::restart() {
-  sent_ = received_ = applied_ = filed_ = 0;
+  sent_ = received_ = applied_ = filed_ = pages_unapplied_ = 0;
   unapplied_.clear();
   sample_start_.reset();
 }
 
-void Flow::count_sent(size_t bytes, Instant now) {
+void Flow::count_sent(size_t bytes, Instant now, uint64_t step_pages) {
   sent_ += bytes;
-  unapplied_.push_back({sent_, now});
+  pages_unapplied_ += step_pages;
+  unapplied_.push_back({sent_, now, step_pages});
 }
 
 void Flow::take(const Ack& ack, Instant now) {
@@ -38,12 +43,16 @@ void Flow::take(const Ack& ack, Instant now) {
   for (auto frame = std::ranges::upper_bound(unapplied_, received_, {}, &SentFrame::end);
        frame != unapplied_.end() && frame->end <= ack.received; ++frame)
     frame->received = now;
-  last_ack_ = now;
+  pages_lately_ *=
+      std::exp(-to_seconds(now - std::exchange(last_ack_, now)) / to_seconds(tuning_.ring_reach));
   received_ = ack.received;
   applied_ = ack.applied;
   filed_ = std::max(filed_, ack.filed);
   speed_.round_trip = from_millis(ack.round_trip_ms);
-  while (!unapplied_.empty() && unapplied_.front().end <= applied_) unapplied_.pop_front();
+  for (; !unapplied_.empty() && unapplied_.front().end <= applied_; unapplied_.pop_front()) {
+    pages_unapplied_ -= unapplied_.front().step_pages;
+    pages_lately_ += static_cast<double>(unapplied_.front().step_pages);
+  }
 
   if (sample_start_ && now - *sample_start_ < tuning_.tick) return;
   if (sample_start_) {
@@ -77,6 +86,12 @@ bool Flow::keeps_up(Instant now) const {
 bool Flow::has_kept_waiting(Duration time, Instant since) const {
   return !unapplied_.empty() &&
          last_ack_ - std::max(unapplied_.front().received.value_or(last_ack_), since) > time;
+}
+
+// It works on one while the next travels.
+bool Flow::has_enough_steps() const {
+  return unapplied_.size() > 1 &&
+         static_cast<double>(pages_unapplied_) > std::max(kLeastPagesQueued, pages_lately_);
 }
 
 bool Flow::underfed() const { return in_flight_within(speed_.round_trip); }

@@ -18,7 +18,7 @@ class Flow {
   void restart();
   // The link keeps to it. Here it only tells what suits that link.
   void set_cap(uint64_t max_bytes_per_second);
-  void count_sent(size_t bytes, Instant now);
+  void count_sent(size_t bytes, Instant now, uint64_t step_pages = 0);
   // Throws Error(kCorrupt) if it counts more than was sent.
   void take(const Ack& ack, Instant now);
 
@@ -38,6 +38,8 @@ class Flow {
   [[nodiscard]] bool waits_to_be_applied() const { return received_ - applied_ >= tuning_.window_bytes / 2; }
   // Whether, by its last word, the follower has had a frame for that long since then, and not applied it.
   [[nodiscard]] bool has_kept_waiting(Duration time, Instant since) const;
+  // Whether the steps that it has yet to apply will keep it busy. Only unsent ones can give way to a delta.
+  [[nodiscard]] bool has_enough_steps() const;
   // Whether the link could carry more than it has been given.
   [[nodiscard]] bool underfed() const;
   [[nodiscard]] size_t piece_bytes() const;
@@ -46,6 +48,7 @@ class Flow {
   struct SentFrame {
     uint64_t end = 0;
     Instant sent;
+    uint64_t step_pages = 0;
     std::optional<Instant> received;
   };
 
@@ -58,6 +61,8 @@ class Flow {
   uint64_t applied_ = 0;
   uint64_t filed_ = 0;
   std::deque<SentFrame> unapplied_;
+  uint64_t pages_unapplied_ = 0;  // of steps
+  double pages_lately_ = 0;       // applied in about the ring's reach
   Instant last_ack_;
   bool congested_ = false;  // data has queued on a narrow link, and none has gone faster since
   std::optional<Instant> sample_start_;

@@ -66,8 +66,11 @@ std::optional<Backlog> KeptSteps::backlog(Version from, Version to) const {
     } else if (const auto bundle = bundle_with(at); bundle != filed_.end()) {
       span = static_cast<const Span&>(*bundle);
     } else if (const auto body = head_ ? spools_.bridge_from(at, head_->position) : nullptr) {
-      span = {at, body->target().version(), context_.now(), body->estimated_bytes().value_or(0)};
-      backlog.bridged = true;
+      const uint64_t whole = body->total_bytes();
+      span = {at, body->target().version(), context_.now(),
+              whole != 0 ? whole : body->estimated_bytes().value_or(0)};
+      // A short one, as after a change of primary, is as good as a step.
+      backlog.bridged |= whole == 0 || whole > context_.tuning.step_bytes / 2;
     }
     if (span.target <= at) return std::nullopt;
     const double part = static_cast<double>(span.target - at) / static_cast<double>(span.target - span.base);

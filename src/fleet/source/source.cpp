@@ -426,15 +426,11 @@ void Source::forward(const BodyStart* start) {
   // These fit only what this node holds, has staged or has lost.
   if (!listening_ || (start != nullptr && (start->own || start->repair || start->offer.builds_on_partial)))
     start = nullptr;
-  bridge_.begin(start);
   // Followers may be sent here while a snapshot arrives, but none is while this relay is behind.
   copier().receive(start != nullptr && (start->offer.base.none() || !children_.empty()) ? start : nullptr);
 }
 
-void Source::forward(const Piece& piece) {
-  copier().receive(piece);
-  if (auto step = bridge_.take(piece)) live_->add(std::move(*step));
-}
+void Source::forward(const Piece& piece) { copier().receive(piece); }
 
 void Source::forget_forwarded() {
   live_->forget_steps();

@@ -18,7 +18,6 @@
 #include "fleet/source/sign_requests.h"
 #include "fleet/source/signings.h"
 #include "fleet/source/slice_file.h"
-#include "fleet/source/step_bridge.h"
 #include "fleet/source/surveyor.h"
 #include "fleet/source/token_gate.h"
 #include "fleet/tree/placement.h"
@@ -285,7 +284,6 @@ class Source {
                       {.changed = [this](SliceId id) { pump_slice(id); },
                        .request = [this](const SignRequest& request) { sign_requests_.take(request); }}};
   Signings signings_{context_, slices_};
-  StepBridge bridge_{context_.tuning};
   KeyListPtr fed_under_;
   Surveyor size_surveyor_{context_};  // apart, so that no plan waits for these
   Point withheld_;

@@ -1,5 +1,5 @@
 // A few files for steps, which are filled in turn and dropped oldest first. Nothing is synced, and nothing
-// outlives the process. A source's chains share one, and a follower has one for steps behind a long body.
+// outlives the process. A source's chains share one, and its kept patches have another.
 #pragma once
 
 #include <deque>

@@ -26,12 +26,8 @@ FeedReceiver::FeedReceiver(const FleetContext& context, Follower& follower, Even
       follower_(follower),
       events_(std::move(events)),
       inbox_(context, [this](uint64_t mark) { note_filed(mark); }),
-      unpacker_(
-          context, follower, [this](const Outcome& outcome, uint64_t mark) { finished(outcome, mark); },
-          [this](uint64_t mark) {
-            steps_aside_ = mark;
-            note_filed(0);
-          }) {}
+      unpacker_(context, follower,
+                [this](const Outcome& outcome, uint64_t mark) { finished(outcome, mark); }) {}
 
 void FeedReceiver::recover() {
   recovering_ = true;
@@ -166,19 +162,11 @@ void FeedReceiver::take(Step& step, const Message& message) {
   count(message->size());
   inbox_.give_up_rest();
   std::string().swap(leftover_);
-  ChunkUnpacker::Arrival arrival{.offer = std::make_shared<const Offer>(Offer{target, step.base}),
-                                 .mark = mark_,
-                                 .shows_base = events_.must_show(step.base)};
-  if (after_long_body_ && (!arrived_.empty() || unpacker_.frames_wait())) {
-    if (patches_) arrival.frames.push_back(patches_frame_);
-    arrival.frames.push_back(message);
-  } else {
-    arrival.step = std::move(step.chunks);
-    arrival.patches = std::move(patches_);
-  }
-  patches_.reset();
-  patches_frame_.reset();
-  unpacker_.add(std::move(arrival));
+  unpacker_.add({.offer = std::make_shared<const Offer>(Offer{target, step.base}),
+                 .mark = mark_,
+                 .step = std::move(step.chunks),
+                 .shows_base = events_.must_show(step.base),
+                 .patches = std::exchange(patches_, std::nullopt)});
 }
 
 void FeedReceiver::take(StepPatches& patches, const Message& message) {
@@ -187,7 +175,6 @@ void FeedReceiver::take(StepPatches& patches, const Message& message) {
   events_.patches_arrived(patches);
   count(message->size());
   patches_ = std::move(patches.patches);
-  patches_frame_ = message;
 }
 
 void FeedReceiver::take(StepToPass& passed) {
@@ -255,10 +242,6 @@ void FeedReceiver::take(Piece& piece, const Message& message) {
     in_body_ = false;
     std::string().swap(leftover_);
     arrived_.push_back({mark_, transfer_, transfer_began_, context_.now()});
-    // With more steps than that, another delta may be quicker.
-    after_long_body_ = transfer_.bytes_done > context_.tuning.window_bytes;
-    if (after_long_body_)
-      unpacker_.limit_file(std::min(transfer_.bytes_done, context_.replica.measure_room().spools) / 2);
   }
   stage(chunk);
 }
@@ -293,9 +276,7 @@ void FeedReceiver::count(size_t bytes) {
   acknowledge(context_.tuning.piece_bytes);
 }
 
-// The count covers all that came before, so steps count only once their body has left memory.
 void FeedReceiver::note_filed(uint64_t mark) {
-  if (steps_aside_ > mark && inbox_.backlog_in_memory() == 0) mark = steps_aside_;
   counts_.filed = std::max(counts_.filed, counted_to(mark));
   acknowledge(context_.tuning.window_bytes / 4);
 }

@@ -147,11 +147,8 @@ class FeedReceiver {
   SignedLineages lineages_{follower_.keys()};
   LineagePtr lineage_;
   std::optional<SignedPatches> patches_;  // of the next step
-  Message patches_frame_;
-  bool after_long_body_ = false;
-  uint64_t steps_aside_ = 0;            // a mark
-  SlicePtr slice_;                      // of the steps to come, since only a body changes it
-  bool reuses_abandoned_base_ = false;  // the latest body
+  SlicePtr slice_;                        // of the steps to come, since only a body changes it
+  bool reuses_abandoned_base_ = false;    // the latest body
   bool in_body_ = false;
   // See fleet/leftover.h. It lasts until it is used or replaced, or a step or a body has come whole.
   std::string leftover_;
