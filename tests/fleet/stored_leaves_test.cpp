@@ -121,14 +121,19 @@ TEST_F(FastLinks, FollowersThatComeSoonAfterTheTurnShareTheSnapshot) {
   EXPECT_GT(stored_chunks["ship"], 0);
 }
 
-TEST_F(FastLinks, ALoneReadersStoredLeavesAreNotSpooled) {
+TEST_F(FastLinks, ALoneReadersStoredLeavesAreNotSpooledYetResume) {
   stop(first);
   first.options.fleet.spool_budget_bytes = 0;
   first.options.fleet.costs.link_sample = {};
   first.options.fleet.costs.least_tried_link = first.options.fleet.costs.fast_link = 0;
   start_primary(first);
   uint64_t most_spooled = 0;
-  Host& depot = begin(add("depot"));
+  Host& depot = well_begun(add("depot"));
+  for (unsigned kills = 0; kills < 6; ++kills) {
+    run_for(270ms);
+    stop(depot);
+    begin(depot);
+  }
   ASSERT_TRUE(within(20s, [&] {
     most_spooled = std::max(most_spooled, first.disk.bytes_in_use(first.options.directory / kSpoolDirectory));
     return depot.state() == NodeState::kInStep;
@@ -136,6 +141,7 @@ TEST_F(FastLinks, ALoneReadersStoredLeavesAreNotSpooled) {
   expect_all_exact();
   EXPECT_GT(stored_chunks["depot"], 300);
   EXPECT_LT(most_spooled, received(depot) / 4);
+  EXPECT_EQ(first.status().bodies_encoded, 1);
 }
 
 TEST_F(FastLinks, ASlowLinkThatComesLateGetsNone) {

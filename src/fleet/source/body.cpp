@@ -108,6 +108,7 @@ void Body::lose(std::string_view why) {
 
 std::optional<uint64_t> Body::estimated_bytes() const {
   if (ready_bytes_ == 0) return std::nullopt;
+  if (complete_) return ready_bytes_;
   return ready_bytes_ * 1000 / std::clamp(ready_permille_, 1U, 1000U);
 }
 
@@ -189,9 +190,16 @@ std::optional<Instant> Body::unused_since() const {
   return bookmarks_.empty() ? std::optional(last_used_) : std::nullopt;
 }
 
+// A follower that is killed may have applied chunks that it had yet to put in its inbox.
+uint64_t Body::first_kept_for(const Bookmark& bookmark) const {
+  const uint64_t chunks = 2 * context_.tuning.window_bytes / context_.tuning.chunk_bytes;
+  const bool keeps_more = only_passes() && !space_.budget.spent();
+  return bookmark.needed - (keeps_more ? std::min(bookmark.needed, chunks) : 0);
+}
+
 // Twice its lead, so that two readers of one speed are not parted by a hiccup.
 bool Body::near(const Bookmark& bookmark, uint64_t chunk) const {
-  return bookmark.needed <= chunk && chunk < bookmark.next + 2 * bookmark.ahead;
+  return first_kept_for(bookmark) <= chunk && chunk < bookmark.next + 2 * bookmark.ahead;
 }
 
 void Body::drop_unneeded() {
@@ -204,7 +212,7 @@ void Body::drop_unneeded() {
     if (!needed && (!unsent || bookmarks_.empty())) drop(parts_.find(index));
   }
   if (bookmarks_.empty()) return;
-  const uint64_t needed = (*std::ranges::min_element(bookmarks_, {}, &Bookmark::needed))->needed;
+  const uint64_t needed = first_kept_for(**std::ranges::min_element(bookmarks_, {}, &Bookmark::needed));
   while (!has_room() && !parts_.empty() && parts_.begin()->first < needed) drop(parts_.begin());
 }
 

@@ -148,6 +148,7 @@ class Body : public std::enable_shared_from_this<Body> {
   // Nobody else will read it, and its link is as fast as the disk: a file would be as large as the database.
   [[nodiscard]] bool only_passes() const { return bookmarks_.size() == 1 && !suits_any_link(); }
   void store(uint64_t chunk, Part part, bool passing);
+  [[nodiscard]] uint64_t first_kept_for(const Bookmark& bookmark) const;
   [[nodiscard]] bool near(const Bookmark& bookmark, uint64_t chunk) const;
   void drop_unneeded();
   void drop(Parts::iterator part);
