@@ -90,7 +90,10 @@ void Tip::advance_only(TreeChange& change, const Ref& root, const Label& label) 
   const Version earlier = snapshot_->version();
   ++changes_;
   move_to(root, label);
-  file_.records().cache().pass_time(file_.records().clock().between(earlier, label.version));
+  // An age spans several changes, so a pause counts as if each of them had taken as long:
+  // journal/cheap-saving.md.
+  file_.records().cache().pass_time(RecordFile::kChangesInAge *
+                                    file_.records().clock().between(earlier, label.version));
 }
 
 void Tip::rearrange(TreeChange& change, const Ref& root) {
