@@ -184,8 +184,9 @@ bool CommitLoader::read(std::span<const Operation> operations, PinnedPages::Pin&
       TreeReader(current->file(), current->root(), Access::kKeep).listing(pages).warm(operation);
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the commit will report it
     }
+    pin.add(pages);
+    pages.clear();
   }
-  pin.add(pages);
   return clock_.now() - began >= kSlowRead;
 }
 

@@ -1,5 +1,6 @@
 #include "store/admission.h"
 
+#include "store/disk/page_file.h"
 #include "store/disk/read_count.h"
 #include "store/store_fixture.h"
 
@@ -239,7 +240,28 @@ TEST_F(AdmittingWithLittleCache, LoadedLeavesOutlastTheCacheUntilTheirCommitIsMa
   flush_the_cache();
   write_next_batch();
   EXPECT_TRUE(results[0]);
-  EXPECT_LT(read_by_writer, 1000) << "more than the pages above the leaves";
+  EXPECT_LT(read_by_writer, 200) << "more than the pages above the leaves' parents";
+}
+
+TEST_F(Admitting, APinnedParentIsDroppedOnceItsPlaceIsUsedAgain) {
+  PageFile& file = store->current()->file();
+  PageHandle parent = file.load(store->current()->root(), Access::kKeep);
+  while (parent->level() > 1) parent = file.load(parent->ref(0), Access::kKeep);
+  // A twin that is a checkpoint ahead shows which place that will use.
+  const auto save_a_change = [](TestStore& each) {
+    each.fill(2000, "other");
+    each->checkpoint();
+    return each->current()->root().place();
+  };
+  TestStore twin;
+  TestStore own;
+  const Place place = save_a_change(twin);
+  PinnedPages& table = *own->current()->file().pinned();
+  PinnedPages::Pin pin(own->current()->file().pinned());
+  pin.add({{place, parent}});
+  ASSERT_TRUE(table.find(place));
+  ASSERT_EQ(save_a_change(own), place);
+  EXPECT_FALSE(table.find(place));
 }
 
 TEST_F(AdmittingWithLittleCache, PagesThatLeftTheCacheAreLoadedAgainButOnlyOnce) {

@@ -129,6 +129,7 @@ uint64_t PageSink::append(Stream stream, std::string& record, uint64_t flags, Ge
   const bool has_batch = !closed_.empty();
   lock.unlock();
   file_.forget(ref);
+  if (!ref.childless()) file_.pinned()->forget(ref.place());
   if (has_batch) writer_.request();
   return ref.where;
 }

@@ -24,9 +24,10 @@ void PinnedPages::Pin::add(const LoadedPages& pages) {
   const std::lock_guard lock(table_->mutex_);
   for (const auto& [place, page] : pages) {
     if (table_->pages_.size() * page->size() >= kMostPinnedBytes) break;
-    // Its hash does not cover its pointers, which may differ if its place is used again.
-    if (page->ref_count() != 0) continue;
-    ++table_->pages_.try_emplace(place, page).first->second.pins;
+    // The pages further up are needed so often that they stay in the cache.
+    if (page->level() > 1) continue;
+    Pinned& pinned = table_->pages_[place];
+    pinned = {page, pinned.pins + 1};
     places_.push_back(place);
   }
   table_->any_ = !table_->pages_.empty();
@@ -37,6 +38,12 @@ PageHandle PinnedPages::find(Place place) {
   const std::lock_guard lock(mutex_);
   const auto found = pages_.find(place);
   return found == pages_.end() ? PageHandle() : found->second.page;
+}
+
+void PinnedPages::forget(Place place) {
+  if (!any_) return;
+  const std::lock_guard lock(mutex_);
+  if (const auto found = pages_.find(place); found != pages_.end()) found->second.page = {};
 }
 
 }  // namespace tidemark

@@ -21,7 +21,7 @@ class PinnedPages {
     explicit Pin(std::shared_ptr<PinnedPages> table) : table_(std::move(table)) {}
     Pin(const Pin&) = delete;
     ~Pin();
-    // Leaves out those that would take the table past its limit.
+    // Leaves out those that would take the table past its limit. A snapshot must still hold their places.
     void add(const LoadedPages& pages);
 
    private:
@@ -31,10 +31,12 @@ class PinnedPages {
 
   // The place may have been used again, so check the page's hash.
   PageHandle find(Place place);
+  // When a page with pointers gets that place, since its hash does not cover them.
+  void forget(Place place);
 
  private:
   struct Pinned {
-    PageHandle page;
+    PageHandle page;  // null once forgotten
     size_t pins = 0;
   };
 
