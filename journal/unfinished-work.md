@@ -18,7 +18,7 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | A removal of a slice that the primary had lost is noted under a name that depends on the signing key. After a rotation and a restart it no longer matches, so a ship could bring that slice back if the list carries it. | By reading `SliceNames` |
 | Equal puts still add a whole copy to the disk. | [Equal puts](equal-puts.md) |
 | Packing takes up to 2.4 times as long on about ten of 25 outside sets of records, and one made-up set takes 11% more bytes. The planner still estimates sizes by the older form. | [Columns by name](columns-by-name.md) |
-| Ships at sea took 13.9 kbit/s over 30 s, against 11.9 earlier, with equal bytes over the whole run. | [Too short a run](who-encodes.md) |
+| With 30 ships on a busy relay, a ship at sea waits about a second longer for its first byte than in 0.5.0. | [Only on a loaded machine](breaking-the-choice-of-sources.md#the-ships-at-sea) |
 | Since [admission](admission.md), wide commits peak at 270 MiB where 0.5.0 took 182, and load 30 to 47% more slowly. | [Single runs](second-reading-of-checkpoints-and-admission.md) |
 | Since admission, a closed connection's waiting write can land after a later one from a new connection. No promise breaks, but 0.5.0 kept that order in the same test. | The same entry |
 | With the [cheaper checkpoints](cheap-checkpoints.md), `churn` reads its disk almost twice as often during a catch-up. | That entry |
@@ -30,9 +30,9 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 
 ## Still to be checked by someone else
 
-- **Nobody but its author has tried to break** the rule of who encodes, judging and placing sources, equal puts, or the slow primary's hand-over. Stored leaves were only read.
-- **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0; `Copies.AShipKeepsARelayFromItsList`, the `Shape`, `Judging` and `Dialling` tests; `ended_steps_make_a_pace_cost_more`,
-  which failed twice under load and now runs on idle cores; four tests in `small_disk_test.cpp`; `largeFleet` in the browser; and the check that `stored_leaves_test.cpp` made of the inbox.
+- **Nobody but its author has tried to break** the rule of who encodes, equal puts, or the slow primary's hand-over. Stored leaves were only read.
+- **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0;
+  four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
 - The two tests of `test_forwarded_scans.py` are unchanged, but no longer run under sanitizers: under ThreadSanitizer their scans took over a second each, and timed out.
-- **Found weaker, and not yet made as strict** (model-labelled): `SmallDisk.OneThatNothingFits`, a bound in `copy_test`, `convoy_test`.
+- **Found weaker, and not yet made as strict** (model-labelled): `SmallDisk.OneThatNothingFits`.
   See [the follower's side](second-reading-of-the-followers-side.md).
