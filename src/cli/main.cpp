@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <malloc.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -11,6 +10,7 @@
 
 #include "cli/command_line.h"
 #include "cli/exit_code.h"
+#include "cli/node/free_memory.h"
 #include "cli/node/log_writer.h"
 #include "cli/shell/files.h"
 #include "cli/shell/text.h"
@@ -57,13 +57,7 @@ void prepare_process() {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
 
-  // Each thread's arena keeps this much free at its top, for good, and in time every arena sees a peak. Left
-  // alone, glibc would raise both to tens of MB after the first large value.
-  mallopt(M_MMAP_THRESHOLD, 2 << 20);
-  mallopt(M_TRIM_THRESHOLD, 512 << 10);
-  // Each burst of threads would add arenas, up to eight for each core, and each keeps memory that no trim
-  // returns. Fewer than this slowed commits.
-  mallopt(M_ARENA_MAX, 16);
+  tidemark::cli::set_up_heap();
 
   rlimit open_files{};
   getrlimit(RLIMIT_NOFILE, &open_files);

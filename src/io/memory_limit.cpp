@@ -20,4 +20,12 @@ uint64_t usable_memory_bytes(const std::filesystem::path& root) {
   return least;
 }
 
+uint64_t resident_bytes() {
+  uint64_t size = 0;
+  uint64_t resident = 0;
+  uint64_t of_files = 0;
+  std::ifstream("/proc/self/statm") >> size >> resident >> of_files;
+  return (resident - of_files) * static_cast<uint64_t>(getpagesize());
+}
+
 }  // namespace tidemark

@@ -10,4 +10,7 @@ namespace tidemark {
 // proc/ and sys/.
 uint64_t usable_memory_bytes(const std::filesystem::path& root = "/");
 
+// What it has now, without the files that it maps.
+uint64_t resident_bytes();
+
 }  // namespace tidemark

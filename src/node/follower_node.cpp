@@ -13,12 +13,12 @@ namespace {
 
 Error read_only() { return {Code::kReadOnly, "this is a follower; send that to the primary"}; }
 
-// The steps, leaf patches and chunks that a relay holds for its followers grow with its cache. Beside all
-// else, a follower's allowance has room only for those of a small one: journal/a-relays-memory.md.
+// The steps, leaf patches and chunks that a relay holds for its followers grow with its cache, and a
+// follower's allowance has room for only a part of them: journal/a-relays-memory.md.
 size_t kept_for_followers(size_t cache_bytes) {
-  constexpr size_t kSmallCache = size_t{64} << 20;
-  constexpr size_t kMostBytes = size_t{96} << 20;
-  return std::min((cache_bytes - std::min(cache_bytes, kSmallCache)) / 3, kMostBytes);
+  constexpr size_t kMiB = 1 << 20;
+  const auto over = [&](size_t mb) { return cache_bytes - std::min(cache_bytes, mb * kMiB); };
+  return std::clamp(over(64) / 3, std::min(over(32), 24 * kMiB), 96 * kMiB);
 }
 
 // It is fed by an uplink, or by peers before its promotion.

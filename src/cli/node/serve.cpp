@@ -11,6 +11,7 @@
 #include "cli/node/start_watch.h"
 #include "cli/shell/files.h"
 #include "io/cores.h"
+#include "io/memory_limit.h"
 #include "net/tls_network.h"
 #include "page/page_pool.h"
 #include "replica/offline/offline.h"
@@ -67,7 +68,18 @@ std::unique_ptr<server::StartingServer> answer_probes(const ServerOptions& optio
   return nullptr;
 }
 
+// Whether a node that feeds others has taken about half of what the manual asks for beside its cache.
+bool is_swollen(Node& node, uint64_t cache_bytes) {
+  const uint64_t resident = resident_bytes();
+  if (resident <= cache_bytes) return false;
+  const NodeStatus status = node.status(false);
+  const uint64_t beside_mb = status.role == Role::kFollower ? 48 : 256;
+  return status.direct_followers > 0 &&
+         resident > cache_bytes + status.store.commit_id_bytes + (beside_mb << 20);
+}
+
 struct Duties {
+  uint64_t cache_bytes = 0;
   std::function<void(Node&)> before_serving = [](Node& /*node*/) {};
   std::function<void(Node&)> before_trim = [](Node& /*node*/) {};
   std::function<LinkLimits()> reread_limits;
@@ -101,9 +113,9 @@ void serve(ServerProcess& process, const Serving& serving, const Token& token, T
     node->replica().prepare_for_put_back();
   };
   duties.supervised ? review() : tell_systemd_ready();
-  const int signal =
-      process.attend([&] { reload(*server, *node, serving, duties.reread_limits, duties.reread_token); },
-                     review, [&] { duties.before_trim(*node); });
+  const int signal = process.attend(
+      [&] { reload(*server, *node, serving, duties.reread_limits, duties.reread_token); }, review,
+      [&] { duties.before_trim(*node); }, [&] { return is_swollen(*node, duties.cache_bytes); });
   spdlog::info("stopping");
   give_way(*node);
   server.reset();  // so that nothing is acknowledged after the hand-over
@@ -151,9 +163,11 @@ void run_member(const PrimaryCommand& command) {
   const auto coordinator = coordinator_of(command.grouping);
   Serving serving = command.serving;
   serving.server.etcd_cert = command.grouping.etcd_cert;
-  serve(process, serving, key.own_token(), primarys_links(), [&](Network& network) {
-    return open_member(environment, system_scheduler(), network, coordinator.get(), options);
-  });
+  serve(process, serving, key.own_token(), primarys_links(),
+        [&](Network& network) {
+          return open_member(environment, system_scheduler(), network, coordinator.get(), options);
+        },
+        {.cache_bytes = options.store.cache_bytes});
 }
 
 }  // namespace
@@ -180,7 +194,7 @@ void run_primary(const PrimaryCommand& command) {
   };
   serve(process, command.serving, key.own_token(), primarys_links(),
         [&](Network& network) { return open_primary(environment, system_scheduler(), network, options); },
-        {.before_serving = await_roll_call});
+        {.cache_bytes = options.store.cache_bytes, .before_serving = await_roll_call});
 }
 
 void run_follower(const FollowerCommand& command) {
@@ -196,7 +210,8 @@ void run_follower(const FollowerCommand& command) {
         [&](Network& network) {
           return open_follower(process.environment(), system_scheduler(), network, options);
         },
-        {.before_trim = [was_offline = false](Node& node) mutable { prepare_for_a_delta(node, was_offline); },
+        {.cache_bytes = options.store.cache_bytes,
+         .before_trim = [was_offline = false](Node& node) mutable { prepare_for_a_delta(node, was_offline); },
          .reread_limits = command.supervised ? nullptr : command.reread_limits,
          .reread_token = [&] { return read_token(command.token_file); },
          .supervised = command.supervised});

@@ -1,6 +1,5 @@
 #include "cli/node/server_process.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -8,9 +7,9 @@
 
 #include <cstring>
 
+#include "cli/node/free_memory.h"
 #include "io/descriptor_reserve.h"
 #include "io/posix_disk.h"
-#include "page/page_pool.h"
 
 namespace tidemark::cli {
 namespace {
@@ -59,18 +58,15 @@ Environment ServerProcess::environment() const {
 }
 
 int ServerProcess::attend(const std::function<void()>& reload, const std::function<void()>& review,
-                          const std::function<void()>& before_trim) {
+                          const std::function<void()>& before_trim, const std::function<bool()>& is_tight) {
   for (unsigned round = 1;; ++round) {
     if (const int signal = signals_.attend(reload); signal != 0) return signal;
     review();
     review_files(false);
     fill_descriptor_reserve();
-    // A burst leaves free memory in the page pool and in glibc's arenas, which return it only when asked.
-    if (round % kReviewsPerTrim == 0) {
-      before_trim();
-      PagePool::trim();
-      malloc_trim(0);
-    }
+    const bool due = round % kReviewsPerTrim == 0;
+    if (due) before_trim();
+    return_free_memory(due, is_tight());
   }
 }
 

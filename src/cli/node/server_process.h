@@ -32,9 +32,9 @@ class ServerProcess {
   // The real one, with the directory's files guarded.
   [[nodiscard]] Environment environment() const;
   // Returns the signal that asks the server to stop. Calls `reload` at each SIGHUP, `review` twice a second,
-  // and `before_trim` every 10 s, before free memory is returned.
+  // and `before_trim` every 10 s, before free memory is returned. `is_tight` is as in return_free_memory().
   int attend(const std::function<void()>& reload, const std::function<void()>& review,
-             const std::function<void()>& before_trim);
+             const std::function<void()>& before_trim, const std::function<bool()>& is_tight);
 
  private:
   void review_files(bool last);

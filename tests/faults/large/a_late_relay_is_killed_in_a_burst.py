@@ -2,7 +2,6 @@
 spools feeds twelve ships. Their proxies go on taking calls while their links are silent.
 CONTROL=1 leaves out the burst, and has two ships and the usual room for spools.
 """
-# Known issue: relay-memory
 import os
 import runpy
 from pathlib import Path
