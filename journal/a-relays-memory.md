@@ -57,3 +57,21 @@ This is its heap at the peak, by heaptrack, in one run. The record cache's 64 Mi
 
 Beside those, glibc kept 40 to 70 MiB free between them, and six or seven targets kept the pages at up to 96 MiB, in a cache of 64. So the budget covers about a sixth of what is over.
 The next things to try are one target at a time on a relay, resting every encoder that waits for its link, and a smaller look-ahead for a relay's own body.
+
+## Free memory
+
+`STATUS MEMORY`, read five times a second through the script, showed that much of the peak was not in use. The heap had up to 104 MiB free, and was trimmed only every 10 s. The pool of pages went to 135 MiB for
+some seconds, and kept that for a minute. I had been shrinking what was in use. These are single runs with no cap, on a busy machine, so the burst had from 7,900 to 14,100 commits.
+
+| Build | The relay's peak beside its cache, MiB | The primary's |
+|---|---:|---:|
+| Before | 214 | 145 |
+| Both are trimmed twice a second, and malloc maps from 128 KiB | 127 | 96 |
+| Also chunks of 256 KiB, half the budget for transfers, and a quarter of the unpacker's look-ahead | 120 | 98 |
+| Also 24 MiB for old versions, with no allowance for brief ones | 108 | 97 |
+
+The first change has most of the gain, but it costs page faults, and a ship's processor is the limit of a return. So only a node that feeds others makes it, and only while it is 48 MiB beyond its cache, or a primary 256.
+That cost was not timed. The other two were not kept, since each size guards against another bug. In their place a relay with a small cache sets 24 MiB of it aside.
+
+With both, the script passed three runs of three under its caps, at 82, 86 and 102 MiB. The highest had the most commits, 11,000, so the margin on an idle machine is smaller. A cache of 32 MiB or less sets nothing aside.
+In `burst_with_followers_behind_swells_the_nodes` the relay went from 98 MiB to 52, and the primary stayed at 121.
