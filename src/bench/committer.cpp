@@ -85,7 +85,8 @@ uint64_t Committer::run(double per_second, uint64_t commits) {
   const auto due = [&] { return per_second > 0 ? start + static_cast<double>(sent) / per_second : now(); };
   const auto may_send = [&] {
     return sent < commits && !stopping_ && in_flight_.size() < kWindowCommits &&
-           in_flight_bytes_ < (finder_ != nullptr ? kFollowingWindowBytes : kWindowBytes);
+           in_flight_bytes_ <
+               (finder_ != nullptr && may_meet_a_freeze_ ? kFollowingWindowBytes : kWindowBytes);
   };
   while (may_send() || !in_flight_.empty()) {
     for (size_t burst = 0; burst < kBurstBytes && may_send(); ++sent) {

@@ -25,6 +25,8 @@ class Committer {
 
   // From now on it goes wherever the finder says. It must resend.
   void follow(const PrimaryFinder& finder) { finder_ = &finder; }
+  // Where no primary stays frozen, so that it sends as far ahead as to a single one.
+  void expect_no_freeze() { may_meet_a_freeze_ = false; }
 
   // It calls this while no primary answers, and gives up if that throws.
   void give_up_with(std::function<void()> check) { check_ = std::move(check); }
@@ -73,6 +75,7 @@ class Committer {
   Timeline& timeline_;
   bool resend_;
   const PrimaryFinder* finder_ = nullptr;
+  bool may_meet_a_freeze_ = true;
   std::function<void()> check_ = [] {};
   Client client_;
   std::deque<InFlight> in_flight_;

@@ -10,6 +10,7 @@ void rejoin(Rig& rig) {
   if (members.size() == 1) fail(Code::kInvalid, "this needs a pair or a group");
   rig.load();
   rig.follow_the_group();
+  rig.committer.expect_no_freeze();
   rig.report.step("{} hurried commits", rig.commits_away());
   const double seconds = timed([&] { rig.hurry(rig.commits_away()); });
   rig.report.headline("hurried_per_second", static_cast<double>(rig.commits_away()) / seconds, 0);

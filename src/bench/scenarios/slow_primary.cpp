@@ -10,6 +10,7 @@ void slow_primary(Rig& rig) {
   if (shortage.of == Shortage::Of::kLink) fail(Code::kInvalid, "a member can lack a processor or a disk");
   rig.load();
   rig.follow_the_group();
+  rig.committer.expect_no_freeze();
   const std::vector<NodeUnderTest*> members = rig.deployment.members();
   const auto changes_under = [&](double rate) {
     const uint64_t term = rig.finder->latest().term;
