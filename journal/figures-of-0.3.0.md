@@ -93,7 +93,7 @@ Nor do the commits during a return tell its cost from that of the primary's empt
 ## Links
 
 Three runs each, with seeds 7021 to 7023, on virtual machines with 8 cores and Cubic as the default. The links carried packets. Tidemark chooses BBR;
-the Reno columns have `--primary-option=--congestion-control=reno`, which [spreads the link](../docs/internals/fleet.md#lossy-links) as on a host without BBR.
+the Reno columns have `--primary-option=--congestion-control=reno`, which [spreads the link](../docs/internals/links.md#lossy-links) as on a host without BBR.
 
 | In step after, by `catch-up --hold 20 --lead-in 10 --link` | BBR | Reno |
 |---|---:|---:|

@@ -5,6 +5,6 @@
 - **Cause:** The relay gave up its only signed version, and only the primary can sign another. In three logs of three that came one or two seconds after the last commit, when nothing needed the room: a checkpoint had
   only taken the version's old pages past their share. The signature was dropped even if it was for the relay's own version.
 - **Fix:** The share of the disk ends no holder of the last signed version while that is within 2 s of commits of the relay's own. With the primary up a later one takes its place, and without it the pages no longer grow.
-  A signature for the relay's own version is never dropped. On a busy machine the script failed in three runs of four before, and in none of six after.
+  A signature for the relay's own version is never dropped. On a busy machine the script failed in three runs of four before, and in none of ten after.
 - **Left:** A change that needs the room still ends that version, as do `--pin-mb` and the budget of memory. The ships then wait for the primary.
 - **Test:** `tests/faults/large/nearly_full_relay_feeds_no_slice_without_the_primary.py`, and `HoldsTest.ASparedVersionOutlastsTheShareOfTheDiskButNotAChangeThatNeedsIt`.
