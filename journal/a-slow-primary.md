@@ -39,3 +39,18 @@ The failed run itself logged no trials, so this cause is inferred from three lat
 
 That was only half of it: with a limit of a quarter, the next whole run failed likewise. My trials had been on a busy machine. On idle cores the same primary gets 0.24 to 0.41 cores, and kept the lead in three runs of three,
 though its standbys had a whole core and synced 25 to 80 times as fast. The limit is now half a core, and it handed over in four of four, after 6 to 12 s. The table's faults have not been timed since.
+
+## Timed by someone else
+
+Three members on loop devices, with control groups, offered 15,000 commits a second. The host's load was 1 to 26 on 20 cores. Every run ended with 5,000 keys and all roots right.
+
+| Fault | Handed over after | Commits a second, before and after |
+|---|---:|---|
+| A tenth of a core on the primary | 8.6, 8.0 s | 4,800 to 5,200; 14,980 |
+| 200 operations a second on the primary | 8.0, 7.6 s | 3,950; 14,980 |
+| A tenth of a core on the primary and on one standby | 8.3 s, to the sound one | 5,000; 5,600, since a majority still has a slow member |
+| Either fault on all three | Not in 30 s | 5,300; 3,700 |
+| Overload, with one core each | Not in 30 s | 106,000 |
+
+**On a host with a load of 70 to 95 it is slow, or does not happen.** `bench slow-primary` took 10 s once and 22 s once, and twice gave up after 40. The logged trials of the slow disk show why: the standbys synced 100 to 2,000 times as fast,
+but got 0.36 to 0.75 cores, and an heir needs half a core three times in a row. That limit stays, since a starved primary's syncs look just as slow, and a lower one would let three starved members pass the lead round.

@@ -83,11 +83,36 @@ On the shared machine, with a load of 50 to 70, and with other changes in the ne
 
 The last row is 3 to 8% lower in every pair, which the idle machine did not show.
 
+## A group beside a job
+
+On an idle machine, six runs of `batch-job --size-mb 1000` kept the rate. The p99 went from about 50 ms to 88 to 161 on one primary, and to 315 to 831 on a group. Timers in the member's writer showed two causes.
+
+| Cause | Change | Effect, at 600 MB on a machine with a load over 100 |
+|---|---|---|
+| Several heavy commits were proposed before the first had taken its memory, and all then waited for a checkpoint. | Beside light commits, a heavy one waits while those ahead may need all that is left. | No such wait in 8 s of jobs. The waits before it were not counted. |
+| The writer read the leaves' parents again. | They are pinned too, and dropped when their place is used again. | 22,100 pages read for 36 heavy commits; 8,200 for 31 |
+
+That machine could show no change in the p99: it was 321 ms without the parents and 421 with them. The writer still read 0.4 MB from the capped disk, where each read can wait 100 ms behind the loaders'.
+I infer that those are leaves which were unsaved when their commit was loaded, and which a checkpoint then put out of the cache.
+
+## Sorted and wide commits
+
+Five million sorted keys went between 1.5 million others, 4,000 to a commit. All 16 loaders asked for the same leaf, for each of its keys. Now one operation stands for the keys of a leaf.
+
+| Processor seconds, one run each | 0.5.0 | Before | Now |
+|---|---:|---:|---:|
+| The sorted keys | 9.6 | 14.1 | 8.7 |
+| 200 connections, 10 commits of 100 scattered keys | 11.7 | 12.9 | |
+| 60 connections, one commit of 2,000 | 7.0 | 7.4 | |
+| 6 connections, two commits of 12,000 | 8.4 | 8.2 | |
+
+So wide commits take no more work than they did, and what they have lost is in waiting. At a load of 80 they took 0 to 40% longer, and the last two peaked at 290 MiB against 175. Each connection's first commit is loaded however far
+the writer is behind, which fills the 64 MiB for pins. A limit over all connections would let one cold import hold up every other large commit, so it would have to count only those that are ready. That was not built.
+
 ## What is left
 
-- A group of three in `batch-job --size-mb 1000` kept 14,768 of 15,068 commits/s, but its p99 went from 62 to 519 ms. That is one run, and was not traced. A member applies entries in order and without helpers,
-  and two heavy commits can be proposed before the first has taken its memory. In `overload` on two cores, a group's shares were within 1.01, and the light client's p99 was 150 ms.
-- Pages above the leaves are not pinned. They could be, if `PageFile::forget` also dropped a pinned page.
+- In `overload` on two cores, a group's shares were within 1.01, and the light client's p99 was 150 ms.
+- A member applies entries in order and without helpers.
 - Others still wait while the writer applies a large commit: 12 to 45 ms for 3,856 keys.
 - A range whose ends are cached is not loaded, so the writer reads the pages above its leaves.
 - A standby applied each import commit in 50 ms, where the primary's loaders took 900. Its hints join neighbouring reads, so hints might make a dense import several times faster.

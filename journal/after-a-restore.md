@@ -23,3 +23,23 @@ The list only shrinks as a history goes on. So one follower's answer serves all 
 - A leaf can take in the next one at a bound that is its own last key and a zero byte. So a leaf is copied only if its range is unchanged up to and including that bound.
 
 These were found by reasoning. 3,600 random pairs of histories then passed for each of three cases: whole trees, slices, and bodies that were broken off.
+
+## Figures
+
+`tidemark bench restore`, with two ships, one run each. Bytes are both ways, of the ship that answered. The other sent nothing, and the primary made one body.
+
+| Going back | Snapshot, MB | Down and up, MB | Of a snapshot | Serves after, s |
+|---|---:|---:|---:|---:|
+| Ten minutes of `freight` at 1,000 MB | 74.4 | 0.64 and 0.40 | 1.4% | 2.4 |
+| Ten minutes of `manifests` at 300 MB, aged | 36.3 | 0.53 and 0.14 | 1.8% | 1.6 |
+| Six hours of `freight` at 300 MB | 22.3 | 2.50 and 0.63 | 14% | 3.0 |
+
+Time is scaled by size, so ten minutes are 45 commits for each MB. In 450 simulated runs 47 such bodies were applied, and none was refused.
+
+## Limits
+
+- Nothing ran above 1 GB. By the first row, the list is 80 MB at 200 GB, and the source keeps about half as much again. Past half of its memory for transfers, the rest of the keys go whole.
+- The follower reads each leaf that it changed, once for the list and again to rebuild it. On a disk of 3,000 operations that may take as long as a snapshot over a ship's link.
+- A relay passes no such body on, so each level of the tree waits for the one above.
+- One follower's false list costs each follower that shares it a refused body and a whole snapshot.
+- A group's member whose version was abandoned still takes a whole copy.

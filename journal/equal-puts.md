@@ -39,7 +39,7 @@ Single runs on a busy machine. Bytes are both ways, as a part of a snapshot in t
 | `manifests`, likewise | | 5.0% | 1.73 and 0.60 MB | 9.8% |
 
 The connected follower gains only by the steps, and the other only by the comparison, since the primary restarts in between. A connected follower of 0.5.0 paid 4.0% in `reload_costs_a_snapshot.py`.
-On the stress test's shipments, before the empty patch, a return cost 53% with 15% of the rows changed, and with all changed the question cost under 10 kB. The slice's case has run only in `fleet_test`, where it meets its bound.
+On the stress test's shipments, before the empty patch, a return cost 53% with 15% of the rows changed, and with all changed the question cost under 10 kB. The slice's case is `bench refill`.
 
 ## Wrong guesses
 
@@ -52,14 +52,21 @@ Each leaf has new stamps, so each is written again, and the old one stays until 
 grew by 29% on `freight` and 15% on `manifests`, in place of 101%, and the returning one on `freight` still by 99%. Stamps lie between the cells, so a byte patch pays about 6 bytes a row, against 30 to 35 for the row itself.
 Under a tenth needs a kind of record that says "that record, with these stamps", and staging that uses it. That changes the stored format, and makes every cold read of such a leaf two reads until the cleaner folds it.
 
-## Not built: a restored primary
-
-The same comparison fits, with three changes. The follower must answer from a version that is not an ancestor, and keep it while the snapshot is staged. The offer must name that version as a lender only, so that the restore
-is still reported and no cell is copied by its stamp. And a row's hash should cover its stamp, so that a run of equal rows becomes a copy of pages: most leaves are untouched, and only then are they shared on disk.
-Comparing the hashes of leaves first, by the same sums, would spare both ends from reading those.
+A restored primary needed no comparison: see [after a restore](after-a-restore.md).
 
 ## Limits
 
 - A source's comparisons share one worker with its surveys, and read each rewritten leaf once more. Nothing has been run above 500 MB.
 - A comparison is not resumed after a lost link. After three tries the follower gets a plain delta.
 - A relay does not pass a compared delta on. Its followers compare with it once it has the version.
+
+## Tried by someone else
+
+300,000 rows, of which 60 had large values, were put again four times: plainly, into an emptied table, with deletes, and with kills of the primary, a relay and ships during the comparison. Commits went on meanwhile.
+The followers were whole ones, slices, a paced one, one of 0.5.0 and one below a relay of 0.5.0. In four such runs every root and slice was right, no body was refused, and `WATCH` and `IFUNWRITTEN` saw each equal put.
+
+| Found | Before | Now |
+|---|---:|---:|
+| A follower of 0.5.0 that had taken the delta whole marked it as not worth comparing, so later followers took it too. | 100% | 5% |
+| Only rows or only large values were compared, whichever had more bytes. Here the large ones had 7%. | 12% | 5% |
+| A paced ship that returns just after a follower of 0.5.0 still pays nearly all, in two rounds of four. By reading, it takes that one's body as a bridge over the gap in the steps, before any comparison. | 100% | 92 to 94% |

@@ -16,7 +16,8 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | A busy primary's bodies come at half the link's speed, and commits then have a p99 of 191 ms. | [The crowd at 30 GB](crowd-with-encoding-relays.md#what-stands-in-the-way) |
 | Seeding through stored leaves writes every byte twice, and has not been shown to be faster at size. | The same entry, and [stored leaves](stored-leaves.md) |
 | A removal of a slice that the primary had lost is noted under a name that depends on the signing key. After a rotation and a restart it no longer matches, so a ship could bring that slice back if the list carries it. | By reading `SliceNames` |
-| Equal puts still add a whole copy to the disk. | [Equal puts](equal-puts.md) |
+| Equal puts still add a whole copy to the disk. A paced ship can take a reload whole after a follower of 0.5.0 has. | [Equal puts](equal-puts.md) |
+| A slow primary keeps the lead while no standby gets half a core. | [On a crowded host](a-slow-primary.md#timed-by-someone-else) |
 | Packing takes up to 2.4 times as long on about ten of 25 outside sets of records, and one made-up set takes 11% more bytes. The planner still estimates sizes by the older form. | [Columns by name](columns-by-name.md) |
 | With 30 ships on a busy relay, a ship at sea waits about a second longer for its first byte than in 0.5.0. | [Only on a loaded machine](breaking-the-choice-of-sources.md#the-ships-at-sea) |
 | Since [admission](admission.md), wide commits peak at 270 MiB where 0.5.0 took 182, and load 30 to 47% more slowly. | [Single runs](second-reading-of-checkpoints-and-admission.md) |
@@ -30,7 +31,7 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 
 ## Still to be checked by someone else
 
-- **Nobody but its author has tried to break** the rule of who encodes, equal puts, or the slow primary's hand-over. Stored leaves were only read.
+- **Nobody but its author has tried to break** the rule of who encodes, the snapshot [after a restore](after-a-restore.md), or [two syncs](two-syncs.md). Stored leaves were only read.
 - **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0;
   four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
 - The two tests of `test_forwarded_scans.py` are unchanged, but no longer run under sanitizers: under ThreadSanitizer their scans took over a second each, and timed out.
