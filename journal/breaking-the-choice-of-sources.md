@@ -16,7 +16,7 @@ Real processes: a primary, three relays and six ships under load, each source be
 | The primary freezes for 2.5 s in each 4.5 | One ship moved twice. | |
 | **Every relay is slow for a while, and the primary's link has room for five** | **The whole fleet was still late 150 s afterwards.** | In step after 23 s |
 | **The relays are slow in turn, for 20 s each** | **Half the ships stayed with a slow relay** in two turns of six. | One ship did, in two turns. |
-| **Ships return by satellite, and their own link is the limit** | **They changed source up to twice,** which cost the slowest about 5 s of 35. | They stay, by a test of the rule alone. |
+| **Ships return by satellite, and their own link is the limit** | **Six ships moved five times,** and took 28 s at the median and 31 at most. | One moved. 20 s, and 31 for that one |
 | **A ship's relay and the primary freeze during its body** | **It had another source after 20 s.** | 1.6 s |
 | Relays, ships or the primary of 0.5.0, in four of these | | Nothing was stuck. Ships of 0.5.0 stay with a slow relay, as they did. |
 
@@ -51,6 +51,11 @@ In a convoy with a group, two ships had another source 1.4 and 1.7 s after the l
 
 My first version forgot those relays whenever the ship was answering a question about its rows, which counts as being in step. That is at the start of nearly every return.
 
+## By satellite
+
+A ship expected 3 MB/s unless it had a pace, and a move at a round trip of 600 ms costs 5 to 10 s. From 400 ms it now expects only the rate that kept it in step.
+The one move that remained is not traced. In runs whose absences were hurried, on a link of about twice the rate of change, most ships still looked for another source. So a ship that has little to spare, or left during a burst, may still pay for two moves.
+
 ## Smaller faults
 
 - A ship that was nearly through its body could still move, if the window had begun before the body. One did so in a calm convoy; that cause is inferred.
@@ -70,7 +75,7 @@ My first version forgot those relays whenever the ship was answering a question 
 | 90 s, another seed | 12.2; 12.4 | 17.3; 17.7 | 0.29; 0.29 | 0.30; 0.29 |
 | 60 s, with caches of 256 MB | 11.8; 11.9 | 18.6; 18.8 | 0.29; 0.29 | 0.31; 0.27 |
 
-**The bytes are within 3%. The time of a return is not settled.** It depends on where it falls between two signings, and on the machine's load. The medians of six pairs were 6.9 and 14.8 s, 7.2 and 6.3, 5.7 and 5.8, 9.1 and 11.7, 4.0 and 4.0, and 10.8 and 6.5.
+**The bytes are within 3%. The time of a return is not settled.** It depends on where it falls between two signings, and on the machine's load. The medians of six pairs, with 0.5.0 first, were 6.9 and 14.8 s, 7.2 and 6.3, 5.7 and 5.8, 9.1 and 11.7, 4.0 and 4.0, and 10.8 and 6.5.
 
 With 60 ships on two relays, the first byte came over a second after joining in most runs, against 0.3 s in 0.5.0. The relay's reason was mostly `comparing_values`. I took that for a round trip of 700 ms, but asking only about large
 changes left most of it, so I dropped that. It may be the surveys, which wait one at a time for workers that are packing other ships' bodies. In one run two ships took 20 and 23 s after their old links woke. That did not recur among 300 more, and is not traced.

@@ -19,6 +19,7 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 | Equal puts still add a whole copy to the disk. A paced ship can take a reload whole after a follower of 0.5.0 has. | [Equal puts](equal-puts.md) |
 | A slow primary keeps the lead while no standby gets half a core. | [On a crowded host](a-slow-primary.md#timed-by-someone-else) |
 | Packing takes up to 2.4 times as long on about ten of 25 outside sets of records, and one made-up set takes 11% more bytes. The planner still estimates sizes by the older form. | [Columns by name](columns-by-name.md) |
+| A ship on a satellite's link can still take that for a slow source, and loses 5 to 10 s by each move. | [One of six](breaking-the-choice-of-sources.md#by-satellite) |
 | With 30 ships on a busy relay, a ship at sea waits about a second longer for its first byte than in 0.5.0. | [Only on a loaded machine](breaking-the-choice-of-sources.md#the-ships-at-sea) |
 | Since [admission](admission.md), wide commits peak at 270 MiB where 0.5.0 took 182, and load 30 to 47% more slowly. | [Single runs](second-reading-of-checkpoints-and-admission.md) |
 | Since admission, a closed connection's waiting write can land after a later one from a new connection. No promise breaks, but 0.5.0 kept that order in the same test. | The same entry |
