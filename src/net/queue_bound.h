@@ -24,10 +24,13 @@ class QueueBound {
 
  private:
   [[nodiscard]] bool drains(Instant now) const;
+  void end_drain(Instant now);
 
   double on_the_way_;              // packets that the link carries in one route()
   unsigned rounds_with_room_ = 2;  // at first it widens without delay
   std::optional<Duration> route_;
+  Duration last_taken_ = Duration::max();
+  Duration jitter_{};  // by how much the route is usually longer than its least
   Instant route_seen_at_;
   Duration least_in_drain_ = Duration::max();
   unsigned rounds_in_drain_ = 0;

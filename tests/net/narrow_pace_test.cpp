@@ -38,6 +38,7 @@ class NarrowWay {
 
   int kbit;
   Duration round_trip;
+  Duration jitter{};  // added to the round trip in every second half of a second
   int overflowed = 0;
   Duration longest_wait{};
 
@@ -51,7 +52,10 @@ class NarrowWay {
     longest_wait = std::max(longest_wait, busy_until_ - now_);
     overflowed += overflows ? 1 : 0;
     if (!overflows) busy_until_ = std::max(busy_until_, now_) + packet_time();
-    in_flight_.emplace(busy_until_ + round_trip, overflows ? std::nullopt : std::optional(now_));
+    const Instant arrival = busy_until_ + round_trip + jitter * (now_.time_since_epoch() / 500ms % 2);
+    in_flight_.emplace(
+        in_flight_.empty() || jitter == 0s ? arrival : std::max(arrival, in_flight_.rbegin()->first),
+        overflows ? std::nullopt : std::optional(now_));
   }
 
   const Duration queue_;
@@ -96,6 +100,13 @@ TEST(NarrowPace, FillsALinkWhoseRouteHasLengthened) {
   way.round_trip = 1200ms;
   way.carry(200);
   EXPECT_LT(way.carry(500), 550 * way.packet_time());
+}
+
+TEST(NarrowPace, TakesNoJitterForAQueue) {
+  NarrowWay way(128, 700ms, 1s);
+  way.jitter = 300ms;
+  way.carry(200);
+  EXPECT_LT(way.carry(2000), 2300 * way.packet_time());
 }
 
 TEST(NarrowPace, StepsLargerThanTheQueueLoseNothing) {
