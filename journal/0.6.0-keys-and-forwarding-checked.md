@@ -68,3 +68,19 @@ Not tried: encrypted files, and forwarding's times on thin links.
 
 Two tests changed here, and need a reader of their own. `LATEST KEYS *` on a slice must now be refused. And `PauseCommitsForUnderASecond` failed at 1.04 s, of which the pair's pause
 was 96 ms: the region's clients rest for up to 2 s at random. It now sends a commit before each step, and all must be made within the second. The longest of 72 rotations took 182 ms.
+
+## Later: three sentences, and the weaker tests
+
+| The sentence | What was tried | Now |
+|---|---|---|
+| Tokens and slices stay valid, also after a restore from before a rotation | Ships from before the backup, after it, and after the rotation; either key; and none, one or all calling before the next rotation. What the earlier list carried always lasted. With no caller, later tokens ended, and the old key's rotation displaced the true one. | The command waits for a follower. A token or slice that no returned node knows cannot be told from a thief's, and still ends. |
+| A retired key never comes back unnoticed | An old backup and its key on a new machine serve until a follower calls. | No design can do better: with no contact, that machine has the same bytes as if nobody had rotated, and must then serve. `restore` now warns, and its commits are kept. |
+| No follower takes a snapshot | Under `--abandon`, only those that took an overruled version do. | A thief can replace every record, and then nothing less will do. For a small theft, [the snapshot after a restore](after-a-restore.md) could leave out what was kept. That is not built, since the source drops such a base, and a forged tree's answer must not be shared. |
+
+| Test | Reading, model-labelled |
+|---|---|
+| 50 empty versions for a rotation | Now exactly the number that members tried. Counting the runs that lead was not exact: a test and seed 7 had more, most likely from a try that failed in doubt and was repeated. |
+| Ships with a lost slice | Wiped only if nothing but a retired key vouches for their slice. |
+| The forgery | In every leaf, and now also in one. That one may be mended by chance, but only without a snapshot. |
+| `PauseCommitsForUnderASecond` | Weaker than before, since it stopped looking when the command ended. It now commits for two seconds. |
+| `LATEST KEYS *` on a slice | Sound. The same test has a pattern inside the slice, which must be answered. |

@@ -67,3 +67,26 @@ The same data, in three series of seven runs in turns, on a machine whose load a
 The noise is larger than the 10% that was to be shown. A quieter series, from before the change to `backup`, gave 1.08 and 0.98 s for `restore`, 0.71 and 0.74 s for `verify`, and 0.76 and 0.98 s for `backup`.
 So on the clock the cost is hidden where a core is spare. In processor time, data that does not compress still costs a reader about 22% more: that is the cipher's one pass.
 Only a faster cipher would cut it, and libsodium has no ready stream for AES.
+
+## A faster cipher
+
+That last sentence gave up too soon. OpenSSL's AES-256-GCM takes 0.3 s for each GB here.
+
+| Option | Verdict |
+|---|---|
+| AES-GCM with a counter and a final flag in the nonce | It is a known construction, but we would have written it ourselves. |
+| The secret stream, built again on OpenSSL's ChaCha20-Poly1305 | As fast, and the same objection. |
+| One GCM message for the whole file | No byte is authentic before the end, and 64 GB is the most. |
+| **The stream carries a fresh key and the tag for each piece of 256 KiB** | Chosen. Order, the end and the header stay the stream's business, and no key is used twice. Earlier files are still valid ones. |
+
+`bench encryption` on 300 MB of random values, at a load average over 100, with the node's processor time counted for `backup`:
+
+| Processor time added, medians | Five runs | Seven, after the writer kept its buffer |
+|---|---:|---:|
+| `backup` | 12% | -3% |
+| `verify` | -2% | 5% |
+| `restore` | -1% | 12% |
+
+The runs of one command differ by a fifth, so these only say that the 22% is gone. The cipher's own 0.09 s is 2 to 6% of them.
+
+`diff` rebuilt an archive's point in a nameless file, whose blocks stayed readable on the device. That copy now goes through AES-XTS, under a key that is never stored.

@@ -35,7 +35,7 @@ class EncryptedSectors final : public File {
   size_t read_from_device(uint64_t offset, std::span<char> into) override { return read(offset, into); }
   void write(uint64_t offset, Bytes bytes) override {
     const std::lock_guard lock(state_->mutex);
-    write_sectors(offset, bytes);
+    encrypt_and_write(offset, bytes);
   }
   uint64_t size() override {
     const std::lock_guard lock(state_->mutex);
@@ -43,7 +43,7 @@ class EncryptedSectors final : public File {
   }
   void truncate(uint64_t size) override {
     const std::lock_guard lock(state_->mutex);
-    if (size < state_->size) write_sectors(size, std::string(sector_end(size) - size, '\0'));
+    if (size < state_->size) encrypt_and_write(size, std::string(sector_end(size) - size, '\0'));
     file_->truncate(sector_end(size));
     state_->size = size;
   }
@@ -61,7 +61,7 @@ class EncryptedSectors final : public File {
     run_cipher(start, sectors, false);
   }
 
-  void write_sectors(uint64_t offset, Bytes bytes) {
+  void encrypt_and_write(uint64_t offset, Bytes bytes) {
     if (bytes.empty()) return;
     const uint64_t start = sector_start(offset);
     const uint64_t end = offset + bytes.size();
