@@ -45,7 +45,7 @@ With up to 200 ms of jitter each way, a snapshot of 0.8 MB took 70 to 74 s, wher
 | A steep fall in the round trip is jitter | 89%, but our own drains fall as steeply, and the calm queue grew by a third |
 | **A steep rise is jitter** | 85%, and a lone calm link is unchanged. Paced packets cannot cause one. The snapshot takes 62 s. |
 
-Without jitter, snapshots at 100, 250 and 700 ms took 51.0 to 55.1 s, each a little less than with 0.5.0, whose packing has up to 3% more bytes. At 350 kbit/s they take 22 to 29 s against 23 to 27, since the bound widens more slowly.
+Without jitter, snapshots at 100, 250 and 700 ms took 51.0 to 55.1 s, each a little less than with 0.5.0, whose packing has up to 3% more bytes. With 0.5% loss, 2 MB took 130.6 to 132.4 s, against 129.4 to 130.8 before the bound. At 350 kbit/s they take 22 to 29 s against 23 to 27, since the bound widens more slowly.
 
 ## The urgent slice
 
