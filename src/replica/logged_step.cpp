@@ -103,8 +103,7 @@ Target build_step(Draft& draft, Bytes step, const StepHashing& hashing, std::vec
     patches.push_back(
         rebuilder.apply_patched(part.raw, part.raw_patches(), shared ? hashing.threads : SpareThreads()));
   });
-  if (std::ranges::all_of(patches, &std::string::empty)) return target;
-  for (const std::string& each : patches) made.push_back(pack_leaf_patches(each));
+  if (!std::ranges::all_of(patches, &std::string::empty)) made = std::move(patches);
   return target;
 }
 
@@ -135,6 +134,7 @@ void require_signed_root(const Ref& root, const SignedHeader& header) {
 }
 
 StoreOptions with_step_replay(StoreOptions options, bool blind) {
+  options.lists_steps = blind;
   options.replay_step = [blind](Draft& draft, Bytes step) {
     return build(draft, step, [&](Rebuilder& rebuilder, const Part& part) {
       if (blind) rebuilder.trust_patches();

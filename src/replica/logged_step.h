@@ -31,7 +31,7 @@ struct StepHashing {
 // Builds the step's tree. It computes no hash that it can avoid: a root is checked before its step is logged,
 // and after recovery only the last one need be.
 // If the step has no leaf patches, `made` gets those with which a restart could do without reading its
-// leaves, or stays empty if that is of no use.
+// leaves, not yet packed, or stays empty if that is of no use.
 Target build_step(Draft& draft, Bytes step, const StepHashing& hashing, std::vector<std::string>& made);
 
 // Where the replay of that log should end. Nothing unless it is all steps, of at least that many bytes.
@@ -41,7 +41,7 @@ std::optional<Position> end_of_steps(const LogPreview& log, uint64_t least_bytes
 void require_signed_root(const Ref& root, const SignedHeader& header);
 
 // The options with which a node's store must be opened, whatever its role, since it may hold such steps.
-// Only a `blind` replay uses their leaf patches.
+// Only a `blind` replay uses their leaf patches, and only its store logs steps as lists.
 StoreOptions with_step_replay(StoreOptions options, bool blind = false);
 
 // Applies every chunk of a body, and returns its root. Throws as Rebuilder::apply.

@@ -70,7 +70,7 @@ class Draft {
   // Adds the leaf without reading the held one, and so checks the patch only when the leaf is read. Nothing
   // if it cannot, which a draft that wants patches always can with a built leaf.
   virtual std::optional<Ref> patch_leaf(PatchedLeaf /*leaf*/) { return std::nullopt; }
-  // Whether memory is so short that built leaves are best given that way too.
+  // Whether built leaves are best given that way too: memory is short, or the log is to have their patches.
   [[nodiscard]] virtual bool wants_patches() const { return false; }
   // Says that later pages are built on this finished tree of the draft's, in place of the base. Amending may
   // then alter that tree, so the draft is of no use after an error.

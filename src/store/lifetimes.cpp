@@ -79,6 +79,11 @@ void Lifetimes::visit_held_segments(const std::function<void(Segment, Version, V
   }
 }
 
+bool Lifetimes::has_lease(Generation first, Generation end) const {
+  const auto oldest = std::ranges::lower_bound(leases_, first, {}, &Lease::generation_);
+  return oldest != leases_.end() && oldest->generation_ < end;
+}
+
 void Lifetimes::collect() {
   std::vector<Position> released;
   {

@@ -45,6 +45,8 @@ class Lifetimes {
   // For segments that `generation` and later ones, and every header that recovery could choose, do not need.
   void retire_segments(const std::vector<RetiredSegment>& segments, Generation generation);
   void collect();
+  // Whether anything still holds a generation from `first` up to `end`.
+  [[nodiscard]] bool has_lease(Generation first, Generation end) const;
 
   // As many whole pages as take the same memory.
   [[nodiscard]] uint64_t held_pages() const { return held_bytes_ / page_size_; }

@@ -6,7 +6,15 @@
 namespace tidemark {
 
 // A record's first byte. kOldCommits is no longer written. It is a kCommits that holds no conflict.
-enum class LogKind : uint8_t { kOldCommits = 1, kStep = 2, kLabel = 3, kGraft = 4, kCommits = 5, kSkip = 6 };
+enum class LogKind : uint8_t {
+  kOldCommits = 1,
+  kStep = 2,
+  kLabel = 3,
+  kGraft = 4,
+  kCommits = 5,
+  kSkip = 6,
+  kListedStep = 7
+};
 
 // The versions between which a record of commits or a label moves the tip.
 struct LoggedSpan {

@@ -69,6 +69,10 @@ struct StoreOptions {
   // Whether the caller will call CacheWarmer::step() until it is done.
   bool warms_up = false;
 
+  // For a follower. In a large file it logs its steps as lists of pages, which take more room but need no
+  // replay: journal/following-at-size.md. With a small cache it begins to at a quarter of that size.
+  bool lists_steps = false;
+
   // Rebuilds a logged step during recovery, from the payload that Steps::apply was given.
   std::function<Target(Draft& draft, Bytes payload)> replay_step;
   // If set, it is shown what recovery is about to replay, which takes far longer than reading it.

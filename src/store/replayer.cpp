@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "store/commit_edits.h"
+#include "store/listed_step.h"
 #include "store/logged_commits.h"
 #include "store/tree/edit_read_ahead.h"
 
@@ -18,13 +19,19 @@ constexpr uint64_t kLeastReadsToReadAhead = 8;  // in a run of records
 }  // namespace
 
 size_t Replayer::replay(std::span<const Bytes> records, const StoreOptions& options) {
+  if (holds_listed_step(records.front())) {
+    replay_listed(records.front(), options);
+    return 1;
+  }
+  // Commits are from this node's time as the primary, and know nothing of listed pages.
+  if (holds_commits(records.front())) listed_.build_all(ListedStart::Damaged::kWaits);
   const auto lock = tip_.lock();
   SpareThreads threads = options.spare_threads;
   // Nothing else needs the cores yet, nor the two threads that write behind a checkpoint.
   if (threads.count > 1) threads.count += std::min<size_t>(threads.count - 1, 2);
   threads.prompt = true;
   const size_t taken = pass_over(records.front()) ? 1 : replay_together(records, threads);
-  if (taken == 0) replay_one(records.front(), options);
+  if (taken == 0) replay_one(records.front());
   // Nobody reads yet, and an older snapshot would keep every page that the replay replaces.
   tip_.publish(tip_.state());
   return std::max<size_t>(taken, 1);
@@ -134,8 +141,16 @@ void Replayer::replay_commits(std::span<const Bytes> records, Bytes unlogged) {
   tip_.advance(change, editor.root(), label);
 }
 
-void Replayer::replay_one(Bytes record, const StoreOptions& options) {
-  holds_commits(record) ? replay_commits({&record, 1}) : mover_.replay(record, options);
+void Replayer::replay_one(Bytes record) {
+  holds_commits(record) ? replay_commits({&record, 1}) : mover_.replay(record);
+}
+
+void Replayer::replay_listed(Bytes record, const StoreOptions& options) {
+  if (!options.replay_step) fail(Code::kInvalid, "the log holds a follower's steps; open it as a follower");
+  listed_.replay(record);
+  const auto lock = tip_.lock();
+  ids_.clear(tip_.snapshot()->version());
+  tip_.publish(tip_.state());
 }
 
 }  // namespace tidemark

@@ -2,6 +2,7 @@
 // Thread-safe.
 #pragma once
 
+#include "store/listed_start.h"
 #include "store/room.h"
 #include "store/tip_mover.h"
 
@@ -9,8 +10,9 @@ namespace tidemark {
 
 class Replayer {
  public:
-  Replayer(PageFile& file, Tip& tip, Log& log, CommitIds& ids, Room& room, TipMover& mover)
-      : file_(file), tip_(tip), log_(log), ids_(ids), room_(room), mover_(mover) {}
+  Replayer(PageFile& file, Tip& tip, Log& log, CommitIds& ids, Room& room, TipMover& mover,
+           ListedStart& listed)
+      : file_(file), tip_(tip), log_(log), ids_(ids), room_(room), mover_(mover), listed_(listed) {}
 
   // As Log::Visit. Of records that the tip has already, it takes only the ids.
   size_t replay(std::span<const Bytes> records, const StoreOptions& options);
@@ -24,7 +26,8 @@ class Replayer {
   void read_ahead(std::span<const Bytes> records, const SpareThreads& threads) const;
   // Logs `unlogged` before the tip moves, unless it is empty.
   void replay_commits(std::span<const Bytes> records, Bytes unlogged = {});
-  void replay_one(Bytes record, const StoreOptions& options);
+  void replay_one(Bytes record);
+  void replay_listed(Bytes record, const StoreOptions& options);
 
   PageFile& file_;
   Tip& tip_;
@@ -32,6 +35,7 @@ class Replayer {
   CommitIds& ids_;
   Room& room_;
   TipMover& mover_;
+  ListedStart& listed_;
   bool replay_singly_ = false;
   bool replay_reads_ = true;  // the last run of records read pages
 };

@@ -13,6 +13,7 @@ struct StoreStats {
   uint64_t log_bytes = 0;
   uint64_t cached_bytes = 0;
   uint64_t unsaved_bytes = 0;
+  bool has_listed_pages = false;        // among those, since the start
   uint64_t room_for_unsaved_bytes = 0;  // as StoreSpace::memory_for_a_change
   uint64_t held_memory_bytes = 0;       // kept only for old snapshots, a running checkpoint's included
   uint64_t held_disk_bytes = 0;         // likewise

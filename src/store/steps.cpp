@@ -10,19 +10,24 @@ Steps::Steps(StoreCore& core, Upkeep& upkeep, Stager& stager)
     : core_(core), upkeep_(upkeep), stager_(stager) {}
 Steps::~Steps() = default;
 
-void Steps::apply(const std::string& payload, const std::function<Target(Draft&)>& build) {
+void Steps::apply(const std::function<Target(Draft&)>& build, const std::function<std::string()>& payload) {
   stager_.discard();
   if (core_.room.needs_ballast()) core_.room.keep_ballast(core_.tip.unsaved_pages());
-  core_.mover.apply_step(payload, build);
+  core_.mover.apply_step(build, payload);
 }
 
 Draft& Steps::open() {
   stager_.discard();
   const std::lock_guard lock(core_.checkpoint_mutex);
-  upkeep_.clean_what_cannot_wait();
-  // No more than that, or a follower that gets one such step after another would save the hot pages for each.
-  while (core_.checkpointer.due()) core_.checkpointer.step(/*awaited=*/true);
-  open_ = std::make_unique<OpenStep>(core_.file, core_.tip.state());
+  // A start's listed pages would have to be built first, which takes seconds.
+  if (!core_.listed.unbuilt()) {
+    upkeep_.clean_what_cannot_wait();
+    // No more than that, or a follower that gets one such step after another would save the hot pages for
+    // each.
+    while (core_.checkpointer.due()) core_.checkpointer.step(/*awaited=*/true);
+  }
+  open_ = std::make_unique<StepDraft>(core_.file, core_.tip.state(), core_.mover.lists_steps());
+  open_->draft.expect_hashing();
   upkeep_.step_open_ = true;
   return open_->draft;
 }

@@ -1,4 +1,5 @@
-// A follower's steps: trees that are made in memory, and logged as the deltas that they came in.
+// A follower's steps: trees that are made in memory, and logged as the deltas that they came in, or as lists
+// of their pages.
 #pragma once
 
 #include <memory>
@@ -9,7 +10,7 @@ namespace tidemark {
 
 class Stager;
 class Upkeep;
-struct OpenStep;
+struct StepDraft;
 struct StoreCore;
 
 class Steps {
@@ -17,10 +18,12 @@ class Steps {
   Steps(StoreCore& core, Upkeep& upkeep, Stager& stager);
   ~Steps();
 
-  // Moves the tip to a tree that `build` makes in memory, and logs `payload`, from which
-  // StoreOptions::replay_step can make it again. If `build` throws, it leaves no trace. It may change the
-  // payload.
-  void apply(const std::string& payload, const std::function<Target(Draft&)>& build);
+  // Moves the tip to a tree that `build` makes in memory. Unless it logs that as a list, it then asks for the
+  // payload from which StoreOptions::replay_step can make it again. If either throws, it leaves no trace.
+  void apply(const std::function<Target(Draft&)>& build, const std::function<std::string()>& payload);
+  void apply(const std::string& payload, const std::function<Target(Draft&)>& build) {
+    apply(build, [&] { return payload; });
+  }
   // The same in parts, for a step that takes long to arrive. The draft is valid until it is finished or
   // discarded. Nothing else may change the store meanwhile, and checkpoints wait. After a call of
   // Store::checkpoint() it can only be discarded.
@@ -34,7 +37,7 @@ class Steps {
   StoreCore& core_;
   Upkeep& upkeep_;
   Stager& stager_;
-  std::unique_ptr<OpenStep> open_;  // guarded by checkpoint_mutex
+  std::unique_ptr<StepDraft> open_;  // guarded by checkpoint_mutex
 };
 
 }  // namespace tidemark

@@ -27,6 +27,7 @@ StoreStats Store::stats() const {
           .log_bytes = core_->checkpointer.log_bytes(),
           .cached_bytes = core_->file.cache().size() * page + core_->file.records().cache().bytes(),
           .unsaved_bytes = core_->tip.unsaved_memory(),
+          .has_listed_pages = core_->listed.unbuilt(),
           .room_for_unsaved_bytes = core_->checkpointer.memory_for_a_change(),
           .held_memory_bytes = core_->tip.lifetimes().held_pages() * page,
           .held_disk_bytes = core_->tip.lifetimes().held_segments() * core_->file.layout().segment_bytes(),
@@ -117,6 +118,8 @@ void Store::checkpoint() {
 
 VerifyReport Store::verify(const std::function<void(uint64_t)>& progress) {
   const std::lock_guard lock(core_->checkpoint_mutex);
+  if (const auto built = attempt([&] { core_->listed.build_all(ListedStart::Damaged::kWaits); }); !built)
+    return {.problems = {built.error().what()}};
   const auto tip_lock = core_->tip.lock();
   core_->file.drop_cached_copies();
   TreeCensus census = verify_tree(core_->file, *core_->tip.snapshot(), core_->checkpointer.writing(),

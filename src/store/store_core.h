@@ -33,8 +33,9 @@ struct StoreCore {
   CommitIds ids;
   Room room;
   Committer committer;
-  TipMover mover{file, tip, log, ids};
-  Replayer replayer{file, tip, log, ids, room, mover};
+  TipMover mover{file, tip, log, ids, options};
+  ListedStart listed{file, tip, environment.clock, options};
+  Replayer replayer{file, tip, log, ids, room, mover, listed};
   std::optional<Recovery> recovery;  // until the log takes records
   std::mutex checkpoint_mutex;
   Checkpointer checkpointer;

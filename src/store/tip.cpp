@@ -87,6 +87,7 @@ void Tip::advance_only(TreeChange& change, const Ref& root, const Label& label) 
   const uint64_t replaced = dropped_.singles.size() + dropped_while_saving_.size() - before;
   replaced_pages_ += replaced - std::min(replaced, change.patched());
   replaced_pages_ += change.dropped_count() - change.dropped().singles.size();
+  if (!change.listed()) all_listed_ = false;
   const Version earlier = snapshot_->version();
   ++changes_;
   move_to(root, label);
@@ -130,11 +131,23 @@ void Tip::reserve_for_draft(uint64_t pages) {
   collect();
 }
 
+void Tip::expect_unsaved(uint64_t pages, uint64_t memory) {
+  unsaved_pages_ += pages - std::exchange(expected_pages_, pages);
+  unsaved_memory_ += memory - std::exchange(expected_memory_, memory);
+}
+
+void Tip::add_dropped(const TreeChange& change) {
+  std::ranges::copy(change.dropped().singles, std::back_inserter(dropped_.singles));
+  std::ranges::copy(change.dropped().subtrees, std::back_inserter(dropped_.subtrees));
+  leaked_ |= change.leaked();
+}
+
 Tip::Capture Tip::begin_checkpoint() {
   being_saved_ = generation_;
   file_.note_captured(generation_);
   file_.small_frames().start_afresh();
   replaced_pages_ = 0;
+  all_listed_ = true;
   largest_earlier_change_ = largest_change_.exchange(0);
   return {snapshot_,
           generation_,

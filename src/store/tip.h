@@ -61,6 +61,12 @@ class Tip {
   // Keeps the memory for this many pages of an open step out of the cache.
   void reserve_for_draft(uint64_t pages);
 
+  // Counts listed pages among the unsaved ones, which they are going to be. It replaces the last such call.
+  void expect_unsaved(uint64_t pages, uint64_t memory);
+  // For one who finds out by other means which stored pages the tip has dropped so far.
+  void forget_dropped() { dropped_ = {}; }
+  void add_dropped(const TreeChange& change);
+
   // Those that the durable header still has.
   [[nodiscard]] const DroppedPages& dropped() const { return dropped_; }
   [[nodiscard]] bool leaked() const { return leaked_; }
@@ -76,8 +82,8 @@ class Tip {
   // The memory that they take.
   [[nodiscard]] uint64_t unsaved_memory() const { return unsaved_memory_; }
   // By changes, of the tree that the last checkpoint captured. It leaves out those that a replay would not
-  // read.
-  [[nodiscard]] uint64_t replaced_pages() const { return replaced_pages_; }
+  // read, and so is 0 while all changes are logged as lists.
+  [[nodiscard]] uint64_t replaced_pages() const { return all_listed_ ? 0 : replaced_pages_.load(); }
   // The most that one change has added to unsaved_memory(), since the checkpoint before the latest began.
   [[nodiscard]] uint64_t largest_change() const { return std::max(largest_change_, largest_earlier_change_); }
 
@@ -104,10 +110,13 @@ class Tip {
   std::atomic<uint64_t> pending_leaves_ = 0;
   std::atomic<uint64_t> unsaved_memory_ = 0;
   std::atomic<uint64_t> replaced_pages_ = 0;
+  std::atomic<bool> all_listed_ = true;
   std::atomic<uint64_t> largest_change_ = 0;
   std::atomic<uint64_t> largest_earlier_change_ = 0;
 
   uint64_t draft_pages_ = 0;
+  uint64_t expected_pages_ = 0;
+  uint64_t expected_memory_ = 0;
 
   DroppedPages dropped_;
   bool leaked_ = false;

@@ -1,5 +1,6 @@
 #include "store/tip_mover.h"
 
+#include "store/listed_step.h"
 #include "store/logged_commits.h"
 #include "store/tree/inspector.h"
 #include "store/tree/subtree_record.h"
@@ -20,38 +21,46 @@ void TipMover::cut_log_for(const Label& next) {
 void TipMover::advance_by_draft(const Build& build, const std::string& record) {
   TreeChange change(file_, tip_.next_generation());
   MemoryDraft draft(*tip_.snapshot(), change);
-  advance_to(build(draft), draft, change, record);
+  advance_to(build(draft), draft, change, [&] { return record; });
 }
 
 void TipMover::advance_to(const Target& target, MemoryDraft& draft, TreeChange& change,
-                          const std::string& record) {
+                          const Encode& record) {
   require_forward(tip_.snapshot()->label(), target.label);
   draft.finish(target.root);
-  if (!record.empty()) {
+  if (const std::string bytes = record(); !bytes.empty()) {
     cut_log_for(target.label);
-    log_.append(record);
+    log_.append(bytes);
   }
   if (target.label.version != tip_.snapshot()->version()) tip_.forget_erases_up_to(target.label.version);
   tip_.advance(change, target.root, target.label);
 }
 
-void TipMover::apply_step(const std::string& payload, const Build& build) {
-  const auto lock = tip_.lock();
-  std::string record(bytes_of(LogKind::kStep));
-  const auto build_and_record = [&](Draft& draft) {
-    Target target = build(draft);
-    record += payload;
-    return target;
-  };
-  advance_by_draft(build_and_record, record);
+bool TipMover::lists_steps() const {
+  return options_.lists_steps &&
+         file_.saved_bytes() >= options_.large_file_bytes / (file_.records().has_cache() ? 4 : 1);
+}
+
+void TipMover::advance_by_step(StepDraft& step, const Target& target, const Encode& payload) {
+  advance_to(target, step.draft, step.change, [&] {
+    auto listed = step.lists ? ListedStep::encode(*step.base, target, step.lister) : std::nullopt;
+    if (!listed) return std::string(bytes_of(LogKind::kStep)) + payload();
+    step.change.note_listed();
+    return std::move(*listed);
+  });
   ids_.clear(tip_.snapshot()->version());
 }
 
-void TipMover::apply_step(Bytes payload, OpenStep& step, const Target& target) {
+void TipMover::apply_step(const Build& build, const Encode& payload) {
+  const auto lock = tip_.lock();
+  StepDraft step(file_, tip_.state(), lists_steps());
+  advance_by_step(step, build(step.draft), payload);
+}
+
+void TipMover::apply_step(Bytes payload, StepDraft& step, const Target& target) {
   const auto lock = tip_.lock();
   tip_.reserve_for_draft(0);
-  advance_to(target, step.draft, step.change, std::string(bytes_of(LogKind::kStep)).append(payload));
-  ids_.clear(tip_.snapshot()->version());
+  advance_by_step(step, target, [&] { return std::string(payload); });
 }
 
 SnapshotPtr TipMover::graft(const Damage& damage, const std::function<Ref(Draft&)>& build, bool logged) {
@@ -108,13 +117,13 @@ void TipMover::assume_history(std::shared_ptr<const std::string> history, Versio
   tip_.publish(tip_.state());
 }
 
-void TipMover::replay(Bytes record, const StoreOptions& options) {
+void TipMover::replay(Bytes record) {
   ByteReader reader(record);
   switch (const auto kind = reader.fixed<LogKind>()) {
     case LogKind::kStep:
-      if (!options.replay_step)
+      if (!options_.replay_step)
         fail(Code::kInvalid, "the log holds a follower's steps; open it as a follower");
-      advance_by_draft([&](Draft& draft) { return options.replay_step(draft, reader.rest()); });
+      advance_by_draft([&](Draft& draft) { return options_.replay_step(draft, reader.rest()); });
       ids_.clear(tip_.snapshot()->version());
       break;
     case LogKind::kLabel:

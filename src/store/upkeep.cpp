@@ -1,10 +1,14 @@
 #include "store/upkeep.h"
 
+#include "io/read_pace.h"
 #include "store/store_core.h"
 
 namespace tidemark {
 
+using Damaged = ListedStart::Damaged;
+
 void Upkeep::save_tip(bool for_a_body) {
+  core_.listed.build_all(for_a_body ? Damaged::kIsLost : Damaged::kWaits);
   const auto finish_running = [&] {
     while (core_.checkpointer.running()) core_.checkpointer.step(for_a_body);
   };
@@ -16,17 +20,29 @@ void Upkeep::save_tip(bool for_a_body) {
 
 bool Upkeep::take_step(bool for_a_change) {
   const auto thread = for_a_change ? Checkpointer::Thread::kOfChanges : Checkpointer::Thread::kOfUpkeep;
-  if (const auto tip_lock = core_.tip.try_lock()) core_.tip.collect();
+  if (const auto tip_lock = core_.tip.try_lock()) {
+    core_.listed.collect();
+    core_.tip.collect();
+  }
   core_.checkpointer.measure_room();
   if (!core_.health.failed())
     core_.room.keep_ballast(core_.tip.unsaved_pages(), core_.write_found_disk_full());
   if (step_open_) return false;
+  if (core_.listed.unbuilt()) return build_listed(for_a_change);
   const bool shrinking = !tree_staged_ && !core_.health.failed() && core_.checkpointer.give_back_spare();
   const bool cleaned = !tree_staged_ && core_.checkpointer.clean(thread);
   if (!tree_staged_ && !core_.health.failed() && !cleaned && !shrinking) core_.checkpointer.review_ids();
   if (!core_.checkpointer.due() || (cleaned && core_.checkpointer.cleaning_goes_first(thread)))
     return cleaned || shrinking;
   core_.checkpointer.step();
+  return true;
+}
+
+bool Upkeep::build_listed(bool for_a_change) {
+  if (!for_a_change && !core_.listed.due(behind())) return false;
+  std::optional<PatientReads> patient;
+  if (!for_a_change) patient.emplace();
+  core_.listed.build_some(for_a_change ? Damaged::kIsLost : Damaged::kWaits);
   return true;
 }
 

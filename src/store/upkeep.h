@@ -41,11 +41,13 @@ class Upkeep {
   friend class Steps;
   friend class Store;
 
-  // The caller of these three holds checkpoint_mutex.
+  // The caller of these holds checkpoint_mutex.
   // Changes made meanwhile by other threads are not waited for.
   void save_tip(bool for_a_body = false);
   // Returns whether there was anything to do.
   bool take_step(bool for_a_change);
+  // It comes before all else. A change that waits for a checkpoint cannot wait for a repair too.
+  bool build_listed(bool for_a_change);
   // The cleaner rests while a tree is staged, which on a late follower is always.
   void clean_what_cannot_wait();
 

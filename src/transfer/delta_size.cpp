@@ -136,7 +136,7 @@ class Sampler {
   // Only a whole record tells how well a leaf compresses.
   void count_new_leaf(const Ref& leaf, double weight) {
     new_leaves_ += weight;
-    if (leaf.unsaved() != nullptr || leaf.patch() || leaf.bare()) return;
+    if (leaf.unsaved() != nullptr || leaf.patch() || leaf.bare() || FileLayout::is_listed(leaf.where)) return;
     measured_leaves_ += weight;
     measured_bytes_ += weight * static_cast<double>(FileLayout(pages_.geometry()).extent(leaf.where).size);
   }

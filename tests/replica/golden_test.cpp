@@ -10,6 +10,7 @@
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
 #include "replica/rig.h"
+#include "replica/stored_history.h"
 #include "store/disk/manifest.h"
 #include "store/random_commits.h"
 #include "store/scrub_note.h"
@@ -47,6 +48,22 @@ class Golden : public Rig {
     std::string value;
     for (int i = 0; i < 200; ++i) value += document(i, edited && i == 100);
     return value;
+  }
+
+  // Between them they patch, split, merge and add leaves. It changes the model too.
+  static Commit listed_step(int step, Model& model) {
+    Commit edit;
+    const auto put = [&](const std::string& key, const std::string& value) {
+      edit.put(key, model[key] = value);
+    };
+    put(TestStore::key(7), document(step, true));
+    for (int i = 0; i < kKeysPerStep; ++i) {
+      put(fmt::format("{}/{}/{}", TestStore::key(900), step, i), document(i, true));
+      put(fmt::format("new/{}/{:03}", step, i), document(i, true) + document(step, false));
+      edit.erase(TestStore::key(1200 + step * kKeysPerStep + i));
+      model.erase(TestStore::key(1200 + step * kKeysPerStep + i));
+    }
+    return edit;
   }
 
   static void save(Machine& machine, const Path& out) {
@@ -241,6 +258,42 @@ TEST_F(Golden, DISABLED_WriteLeafPatches) {
   step(renaming, kBorrowingFormat);
   ASSERT_LT(ship_a.node().status().store.saved_version, head.shown().version - kSteps);
   save(ship_a, Path(out) / "blind");
+}
+
+TEST_F(Golden, DISABLED_WriteListedSteps) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  ship_a.options.store.large_file_bytes = 0;
+  Model model;
+  Commit all;
+  for (int i = 0; i < kPackedKeys; ++i) all.put(TestStore::key(i), document(i, false));
+  ASSERT_FALSE(commit(head, all).error);
+  join(ship_a);
+  ship_a.stop();
+  join(ship_a);
+  for (int step = 0; step < kSteps; ++step) {
+    const SnapshotPtr base = sealed(head)->snapshot;
+    ASSERT_FALSE(commit(head, listed_step(step, model)).error);
+    Encoder encoder(sealed(head)->snapshot, base);
+    ASSERT_EQ(send(ship_a, {body_for(want(ship_a), head).offer, {encoder.next().raw}}), Verdict::kApplied);
+  }
+  save(ship_a, out);
+}
+
+TEST_F(Golden, ListedStepsAreServedAtOnceOrReplayed) {
+  Model model;
+  for (int i = 0; i < kPackedKeys; ++i) model[TestStore::key(i)] = document(i, false);
+  for (int step = 0; step < kSteps; ++step) listed_step(step, model);
+  for (const bool follower : {true, false}) {
+    lay_out(ship_a, TIDEMARK_GOLDEN "/0.6.0-listed");
+    Store store(ship_a.environment, ship_a.options.directory, with_step_replay({}, follower));
+    EXPECT_EQ(store.stats().has_listed_pages, follower);
+    EXPECT_EQ(store.stats().pages_read == 0, follower);
+    EXPECT_EQ(store.current()->root_hash(),
+              StoredHistory::of(store.current()->label()).value().header.value().root_hash);
+    EXPECT_EQ(contents(*store.current()), model);
+    EXPECT_THAT(store.verify().problems, testing::IsEmpty());
+  }
 }
 
 TEST_F(Golden, AnInboxGivesBackItsBody) {

@@ -11,5 +11,6 @@ Tally run_group_seed(uint64_t seed);
 Tally run_returns_seed(uint64_t seed);
 Tally run_ships_seed(uint64_t seed);
 Tally run_slices_seed(uint64_t seed);
+Tally run_starts_seed(uint64_t seed);
 
 }  // namespace tidemark::sim

@@ -66,6 +66,16 @@ TEST_F(Seeds, Returns) {
   for (const char* event : {"blind deltas", "faults during a return"}) EXPECT_GT(all[event], 20) << event;
 }
 
+TEST_F(Seeds, Starts) {
+  Tally all;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    for (const auto& [event, count] : run_starts_seed(seed)) all[event] += count;
+  }
+  for (const char* event : {"starts from lists", "steps onto listed pages", "faults among listed pages"})
+    EXPECT_GT(all[event], 10) << event;
+}
+
 TEST_F(Seeds, ThatOnceFailed) {
   EXPECT_NO_THROW(run_cluster_seed(483077));    // megabytes in 512-byte chunks, under long stalls
   EXPECT_NO_THROW(run_cluster_seed(9057418));   // the same in a load that waits for followers

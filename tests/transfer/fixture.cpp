@@ -150,7 +150,7 @@ void History::add_operation(Commit& commit, unsigned erase_percent) {
   }
   for (uint64_t i = id; i < id + std::min<uint64_t>(run, 60); ++i) {
     const auto old = primary->current()->get(key(i));
-    commit.put(key(i), old && below(3) != 0 ? edited(*old) : fresh_value());
+    commit.put(key(i), (old && below(3) != 0 ? edited(*old) : fresh_value()).substr(0, longest_value));
   }
 }
 

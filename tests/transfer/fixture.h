@@ -62,6 +62,7 @@ class History {
   ChunkLimits small_chunks() { return {1 + below(3000), 1 + below(40)}; }
 
   TestStore primary;
+  size_t longest_value = SIZE_MAX;
 
  private:
   std::string key(uint64_t id) const;

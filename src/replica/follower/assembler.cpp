@@ -378,15 +378,19 @@ std::string Assembler::step_for(const Position& target, const LoggedChunks& bodi
 }
 
 void Assembler::log_step(const Position& target, const LoggedChunks& bodies, uint64_t restore_id) {
-  std::string step = step_for(target, bodies, restore_id);
-  store_.steps().apply(step, [&](Draft& draft) {
-    std::vector<std::string> made;
+  const std::string step = step_for(target, bodies, restore_id);
+  std::vector<std::string> made;
+  const auto build = [&](Draft& draft) {
     Target built = build_step(draft, step, {threads_, options_.tuning.shared_step_pages}, made);
     require_signed_root(built.root, target.header);
-    if (!made.empty())
-      step = step_for(target, {bodies.chunks, bodies.packed, {made.begin(), made.end()}}, restore_id);
     save_if_abandoned(draft, built.root, target);
     return built;
+  };
+  store_.steps().apply(build, [&] {
+    for (std::string& patches : made) patches = pack_leaf_patches(patches);
+    return made.empty()
+               ? step
+               : step_for(target, {bodies.chunks, bodies.packed, {made.begin(), made.end()}}, restore_id);
   });
 }
 

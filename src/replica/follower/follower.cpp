@@ -46,7 +46,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
       progress_.follower_id = gate_->node_id();
     }
     applier_.settle();
-    if (early_) coldness_.note_catching_up();
+    if (early_ || store().stats().has_listed_pages) coldness_.note_catching_up();
     coldness_.chill();
     if (!showing()) spdlog::info("{}", refusal().what());
     applier_.executor().post_after(tuning().ask_patience, [this] { stop_asking(); });
@@ -310,7 +310,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   size_t compose(std::span<const PackedStep> steps) override {
     if (file_has_the_turn() || stall_.outcome()) return 0;
-    if (steps.size() >= kStepsWhenBehind) store().upkeep().note_behind();
+    if (steps.size() >= kStepsWhenBehind || catching_up()) store().upkeep().note_behind();
     try {
       make_room();
     } catch (const Error& error) {

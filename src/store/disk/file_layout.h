@@ -43,8 +43,13 @@ class FileLayout {
   // For a page whose place is not known. It reads as a damaged patch, which no count of space takes in.
   // The number keeps siblings apart.
   static uint64_t lost(uint32_t number) { return Ref::kPatch | where({number, 0}); }
-  // The same for a patch that is the last of `height` in a row. No size has these bits, since none is beyond
-  // a page's.
+  // For a page that a ListedTree builds. No record is empty, so it names none.
+  static uint64_t listed(uint32_t number) { return where({number, 0}); }
+  static bool is_listed(uint64_t where) {
+    return (where & (Ref::kInMemory | Ref::kRecord | Ref::kPatch | ((1 << kSizeBits) - 1))) == Ref::kRecord;
+  }
+  // As where(), for a patch that is the last of `height` in a row. No size has these bits, since none is
+  // beyond a page's.
   static uint64_t stacked(Extent patch, unsigned height) {
     return where(patch) | kStacked | height << kStackedSizeBits;
   }

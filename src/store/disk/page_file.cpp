@@ -9,6 +9,7 @@
 #include "page/page_image.h"
 #include "page/page_pool.h"
 #include "page/pending_leaf.h"
+#include "store/tree/listed_tree.h"
 
 namespace tidemark {
 namespace {
@@ -149,7 +150,12 @@ uint64_t PageFile::usual_record_bytes() const {
 
 void PageFile::reserve(size_t pages) {
   reserved_pages_.store(pages, std::memory_order_relaxed);
-  cache_.reserve(pages + (cache_bytes_ - page_budget_bytes()) / bytes_per_page(geometry_));
+  cache_.reserve(pages + (cache_bytes_ - page_budget_bytes() + listed_bytes_) / bytes_per_page(geometry_));
+}
+
+void PageFile::set_listed(const ListedTree* tree) {
+  listed_ = tree;
+  listed_bytes_ = tree != nullptr ? tree->bytes() : 0;
 }
 
 void PageFile::limit_cache(size_t bytes) {
@@ -236,13 +242,16 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
     return page;
   Chain chain;
   const auto [where, patches] = unsaved != nullptr ? recipe_of(*unsaved) : Recipe{ref.where};
-  PageHandle page = read_any_copy({ref.birth, hash, where}, access, chain, {patches.data(), patches.size()});
+  PageHandle page = is_listed(ref) ? listed().load(ref, access)
+                                   : read_any_copy({ref.birth, hash, where}, access, chain,
+                                                   {patches.data(), patches.size()});
   if (!uses_cache(access)) return page;
   if (page->is_interior() || caching.leaf == Caching::Leaf::kInsert) {
     cache_.insert(place, page, caching.passing);
   } else if (caching.leaf == Caching::Leaf::kOffer) {
     cache_.offer(place, page);
   }
+  if (chain.empty()) return page;
   if (caching.records == Caching::Records::kPatches) chain.pop_back();
   if (caching.records != Caching::Records::kOfFewLeaves || page->is_interior() ||
       pages_read_ % kPromptReadsPerRecordKept == 0) {
@@ -273,6 +282,7 @@ std::optional<Place> PageFile::place_in_cache(const Ref& ref) {
 std::optional<uint64_t> PageFile::to_read(const Ref& ref) const {
   const std::optional<Place> place = place_in_cache(ref);
   if (!place || cache_.prefetch(*place)) return std::nullopt;
+  if (is_listed(ref)) return listed().first_to_read(ref).and_then(std::bind_front(&PageFile::to_read, this));
   return ref.unsaved() == nullptr ? ref.where : recipe_of(*ref.unsaved()).where;
 }
 

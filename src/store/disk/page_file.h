@@ -15,6 +15,7 @@
 
 namespace tidemark {
 
+class ListedTree;
 class Snapshot;
 
 class PageFile final : public PageSource {
@@ -52,6 +53,10 @@ class PageFile final : public PageSource {
   static Place cache_place(const Page& pending) {
     return Ref::kTwin | load_fixed<uint64_t>(bytes_of(pending.hash()).data()) >> 4;
   }
+
+  // It builds the pages that have listed places, and its memory comes out of the cache. Null for none.
+  void set_listed(const ListedTree* tree);
+  [[nodiscard]] const ListedTree& listed() const { return *listed_; }
 
   // A new record is about to lie here. The caches may still have what an earlier filling of the segment had
   // in the very same place, since nothing searches them when a segment is freed.
@@ -137,6 +142,8 @@ class PageFile final : public PageSource {
   mutable RecordFile records_;
   FreeSpace space_;
   NewestSnapshot newest_;
+  std::atomic<const ListedTree*> listed_ = nullptr;
+  std::atomic<uint64_t> listed_bytes_ = 0;
   std::atomic<Generation> captured_ = 0;
   std::atomic<Generation> durable_ = 0;
 

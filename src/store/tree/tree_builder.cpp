@@ -2,9 +2,11 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "base/byte_patch.h"
 #include "page/page_pool.h"
 #include "page/page_writer.h"
 #include "store/tree/large_value.h"
+#include "store/tree/listed_tree.h"
 #include "store/tree/tree_diff.h"
 
 namespace tidemark {
@@ -86,14 +88,16 @@ Ref TreeBuilder::amend_page(const Page& held, std::span<const Amendment> amendme
   return keep_(std::cref(fill), birth);
 }
 
-MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change)
+MemoryDraft::MemoryDraft(const Snapshot& base, TreeChange& change, StepLister* lister)
     : base_(base),
       change_(change),
+      lister_(lister),
       root_(base.root()),
       builder_(base.pages(), [this](const auto& fill, Version birth) {
         Page* page = change_.make_page();
         added_.push_back(page);
         fill(*page);
+        if (lister_ != nullptr && page->is_leaf()) lister_->note_whole(*page);
         if (hashing_) hash_in_turn(*page);
         return Ref::to_unsaved(page, birth);
       }) {}
@@ -163,12 +167,25 @@ Ref MemoryDraft::amend_leaf(const Ref& held, const Page& /*page*/, const Spliced
   const PageHandle owner = PageHandle::adopt(scratch);
   leaf.fill(*scratch);
   PageWriter(*own).copy(*scratch);
+  if (lister_ != nullptr) lister_->note_whole(*own);
   return altered(*own, birth);
 }
 
+// A pending leaf needs a stored one to build on. With no held leaf at all, the patcher keeps it whole.
+std::optional<Ref> MemoryDraft::patch_listed(PatchedLeaf& leaf) {
+  PatchedLeaf on_stored{.birth = leaf.birth, .built = std::move(leaf.built), .hash = leaf.hash};
+  std::string joined;
+  if (const auto earlier = base_.file().listed().as_patch(leaf.held)) {
+    on_stored.held = {leaf.held.birth, earlier->base.hash, earlier->base.where};
+    on_stored.patch = joined = join_byte_patches(earlier->bytes, leaf.patch);
+  }
+  return patcher_.add(on_stored);
+}
+
 std::optional<Ref> MemoryDraft::patch_leaf(PatchedLeaf leaf) {
-  const std::optional<Ref> ref = patcher_.add(leaf);
+  const std::optional<Ref> ref = is_listed(leaf.held) ? patch_listed(leaf) : patcher_.add(leaf);
   if (!ref) return ref;
+  if (lister_ != nullptr) lister_->note_patched(*ref->unsaved(), leaf);
   leaf.amends ? amended_.push_back(leaf.held) : added_.push_back(ref->unsaved());
   ++unhashed_;
   return ref;
@@ -176,7 +193,7 @@ std::optional<Ref> MemoryDraft::patch_leaf(PatchedLeaf leaf) {
 
 void MemoryDraft::build_part(const std::function<void(Draft&)>& build) {
   TreeChange share(pages(), change_.generation());
-  MemoryDraft part(base_, share);
+  MemoryDraft part(base_, share, lister_);
   build(part);
   const std::lock_guard lock(parts_mutex_);
   change_.absorb(share);

@@ -8,6 +8,7 @@
 #include "page/page_hasher.h"
 #include "store/draft.h"
 #include "store/tree/leaf_patcher.h"
+#include "store/tree/step_lister.h"
 
 namespace tidemark {
 
@@ -33,7 +34,8 @@ class TreeBuilder {
 // A draft whose pages stay in memory, as part of `change`.
 class MemoryDraft final : public Draft {
  public:
-  MemoryDraft(const Snapshot& base, TreeChange& change);
+  // It tells the lister, if any, of each leaf.
+  MemoryDraft(const Snapshot& base, TreeChange& change, StepLister* lister = nullptr);
   [[nodiscard]] const Snapshot& base() const override { return base_; }
   [[nodiscard]] const PageSource& pages() const override { return base_.pages(); }
   Ref add_page(unsigned level, std::span<const Cell> cells, Version birth,
@@ -50,7 +52,7 @@ class MemoryDraft final : public Draft {
                  Version birth) override;
   Ref amend_leaf(const Ref& held, const Page& page, const SplicedLeaf& leaf, Version birth) override;
   std::optional<Ref> patch_leaf(PatchedLeaf leaf) override;
-  [[nodiscard]] bool wants_patches() const override { return patcher_.saves_memory(); }
+  [[nodiscard]] bool wants_patches() const override { return lister_ != nullptr || patcher_.saves_memory(); }
   void build_part(const std::function<void(Draft&)>& build) override;
   void build_on(const Ref& root) override;
   void expect_hashing() override { hashing_ = true; }
@@ -64,11 +66,13 @@ class MemoryDraft final : public Draft {
   [[nodiscard]] bool stays_only_repointed(const Ref& held, std::span<const Amendment> amendments) const;
   Ref altered(Page& own, Version birth);
   Ref in_place_of(const Ref& held, const Ref& added);
+  std::optional<Ref> patch_listed(PatchedLeaf& leaf);
   void hash_in_turn(Page& page);
   void hash_parents();
 
   const Snapshot& base_;
   TreeChange& change_;
+  StepLister* const lister_;
   // Since the last finished tree, which is `root_`. Only the added pages need a search for what they replace.
   Ref root_;
   std::vector<const Page*> added_;

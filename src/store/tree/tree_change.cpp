@@ -70,6 +70,11 @@ void TreeChange::absorb(TreeChange& part) {
   leaked_ |= part.leaked_;
 }
 
+size_t TreeChange::kept_pages() {
+  recycle();
+  return made_.size() - spare_.size() + std::ranges::count(pending_, generation_, &Page::maker);
+}
+
 TreeChange::Adopted TreeChange::adopt() {
   recycle();
   const size_t kept = made_.size() - spare_.size();

@@ -48,6 +48,12 @@ class TreeChange {
   [[nodiscard]] uint64_t dropped_count() const { return dropped_.singles.size() + pages_in_subtrees_; }
   // Whether damage hid some of the pages that should have been dropped.
   [[nodiscard]] bool leaked() const { return leaked_; }
+  void note_leak() { leaked_ = true; }
+  // Whether the log has it as the list of its pages.
+  [[nodiscard]] bool listed() const { return listed_; }
+  void note_listed() { listed_ = true; }
+  // Of those that it has made, how many it has not dropped.
+  [[nodiscard]] size_t kept_pages();
   void note_blind(bool scattered) { blind_.add({1, scattered ? 1U : 0U}); }
   [[nodiscard]] BlindCount blind() const { return blind_; }
   // Counts a dropped leaf that replaying this change will not read.
@@ -89,6 +95,7 @@ class TreeChange {
   uint64_t patched_ = 0;
   uint64_t exceptions_ = 0;  // pages that drop_tree() has let stay, or could not read
   bool leaked_ = false;
+  bool listed_ = false;
   BlindCount blind_;
 };
 

@@ -34,6 +34,7 @@ Targets client_targets();
 Targets column_targets();
 Targets fleet_targets();
 Targets link_targets();
+Targets page_list_targets();
 Targets forwarding_targets();
 Targets file_targets();
 Targets store_targets();
@@ -54,6 +55,7 @@ inline Targets all_targets() {
   all.merge(column_targets());
   all.merge(fleet_targets());
   all.merge(link_targets());
+  all.merge(page_list_targets());
   all.merge(forwarding_targets());
   all.merge(file_targets());
   all.merge(store_targets());

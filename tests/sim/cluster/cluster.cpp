@@ -33,6 +33,7 @@ Cluster::Cluster(uint64_t seed, Settings chosen)
       network(scheduler, random.bits()),
       history(random.bits(), settings.geometry, settings.keys) {
   scheduler.set_timing(settings.timing);
+  if (!settings.large_values) history.do_without_large_values();
   for (size_t index = 0; index <= settings.followers; ++index) {
     Machine& machine = add_machine();
     if (index <= settings.relays) machine.options.fleet_listen = machine.address();
@@ -118,6 +119,8 @@ void Cluster::observe(Machine& machine) {
   auditor.shown(machine.name, label, state);
   if (&machine == primary_) auditor.primary_serves(label.version, before.life != now.life);
   machine.has_copy = true;
+  if (settings.store.large_file_bytes == 0 && !machine.is_primary && machine.has_listed_pages())
+    note(before.life != now.life ? "starts from lists" : "steps onto listed pages", machine.name);
   if (before.life != now.life || random.chance(0.3))
     audit(machine, *snapshot, before.life != now.life || random.chance(0.1));
 }

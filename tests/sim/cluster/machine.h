@@ -49,6 +49,7 @@ class Machine {
   // Counts its starts and stops, so that a late callback can tell that its process is gone.
   [[nodiscard]] uint64_t life() const { return life_; }
   // The snapshots that its processes have applied, apart from those that gave it its first copy.
+  [[nodiscard]] bool has_listed_pages() const { return node_ && status().store.has_listed_pages; }
   [[nodiscard]] uint64_t extra_snapshots() const;
   // Shown or not, by any of its processes.
   [[nodiscard]] Version newest_held() const {

@@ -12,6 +12,7 @@ class Nemesis {
  public:
   explicit Nemesis(uint64_t seed);
   static Nemesis with_returns(uint64_t seed);
+  static Nemesis with_starts(uint64_t seed);
   // Adds followers of slices, and changes their slices during the run.
   void launch_ships();
   Tally run();
@@ -48,6 +49,8 @@ class Nemesis {
   void garble(Machine& machine);
   // Stops a follower for long enough to need a body, and draws another fault once that is arriving.
   void strike_a_return(Machine& machine);
+  // Crashes a follower, and draws another fault once it serves from the lists in its log.
+  void strike_a_start(Machine& machine);
   // Clocks.
   void jump_clock(Machine& machine);
   void freeze(Machine& machine);

@@ -17,6 +17,7 @@ struct Settings {
   Duration commit_gap = std::chrono::milliseconds(40);  // the longest between two calls
   // Needed if a commit can fail while the next one succeeds: see History::draw_commit.
   bool guarded_commits = true;
+  bool large_values = true;  // if the history draws any
   bool readers_keep_versions = true;
   SimScheduler::Timing timing{.interleaves = true};
   Duration longest_sync = std::chrono::milliseconds(1);

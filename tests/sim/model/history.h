@@ -30,6 +30,7 @@ class History {
 
   // The shape of keys and values are drawn from the seed.
   History(uint64_t seed, Geometry geometry, size_t keys);
+  void do_without_large_values() { large_value_chance_ = 0; }
 
   // A `guarded` commit conflicts unless the database is exactly at `parent`.
   StateId draw_commit(StateId parent, bool guarded);

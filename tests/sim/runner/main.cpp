@@ -18,7 +18,8 @@ constexpr size_t kMaxJobs = 256;
 constexpr unsigned kHangSeconds = 120;
 const std::map<std::string, Tally (*)(uint64_t)> kKinds{
     {"cluster", run_cluster_seed}, {"group", run_group_seed},   {"ships", run_ships_seed},
-    {"returns", run_returns_seed}, {"slices", run_slices_seed}, {"store", run_store_seed}};
+    {"returns", run_returns_seed}, {"slices", run_slices_seed}, {"starts", run_starts_seed},
+    {"store", run_store_seed}};
 
 struct Options {
   std::string kind = "cluster";
