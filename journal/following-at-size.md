@@ -1,6 +1,6 @@
 # Following at 200 GB: rare checkpoints, and a start that replays nothing first
 
-**State: a design, and its first step.** That step is tested, but no node uses it yet, so no figure of a node has changed. Figures are measured unless they are called reckoned.
+The design comes first, as it was made. [What was built](#what-was-built) is simpler: there is no replay at all. Figures are measured unless they are called reckoned.
 
 ## The problem
 
@@ -124,20 +124,51 @@ So a list that is lost or damaged gives an error, and not the checkpoint's value
 The last row adds 80 ms or more of lag. What then remains is mostly zstd and hashing. If that misses, a link with room can carry blind steps all the time: they expand and hash no leaf, for 1.1 MB/s in place of 0.23.
 The cleaner has never run in a measurement at this size, and may take more.
 
-## Steps
+## What was built
 
-| | Step | Done when |
+The design above has two trees: the listed one, and the tip that a replay brings up behind it. Each new step is then applied twice, the log is read while it grows, and the two must meet.
+I had rejected "pending parents in the tip" since every walk of unsaved pages would meet them. But only the checkpoint and the cleaner mind, and **both can wait.** So:
+
+| | The design | Built |
 |---|---|---|
-| 1 | **Built:** the list's format, and the tree that lists make (`store/tree/page_list`, `listed_tree`) | |
-| 2 | Log a list with each step. Take the pages from the draft, not by their births, since a body can make a page with an old birth. Join the patches of composed bodies. The replay takes its patches from the list, so that they are logged once. | In the simulator, every start compares the listed tree with the replayed one. |
-| 3 | Serve from it. `Snapshot` and `TreeReader` take a `PageFile`, so its `load` must pass listed places on, and cache the result. `prefetch` must ask for a listed page's stored ones. The replay moves behind the start, and the tree holds the checkpoint's snapshot until then. | Serves in 5 s with `--replay-pages 100000`. Kills during the replay show nothing older. |
-| 4 | Take steps into it, by a `Draft` that writes only a list. A body that needs staging, a repair or a large value waits for the replay. Try three patches at most. | In step in 10 s |
-| 5 | Stop counting listed pages in `Tip::replaced_pages`. The interval and the log's size then bound a follower's start. | About 0.84 cores |
-| 6 | A pending leaf keeps its whole record's place, and its patch joined with the stored one, when the step has read the chain. An amended parent keeps its stored predecessor's chain, and the pointers that changed. A dropped page goes on the list with its chain. A new segment's old places are forgotten together. | 6 calls for each leaf |
-| 7 | The patch from the splice, hashing in place, and then the length of steps | 0.6 cores at 200 GB, over a cycle of the cleaner |
+| The tip after a start | The checkpoint's | The listed root. A listed page has a place of size 0, and `PageFile::load` builds it. |
+| New steps | A second kind of draft, and later the replay | The ordinary draft, once. A patch on a listed leaf is joined to that leaf's own. |
+| Behind the start | Today's replay | Listed pages become unsaved ones in key order, as the cleaner moves pages. Each is built once, however many steps changed it. |
+| What has been dropped | Counted by the replay | One comparison of the checkpoint's tree with the built one |
+| The log | The step and its list | The list alone. Its patches are no longer packed. |
+| A leaf without a patch | Waits for the replay | Is listed whole. A large value leaves its step unlisted. |
+| A damaged page below the lists | The replay stops, after its version has been shown | Ordinary damage of one key range, at the newest version |
+| Other roles and commands | Replay the step | Build each list's pages at once, with whole leaves |
 
-Steps 6 and 7 need none of the others. Time them at 200 GB: the model at 20 GB has misled twice.
-After the power loss, a blind delta of 10 MB took 4.4 s of computing after its last byte. That is untraced, and step 4 needs it to be about one.
+There is no replayed tree to compare the listed one with. Every page is checked against its hash, the simulator reads all keys at every start, and its `verify` of a copy takes the other way.
 
-The first step's tests compare every page of every step with the real tree, over 40 random histories of 60 steps with splits, erased ranges and large values. Others show that taking lists reads no page,
-that lists fit the same tree in other places, that readers keep their version while lists are added, and that a missing list or a flipped bit gives no wrong value. The fuzz target `page_list` has had only the 200 mutations of the unit tests.
+The lists begin at 8 GiB stored, or at 2 GiB with a small cache. Below that, a log of three times the size would show in the directory's, and a replay is short.
+
+### A model at a twentieth
+
+A throwaway build forced the rules for a large file on, with `--replay-pages 500`, and could turn the lists off. The machine's load was 80 to 130, and the readers' load is not scaled down.
+
+    tidemark bench real-size --size-mb 10000 --rate 750 --disk-iops 150 --disk-mb-s 6 --shifts 0.01 --restart-gap 30 --parts following,cold,restarts
+
+| Serves, in step, s | Replay | Lists, first run | Lists |
+|---|---:|---:|---:|
+| Kill | 3.1, 4.6 | 1.1, 7.5 | **0.4, 0.6** |
+| Power loss | 7.7, 9.9 | 3.5, 10.1 | **2.1, 8.3** |
+| Five minutes off | 7.5, 26.8 | | **2.2, 21.5** |
+| Reads' p99 while catching up, ms: the same three | 202; 195; 381 | 297; 985 | 77; 1,600; 408 |
+| Following: MB/s read; written | 3.4; 1.2 | 1.6; 1.0 | 1.7; 1.0 |
+
+Each is one run, and no answer was wrong. In the first, the cache's warm-up and the building took the disk from the catch-up. Both now wait for it. The pages were built 7 to 10 s after the start.
+The model overstates a read's wait, since its disk has a twentieth of the operations. Still, **reads wait longer than before after a power loss,** where they used to be refused: the first ones
+find no upper page in the cache, and share the disk with the catch-up.
+
+CPUROW
+
+### What is left
+
+- **A step without a list** makes a checkpoint due, as before. A crash during that checkpoint is slow: the lists before that step are built, and those after it replayed, before the node serves. That is up to 20 s of log, in place of one.
+  A database whose steps often touch large values gains nothing. Listing a value's pages by their hashes would mend both.
+- **A staged body waits** for the building and for a checkpoint of all that the log held. A follower could ask for its delta from the checkpoint's version, and skip both.
+- **A clean stop** saves up to 20 s of changes, in place of one.
+- Receiving during the replay stays, for logs that have no lists.
+- The last five rows of [the reckoning](#following) are separate work.

@@ -5,8 +5,6 @@ Take one up with `git cherry-pick RANGE`. Each range brings its own journal entr
 
 | Work | Range | Entry | What bars it |
 |---|---|---|---|
-| Rare checkpoints with a start that reads only the log | `19f9dd53..21539d1c` | `following-at-size.md` | Only the first of its seven steps is built, and no node uses it. |
-| Rarer checkpoints on a follower | 098f6bc8 | `cheap-checkpoints.md` | A start at 200 GB [already misses its target](one-pass.md#what-stands-in-the-way), and this would lengthen it. |
 
 ## Found in what has landed, and not fixed
 

@@ -69,9 +69,8 @@ bool StepLister::write(const Target& target, std::string& out) const try {
     std::optional<std::string> other_low;
     if (const auto noted = page.level == 0 ? noted_.find(own) : noted_.end(); noted != noted_.end()) {
       const Patch& patch = noted->second;
-      if (patch.same_range) page.base_low = page.low;
-      if (!patch.same_range && (other_low = find_low(patch, page, base_.root(), {})))
-        page.base_low = *other_low;
+      if (!patch.same_range) other_low = find_low(patch, page, base_.root(), {});
+      page.base_low = patch.same_range ? std::optional(page.low) : std::optional<Bytes>(other_low);
       page.content = bytes_of(patch);
     }
     if (page.level == 0 && !page.base_low) {
