@@ -162,7 +162,19 @@ Each is one run, and no answer was wrong. In the first, the cache's warm-up and 
 The model overstates a read's wait, since its disk has a twentieth of the operations. Still, **reads wait longer than before after a power loss,** where they used to be refused: the first ones
 find no upper page in the cache, and share the disk with the catch-up.
 
-CPUROW
+### Processor time, at a tenth
+
+`follow_measure` on 20 GB of `freight`, with 180 commits in a step and a throwaway switch for the lists. One run each; the second minute counts.
+
+| For a commit | Applying, µs | Upkeep, µs | Bytes of records |
+|---|---:|---:|---:|
+| A checkpoint every 0.6 s | 29.2 | 24.4 | 749 |
+| Every 20 s | 31.0 | 10.9 | 388 |
+| **Every 20 s, with lists** | **31.6** | **10.7** | **388** |
+
+So following costs a fifth less, and a list costs what packing the patches did. After a crash with 19 s of log, which was 7.3 MB, the start took 0.024 s of processor, the building 0.33 s and the checkpoint 0.46 s.
+At 200 GB those reckon to 73 MB, 0.24, 3.3 and 4.6 s. The last two come before a staged body, so **five minutes off may gain nothing there:** the model hides them, since its processor is not scaled down.
+After a minute's absence the building therefore begins at once, and not when the body arrives.
 
 ### What is left
 

@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kListBytesAllowed = uint64_t{192} << 20;
 // Until a source has been found, nobody knows whether steps are behind.
 constexpr std::chrono::seconds kTimeToConnect(3);
+constexpr uint64_t kLongAbsenceMs = 60'000;
 constexpr std::chrono::seconds kRestAfterDamage(1);
 
 }  // namespace
@@ -50,7 +51,11 @@ void ListedStart::replay(Bytes record) {
   tip_.forget_erases_up_to(label.version);
   tip_.advance(nothing, tree_->root(), label);
   started_ = clock_.now();
-  not_before_ = started_ + std::min<Duration>(kTimeToConnect, options_.checkpoint_interval);
+  // After a long absence a body will come instead, and that waits for the building.
+  const uint64_t now_ms = clock_.unix_micros() / 1000;
+  const bool recent = now_ms - std::min(now_ms, label.commit_time_ms) < kLongAbsenceMs;
+  not_before_ =
+      started_ + std::min<Duration>(recent ? kTimeToConnect : Duration(), options_.checkpoint_interval);
 }
 
 void ListedStart::build_at_once(Bytes list, const Label& label) {
