@@ -1,10 +1,4 @@
-# Work toward 0.6.0 that has not landed
-
-These commits are in the history, but their changes are not in the tree: a merge kept them without their content. So `git merge` and `git rebase` pass over them.
-Take one up with `git cherry-pick RANGE`. Each range brings its own journal entry, which says what works and what is left. **Nobody but its author has tried to break any of them, and none has had a whole `make test`.**
-
-| Work | Range | Entry | What bars it |
-|---|---|---|---|
+# Open findings toward 0.6.0
 
 ## Found in what has landed, and not fixed
 
