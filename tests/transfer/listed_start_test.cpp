@@ -18,7 +18,7 @@ class ListingFollower {
   }
 
   void follow(const std::vector<SnapshotPtr>& targets, bool blind) {
-    std::vector<Step>& steps = taken_.emplace_back();
+    std::vector<PatchedStep>& steps = taken_.emplace_back();
     for (const SnapshotPtr& target : targets) {
       steps.push_back(step_between(std::exchange(newest, target), target));
       if (!blind) steps.back().patches.clear();
@@ -53,12 +53,12 @@ class ListingFollower {
             .pages_per_checkpoint_step = 8,
             .lists_steps = lists,
             .replay_step = [this](Draft& draft, Bytes number) {
-              std::vector<Step> steps = taken_.at(std::stoul(std::string(number)));
+              std::vector<PatchedStep> steps = taken_.at(std::stoul(std::string(number)));
               return build_steps(draft, steps);
             }};
   }
 
-  std::deque<std::vector<Step>> taken_;
+  std::deque<std::vector<PatchedStep>> taken_;
 
  public:
   TestStore store;

@@ -7,7 +7,7 @@
 
 namespace tidemark {
 
-struct Step {
+struct PatchedStep {
   std::string raw;
   std::string patches;
   SnapshotPtr target;
@@ -24,7 +24,7 @@ inline void add_patches(LeafPatchWriter& out, HeldTree& base, Version floor, con
   }
 }
 
-inline Step step_between(const SnapshotPtr& base, const SnapshotPtr& target) {
+inline PatchedStep step_between(const SnapshotPtr& base, const SnapshotPtr& target) {
   const Body body = drain(Encoder(target, base, ChunkLimits{kMaxChunkBytes, 10000}));
   EXPECT_EQ(body.size(), 1);
   HeldTree held(base->pages(), {whole_tree(*base)});
@@ -38,9 +38,9 @@ inline Step step_between(const SnapshotPtr& base, const SnapshotPtr& target) {
 }
 
 // Composes them. A step without patches is left with those that the follower made.
-inline Target build_steps(Draft& draft, std::span<Step> steps) {
+inline Target build_steps(Draft& draft, std::span<PatchedStep> steps) {
   std::optional<Ref> root;
-  for (Step& step : steps) {
+  for (PatchedStep& step : steps) {
     auto rebuilder = root ? Rebuilder(draft, *root) : Rebuilder(draft);
     if (&step == &steps.back()) draft.expect_hashing();
     const std::string made = rebuilder.apply_patched(step.raw, step.patches);
@@ -51,7 +51,7 @@ inline Target build_steps(Draft& draft, std::span<Step> steps) {
   return Target{*root, steps.back().target->label()};
 }
 
-inline void compose(TestStore& follower, std::span<Step> steps, const std::string& payload = "step") {
+inline void compose(TestStore& follower, std::span<PatchedStep> steps, const std::string& payload = "step") {
   follower->steps().apply(payload, [&](Draft& draft) { return build_steps(draft, steps); });
   follower->sync();
 }

@@ -57,7 +57,7 @@ TEST(PendingLeaves, FollowAnyHistoryBesideCheckpointsAndOldReaders) {
     follower.crash_and_reopen();
     std::vector<std::pair<SnapshotPtr, SnapshotPtr>> readers;
     for (int round = 0; round < 40; ++round) {
-      std::vector<Step> steps;
+      std::vector<PatchedStep> steps;
       const bool blind = history.below(seed % 2 == 1 ? 2 : 8) != 1;
       for (uint64_t count = 1 + history.below(3); count > 0; --count) {
         const SnapshotPtr base = std::exchange(newest, history.advance(1 + history.below(4)));
@@ -98,9 +98,9 @@ TEST(PendingLeaves, OutlastPowerLossAndFullDisksAtAnyPoint) {
   for (uint64_t seed = 1; seed <= histories() && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     History history(seed);
-    std::vector<Step> steps{{.target = history.advance(100)}};
+    std::vector<PatchedStep> steps{{.target = history.advance(100)}};
     const auto build = [&](Draft& draft, Bytes number) {
-      Step& step = steps.at(load_fixed<uint64_t>(number.data()));
+      PatchedStep& step = steps.at(load_fixed<uint64_t>(number.data()));
       Rebuilder rebuilder(draft);
       step.patches += rebuilder.apply_patched(step.raw, step.patches);
       return Target{rebuilder.root(), step.target->label()};
@@ -112,7 +112,7 @@ TEST(PendingLeaves, OutlastPowerLossAndFullDisksAtAnyPoint) {
     follower.crash_and_reopen();
     while (steps.size() < 60) {
       const SnapshotPtr base = steps.back().target;
-      Step step = step_between(base, history.advance(1 + history.below(4)));
+      PatchedStep step = step_between(base, history.advance(1 + history.below(4)));
       if (history.below(seed % 2 == 1 ? 2 : 8) == 0) step.patches.clear();
       if (step.target->version() != base->version()) steps.push_back(std::move(step));
     }
@@ -145,7 +145,7 @@ TEST(PendingLeaves, OutlastPowerLossAndFullDisksAtAnyPoint) {
 
 TEST(PendingLeaves, AreReadOnOtherThreadsWhileCheckpointsFreeTheirRecords) {
   History history(7);
-  std::vector<Step> steps;
+  std::vector<PatchedStep> steps;
   SnapshotPtr newest = history.advance(200);
   std::map<Version, Model> expected{{newest->version(), contents(*newest)}};
   TestStore follower(kTinyPages, cramped());
@@ -169,7 +169,7 @@ TEST(PendingLeaves, AreReadOnOtherThreadsWhileCheckpointsFreeTheirRecords) {
       }
     });
   }
-  for (Step& step : steps) compose(follower, {&step, 1});
+  for (PatchedStep& step : steps) compose(follower, {&step, 1});
   threads.clear();
   EXPECT_EQ(follower->stats().bad_page_reads, 0);
   follower.expect_equal(*newest);
@@ -198,7 +198,7 @@ void expect_stacks_to_lose_no_space(bool staged_on_threads) {
   uint64_t stacks = 0;
   for (int round = 0; round < 200; ++round) {
     const SnapshotPtr base = std::exchange(newest, write(60));
-    Step step = step_between(base, newest);
+    PatchedStep step = step_between(base, newest);
     compose(follower, {&step, 1});
     for (uint64_t calls = random.below(20); calls > 0; --calls) follower->upkeep().maintain();
     stacks += stacks_in(*follower->current());
@@ -246,18 +246,18 @@ class ColdFollower : public testing::Test {
 
   static std::string key(int number) { return fmt::format("key{:06}", number); }
 
-  Step change(const std::function<void(Commit&)>& edit) {
+  PatchedStep change(const std::function<void(Commit&)>& edit) {
     Commit commit;
     edit(commit);
     const SnapshotPtr base = std::exchange(newest, primary.commit(commit));
     return step_between(base, newest);
   }
-  Step change(int number) {
+  PatchedStep change(int number) {
     std::string value = newest->get(key(number)).value();
     value[random.below(value.size())] ^= 1;
     return change([&](Commit& commit) { commit.put(key(number), value); });
   }
-  void follow(Step step) { compose(follower, {&step, 1}); }
+  void follow(PatchedStep step) { compose(follower, {&step, 1}); }
 
   SeededRandom random{1};
   TestStore primary{{4096}};
@@ -300,7 +300,7 @@ TEST_F(ColdFollower, JoinsPatchesUntilTheLeafIsBetterWrittenWhole) {
 }
 
 TEST_F(ColdFollower, NeverServesWhatAWrongPatchMakes) {
-  Step step = change([&](Commit& commit) { commit.put(key(1500), "the right value"); });
+  PatchedStep step = change([&](Commit& commit) { commit.put(key(1500), "the right value"); });
   step.patches[step.patches.find("right")] ^= 1;
   follow(step);
   for (int saved = 0; saved < 2; ++saved) {
@@ -317,7 +317,7 @@ TEST_F(ColdFollower, NeverServesWhatAWrongPatchMakes) {
 
 // Its records have sound checksums, and a body hashes only the leaves that it makes.
 TEST_F(ColdFollower, TellsALeafThatAWrongPatchMadeFromABadBody) {
-  Step step = change([&](Commit& commit) { commit.put(key(1500), "the right value"); });
+  PatchedStep step = change([&](Commit& commit) { commit.put(key(1500), "the right value"); });
   step.patches[step.patches.find("right")] ^= 1;
   follow(step);
   const Version base = newest->version();
@@ -403,7 +403,7 @@ class WarmFollower : public ColdFollower {
   WarmFollower() : ColdFollower({.cache_bytes = 96 << 10}) {}
 
   void follow_unaided(int number) {
-    Step step = change(number);
+    PatchedStep step = change(number);
     step.patches.clear();
     follow(step);
   }
@@ -428,7 +428,7 @@ class PressedFollower : public ColdFollower {
 
   PressedFollower() : ColdFollower({.cache_bytes = 32 << 10, .pages_per_checkpoint_step = 16}) {}
 
-  Step scatter() {
+  PatchedStep scatter() {
     return change([&](Commit& commit) {
       for (int i = 0; i < kKeys; i += kStride)
         commit.put(key(i + static_cast<int>(random.below(3))), random.bytes(100));
