@@ -52,5 +52,5 @@ Three members on loop devices, with control groups, offered 15,000 commits a sec
 | Either fault on all three | Not in 30 s | 5,300; 3,700 |
 | Overload, with one core each | Not in 30 s | 106,000 |
 
-**On a host with a load of 70 to 95 it is slow, or does not happen.** `bench slow-primary` took 10 s once and 22 s once, and twice gave up after 40. The logged trials of the slow disk show why: the standbys synced 100 to 2,000 times as fast,
-but got 0.36 to 0.75 cores, and an heir needs half a core three times in a row. That limit stays, since a starved primary's syncs look just as slow, and a lower one would let three starved members pass the lead round.
+**On a host with a load of 70 to 95 it is slow, or does not happen.** `bench slow-primary` took 10, 13 and 22 s, and twice gave up after 40. The logged trials of the slow disk show why: the standbys synced 100 to 2,000 times as fast,
+but got 0.36 to 0.75 cores, and an heir needs half a core three times in a row. That limit stays, since a starved primary's syncs look just as slow, and I reckon that a lower one would let three starved members pass the lead round.

@@ -85,7 +85,7 @@ The last row is 3 to 8% lower in every pair, which the idle machine did not show
 
 ## A group beside a job
 
-On an idle machine, six runs of `batch-job --size-mb 1000` kept the rate. The p99 went from about 50 ms to 88 to 161 on one primary, and to 315 to 831 on a group. Timers in the member's writer showed two causes.
+On an idle machine, six runs of `batch-job --size-mb 1000` kept the rate. The p99 went from about 50 ms to 88 to 161 on one primary, and to 315 to 831 on a group. The first cause below is inferred, and timers in the member's writer showed the second.
 
 | Cause | Change | Effect, at 600 MB on a machine with a load over 100 |
 |---|---|---|

@@ -69,4 +69,4 @@ The followers were whole ones, slices, a paced one, one of 0.5.0 and one below a
 |---|---:|---:|
 | A follower of 0.5.0 that had taken the delta whole marked it as not worth comparing, so later followers took it too. | 100% | 5% |
 | Only rows or only large values were compared, whichever had more bytes. Here the large ones had 7%. | 12% | 5% |
-| A paced ship that returns just after a follower of 0.5.0 still pays nearly all, in two rounds of four. By reading, it takes that one's body as a bridge over the gap in the steps, before any comparison. | 100% | 92 to 94% |
+| The paced ship still paid nearly all in two rounds of one run, at a load of 100. Nine other rounds cost it 5 to 11%, so this was not traced. It may have taken another's body as a bridge over the gap in the steps. | 100% | 92 and 94% |

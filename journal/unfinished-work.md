@@ -8,7 +8,8 @@
 | A busy primary's bodies come at half the link's speed, and commits then have a p99 of 191 ms. | [The crowd at 30 GB](crowd-with-encoding-relays.md#what-stands-in-the-way) |
 | Seeding through stored leaves writes every byte twice, and has not been shown to be faster at size. | The same entry, and [stored leaves](stored-leaves.md) |
 | A removal of a slice that the primary had lost is noted under a name that depends on the signing key. After a rotation and a restart it no longer matches, so a ship could bring that slice back if the list carries it. | By reading `SliceNames` |
-| Equal puts still add a whole copy to the disk. A paced ship can take a reload whole after a follower of 0.5.0 has. | [Equal puts](equal-puts.md) |
+| Equal puts still add a whole copy to the disk. In one run a paced ship took a reload nearly whole. | [Equal puts](equal-puts.md) |
+| Beside a batch job, commits miss their p99. A pair's rejoining and hurried commits have not run at 30 GB, and the load of `freight` still falls. | [Every row](batch-jobs.md) |
 | A slow primary keeps the lead while no standby gets half a core. | [On a crowded host](a-slow-primary.md#timed-by-someone-else) |
 | Packing takes up to 2.4 times as long on about ten of 25 outside sets of records, and one made-up set takes 11% more bytes. The planner still estimates sizes by the older form. | [Columns by name](columns-by-name.md) |
 | A ship on a satellite's link can still take that for a slow source, and loses 5 to 10 s by each move. | [One of six](breaking-the-choice-of-sources.md#by-satellite) |
