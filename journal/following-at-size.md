@@ -176,6 +176,13 @@ So following costs a fifth less, and a list costs what packing the patches did. 
 At 200 GB those reckon to 73 MB, 0.24, 3.3 and 4.6 s. The last two come before a staged body, so **five minutes off may gain nothing there:** the model hides them, since its processor is not scaled down.
 After a minute's absence the building therefore begins at once, and not when the body arrives.
 
+### Checks
+
+2,900 seeds of `simulate starts` had 14,900 starts from lists, and about as many faults before the pages were built. Two failed, on [an old primary](unfinished-work.md) and not on a follower.
+With the lists forced on, 58 fault scripts on followers' crashes, damage and rollbacks gave their usual verdicts. The history checker passed too, but its large values left it no start from lists.
+A killed follower with lists passed `verify`, and 0.5.0 verified its `backup --previous-release`. Started on that directory, 0.5.0 gave up the log and caught up before it served.
+Each fuzz target has had 60,000 changed inputs, without sanitizers.
+
 ### What is left
 
 - **A step without a list** makes a checkpoint due, as before. A crash during that checkpoint is slow: the lists before that step are built, and those after it replayed, before the node serves. That is up to 20 s of log, in place of one.

@@ -4,6 +4,8 @@
 
 | Finding | Evidence |
 |---|---|
+| In `lose_a_restored_primary`, the old primary can open an epoch before it hears of its successor. It shows the same content at a higher version, which the auditor calls `P1`. Probably a tunnel's check sends it a commit, and the auditor has no rule for that. | 2 of 2,900 seeds of `simulate starts`, both with tunnels: 20331 at 10c3d184 |
+| A crash just after a step with a large value replays up to 20 s of lists, and a staged body waits for a start's listed pages and their checkpoint. | [Reckoned](following-at-size.md#what-is-left) |
 | At 200 GB the primary took 592 MiB beyond its cache, against a limit of 512. Its budget for transfers has since been cut to 256 MiB, with an effect that is unmeasured. | [One run](blind-deltas-at-200-gb.md) |
 | A busy primary's bodies come at half the link's speed, and commits then have a p99 of 191 ms. | [The crowd at 30 GB](crowd-with-encoding-relays.md#what-stands-in-the-way) |
 | Seeding through stored leaves writes every byte twice, and has not been shown to be faster at size. | The same entry, and [stored leaves](stored-leaves.md) |
