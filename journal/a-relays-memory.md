@@ -73,5 +73,8 @@ some seconds, and kept that for a minute. I had been shrinking what was in use. 
 The first change has most of the gain, but it costs page faults, and a ship's processor is the limit of a return. So only a node that feeds others makes it, and only while it is 48 MiB beyond its cache, or a primary 256.
 That cost was not timed. The other two were not kept, since each size guards against another bug. In their place a relay with a small cache sets 24 MiB of it aside.
 
-With both, the script passed three runs of three under its caps, at 82, 86 and 102 MiB. The highest had the most commits, 11,000, so the margin on an idle machine is smaller. A cache of 32 MiB or less sets nothing aside.
+With both, the script passed four runs of four under its caps, at 82, 86, 102 and 103 MiB. The highest had the most commits, 11,700, so the margin on an idle machine is smaller.
 In `burst_with_followers_behind_swells_the_nodes` the relay went from 98 MiB to 52, and the primary stayed at 121.
+
+**With a cache of 32 MiB the relay is still killed,** as the ships return, so `relay-memory` stays for that. It has nothing to set aside. I tried chunks of 256 KiB there, with a quarter of the memory for old versions while it is
+48 MiB beyond its cache. It died at the same point of the script, in one run, and neither was kept.

@@ -80,7 +80,7 @@ The design counted on relays making all deltas, which would have ended shared fl
 
 | Issue | Now |
 |---|---|
-| `relay-memory` | [Closed](a-relays-memory.md#free-memory) |
+| `relay-memory` | [Only with a cache under 64 MiB](a-relays-memory.md#free-memory) |
 | `relay-unsigned` | [Closed](bugs/nearly_full_relay_feeds_no_slice_without_the_primary.md) |
 | `mend-starts-over` | [Closed](bugs/members_mend_starts_again.md) |
 | `pace-forgotten` | [Only at the follower's own start](bugs/pace_is_forgotten_at_each_link.md) |
