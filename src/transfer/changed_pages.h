@@ -30,6 +30,9 @@ class ChangedPages {
   void leave_for(const PageSource& pages);
   void reopen(const Ref& root);
   // As in LowerPages.
+  void pause() {
+    if (lower_) lower_->pause();
+  }
   void rest() {
     if (lower_) lower_->rest();
   }

@@ -50,9 +50,7 @@ class Encoder::Walk {
     pages_ = value_pages_ = 0;
     if (std::exchange(moved_, false)) walk_.reopen(target_.root);
     if (chunks_ == 0) begin();
-    for (bool first = true; !walk_.path().empty(); first = false) {
-      if (!advance(first || !full())) break;
-    }
+    fill_chunk();
     const ChunkInfo info{pages_, walk_.path().empty(), static_cast<uint32_t>(1000 * progress())};
     const ChunkHeader header{info,
                              chunks_++,
@@ -129,6 +127,17 @@ class Encoder::Walk {
  private:
   [[nodiscard]] bool full() const {
     return out_.bytes() >= std::min(limits_.bytes, limits_.first_bytes) || pages_ >= limits_.pages;
+  }
+
+  // No other thread is left reading, so the encoder can then rest, move or go without a wait.
+  void fill_chunk() try {
+    for (bool first = true; !walk_.path().empty(); first = false) {
+      if (!advance(first || !full())) break;
+    }
+    walk_.pause();
+  } catch (...) {
+    walk_.pause();
+    throw;
   }
 
   void free_buffers() {

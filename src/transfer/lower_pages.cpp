@@ -1,6 +1,9 @@
 #include "transfer/lower_pages.h"
 
+#include <ranges>
+
 #include "base/give_way.h"
+#include "io/read_pace.h"
 
 namespace tidemark {
 namespace {
@@ -9,6 +12,9 @@ namespace {
 constexpr size_t kParentsAtOnce = 128;
 constexpr size_t kLeavesAtOnce = 512;
 constexpr size_t kPagesPerJob = 16;
+// The walk does not wait for a thread that has lost its core until it needs that thread's leaves.
+constexpr size_t kLeavesPerBatch = 48;
+constexpr size_t kBatchesPerThread = 4;
 
 void in_groups(SpareThreads threads, size_t count, const std::function<void(size_t)>& each) {
   threads.share((count + kPagesPerJob - 1) / kPagesPerJob, [&](size_t job) {
@@ -118,7 +124,13 @@ PageHandle LowerPages::next_parent(SpareThreads threads) {
 }
 
 void LowerPages::rest() {
-  leaves_.clear();
+  batches_.clear();
+  batch_taken_ = 0;
+  unbatched_.clear();
+  if (begun_) {
+    const auto left = std::span(families_.front().leaves).subspan(leaves_taken_);
+    unbatched_.assign(left.begin(), left.end());
+  }
   const size_t kept = begun_ ? 1 : 0;
   for (size_t i = kept; i < parents_read_; ++i) families_[i] = {std::move(families_[i].subtree)};
   parents_read_ = prefetched_ = kept;
@@ -131,34 +143,74 @@ void LowerPages::prefetch_leaves() {
   for (; prefetched_ < parents_read_ && leaves_ahead_ + refs.size() < 5 * kLeavesAtOnce; ++prefetched_)
     refs.insert(refs.end(), families_[prefetched_].leaves.begin(), families_[prefetched_].leaves.end());
   leaves_ahead_ += refs.size();
+  unbatched_.insert(unbatched_.end(), refs.begin(), refs.end());
   pages_.prefetch_all(refs);
 }
 
-void LowerPages::read_leaves(SpareThreads threads, StoredLeafWriter* writer) {
-  std::vector<const Ref*> refs;
-  for (size_t i = 0; i < std::min(parents_read_, kParentsAtOnce) && refs.size() < kLeavesAtOnce; ++i) {
-    for (const Ref& leaf : std::span(families_[i].leaves).subspan(i == 0 ? leaves_taken_ : 0))
-      refs.push_back(&leaf);
-  }
-  leaves_.resize(refs.size());
-  in_groups(threads, refs.size(), [&](size_t index) {
+void LowerPages::read(Batch& batch, StoredLeafWriter* writer) const {
+  batch.begun = true;
+  for (const Ref& ref : batch.refs) {
+    give_way();
+    auto& [page, record] = batch.leaves.emplace_back();
     try {
-      auto& [page, record] = leaves_[index];
-      page = pages_.load(*refs[index], Access::kOnce);
+      page = pages_.load(ref, Access::kOnce);
       if (writer != nullptr && can_go_stored(*page)) record = writer->record_of(*page);
     } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the walk meets it again, and knows the key
     }
-  });
+  }
+  batch.done = true;
+}
+
+void LowerPages::start_batches(SpareThreads threads, StoredLeafWriter* writer) {
+  while (batches_.size() < kBatchesPerThread * threads.count && !unbatched_.empty()) {
+    const auto end = unbatched_.begin() + std::min<ptrdiff_t>(kLeavesPerBatch, std::ssize(unbatched_));
+    batches_.emplace_back().refs.assign(unbatched_.begin(), end);
+    unbatched_.erase(unbatched_.begin(), end);
+  }
+  for (Batch& batch : batches_) {
+    if (batch.begun || batch.task) continue;
+    batch.task.emplace(threads.count > 0 ? threads.executor : nullptr,
+                       [this, &batch, writer, patient = PatientReads::active()] {
+                         std::optional<PatientReads> as_its_owner;
+                         if (patient) as_its_owner.emplace();
+                         read(batch, writer);
+                       });
+    batch.task->request();
+  }
+}
+
+// While another thread has it, this one reads the later ones.
+void LowerPages::await_first_batch() {
+  Batch& first = batches_.front();
+  for (Batch& batch : batches_) {
+    if (!first.done && !batch.begun) batch.task->finish();
+  }
+  if (first.task) first.task->finish();
+}
+
+void LowerPages::pause() {
+  for (Batch& batch : std::views::reverse(batches_)) batch.task.reset();
 }
 
 ReadLeaf LowerPages::next_leaf(SpareThreads threads, StoredLeafWriter* writer) {
   if (!reads_leaves_) return {};
-  if (leaves_.empty() && threads.count > 0) read_leaves(threads, writer);
   ++leaves_taken_;
-  if (leaves_.empty()) return {};
-  ReadLeaf leaf = std::move(leaves_.front());
-  leaves_.pop_front();
-  if (!leaves_.empty() && leaves_.front().page && writer == nullptr) warm(*leaves_.front().page);
+  if (batch_taken_ == 0) {
+    start_batches(threads, writer);
+    if (batches_.empty()) {
+      unbatched_.pop_front();
+      return {};
+    }
+    await_first_batch();
+  }
+  std::vector<ReadLeaf>& leaves = batches_.front().leaves;
+  ReadLeaf leaf = std::move(leaves.at(batch_taken_++));
+  if (batch_taken_ == batches_.front().refs.size()) {
+    batches_.pop_front();
+    batch_taken_ = 0;
+  } else if (leaves.at(batch_taken_).page && writer == nullptr) {
+    warm(*leaves[batch_taken_].page);
+  }
   return leaf;
 }
 

@@ -2,6 +2,7 @@
 // its pages, and reading and checking them is most of its work, which spare threads can share.
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "io/spare_threads.h"
@@ -43,6 +44,8 @@ class LowerPages {
   PageHandle next_parent(SpareThreads threads);
   // ...and then this for each of its changed leaves. With a writer, the threads also make their records.
   ReadLeaf next_leaf(SpareThreads threads, StoredLeafWriter* writer);
+  // They read on beside the walk until this.
+  void pause();
   // Lets go of all that it has read ahead.
   void rest();
 
@@ -53,13 +56,24 @@ class LowerPages {
     std::vector<Ref> leaves;
   };
 
+  // Leaves that one thread reads.
+  struct Batch {
+    std::vector<Ref> refs;
+    std::vector<ReadLeaf> leaves;
+    std::atomic<bool> begun = false;
+    std::atomic<bool> done = false;
+    std::optional<SpareTask> task;
+  };
+
   // Those that it is to read, from that index on.
   [[nodiscard]] std::vector<Ref> leaves_of(const Subtree& parent, const Page& page, size_t from) const;
   void descend(const Subtree& subtree);
   void find_families();
   void read_parents(SpareThreads threads);
   void prefetch_leaves();
-  void read_leaves(SpareThreads threads, StoredLeafWriter* writer);
+  void read(Batch& batch, StoredLeafWriter* writer) const;
+  void start_batches(SpareThreads threads, StoredLeafWriter* writer);
+  void await_first_batch();
 
   const PageSource& pages_;
   const Floors& floors_;
@@ -67,12 +81,14 @@ class LowerPages {
   std::vector<PageVisit> path_;
   // Each waits here twice for the disk: first for its parent, and then for its leaves.
   std::deque<Family> families_;
-  size_t parents_read_ = 0;  // of the first families
-  size_t prefetched_ = 0;    // likewise, those whose leaves have been asked for...
-  size_t leaves_ahead_ = 0;  // ...which are this many
-  bool begun_ = false;       // the first family's parent has been taken
-  size_t leaves_taken_ = 0;  // of the first family
-  std::deque<ReadLeaf> leaves_;
+  size_t parents_read_ = 0;    // of the first families
+  size_t prefetched_ = 0;      // likewise, those whose leaves have been asked for...
+  size_t leaves_ahead_ = 0;    // ...which are this many
+  bool begun_ = false;         // the first family's parent has been taken
+  size_t leaves_taken_ = 0;    // of the first family
+  std::deque<Batch> batches_;  // of the next leaves...
+  size_t batch_taken_ = 0;     // ...from this one of the first on...
+  std::deque<Ref> unbatched_;  // ...and the others that have been asked for
 };
 
 }  // namespace tidemark
