@@ -7,7 +7,7 @@ backlogs of blind steps, second deltas and most of the weighing of steps against
 
 ## How I looked
 
-One build had a switch for each of thirteen mechanisms. With all of them off I ran the 522 tests of `tests/fleet`, 146 scenarios of the simulator, and 43 fault scripts on transfers. I matched the failures
+One build had a switch for each of thirteen mechanisms. With all of them off I ran the 522 tests of `tests/fleet`, 146 scenarios of the simulator, and 44 fault scripts on transfers. I matched the failures
 to the mechanisms by reading, and did not run each switch alone.
 
 | Mechanism | Lines, about | With it off | Verdict |
