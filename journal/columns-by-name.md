@@ -127,9 +127,28 @@ A relay also makes a step of a short delta that it receives, with the chunks as 
 | Guessing from the old value | The source does not have it. An exact base now saves 13% on `manifests` and 19% on `freight`. |
 | A context model for text | It reckons to 8% of `manifests`, for over twice the unpacking. |
 
+## A second round
+
+`pack_measure` packs files of records both ways, and keeps the least of seven times. It ran on 28 sets of up to 3 MB, made afresh from the same kinds of source, on a busy machine. Columns over tables, before and after:
+
+| Change | Sets | Bytes | Pack |
+|---|---|---:|---:|
+| Columns are judged after an eighth of the rows, so a finer cut repeats only those | XML; URLs; fields between colons; syslog | The same | 2.00 to 1.15; 1.71 to 1.39; 1.48 to 1.28; 1.80 to 1.59 |
+| Binary numbers skip their pattern, and labels that never vary are not listed | ELF symbols; structs; Protocol Buffers | The same | 1.79 to 1.36; 1.79 to 1.19; 1.90 to 1.75 |
+| A key's first words get columns | An index of 900 words | 1.34 to 1.06 | 1.46 to 1.55 |
+| Those words are sorted, so that a label is a small step from the last | The same | 1.06 to **0.94** | 1.55 to 1.44 |
+| Sorted texts are coded by their changes where a count says so, and not by their length | Paths; `UnicodeData.txt` | 1.03 to **1.00**; 0.85 to 0.82 | |
+
+The first two were timed together, on sets that only one of them touches much. Heads were at first found in `uniform`'s random keys too, which doubled its time. Nearly every key must now have one.
+
+**No set or workload is now over 1% larger than in tables. The limit on time is still missed:** 11 of the 28 take over 1.3 times as long to pack, where 14 did, and six to unpack.
+The worst are Debian's packages as text (2.2 and 2.5, for 0.81 of the bytes) and Protocol Buffers (1.75, for 0.57). Tables hand such values to zstd whole, in 7 to 9 ns a byte. The columns' profile is flat: no function has over 15%,
+and page faults have 10 to 18%. Falling back on tables would meet the limit, and cost those links 23 and 75% more bytes, so I did not.
+Among the workloads, `uniform` took 1.5 to 1.85 times as long in one run, and the others 0.5 to 1.3.
+
+The planner now estimates by columns. For a shift of `manifests` at 200 MB it guesses 3.7 MB for 3.2. A follower of 0.5.0 gets 5.3.
+
 ## Open
 
-- Keys are never cut at their words. Keys such as `index/WORD/WORD/ID` with empty values, from 900 words, take **1.11 times** the bytes of tables. A path through the graph for keys would mend that, with a new format.
 - Tables cannot go with 0.5.0 until steps and short chunks do well in columns. Backups and archives of irregular records would be 40% smaller in columns.
-- The planner still estimates a delta's bytes by tables, so on `manifests` it guesses 13.7 MB for 7.8, and leans toward steps.
 - Numbers with few distinct values that lie far apart get no dictionary, and floats are not recognised.
