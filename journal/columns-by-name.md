@@ -144,7 +144,7 @@ The first two were timed together, on sets that only one of them touches much. H
 **No set or workload is now over 1% larger than in tables. The limit on time is still missed:** 11 of the 28 take over 1.3 times as long to pack, where 14 did, and six to unpack.
 The worst are Debian's packages as text (2.2 and 2.5, for 0.81 of the bytes) and Protocol Buffers (1.75, for 0.57). Tables hand such values to zstd whole, in 7 to 9 ns a byte. The columns' profile is flat: no function has over 15%,
 and page faults have 10 to 18%. Falling back on tables would meet the limit, and cost those links 23 and 75% more bytes, so I did not.
-Among the workloads, `uniform` took 1.5 to 1.85 times as long in one run, and the others 0.5 to 1.3.
+Among the workloads, `uniform` took 1.4 to 1.85 times as long, and the others 0.5 to 1.3 in single runs. Reserving the text's room gained nothing that showed.
 
 The planner now estimates by columns. For a shift of `manifests` at 200 MB it guesses 3.7 MB for 3.2. A follower of 0.5.0 gets 5.3.
 

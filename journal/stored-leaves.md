@@ -93,7 +93,8 @@ The engine now saves after 32 MiB of packed bytes at the latest, so half of the 
 | Written by the device, over the directory | |
 |---|---:|
 | Before: the inbox and the data file, reckoned | 1.95 |
-| 3 GB, with no cap on memory | **1.04** |
+| 3 GB, with no cap on memory, in two runs | **1.04** |
+| The same from a source of 15 MB/s, so that parts wait over 2 s and are synced | 1.86 |
 | 3 GB, with 632 MiB for the process and the system's cache | 1.36 |
 | 20 GB, with 1,312 MiB | 1.39; 1.46 behind a slow source |
 
@@ -121,8 +122,22 @@ One run of each, with the follower on two cores of its own and a disk of 125 MB/
 | The follower's two cores, for 17 µs a page | 6.9 |
 | The primary's 2.9 cores, for 35 µs a page | 10.3 |
 
-**So 8 minutes is not shown.** It needs 3.7 cores of the primary for the snapshot, beside about 2.3 for the commits, and the follower must then be busy for nine tenths of the time.
+So the primary needs 3.7 cores for the snapshot, beside about 2.3 for the commits, and the follower must then be busy for nine tenths of the time.
 Three tenths of the follower's time are zstd's, and a quarter is receiving. Commits had a p99 of 48 ms meanwhile, against 4 before, on that starved primary.
+
+### On a quiet machine
+
+Three runs of 017a73c6 at 30 GB and the full load, on 32 cores, with the follower as before. No answer was wrong.
+
+| Phase | Ends, s | Link, Mbit/s | Follower's cores | Writes, MB/s | Computing, % | Primary's cores |
+|---|---:|---:|---:|---:|---:|---:|
+| Received | 69.1, 76.6, 72.0 | 681, 610, 652 | 1.75 | 90 | 97 | 6.0 |
+| In step | **79.6, 85.9, 82.7** | | | | | |
+| Limits: the link, the disk, the cores | 48, 54, 68 to 74 | | | | | |
+
+That scales to **8.8 to 9.5 minutes at 200 GB, against a target of 8,** where packed leaves needed 28. The disk wrote about 6.8 GB, so most bytes once. The commits' p99 went from 2.5 to 3.6 ms to 5.2 to 6.9.
+**The follower's two cores stand in the way,** at 19 µs a page. Dropping the inbox altogether reckons to a seventh of that.
+Reserving each chunk's memory, and reading it back into one buffer, took a third off the page faults. It gained no processor time in two pairs of runs (14.1 and 12.8 s, then 14.1 and 13.2), and was not kept.
 
 ## Sharing
 
@@ -137,6 +152,7 @@ A body used to take no new reader from its first stored leaf on. A follower that
 This was the suspect for [a crowd's seeding](crowd-with-encoding-relays.md) that took 368 s where an earlier build took 232, and **it is probably not the cause.** In the faster run all eleven followers began within 70 ms,
 and shared one packed body, which arrived in 142 s. They then ended between 146 and 231 s, by their machines' speed. Eleven followers that began together on one machine also shared one packed body on the later build.
 The slower run kept no logs of its nodes. One of its machines later had 26% of its time stolen, so the likeliest cause is its slowest follower. That is not proven.
+A later run of that case, on 125101b0, seeded all in 180 s.
 
 ## Open
 

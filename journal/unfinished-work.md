@@ -8,12 +8,13 @@
 | A crash just after a step with a large value replays up to 20 s of lists, and a staged body waits for a start's listed pages and their checkpoint. | [Reckoned](following-at-size.md#what-is-left) |
 | At 200 GB the primary took 592 MiB beyond its cache, against a limit of 512. Its budget for transfers has since been cut to 256 MiB, with an effect that is unmeasured. | [One run](blind-deltas-at-200-gb.md) |
 | A busy primary's bodies come at half the link's speed, and commits then have a p99 of 191 ms. | [The crowd at 30 GB](crowd-with-encoding-relays.md#what-stands-in-the-way) |
-| Seeding through stored leaves writes every byte twice, and has not been shown to be faster at size. | The same entry, and [stored leaves](stored-leaves.md) |
+| Seeding a depot scales to 8.8 to 9.5 minutes at 200 GB, against 8, for want of the follower's cores. A member's copy scales to 36, since its stages do not overlap. | [Stored leaves](stored-leaves.md) |
+| At 20 GB, a small follower of `dispatch` never gets in step at the full load, and one of `counters` had not after 192 s. The primary was starved in both. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md) |
 | A removal of a slice that the primary had lost is noted under a name that depends on the signing key. After a rotation and a restart it no longer matches, so a ship could bring that slice back if the list carries it. | By reading `SliceNames` |
 | Equal puts still add a whole copy to the disk. In one run a paced ship took a reload nearly whole. | [Equal puts](equal-puts.md) |
 | Beside a batch job, commits miss their p99. A pair's rejoining and hurried commits have not run at 30 GB, and the load of `freight` still falls. | [Every row](batch-jobs.md) |
 | A slow primary keeps the lead while no standby gets half a core. | [On a crowded host](a-slow-primary.md#timed-by-someone-else) |
-| Packing takes up to 2.4 times as long on about ten of 25 outside sets of records, and one made-up set takes 11% more bytes. The planner still estimates sizes by the older form. | [Columns by name](columns-by-name.md) |
+| Packing takes over 1.3 times as long on 11 of 28 outside sets of records, and up to 2.2 times. So does `uniform`. | [Columns by name](columns-by-name.md#a-second-round) |
 | A ship on a satellite's link can still take that for a slow source, and loses 5 to 10 s by each move. | [One of six](breaking-the-choice-of-sources.md#by-satellite) |
 | With 30 ships on a busy relay, a ship at sea waits about a second longer for its first byte than in 0.5.0. | [Only on a loaded machine](breaking-the-choice-of-sources.md#the-ships-at-sea) |
 | Since [admission](admission.md), wide commits peak at 270 MiB where 0.5.0 took 182, and load 30 to 47% more slowly. | [Single runs](second-reading-of-checkpoints-and-admission.md) |
