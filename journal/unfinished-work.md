@@ -7,9 +7,10 @@
 | In `lose_a_restored_primary`, the old primary can open an epoch before it hears of its successor. It shows the same content at a higher version, which the auditor calls `P1`. Probably a tunnel's check sends it a commit, and the auditor has no rule for that. | 2 of 2,900 seeds of `simulate starts`, both with tunnels: 20331 at 10c3d184 |
 | A crash just after a step with a large value replays up to 20 s of lists, and a staged body waits for a start's listed pages and their checkpoint. | [Reckoned](following-at-size.md#what-is-left) |
 | At 200 GB the primary took 592 MiB beyond its cache, against a limit of 512. Its budget for transfers has since been cut to 256 MiB, with an effect that is unmeasured. | [One run](blind-deltas-at-200-gb.md) |
-| A busy primary's bodies come at half the link's speed, and commits then have a p99 of 191 ms. | [The crowd at 30 GB](crowd-with-encoding-relays.md#what-stands-in-the-way) |
 | Seeding a depot scales to 8.8 to 9.5 minutes at 200 GB, against 8, for want of the follower's cores. A member's copy scales to 36, since its stages do not overlap. | [Stored leaves](stored-leaves.md) |
 | At 20 GB, a small follower of `dispatch` never gets in step at the full load, and one of `counters` had not after 192 s. The primary was starved in both. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md) |
+| In a crowd, ships that missed little can share a delta of three times their bytes, and miss their own bound. A relay that makes a lone ship's delta of a few hours takes about 1.7 times the link's time. | [Bodies for a crowd](bodies-for-a-crowd.md) |
+| For a follower that reads its disk, 7 s away takes 1.7 times the bytes of 13 s. | [A short absence](bodies-for-a-crowd.md#a-short-absence) |
 | A removal of a slice that the primary had lost is noted under a name that depends on the signing key. After a rotation and a restart it no longer matches, so a ship could bring that slice back if the list carries it. | By reading `SliceNames` |
 | Equal puts still add a whole copy to the disk. In one run a paced ship took a reload nearly whole. | [Equal puts](equal-puts.md) |
 | Beside a batch job, commits miss their p99. A pair's rejoining and hurried commits have not run at 30 GB, and the load of `freight` still falls. | [Every row](batch-jobs.md) |
@@ -28,7 +29,7 @@
 
 ## Still to be checked by someone else
 
-- **Nobody but its author has tried to break** the rule of who encodes, the snapshot [after a restore](after-a-restore.md), or [two syncs](two-syncs.md). Stored leaves were only read.
+- **Nobody but its author has tried to break** the [sharing of bodies](bodies-for-a-crowd.md), the snapshot [after a restore](after-a-restore.md), or [two syncs](two-syncs.md). Stored leaves were only read.
 - **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0;
   four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
 - The two tests of `test_forwarded_scans.py` are unchanged, but no longer run under sanitizers: under ThreadSanitizer their scans took over a second each, and timed out.

@@ -1,0 +1,119 @@
+# Fewer and faster bodies for a crowd
+
+## The problem
+
+[At 30 GB](crowd-with-encoding-relays.md), eight ships on scattered bases got their bodies at half the speed of their links. With the primary lost, they took twice as long.
+
+## What held a body
+
+The run's own figures say most of it. A delta of half a shift takes about 37 core-seconds, and one of a fourteenth takes 14. The calm return made four long bodies, or about 120 core-seconds, on four workers.
+The one with losses made eight, or about 200. The table's 1.6 extra cores were a mean over 71 s; while the bodies were being made, it was nearer 2.8. So there were too many bodies, and then too few workers.
+
+- **Order.** A body serves later bases, but not earlier ones. Ships call in any order, so each that had left earlier than all before it began another body.
+- **A relay had one request out at a time,** so the primary could not have put them in order.
+- **A rest had its follower's own floors,** so nobody shared one.
+
+One body was then timed in parts: `crowd` at 6,000 MB, half a shift, 27 MB and 213,000 pages, with three workers on six cores.
+
+| The walking thread | Elapsed, s | Its processor time |
+|---|---:|---:|
+| Loading leaves, with its helpers, 512 at a time | 2.5 | 1.4 |
+| Encoding them | 1.2 | 0.8 |
+| Asking the disk ahead | 0.2 | 0.2 |
+| Waiting for a worker | 0.2 | |
+
+The whole body took 6.5 core-seconds, of which packing was about a quarter. The walk waited for its slowest helper after each 512 leaves, and the helpers had nothing to do while it encoded.
+
+## What was built
+
+| Change | Gain by itself |
+|---|---|
+| A large delta waits 0.6 s for others, and the earliest base begins first. Relays have several requests out. | Two long bodies in place of four at 30 GB. A lone ship pays the 0.6 s, on a return of 14 s or more. |
+| How wide a shared delta may be follows the primary's load, and direct followers that read their disks are offered one too. | A ship that moves to the primary goes on in the same body. Not timed by itself. |
+| A rest keeps the broken body's floors, and serves all who built as much of it or a quarter more. | In a run at 1,500 MB, five ships shared one rest, and two others had their own. |
+| Three quarters of the primary's cores get a worker, in place of half. | **None for a lone body:** 4.59 s with three, and 4.53 with six. It is for two bodies at once, which was not timed by itself. |
+| Leaves are read in small batches beside the walk. | The body above, in turn: 4.29, 2.84, 3.49 and 3.52 s before; 2.65, 2.76, 3.15 and 2.31 after. None where the leaves are cached. |
+
+The commits' p99 during those eight runs, with the disks in memory, was 1.1 to 2.1 times that at rest before, and 1.3 to 2.0 after. On the machine's shared disk it was up to four times.
+
+## At 30 GB
+
+This is one run on fifteen machines, as [before](crowd-with-encoding-relays.md), at 125101b0. It has all but the last change. None of 698,132 answers was wrong.
+
+| | Before | Calm | Before | A relay and the primary lost | Target |
+|---|---:|---:|---:|---:|---:|
+| In step: the median, and the slowest, s | 46, 71 | **32.7, 46.5** | 91, 99 | **38.5, 45.9** | 43; 48 with losses |
+| The worst ship, over its bound without the 5 s | 1.64 | 1.09 | 4.62 | 1.43 | 1 |
+| Bodies by the primaries, tails included | 8 | 5 | 16 | 8 | |
+| MB thrown away | 1.0 | 0.3 | Miscounted | 0 | 0 |
+| Commits' p99, ms | 191 | 24.6 | 4,590 | 653, with the takeover | Twice 22.9 |
+| Relays' reads' p99, ms | 38 | 27 | 44 | 18 | 30 |
+
+| Phase | Half, s | 90% | Last | Computing, % | Sending | Disk | Waiting | Link busy |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| Calm: joined | 0.7 | 0.8 | 0.8 | 6 | 4 | 1 | 89 | 0 |
+| First byte | 1.5 | 1.6 | 1.6 | 6 | 3 | 1 | 90 | 0 |
+| Received | 27.4 | 28.2 | 28.5 | 92 | 0 | 1 | 6 | 79 |
+| Applied | 31.1 | 33.1 | 43.4 | 99 | 0 | 1 | 0 | 65 |
+| In step | 32.7 | 34.9 | 46.5 | 82 | 0 | 2 | 16 | 56 |
+| The limit: 3.5 round trips, and the bytes on the link | 22.6 | 22.6 | 22.7 | | | | | |
+| With losses: first byte | 1.5 | 1.5 | 1.5 | 3 | 2 | 2 | 94 | 0 |
+| Received | 34.3 | 34.5 | 34.5 | 89 | 0 | 4 | 7 | 64 |
+| Applied | 37.8 | 40.4 | 44.2 | 98 | 0 | 2 | 0 | 48 |
+| In step | 38.5 | 41.3 | 45.9 | 93 | 0 | 7 | 0 | 11 |
+
+**Neither row is wholly met.**
+
+- The last ships were on machines with 23% and 15% of their time stolen, and took 16 and 10 s to apply what they had. A ship spends 45 to 52 core-seconds on its two cores, so that is now the limit beside the link.
+- The youngest ship had a body of its own, of 36 MB, and took 23.7 s for a bound of 22.2. With losses it took 31.6 for 27.1. Its 20 to 30 core-seconds go by pages, of which a short delta has nearly as many as a long one.
+- **The bound flatters the others.** Seven shared one body of 138 MB, and it counts the bytes that a ship was sent. Against their own deltas, those at 0.13 to 0.25 shifts miss it.
+  The rule should have given the two younger of them a second body, since beside one body it allows twice the bytes. Why it did not is not traced. The survey, which still sizes by the older packing, is the first suspect.
+
+## Ships that return one by one
+
+These are reckoned for 200 GB, and 300 ships a day with absences spread evenly in their logarithm from ten minutes to a week. Making all their deltas takes 2.2 cores, and nine tenths of that is for absences of over six hours.
+
+| Design | The primary's work | Code | Why not |
+|---|---|---:|---|
+| Bodies on a grid of floors and targets | Bounded only at about 10 cores | +100 | A cell is asked for every four hours. It saves a third to two thirds for a day or more, and nothing for short absences. |
+| The standbys encode | None, in a group | +300 | They are on the commits' path, and a lone primary has none. |
+| Ranges of keys on several relays | None | +1,000 | The only one on demand that meets the time too. Relays must hold one version together, and have no links to each other. |
+| Merged layers | None | +900, −400 | Each relay pays all day, and keeps 50 GB. |
+| **A share for the primary, and the rest to idle relays** | A quarter of a core | +40 | Kept. It gives up time for the deltas that a relay makes. |
+
+The primary saves up 10,000 pages a second, to a fifth of its tree. It makes a lone ship's large delta if it has saved enough, and otherwise turns the idle relay down.
+So the long deltas go to relays, which suits them. A relay makes about 26,000 pages a second, and a day's delta has enough bytes for each to fill most of a link. For six hours it would take about 1.7 times the link's time.
+
+These runs have 1,000 MB, with the rate, the share and the size of a large delta at a thirtieth. Ships were away for 0.07 to 4 shifts, and returned 8 s apart, which is 36 times as often as real ones.
+
+| Ships | Bodies by the primary | By relays | The primary's cores at rest | During the returns |
+|---:|---:|---:|---:|---:|
+| 4 | 1 | 3 | 0.23 | 0.23 |
+| 12 | 4, one of them a tail | 9 | 0.24 | 0.25 |
+
+**The bound on time is not shown.** The relays' files fitted the system's cache there. At 30 GB a relay made 2.5 MB a second, which misses it for half a shift by about a third.
+The blind deltas that end the returns are not in the share either, and neither are direct followers or deltas under 400,000 pages.
+
+## A short absence
+
+These are MB until in step, by `catch-up --paced`, one run each on a busy machine. `freight` had 1,000 MB and 7,500 commits a second, and the others 300 MB and 5,000.
+
+| Away, s | 3 | 7 or 8 | 13 | 19 | 41 |
+|---|---:|---:|---:|---:|---:|
+| `freight` | 0.42 | 0.87 | 1.30 | 1.66 | 3.00 |
+| `freight`, with data that outgrows the follower's cache | 2.08 | **4.79** | 2.79 | 3.37 | 7.07 |
+| `dispatch` | | | 2.92 | 3.73 | 5.33 |
+| `counters` | | | 0.61 | 1.05 | 1.79 |
+
+The case of 11.8 MB for 13 s did not come back. One inversion is left: up to 8 s, a follower that reads its disk takes blind steps, which cost it 2 MB and 0.4 s more than the blind delta for 13 s.
+It was not mended, because those 8 s [spare a checkpoint after a crash](blind-deltas.md). By the same rule, nine minutes take more bytes than eleven, and far less time.
+
+## Wrong guesses
+
+- **The disk.** With the disks in memory, no read of the walk missed the system's cache, and the body was as slow.
+- **Giving way to commits.** With `sched_yield` made to do nothing, the body took 4.05 s against 4.29.
+- **`thrown_mb`** did miscount. A rest's bytes began at zero, so the part that it built on looked lost. A transfer's count now goes on through its rest. What a shared rest brings twice shows in a ship's MB, and not there.
+
+## Not traced
+
+The commits' stall of 1.9 s at rest, and that of 2.9 s in a return, came back neither on one machine nor in the run above, and the first runs' logs were not kept. That of 4.6 s was the takeover.
