@@ -17,11 +17,17 @@ The speed work for 0.6.0 starts from these runs and trials.
 ## Toward 0.6.0
 
 - [Making the real size routine](real-size-benchmark.md)
-- Where the time goes: [at 200 GB](blind-deltas-at-200-gb.md), and [in a crowd at 30 GB](crowd-with-encoding-relays.md)
+- Where the time goes: [at 200 GB](blind-deltas-at-200-gb.md), [in a crowd at 30 GB](crowd-with-encoding-relays.md), [among a thousand followers](full-fleet.md), and [with other workloads](other-returns-at-size.md)
 - [One command for a fleet on many machines](benchmark-on-many-machines.md)
 - [One planner, and one budget](one-planner.md), and [who encodes a returning ship's delta](who-encodes.md)
 - [Judging a source](judging-a-source.md), [placing ten thousand](placing-ten-thousand.md), and [the fixed seconds of a return](the-fixed-seconds.md)
-- [Blind deltas](blind-deltas.md)
+- [Trials of slow and lost sources](breaking-the-choice-of-sources.md), and [fewer and faster bodies for a crowd](bodies-for-a-crowd.md)
+- [Blind deltas](blind-deltas.md), and [what they replaced](what-was-replaced.md)
+- [What a follower keeps after a restore](after-a-restore.md)
+- [Following at 200 GB: rare checkpoints, and a start without a replay](following-at-size.md)
+- [What following costs with rare checkpoints](cheap-saving.md), and [building a delta in memory on any number of cores](a-ships-processor-time.md)
+- [Short queues on narrow links, and an urgent slice](short-queues.md)
+- [Two syncs for a reply](two-syncs.md), and [where each target for batch jobs stands](batch-jobs.md)
 - [One pass for a leaf](one-pass.md), and [stored leaves](stored-leaves.md)
 - [Packing irregular records](columns-by-name.md)
 - [Equal puts and refilled tables](equal-puts.md), and [a slow primary](a-slow-primary.md)
@@ -226,6 +232,7 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [What 0.3.0's fixes cost](0.2.0-against-0.3.0.md)
 - [The figures of 0.2.0 and 0.3.0](figures-of-0.3.0.md)
 - [The figures of 0.4.0, beside 0.3.0](figures-of-0.4.0.md)
+- [The figures that 0.5.0 shipped with](figures-of-0.5.0.md)
 
 ## The fixes of 0.5.0
 

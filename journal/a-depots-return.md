@@ -26,7 +26,7 @@ link bytes, reads and processor time. The follower had just been started, and so
 | In step 5.3 s after a kill, but 20.6 s after a power loss | A primary whose only follower had been gone for 4 s stopped making steps. | It goes on while it makes patches, for 20 s (486160a2). | 6.7 and 7.2 s |
 
 With the first row, and pending leaves' frames cut from whole pages (168ded72), three runs of the whole case on a quiet machine took **22.8, 22.8 and 23.0 s** and 124 MB. Their commit p99 was 5.1 to 8.3 ms, against a calm 4.2.
-In a fourth the primary was killed during the ageing, probably for memory. [The current figures](../docs/performance.md#the-field-case) are of later code.
+In a fourth the primary was killed during the ageing, probably for memory. [The figures of the release](figures-of-0.5.0.md#the-field-case) are of later code.
 
 ## At 40,000 MB
 

@@ -1,6 +1,6 @@
 # The figures of 0.4.0
 
-The runs behind [the manual's figures](../docs/performance.md), with 0.3.0 (bd0e122) beside them. Other entries have [the fleet of 1,210](the-whole-fleet.md), [120 GB](at-size.md) and
+The runs behind [the manual's figures](figures-of-0.5.0.md), with 0.3.0 (bd0e122) beside them. Other entries have [the fleet of 1,210](the-whole-fleet.md), [120 GB](at-size.md) and
 [the commit path](twice-valkey.md). Each command follows `tidemark bench`. The machine was virtual, with 32 AMD EPYC cores and nothing else to do.
 Unless a section says otherwise, four runs went side by side on eight cores each. The links' default TCP was Reno, and Tidemark chose BBR.
 

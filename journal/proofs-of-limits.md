@@ -81,7 +81,7 @@ In the first run the primary is only out of reach, and relays must feed what the
 | Case | What would remove it |
 |---|---|
 | A member that is resumed with its memory keeps its id [in a few cases](rollbacks-and-reboots.md#under-another-primary). | [A second round of syncs](rollbacks-and-reboots.md#a-members-forgotten-life) for each batch |
-| A follower's own relay can misstate its row on the nodes above. | [More signatures](what-a-source-sends.md#what-is-left) |
+| A follower's own relay can misstate its row on the nodes above. | [More signatures](what-a-source-sends.md) |
 | A replaced primary that restarts can skip onto numbers that its successor comes to use. | A random skip would lower the odds, [at a price](a-jump-below-lost-versions.md#a-random-jump-built). |
 | A follower with a long pace that was frozen with its clocks says `in_step` for a moment. | [A round trip](bugs/follower_whose_clocks_stopped_understates_its_lag.md) for each such answer |
 | A restored primary that has no commit yet is fenced by a late ship. | Fetching the ship's commits by itself |

@@ -1,4 +1,4 @@
-"""Draws the README's plot from the first table of docs/performance.md. Run it when that table changes."""
+"""Draws the README's plot from the comparison in docs/performance.md. Run it when that table changes."""
 
 import re
 from html import escape
@@ -54,5 +54,5 @@ def plot(table: list[list[str]]) -> Iterator[str]:
 
 
 if __name__ == "__main__":
-    figures = first_table((DOCS / "performance.md").read_text())
+    figures = first_table((DOCS / "performance.md").read_text().split("## Beside other systems")[1])
     (DOCS / "images/back-in-step.svg").write_text("\n".join(plot(figures)))
