@@ -7,6 +7,16 @@
 #include "replica/stored_history.h"
 
 namespace tidemark {
+namespace {
+
+// Such a version is of the current key already.
+bool is_a_jump_since(const KeyListPtr& rotation, const Label& label) {
+  const LineagePtr lineage = lineage_in(label);
+  const Point point = lineage ? lineage->point_at(label.version) : Point();
+  return rotation && is_a_jump(point) && std::ranges::count(rotation->epochs, point.epoch) == 0;
+}
+
+}  // namespace
 
 void RootNode::rotate_key(const RotationStep& step, Done<std::string> done) {
   context().loop.post([this, step, done = std::move(done)]() mutable {
@@ -111,6 +121,8 @@ void RootNode::make_a_version(Task done) {
   Primary& primary = root().primary();
   if (has_version_of_key_ || primary.stands_by() || !primary.status().ready) return done();
   has_version_of_key_ = true;
+  // A commit would make its history a rival, and a lost primary that merely boots would fence its successor.
+  if (is_a_jump_since(primary.keys().list(), primary.status().label)) return done();
   ++empty_commits_;
   commit(std::vector<Commit>(1),
          [this, done = std::move(done)](const std::vector<CommitResult>& results) mutable {

@@ -116,6 +116,32 @@ TEST_F(Histories, AFollowerAheadOfARestoredPrimaryReportsARestoreInsteadOfWaitin
   EXPECT_EQ(answer, Code::kAbandoned);
 }
 
+TEST_F(Histories, ALostPrimaryThatMerelyBootsAfterARotationDoesNotFenceItsSuccessor) {
+  Cluster& cluster = begin();
+  Machine& lost = cluster.primary();
+  Machine& successor = cluster.follower();
+  rotate_key(cluster);
+  converge();
+  for (Machine* machine : {&lost, &successor}) cluster.stop(*machine, Stop::kClean);
+  // So that its jump is the higher.
+  lost.clock.wall_error += 24h;
+  ASSERT_TRUE(restore(cluster, lost, {}));
+  lost.clock.wall_error -= 24h;
+  ASSERT_TRUE(promote(cluster, successor, std::nullopt));
+  successor.options.fleet_listen = successor.address();
+  cluster.start(successor);
+  commit_for(1s);
+
+  cluster.network.isolate(lost.name);
+  cluster.start(lost);
+  cluster.run_for(20s);
+  cluster.network.heal();
+  restart_cleanly(successor);
+  cluster.run_for(20s);
+  EXPECT_EQ(successor.status().state, NodeState::kServing);
+  EXPECT_EQ(lost.status().state, NodeState::kFenced);
+}
+
 TEST_F(Histories, AnotherDatabasesDirectoryIsRefusedAndLeftAlone) {
   Cluster& cluster = begin();
   Machine& follower = cluster.follower();
