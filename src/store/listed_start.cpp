@@ -1,5 +1,6 @@
 #include "store/listed_start.h"
 
+#include "store/disk/failed_reads.h"
 #include "store/listed_step.h"
 #include "store/tip_mover.h"
 #include "store/tree/listed_builder.h"
@@ -90,10 +91,13 @@ void ListedStart::build_some(Damaged damaged) {
   {
     const auto lock = tip_.lock();
     TreeChange change(file_, tip_.next_generation());
+    const FailedReads failed_reads;
     const auto on_damage = [&](const Ref& page, const Key& key, const Error&) {
       file_.suspect(key.str());
-      passed_damage_ |= damaged == Damaged::kWaits;
-      if (damaged == Damaged::kWaits) return page;
+      if (failed_reads.any() && !first_failed_read_) first_failed_read_ = clock_.now();
+      const bool waits = damaged == Damaged::kWaits || (failed_reads.any() && disk_may_recover());
+      passed_damage_ |= waits;
+      if (waits) return page;
       const uint64_t lost = FileLayout::lost(load_fixed<uint32_t>(bytes_of(page.hash).data()));
       return Ref{page.birth, page.hash, lost | (page.where & Ref::kChildless)};
     };
@@ -108,7 +112,15 @@ void ListedStart::build_some(Damaged damaged) {
   if (builder.until()) return;
   if (!std::exchange(passed_damage_, false)) return count_dropped(damaged);
   not_before_ = clock_.now() + kRestAfterDamage;
-  fail(Code::kCorrupt, "the steps in the log build on a page that is damaged");
+  if (damaged == Damaged::kWaits)
+    fail(Code::kCorrupt, "the steps in the log build on a page that is damaged");
+  // Otherwise the next pass gives up what this one has left.
+  if (disk_may_recover())
+    fail(Code::kIo, "the steps in the log build on a page that cannot be read; check the disk");
+}
+
+bool ListedStart::disk_may_recover() const {
+  return first_failed_read_ && clock_.now() - *first_failed_read_ < kPatienceWithDisk;
 }
 
 // The tip's own count has only what steps have dropped since the start, and that with listed pages among it.

@@ -15,7 +15,7 @@ class ListedStart {
   // What becomes of a page that cannot be built, since a stored one that it needs is damaged.
   enum class Damaged : uint8_t {
     kWaits,  // for its repair, or for the disk to recover
-    kIsLost  // until another node has sent it again
+    kIsLost  // until another node has sent it again, but not while the disk may yet recover
   };
 
   ListedStart(PageFile& file, Tip& tip, Clock& clock, const StoreOptions& options);
@@ -28,7 +28,7 @@ class ListedStart {
   [[nodiscard]] bool unbuilt() const { return unbuilt_; }
   // Whether to build some now though nothing waits for it. Steps that are `behind` need the disk first.
   [[nodiscard]] bool due(bool behind) const;
-  // Builds some. Throws kCorrupt if the only ones left are damaged, and must wait.
+  // Builds some. Throws if the only ones left must wait: kCorrupt with kWaits, and otherwise kIo.
   void build_some(Damaged damaged);
   void build_all(Damaged damaged);
   // With the tip's lock, too. Frees the lists once no snapshot needs them.
@@ -36,6 +36,7 @@ class ListedStart {
 
  private:
   [[nodiscard]] bool can_take_a_list() const;
+  [[nodiscard]] bool disk_may_recover() const;
   void build_at_once(Bytes list, const Label& label);
   void count_dropped(Damaged damaged);
 
@@ -51,6 +52,7 @@ class ListedStart {
   UnsavedSize left_;  // to build
   std::string built_until_;
   bool passed_damage_ = false;  // before that key
+  std::optional<Instant> first_failed_read_;
   Instant started_;
   Instant not_before_;
 };

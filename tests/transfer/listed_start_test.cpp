@@ -3,6 +3,7 @@
 
 #include "support/code_thrown_by.h"
 #include "transfer/patched_steps.h"
+#include "transfer/spilled_tree.h"
 
 namespace tidemark {
 namespace {
@@ -125,6 +126,14 @@ class ListedStarts : public testing::Test {
   std::optional<Code> code_of_reading(int number) {
     return code_thrown_by([&] { std::ignore = follower.store->current()->get(key(number)); });
   }
+  void fail_all_reads() {
+    follower.store.disk().set_fault_hook([](const DiskOperation& operation) {
+      return operation.kind == DiskOperation::Kind::kRead ? DiskFault::kError : DiskFault::kNone;
+    });
+  }
+  std::optional<Code> code_of_staging() {
+    return code_thrown_by([&] { follower.store->stager().stage(); });
+  }
 
   TestStore primary;
   ListingFollower follower{filled(primary), 4 << 20};
@@ -182,6 +191,22 @@ TEST_F(ListedStarts, AnOldReaderAndATransferOutlastTheLists) {
   next.stage_to(drain(Encoder(own, Floors(0))), *early);
 }
 
+TEST_F(ListedStarts, SoDoesASpilledTree) {
+  take_steps(10);
+  follower.store.crash_and_reopen();
+  take_steps(1);
+  const SnapshotPtr early = follower.newest;
+  SimDisk elsewhere;
+  const SpilledTree spilled =
+      spill(*follower.store->current(), elsewhere.open("/spill", Open::kCreate), UINT64_MAX);
+  for (int checkpoints = 0; checkpoints < 4; ++checkpoints) {
+    take_steps(20);
+    follower.store->checkpoint();
+    follower.keep_up();
+  }
+  EXPECT_TRUE(TestStore().rebuilds(drain(Encoder(spilled.tree, Floors(0))), *early));
+}
+
 TEST_F(ListedStarts, DamageBelowAListedPageWaitsForItsRepair) {
   const Ref parent = first_parent();
   take_steps(10);
@@ -218,17 +243,49 @@ TEST_F(ListedStarts, ABodyDoesNotWaitForThatRepairAndCanBringIt) {
   follower.store.expect_equal(*follower.newest);
 }
 
+TEST_F(ListedStarts, NorDoesItIfTheBuildingHasAlreadyPassedThatPage) {
+  const Ref parent = first_parent();
+  take_steps(10);
+  follower.store.rot(parent);
+  follower.store.pass_time(5s);
+  ASSERT_TRUE(follower.store->upkeep().maintain());
+  EXPECT_EQ(code_of_staging(), std::nullopt);
+  EXPECT_EQ(follower.store->stats().saved_version, follower.newest->version());
+}
+
 TEST_F(ListedStarts, ADiskThatFailsToReadForAWhileLosesNothing) {
   take_steps(10);
   follower.store.crash_and_reopen();
-  follower.store.disk().set_fault_hook([](const DiskOperation& operation) {
-    return operation.kind == DiskOperation::Kind::kRead ? DiskFault::kError : DiskFault::kNone;
-  });
+  fail_all_reads();
   for (int tries = 0; tries < 10; ++tries) follower.keep_up();
   EXPECT_TRUE(follower.has_listed_pages());
   follower.store.disk().set_fault_hook({});
   follower.keep_up();
   EXPECT_FALSE(follower.has_listed_pages());
+  follower.store.expect_equal(*follower.newest);
+}
+
+TEST_F(ListedStarts, NotEvenIfABodyIsWaiting) {
+  take_steps(10);
+  follower.store.crash_and_reopen();
+  fail_all_reads();
+  for (int tries = 0; tries < 10; ++tries, follower.store.pass_time(1s))
+    EXPECT_EQ(code_of_staging(), Code::kIo);
+  follower.store.disk().set_fault_hook({});
+  EXPECT_EQ(code_of_staging(), std::nullopt);
+  follower.store.crash_and_reopen();
+  follower.store.expect_equal(*follower.newest);
+}
+
+TEST_F(ListedStarts, ABodyDoesNotWaitForEverForADiskThatCannotRead) {
+  take_steps(10);
+  follower.store.crash_and_reopen();
+  fail_all_reads();
+  EXPECT_EQ(code_of_staging(), Code::kIo);
+  follower.store.pass_time(1min);
+  EXPECT_EQ(code_of_staging(), std::nullopt);
+  follower.store.disk().set_fault_hook({});
+  follower.store.stage_to(drain(Encoder(follower.newest, Floors(0))), *follower.newest);
   follower.store.expect_equal(*follower.newest);
 }
 
@@ -243,6 +300,19 @@ TEST_F(ListedStarts, ReadersStepsAndTheBuildingRunAtOnce) {
         for (int i = 0; i < kKeys; ++i) ASSERT_EQ(seen.at(key(i)), seen.at(key(i % 150)));
       }
     });
+    // As clients do: at once if no read is needed, and otherwise with a wait.
+    const auto get_keys = [&](const std::stop_token& stop, Access access) {
+      for (int i = 0; !stop.stop_requested(); i = (i + 37) % kKeys) {
+        const SnapshotPtr view = follower.store->current();
+        try {
+          ASSERT_EQ(view->get(key(i), access), view->get(key(i % 150), access));
+        } catch (const NotCached&) {
+          ASSERT_EQ(view->get(key(i)), view->get(key(i % 150)));
+        }
+      }
+    };
+    const std::jthread prompt(get_keys, Access::kCachedOnly);
+    const std::jthread patient(get_keys, Access::kKeep);
     const std::jthread upkeep([&](const std::stop_token& stop) {
       while (!stop.stop_requested() || follower.has_listed_pages()) follower.store->upkeep().maintain();
     });

@@ -6,6 +6,7 @@
 #include "fleet/source/encoding.h"
 #include "replica/primary/lost_page.h"
 #include "replica/repair_body.h"
+#include "store/disk/failed_reads.h"
 
 namespace tidemark {
 namespace {
@@ -14,8 +15,6 @@ namespace {
 constexpr size_t kMaxRepairBytes = size_t{256} << 20;
 // A larger subtree is sent a level at a time, and each answer then comes before the asker's patience ends.
 constexpr size_t kLargestWholeBytes = size_t{32} << 20;
-// Mending a page in parts gives up its stored bytes, and with them any part that no other node has.
-constexpr Duration kPatienceWithDisk = std::chrono::seconds(30);
 constexpr size_t kProofPieceBytes = size_t{1} << 20;
 
 struct Found {
@@ -131,6 +130,7 @@ void Mender::take(RepairReply reply) {
   due_ = context_.now() + context_.tuning.drop_limit;
 }
 
+// Mending a page in parts gives up its stored bytes, and with them any part that no other node has.
 bool Mender::may_take_parts(const Damage& page) {
   if (!page.read_failed) return true;
   const Instant since = unread_since_.try_emplace(page.where, context_.now()).first->second;

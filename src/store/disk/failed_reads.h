@@ -2,9 +2,13 @@
 // alike. But it may be read later, so whoever is about to give something up for it must tell them apart.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 namespace tidemark {
+
+// How long reads must have failed before that.
+constexpr std::chrono::seconds kPatienceWithDisk(30);
 
 // Watches the reads of this thread.
 class FailedReads {
