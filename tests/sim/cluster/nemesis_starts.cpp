@@ -41,6 +41,10 @@ void Nemesis::strike_a_start(Machine& machine) {
   (this->*random_.pick(faults_))(random_.chance(0.7) ? machine : random_.pick(cluster_.machines));
 }
 
-Tally run_starts_seed(uint64_t seed) { return Nemesis::with_starts(seed).run(); }
+Tally run_starts_seed(uint64_t seed) {
+  Nemesis nemesis = Nemesis::with_starts(seed);
+  if (seed % 5 == 4) nemesis.launch_ships();
+  return nemesis.run();
+}
 
 }  // namespace tidemark::sim
