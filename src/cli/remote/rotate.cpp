@@ -4,11 +4,13 @@
 #include <deque>
 #include <ranges>
 #include <set>
+#include <thread>
 
 #include "cli/remote/connect.h"
 #include "cli/remote/members.h"
 #include "cli/shell/files.h"
 #include "cli/shell/text.h"
+#include "fleet/tuning.h"
 #include "node/rotation.h"
 #include "replica/node_files.h"
 #include "replica/saved_keys.h"
@@ -56,6 +58,10 @@ class Rotation {
     }
   }
 
+  [[nodiscard]] bool lacks_a_followers_word() const {
+    return members_.front().offer.may_have_forgotten && !command_.force && !command_.abandon;
+  }
+
   void run() {
     const RotationOffer& offer = members_.front().offer;
     if (!offer.outdated.empty() && !command_.force) {
@@ -64,12 +70,11 @@ class Rotation {
            "upgraded: {}. Upgrade them, or give --force",
            without_controls(fmt::to_string(fmt::join(offer.outdated, ", "))));
     }
-    if (offer.may_have_forgotten && !command_.force && !command_.abandon) {
+    if (lacks_a_followers_word()) {
       fail(Code::kConflict,
            "no follower has caught up since this primary was restored or promoted. It may have lost tokens, "
-           "slices or "
-           "a rotation, which a new key would end for good. Let one call first, best one with the whole "
-           "database, or give --force");
+           "slices or a rotation, which a new key would end for good. Let one call first, best one with the "
+           "whole database, or give --force");
     }
     const std::optional<PrimaryKey> consenting =
         command_.new_root ? std::optional(present_key()) : std::nullopt;
@@ -196,7 +201,16 @@ class Rotation {
 
 }  // namespace
 
-void run_rotate_key(const RotateKeyCommand& command) { Rotation(command).run(); }
+// The primary learns that a follower has caught up only from its next report, which may pass through relays.
+void run_rotate_key(const RotateKeyCommand& command) {
+  const auto deadline = std::chrono::steady_clock::now() + 5 * FleetTuning().report_interval;
+  for (bool told = false;; std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
+    Rotation rotation(command);
+    if (!rotation.lacks_a_followers_word() || std::chrono::steady_clock::now() > deadline)
+      return rotation.run();
+    if (!std::exchange(told, true)) fmt::print(stderr, "Waiting for a follower to report.\n");
+  }
+}
 
 void run_recover_key(const RecoverKeyCommand& command) {
   const RootKey root = read_root_key(command.root_key_file);
