@@ -1,11 +1,13 @@
 #include "io/posix_disk.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -269,6 +271,15 @@ class PosixFile final : public AllocatingFile {
 
 constexpr auto kSharedMemory = "/dev/shm";
 
+// Others, as FUSE and SMB do, may report a directory's sync as done without passing it on.
+bool syncs_directories(const Path& path) {
+  constexpr int64_t kZfsMagic = 0x2fc12fc1;
+  constexpr auto kKinds = std::to_array<int64_t>(
+      {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, kZfsMagic, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC});
+  struct statfs found{};
+  return ::statfs(path.c_str(), &found) == 0 && std::ranges::count(kKinds, found.f_type) != 0;
+}
+
 class PosixDisk final : public Disk {
  public:
   explicit PosixDisk(FileGuard* guard = nullptr) : guard_(guard) {}
@@ -334,7 +345,7 @@ class PosixDisk final : public Disk {
   }
 
   bool raise_tally(const Path& directory, const FileTally& tally) override {
-    return open_directory(directory)->raise_tally(tally);
+    return syncs_directories(directory) && open_directory(directory)->raise_tally(tally);
   }
 
   FileTally tally(const Path& directory) override {
