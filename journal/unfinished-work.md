@@ -11,7 +11,6 @@
 | At 20 GB, a small follower of `dispatch` never gets in step at the full load, and one of `counters` had not after 192 s. The primary was starved in both. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md) |
 | In a crowd, ships that missed little can share a delta of three times their bytes, and miss their own bound. A relay that makes a lone ship's delta of a few hours takes about 1.7 times the link's time. | [Bodies for a crowd](bodies-for-a-crowd.md) |
 | For a follower that reads its disk, 7 s away takes 1.7 times the bytes of 13 s. | [A short absence](bodies-for-a-crowd.md#a-short-absence) |
-| A removal of a slice that the primary had lost is noted under a name that depends on the signing key. After a rotation and a restart it no longer matches, so a ship could bring that slice back if the list carries it. | By reading `SliceNames` |
 | Equal puts still add a whole copy to the disk. In one run a paced ship took a reload nearly whole. | [Equal puts](equal-puts.md) |
 | Beside a batch job, commits miss their p99. A pair's rejoining and hurried commits have not run at 30 GB, and the load of `freight` still falls. | [Every row](batch-jobs.md) |
 | A slow primary keeps the lead while no standby gets half a core. | [On a crowded host](a-slow-primary.md#timed-by-someone-else) |

@@ -1,6 +1,7 @@
 #include "history/key_list.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "history/format.h"
 
@@ -51,6 +52,7 @@ std::string KeyList::signed_bytes() const {
   put_all(out, former_roots);
   put_all(out, carried);
   put_all(out, epochs);
+  if (names_secret) put_fixed(out, *names_secret);
   return out;
 }
 
@@ -69,8 +71,9 @@ KeyListPtr KeyList::decode(Bytes bytes) {
                .abandons_before = reader.varint(),
                .former_roots = take_all<PublicKey>(reader, kMostEarlierKeys),
                .carried = take_all<CarriedHash>(reader, kMostCarriedHashes),
-               .epochs = take_all<uint64_t>(reader, kMostListedEpochs),
-               .signature = reader.fixed<Signature>()};
+               .epochs = take_all<uint64_t>(reader, kMostListedEpochs)};
+  if (reader.rest().size() > sizeof(Signature)) list.names_secret = reader.fixed<Signature>();
+  list.signature = reader.fixed<Signature>();
   const bool replaced_first_root = std::ranges::count(list.former_roots, list.database_key) != 0;
   if (!reader.done() || list.number == 0 || list.abandons_before > list.retired.size() ||
       list.certificates.size() > kLongestCertificateText || !std::ranges::is_sorted(list.carried) ||
@@ -78,6 +81,17 @@ KeyListPtr KeyList::decode(Bytes bytes) {
       !list.root.verify(kKeyListPurpose, list.signed_bytes(), list.signature))
     fail(Code::kCorrupt, "a list of keys is damaged, or not signed by its root");
   return std::make_shared<const KeyList>(std::move(list));
+}
+
+Signature secret_of_slice_names(const PrimaryKey& key) {
+  const KeyListPtr& list = key.list();
+  return list && list->names_secret ? masked_by(key, *list->names_secret) : key.sign("names of slices", {});
+}
+
+// The mask is shown to nobody, and each key is in one list.
+Signature masked_by(const PrimaryKey& key, Signature secret) {
+  std::ranges::transform(secret, key.sign("mask of the names' secret", {}), secret.begin(), std::bit_xor());
+  return secret;
 }
 
 bool supersedes(const KeyListPtr& later, const KeyListPtr& earlier) {

@@ -32,6 +32,8 @@ struct KeyList {
   std::vector<PublicKey> former_roots;
   std::vector<CarriedHash> carried;  // ascending
   std::vector<uint64_t> epochs;      // the latest of the primary's history, by which a forged backup shows
+  // The root's secret_of_slice_names(), masked by the current key.
+  std::optional<Signature> names_secret;
   Signature signature{};
 
   [[nodiscard]] Rank rank() const;
@@ -44,6 +46,12 @@ struct KeyList {
 };
 
 constexpr std::string_view kKeyListPurpose = "key list";
+
+// Keys the hashes of slices' names. It outlasts a rotation, as the slices that a list carries do, until there
+// is a new root.
+Signature secret_of_slice_names(const PrimaryKey& key);
+// Masks that secret for a list whose current key this is, or unmasks it.
+Signature masked_by(const PrimaryKey& key, Signature secret);
 
 inline KeyList::Rank rank_of(const KeyListPtr& list) { return list ? list->rank() : KeyList::Rank(); }
 // Whether it is a later one of the same root, or has replaced the other's root. Either may be null.

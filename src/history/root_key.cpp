@@ -64,6 +64,7 @@ PrimaryKey RootKey::rotate(const PublicKey& database_key, const KeyListPtr& last
     fail(Code::kInvalid, "a database can have at most {} rotations", kMostEarlierKeys);
   list.epochs.assign(epochs.end() - static_cast<ptrdiff_t>(std::min(epochs.size(), kMostListedEpochs)),
                      epochs.end());
+  list.names_secret = masked_by(PrimaryKey(secret), secret_of_slice_names(key_));
   list.signature = key_.sign(kKeyListPurpose, list.signed_bytes());
   return PrimaryKey(secret, std::make_shared<const KeyList>(std::move(list)));
 }

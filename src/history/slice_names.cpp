@@ -5,7 +5,12 @@
 namespace tidemark {
 
 SliceNames::SliceNames(const SliceCatalog& catalog, const Revocations& revoked, const PrimaryKey& key)
-    : catalog_(catalog), revoked_(revoked), secret_(key.sign("names of slices", {})) {}
+    : catalog_(catalog), revoked_(revoked), secret_(secret_of_slice_names(key)) {}
+
+void SliceNames::take_new_key(const PrimaryKey& key) {
+  secret_ = secret_of_slice_names(key);
+  reviewed_ = {};
+}
 
 const SliceNames::Overruled& SliceNames::overruled() {
   const std::pair state(catalog_.changes(), revoked_.names().size());

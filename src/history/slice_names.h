@@ -18,6 +18,7 @@ class SliceNames {
 
   SliceNames(const SliceCatalog& catalog, const Revocations& revoked, const PrimaryKey& key);
 
+  void take_new_key(const PrimaryKey& key);
   // Cheap while both lists stay the same.
   const Overruled& overruled();
   // Those with that name, but for any that are to be removed.
@@ -41,7 +42,7 @@ class SliceNames {
 
   const SliceCatalog& catalog_;
   const Revocations& revoked_;
-  const Signature secret_;  // since ships see revocations, and must not be able to guess others' names
+  Signature secret_;  // since ships see revocations, and must not be able to guess others' names
   std::pair<uint64_t, size_t> reviewed_;
   Overruled overruled_;
 };

@@ -17,6 +17,7 @@ std::string Root::issue(std::string_view name, const Slice* slice,
 
 void Root::take_new_key() {
   source_.sign_with(primary_.key());
+  slice_names_.take_new_key(primary_.key());
   revocations_.sign_again(primary_.key());
 }
 
