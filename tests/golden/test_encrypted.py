@@ -4,6 +4,7 @@ import pytest
 
 from golden.commits import contents_after
 from golden.nodes import FILES, lay_out
+from golden.write_encrypted import LARGE
 from harness import free_address
 
 pytestmark = pytest.mark.parametrize("files", sorted(FILES.glob("*-encrypted")), ids=lambda path: path.name)
@@ -23,6 +24,13 @@ def test_the_backup_restores_and_the_delta_applies(lab, files):
     assert (files / "delta").read_bytes().startswith(b"TMDELTA\n\2")
     lab.run("delta", "apply", ship.address, files / "delta")
     assert ship.contents() == contents_after(3) | {b"encrypted": b"1"}
+
+
+@pytest.mark.parametrize("has_aes_instructions", [True, False])
+def test_a_backup_with_a_full_piece_restores(lab, files, has_aes_instructions, monkeypatch):
+    if not has_aes_instructions:
+        monkeypatch.setenv("OPENSSL_ia32cap", "~0x200000200000000")
+    assert ship_from(lab, files, files / "large.backup").read("large") == LARGE[b"large"]
 
 
 def test_the_archive_restores(lab, files):

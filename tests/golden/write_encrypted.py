@@ -1,5 +1,6 @@
 """Writes encrypted files of the database of 0.4.0, with the key that opens them."""
 
+import hashlib
 import shutil
 import sys
 import tempfile
@@ -8,6 +9,14 @@ from pathlib import Path
 from golden.nodes import FILES, lay_out
 from harness import free_address
 from harness.lab import Lab
+
+# It does not pack, so its file has a full piece, which takes another cipher than the rest.
+LARGE = {b"large": hashlib.shake_128(b"large").digest(270_000)}
+
+
+def write_large(lab, primary, out):
+    primary.put(LARGE)
+    lab.run("backup", primary.address, out / "large.backup", "--encrypt-to", out / "key.pub")
 
 
 def write_encrypted(lab, out):
@@ -28,6 +37,7 @@ def write_encrypted(lab, out):
     archiver.stop()
     shutil.copytree(archiver.directory, out / "archive", ignore=shutil.ignore_patterns("*.lock"))
     lab.run("delta", "make", primary.address, out / "ticket", out / "delta", "--for", "ship")
+    write_large(lab, primary, out)
 
 
 if __name__ == "__main__":
