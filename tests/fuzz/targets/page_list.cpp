@@ -28,6 +28,8 @@ struct ListedCommit {
     step.erase_range("key0400", "key0550");
     store->commit({&step, 1});
     list = step_list(*base, *store->sync());
+    // The store is never closed, and LeakSanitizer cannot follow the tagged pointers to unsaved pages.
+    store->checkpoint();
     record = bytes_of(LogKind::kListedStep);
     record += bytes_of(base->root_hash()).substr(0, sizeof(uint64_t));
     for (const uint64_t number : {base->version(), base->version() + 1, 0UL, 0UL}) put_varint(record, number);
