@@ -6,6 +6,14 @@ With 1,000 followers, ten warm ships shared eight cores and each came back by a 
 Being in step in 5.5 s needs about 3.
 
 One pair of runs showed 3.9 core-seconds for 0.5.0 and 5.4 for the new code, and was taken for a regression. The next pair showed 5.9 and 5.1. Those machines' speeds vary by half.
+Both pairs ran in turn on the same six machines, with all ten ships on one: `bench convoy --shortcuts --lead-in 10 --size-mb 2000 --followers 40 --returning 10`.
+
+| Median and slowest ship, s | 0.5.0 | 59cf79c6 |
+|---|---:|---:|
+| First pair | 6.1, 6.3 | 8.4, 8.8 |
+| Second pair | 9.5, 9.8 | 8.6, 12.5 |
+
+In the last of those runs the bodies came at half the links' speed, from relays that each encoded for two ships. The shared body of 0.5.0 filled the links both times.
 
 ## Where it went
 
