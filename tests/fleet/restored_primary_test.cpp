@@ -1,4 +1,5 @@
 // The primary goes back to an earlier version. Its followers keep what they have of that.
+#include "base/attempt.h"
 #include "fleet/slices_rig.h"
 #include "transfer/unchanged_ranges.h"
 
@@ -158,6 +159,88 @@ TEST_F(RestoredPrimary, TheRestOfABrokenBodyLeavesOutAsMuch) {
   expect_all_exact(3min);
   EXPECT_LT(cost(ship), 0.3);
 }
+
+class RestoredPrimaryInTrouble : public RestoredPrimary, public testing::WithParamInterface<uint64_t> {
+ protected:
+  // Rows, large values, and deletes that merge pages.
+  void vary() {
+    for (int count = 0; count < 30; ++count) {
+      const int row = static_cast<int>(random.below(kRows));
+      const std::string large = TestStore::key(500 * static_cast<int>(random.below(kRows / 500))) + "+";
+      Commit commit = scatter(5, kRows);
+      if (random.chance(0.2)) commit.put(large, random.bytes(random.skewed(2000, 20'000)));
+      if (random.chance(0.2)) commit.erase(TestStore::key(row));
+      if (random.chance(0.1))
+        commit.erase_range(TestStore::key(row),
+                           TestStore::key(row + 1 + static_cast<int>(random.below(300))));
+      world.await<std::vector<CommitResult>>([&](auto done) { primary->node->commit({commit}, done); });
+    }
+  }
+
+  void commit_mark(Bytes mark) {
+    Commit commit;
+    commit.put(TestStore::key(kRows / 2), mark);
+    world.await<std::vector<CommitResult>>([&](auto done) { primary->node->commit({commit}, done); });
+  }
+
+  SeededRandom random{GetParam()};
+};
+
+TEST_P(RestoredPrimaryInTrouble, EveryFollowerEndsExactAndReportsEachRestoreThatItFollows) {
+  define("a", {{TestStore::key(1000), TestStore::key(6000)}, {TestStore::key(9000), TestStore::key(15'000)}});
+  vary();
+  back_up();
+  Host& relay = join(add_relay("relay"));
+  join(tie(add("below"), relay));
+  join(add("ship"));
+  Host& slice = join(tie(add_ship("slice", "a"), random.chance(0.5) ? relay : first));
+  // No restore id may be shown with the marks of two histories.
+  std::map<std::pair<std::string, uint64_t>, std::string> marks;
+  const auto look = [&] {
+    for (const Host& host : hosts) {
+      const auto view = tidemark::attempt([&] { return host.node->replica().view(); });
+      const auto mark = view ? (*view)->get(TestStore::key(kRows / 2)) : std::nullopt;
+      if (!mark || !mark->starts_with("history")) continue;
+      const auto seen = marks.try_emplace({host.name, (*view)->label().restore_id}, *mark).first;
+      EXPECT_EQ(seen->second, *mark) << host.name;
+    }
+    return false;
+  };
+  vary();
+  commit_mark("history 0");
+  ASSERT_TRUE(all_in_step());
+  look();
+  for (const Host& host : hosts) network.set_conditions(host.name, {.bytes_per_second = 30'000});
+  for (int restores = 1; restores <= 3; ++restores) {
+    restore();
+    vary();
+    commit_mark(fmt::format("history {}", restores));
+    for (uint64_t faults = random.below(6); faults > 0; --faults) {
+      std::ignore = within(1ms * random.skewed(10, 6000), look);
+      Host& host = hosts[random.below(hosts.size())];
+      if (random.chance(0.4)) {
+        network.cut(host.name);
+      } else if (random.chance(0.3)) {
+        lose_power(first);
+        start_primary(first);
+      } else {
+        random.chance(0.5) ? lose_power(host) : stop(host);
+        start(host);
+      }
+    }
+  }
+  ASSERT_TRUE(within(10min, [&] {
+    look();
+    return std::ranges::all_of(hosts, [&](const Host& host) { return host.version() == first.version(); });
+  }));
+  stop(slice);
+  start(slice);
+  expect_exact(slice);
+  stop(slice);
+  expect_all_exact();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RestoredPrimaryInTrouble, testing::Range<uint64_t>(0, 8));
 
 }  // namespace
 }  // namespace tidemark::fleet_test

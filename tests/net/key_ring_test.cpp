@@ -43,6 +43,16 @@ TEST_F(KeyRingTest, EveryCopyRefusesARetiredKeyFromTheSameMoment) {
   EXPECT_FALSE(takes(copy.with_retired(), PrimaryKey::generate(world.random)));
 }
 
+TEST_F(KeyRingTest, TheSecretOfSliceNamesLastsAsLongAsTheRootAndIsInNoList) {
+  const Signature secret = secret_of_slice_names(first);
+  const PrimaryKey third = PrimaryKey::parse(after(second, root).text());
+  for (const PrimaryKey& key : {second, third, root.key_of(third.list())}) {
+    EXPECT_EQ(secret_of_slice_names(key), secret);
+    EXPECT_FALSE(key.list()->encode().contains(bytes_of(secret).substr(0, 8)));
+  }
+  EXPECT_NE(secret_of_slice_names(after(third, RootKey::generate(world.random))), secret);
+}
+
 TEST_F(KeyRingTest, OnlyTheRootCanRotate) {
   EXPECT_FALSE(ring_of(second).lacks(after(second, RootKey(second)).list()));
   const PrimaryKey renewed = after(second, RootKey::generate(world.random));

@@ -207,6 +207,7 @@ TEST_P(GroupRotations, PauseCommitsForUnderASecond) {
   Region& region = begin();
   Rotator rotator(region);
   for (int round = 0; round < 3; ++round) {
+    const size_t empty_before = region.empty_commits;
     // The region's own clients rest for up to 2 s, at times all at once.
     const auto made = std::make_shared<size_t>();
     size_t sent = 0;
@@ -223,6 +224,7 @@ TEST_P(GroupRotations, PauseCommitsForUnderASecond) {
       ASSERT_TRUE(region.run_until([&] { return *made == sent; }, 1s));
       EXPECT_LT(region.clock.now() - sent_at, 1s);
     }
+    EXPECT_EQ(region.empty_commits - empty_before, 1);
     region.empty_commits += sent;
   }
   goes_on();

@@ -12,8 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// One for each run of a member that then leads.
-
 class GroupNemesis {
  public:
   GroupNemesis(Region& region, Suspects& suspects, Drills& drills)
