@@ -6,7 +6,8 @@ Someone who wrote none of these changes tried each against the guarantees. The j
 
 | Finding | Cause | Fix | Test |
 |---|---|---|---|
-| **[Two syncs](two-syncs.md) narrowed P6 on FUSE.** After a power loss, old data was served with no fence in 4 of 4 tries. 0.5.0 fenced. | bindfs reports a folder's sync as done without passing it on. That had become the only sync of the witness. | Two syncs only on ext4, XFS, Btrfs, ZFS, tmpfs and overlays. Any other takes three, as before. | `old_data_after_a_power_loss_on_fuse.py` |
+| **[Two syncs](two-syncs.md) narrowed P6 on FUSE.** After a power loss, old data was served with no fence in 4 of 4 tries. 0.5.0 fenced. | bindfs reports a folder's sync as done without passing it on. That had become the only sync of the witness. | Two syncs only on ext4, XFS and tmpfs. Any other takes three, as before. | `old_data_after_a_power_loss_on_fuse.py` |
+| **They also narrowed it on Btrfs,** for a state directory that was copied by hard links: 4 of 4, where 0.5.0 fenced. | Such a copy keeps the very files, in a new folder. So only the witness's own attribute tells, and a folder's sync on Btrfs does not save that. | The same. The first fix still listed Btrfs. | `linked_copy_after_a_power_loss_on_btrfs.py` |
 | **A removed slice came back after a rotation and a restart,** and its ship was fed. | The removal names the slice by a hash that the signing key keyed. | The root makes that secret, and each list of keys hands it on, masked by its current key. | `removed_slice_returns_after_a_rotation.py` |
 | `key rotate` refused a restored primary whose follower was in step. | The follower's report had not come yet. | The command waits up to 5 s. | `test_theft.py`, unchanged |
 | No golden file had a piece under AES-GCM. | All were under 256 KiB. | One was added. | `test_encrypted.py` |
@@ -18,7 +19,7 @@ A new root changes the secret. Its list carries only the slices that the primary
 
 | Change | What was tried |
 |---|---|
-| Two syncs | The state directory on ext4 with and without a journal, with small inodes, on XFS, Btrfs and bindfs. The device was copied just after a commit. Then nothing was put back, or the data, or both directories by `cp -a` or by `rsync --inplace --delete` with and without attributes. With the fix above, all 60 runs kept the commit or fenced. ZFS and overlays were not tried. |
+| Two syncs | The state directory on ext4 with and without a journal, with small inodes, on XFS, Btrfs and bindfs. The device was copied just after a commit. Then nothing was put back, or the data, or both directories by `cp -a` or by `rsync --inplace --delete` with and without attributes. With the first fix above, all 60 runs kept the commit or fenced. |
 | [The snapshot after a restore](after-a-restore.md), simulated | 150 seeds of three restores in a row, with a relay, a slice, large values and range deletes, under cuts, kills and power losses. All ended exact, and no restore id was shown with two histories. Eight seeds stay in `restored_primary_test.cpp`. |
 | The same, with processes | A primary of either release, relays and followers of both, a slice, three restores and twelve kills. All ended exact under a new restore id. |
 | A standby's mend | A damaged standby below a primary of 0.5.0, and the reverse. In a group of three: five kills of the standby or the primary in mid-mend, and commits to damaged leaves. Every key was right, also after another kill. |
@@ -26,8 +27,8 @@ A new root changes the secret. Its list carries only the slices that the primary
 
 The encrypted file uses each library's construction as documented, but the way they are joined is this project's own: a key for each piece, sent inside the stream.
 
-By reading, one case is weaker than with three syncs. A copy of the state directory by hard links keeps the very files, and a new folder has no attribute.
-If that copy and old data are put back after a power loss that dropped the witness's unsynced attribute, nothing tells. It was not tried.
+Without a journal, ext4 does not promise to save the witness's attribute along with the folder. The copy by hard links was fenced there in all 8 tries, and why is not known.
+If that needs closing, a folder that was born after its tally's file is a copy. That was not built, since a clock that is set back could give the same sign.
 
 ## Changed tests
 

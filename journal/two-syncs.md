@@ -11,6 +11,7 @@
 | One sync | [Not to be had](a-tally-that-moves-on.md#one-wait-is-not-to-be-had) |
 
 The witness's own attribute is still set for each batch, since it goes along when a deleted witness is put back. It is synced with each new header, and whenever the folder cannot take its part.
+That includes [any file system but ext4, XFS and tmpfs](breaking-syncs-restores-and-mending.md).
 A new tally file gets a new folder, or the count of a witness that was lost would make its successor pass for a copy.
 
 The simulated disk loses a folder's attribute and its entries independently. 12,000 runs with failed calls and power losses raised no false alarm and lost no version.

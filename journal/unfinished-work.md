@@ -11,6 +11,7 @@
 | At 20 GB, a small follower of `dispatch` never gets in step at the full load, and one of `counters` had not after 192 s. The primary was starved in both. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md) |
 | In a crowd, ships that missed little can share a delta of three times their bytes, and miss their own bound. A relay that makes a lone ship's delta of a few hours takes about 1.7 times the link's time. | [Bodies for a crowd](bodies-for-a-crowd.md) |
 | For a follower that reads its disk, 7 s away takes 1.7 times the bytes of 13 s. | [A short absence](bodies-for-a-crowd.md#a-short-absence) |
+| On ext4 with no journal, two syncs may miss a state directory that was copied by hard links just before a power loss, and put back with old data. | [By reading](breaking-syncs-restores-and-mending.md#tried-and-nothing-found); 8 tries were all fenced |
 | Equal puts still add a whole copy to the disk. In one run a paced ship took a reload nearly whole. | [Equal puts](equal-puts.md) |
 | Beside a batch job, commits miss their p99. A pair's rejoining and hurried commits have not run at 30 GB, and the load of `freight` still falls. | [Every row](batch-jobs.md) |
 | A slow primary keeps the lead while no standby gets half a core. | [On a crowded host](a-slow-primary.md#timed-by-someone-else) |
@@ -28,7 +29,7 @@
 
 ## Still to be checked by someone else
 
-- **Nobody but its author has tried to break** the [sharing of bodies](bodies-for-a-crowd.md), the snapshot [after a restore](after-a-restore.md), or [two syncs](two-syncs.md). Stored leaves were only read.
+- **Nobody but its author has tried to break** the [sharing of bodies](bodies-for-a-crowd.md). Stored leaves were only read.
 - **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0;
   four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
 - The two tests of `test_forwarded_scans.py` are unchanged, but no longer run under sanitizers: under ThreadSanitizer their scans took over a second each, and timed out.

@@ -271,13 +271,12 @@ class PosixFile final : public AllocatingFile {
 
 constexpr auto kSharedMemory = "/dev/shm";
 
-// Others, as FUSE and SMB do, may report a directory's sync as done without passing it on.
-bool syncs_directories(const Path& path) {
-  constexpr int64_t kZfsMagic = 0x2fc12fc1;
-  constexpr auto kKinds = std::to_array<int64_t>(
-      {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, kZfsMagic, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC});
+// Whether a directory's sync can stand in for that of a file's attribute which was set before it. FUSE may
+// not pass that sync on, and Btrfs saves only the directory.
+bool directory_sync_suffices(const Path& path) {
   struct statfs found{};
-  return ::statfs(path.c_str(), &found) == 0 && std::ranges::count(kKinds, found.f_type) != 0;
+  return ::statfs(path.c_str(), &found) == 0 &&
+         (found.f_type == EXT4_SUPER_MAGIC || found.f_type == XFS_SUPER_MAGIC || found.f_type == TMPFS_MAGIC);
 }
 
 class PosixDisk final : public Disk {
@@ -345,7 +344,7 @@ class PosixDisk final : public Disk {
   }
 
   bool raise_tally(const Path& directory, const FileTally& tally) override {
-    return syncs_directories(directory) && open_directory(directory)->raise_tally(tally);
+    return directory_sync_suffices(directory) && open_directory(directory)->raise_tally(tally);
   }
 
   FileTally tally(const Path& directory) override {
