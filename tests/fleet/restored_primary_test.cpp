@@ -96,7 +96,9 @@ TEST_F(RestoredPrimary, ACrowdNeedsOneAnswerAndOneBody) {
   restore();
   for (Host& ship : hosts) {
     start(ship);
-    if (&ship == &hosts.front()) ASSERT_TRUE(within(10s, [&] { return !questions.empty(); }));
+    if (&ship == &hosts.front()) {
+      ASSERT_TRUE(within(10s, [&] { return !questions.empty(); }));
+    }
   }
   expect_all_exact();
   network.set_tamper({});
