@@ -276,9 +276,12 @@ TEST(Plan, ABlindDelta) {
     {"nor again after a refusal", kEncode, "no_steps",
      [](Facts& f) { f.takes_blind_deltas(); f.relay(); f.follower.settled.blind_delta.answer = answer(kNoBodyId); },
      [](const Plan& p) { return p.settled.no_blind_delta_until > Instant(1h); }},
-    {"most pages changed before the kept ones", kEncode, "no_steps",
+    {"a quarter more pages changed before the kept ones", kEncode, "blind_delta",
      [](Facts& f) { f.takes_blind_deltas(); f.catalog.patches_start = always(1010);
-                    f.catalog.delta_pages = [](auto&, Version floor) { return floor == 1000 ? 201 : 100; }; }},
+                    f.catalog.delta_pages = [](auto&, Version floor) { return floor == 1000 ? 125 : 100; }; }},
+    {"with more, most have no patch", kEncode, "no_steps",
+     [](Facts& f) { f.takes_blind_deltas(); f.catalog.patches_start = always(1010);
+                    f.catalog.delta_pages = [](auto&, Version floor) { return floor == 1000 ? 126 : 100; }; }},
     {"no patches are kept", kEncode, "no_steps", [](Facts& f) { f.takes_blind_deltas(); f.catalog.has_patches = always(false); }},
     {"a few seconds late", kSendStep, "blind_steps",
      [](Facts& f) { f.takes_blind_deltas(); f.old_steps(1); f.follower.blind = true;
@@ -455,13 +458,13 @@ TEST(Plan, ARelaysRequestForACopy) {
     {"a busy one does not", kGiveUp, "",
      [](Facts& f) { f.empty(); f.catalog.on_primary = false; f.catalog.yielding = true; }},
     {"nor any a delta", kGiveUp, "", [](Facts& f) { f.catalog.on_primary = false; }},
-    {"beside one body, no wide one", kEncode, "",
-     [](Facts& f) { f.catalog.encoding = always(1U); f.store(100, 2000); }, from_floor<1000>},
+    {"beside two bodies, no wide one", kEncode, "",
+     [](Facts& f) { f.catalog.encoding = always(2U); f.store(100, 2000); }, from_floor<1000>},
     {"unless more are waiting", kSendStored, "",
-     [](Facts& f) { f.catalog.encoding = always(1U); f.waiting({1000, 1200}, 1s); f.store(100, 2000); }},
+     [](Facts& f) { f.catalog.encoding = always(2U); f.waiting({1000, 1200}, 1s); f.store(400, 2000); }},
     {"a large one waits for others", kAwaitTurn, "", [](Facts& f) { f.large(); }},
-    {"beside two, the narrowest", kSendStored, "",
-     [](Facts& f) { f.catalog.encoding = always(2U); f.store(100, 2000); f.store(500, 2000); },
+    {"beside four, the narrowest", kSendStored, "",
+     [](Facts& f) { f.catalog.encoding = always(4U); f.store(100, 2000); f.store(500, 2000); },
      [](const Plan& p) { return p.stored == 1; }},
     {"once it has been surveyed", kAwaitSurveys, "",
      [](Facts& f) { f.busy(4); f.store(100, 2000);
@@ -472,7 +475,7 @@ TEST(Plan, ARelaysRequestForACopy) {
                     f.catalog.floor_adds_at_most = [](auto&, Version floor, double) { return floor == 100; }; },
      [](const Plan& p) { return p.surveys == std::vector<Version>{500}; }},
     {"up to three times the bytes", kEncode, "",
-     [](Facts& f) { f.busy(4); f.follower.position = position_at(1700); f.store(1000, 2000); }, from_floor<1700>},
+     [](Facts& f) { f.busy(7); f.follower.position = position_at(1700); f.store(1000, 2000); }, from_floor<1700>},
   }, [](const Facts& f) { return plan_copy({.base = f.follower.position, .takes_a_wide_one = true}, {}, f.catalog); });
 }
 
@@ -486,7 +489,7 @@ TEST(Plan, AnIdleRelaysRequest) {
      [](Facts& f) { f.waiting({1000}, 1s); f.catalog.favours_paid_at = f.catalog.now + 101s; }},
     {"never for over a fifth of the tree", kGiveUp, "",
      [](Facts& f) { f.waiting({1000}, 1s); f.catalog.delta_pages = always(2'000'001); }},
-    {"nor at half speed", kGiveUp, "", [](Facts& f) { f.waiting({1000, 1100}, 1s); f.busy(4); }},
+    {"nor at half speed", kGiveUp, "", [](Facts& f) { f.waiting({1000, 1100}, 1s); f.busy(6); }},
     {"a crowd is not counted", kEncode, "",
      [](Facts& f) { f.waiting({1000, 1100}, 1s); f.catalog.favours_paid_at = f.catalog.now + 1h; },
      [](const Plan& p) { return !p.favours_paid_at; }},
@@ -497,6 +500,26 @@ TEST(Plan, AnIdleRelaysRequest) {
   }, [](const Facts& f) { return plan_copy({.base = f.follower.position, .from_an_idle_relay = true}, {}, f.catalog); });
 }
 // clang-format on
+
+// The deltas of `freight` at 30 GB for 0.5 to 0.07 shifts, in MB. The ships' links carry 6.2 MB a second, and
+// they need about 10 s beyond that.
+TEST(Plan, NoShipOfACrowdSharesABodyThatMakesItLate) {
+  const std::map<Version, double> megabytes{{1000, 138}, {1001, 126}, {1002, 113}, {1003, 98},
+                                            {1004, 84},  {1005, 69},  {1006, 52},  {1007, 32}};
+  Facts f;
+  f.catalog.encoding = [&] { return f.stored.size(); };
+  f.catalog.floor_adds_at_most = [&](const Need& need, Version floor, double part) {
+    return megabytes.at(floor) <= (1 + part) * megabytes.at(need.base->version());
+  };
+  for (const auto& [base, own] : megabytes) f.waiting({base}, 1s);
+  for (const auto& [base, own] : megabytes) {
+    const Plan made = plan_copy({.base = position_at(base), .takes_a_wide_one = true}, {}, f.catalog);
+    const Transfer& body = made.encoded ? f.store(base, 2000) : f.stored.at(made.stored);
+    EXPECT_LE(megabytes.at(body.floors.lowest()) / 6.2 + 10, 1.25 * own / 6.2 + 15) << base;
+    f.gathering.note_served(*made.need);
+  }
+  EXPECT_LE(f.stored.size(), 3) << "the workers keep only so many links busy";
+}
 
 }  // namespace
 }  // namespace tidemark

@@ -51,7 +51,7 @@ struct CostModel {
   // What sharing may add to a follower's bytes, as a part of a body of its own
   double most_extra = 0.2;
   // Beyond one body for so many workers, they come slower than their links, and wide ones are offered.
-  double workers_for_a_body = 3;
+  double workers_for_a_body = 2;
   double most_extra_of_a_wide_one = 2;
   double kept_for_staleness = 0.05;  // of the first, for ending at a version that is held already
   double staleness_weight = 3;       // missed commits come in a short delta, where fewer overwrite others

@@ -187,7 +187,7 @@ BaseRange bases_to_serve(Version base, Version head, const Catalog& catalog) {
   return has_company ? catalog.bases_alike(base, grid_cell_of(base, head)) : BaseRange{base, base};
 }
 
-// A few commits from before the kept patches can have changed more than all since.
+// A leaf that also changed before the kept patches has none. So a few more pages mean many such leaves.
 bool has_patches_for(const Need& need, const Catalog& catalog) {
   const Version base = need.base->version();
   if (!catalog.has_patches(base, need.head->position)) return false;
@@ -195,7 +195,7 @@ bool has_patches_for(const Need& need, const Catalog& catalog) {
   if (start <= base) return true;
   const auto all = catalog.delta_pages(*need.head, base);
   const auto since_start = catalog.delta_pages(*need.head, start);
-  return !all || !since_start || *all <= 2 * *since_start;
+  return !all || !since_start || 4 * *all <= 5 * *since_start;
 }
 
 }  // namespace
