@@ -47,6 +47,7 @@ class Deployment {
   // Runs a command of the binary under test to its end, and throws if it fails.
   void run_tool(std::vector<std::string> arguments) const;
   [[nodiscard]] const std::filesystem::path& scratch() const { return scratch_; }
+  [[nodiscard]] const std::filesystem::path& token_file() const { return token_file_; }
   [[nodiscard]] std::string state_option() const { return "--state-dir=" + (scratch_ / "state").string(); }
   // On its own disk, if it has one.
   [[nodiscard]] std::string state_option(const NodeUnderTest& node) const;

@@ -152,6 +152,8 @@ def test_ships_return_one_by_one_from_scattered_bases_past_a_slow_relay(lab, sho
     assert behind == pytest.approx([16, 4, 1], abs=0.5)
     assert float(ships["ship-1"]["MB"]) > float(ships["ship-3"]["MB"])
     assert float(figures["over_bound"]) == max(float(ship["Of the bound"]) for ship in ships.values())
+    assert 0 < float(ships["ship-1"]["Its own MB"]) <= float(ships["ship-1"]["MB"])
+    assert float(figures["over_bound"]) >= float(figures["over_bound_as_sent"])
     assert {"slow-1", "depot-1"} < rows_of(output, "Source").keys()
 
 

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "bench/scenarios/own_deltas.h"
 #include "bench/scenarios/return_tables.h"
 #include "bench/spread.h"
 
@@ -31,7 +32,7 @@ void ConvoyReport::steady(double from, double to) {
   report_.headline("steady.cores_median", cores.quantile(0.5), 3);
   report_.headline("steady.cores_most", cores.quantile(1), 3);
   primary_cost("steady", from, to);
-  tree("steady");
+  tree("steady", now());
 }
 
 // After a takeover, that is the sum of two.
@@ -94,11 +95,11 @@ ConvoyReport::Latencies ConvoyReport::print_latencies(double to) {
   return all;
 }
 
-void ConvoyReport::tree(std::string_view moment) {
+void ConvoyReport::tree(std::string_view moment, double time) {
   std::vector<unsigned> levels;
   for (const Observed& follower : fleet_.followers) {
-    const StatusSample last = follower.log->at(now());
-    if (last.source.empty() || last.depth == 0 || now() - last.time > 2 * LagRecord::kInStepLag) continue;
+    const StatusSample last = follower.log->at(time);
+    if (last.source.empty() || last.depth == 0 || time - last.time > 2 * LagRecord::kInStepLag) continue;
     const auto depth = static_cast<size_t>(last.depth);
     levels.resize(std::max(levels.size(), depth));
     ++levels[depth - 1];
@@ -130,7 +131,14 @@ void ConvoyReport::bystanders(std::string_view stretch, double from, double to) 
   report_.headline(fmt::format("{}.others_longest_s", stretch), late.empty() ? 0 : late.begin()->first, 1);
 }
 
-void ConvoyReport::returned(double from, const std::vector<Returner>& ships, const NodeStates& states) {
+void ConvoyReport::returned(double from, std::vector<Returner> ships, const NodeStates& states) {
+  const double held = now();
+  recorder_ = {};
+  try {
+    measure_own_deltas(rig_, ships);
+  } catch (const Error& error) {
+    report_.problem(fmt::format("the ships' own deltas could not be made: {}", error.what()));
+  }
   double to = from;
   for (const std::string_view group : {kShipGroup, kSeaGroup}) {
     std::vector<Returner> alike = ships;
@@ -145,8 +153,8 @@ void ConvoyReport::returned(double from, const std::vector<Returner>& ships, con
   report_.headline("return.commit_p99_ratio", during.commits.p99_ms() / steady_commit_p99_ms_);
   report_.headline("return.commit_max_ms", during.commits.max() * 1e3, 0);
   report_.headline("return.relay_read_p99_ms", during.relays_reads.p99_ms(), 1);
-  bystanders("return", from, now());
-  tree("end");
+  bystanders("return", from, held);
+  tree("end", held);
 }
 
 }  // namespace tidemark::bench

@@ -11,6 +11,9 @@ struct Returner {
   double start = 0;
   double shifts = 0;              // that it had missed
   std::optional<double> seconds;  // until it was in step
+  uint64_t left_at_step = 0;
+  std::string ticket;           // from just before its return; none with a slice, whose deltas are its own
+  double own_bytes = INFINITY;  // of a delta for it alone
 };
 
 class ConvoyReport {
@@ -23,7 +26,7 @@ class ConvoyReport {
   void record_latencies();
   // For a stretch in which everybody is there.
   void steady(double from, double to);
-  void returned(double from, const std::vector<Returner>& ships, const NodeStates& states);
+  void returned(double from, std::vector<Returner> ships, const NodeStates& states);
   // Of the followers that neither left nor had a fault.
   void bystanders(std::string_view stretch, double from, double to);
   void primary_cost(std::string_view stretch, double from, double to);
@@ -42,7 +45,7 @@ class ConvoyReport {
   Latencies take_latencies(double from);
   // Ends the recording, and prints those that it had by that time.
   Latencies print_latencies(double to);
-  void tree(std::string_view moment);
+  void tree(std::string_view moment, double time);
 
   Rig& rig_;
   Report& report_;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr double kDepartureShareOfShift = 60.0 / 216;  // a minute at 2,000 MB
 constexpr double kLongestDeparture = 60;
+constexpr double kTicketsBeforeReturn = 3;  // seconds
 
 // Each is the same multiple of the one before it, between two that are given.
 double spread_over(const std::vector<double>& given, size_t index, size_t count) {
@@ -71,6 +72,8 @@ class Trip {
       rig_.pass_time(left_ + lead_in - away[left_at_step_.size()] - now());
       cut_off_next_ship(false);
     }
+    rig_.pass_time(left_ + lead_in - kTicketsBeforeReturn - now());
+    if (drives_) take_tickets();
     rig_.pass_time(left_ + lead_in - now());
   }
 
@@ -135,8 +138,15 @@ class Trip {
     Returner& returner = returners_[index];
     if (returner.ship.node->here) returner.ship.node->link->set_state(LinkState::kUp);
     returner.start = now();
+    returner.left_at_step = left_at_step_[index];
     returner.shifts =
-        static_cast<double>(rig_.committer.steps() - left_at_step_[index]) / rig_.shift_commits();
+        static_cast<double>(rig_.committer.steps() - returner.left_at_step) / rig_.shift_commits();
+  }
+
+  void take_tickets() {
+    for (Returner& each : returners_) {
+      if (!each.ship.has_slice()) each.ticket = each.ship.node->endpoint.connect().call({"TICKET"}).text;
+    }
   }
 
   // What happens at each time from the start of the return.

@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kShipsExplained = 3;
 constexpr size_t kRowsListed = 12;
-// A ship should be in step within this multiple of its link's time, and these seconds.
+// A ship should be in step within this multiple of its own delta's time on its link, and these seconds.
 constexpr double kBoundTimesLink = 1.25;
 constexpr double kBoundSeconds = 15;
 constexpr double kRoundTripsToFirstByte = 3.5;  // TCP, TLS, the hello, and the way back
@@ -30,9 +30,12 @@ struct ShipRow {
   [[nodiscard]] double seconds() const { return found.seconds(); }
   [[nodiscard]] double on_link(double bytes) const { return link_rate > 0 ? bytes / link_rate : 0; }
   [[nodiscard]] double link_seconds() const { return on_link(found.kept_bytes); }
-  [[nodiscard]] double over_bound() const {
-    return returner->seconds.value_or(INFINITY) / (kBoundTimesLink * link_seconds() + kBoundSeconds);
+  [[nodiscard]] double own_bytes() const { return std::min(returner->own_bytes, found.kept_bytes); }
+  [[nodiscard]] double over_bound_for(double bytes) const {
+    return returner->seconds.value_or(INFINITY) / (kBoundTimesLink * on_link(bytes) + kBoundSeconds);
   }
+  [[nodiscard]] double over_bound() const { return over_bound_for(own_bytes()); }
+  [[nodiscard]] double over_bound_as_sent() const { return over_bound_for(found.kept_bytes); }
   [[nodiscard]] double took(size_t phase) const { return found.ends.at(phase) - found.begin_of(phase); }
   // Its link, unless it lost more time than that in one phase.
   [[nodiscard]] std::string_view cause() const {
@@ -116,15 +119,15 @@ class ReturnTables {
 
   void list_ships() const {
     Report::print(
-        "\n| Ship | Shifts behind | MB | Thrown away | Fed by | Encoded by | Its link, s | In step, s | Of "
-        "the "
-        "bound |\n|---|---:|---:|---:|---|---|---:|---:|---:|");
+        "\n| Ship | Shifts behind | Its own MB | MB | Thrown away | Fed by | Encoded by | Its link, s | "
+        "In step, s | Of the bound | As sent |\n|---|---:|---:|---:|---:|---|---|---:|---:|---:|---:|");
     for (const ShipRow& row : rows_ | std::views::take(kRowsListed)) {
       const Observed* source = source_at(row.found.source);
-      Report::print(fmt::format("| {} | {:.2f} | {:.1f} | {:.1f} | {} | {} | {:.1f} | {:.1f} | {:.2f} |",
-                                row.ship().name(), row.returner->shifts, row.found.kept_bytes / kMb,
-                                row.found.thrown_bytes / kMb, source != nullptr ? source->name() : "",
-                                encoder_of(row.found), row.link_seconds(), row.seconds(), row.over_bound()));
+      Report::print(fmt::format(
+          "| {} | {:.2f} | {:.1f} | {:.1f} | {:.1f} | {} | {} | {:.1f} | {:.1f} | {:.2f} | {:.2f} |",
+          row.ship().name(), row.returner->shifts, row.own_bytes() / kMb, row.found.kept_bytes / kMb,
+          row.found.thrown_bytes / kMb, source != nullptr ? source->name() : "", encoder_of(row.found),
+          row.link_seconds(), row.seconds(), row.over_bound(), row.over_bound_as_sent()));
     }
   }
 
@@ -225,8 +228,11 @@ class ReturnTables {
     const std::string& group = worst.ship().node->group;
     const std::string prefix = group == kShipGroup ? "" : group + ".";
     report.figure(prefix + "seconds to get in step", "{}", times.summary(2));
-    report.figure("worst against the bound", "{:.2f} of {} times its link's time plus {} s, on {}",
+    report.figure("worst against the bound", "{:.2f} of {} times its own delta's time plus {} s, on {}",
                   worst.over_bound(), kBoundTimesLink, kBoundSeconds, worst.ship().name());
+    const Spread widths =
+        spread([](const ShipRow& row) { return row.found.kept_bytes / std::max(row.own_bytes(), 1.0); });
+    report.figure("bytes over its own delta", "{}", widths.summary(2));
     report.figure("MB to a ship", "{}", megabytes.summary(2));
     const Spread work = spread([](const ShipRow& row) {
       return row.ship().log->growth(&StatusSample::cpu_seconds, row.found.start, row.found.ends.back());
@@ -240,6 +246,7 @@ class ReturnTables {
     report.headline(prefix + "median_s", times.quantile(0.5));
     report.headline(prefix + "slowest_s", times.quantile(1));
     report.headline(prefix + "over_bound", worst.over_bound());
+    report.headline(prefix + "over_bound_as_sent", spread(&ShipRow::over_bound_as_sent).quantile(1));
     report.headline(prefix + "most_mb", megabytes.quantile(1));
     report.headline(prefix + "ship_cpu_s", work.quantile(0.5));
     report.headline(prefix + "thrown_mb", thrown / kMb, 1);

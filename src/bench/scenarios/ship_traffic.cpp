@@ -74,10 +74,11 @@ std::vector<std::array<double, 2>> ShipTraffic::log_bytes(
 
 void ShipTraffic::compare_with_logs(const std::vector<Returner>& returners) {
   std::vector<std::array<Stretch, 2>> stretches;
-  for (const auto& [ship, returned, shifts, taken] : returners) {
-    if (!taken) return;
-    const auto seen = ship.log->first(returned + *taken, [](const StatusSample&) { return true; });
-    stretches.push_back({steady_, {returned, seen ? seen->time : now()}});
+  for (const Returner& each : returners) {
+    if (!each.seconds) return;
+    const auto seen =
+        each.ship.log->first(each.start + *each.seconds, [](const StatusSample&) { return true; });
+    stretches.push_back({steady_, {each.start, seen ? seen->time : now()}});
   }
   const auto logs = log_bytes(stretches);
 

@@ -10,50 +10,13 @@
 #include "base/release.h"
 #include "cli/remote/connect.h"
 #include "cli/shell/text.h"
+#include "client/download_reader.h"
 #include "io/address.h"
 
 namespace tidemark::cli {
 namespace {
 
-constexpr unsigned kMostPiecesInFlight = 8;
 constexpr std::chrono::seconds kStaleLag{5};
-
-// The download that has begun on that connection.
-class Pieces {
- public:
-  explicit Pieces(Client& client) : client_(client) {}
-
-  size_t operator()(std::span<char> into) {
-    size_t given = 0;
-    while (given < into.size() && (used_ < piece_.size() || !last_)) {
-      if (used_ == piece_.size()) receive();
-      const size_t size = piece_.copy(into.data() + given, into.size() - given, used_);
-      given += size;
-      used_ += size;
-    }
-    return given;
-  }
-
- private:
-  // Most files are one piece, and a request past the last is an error.
-  void receive() {
-    for (window_ = std::min(window_ + 1, kMostPiecesInFlight); in_flight_ < window_; ++in_flight_)
-      client_.send({"NEXT"});
-    const Reply reply = client_.receive();
-    --in_flight_;
-    reply.throw_if_error();
-    piece_ = reply.at(0).text;
-    used_ = 0;
-    last_ = reply.at(2).integer != 0;
-  }
-
-  Client& client_;
-  std::string piece_;
-  size_t used_ = 0;
-  unsigned window_ = 0;
-  unsigned in_flight_ = 0;
-  bool last_ = false;
-};
 
 struct NodeFacts {
   DatabaseId database{};
@@ -125,7 +88,7 @@ Fetched Fetcher::fetch_here(const archive::Writer& writer, const archive::Order&
     if (!lag || info["role"] != "primary") return std::nullopt;
     return std::strtoull(info[field].c_str(), nullptr, 10);
   };
-  return {writer.receive(order, Pieces(client), of_the_primary("restore_id")), lag,
+  return {writer.receive(order, DownloadReader(client), of_the_primary("restore_id")), lag,
           of_the_primary("clock_ms").value_or(0)};
 }
 
