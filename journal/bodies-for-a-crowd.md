@@ -67,7 +67,50 @@ This is one run on fifteen machines, as [before](crowd-with-encoding-relays.md),
 - The last ships were on machines with 23% and 15% of their time stolen, and took 16 and 10 s to apply what they had. A ship spends 45 to 52 core-seconds on its two cores, so that is now the limit beside the link.
 - The youngest ship had a body of its own, of 36 MB, and took 23.7 s for a bound of 22.2. With losses it took 31.6 for 27.1. Its 20 to 30 core-seconds go by pages, of which a short delta has nearly as many as a long one.
 - **The bound flatters the others.** Seven shared one body of 138 MB, and it counts the bytes that a ship was sent. Against their own deltas, those at 0.13 to 0.25 shifts miss it.
-  The rule should have given the two younger of them a second body, since beside one body it allows twice the bytes. Why it did not is not traced. The survey, which still sizes by the older packing, is the first suspect.
+
+## Why seven shared one body
+
+The survey was the first suspect, and is cleared. These are a store of 700 MB with the run's absences, scaled so that the longest delta has the run's bytes.
+
+| Shifts behind | 0.5 | 0.44 | 0.38 | 0.31 | 0.25 | 0.19 | 0.13 | 0.07 |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| Its own delta, MB | 138 | 126 | 113 | 98 | 84 | 69 | 52 | 32 |
+| The longest over that | 1 | 1.09 | 1.22 | 1.41 | 1.64 | 2.01 | 2.66 | 4.26 |
+| The same by the survey | 1 | 1.09 | 1.22 | 1.42 | 1.67 | 2.07 | 2.81 | 4.54 |
+
+The survey's sizes are 1.8 times too large, but only their ratios are used. The logs showed two other causes.
+
+**The youngest ship had a blind delta,** which began at once. So two bodies were under way when the others were weighed, and the rule allowed three times the bytes, not twice.
+The primary had been restarted, and had patches for only 60 s of that ship's 227. The rule asked that those cover half of the changed pages, and they covered 54%. But a leaf that also changed earlier has no patch:
+
+| Time without patches, over that with them | 0 | 0.1 | 0.25 | 0.5 | 1 | 2.8, as in the run |
+|---|---:|---:|---:|---:|---:|---:|
+| All pages, over those changed since the patches begin | 1 | 1.05 | 1.13 | 1.24 | 1.43 | 1.86 |
+| Pages that go as patches, % | 94 | 77 | 60 | 44 | 29 | **10** |
+| Bytes, over an ordinary delta's | 2.2 | 2.0 | 1.8 | 1.5 | 1.3 | 1.1 |
+
+A blind delta has no helpers to load its other leaves. So this one took 21.1 s to arrive, and only 0.8 more to apply. The tail took the last 1.8 s.
+With the takeover, 13 s of the same went before the primary was lost, and 2 s until the rest began. That was an ordinary delta, which arrived in 8.4 s and took the ship 6.6 more to apply.
+
+The limit on that ratio of pages is now 1.25, where it was 2. Where changes are spread evenly, this gives up blind deltas that would have patched half to four fifths of the leaves, for absences of 12 to 20 minutes.
+
+**A body was reckoned at three workers.** It needs 1.7 to fill a link at half a shift, and 2.7 at a fourteenth. It now counts as two.
+A model chose between the values. It has the sizes above, the run's processor times at both ends, and bodies that share 5.9 idle cores. For the old rule it gives the run's two bodies, 32 s for the seven, and 51 core-seconds where 49 were measured.
+
+| Workers for a body | The run's ships: bodies | The worst, over its own bound | The primary's core-seconds | 8 ships at random: the worst | 30 ships |
+|---|---:|---:|---:|---:|---:|
+| 3, beside the blind delta | 2 | 1.26 | 51 | | |
+| 3 | 2 | 1.03 | 60 | 1.02 | 1.08 |
+| 2.5 | 3 | 0.96 | 77 | 0.96 | 1.06 |
+| **2** | 3 | 0.99 | 88 | 0.92 | 1.00 |
+| 1.5 | 4 | 0.92 | 114 | 0.86 | 0.95 |
+
+The last two columns are means of 200 crowds. 1.5 would keep all workers busy, and the run that did so had the commits' p99 at eight times that at rest.
+
+**None of this has run at 30 GB,** so the times are the model's, and the cost to commits is unknown. The rule does not guarantee the bound. Beside one other body, the ship at 0.25 shifts still shares the longest, and misses by 1%.
+A primary with four cores misses by 16% in the model. At 200 GB every value misses by half or more, since the ships' two cores are slower than their links.
+
+The benchmark's bound now counts each ship's own delta. For three ships that returned alone at 150 MB, the bytes sent were 1.02 to 1.12 times what it reckoned.
 
 ## Ships that return one by one
 

@@ -9,7 +9,7 @@
 | At 200 GB the primary took 592 MiB beyond its cache, against a limit of 512. Its budget for transfers has since been cut to 256 MiB, with an effect that is unmeasured. | [One run](blind-deltas-at-200-gb.md) |
 | Seeding a depot scales to 8.8 to 9.5 minutes at 200 GB, against 8, for want of the follower's cores. A member's copy scales to 36, since its stages do not overlap. | [Stored leaves](stored-leaves.md) |
 | At 20 GB, a small follower of `dispatch` never gets in step at the full load, and one of `counters` had not after 192 s. The primary was starved in both. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md) |
-| In a crowd, ships that missed little can share a delta of three times their bytes, and miss their own bound. A relay that makes a lone ship's delta of a few hours takes about 1.7 times the link's time. | [Bodies for a crowd](bodies-for-a-crowd.md) |
+| That each ship of a crowd meets its own bound is shown only in a model, for 30 GB and a primary with eight cores. The next `crowd` at that size must also check the commits' p99. A relay that makes a lone ship's delta of a few hours takes about 1.7 times the link's time. | [Bodies for a crowd](bodies-for-a-crowd.md) |
 | For a follower that reads its disk, 7 s away takes 1.7 times the bytes of 13 s. | [A short absence](bodies-for-a-crowd.md#a-short-absence) |
 | On ext4 with no journal, two syncs may miss a state directory that was copied by hard links just before a power loss, and put back with old data. | [By reading](breaking-syncs-restores-and-mending.md#tried-and-nothing-found); 8 tries were all fenced |
 | Equal puts still add a whole copy to the disk. In one run a paced ship took a reload nearly whole. | [Equal puts](equal-puts.md) |
