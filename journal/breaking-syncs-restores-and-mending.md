@@ -23,7 +23,7 @@ A new root changes the secret. Its list carries only the slices that the primary
 | [The snapshot after a restore](after-a-restore.md), simulated | 150 seeds of three restores in a row, with a relay, a slice, large values and range deletes, under cuts, kills and power losses. All ended exact, and no restore id was shown with two histories. Eight seeds stay in `restored_primary_test.cpp`. |
 | The same, with processes | A primary of either release, relays and followers of both, a slice, three restores and twelve kills. All ended exact under a new restore id. |
 | A standby's mend | A damaged standby below a primary of 0.5.0, and the reverse. In a group of three: five kills of the standby or the primary in mid-mend, and commits to damaged leaves. Every key was right, also after another kill. |
-| AES-GCM | Each piece has a fresh key, so the nonce of zeros is never reused. Its key and tag are inside the secret stream, which fixes order and end. The golden file opens with OpenSSL's AES instructions masked. |
+| AES-GCM | Each piece has a fresh key, so the nonce of zeros is never reused. Its key and tag are inside the secret stream, which fixes order and end. The golden file opens with OpenSSL's AES instructions masked. That cipher was [then taken out](encrypted-files.md#a-faster-cipher). |
 
 The encrypted file uses each library's construction as documented, but the way they are joined is this project's own: a key for each piece, sent inside the stream.
 

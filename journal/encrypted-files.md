@@ -77,7 +77,7 @@ That last sentence gave up too soon. OpenSSL's AES-256-GCM takes 0.3 s for each 
 | AES-GCM with a counter and a final flag in the nonce | It is a known construction, but we would have written it ourselves. |
 | The secret stream, built again on OpenSSL's ChaCha20-Poly1305 | As fast, and the same objection. |
 | One GCM message for the whole file | No byte is authentic before the end, and 64 GB is the most. |
-| **The stream carries a fresh key and the tag for each piece of 256 KiB** | Chosen. Order, the end and the header stay the stream's business, and no key is used twice. Earlier files are still valid ones. |
+| The stream carries a fresh key and the tag for each piece of 256 KiB | Built as af55ae0d, and taken out again. Order, the end and the header stay the stream's business, and no key is used twice. Earlier files are still valid ones. |
 
 `bench encryption` on 300 MB of random values, at a load average over 100, with the node's processor time counted for `backup`:
 
@@ -88,5 +88,8 @@ That last sentence gave up too soon. OpenSSL's AES-256-GCM takes 0.3 s for each 
 | `restore` | -1% | 12% |
 
 The runs of one command differ by a fifth, so these only say that the 22% is gone. The cipher's own 0.09 s is 2 to 6% of them.
+
+**The secret stream alone was kept.** A second reader found the pieces sound, but they were our own composition of two constructions, and the rule is to invent none.
+No release wrote them. So data that does not compress again costs a reader about 22% more processor time.
 
 `diff` rebuilt an archive's point in a nameless file, whose blocks stayed readable on the device. That copy now goes through AES-XTS, under a key that is never stored.

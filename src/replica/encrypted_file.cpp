@@ -3,15 +3,12 @@
 #include <fmt/ranges.h>
 #include <sodium.h>
 
-#include "history/openssl.h"
-
 namespace tidemark {
 namespace {
 
 using StreamState = crypto_secretstream_xchacha20poly1305_state;
 constexpr size_t kStreamOverhead = crypto_secretstream_xchacha20poly1305_ABYTES;
-// The message is the PieceKey of the next record.
-constexpr uint8_t kPieceTag = crypto_secretstream_xchacha20poly1305_TAG_PUSH;
+constexpr uint8_t kMoreTag = crypto_secretstream_xchacha20poly1305_TAG_MESSAGE;
 constexpr uint8_t kFinalTag = crypto_secretstream_xchacha20poly1305_TAG_FINAL;
 static_assert(sizeof(EncryptionHeader::StreamStart) == crypto_secretstream_xchacha20poly1305_HEADERBYTES);
 static_assert(sizeof(ContentKey) == crypto_secretstream_xchacha20poly1305_KEYBYTES);
@@ -21,35 +18,6 @@ constexpr size_t kMessageBytes = size_t{256} << 10;
 
 const uint8_t* octets(Bytes bytes) { return reinterpret_cast<const uint8_t*>(bytes.data()); }
 uint8_t* writable_octets(std::string& bytes) { return reinterpret_cast<uint8_t*>(bytes.data()); }
-
-// The stream's own cipher takes a second for each GB. So the stream keeps the order and marks the end, and
-// each full piece goes through AES-GCM under a key of its own, which needs no nonce.
-struct PieceKey {
-  std::array<uint8_t, 32> key;
-  std::array<uint8_t, 16> tag;
-};
-
-// Sets the tag if it encrypts, and otherwise returns whether the tag is right. `into` may be where `piece`
-// is.
-bool run_gcm(PieceKey& secret, Bytes piece, std::string& into, bool encrypts) {
-  constexpr std::array<uint8_t, 12> kNonce{};
-  const Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> cipher(EVP_CIPHER_CTX_new());
-  const auto pass_tag = [&](int way) {
-    return EVP_CIPHER_CTX_ctrl(cipher.get(), way, sizeof secret.tag, secret.tag.data()) == 1;
-  };
-  into.resize(piece.size());
-  int written = 0;
-  require_openssl(cipher &&
-                      EVP_CipherInit_ex2(cipher.get(), EVP_aes_256_gcm(), secret.key.data(), kNonce.data(),
-                                         encrypts ? 1 : 0, nullptr) == 1 &&
-                      EVP_CipherUpdate(cipher.get(), writable_octets(into), &written, octets(piece),
-                                       static_cast<int>(piece.size())) == 1 &&
-                      (encrypts || pass_tag(EVP_CTRL_AEAD_SET_TAG)),
-                  "run a file's cipher");
-  const bool right = EVP_CipherFinal_ex(cipher.get(), writable_octets(into) + written, &written) == 1;
-  if (encrypts) require_openssl(right && pass_tag(EVP_CTRL_AEAD_GET_TAG), "run a file's cipher");
-  return right;
-}
 
 ContentKey open_content_key(const EncryptionHeader& header, BodyFileKind kind,
                             std::span<const FileKey> keys) {
@@ -89,31 +57,17 @@ class Decrypter {
   }
 
  private:
-  std::string next_record() {
-    record_start_ = outer_.bytes_read();
-    std::optional<std::string> record = outer_.next();
-    if (!record) fail(Code::kCorrupt, "the {} is cut short at byte {}", name_of(kind_), record_start_);
-    return std::move(*record);
-  }
-
-  void require_unchanged(bool holds) const {
-    if (holds) return;
-    fail(Code::kCorrupt, "the {} was changed after it was encrypted, in or before the record at byte {}",
-         name_of(kind_), record_start_);
-  }
-
   void decrypt_next() {
-    const std::string message = next_record();
-    std::string plain(message.size() - std::min(message.size(), kStreamOverhead), '\0');
+    const uint64_t start = outer_.bytes_read();
+    const std::optional<std::string> message = outer_.next();
+    if (!message) fail(Code::kCorrupt, "the {} is cut short at byte {}", name_of(kind_), start);
+    std::string plain(message->size() - std::min(message->size(), kStreamOverhead), '\0');
     uint8_t tag = 0;
-    require_unchanged(crypto_secretstream_xchacha20poly1305_pull(&state_, writable_octets(plain), nullptr,
-                                                                 &tag, octets(message), message.size(),
-                                                                 octets(covered_), covered_.size()) == 0);
-    if (tag == kPieceTag) {
-      require_unchanged(plain.size() == sizeof(PieceKey));
-      auto secret = load_fixed<PieceKey>(plain.data());
-      plain = next_record();
-      require_unchanged(run_gcm(secret, plain, plain, false));
+    if (crypto_secretstream_xchacha20poly1305_pull(&state_, writable_octets(plain), nullptr, &tag,
+                                                   octets(*message), message->size(), octets(covered_),
+                                                   covered_.size()) != 0) {
+      fail(Code::kCorrupt, "the {} was changed after it was encrypted, in or before the record at byte {}",
+           name_of(kind_), start);
     }
     if (tag == kFinalTag) {
       if (outer_.next()) fail(Code::kCorrupt, "the {} goes on after its end", name_of(kind_));
@@ -131,7 +85,6 @@ class Decrypter {
   StreamState state_{};
   std::string plain_;
   size_t used_ = 0;
-  uint64_t record_start_ = 0;
   bool ended_ = false;
 };
 
@@ -148,7 +101,7 @@ class FileEncrypter::Stream {
     while (waiting_.size() + plain.size() > kMessageBytes) {
       const Bytes part = plain.substr(0, kMessageBytes - waiting_.size());
       plain.remove_prefix(part.size());
-      encrypt_piece(waiting_.empty() ? part : Bytes(waiting_.append(part)));
+      encrypt(waiting_.empty() ? part : Bytes(waiting_.append(part)), kMoreTag);
       waiting_.clear();
     }
     waiting_.append(plain);
@@ -173,14 +126,6 @@ class FileEncrypter::Stream {
     return header.encode();
   }
 
-  void encrypt_piece(Bytes plain) {
-    PieceKey secret{};
-    randombytes_buf(secret.key.data(), secret.key.size());
-    run_gcm(secret, plain, piece_, true);
-    encrypt(bytes_of(secret), kPieceTag);
-    outer_.append(piece_);
-  }
-
   void encrypt(Bytes plain, uint8_t tag) {
     message_.resize(plain.size() + kStreamOverhead);
     crypto_secretstream_xchacha20poly1305_push(&state_, writable_octets(message_), nullptr, octets(plain),
@@ -194,7 +139,6 @@ class FileEncrypter::Stream {
   BodyFileWriter outer_;
   std::string waiting_;
   std::string message_;
-  std::string piece_;
 };
 
 FileEncrypter::FileEncrypter(ByteSink sink, BodyFileKind kind, std::span<const Recipient> recipients,

@@ -26,10 +26,7 @@ def test_the_backup_restores_and_the_delta_applies(lab, files):
     assert ship.contents() == contents_after(3) | {b"encrypted": b"1"}
 
 
-@pytest.mark.parametrize("has_aes_instructions", [True, False])
-def test_a_backup_with_a_full_piece_restores(lab, files, has_aes_instructions, monkeypatch):
-    if not has_aes_instructions:
-        monkeypatch.setenv("OPENSSL_ia32cap", "~0x200000200000000")
+def test_a_backup_of_several_messages_restores(lab, files):
     assert ship_from(lab, files, files / "large.backup").read("large") == LARGE[b"large"]
 
 

@@ -10,7 +10,7 @@ from golden.nodes import FILES, lay_out
 from harness import free_address
 from harness.lab import Lab
 
-# It does not pack, so its file has a full piece, which takes another cipher than the rest.
+# It does not pack, so its file has more than one message.
 LARGE = {b"large": hashlib.shake_128(b"large").digest(270_000)}
 
 

@@ -121,8 +121,7 @@ TEST_F(EncryptedFile, RefusesChangesWhoseChecksumsAreRight) {
     }
   }
   const Records m = messages_in(encrypt(large, {key.recipient()}));
-  // Three pieces, each after its key, and the last bytes.
-  ASSERT_EQ(m.size(), 8);
+  ASSERT_EQ(m.size(), 5);
   ASSERT_TRUE(opens(m));
   for (size_t at = 1; at < m.size(); ++at) {
     Records changed = m;
@@ -132,10 +131,9 @@ TEST_F(EncryptedFile, RefusesChangesWhoseChecksumsAreRight) {
     EXPECT_FALSE(opens(changed)) << at;
     EXPECT_FALSE(opens(Records(m.begin(), m.begin() + at))) << at;
   }
-  EXPECT_FALSE(opens({m[0], m[3], m[4], m[1], m[2], m[5], m[6], m[7]}));
-  EXPECT_FALSE(opens({m[0], m[1], m[4], m[3], m[2], m[5], m[6], m[7]}));
-  EXPECT_FALSE(opens({m[0], m[1], m[2], m[5], m[6], m[7]}));
-  EXPECT_FALSE(opens({m[0], m[1], m[2], m[3], m[4], m[5], m[6], m[7], m[7]}));
+  EXPECT_FALSE(opens({m[0], m[1], m[3], m[4]}));
+  EXPECT_FALSE(opens({m[0], m[1], m[3], m[2], m[4]}));
+  EXPECT_FALSE(opens({m[0], m[1], m[2], m[3], m[4], m[4]}));
   EXPECT_FALSE(opens({m[0], m[1], "short"}));
   EXPECT_FALSE(opens({m[0], few[1]}));
 }
