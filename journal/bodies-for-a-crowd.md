@@ -149,7 +149,24 @@ These are MB until in step, by `catch-up --paced`, one run each on a busy machin
 | `counters` | | | 0.61 | 1.05 | 1.79 |
 
 The case of 11.8 MB for 13 s did not come back. One inversion is left: up to 8 s, a follower that reads its disk takes blind steps, which cost it 2 MB and 0.4 s more than the blind delta for 13 s.
-It was not mended, because those 8 s [spare a checkpoint after a crash](blind-deltas.md). By the same rule, nine minutes take more bytes than eleven, and far less time.
+Likewise, nine minutes take more bytes than eleven, and far less time.
+
+A limit of 4 s, below which steps are recent anyway, was then tried beside that of 8. These have 300 MB of `freight`, 7,500 commits a second and a cache of 8 MB. Those with two figures ran twice.
+
+| MB; seconds until in step | `longest_blind_steps` of 8 s | 4 s |
+|---|---:|---:|
+| 3 s away | 1.85; 1.3 | 1.86; 1.2 |
+| 7 s | 4.53, 4.57; 1.7, 1.7 | 1.33, 1.32; 1.2, 1.3 |
+| Killed for 6 s | 3.85, 3.79; 1.5, 1.5 | 1.12, 1.02; 1.0, 1.0 |
+| 13 s, with a blind delta in both | 2.61; 3.6 | 2.44; 5.0 |
+| 7 s, at 8 Mbit/s | **7.31; 8.3** | 1.01; 1.7 |
+| 13 s, at 8 Mbit/s | 1.37; 2.1 | 1.37; 2.2 |
+
+So at this size 4 s is better. It only moves the inversion in bytes, though: 3 s then cost more than 7.
+[At 200 GB](blind-deltas-at-200-gb.md) fewer bytes took longer. A follower that got steps after a kill was in step 3.6 s after it served. After a power loss it got a blind delta, which had to be staged, and took 8.0 s.
+On its link of 50 Mbit/s, the steps' extra bytes for 8 s take about one second. Those are one run each, and the power loss had also emptied the system's cache.
+
+The 8 s stay, since that is the main case and 4 s has not run there. **On a link that the steps half fill, 7 s away then take four times as long as 13.** The choice should weigh the link against the staging, but a new link has not shown its speed.
 
 ## Wrong guesses
 
