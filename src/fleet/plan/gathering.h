@@ -12,11 +12,14 @@ class Gathering {
  public:
   void note_waiting(const Need& need, Instant now) {
     if (waiting_.empty()) since_ = now;
-    waiting_[rank_of(need)] = now;
+    waiting_[rank_of(need)] = ticks_;
   }
   void note_served(const Need& need) { waiting_.erase(rank_of(need)); }
-  void forget_before(Instant time) {
-    std::erase_if(waiting_, [time](const auto& each) { return each.second < time; });
+  // Forgets those that have stopped asking. By the clock, each stall of the source would begin the wait
+  // again.
+  void tick() {
+    ++ticks_;
+    std::erase_if(waiting_, [this](const auto& each) { return each.second + kTicksRemembered < ticks_; });
   }
 
   [[nodiscard]] size_t size() const { return waiting_.size(); }
@@ -26,13 +29,16 @@ class Gathering {
   }
 
  private:
+  static constexpr uint64_t kTicksRemembered = 3;
+
   using Rank = std::pair<Version, uint64_t>;
   static Rank rank_of(const Need& need) {
     return need.rest ? Rank(need.rest->floors.lowest(), need.rest->chunks) : Rank(need.floors->lowest(), 0);
   }
 
   Instant since_;
-  std::map<Rank, Instant> waiting_;  // with when each last asked
+  uint64_t ticks_ = 0;
+  std::map<Rank, uint64_t> waiting_;  // with the tick at which each last asked
 };
 
 }  // namespace tidemark

@@ -207,8 +207,14 @@ void Source::advise() {
     return follower.capacity > 0 &&
            (follower.row.state == NodeState::kInStep || follower.row.state == NodeState::kLoading);
   };
+  // With most of these in step, a late relay has a limit of its own.
+  const auto gets_every_step = [&](const auto& each) {
+    const FollowerRow& row = each.second.follower.row;
+    return counts_toward_load(each.second) && row.state == NodeState::kInStep && row.pace_ms == 0;
+  };
   if (load() <= context_.tuning.max_children || pulse_.follow_state != FollowState::kInStep ||
-      std::ranges::any_of(children_, keeps_pace))
+      std::ranges::any_of(children_, keeps_pace) ||
+      std::ranges::count_if(children_, gets_every_step) > load() / 2)
     last_coped_ = context_.now();
   if (children_.empty() || context_.now() < next_advice_) return;
   next_advice_ = context_.now() + context_.tuning.report_interval;

@@ -375,7 +375,7 @@ unsigned Spools::encoding() const { return std::ranges::count_if(entries_, &Entr
 
 void Spools::tick() {
   copier_.review();
-  gathering_.forget_before(context_.now() - 3 * context_.tuning.tick);
+  gathering_.tick();
   ended_.tick();
   patches_->tick();
   budget_.trim_files();
