@@ -144,6 +144,34 @@ TEST_F(FastLinks, ALoneReadersStoredLeavesAreNotSpooledYetResume) {
   EXPECT_EQ(first.status().bodies_encoded, 1);
 }
 
+TEST_F(FastLinks, ManyLoneReadersStayWithinTheMemoryForTransfers) {
+  constexpr uint64_t kMemory = 512 << 10;
+  stop(first);
+  first.options.fleet.spool_budget_bytes = 0;
+  first.options.fleet.memory_bytes = kMemory;
+  first.options.fleet.costs.link_sample = {};
+  first.options.fleet.costs.least_tried_link = first.options.fleet.costs.fast_link = 0;
+  start_primary(first);
+  int64_t most_in_memory = 0;
+  uint64_t most_spooled = 0;
+  const auto measure = [&] {
+    const uint64_t spooled = first.disk.bytes_in_use(first.options.directory / kSpoolDirectory);
+    most_spooled = std::max(most_spooled, spooled);
+    most_in_memory = std::max(most_in_memory, static_cast<int64_t>(first.status().spool_bytes - spooled));
+    return false;
+  };
+  for (int i = 0; i < 8; ++i) {
+    Host& depot = add(fmt::format("depot{}", i));
+    depot.options.source = first.address();
+    begin(depot, {.bytes_per_second = 400'000, .delay = 1ms});
+    std::ignore = within(1100ms, measure);
+  }
+  expect_all_exact();
+  EXPECT_EQ(first.status().bodies_encoded, 8);
+  EXPECT_LT(most_in_memory, kMemory);
+  EXPECT_LT(most_spooled, received(hosts.front()));
+}
+
 TEST_F(FastLinks, ASlowLinkThatComesLateGetsNone) {
   Host& relay = begin(add_relay("relay"));
   ASSERT_TRUE(within(5s, [&] { return stored_chunks["relay"] > 200; }));

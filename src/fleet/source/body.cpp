@@ -34,7 +34,10 @@ void Body::add(const ChunkInfo& info, size_t most_bytes, std::move_only_function
   const bool early = added_ - transfer_.first_chunk < 2 &&
                      budget.chunks.bytes() + budget.packing.bytes() + most_bytes < context_.tuning.ring_bytes;
   const bool spent = budget.spent();
-  const bool to_file = !early && !only_passes() && (!spent || budget.files_take(most_bytes));
+  // The lanes limit memory only once the budget is spent, so until then the file takes what does not fit.
+  const bool spares_the_file =
+      only_passes() && budget.chunks.bytes() + most_bytes <= budget.memory_for_chunks();
+  const bool to_file = !early && !spares_the_file && (!spent || budget.files_take(most_bytes));
   packing_bytes_ += most_bytes;
   if (!info.last) space_.last_chunk_bytes = most_bytes;
   context_.offload(
