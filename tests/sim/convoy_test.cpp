@@ -77,6 +77,16 @@ TEST_F(Convoy, TheyShareAFewBodiesAndNoRelayEncodesWhereRelaysReadTheirDisks) {
   EXPECT_EQ(encoded.by_relays, 0);
 }
 
+// Only large deltas wait for each other. Small ones begin in the order of the calls, so more are made.
+TEST_F(Convoy, TheyShareFewerIfTheirDeltasAreLarge) {
+  settings.store.cache_bytes = 64 << 10;
+  settings.store.checkpoint_interval = 1s;
+  settings.fleet.costs.least_gathered_pages = 1;
+  const Encoded encoded = bodies_for_a_return();
+  EXPECT_LE(encoded.by_primary, 3);
+  EXPECT_EQ(encoded.by_relays, 0);
+}
+
 // As at 200 GB. Ships come back over a minute, and one relay loses power meanwhile.
 TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
   settings.relays = 6;

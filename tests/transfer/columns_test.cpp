@@ -258,6 +258,35 @@ TEST(Columns, HostileValuesSurvive) {
   }
 }
 
+// It takes hundreds of rows before keys are cut at their words, or a column is judged early.
+TEST(Columns, LongRunsOfHostileKeysSurvive) {
+  SplitMix random{10};
+  for (int round = 0; round < 100 && !HasFailure(); ++round) {
+    std::vector<std::vector<std::string>> words(1 + random.below(7));
+    for (std::vector<std::string>& place : words) {
+      const char mark = "/:|#"[random.below(4)];
+      const bool hostile = random.below(3) == 0;
+      place.resize(1 + (random.below(400) >> random.below(6)));
+      for (std::string& word : place)
+        word = (hostile ? hostile_text(random, 3) : fmt::format("{:x}Z", random.next() >> 40)) + mark;
+    }
+    const std::string model = hostile_text(random, 1 + round % 30);
+    const uint64_t numbers = random.below(16) >> random.below(3);
+    std::vector<std::string> keys(512 + random.below(3000));
+    for (std::string& key : keys) {
+      for (const auto& place : words) key += place[random.below(place.size())];
+      for (uint64_t i = 0; i < numbers; ++i) key += fmt::format("-{}", random.below(2000));
+      if (random.below(30) == 0) key.resize(random.below(key.size() + 1));
+    }
+    if (round % 4 != 0) std::ranges::sort(keys);
+    in_columns(chunk_of(keys.size(), [&](uint64_t row) {
+      const bool changes = row > keys.size() / 8 && round % 3 == 0;
+      return std::pair(keys[row],
+                       changes ? keys[random.below(row)] : model + words[0][row % words[0].size()]);
+    }));
+  }
+}
+
 TEST(Columns, MoreNamesAndKeysThanItCanTellApartSurvive) {
   const auto word = [](uint64_t number) {
     return std::string{static_cast<char>('a' + number % 26), static_cast<char>('a' + number / 26 % 26)};

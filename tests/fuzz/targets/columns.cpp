@@ -15,6 +15,22 @@ std::string in_columns(Bytes raw) {
   return columns::pack_chunk(ChunkParts::split(raw), Effort::kFast).value();
 }
 
+// Enough keys to be cut at their words.
+std::string index_chunk() {
+  workload::SplitMix random{1};
+  const auto word = [&](uint64_t among) {
+    return fmt::format("{:x}Z", workload::SplitMix{random.below(among)}.next() >> 40);
+  };
+  std::vector<std::string> keys(1400);
+  for (std::string& key : keys) key = fmt::format("index/{}/{}/{}", word(30), word(40), random.below(10));
+  std::ranges::sort(keys);
+  return chunk_of(keys.size(), [&](uint64_t row) { return std::pair(keys[row], std::string()); });
+}
+
+Samples packed_chunks() {
+  return {in_columns(mixed_chunk(3)), in_columns(mixed_chunk(60)), in_columns(index_chunk())};
+}
+
 Samples records() {
   Samples samples(6);
   for (uint64_t row = 0; row < 4 * samples.size(); ++row)
@@ -50,8 +66,7 @@ void pack_records(Bytes input) {
 
 Targets column_targets() {
   return {
-      {"columns_packed",
-       {[] { return Samples{in_columns(mixed_chunk(3)), in_columns(mixed_chunk(60))}; }, unpack}},
+      {"columns_packed", {packed_chunks, unpack}},
       {"columns_records", {records, pack_records}},
   };
 }
