@@ -1,6 +1,7 @@
 // A follower that logs its steps as lists, and starts from them.
 #include <thread>
 
+#include "store/disk/file_layout.h"
 #include "support/code_thrown_by.h"
 #include "transfer/patched_steps.h"
 #include "transfer/spilled_tree.h"
@@ -251,6 +252,20 @@ TEST_F(ListedStarts, NorDoesItIfTheBuildingHasAlreadyPassedThatPage) {
   ASSERT_TRUE(follower.store->upkeep().maintain());
   EXPECT_EQ(code_of_staging(), std::nullopt);
   EXPECT_EQ(follower.store->stats().saved_version, follower.newest->version());
+}
+
+TEST_F(ListedStarts, APointerToAPageThatNoListHasIsDamage) {
+  const auto expect_damage = [&] {
+    const SnapshotPtr view = follower.store->current();
+    const Ref wrong{.where = FileLayout::listed(1'000'000)};
+    view->pages().prefetch(wrong);
+    EXPECT_EQ(code_thrown_by([&] { std::ignore = view->pages().load(wrong, Access::kKeep); }),
+              Code::kCorrupt);
+  };
+  expect_damage();
+  take_steps(1);
+  follower.store.crash_and_reopen();
+  expect_damage();
 }
 
 TEST_F(ListedStarts, ADiskThatFailsToReadForAWhileLosesNothing) {

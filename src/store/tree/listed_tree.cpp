@@ -78,7 +78,9 @@ Ref ListedTree::ref_of(const Entry& entry) {
 }
 
 const ListedTree::Entry& ListedTree::entry_of(const Ref& ref) const {
-  return entries_.at(FileLayout(geometry()).extent(ref.where).offset);
+  const uint64_t index = FileLayout(geometry()).extent(ref.where).offset;
+  if (index >= entries_.size()) list_does_not_fit();
+  return entries_[index];
 }
 
 void ListedTree::add(Bytes list) {
