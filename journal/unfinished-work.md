@@ -4,8 +4,9 @@
 
 | Finding | Evidence |
 |---|---|
-| In `lose_a_restored_primary`, the old primary can open an epoch before it hears of its successor. It shows the same content at a higher version, which the auditor calls `P1`. Probably a tunnel's check sends it a commit, and the auditor has no rule for that. | 2 of 2,900 seeds of `simulate starts`, both with tunnels: 20331 at 10c3d184 |
 | A crash just after a step with a large value replays up to 20 s of lists, and a staged body waits for a start's listed pages and their checkpoint. | [Reckoned](following-at-size.md#what-is-left) |
+| After a start from lists, cold reads wait behind a catch-up that is not paced. Pacing it about halved the worst wait in a small model, where three starts of twelve also took over 11 s to serve, for a reason not traced. | [Three runs of each](breaking-page-lists.md#why-reads-wait-after-a-power-loss) |
+| `verify`, `promote` and `restore` build a crashed follower's lists with whole leaves and no checkpoint between. That reckons to about 1 GB of memory for 20 s of log at 200 GB. | By reading `ListedStart::build_at_once` |
 | At 200 GB the primary took 592 MiB beyond its cache, against a limit of 512. Its budget for transfers has since been cut to 256 MiB, with an effect that is unmeasured. | [One run](blind-deltas-at-200-gb.md) |
 | Seeding a depot scales to 8.8 to 9.5 minutes at 200 GB, against 8, for want of the follower's cores. A member's copy scales to 36, since its stages do not overlap. | [Stored leaves](stored-leaves.md) |
 | At 20 GB, a small follower of `dispatch` never gets in step at the full load, and one of `counters` had not after 192 s. The primary was starved in both. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md) |
@@ -31,7 +32,7 @@
 
 - **Nobody but its author has tried to break** the [sharing of bodies](bodies-for-a-crowd.md). Stored leaves were only read.
 - **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0;
-  four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
+  [`PatchesAParentThatItHasLetGo`](breaking-page-lists.md#second-reading); four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
 - The two tests of `test_forwarded_scans.py` are unchanged, but no longer run under sanitizers: under ThreadSanitizer their scans took over a second each, and timed out.
 - **Found weaker, and not yet made as strict** (model-labelled): `SmallDisk.OneThatNothingFits`.
   See [the follower's side](second-reading-of-the-followers-side.md).
