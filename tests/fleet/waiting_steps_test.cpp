@@ -1,59 +1,14 @@
 // Steps that arrive while a follower's engine is busy.
-#include "fleet/fleet_rig.h"
+#include "fleet/applier_brake.h"
 
 namespace tidemark::fleet_test {
 namespace {
-
-// Holds back the tasks of a follower's applier, and no others.
-class ApplierBrake final : public Scheduler {
- public:
-  explicit ApplierBrake(Scheduler& inner) : inner_(inner) {}
-
-  std::unique_ptr<Executor> make_executor(std::string_view name, unsigned threads) override {
-    auto executor = inner_.make_executor(name, threads);
-    if (name != "apply") return executor;
-    applier_ = std::move(executor);
-    return std::make_unique<Braked>(*this);
-  }
-  void hold() { holding_ = true; }
-  void release() {
-    holding_ = false;
-    for (Task& task : std::exchange(held_, {})) applier_->post(std::move(task));
-  }
-
- private:
-  class Braked final : public Executor {
-   public:
-    explicit Braked(ApplierBrake& brake) : brake_(brake) {}
-    void post(Task task) override {
-      brake_.held_.push_back(std::move(task));
-      if (!brake_.holding_) brake_.release();
-    }
-    void post_after(Duration delay, Task task) override {
-      brake_.applier_->post_after(delay, std::move(task));
-    }
-    void stop() override { brake_.applier_->stop(); }
-
-   private:
-    ApplierBrake& brake_;
-  };
-
-  Scheduler& inner_;
-  std::unique_ptr<Executor> applier_;
-  bool holding_ = false;
-  std::vector<Task> held_;
-};
 
 class WaitingSteps : public Fleet {
  protected:
   ~WaitingSteps() override { stop(ship); }
 
-  void start_ship() {
-    ship.process = std::make_unique<SimProcess>(world.scheduler);
-    ship.network = network.attach(ship.name, Token::parse(ship.options.token));
-    brake = std::make_unique<ApplierBrake>(*ship.process);
-    ship.node = open_follower(ship.environment, *brake, *ship.network, ship.options);
-  }
+  void start_ship() { start_braked(ship, world.scheduler, network, brake); }
 
   // Returns the body's size.
   uint64_t receive_a_body_and_apply_none() {

@@ -315,7 +315,7 @@ bool Feed::send_body(const Plan& plan) {
                 delta ? fmt::format("a {}delta from version {}", plan.purpose == kBlindDelta ? "blind " : "",
                                     version_sent())
                       : "a snapshot");
-    if (plan.purpose == kBlindDelta) patches_.begin_trial(lateness());
+    patches_.begin_body(plan.purpose == kBlindDelta, lateness());
     follower_.last_body = context_.now();
     late_ = true;
   }
@@ -384,7 +384,7 @@ bool Feed::send_piece(const std::shared_ptr<BodyReader>& reader) {
   send_data(encode_frame(std::move(*piece)));
   if (ends_chunk) times_.next_yielded_chunk = context_.now() + context_.tuning.tick;
   if (ends_chunk) unapplied_.push_back({reader, chunk, flow_.sent()});
-  if (ends_body && reader->body().transfer().last_base) patches_.judge_link(lateness());
+  if (ends_body && reader->body().transfer().last_base) patches_.end_blind_delta(lateness());
   if (ends_body) enter(Following{});
   return true;
 }

@@ -23,6 +23,7 @@ class KeptPatches {
   [[nodiscard]] const std::map<Version, Entry>& entries() const { return entries_; }
   // Their bases, by serial: in the order in which they came.
   [[nodiscard]] const std::map<uint64_t, Version>& arrivals() const { return arrivals_; }
+  [[nodiscard]] uint64_t bytes() const { return memory_.bytes(); }
   void add(Version base, Version target, Message frame);
   void trim();
   void clear();

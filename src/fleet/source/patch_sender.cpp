@@ -1,5 +1,7 @@
 #include "fleet/source/patch_sender.h"
 
+#include <cmath>
+
 namespace tidemark {
 namespace {
 
@@ -8,8 +10,10 @@ constexpr uint64_t kMostPagesUncovered = 8192;
 // In multiples of the lag that counts as in step.
 constexpr int kTrialLength = 2;
 constexpr int kRestAfterFailure = 30;
-// Late steps must gain this part of the time that they take.
-constexpr int kLeastGain = 4;
+// The parts of the time that a late follower must gain. Any steady gain gets it in step, which its disk may
+// never do without patches: journal/a-tight-link.md.
+constexpr int kLeastGain = 20;
+constexpr int kLeastGainByDeltasAlone = 4;
 
 }  // namespace
 
@@ -96,16 +100,49 @@ Message PatchSender::next_to_pass() {
   return nullptr;
 }
 
+void PatchSender::begin_body(bool blind, Duration lateness) {
+  if (!blind) return trial_.reset();
+  blind_delta_ = {context_.now(), lateness, flow_.sent()};
+  if (!trial_) trial_ = blind_delta_;
+}
+
+// A blind delta has fewer bytes than the steps that must come after it, so its gain does not show that they
+// will do.
+void PatchSender::end_blind_delta(Duration lateness) {
+  const Duration took = context_.now() - blind_delta_.began;
+  if (trial_ && took >= kTrialLength * context_.tuning.in_step_lag &&
+      blind_delta_.lateness - lateness < took / kLeastGainByDeltasAlone &&
+      static_cast<double>(flow_.sent() - blind_delta_.sent) < blind_step_rate() * to_seconds(took))
+    return rest();
+  judge_link(lateness);
+}
+
+// In bytes a second, or infinite if it is not known.
+double PatchSender::blind_step_rate() const {
+  const auto& entries = kept_->entries();
+  const std::optional<Backlog> steps =
+      entries.empty() ? std::nullopt
+                      : live_.kept().backlog(entries.begin()->first, entries.rbegin()->second.target);
+  if (!steps || steps->age == Duration()) return INFINITY;
+  return static_cast<double>(steps->bytes + kept_->bytes()) / to_seconds(steps->age);
+}
+
 // By the outcome, since a link's speed is known only while data queues for it, and varies with each loss.
+// For that reason too, the follower may fall a little short of what is due.
 void PatchSender::judge_link(Duration lateness) {
   const Instant now = context_.now();
   const Duration lag = context_.tuning.in_step_lag;
-  if (trial_ && now - trial_->began < kTrialLength * lag) return;
-  if (trial_ && lateness > lag && trial_->lateness - lateness < (now - trial_->began) / kLeastGain) {
-    too_slow_until_ = now + kRestAfterFailure * lag;
-    return trial_.reset();
+  const Duration due = trial_ ? trial_->lateness - (now - trial_->began) / kLeastGain : lateness;
+  if (lateness <= std::max(due, lag)) {
+    trial_ = {now, lateness};
+  } else if (lateness > due + lag && now - trial_->began >= kTrialLength * lag) {
+    rest();
   }
-  trial_ = {now, lateness};
+}
+
+void PatchSender::rest() {
+  too_slow_until_ = context_.now() + kRestAfterFailure * context_.tuning.in_step_lag;
+  trial_.reset();
 }
 
 }  // namespace tidemark

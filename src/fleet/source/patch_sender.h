@@ -23,9 +23,9 @@ class PatchSender {
 
   // Whether patches are worth their bytes to this follower, once it is cold or late.
   [[nodiscard]] bool suits_the_follower() const { return takes_patches_ && suits_the_link(); }
-  // Before and after a blind delta. If the follower has not gained enough, it gets no patches for a while.
-  void begin_trial(Duration lateness) { trial_ = {context_.now(), lateness}; }
-  void judge_link(Duration lateness);
+  // A follower that patches will not get in step goes without them for a while.
+  void begin_body(bool blind, Duration lateness);
+  void end_blind_delta(Duration lateness);
   // Whether this relay's own source may yet send the patches for that step.
   [[nodiscard]] bool awaits_them() const;
   // Whether the follower would apply the steps from there blind.
@@ -36,14 +36,18 @@ class PatchSender {
   Message next_to_pass();
 
  private:
-  // Since when the link has been the limit for steps with patches, and how late they were then.
+  // How late the follower was at some time, from which its gain is counted.
   struct Trial {
     Instant began;
-    Duration lateness;
+    Duration lateness{};
+    uint64_t sent = 0;
   };
 
   [[nodiscard]] bool suits_the_link() const;
+  [[nodiscard]] double blind_step_rate() const;
   void hear();
+  void judge_link(Duration lateness);
+  void rest();
 
   const FleetContext& context_;
   Link& link_;
@@ -55,9 +59,10 @@ class PatchSender {
   std::optional<Version> own_from_;
   std::optional<Version> passed_from_;
   std::set<Version> passed_;
-  uint64_t next_arrival_ = 0;  // to look at
-  Instant awaited_until_;      // soon after the need began, or the last patches came
-  std::optional<Trial> trial_;
+  uint64_t next_arrival_ = 0;   // to look at
+  Instant awaited_until_;       // soon after the need began, or the last patches came
+  std::optional<Trial> trial_;  // since its last gain, while the link is the limit
+  Trial blind_delta_;
   Instant heard_;
   Instant too_slow_until_;
 };
