@@ -9,7 +9,7 @@
 | `verify`, `promote` and `restore` build a crashed follower's lists with whole leaves and no checkpoint between. That reckons to about 1 GB of memory for 20 s of log at 200 GB. | By reading `ListedStart::build_at_once` |
 | At 200 GB the primary took 592 MiB beyond its cache, against a limit of 512. Its budget for transfers has since been cut to 256 MiB, with an effect that is unmeasured. | [One run](blind-deltas-at-200-gb.md) |
 | Seeding a depot scales to 8.8 to 9.5 minutes at 200 GB, against 8, for want of the follower's cores. A member's copy scales to 36, since its stages do not overlap. | [Stored leaves](stored-leaves.md) |
-| At 20 GB, a small follower of `dispatch` never gets in step at the full load, and one of `counters` had not after 192 s. The primary was starved in both. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md) |
+| At 20 GB, `dispatch` and `counters` have not returned with a primary that has cores enough. A model of `dispatch` gets in step, but takes about twice its link's time. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md), [A tight link](a-tight-link.md) |
 | That each ship of a crowd meets its own bound is shown only in a model, for 30 GB and a primary with eight cores. The next `crowd` at that size must also check the commits' p99. A relay that makes a lone ship's delta of a few hours takes about 1.7 times the link's time. | [Bodies for a crowd](bodies-for-a-crowd.md) |
 | For a follower that reads its disk, 7 s away takes 1.7 times the bytes of 13 s, and four times as long at 8 Mbit/s. A `longest_blind_steps` of 4 s mends the time, but may slow restarts at 200 GB, where it has not run. | [A short absence](bodies-for-a-crowd.md#a-short-absence) |
 | On ext4 with no journal, two syncs may miss a state directory that was copied by hard links just before a power loss, and put back with old data. | [By reading](breaking-syncs-restores-and-mending.md#tried-and-nothing-found); 8 tries were all fenced |
