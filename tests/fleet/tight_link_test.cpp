@@ -7,6 +7,7 @@ namespace {
 class TightLink : public Fleet {
  protected:
   static constexpr unsigned kAllKeys = 40'000;
+  static constexpr unsigned kSmallValues = kAllKeys / 4;
 
   TightLink() {
     stop(first);
@@ -14,6 +15,13 @@ class TightLink : public Fleet {
     first.options.fleet.window_bytes = ship.options.fleet.window_bytes = 256 << 10;
     start_primary(first);
     load(kAllKeys);
+    // So that the first changes cost what later ones do.
+    for (unsigned from = 0; from < kSmallValues; from += 100) {
+      Commit commit;
+      for (unsigned i = 0; i < 100; ++i) put_small(commit, from + i);
+      first.node->commit({commit}, [](const auto&) {});
+    }
+    run_for(1s);
     ship.options.store.cache_bytes = 1 << 20;
     ship.options.replica.step_bytes = 256 << 10;
     ship.options.replica.step_pages = 1000;
@@ -34,15 +42,16 @@ class TightLink : public Fleet {
     });
   }
 
+  void put_small(Commit& commit, uint64_t number) {
+    commit.put(TestStore::key(static_cast<int>(4 * number)) + "+", world.random.bytes(1));
+  }
+
   // Changes a byte in 300 scattered leaves a second. Returns for how long the follower was not in step.
   Duration load_for(Duration time) {
     Duration late{};
     for (; time > Duration(); time -= 200ms, run_for(200ms)) {
       Commit commit;
-      for (int i = 0; i < 60; ++i) {
-        const auto key = static_cast<int>(world.random.below(kAllKeys / 4) * 4);
-        commit.put(TestStore::key(key) + "+", world.random.bytes(1));
-      }
+      for (int i = 0; i < 60; ++i) put_small(commit, world.random.below(kSmallValues));
       first.node->commit({commit}, [](const auto&) {});
       if (ship.state() != NodeState::kInStep) late += 200ms;
     }
