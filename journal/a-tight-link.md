@@ -39,4 +39,4 @@ A throwaway build also divided the limits of steps, the ring, the window and the
 | `dispatch` | In step after, s | What the source's trace showed |
 |---|---:|---|
 | Before | Not within 300 | Two blind deltas, and then blind steps. It lost its patches twice while it gained: 0.8 s in 4.0, and 0.4 s in 4.1. Each time it was then 45 to 64 s behind. |
-| **After** | **120** | It kept them. The body took 47 s. |
+| **After** | **120; 79 with seed 2** | It kept them. The body took 47 s. |
