@@ -23,6 +23,7 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [Judging a source](judging-a-source.md), [placing ten thousand](placing-ten-thousand.md), and [the fixed seconds of a return](the-fixed-seconds.md)
 - [Trials of slow and lost sources](breaking-the-choice-of-sources.md), and [fewer and faster bodies for a crowd](bodies-for-a-crowd.md)
 - [Blind deltas](blind-deltas.md), and [what they replaced](what-was-replaced.md)
+- [A link that barely carries blind steps](a-tight-link.md)
 - [What a follower keeps after a restore](after-a-restore.md)
 - [Following at 200 GB: rare checkpoints, and a start without a replay](following-at-size.md)
 - [What following costs with rare checkpoints](cheap-saving.md), and [building a delta in memory on any number of cores](a-ships-processor-time.md)
@@ -41,6 +42,7 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [A second reading: checkpoints and admission](second-reading-of-checkpoints-and-admission.md)
 - [A second reading: the follower's side](second-reading-of-the-followers-side.md)
 - [A second reading: rotation and forwarding](0.6.0-keys-and-forwarding-checked.md)
+- [Trials of syncs, restores and mending](breaking-syncs-restores-and-mending.md)
 - [Work that has not landed, and open findings](unfinished-work.md)
 
 ## Deltas and catching up
