@@ -42,7 +42,7 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [A second reading: checkpoints and admission](second-reading-of-checkpoints-and-admission.md)
 - [A second reading: the follower's side](second-reading-of-the-followers-side.md)
 - [A second reading: rotation and forwarding](0.6.0-keys-and-forwarding-checked.md)
-- [Trials of syncs, restores and mending](breaking-syncs-restores-and-mending.md)
+- Trying to break [syncs, restores and mending](breaking-syncs-restores-and-mending.md), [shared bodies](breaking-shared-bodies.md), and [the start from lists](breaking-page-lists.md)
 - [Work that has not landed, and open findings](unfinished-work.md)
 
 ## Deltas and catching up
