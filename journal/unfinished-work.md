@@ -27,10 +27,12 @@
 | A primary that is restored after losing its state directory too forgets earlier promotions, until a second `restore --force`. | The manual says so |
 | The archiver of 0.5.0 adds plain files to an encrypted archive. | [Tried](second-reading-of-files-and-restores.md) |
 | `power_loss` in `tests/faults/faults.py` cuts the disk before its SIGSTOP has taken hold, as the benchmark did. | By reading |
+| A ship at a relay that is far behind stays there while the primary is full: five minutes were seen, and the rule allows ten. | [Simulated](breaking-shared-bodies.md#a-wrong-guess) |
+| On a link with almost no queue that speeds up from 32 kbit/s, the short queue costs 7 to 12 s once. | [In the model](breaking-shared-bodies.md#tried-and-it-held) |
 
 ## Still to be checked by someone else
 
-- **Nobody but its author has tried to break** the [sharing of bodies](bodies-for-a-crowd.md). Stored leaves were only read.
+- The inbox's ring, lone snapshots and the gathering of large deltas were [tried by someone else](breaking-shared-bodies.md#not-tried) only in the simulator.
 - **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0;
   [`PatchesAParentThatItHasLetGo`](breaking-page-lists.md#second-reading); four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
 - The two tests of `test_forwarded_scans.py` are unchanged, but no longer run under sanitizers: under ThreadSanitizer their scans took over a second each, and timed out.
