@@ -48,7 +48,8 @@ A throwaway build made the applier's reads patient while there are listed pages:
 **It was not kept.** It does not come near 20 ms, most runs have under 60 reads, and the time to get in step has no margin at 200 GB. It is the thing to try there.
 A model overstates these waits: with a replay it gave 195 ms, and the real size [84](blind-deltas-at-200-gb.md).
 
-Three of the twelve starts, kills included, served only after 11 to 14 s. They were not traced. `--replay-pages` was not scaled down, so a step without a list could have had many lists after it.
+Three of the twelve starts, kills included, served only after 11 to 14 s. They were not traced. I guessed at a step without a list, but three more runs that logged such steps had none, and no such start.
+In one of those, a killed follower took 3.6 s to serve while its upkeep read the disk at the limit. That is where to look next. The host's disk was shared with a run at 200 GB.
 
 ## Why a staged body waits
 
