@@ -26,5 +26,26 @@ TEST(Coldness, AFollowerIsCatchingUpOnlyWhileStepsComeFasterThanTheyWereMade) {
   EXPECT_FALSE(coldness.catching_up());
 }
 
+// Counts the trials in ten minutes of steps, of which an ordinary one takes that long.
+unsigned trials_if_each_takes(Duration cost) {
+  SimClock clock;
+  Coldness coldness(clock, 1s);
+  coldness.chill();
+  const Instant start = clock.now();
+  unsigned trials = 0;
+  for (Duration made{}; made < 10min; made += 100ms) {
+    clock.advance(std::max(start + made - clock.now(), Duration()));
+    if (coldness.goes_blind(start + made, made / 1ms)) continue;
+    ++trials;
+    clock.advance(cost);
+  }
+  return trials;
+}
+
+TEST(Coldness, TrialsThatPutAFollowerOutOfStepAreRare) {
+  EXPECT_EQ(trials_if_each_takes(5s), 2);
+  EXPECT_GT(trials_if_each_takes(1s), 100);
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -6,11 +6,14 @@ namespace {
 // In multiples of the patience.
 constexpr int kBlindFor = 2;
 constexpr int kOnTrialFor = 10;
+// A trial that takes this long puts the follower out of step by itself, so the next comes much later.
+constexpr int kCostlyTrial = 2;
+constexpr int kBlindAfterCostlyTrial = 300;
 
 }  // namespace
 
 void Coldness::chill() {
-  blind_until_ = clock_.now() + kBlindFor * patience_;
+  blind_until_ = std::max(blind_until_, clock_.now() + kBlindFor * patience_);
   asks_until_ = blind_until_ + kOnTrialFor * patience_;
 }
 
@@ -27,9 +30,12 @@ bool Coldness::goes_blind(Instant arrived, uint64_t commit_time_ms) {
   if (gains && catching_up()) note_catching_up();
 
   const Duration waited = now - arrived;
+  if (on_trial_ && waited >= kCostlyTrial * patience_)
+    blind_until_ = now + kBlindAfterCostlyTrial * patience_;
   if (asks() ? gains || waited >= patience_ / 2 : waited >= patience_) chill();
   // A source also sends patches with steps that are late, unasked.
-  return now < blind_until_ || !asks();
+  on_trial_ = now >= blind_until_ && asks();
+  return !on_trial_;
 }
 
 }  // namespace tidemark

@@ -30,6 +30,7 @@ class Coldness {
   Clock& clock_;
   const Duration patience_;
   Instant blind_until_;
+  bool on_trial_ = false;  // with the last step
   std::atomic<Instant> asks_until_{};
   std::atomic<Instant> catching_up_until_{};
   // From the primary's clock to this one, so only its changes mean anything. The highest since it last fell.
