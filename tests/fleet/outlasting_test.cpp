@@ -45,5 +45,7 @@ class Outlasting : public Fleet {
 
 TEST_F(Outlasting, EditsThatFillTheirRoomDoNotKeepTheNextOnesOut) { expect_a_snapshot_with(75'000); }
 
+TEST_F(Outlasting, AVersionGoesWhileItsEditsStillFit) { expect_a_snapshot_with(25'000); }
+
 }  // namespace
 }  // namespace tidemark::fleet_test

@@ -55,7 +55,7 @@ void EndedTargets::note_edits(const BodyTarget& from, const Sealed& to, Instant 
           return context.now() < deadline && !context.replica.room().is_wanted();
         });
       },
-      [this, version,
+      [this, version, span = time_between(from.position(), to.position),
        began = context_.now()](const std::expected<std::shared_ptr<const ValueEdits>, Error>& edits) {
         Ended& done = ended_.at(version);
         done.busy = false;
@@ -63,6 +63,9 @@ void EndedTargets::note_edits(const BodyTarget& from, const Sealed& to, Instant 
         done.edits = edits.value_or(nullptr);
         // A full set passes its room by one edit, which must not keep the next set out.
         done.memory->set(edits ? std::min(done.edits->bytes(), most_bytes_each()) : 0);
+        // At this rate they will then fill two thirds of their room.
+        if (done.edits && done.edits->bytes() > most_bytes_each() / 4)
+          done.due = began + span * (2 * most_bytes_each()) / (3 * done.edits->bytes());
         if (edits)
           spdlog::debug("noted {} bytes of edits from version {} to {} in {} ms", done.edits->bytes(),
                         version, done.next.version(), to_millis(context_.now() - began));
@@ -145,6 +148,11 @@ bool EndedTargets::prepare(const Need& need) {
 std::shared_ptr<BodyTarget> EndedTargets::next_target(const Need& need) const {
   const Ended* end = end_for(need);
   return end == nullptr ? nullptr : end->held;
+}
+
+std::optional<Instant> EndedTargets::due(const Need& need) const {
+  const Ended* end = end_for(need);
+  return end == nullptr ? std::nullopt : end->due;
 }
 
 EditSeries EndedTargets::edits(Version from, const Position& target) const {

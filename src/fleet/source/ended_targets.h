@@ -35,6 +35,8 @@ class EndedTargets {
   [[nodiscard]] bool outrun(const Need& need) const;
   // Where they end. Null if there are none.
   [[nodiscard]] std::shared_ptr<BodyTarget> next_target(const Need& need) const;
+  // When that must go in its turn, so that its own edits still fit.
+  [[nodiscard]] std::optional<Instant> due(const Need& need) const;
   // Those from that version on.
   [[nodiscard]] EditSeries edits(Version from, const Position& target) const;
 
@@ -48,6 +50,7 @@ class EndedTargets {
     bool busy = true;
     std::shared_ptr<void> charge;  // a hold on the ended version meanwhile
     Instant until;
+    std::optional<Instant> due;  // for `next`
 
     void release() {
       held.reset();

@@ -151,6 +151,7 @@ std::shared_ptr<Body> Spools::begin(const Need& need, Transfer transfer) {
   if (last_base) entry.encoder->join_patches(patches_->runs(), *key_, budget_);
   entry.shareable = !last_base && need.shareable;
   entry.recent = need.recent;
+  entry.due = ended_.due(need);
   if (gave_back_at_) review_budget();
   room_for_spills_ = room_for_spills();
   ++bodies_begun_;
@@ -388,6 +389,7 @@ void Spools::tick() {
   for (Entry& entry : entries_) {
     if (entry.encoder ? entry.running() : entry.body->open() && entry.body->has_room())
       entry.work += tuning.tick;
+    if (entry.due && context_.now() > *entry.due && entry.body->open()) entry.body->let_go();
     if (entry.body->was_let_go() && entry.body->wanted() > 0) ended_.keep(entry.body->target().version());
     const bool pressed = budget_.spent() || entries_.size() > kManyBodies;
     entry.body->review(pressed ? std::min(tuning.drop_limit, tuning.spool_keep)

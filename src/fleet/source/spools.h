@@ -70,7 +70,8 @@ class Spools {
     std::shared_ptr<BodyEncoder> encoder;  // while it is being encoded here
     bool shareable = false;
     bool recent = false;
-    uint64_t churn_bytes = 0;  // when it began
+    uint64_t churn_bytes = 0;    // when it began
+    std::optional<Instant> due;  // as in EndedTargets
     Origin origin = Origin::kEncoded;
     bool retired = false;
     Unpatchable unpatchable = Unpatchable::kNothing;
