@@ -1,5 +1,14 @@
 # Open findings toward 0.6.0
 
+## Work that has not landed
+
+A merge kept these commits in the history without their content. Take a range up with `git cherry-pick RANGE`. Nobody but its author has tried either, and neither has had a whole `make test`.
+
+| Work | Range | Its entry, in that range | What bars it |
+|---|---|---|---|
+| A blind follower tries ordinary steps more rarely after a costly trial | `021d2363..c7d29beb` | `a-tight-link.md` | `freight` has not run at size with it. |
+| A long transfer ends its versions while their edits still fit | `021d2363..ef05707f` | `outlasting-old-pages.md` | The second commit may hurt followers with slow disks. Neither clang-tidy nor the two `*_outlasts_its_old_pages` scripts have run. |
+
 ## Found in what has landed, and not fixed
 
 | Finding | Evidence |
@@ -7,7 +16,7 @@
 | A crash just after a step with a large value replays up to 20 s of lists, and a staged body waits for a start's listed pages and their checkpoint. | [Reckoned](following-at-size.md#what-is-left) |
 | After a start from lists, cold reads wait behind a catch-up that is not paced. Pacing it about halved the worst wait in a small model, where three starts of twelve also took over 11 s to serve, for a reason not traced. | [Three runs of each](breaking-page-lists.md#why-reads-wait-after-a-power-loss) |
 | `verify`, `promote` and `restore` build a crashed follower's lists with whole leaves and no checkpoint between. That reckons to about 1 GB of memory for 20 s of log at 200 GB. | By reading `ListedStart::build_at_once` |
-| At 200 GB the primary took 592 MiB beyond its cache, against a limit of 512. Its budget for transfers has since been cut to 256 MiB, with an effect that is unmeasured. | [One run](blind-deltas-at-200-gb.md) |
+| At 200 GB the primary took 939 MiB beyond its cache, against a limit of 512 and 592 earlier. That is not traced. The five minutes off and a cycle of the cleaner have not run there with page lists. | [One run](page-lists-at-200-gb.md) |
 | Seeding a depot scales to 8.8 to 9.5 minutes at 200 GB, against 8, for want of the follower's cores. A member's copy scales to 36, since its stages do not overlap. | [Stored leaves](stored-leaves.md) |
 | At 20 GB, `dispatch` and `counters` have not returned with a primary that has cores enough. A model of `dispatch` gets in step, but takes about twice its link's time. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md), [A tight link](a-tight-link.md) |
 | That each ship of a crowd meets its own bound is shown only in a model, for 30 GB and a primary with eight cores. The next `crowd` at that size must also check the commits' p99. A relay that makes a lone ship's delta of a few hours takes about 1.7 times the link's time. | [Bodies for a crowd](bodies-for-a-crowd.md) |
@@ -35,6 +44,9 @@
 - The inbox's ring, lone snapshots and the gathering of large deltas were [tried by someone else](breaking-shared-bodies.md#not-tried) only in the simulator.
 - **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0;
   [`PatchesAParentThatItHasLetGo`](breaking-page-lists.md#second-reading); four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
+- Also with no second reading: five rescaled cases of `plan_test` and one that was replaced (a7fb5764), the masked secret in the list of keys (e263c979), the shortened `docs/guarantees.md` (f4591c42),
+  and the tamper test since files went back to the secret stream alone (a90ff5dd).
+- No test shows that an offline follower with a full cache stays within its memory. Only [the run at 200 GB](page-lists-at-200-gb.md) does. The draft's `patch_listed` lacks the guard against a stored pointer of size 0.
 - The two tests of `test_forwarded_scans.py` are unchanged, but no longer run under sanitizers: under ThreadSanitizer their scans took over a second each, and timed out.
 - **Found weaker, and not yet made as strict** (model-labelled): `SmallDisk.OneThatNothingFits`.
   See [the follower's side](second-reading-of-the-followers-side.md).
