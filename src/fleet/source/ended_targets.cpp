@@ -61,7 +61,8 @@ void EndedTargets::note_edits(const BodyTarget& from, const Sealed& to, Instant 
         done.busy = false;
         done.charge.reset();
         done.edits = edits.value_or(nullptr);
-        done.memory->set(edits ? done.edits->bytes() : 0);
+        // A full set passes its room by one edit, which must not keep the next set out.
+        done.memory->set(edits ? std::min(done.edits->bytes(), most_bytes_each()) : 0);
         if (edits)
           spdlog::debug("noted {} bytes of edits from version {} to {} in {} ms", done.edits->bytes(),
                         version, done.next.version(), to_millis(context_.now() - began));
