@@ -6,6 +6,8 @@
 namespace tidemark::bench {
 namespace {
 
+constexpr double kWidestSharedBody = 3;  // times the bytes of a ship's own
+
 // A body was given up if a shorter one took its place, and the ship never served the version that it led to.
 double bytes_thrown_away(std::span<const StatusSample> samples) {
   double thrown = 0;
@@ -21,6 +23,8 @@ double bytes_thrown_away(std::span<const StatusSample> samples) {
     const double lost = before->transfer_bytes - carried_over;
     if (lost < kLeastBodyBytes || (carried_over > 0 && sample.transfer_bytes >= before->transfer_bytes))
       continue;
+    // The samples can miss a body's end, and its version too. But what is lost must come again.
+    if (kWidestSharedBody * (samples.back().bytes_received - before->bytes_received) < lost) continue;
     const auto next = std::ranges::upper_bound(samples, sample.version, {}, &StatusSample::version);
     if (next == samples.end() || next->version != before->transfer_target ||
         sample.transfer_target == before->transfer_target)

@@ -76,5 +76,14 @@ TEST_F(ShipReturnTest, TheNextBodyIsNeitherNeededNorThrownAway) {
   EXPECT_EQ(found().kept_bytes, 8e6);
 }
 
+// As after a takeover, when a short delta leads over the gap in the steps.
+TEST_F(ShipReturnTest, NorIsABodyWhoseEndAndVersionFellBetweenSamples) {
+  takes(110, 8, 8);
+  takes(115, 0.1, 0.6);
+  idle(130);
+  EXPECT_EQ(found().thrown_bytes, 0);
+  EXPECT_EQ(found().kept_bytes, 8.6e6);
+}
+
 }  // namespace
 }  // namespace tidemark::bench
