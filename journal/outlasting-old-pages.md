@@ -54,9 +54,33 @@ The edits are those of the whole database, so other keys count toward a slice's 
 
 An ended version stays for up to 10 s more, though never while a change waits for room. The edits take at most 32 MiB, and twice a target's 16 while they are made. Each end reads the changed leaves of two versions.
 
-**16 MiB are about half a million small edits.** A version that outlasts more is patched only for its first keys. At 200 GB this
-therefore helps little. Ending each version sooner would cure that, but makes the follower stage every change as it comes, which a slow disk cannot do. I could not try that at size, and did not build it.
+## More edits than fit
 
-A later try at that proved nothing. A patched build had room for only 200 kB of edits, and once a version had been ended, it ended each later one after 1.5 s. On a disk of 100 MB the follower was still loading after 151 s and 122 MB.
-The edits still filled their room, since about 2 s pass while the link drains, so the scale was wrong. In the one run without the shorter life no version was ended at all. The patch was dropped.
-At the true 16 MiB, I estimate that a script needs a gigabyte of data and minutes, so this case has none. Nor is it proved that no fix exists.
+16 MiB are about half a million small edits, or 33 s of the full load. A version that outlasts more is patched only for its first keys, and the transfer can stall as before.
+
+A first try used the fault script, with room for 200 kB of edits, and ended each version after 1.5 s. It proved nothing: about 2 s pass while the link drains, so the edits still filled their room.
+I then took the case to need gigabytes. But it shows in simulated time, in seconds: `tests/fleet/outlasting_test.cpp` has 4 MB, a link of 10 kB a second and 100 edits a second.
+The snapshot alone takes 451 s, and 475 to 486 with room for all edits. A dash is no version within 1,500 s.
+
+| A version lasts, s | Room for its edits, kB | Before | A full set lets the next in | And versions go sooner, not kept |
+|---:|---:|---:|---:|---:|
+| 60 | 75 | Not run | 626 | 476 |
+| 60 | 50 | Not run | - | 483 |
+| 60 | 25 | Not run | - | 527 |
+| 40 | 75 | Over 700 | 492 | 478 |
+| 40 | 50 | Not run | 674 | 485 |
+| 40 | 25 | - | - | 501 |
+| 22 | 25 | - | Not run | 499 |
+| 12 | 25 | - | Not run | 975 |
+| 12 | 12 | - | Not run | - |
+| 5 | 25 | - | Not run | - |
+
+- **A full set kept the next one out.** It is one edit over half of the room. So every other version got no edits at all. This fix was kept.
+- **Versions go sooner** (ef05707f). The last edits show how fast their room fills. The body that ends where they do is let go when its own would fill two thirds of it. **This was not kept.**
+
+A shorter version has fewer repeated changes of a leaf, so the follower stages more for each commit. One with a fast link and a slow disk may then do worse than with whole values, and that has not been timed.
+The change would trade a stall that freeing some disk cures for a risk of unknown size. Time that case with a capped disk before taking it up.
+
+Even with it, the edits must last while the link drains the chunks that were made already, which are up to 16 s here: the last two rows. Keeping the edits in a file would lift both limits, since they are far smaller than the old pages that go. It was not built.
+
+With the first fix alone, `transfer_that_outlasts_its_old_pages` was in step after 100 s and 86 MB, and `slice_that_outlasts_its_old_pages` after 78 s and 62 MB. Those are one run each, on a busy machine.

@@ -7,7 +7,7 @@ A merge kept these commits in the history without their content. Take a range up
 | Work | Range | Its entry, in that range | What bars it |
 |---|---|---|---|
 | A blind follower tries ordinary steps more rarely after a costly trial | `021d2363..c7d29beb` | `a-tight-link.md` | `freight` has not run at size with it. |
-| A long transfer ends its versions while their edits still fit | `021d2363..ef05707f` | `outlasting-old-pages.md` | The second commit may hurt followers with slow disks. Neither clang-tidy nor the two `*_outlasts_its_old_pages` scripts have run. |
+| A long transfer ends its versions while their edits still fit | `4d4b64eb..ef05707f` | `outlasting-old-pages.md` | It may hurt followers with slow disks, and has run only in simulated time. |
 
 ## Found in what has landed, and not fixed
 

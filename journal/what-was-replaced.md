@@ -86,6 +86,6 @@ The design counted on relays making all deltas, which would have ended shared fl
 | `pace-forgotten` | [Only at the follower's own start](bugs/pace_is_forgotten_at_each_link.md) |
 | A cold follower at 200 GB stays minutes behind | Removed. After five minutes off it was [in step in 38.8 s](blind-deltas-at-200-gb.md). |
 | The primary's memory in a burst | Open. It now returns free memory as a relay does, but that has not run at 200 GB. |
-| The transfer that never finishes | Open, and not tried. [It needs gigabytes](outlasting-old-pages.md#costs-and-limits) to show. |
+| The transfer that never finishes | [Narrowed, and still open](outlasting-old-pages.md#more-edits-than-fit) |
 
 A survey whose version had to go passed for one of an unreadable tree. Its part now runs again on the next version, up to three times in a row. The walk for large values had to learn to go on from the page that it failed to read.
