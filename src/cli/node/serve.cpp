@@ -16,6 +16,7 @@
 #include "page/page_pool.h"
 #include "replica/offline/offline.h"
 #include "server/http/starting_server.h"
+#include "store/prepared_memory.h"
 
 namespace tidemark::cli {
 namespace {
@@ -137,13 +138,8 @@ void prepare_for_a_delta(Node& node, bool& was_offline) {
   const ReplicaOptions& options = node.replica().options();
   const SealedPtr held = node.replica().newest();
   if (!std::exchange(was_offline, offline) || !offline || !held || !options.tuning.deltas_in_memory) return;
-  const uint64_t cache = options.store.cache_bytes;
-  // A full cache holds less than its size, since its tables take the rest. That part is not free.
-  const uint64_t most = cache / 4 * 3;
-  const uint64_t unused = most - std::min(most, status.store.cached_bytes + status.store.unsaved_bytes);
-  PagePool::keep_ready(
-      held->snapshot->pages().geometry().page_size,
-      std::min({unused, cache / 2, status.store.room_for_unsaved_bytes, status.store.tree_bytes / 3}));
+  PagePool::keep_ready(held->snapshot->pages().geometry().page_size,
+                       memory_to_prepare(status.store, options.store.cache_bytes));
 }
 
 Token read_token(const Path& file) {
