@@ -268,6 +268,19 @@ TEST_F(ListedStarts, APointerToAPageThatNoListHasIsDamage) {
   expect_damage();
 }
 
+TEST_F(ListedStarts, NoPatchBuildsOnSuchAPointer) {
+  const auto expect_refusal = [&] {
+    const Ref wrong{.where = FileLayout::listed(1'000'000) | Ref::kChildless};
+    Steps& steps = follower.store->steps();
+    EXPECT_FALSE(steps.open().patch_leaf({.held = wrong, .birth = 1}).has_value());
+    steps.discard();
+  };
+  expect_refusal();
+  take_steps(1);
+  follower.store.crash_and_reopen();
+  expect_refusal();
+}
+
 TEST_F(ListedStarts, ADiskThatFailsToReadForAWhileLosesNothing) {
   take_steps(10);
   follower.store.crash_and_reopen();

@@ -242,11 +242,10 @@ PageHandle PageFile::load(const Ref& ref, Access access) const {
     return page;
   Chain chain;
   const auto [where, patches] = unsaved != nullptr ? recipe_of(*unsaved) : Recipe{ref.where};
-  // Only a checksum covers a stored pointer, so one may look listed though there are no lists.
-  PageHandle page =
-      is_listed(ref) && listed_ != nullptr
-          ? listed().load(ref, access)
-          : read_any_copy({ref.birth, hash, where}, access, chain, {patches.data(), patches.size()});
+  const ListedTree* lists = lists_of(ref);
+  PageHandle page = lists != nullptr ? lists->load(ref, access)
+                                     : read_any_copy({ref.birth, hash, where}, access, chain,
+                                                     {patches.data(), patches.size()});
   if (!uses_cache(access)) return page;
   if (page->is_interior() || caching.leaf == Caching::Leaf::kInsert) {
     cache_.insert(place, page, caching.passing);
@@ -284,8 +283,8 @@ std::optional<Place> PageFile::place_in_cache(const Ref& ref) {
 std::optional<uint64_t> PageFile::to_read(const Ref& ref) const {
   const std::optional<Place> place = place_in_cache(ref);
   if (!place || cache_.prefetch(*place)) return std::nullopt;
-  if (is_listed(ref) && listed_ != nullptr)
-    return listed().first_to_read(ref).and_then(std::bind_front(&PageFile::to_read, this));
+  if (const ListedTree* lists = lists_of(ref))
+    return lists->first_to_read(ref).and_then(std::bind_front(&PageFile::to_read, this));
   return ref.unsaved() == nullptr ? ref.where : recipe_of(*ref.unsaved()).where;
 }
 

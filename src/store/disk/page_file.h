@@ -56,7 +56,11 @@ class PageFile final : public PageSource {
 
   // It builds the pages that have listed places, and its memory comes out of the cache. Null for none.
   void set_listed(const ListedTree* tree);
-  [[nodiscard]] const ListedTree& listed() const { return *listed_; }
+  // Null unless that page is listed. Only a checksum covers a stored pointer, so one may look listed though
+  // there are no lists.
+  [[nodiscard]] const ListedTree* lists_of(const Ref& ref) const {
+    return FileLayout::is_listed(ref.where) ? listed_.load() : nullptr;
+  }
 
   // A new record is about to lie here. The caches may still have what an earlier filling of the segment had
   // in the very same place, since nothing searches them when a segment is freed.

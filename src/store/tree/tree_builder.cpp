@@ -175,7 +175,8 @@ Ref MemoryDraft::amend_leaf(const Ref& held, const Page& /*page*/, const Spliced
 std::optional<Ref> MemoryDraft::patch_listed(PatchedLeaf& leaf) {
   PatchedLeaf on_stored{.birth = leaf.birth, .built = std::move(leaf.built), .hash = leaf.hash};
   std::string joined;
-  if (const auto earlier = base_.file().listed().as_patch(leaf.held)) {
+  const ListedTree* lists = base_.file().lists_of(leaf.held);
+  if (const auto earlier = lists != nullptr ? lists->as_patch(leaf.held) : std::nullopt) {
     on_stored.held = {leaf.held.birth, earlier->base.hash, earlier->base.where};
     on_stored.patch = joined = join_byte_patches(earlier->bytes, leaf.patch);
   }
