@@ -1,6 +1,7 @@
 #include "bench/node.h"
 
 #include <csignal>
+#include <fstream>
 
 #include "bench/clock.h"
 
@@ -24,19 +25,32 @@ Meter Meter::operator-(const Meter& earlier) const {
           device - earlier.device};
 }
 
-double NodeUnderTest::peak_memory() const {
+double NodeUnderTest::peak_of_this_phase() const {
   return std::max(earlier_peak_memory, process ? process->usage().peak_resident_bytes : 0);
 }
 
+double NodeUnderTest::peak_memory() const {
+  double most = peak_of_this_phase();
+  for (const PhasePeak& peak : phase_peaks) most = std::max(most, peak.resident_bytes);
+  return most;
+}
+
+void NodeUnderTest::end_phase(const std::string& phase) {
+  if (const double peak = peak_of_this_phase(); peak > 0) phase_peaks.push_back({phase, peak});
+  earlier_peak_memory = 0;
+  // The kernel then counts its peak afresh.
+  if (process) std::ofstream(fmt::format("/proc/{}/clear_refs", process->pid())) << "5";
+}
+
 void NodeUnderTest::kill() {
-  earlier_peak_memory = peak_memory();
+  earlier_peak_memory = peak_of_this_phase();
   process.reset();
 }
 
 // SIGKILL marks every thread before it returns, so none comes back from a call that the dead disk has failed.
 // SIGSTOP lets them run until one has taken it. Waiting for either would let a sync under way finish.
 void NodeUnderTest::lose_power() {
-  earlier_peak_memory = peak_memory();
+  earlier_peak_memory = peak_of_this_phase();
   process->signal(SIGKILL);
   computer->disk().cut_power();
   process.reset();
@@ -44,7 +58,7 @@ void NodeUnderTest::lose_power() {
 }
 
 void NodeUnderTest::stop() {
-  earlier_peak_memory = peak_memory();
+  earlier_peak_memory = peak_of_this_phase();
   process->signal(SIGTERM);
   await(kStopSeconds, [&] { return process->poll().has_value(); });
   if (process->poll() != 0) fail(Code::kIo, "{} did not stop cleanly:\n{}", name(), tail_of(log()));

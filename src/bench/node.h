@@ -25,6 +25,11 @@ struct Meter {
   [[nodiscard]] double written_mb_per_second() const { return written_bytes / 1e6 / time; }
 };
 
+struct PhasePeak {
+  std::string phase;
+  double resident_bytes = 0;
+};
+
 struct NodeUnderTest {
   Endpoint endpoint;
   std::string group;
@@ -37,8 +42,9 @@ struct NodeUnderTest {
   std::unique_ptr<Link> link;  // between a follower and its sources
   std::unique_ptr<SmallComputer> computer;
   std::unique_ptr<Process> process;
-  double cache_mib = 0;  // if the benchmark knows it
-  double earlier_peak_memory = 0;
+  double cache_mib = 0;            // if the benchmark knows it
+  double earlier_peak_memory = 0;  // of the processes that have ended in this phase
+  std::vector<PhasePeak> phase_peaks;
 
   [[nodiscard]] const std::string& name() const { return endpoint.name; }
   [[nodiscard]] std::filesystem::path log() const {
@@ -61,6 +67,11 @@ struct NodeUnderTest {
   [[nodiscard]] Meter meter() const;
   // The most resident bytes of any of its processes.
   [[nodiscard]] double peak_memory() const;
+  // Adds the most since the last call to `phase_peaks`.
+  void end_phase(const std::string& phase);
+
+ private:
+  [[nodiscard]] double peak_of_this_phase() const;
 };
 
 }  // namespace tidemark::bench

@@ -1,6 +1,7 @@
 """Each scenario, on a tiny database: it must end with its figures, and must fail when it should."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -240,6 +241,9 @@ def test_real_size_measures_each_part_and_shows_where_the_time_went(lab):
     assert 0 < float(figures["link_s"]) < float(figures["seconds"])
     assert 0 < float(figures["cold_serves_s"]) and 0 < float(figures["following_cores"]) <= 2
     assert {"cold_s", "ship_kill_in_step_s", "ship_power_loss_s", "ship_beyond_cache_mib"} <= figures.keys()
+    peaks = dict(re.findall(r"MiB beyond the cache +(\w+): primary (-?\d+)", output))
+    assert {"load", "absence", "return", "following", "cold", "kill", "power_loss"} <= peaks.keys()
+    assert int(peaks[figures["primary_peak_phase"]]) == max(map(int, peaks.values()))
     assert (figures["wrong"], figures["snapshots"], figures["result"]) == ("0", "0", "ok")
     assert output.count("\n| In step |") == 4 and "| Body received |" in output
     assert "NOT over a whole cycle" in output and "commits were folded" in output

@@ -128,6 +128,7 @@ class FieldCase {
     rig_.committer.start(rig_.rate());
     rig_.pass_time(seconds / 2);
     usual_reads_ = measure_stretch("before.", [&] { rig_.pass_time(seconds / 2); });
+    end_memory_phase(rig_, "before");
     if (!wants("return") && options_.kept.empty()) end_set_up();
   }
 
@@ -214,6 +215,7 @@ class FieldCase {
       lift_limits();
       if (options_.from_backup) replace_by_a_backup(rig_, node_);
       absence.leave({});
+      end_memory_phase(rig_, "absence");
       end_absence_set_up(rig_, node_);
     }
     if (!wants("return")) {
@@ -225,6 +227,7 @@ class FieldCase {
     }
     impose_limits();
     const Histogram calm_commits = absence.lead_in().value_or(Histogram());
+    end_memory_phase(rig_, "lead_in");
     end_set_up();
     absence.come_back();
     const auto [arrival, link_seconds] =
@@ -237,6 +240,7 @@ class FieldCase {
       report_.headline("read_p99_ratio", arrival.meanwhile.reads.p99_ms() / usual_reads_.p99_ms());
     report_.headline("catch_up_commit_max_ms", arrival.meanwhile.commits.max() * 1e3, 0);
     sizes_.emplace_back("ship_peak_size", absence.peak_directory_bytes());
+    end_memory_phase(rig_, "return");
   }
 
   void measure_following() {
@@ -271,6 +275,7 @@ class FieldCase {
     const Stretch used = activity.between(from, to);
     report_.headline("following_cores", used.follower_cpu_seconds / used.seconds);
     report_.headline("cleaner", whole ? "whole_cycle" : cycles.pages_moved > 0 ? "part_of_a_cycle" : "idle");
+    end_memory_phase(rig_, "following");
   }
 
   static void crash(NodeUnderTest& node, bool power_loss) { power_loss ? node.lose_power() : node.kill(); }
@@ -297,6 +302,7 @@ class FieldCase {
     rig_.pass_time(options_.off_seconds);
     report_.step("{} starts, with cold caches", node_.name());
     start_follower_again("cold_serves_s", "cold_s", "cold.");
+    end_memory_phase(rig_, "cold");
   }
 
   void restart_follower(bool power_loss) {
@@ -306,6 +312,7 @@ class FieldCase {
     const std::string cause = power_loss ? "power_loss" : "kill";
     start_follower_again(fmt::format("ship_{}_s", cause), fmt::format("ship_{}_in_step_s", cause),
                          cause + ".");
+    end_memory_phase(rig_, cause);
   }
 
   void restart_primary(bool power_loss) {
@@ -323,6 +330,7 @@ class FieldCase {
     report_.figure("serves after", "{:.2f} s", seconds);
     report_.headline(power_loss ? "primary_power_loss_s" : "primary_kill_s", seconds);
     if (primary.version() < shown) report_.problem("the primary came back at an older version");
+    end_memory_phase(rig_, power_loss ? "primary_power_loss" : "primary_kill");
     rig_.committer.connect_again();
     rig_.committer.start(rig_.rate());
   }

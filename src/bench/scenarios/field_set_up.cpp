@@ -1,5 +1,7 @@
 #include "bench/scenarios/field_set_up.h"
 
+#include <fmt/ranges.h>
+
 #include "bench/kept.h"
 
 namespace tidemark::bench {
@@ -49,6 +51,18 @@ void describe_computers(Rig& rig) {
     rig.report.shortcut(fmt::format("the primary's disk lies in {}", rig.options.primary_directory.string()));
 }
 
+void end_memory_phase(Rig& rig, const std::string& phase) {
+  std::vector<std::string> peaks;
+  for (NodeUnderTest& node : rig.deployment.nodes()) {
+    const size_t earlier = node.phase_peaks.size();
+    node.end_phase(phase);
+    if (node.cache_mib == 0 || node.phase_peaks.size() == earlier) continue;
+    peaks.push_back(fmt::format("{} {:.0f}", node.name(),
+                                node.phase_peaks.back().resident_bytes / (1 << 20) - node.cache_mib));
+  }
+  if (!peaks.empty()) rig.report.figure("MiB beyond the cache", "{}: {}", phase, fmt::join(peaks, ", "));
+}
+
 void report_memory(Rig& rig) {
   for (const NodeUnderTest& node : rig.deployment.nodes()) {
     if (node.cache_mib == 0) continue;
@@ -56,6 +70,9 @@ void report_memory(Rig& rig) {
     rig.report.figure(node.name() + "'s memory", "at most {:.0f} MiB resident, with a cache of {:.0f}",
                       peak_mib, node.cache_mib);
     rig.report.headline(node.group + "_beyond_cache_mib", peak_mib - node.cache_mib, 0);
+    if (node.phase_peaks.empty()) continue;
+    rig.report.headline(node.group + "_peak_phase",
+                        std::ranges::max(node.phase_peaks, {}, &PhasePeak::resident_bytes).phase);
   }
 }
 
@@ -107,11 +124,13 @@ void copy_the_primary(Rig& rig, const std::vector<NodeUnderTest*>& followers) {
 
 NodeUnderTest& set_up_field(Rig& rig) {
   rig.load();
+  end_memory_phase(rig, "load");
   const bool copies = rig.options.shortcuts;
   if (copies) age_nodes(rig);
   NodeUnderTest& ship = copies ? start_as_a_copy(rig) : *rig.seed(1, "ship", Route::kLinkToPrimary).front();
   if (!copies) age_nodes(rig);
   rig.await_caught_up({&ship});
+  end_memory_phase(rig, "ageing");
   describe_computers(rig);
   return ship;
 }

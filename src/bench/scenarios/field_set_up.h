@@ -6,7 +6,9 @@
 namespace tidemark::bench {
 
 void describe_computers(Rig& rig);
-// Each node's peak, beside its cache.
+// Prints each node's peak of memory since the last call, and notes it under that name.
+void end_memory_phase(Rig& rig, const std::string& phase);
+// Each node's peak, beside its cache, and the phase in which it came.
 void report_memory(Rig& rig);
 
 void start_primary_again(Rig& rig);
