@@ -84,7 +84,10 @@ def write(lab, out):
     for node in (follower, primary):
         node.kill()
         save(node, out, node.role)
-    for program, writers in ("replica_test", "Golden.*Write*"), ("transfer_test", "*_WriteStacks"):
+    for program, writers in ("replica_test", "Golden.*Write*"), (
+        "transfer_test",
+        "*_WriteStacks:Golden*_Write",
+    ):
         subprocess.run(
             [BINARY.with_name(program), "--gtest_also_run_disabled_tests", f"--gtest_filter={writers}"],
             env={**os.environ, "TIDEMARK_GOLDEN_OUT": str(out / "interrupted")},
@@ -172,6 +175,14 @@ def write_archive(lab, release):
     primary.kill()
 
 
+def write_writing_token(lab, release):
+    """Of the database of 0.4.0."""
+    primary = lay_out(lab.primary(name="granting", start=False), FILES / "0.4.0").start()
+    rights = "--write", "events/", "--write", "voyage/7/"
+    lab.run("token", "issue", "writer", *rights, "--output", release / "writing.token", primary.address)
+    primary.kill()
+
+
 def write_told(lab, release):
     """A follower that has heard of a promotion, and has not reached the new primary."""
     primary = lay_out(lab.primary(name="replaced", start=False), release).start()
@@ -250,6 +261,7 @@ if __name__ == "__main__":
             write_backup_with_revocations(lab, release)
             write_unfinished(lab, release)
             write_archive(lab, release)
+            write_writing_token(lab, release)
             write_member(lab, release)
             write_pair(lab, release / "pair")
             write_told(lab, release)

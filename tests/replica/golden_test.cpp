@@ -10,6 +10,7 @@
 #include "replica/logged_step.h"
 #include "replica/node_files.h"
 #include "replica/rig.h"
+#include "replica/saved_jumps.h"
 #include "replica/stored_history.h"
 #include "store/disk/manifest.h"
 #include "store/random_commits.h"
@@ -29,6 +30,8 @@ constexpr int kPackedKeys = 2000;  // enough leaves to train a dictionary
 constexpr int kEveryNthIsEdited = 50;
 constexpr int kColdKeys = 6000;
 constexpr size_t kColdCacheBytes = 64 << 10;
+constexpr uint64_t kRingChunks = 30;  // over two laps
+constexpr uint64_t kRingChunksNeeded = 5;
 
 class Golden : public Rig {
  protected:
@@ -64,6 +67,12 @@ class Golden : public Rig {
       model.erase(TestStore::key(1200 + step * kKeysPerStep + i));
     }
     return edit;
+  }
+
+  static std::string ring_chunk(uint64_t number) { return fmt::format("{:<1000}", number); }
+
+  Path jumps_file(Machine& machine) {
+    return both_copies(machine.disk, machine.options, key.value().database_key(), "jumps").back();
   }
 
   static void save(Machine& machine, const Path& out) {
@@ -229,6 +238,33 @@ TEST_F(Golden, DISABLED_WriteInbox) {
   save(ship_a, Path(out) / "inbox");
 }
 
+TEST_F(Golden, DISABLED_WriteRingInbox) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  join(ship_a);
+  write();
+  InboxFile inbox(ship_a.disk, "/m/ring", *body_for(want(ship_a), head).offer);
+  inbox.become_ring(8000);
+  std::deque<uint64_t> needed;
+  for (uint64_t i = 0; i < kRingChunks; ++i) {
+    needed.push_back(inbox.append({.chunk = i, .ends_chunk = true, .bytes = ring_chunk(i)}).begin);
+    if (needed.size() > kRingChunksNeeded) needed.pop_front();
+    inbox.save(needed.front());
+  }
+  std::ofstream(Path(out) / "ring.inbox", std::ios::binary) << read_file(ship_a.disk, "/m/ring");
+}
+
+TEST_F(Golden, DISABLED_WriteJumps) {
+  const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
+  ASSERT_NE(out, nullptr);
+  start_head(TIDEMARK_GOLDEN "/0.4.0/interrupted");
+  join(ship_a);
+  head.kill();
+  promote(ship_a);
+  world.scheduler.run_for(3s);
+  std::ofstream(Path(out) / "promoted.jumps", std::ios::binary) << read_file(ship_a.disk, jumps_file(ship_a));
+}
+
 TEST_F(Golden, DISABLED_WriteLeafPatches) {
   const char* out = std::getenv("TIDEMARK_GOLDEN_OUT");
   ASSERT_NE(out, nullptr);
@@ -309,6 +345,27 @@ TEST_F(Golden, AnInboxGivesBackItsBody) {
     EXPECT_EQ(send(ship_a, body), Verdict::kApplied);
     EXPECT_EQ(contents(*sealed(ship_a)->snapshot), expected());
   }
+}
+
+TEST_F(Golden, AnInboxThatIsARingGivesBackItsLastLap) {
+  SimDisk disk;
+  replace_file(disk, "/inbox", read_file(system_environment().disk, TIDEMARK_GOLDEN "/0.6.0/ring.inbox"));
+  InboxFile::Found found;
+  InboxFile inbox(disk, "/inbox", found);
+  ASSERT_EQ(found.chunks.size(), kRingChunksNeeded);
+  for (uint64_t number = kRingChunks - kRingChunksNeeded; const auto& [part, extent] : found.chunks) {
+    EXPECT_EQ(part.chunk, number);
+    EXPECT_EQ(inbox.read(extent), ring_chunk(number++));
+  }
+}
+
+TEST_F(Golden, JumpsAreRememberedBesideTheWitness) {
+  start_head(TIDEMARK_GOLDEN "/0.4.0/interrupted");
+  const SavedJumps jumps(head.disk, head.options, key.value().database_key());
+  ASSERT_EQ(jumps.read().latest_jump(), 0);
+  replace_file(head.disk, jumps_file(head),
+               read_file(system_environment().disk, TIDEMARK_GOLDEN "/0.6.0/promoted.jumps"));
+  EXPECT_EQ(jumps.read().latest_jump(), 1800003600000229U);
 }
 
 TEST_F(Golden, StepsAreReplayedFromTheirLeafPatchesOrWithout) {
