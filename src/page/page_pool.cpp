@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 #include <new>
 
 #include "base/per_thread.h"
@@ -93,6 +94,31 @@ void PagePool::give_back(const Page* page) {
   } else {
     ::operator delete(const_cast<Page*>(page), kAlignment);
   }
+}
+
+Slabs::Surplus PagePool::surplus(uint32_t page_size) { return slabs_for(page_size).surplus(); }
+
+// It passes by the thread's own frames, which would hand out next the very one that has just been left.
+void PagePool::move_out(const Slabs::Surplus& surplus, PageHandle& page) {
+  if (page->pending() || page->holders_.load(std::memory_order_acquire) != 1) return;
+  Slabs& slabs = slabs_for(page->size_);
+  void* frame = nullptr;
+  slabs.take({&frame, 1});
+  if (!surplus.holds(frame)) {
+    Page* copy = new (frame) Page(page->size_);
+    std::memcpy(copy->image(), page->image(), page->size_);
+    if (page->hashed()) copy->set_hash(page->hash_);
+    copy->recently_used = page->recently_used.load();
+    copy->saved_where = page->saved_where.load();
+    copy->maker = page->maker;
+    copy->only_repointed = page->only_repointed;
+    Page* const old = const_cast<Page*>(page.get());
+    PageHandle::hold(old);
+    page = PageHandle::adopt(copy);
+    old->~Page();
+    frame = old;
+  }
+  slabs.give_back({&frame, 1});
 }
 
 uint64_t PagePool::live_bytes() {

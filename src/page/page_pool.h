@@ -28,6 +28,10 @@ class PagePool {
   static void keep_ready(uint32_t page_size, uint64_t bytes);
   // As Slabs::trim, for every size of page.
   static void trim(unsigned idle_trims = Slabs::kIdleTrims);
+  static Slabs::Surplus surplus(uint32_t page_size);
+  // Puts a copy from an older slab in the place of a page that lies in one of those, unless it is pending
+  // or has another holder. Nobody may share the handle meanwhile.
+  static void move_out(const Slabs::Surplus& surplus, PageHandle& page);
   // Of the images of the pages in use, and of a few that each thread has ready.
   static uint64_t live_bytes();
 };

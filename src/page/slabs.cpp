@@ -89,6 +89,19 @@ size_t Slabs::taken() {
   return frames;
 }
 
+Slabs::Surplus Slabs::surplus() {
+  const size_t per_slab = kSlabBytes / frame_size_;
+  const size_t needed = taken() / per_slab + 1;
+  Surplus surplus;
+  const std::lock_guard lock(mutex_);
+  for (const Slab& slab : slabs_ | std::views::drop(needed)) {
+    if (slab.free.size() < per_slab) surplus.addresses_.insert(slab_address(slab.start));
+  }
+  return surplus;
+}
+
+bool Slabs::Surplus::holds(const void* frame) const { return addresses_.contains(slab_address(frame)); }
+
 void Slabs::lock() {
   trim_mutex_.lock();
   mutex_.lock();

@@ -4,6 +4,7 @@
 
 #include <boost/dynamic_bitset.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -18,6 +19,17 @@ class Slabs {
   // Need rises and falls with each checkpoint and catch-up, and memory should not follow every swing.
   static constexpr unsigned kIdleTrims = 6;
 
+  // The newest slabs that are in use, as far as the older ones have room for their frames.
+  class Surplus {
+   public:
+    [[nodiscard]] bool empty() const { return addresses_.empty(); }
+    [[nodiscard]] bool holds(const void* frame) const;
+
+   private:
+    friend class Slabs;
+    boost::unordered_flat_set<uintptr_t> addresses_;
+  };
+
   explicit Slabs(size_t frame_size) : frame_size_(frame_size) {}
   Slabs(const Slabs&) = delete;
   ~Slabs();
@@ -31,6 +43,7 @@ class Slabs {
   void trim(unsigned idle_trims = kIdleTrims);
   // The frames that were taken and not given back. A trim that is under way adds those of one slab.
   size_t taken();
+  Surplus surplus();
   // Around a fork(), whose child would otherwise inherit a lock that no thread of its own holds.
   void lock();
   void unlock();

@@ -137,6 +137,19 @@ void PageCache::reserve(size_t pages) {
   }
 }
 
+void PageCache::compact(uint32_t page_size) {
+  const Slabs::Surplus surplus = PagePool::surplus(page_size);
+  if (surplus.empty()) return;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    for (Slot& slot : shard.slots) {
+      if (!slot.page || !surplus.holds(slot.page.get())) continue;
+      PagePool::move_out(surplus, slot.page);
+      shard.index.find(slot.place)->value.page = slot.page.get();
+    }
+  }
+}
+
 void PageCache::shrink_index() {
   for (Shard& shard : shards_) {
     const std::lock_guard lock(shard.mutex);

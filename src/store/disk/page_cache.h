@@ -34,7 +34,10 @@ class PageCache {
   void move_leaf(Place from, Place to);
   // Leaves this much of the capacity to pages that cannot be evicted.
   void reserve(size_t pages);
-  // After it has lost capacity for good.
+  // After it has lost capacity for good. Evictions leave holes all over the pool, which it cannot give back.
+  // So this moves pages into them, from slabs that then fall free: journal/a-primarys-memory.md.
+  void compact(uint32_t page_size);
+  // Likewise.
   void shrink_index();
   [[nodiscard]] size_t size() const { return size_; }
   // How many pages have had to make room.

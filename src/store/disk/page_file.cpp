@@ -127,6 +127,7 @@ void PageFile::note_saved(const SegmentUse& used) {
     if (waits) trims_left_ = kTrimsBeforeGrowth;
   }
   if (trims_left_ == 0) return;
+  cache_.compact(geometry_.page_size);
   PagePool::trim(1);
   if (--trims_left_ > 0) return;
   cache_.shrink_index();
