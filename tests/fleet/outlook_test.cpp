@@ -1,6 +1,7 @@
 // A late follower says why it is late and for how much longer, and the primary hears it through a relay.
 #include "fleet/context.h"
 #include "fleet/fleet_rig.h"
+#include "fleet/uplink/forecaster.h"
 
 namespace tidemark::fleet_test {
 namespace {
@@ -105,6 +106,14 @@ TEST_F(Outlooks, ARateThatWasAskedForIsNotBlamedOnTheLink) {
   EXPECT_EQ(row_of(ship).outlook.cause, Cause::kMaxRate);
 }
 
+TEST_F(Outlooks, ASourceThatWaitsForAThinLinkIsNotBlamed) {
+  ship.options.pace = 2s;
+  return_on(16'000, 20'000);
+  run_for(10s);
+  EXPECT_FALSE(within(40s, [&] { return ship.node->status(false).outlook.cause != Cause::kLink; }))
+      << static_cast<int>(ship.status().outlook.cause);
+}
+
 TEST_F(Outlooks, TheBeginningOfAStepSaysAboutHowMuchIsToCome) {
   Message step;
   tamper<Step>([&](const auto&, const auto&, Step seen) {
@@ -123,6 +132,36 @@ TEST_F(Outlooks, TheBeginningOfAStepSaysAboutHowMuchIsToCome) {
     }
   }
   EXPECT_EQ(rest_of_step(*encode_frame(Part{.bytes = *step})), 0);
+}
+
+// A delta of 10 MB arrives at 10 kB/s, and its source gives no size. Half of it was kept from an earlier one.
+Outlook after_a_minute_of_a_resumed_delta(Point newest) {
+  Forecaster forecaster;
+  for (uint32_t second = 0; second <= 60; ++second) {
+    const uint64_t bytes = uint64_t{10'000} * second;
+    const uint32_t chunk_end = second < 50 ? 1 : 500 + second / 5 * 5 + 5;
+    forecaster.take({.at = Instant() + 1s * second,
+                     .state = NodeState::kCatchingUp,
+                     .held = 1000,
+                     .newest = newest,
+                     .transfer = {TransferKind::kDelta, 2000, 5'000'000 + bytes, 0, chunk_end},
+                     .target_epoch = 1,
+                     .bytes = bytes});
+  }
+  return forecaster.outlook();
+}
+
+TEST(Forecasts, ThePartThatWasKeptIsNotTakenForSpeed) {
+  const Outlook outlook = after_a_minute_of_a_resumed_delta({.epoch = 1, .version = 2000});
+  EXPECT_EQ(outlook.forecast, Forecast::kAbout);
+  EXPECT_NEAR(outlook.time_left_ms, 440'000, 40'000);
+  EXPECT_LT(outlook.permille, 200);
+}
+
+TEST(Forecasts, NumbersThatANewPrimarySkippedTakeNoTime) {
+  const Outlook outlook = after_a_minute_of_a_resumed_delta({.epoch = 2, .version = 4'000'000});
+  EXPECT_EQ(outlook.forecast, Forecast::kAtLeast);
+  EXPECT_NEAR(outlook.time_left_ms, 440'000, 40'000);
 }
 
 TEST(OutlookFrame, OneThatDoesNotMatchItsReportIsRefused) {

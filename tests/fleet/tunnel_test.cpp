@@ -139,6 +139,22 @@ TEST_F(Tunnels, RepliesCountTowardTheRate) {
   EXPECT_GT(world.scheduler.clock().now() - began, 9s);
 }
 
+// As when `tidemark followers` has given most of the link to another slice.
+TEST_F(Tunnels, AShortReplyDoesNotWaitForALowRate) {
+  Host& ship = join(add("ship"));
+  load(2000);
+  ship.node->set_limits({.max_bytes_per_second = 1000});
+  run_for(1s);
+  churn(10);
+  for (int count = 0; count < 10; ++count) {
+    run_for(1700ms);
+    EXPECT_LT(to_millis(time_to_ask(ship)), 100) << count;
+  }
+  EXPECT_NE(ship.state(), NodeState::kInStep);
+  ship.node->set_limits({});
+  expect_all_exact();
+}
+
 class TunnelsAtSea : public Tunnels, public testing::WithParamInterface<int> {};
 
 TEST_P(TunnelsAtSea, GoAheadOfATransferThatKeepsTheLinkFull) {

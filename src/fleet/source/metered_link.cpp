@@ -11,6 +11,8 @@ constexpr double kWireOverhead = 1.05;
 // The same for a frame in a packet of its own, with its acknowledgement and what the follower says in turn.
 constexpr size_t kLoneFrameOverhead = 200;
 constexpr uint64_t kLeastPart = 3 << 10;
+// What forwarded replies may run ahead of a rate: the last part of data, and a tunnel's handshake.
+constexpr uint64_t kRepliesLead = 2 * kLeastPart;
 constexpr uint64_t kPartsPerSecond = 4;
 constexpr size_t kFullPacket = 1500;
 constexpr Duration kLongestPause = std::chrono::seconds(2);
@@ -28,6 +30,10 @@ double MeteredLink::seconds_per_byte() const {
 Duration MeteredLink::time_for(size_t bytes) const {
   const std::chrono::duration<double> time(static_cast<double>(bytes) * seconds_per_byte());
   return std::chrono::duration_cast<Duration>(time);
+}
+
+Instant MeteredLink::next_turn() const {
+  return next_send_ - time_for(tunnelled_.empty() ? 0 : kRepliesLead);
 }
 
 // What was sent ahead of the old rate is paid for at the higher of the two.
@@ -200,12 +206,15 @@ void MeteredLink::note_tunnelled(const Message& message) {
 void MeteredLink::send_what_is_due() {
   const Instant now = context_.now();
   timer_.reset();
-  while (waiting_bytes_ > 0 && next_send_ <= now && may_go_on()) {
+  while (waiting_bytes_ > 0 && next_turn() <= now && may_go_on()) {
     Message message = take_next();
     // Pulses and the like take at most half of the rate, or they could starve all else.
     const size_t routine = std::min(std::exchange(routine_bytes_, 0), message->size());
     next_send_ = std::max(next_send_, now - context_.tuning.tick) + time_for(message->size() + routine);
     if (is_one_of<Tunnelled>(message)) note_tunnelled(message);
+    // Data needs no excuse beside it, and one would have the follower blame its source for a slow link.
+    if (speaks_0_6() && is_one_of<Piece, Part, Step>(message))
+      next_excuse_ = now + context_.tuning.excuse_interval;
     pass_on({std::move(message)});
   }
   if (waiting_bytes_ == 0) {
@@ -219,7 +228,7 @@ void MeteredLink::send_what_is_due() {
     if (!is_stalled(*link_)) pass_on({encode_frame(Waiting{})});
   }
   timer_ = std::make_shared<bool>();
-  const Instant next = may_go_on() ? std::min(next_send_, next_excuse_) : next_excuse_;
+  const Instant next = may_go_on() ? std::min(next_turn(), next_excuse_) : next_excuse_;
   context_.loop.post_after(next - now, [this, timer = std::weak_ptr(timer_)] {
     if (!timer.expired()) send_what_is_due();
   });

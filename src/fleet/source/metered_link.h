@@ -58,6 +58,7 @@ class MeteredLink final : public Link {
 
   [[nodiscard]] double seconds_per_byte() const;
   [[nodiscard]] Duration time_for(size_t bytes) const;
+  [[nodiscard]] Instant next_turn() const;
   [[nodiscard]] uint64_t credit_left() const { return credit_ - std::min(credit_, sent_); }
   [[nodiscard]] bool may_go_on() const;
   [[nodiscard]] bool queues() const { return rate_ != 0 || sends_parcels_ || waiting_bytes_ > 0; }

@@ -213,6 +213,7 @@ void FeedReceiver::take(BodyStart& start) {
     built_bytes_ = reached_bytes_;
   reached_bytes_ = bytes_before_ = built_bytes_ + start.bytes_before + start.first_byte;
   transfer_ = {.kind = kind, .target = start.offer.target.version(), .bytes_done = bytes_before_};
+  target_epoch_ = target.header.point.epoch;
   transfer_began_ = context_.now();
 }
 

@@ -76,6 +76,7 @@ class FeedReceiver {
   // would send snapshots for ever, so none is asked for until that history changes.
   [[nodiscard]] bool forked() const { return forked_history_ == source_history_; }
   [[nodiscard]] const TransferProgress& transfer() const { return transfer_; }
+  [[nodiscard]] uint64_t target_epoch() const { return target_epoch_; }
   // Of data, on all links so far, and how many of them wait to be applied.
   [[nodiscard]] uint64_t bytes_taken() const { return mark_; }
   [[nodiscard]] uint64_t bytes_unapplied() const { return counts_.received - counts_.applied; }
@@ -156,6 +157,7 @@ class FeedReceiver {
   std::optional<Instant> chunk_began_;
   Instant last_piece_;
   TransferProgress transfer_;
+  uint64_t target_epoch_ = 0;
   Instant transfer_began_;
   uint64_t bytes_before_ = 0;   // that it had then
   uint64_t built_bytes_ = 0;    // of the broken bodies that it builds on

@@ -103,7 +103,14 @@ void Forecaster::predict(const Reading& reading, const Sample& first, const Samp
   // Chunks are applied whole, so on a thin link only what has arrived moves evenly.
   const auto done = outlook_.cause == Cause::kFollower ? &Sample::applied : &Sample::arrived;
   const double seconds = to_seconds(last.at - first.at);
-  const double gains = (last.*done - first.*done) / seconds;
+  double gains = (last.*done - first.*done) / seconds;
+  // A transfer that builds on an earlier one leaps over the part that was kept.
+  if (const uint64_t all = reading.transfer.bytes_done; reading.transfer.bytes_total == 0 && all != 0) {
+    const double versions_per_byte =
+        (last.arrived - static_cast<double>(reading.held)) / static_cast<double>(all);
+    if (last.bytes - first.bytes < all)
+      gains = versions_per_byte * static_cast<double>(outlook_.bytes_per_second);
+  }
   const double loses = static_cast<double>(last.newest - std::min(last.newest, first.newest)) / seconds;
   const auto foresee = [&](Forecast forecast, Version goal, double speed) {
     const double left = std::max(static_cast<double>(goal) - last.*done, 0.0) / speed;
@@ -113,9 +120,11 @@ void Forecaster::predict(const Reading& reading, const Sample& first, const Samp
   outlook_.forecast = Forecast::kUnknown;
   outlook_.time_left_ms = 0;
   if (last.newest <= reading.held) return;  // the primary's word is queued behind the data
-  if (gains > kLeastLead * loses) return foresee(Forecast::kAbout, last.newest, gains - loses);
+  const bool may_skip =
+      reading.transfer.kind != TransferKind::kNone && reading.target_epoch != reading.newest.epoch;
+  if (gains > kLeastLead * loses && !may_skip) return foresee(Forecast::kAbout, last.newest, gains - loses);
   // A first transfer may be one bulk load, whose versions say nothing of the cost of later ones.
-  if (versions_reached_ >= 2 && loses > 0) {
+  if (versions_reached_ >= 2 && loses > 0 && !may_skip) {
     outlook_.forecast = Forecast::kNever;
   } else if (gains > 0 && reading.transfer.target > reading.held) {
     foresee(Forecast::kAtLeast, reading.transfer.target, gains);

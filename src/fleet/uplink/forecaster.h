@@ -22,6 +22,7 @@ class Forecaster {
     Version held = 0;
     Point newest;  // of the primary, when it was last heard
     TransferProgress transfer;
+    uint64_t target_epoch = 0;  // of that
     uint64_t bytes = 0;         // of data, on all links so far
     uint64_t unapplied = 0;     // of those
     uint64_t rest_of_step = 0;  // in bytes, while a long one arrives

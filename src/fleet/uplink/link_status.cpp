@@ -159,6 +159,7 @@ void LinkStatus::forecast(NodeState state, Bytes parts) {
                     .held = view_.held,
                     .newest = newest_,
                     .transfer = receiver_.transfer(),
+                    .target_epoch = receiver_.target_epoch(),
                     .bytes = receiver_.bytes_taken() + parts.size(),
                     .unapplied = receiver_.bytes_unapplied(),
                     .rest_of_step = rest_of_step(parts)});
