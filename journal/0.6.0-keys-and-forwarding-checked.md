@@ -46,7 +46,7 @@ These remain, and `docs/internals/keys.md` lists the first two:
 A forwarded request of 60 MB is in the follower's memory three times: 199 MB at the peak, against 143 on a primary. Twelve at once took the follower to 517 MB with 256 MB of buffers,
 and a primary that took them itself to 570. That is the known issue `large-commit-memory`. Moving the request into its channel would save one copy.
 
-Not tried: encrypted files, and forwarding's times on thin links.
+Encrypted files, and forwarding's times on thin links, were [tried later](#last-the-urgent-slice-lost-packets-and-one-more-walk).
 
 ## Changed tests
 
@@ -84,3 +84,66 @@ was 96 ms: the region's clients rest for up to 2 s at random. It now sends a com
 | The forgery | In every leaf, and now also in one. That one may be mended by chance, but only without a snapshot. |
 | `PauseCommitsForUnderASecond` | Weaker than before, since it stopped looking when the command ended. It now commits for two seconds. |
 | `LATEST KEYS *` on a slice | Sound. The same test has a pattern inside the slice, which must be answered. |
+
+## Last: the urgent slice, lost packets, and one more walk
+
+A third reader, who wrote none of it. Verdicts are model-labelled.
+
+### The urgent slice under faults
+
+Two slices under `tidemark followers` returned to a pair over one proxy of 128 kbit/s, with 0.17 and 1.7 MB to fetch and four commits a second. The urgent prefix lay inside the large slice.
+Twelve runs drew from: kills of either follower, of their supervisor, of a relay between and of the primary; takeovers; rotations; wider and narrower slices; resets and 15 s of silence; a rate; and budgets.
+Readers fetched each whole slice four times a second, and every reply was compared with the commits up to its version.
+
+No reply was wrong, no version went back, no follower took a second snapshot, and `verify` passed on each. The urgent slice showed what it had missed after 14 to 28 s, where its bytes alone need 11.
+Two runs ended with the large slice out of budget, as meant. Four things were wrong beside the data. The first three are not peculiar to two slices, and each has a test that failed before its fix.
+
+| What happened | Cause, and fix |
+|---|---|
+| A paced ship on a thin link said "its source is behind, or slow to send" for 15 to 33 of its first 42 s, on all four links tried with `bench forward`. | A source whose frames waited for the link sent `Waiting` each second, which also means "I am making a body". Only a long frame's parts hid that, and a link's first frames are short. It is now sent only if no data went. One sample in 100 still blamed the source, where about 80 had. |
+| After a takeover or a rotation, 8 s were said to be left of 115, and progress leapt to 98%. Once it was 12 days. | A delta that builds on a broken one leaps over the kept part, which passed for speed. Speed now goes by bytes there. And the numbers that a new primary skips counted as work, so an older target now gives `at_least`. |
+| A forwarded read through the slice that was being held back took up to 4.4 s. | Its share was 840 bytes a second, and the reply waited until the last data was paid for. Replies may now run 6 KiB ahead. Under a shared `max-rate` the slowest of 24 then took 0.3 s, where it had been 1.1. |
+| The large slice spent a shared budget, and the urgent one stopped with it. | That is the rule for regions. With a budget in its own table it stayed in step, so the manual now advises that. |
+
+Not mended: my proxy let a handshake through at once, so the link passed for fast, and a request that came 3 s after the return once waited 18 s. With the benchmark's proxy at a round trip of 20 ms, a first request took 1.8 s against 1.04.
+Links of packets met the target at 20, 100 and 700 ms, from 20 s into a transfer. A smaller first window was [tried before](forwarding.md#no-window-where-the-link-paces-itself).
+
+### Requests that miss two round trips and a second
+
+`bench forward --parts sea` on 128 kbit/s and 700 ms, for 420 s a run, with a build that printed each request and each lost packet. The target is 2.4 s.
+
+| Requests | Count | Median | p99 | Slowest | Missed |
+|---|---:|---:|---:|---:|---:|
+| No loss | 370 | 1.13 | 1.32 | 1.42 | 0 |
+| 0.5% loss, and no data was lost during the request or the 2 s before | 1,165 | 1.22 | 1.50 | 1.62 | 0 |
+| 0.5% loss, the others | 188 | 1.32 | 3.17 | 3.39 | 8 |
+
+So every miss is a retransmission. In five the request's own packet was lost, and with nothing behind it TCP waits for a timer: 2.6 to 3.4 s. In two, one packet was lost on the way down: 2.5 s. One met three losses.
+A filler behind each request might mend the five, at a packet for every request on a metered link, and would leave the rest. It was not built. A tunnel's first request took 2.29 s without loss, and 2.09 to 2.45 with it.
+
+### Second readings
+
+| Change | Reading |
+|---|---|
+| The masked secret in the list of keys | Sound. Each mask is the signature of a key that is in one list, for a purpose that nothing else signs or checks. With `--new-root` in its script the sold ship also got nothing. A retired key can unmask its own list, and so test guesses at removed slices' names. The docs now say so. |
+| The tamper test, with the secret stream alone | As strict, by reading. It still changes, shortens, drops, swaps, repeats and splices messages, and cuts after each. The one case that went swapped pieces apart from their keys, which no longer exist. |
+| A token's scans, without sanitizers | Their assertions are the same. But no sanitized test was then sure to fill `PoolShare`'s queue, so `token_share_test.cpp` now does. A transaction's deposit is one atomic number. |
+
+### What shows each part
+
+All were also tried by hand with `redis-cli`, redis-py and `curl`, but for the page, the examples and the relay's forgeries. Paths are under `tests/`.
+
+| Part | Tests, and figures |
+|---|---|
+| Writes and fresh reads | `server/test_forwarding.py`, `e2e/test_forwarding_faults.py`. Five stock clients count exactly through kills, cuts and takeovers. |
+| Relays, rates and times | `fleet/tunnel_test.cpp`, `server/test_forwarded_scans.py`. On a quiet machine forwarding added 0.44 ms, and carried 41,223 commits a second. |
+| The urgent slice | `e2e/test_followers.py`, `bench urgent`, and the runs above |
+| Why a ship is behind | `fleet/outlook_test.cpp`. In `clients/test_browser.py`: the budget in `why_a_ship_is_behind`, the standby in `a_pair_that_waits`, the killed and the revoked ship in `a_relay_keeps_the_ships`, and the search and the units in `a_phone_and_a_filter`. Progress starts again if the follower restarts. |
+| Pins | `server/test_unpin.py`. By hand, 2,000 lookups a second on each of a primary and a follower, beside 15,000 commits, had no error in 20 s. |
+| Examples | `clients/test_outbox.py`, `clients/test_postgres_feed.py` |
+| The simulator, and the recorded check | `sim/cluster/tunnel_check.cpp`, `sim/rotation_test.cpp`, `history/test_faults.py` |
+| Rotation | `e2e/test_operations.py` runs the manual's steps. `e2e/test_rotation.py` has the absent ship and the primary on the retired key; also `test_theft.py` and `test_restore_and_rotation.py`. |
+| Encrypted files | `e2e/test_encryption.py`. On a quiet machine they added at most 2.3% on the clock, and 6.7 to 9.7% of processor time. [Data that does not compress](encrypted-files.md) costs about 22% more of that. |
+| The way back | `e2e/test_operations.py`: under load, with no link, and for a group |
+
+The [three sentences](#later-three-sentences-and-the-weaker-tests) stay as they are. The first two would need a node to tell apart two cases in which it holds the same bytes. The third needs a new kind of transfer, and concerns only followers that took a thief's version.

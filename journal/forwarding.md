@@ -176,7 +176,6 @@ A pin lasted its minute. At 2,000 lookups a second beside 15,000 commits a secon
 ## What is left
 
 - The two misses above are mended by [short queues](short-queues.md).
-- Measure the rate through one follower on a quiet machine, and put the figures in `docs/performance.md`.
 - The history checker does not forward across a restore or a promotion.
 - A fast link that turns thin keeps requests waiting until its old window has passed. After 20 s they get `TIMEOUT`.
 - A follower that moves to another source ends its tunnel, so requests under way get `TIMEOUT`.

@@ -44,8 +44,6 @@ A merge kept these commits in the history without their content. Take a range up
 - The inbox's ring, lone snapshots and the gathering of large deltas were [tried by someone else](breaking-shared-bodies.md#not-tried) only in the simulator.
 - **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0;
   [`PatchesAParentThatItHasLetGo`](breaking-page-lists.md#second-reading); four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
-- Also with no second reading: five rescaled cases of `plan_test` and one that was replaced (a7fb5764), the masked secret in the list of keys (e263c979), the shortened `docs/guarantees.md` (f4591c42),
-  and the tamper test since files went back to the secret stream alone (a90ff5dd).
-- The two tests of `test_forwarded_scans.py` are unchanged, but no longer run under sanitizers: under ThreadSanitizer their scans took over a second each, and timed out.
+- Also with no second reading: five rescaled cases of `plan_test` and one that was replaced (a7fb5764), and the shortened `docs/guarantees.md` (f4591c42).
 - **Found weaker, and not yet made as strict** (model-labelled): `SmallDisk.OneThatNothingFits`.
   See [the follower's side](second-reading-of-the-followers-side.md).
