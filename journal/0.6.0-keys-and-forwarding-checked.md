@@ -143,7 +143,7 @@ All were also tried by hand with `redis-cli`, redis-py and `curl`, but for the p
 | Examples | `clients/test_outbox.py`, `clients/test_postgres_feed.py` |
 | The simulator, and the recorded check | `sim/cluster/tunnel_check.cpp`, `sim/rotation_test.cpp`, `history/test_faults.py` |
 | Rotation | `e2e/test_operations.py` runs the manual's steps. `e2e/test_rotation.py` has the absent ship and the primary on the retired key; also `test_theft.py` and `test_restore_and_rotation.py`. |
-| Encrypted files | `e2e/test_encryption.py`. On a quiet machine they added at most 2.3% on the clock, and 6.7 to 9.7% of processor time. [Data that does not compress](encrypted-files.md) costs about 22% more of that. |
+| Encrypted files | `e2e/test_encryption.py`. On a quiet machine they added at most 2.3% on the clock, and 6.7 to 9.7% of processor time. On a busy one, `uniform` and `large-values` added at most 3.7% on the clock, but 12 to 13% of processor time to `verify`. [An earlier series](encrypted-files.md) gave 22%. |
 | The way back | `e2e/test_operations.py`: under load, with no link, and for a group |
 
 The [three sentences](#later-three-sentences-and-the-weaker-tests) stay as they are. The first two would need a node to tell apart two cases in which it holds the same bytes. The third needs a new kind of transfer, and concerns only followers that took a thief's version.
