@@ -29,7 +29,7 @@ void SliceSigner::take(const SignRequest& request) {
     if (std::ranges::any_of(queues_, has_it)) continue;
     const auto last = signed_at_.find(id);
     const bool often = last != signed_at_.end() && last->second >= lately;
-    queues_[often || ranges_in({id}) <= kFewRanges ? 1 : 0].waiting.insert(id);
+    queues_[ranges_in({id}) <= kFewRanges ? kSmall : often ? kSignedLately : kOther].waiting.insert(id);
   }
   schedule();
 }
@@ -57,8 +57,8 @@ size_t SliceSigner::ranges_in(const std::set<SliceId>& ids) const {
 }
 
 void SliceSigner::take_part(Queue& queue, std::vector<SlicePtr>& slices) {
-  for (size_t ranges = 0;
-       !queue.round.empty() && ranges < queue.part_ranges && slices.size() < kMaxListItems;) {
+  size_t& ranges = queue.ranges_being_signed;
+  while (!queue.round.empty() && ranges < queue.part_ranges && slices.size() < kMaxListItems) {
     const SliceId id = queue.round.extract(queue.round.begin()).value();
     SlicePtr slice = context_.slices.find(id);
     if (!slice || names_.overruled().contains(id)) continue;
@@ -68,25 +68,27 @@ void SliceSigner::take_part(Queue& queue, std::vector<SlicePtr>& slices) {
 }
 
 void SliceSigner::sign() {
+  size_t ranges = 0;
   for (Queue& queue : queues_) {
-    if (!queue.round.empty() || context_.now() < queue.rested) continue;
-    queue.round.swap(queue.waiting);
-    queue.part_ranges = std::max(kLeastRangesInAPart, ranges_in(queue.round) / kMostParts + 1);
+    if (queue.round.empty() && context_.now() >= queue.rested) {
+      queue.round.swap(queue.waiting);
+      queue.part_ranges = std::max(kLeastRangesInAPart, ranges_in(queue.round) / kMostParts + 1);
+    }
+    queue.ranges_being_signed = 0;
+    ranges += ranges_in(queue.round);
   }
-  if (!queues_[1 - turn_].round.empty()) turn_ = 1 - turn_;
-  Queue& queue = queues_[turn_];
-  Queue& other = queues_[1 - turn_];
-  const bool both_fit = ranges_in(queue.round) + ranges_in(other.round) < kLeastRangesInAPart;
   std::vector<SlicePtr> slices;
-  take_part(queue, slices);
-  if (both_fit) take_part(other, slices);
+  for (size_t turns = 0; turns < kKinds && (slices.empty() || ranges < kLeastRangesInAPart); ++turns) {
+    turn_ = (turn_ + 1) % kKinds;
+    take_part(queues_[turn_], slices);
+  }
 
   const SealedPtr whole = source_.head();
   busy_ = whole && !slices.empty() && !context_.slices_in_doubt && !source_.token_gate().shut();
   if (!busy_) return schedule();
   next_ = context_.now() + context_.tuning.tick / 2;
   source_.deliver(SigningStart{whole->position.point()});
-  context_.workers.post([this, &queue, whole, slices = std::move(slices)] {
+  context_.workers.post([this, whole, slices = std::move(slices)] {
     const Instant began = context_.now();
     SliceSignatures made{whole->position.header};
     for (const SlicePtr& slice : slices) {
@@ -95,16 +97,22 @@ void SliceSigner::sign() {
       sliced->position.header.sign(primary_.key());
       made.signatures.push_back({slice->id(), slice->number(), sliced->position.header.signature});
     }
-    context_.loop.post(
-        [this, &queue, made = std::move(made), cost = context_.now() - began] { finish(queue, made, cost); });
+    context_.loop.post([this, made = std::move(made), cost = context_.now() - began] { finish(made, cost); });
   });
 }
 
-void SliceSigner::finish(Queue& queue, const SliceSignatures& signed_slices, Duration cost) {
+void SliceSigner::finish(const SliceSignatures& signed_slices, Duration cost) {
   const Instant now = context_.now();
   const Duration report = context_.tuning.report_interval;
-  queue.paid = std::max(queue.paid, now - kReportsOfCredit * report) + kShareOfACore * cost;
-  queue.rested = std::min(queue.paid, now + kMostReportsOfRest * report);
+  double ranges = 0;
+  for (const Queue& queue : queues_) ranges += static_cast<double>(queue.ranges_being_signed);
+  for (Queue& queue : queues_) {
+    if (queue.ranges_being_signed == 0) continue;
+    const auto its_cost =
+        std::chrono::round<Duration>(cost * (static_cast<double>(queue.ranges_being_signed) / ranges));
+    queue.paid = std::max(queue.paid, now - kReportsOfCredit * report) + kShareOfACore * its_cost;
+    queue.rested = std::min(queue.paid, now + kMostReportsOfRest * report);
+  }
   std::erase_if(signed_at_, [&](const auto& each) { return now - each.second > 2 * report; });
   for (const SliceSignature& each : signed_slices.signatures) {
     signed_at_[each.slice] = now;
