@@ -4,7 +4,9 @@
 #include "history/credentials.h"
 #include "history/key_ring.h"
 #include "io/environment.h"
+#include "replica/body_header.h"
 #include "replica/carried/ticket.h"
+#include "replica/file_lists.h"
 #include "transfer/body_file.h"
 #include "transfer/chunk.h"
 
@@ -25,6 +27,10 @@ std::string as_an_archives(const std::string& ticket, const Token& token) {
 // Of the download, packed as for a link.
 double bytes_on_a_link(Client& client) {
   BodyFileReader file(DownloadReader(client), BodyFileKind::kDelta);
+  ByteReader header(file.header());
+  BodyHeader::decode(header);
+  for (uint64_t definitions = FileLists::decode(header.rest()).slices; definitions > 0; --definitions)
+    file.next();
   std::deque<std::future<size_t>> packing;
   size_t bytes = 0;
   const auto leave_at_most = [&](size_t chunks) {
