@@ -18,6 +18,10 @@ double bytes_thrown_away(std::span<const StatusSample> samples) {
     if (before == nullptr || before->version != sample.version ||
         before->transfer_bytes == before->transfer_total)
       continue;
+    // The count of all bytes runs ahead of the body's, by what has yet to be read.
+    if (sample.source == before->source && sample.transfer_target == before->transfer_target &&
+        sample.transfer_bytes >= before->transfer_bytes)
+      continue;
     const double carried_over =
         std::max(0.0, sample.transfer_bytes - (sample.bytes_received - before->bytes_received));
     const double lost = before->transfer_bytes - carried_over;

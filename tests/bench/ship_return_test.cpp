@@ -56,6 +56,14 @@ TEST_F(ShipReturnTest, ABodyThatStartsOverIsThrownAway) {
   }
 }
 
+TEST_F(ShipReturnTest, BytesThatHaveYetToBeReadAreNoNewStart) {
+  takes(110, 1, 1);
+  takes(110, 2, 2.5);
+  takes(110, 8, 4.5);
+  idle(110);
+  EXPECT_EQ(found().thrown_bytes, 0);
+}
+
 TEST_F(ShipReturnTest, ABodyThatAnotherSourceContinuesIsKept) {
   takes(110, 5, 5);
   idle(10, "");
