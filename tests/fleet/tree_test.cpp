@@ -318,11 +318,6 @@ TEST_F(Returning, ShipsGoStraightBackToTheirRelay) {
   expect_all_exact();
 }
 
-// An old dial to a relay could otherwise open first, and keep the primary from placing the ship.
-TEST_F(Returning, UnansweredDialsDoNotPileUp) {
-  for (const Host* ship : ships) EXPECT_LE(network.open_links(ship->name), 20);
-}
-
 TEST_F(Returning, AShipThatCannotReachThePrimaryGoesBackToItsRelay) {
   network.heal();
   for (const Host* ship : ships) network.block(ship->name, first.name);

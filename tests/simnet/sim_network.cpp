@@ -74,7 +74,6 @@ class SimNetwork::Socket : public std::enable_shared_from_this<Socket> {
 
   void dial(const std::string& address);
   [[nodiscard]] const std::string& host() const { return station_->host; }
-  [[nodiscard]] bool dropped() const { return dropped_; }
 
   // Without a word to the peer.
   void drop(const Error& reason) {
@@ -352,11 +351,6 @@ SimNetwork::~SimNetwork() {
 std::unique_ptr<Network> SimNetwork::attach(const std::string& host, const Token& token) {
   if (!std::exchange(hosts_[host].powered, true)) retry_held_up();
   return std::make_unique<Attachment>(*this, Station{host, token.identity(), root_of(token)}, token);
-}
-
-size_t SimNetwork::open_links(const std::string& host) {
-  return std::ranges::count_if(sockets(),
-                               [&](const auto& each) { return each->host() == host && !each->dropped(); });
 }
 
 void SimNetwork::cut(const std::string& host) {

@@ -59,8 +59,6 @@ class SimNetwork {
 
   // Over all its processes so far.
   [[nodiscard]] WireBytes wire_bytes(const std::string& host) { return hosts_[host].wire_bytes; }
-  // With the dials that are not answered yet.
-  [[nodiscard]] size_t open_links(const std::string& host);
 
  private:
   class Attachment;

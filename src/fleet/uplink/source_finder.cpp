@@ -229,7 +229,7 @@ void SourceFinder::dial() {
     if (spare->open) return choose(*spare);
   }
   // The oldest dial is kept, in case the link is just very slow.
-  while (dials_.size() >= kMaxDials) dials_.erase(dials_.begin() + 1);
+  if (dials_.size() >= kMaxDials) dials_.erase(dials_.begin() + 1);
   dials_.push_back(Call::dial(context_, std::move(lead->address), lead->approach, *this));
 
   const Duration redial = context_.tuning.redial;
