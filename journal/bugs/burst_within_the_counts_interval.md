@@ -6,5 +6,6 @@
   The meter then saw its headroom unspent, and the follower gave its source a second credit that no saved count covered.
 - **Fix:** They are also counted after every 32 KiB received. Then 96 runs of 96 passed, 32 at once.
 - **Cost:** Two system calls for each 32 KiB that a dialled link receives, which was not timed.
-- **Left:** Its tester showed that the smallest credit, of about 20 kB, can still come twice. That is the known issue `small-burst-uncounted`, in `links/small_burst_earns_a_second_credit`. A fresh count before each credit should close it, and was not built.
-- **Test:** That script, which shows it only now and then when it runs alone.
+- **Second fix:** The smallest credit, of about 20 kB, could still come twice, and any threshold leaves such a case. Now no message is handed on before its packets are counted, and the threshold is gone.
+  That costs two system calls for each batch of messages that the kernel has gathered, also not timed.
+- **Tests:** That script, which shows it only now and then when it runs alone, and `links/small_burst_earns_a_second_credit`.

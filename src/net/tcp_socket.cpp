@@ -30,18 +30,20 @@ uint64_t header_bytes(int socket) {
 
 }  // namespace
 
-void PacketCounter::count(int socket, PacketBytes& counted) {
+void PacketCounter::count(int socket, Counted& counted) {
   const tcp_info info = info_of(socket);
   if (info.tcpi_segs_out == 0) return;
   const uint64_t header = header_bytes(socket);
-  const PacketBytes before = std::exchange(counted, {info.tcpi_bytes_sent + header * info.tcpi_segs_out,
-                                                     info.tcpi_bytes_received + header * info.tcpi_segs_in});
+  const PacketBytes before = counted;
+  counted.sent = info.tcpi_bytes_sent + header * info.tcpi_segs_out;
+  counted.received = info.tcpi_bytes_received + header * info.tcpi_segs_in;
+  counted.payload_received = info.tcpi_bytes_received;
   // The kernel's counts of packets wrap.
   sent_ += counted.sent - std::min(counted.sent, before.sent);
   received_ += counted.received - std::min(counted.received, before.received);
 }
 
-void PacketCounter::count_last(int socket, PacketBytes counted) {
+void PacketCounter::count_last(int socket, Counted counted) {
   count(socket, counted);
   if (counted.sent == 0) return;
   // Each end says goodbye and is answered. The reset that refuses a dial is in no count.

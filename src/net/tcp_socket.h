@@ -44,10 +44,15 @@ void cork(int socket, bool on);
 // Sums the packets of many sockets. Thread-safe.
 class PacketCounter {
  public:
+  // Of one socket.
+  struct Counted : PacketBytes {
+    uint64_t payload_received;
+  };
+
   // Adds what the socket has carried beyond `counted`, and brings that up to date.
-  void count(int socket, PacketBytes& counted);
+  void count(int socket, Counted& counted);
   // The same for one that is about to be closed, with the packets that this takes.
-  void count_last(int socket, PacketBytes counted = {});
+  void count_last(int socket, Counted counted = {});
   [[nodiscard]] PacketBytes sum() const { return {sent_, received_}; }
 
  private:

@@ -17,7 +17,6 @@ constexpr Duration kLongestLookup = 2min;
 constexpr Duration kLingerTime = std::chrono::seconds(3);
 constexpr Duration kReadingInterval = std::chrono::milliseconds(250);
 constexpr Duration kPacketCountInterval = 5ms;
-constexpr uint64_t kPacketCountBytes = 32 << 10;
 constexpr int kUnsentBytes = 64 << 10;
 
 bool is_about_tokens(int reason) {
@@ -246,6 +245,7 @@ void TlsConnection::read() {
                                const bool wanted = state_ != State::kLingering || dialled();
                                Bytes bytes(incoming_.data(), wanted ? size : 0);
                                while (Message message = reader_.take(bytes)) {
+                                 count_packets_read();
                                  room = reader_.took_note() ? owner_->noted(*this, Note::decode(*message))
                                                             : owner_->received(std::move(message));
                                }
@@ -323,7 +323,7 @@ void TlsConnection::close(const Error& reason) {
   if (std::exchange(state_, State::kClosed) == State::kClosed) return;
   deadline_.cancel();
   if (race_) std::exchange(race_, {})->end();
-  if (dialled()) context_.dialled.count_last(socket(), packet_bytes_);
+  if (dialled()) context_.dialled.count_last(socket(), counted_packets_);
   place_.reset();
   reader_ = {};
   if (const auto owner = std::exchange(owner_, {})) owner->closed(*this, reason);
@@ -353,16 +353,20 @@ void TlsConnection::count_wire_bytes() {
   context_.bytes_sent += now.sent - wire_bytes_.sent;
   context_.bytes_received += now.received - wire_bytes_.received;
   wire_bytes_ = now;
-  // A burst can end within the interval, and a budget must know of it before it gives more credit.
-  const bool much = now.received >= received_at_packet_count_ + kPacketCountBytes;
-  if (const Instant time = Instant::clock::now(); dialled() && (much || time >= next_packet_count_)) {
+  if (const Instant time = Instant::clock::now(); dialled() && time >= next_packet_count_) {
     next_packet_count_ = time + kPacketCountInterval;
-    received_at_packet_count_ = now.received;
-    context_.dialled.count(socket(), packet_bytes_);
+    context_.dialled.count(socket(), counted_packets_);
   }
   if (!meter_) return;
   meter_->add({now.sent - metered_bytes_.sent, now.received - metered_bytes_.received});
   metered_bytes_ = now;
+}
+
+// Before a message is handed on, since a budget gives new credit for each byte of it. The kernel's count
+// includes what is yet to be read, so in a long burst one serves for many messages.
+void TlsConnection::count_packets_read() {
+  if (dialled() && wire_bytes_.received > counted_packets_.payload_received)
+    context_.dialled.count(socket(), counted_packets_);
 }
 
 Error TlsConnection::explain(const char* action, const ErrorCode& error) {

@@ -136,6 +136,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void update_key_if_due();
   void close(const Error& reason);
   void count_wire_bytes();
+  void count_packets_read();
   [[nodiscard]] Error explain(const char* action, const ErrorCode& error);
 
   ConnectionContext& context_;
@@ -159,9 +160,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   std::string incoming_;
   WireBytes wire_bytes_;
   WireBytes metered_bytes_;
-  PacketBytes packet_bytes_;
+  PacketCounter::Counted counted_packets_{};
   Instant next_packet_count_;
-  uint64_t received_at_packet_count_ = 0;
   TcpReading metered_reading_;
   Instant next_reading_;
   const Instant began_ = std::chrono::steady_clock::now();

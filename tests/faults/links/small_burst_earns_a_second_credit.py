@@ -4,7 +4,6 @@ the kill. After the restart, its count must have grown by all that crossed befor
 forgets none of it. Up to TRIES new followers try this in turn. CONTROL=1 stops it in order. RATE=100000
 slows the link, so that no burst ends within 5 ms.
 """
-# Known issue: small-burst-uncounted
 # Needs idle cores
 import glob
 import os
