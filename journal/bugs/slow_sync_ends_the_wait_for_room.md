@@ -5,7 +5,7 @@
 - **Cause:** The wait went on only while bytes were written or held pages changed. Neither happens while the upkeep waits for a sync.
 - **Fix:** A step of the upkeep that has lasted 100 ms is a reason to wait on, unless a write has found the disk full. The bounds stay: 3 s with no progress, and 5 s in all.
 - **Cost:** On a slow disk, a commit that cannot fit may get its `NOSPACE` later, within those bounds.
-- **Left:** With the header's syncs delayed, a commit was refused at its first try, over 5 s after an earlier wait had held up its pipeline. That is the stated limit of 5 s, which counts from the first wait even if others are
-  taken in between. So a pipeline that takes the disk longer than that can still get `NOSPACE` within the margin. The logs of the two failed runs do not tell which of the two causes they met.
-  That is the known issue `slow-pipeline`, which `full-disks/slow_pipeline_gets_nospace_within_the_margin.py` shows. No fix was built: the same stamp keeps a full primary's answers within their 5 s.
-- **Test:** `FullDiskWait.OutlastsASlowSyncOfTheUpkeepButNotAHungOne`.
+- **A second cause:** With the header's syncs delayed, a commit was refused at its first try, over 5 s after an earlier wait had held up its pipeline. The limit of 5 s counted from the first wait even if others were
+  taken in between. So a pipeline that took the disk longer than that still got `NOSPACE` within the margin. The logs of the two failed runs do not tell which of the two causes they met.
+- **Second fix:** The 5 s start again when a commit of the same client is taken. So each client still gets an answer every 5 s. To start them again at anyone's commit would have let a few that fit hold up all others' refusals.
+- **Tests:** `FullDiskWait.OutlastsASlowSyncOfTheUpkeepButNotAHungOne`, and `full-disks/slow_pipeline_gets_nospace_within_the_margin.py`.

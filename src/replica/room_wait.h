@@ -12,6 +12,8 @@ class RoomWait {
   // Returns whether enough could give way. An empty wish withdraws the last.
   using Ask = std::function<bool(RoomWish)>;
 
+  static constexpr Duration kLongest = std::chrono::seconds(5);
+
   RoomWait(Clock& clock, Ask ask) : clock_(clock), ask_(std::move(ask)) {}
 
   static bool only_deletes(const Commit& commit) { return commit.count(Operation::Kind::kPut) == 0; }
@@ -61,7 +63,6 @@ class RoomWait {
   static constexpr Duration kBeforeLastResort = std::chrono::seconds(1);
   static constexpr Duration kForLastResort = std::chrono::seconds(2);
   static constexpr Duration kToFreeMuch = std::chrono::seconds(3);
-  static constexpr Duration kLongest = std::chrono::seconds(5);
   static constexpr Duration kAfterRefusal = std::chrono::milliseconds(500);
 
   Clock& clock_;

@@ -204,7 +204,7 @@ void CommitPipeline::write(Entries& batch) {
     for (Entry& entry : batch) {
       for (Commit& commit : unanswered_of(entry)) {
         commit = std::move(commits[next]);
-        if (next < results.size()) entry.results.push_back(std::move(results[next]));
+        if (next < results.size()) add_result(entry, std::move(results[next]));
         ++next;
       }
     }
@@ -221,12 +221,25 @@ void CommitPipeline::write(Entries& batch) {
   hand_back();
 }
 
+void CommitPipeline::add_result(Entry& entry, CommitResult result) {
+  if (entry.held_up != Instant::max() && !result.error)
+    last_taken_[unanswered_of(entry).front().sender()] = clock_.now();
+  entry.results.push_back(std::move(result));
+}
+
+// Time behind its sender's own commits does not count while those are being taken, or any pipeline that
+// outlasts the longest wait would end in refusals.
+Instant CommitPipeline::waits_since(const Commit& commit, Instant held_up) const {
+  const auto taken = last_taken_.find(commit.sender());
+  return taken == last_taken_.end() ? held_up : std::max(held_up, taken->second);
+}
+
 bool CommitPipeline::may_wait_for_room(Entries& batch) {
   const auto first = std::ranges::find_if_not(batch, is_answered);
   if (first == batch.end()) return room_wait_.goes_on(store_);
-  const bool frees = !store_.stats().write_lacked_room && !sync_lacks_room_ &&
-                     RoomWait::only_deletes(unanswered_of(*first).front());
-  return room_wait_.goes_on(store_, frees, frees ? Instant::max() : first->held_up);
+  const Commit& commit = unanswered_of(*first).front();
+  const bool frees = !store_.stats().write_lacked_room && !sync_lacks_room_ && RoomWait::only_deletes(commit);
+  return room_wait_.goes_on(store_, frees, frees ? Instant::max() : waits_since(commit, first->held_up));
 }
 
 bool CommitPipeline::needs_no_sync(const Entry& entry) const {
@@ -273,7 +286,7 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
       if (commit.id() && --sends[*commit.id()] != 0 && result->error &&
           result->error->code() == Code::kNoSpace)
         result->error = may_have_happened(*result->error);
-      entry.results.push_back(std::move(*result));
+      add_result(entry, std::move(*result));
     }
   }
 }
@@ -283,6 +296,7 @@ void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
   helped_ |= helped;
   const Instant now = clock_.now();
   admission_.note_held_up(now);
+  std::erase_if(last_taken_, [&](const auto& each) { return now - each.second > RoomWait::kLongest; });
   lock.lock();
   const auto first = std::ranges::find_if_not(batch, is_answered);
   retries_.assign(std::make_move_iterator(first), std::make_move_iterator(batch.end()));

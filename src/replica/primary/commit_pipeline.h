@@ -57,6 +57,8 @@ class CommitPipeline {
   // Each adds to the results of the commits that have none yet. Some may still lack them, and wait for room.
   void write(Entries& batch);
   void refuse(Entries& batch, const Error& why);
+  void add_result(Entry& entry, CommitResult result);
+  [[nodiscard]] Instant waits_since(const Commit& commit, Instant held_up) const;
   bool may_wait_for_room(Entries& batch);
   // Whether its results hold whatever becomes of the commits that are not yet shown.
   [[nodiscard]] bool needs_no_sync(const Entry& entry) const;
@@ -78,8 +80,9 @@ class CommitPipeline {
   std::unique_ptr<Executor> memory_preparers_;
   Admission admission_;
 
-  std::vector<Commit> batch_commits_;  // for the writer alone
-  size_t edits_since_preparing_ = 0;   // likewise
+  std::vector<Commit> batch_commits_;               // for the writer alone
+  size_t edits_since_preparing_ = 0;                // likewise
+  std::unordered_map<Sender, Instant> last_taken_;  // likewise; of commits that were held up for room
   std::atomic<Instant> moved_at_ = clock_.now();
   std::atomic<bool> sync_lacks_room_ = false;
   std::atomic<size_t> unanswered_ = 0;  // commits

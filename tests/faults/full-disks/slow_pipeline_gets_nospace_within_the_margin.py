@@ -2,7 +2,6 @@
 Each wait for room ends well, but the pipeline takes over 5 s. None may be refused. CONTROL=1 sends the same
 commits to the same disk in pipelines of 20. Needs cc.
 """
-# Known issue: slow-pipeline
 # Needs idle cores
 from faults import CONTROL, own_mounts, sh
 
