@@ -270,14 +270,15 @@ bool Applier::can_rehearse() const {
   if (taken_.empty() && !admission_.has_ready()) return false;
   if (unsure_) return proposed_.empty();
   // A batch does not wait for a sync, as on a single primary, since each member gathers entries for its own.
-  // But a full rehearsal would make every edit of those ahead again.
-  if (proposed_.size() >= (may_not_fit_ || fully_ ? 1 : kMostProposals)) return false;
+  if (proposed_.size() >= kMostProposals) return false;
   size_t ahead = 0;
   size_t commits = 0;
   for (const Proposal& proposal : proposed_) {
     ahead += proposal.entry->record.size();
     commits += proposal.batch.size();
   }
+  // A full rehearsal would make every edit of those ahead again. Refusals have none.
+  if ((may_not_fit_ || fully_) && ahead != 0) return false;
   // Or small batches would use all places early in a long round trip, and the rest wait for its end.
   constexpr size_t kHalf = kMostProposals / 2;
   if (proposed_.size() >= kHalf && taken_.size() + admission_.waiting() < commits / kHalf) return false;

@@ -178,7 +178,7 @@ Admission::Memory Admission::memory(uint64_t promised_bytes) const {
   return is_promised && has_light() ? Memory::kForLight : Memory::kForAll;
 }
 
-Admission::Parts Admission::take(size_t most_bytes, Memory memory) {
+Admission::Parts Admission::take(size_t most_bytes, Memory memory, const Filter& filter) {
   const PageCache& cache = hooks_.store().current()->file().cache();
   Runs taken;
   std::vector<Turn> passed_over;
@@ -191,7 +191,8 @@ Admission::Parts Admission::take(size_t most_bytes, Memory memory) {
   for (; has_ready_ && operations < batch_operations_ && bytes < most_bytes; review_first_turn()) {
     const auto [time, arrival, line] = turns_.top();
     Run& run = *line->runs.front();
-    if (memory == Memory::kForLight && run.work() >= kHeavyWork) {
+    if ((memory == Memory::kForLight && run.work() >= kHeavyWork) ||
+        (filter && !filter(run.commits(), run.held_up))) {
       passed_over.push_back(turns_.top());
       turns_.pop();
       continue;

@@ -51,8 +51,10 @@ class Admission {
   // there are others. Heavy ones that were taken and are yet to be made may need `promised_bytes`.
   enum class Memory : uint8_t { kForAll, kForLight, kForNone };
   [[nodiscard]] Memory memory(uint64_t promised_bytes = 0) const;
-  // The next commits in the order, up to about so many bytes. There may be none after all.
-  Parts take(size_t most_bytes, Memory memory);
+  using Filter = std::function<bool(std::span<const Commit>, Instant held_up)>;
+  // The next commits in the order, up to about so many bytes. There may be none after all. A sender whose
+  // next commits fail the filter keeps its turn.
+  Parts take(size_t most_bytes, Memory memory, const Filter& filter = {});
   // Refuses all that has not been taken, and whatever is added until open().
   void close(const Error& why);
   void open();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <ranges>
+#include <set>
 
 #include "io/descriptor_reserve.h"
 #include "page/page_pool.h"
@@ -40,6 +41,25 @@ bool is_answered(const Admission::Part& entry) { return entry.results.size() == 
 
 std::span<Commit> unanswered_of(Admission::Part& entry) {
   return std::span(entry.commits).subspan(entry.results.size());
+}
+
+// Of those that have no result yet, so that they can be put in another order.
+Admission::Parts one_commit_each(Admission::Parts entries) {
+  Admission::Parts singles;
+  for (Admission::Part& entry : entries) {
+    const size_t answered = entry.results.size();
+    Admission::Parts rest;
+    for (Commit& commit : unanswered_of(entry)) {
+      rest.push_back(
+          {.held_up = entry.held_up, .call = entry.call, .first = entry.first + answered + rest.size()});
+      rest.back().commits.push_back(std::move(commit));
+    }
+    if (!rest.empty()) rest.back().pins = std::move(entry.pins);
+    entry.commits.erase(entry.commits.begin() + static_cast<ptrdiff_t>(answered), entry.commits.end());
+    if (answered != 0 || rest.empty()) singles.push_back(std::move(entry));
+    std::ranges::move(rest, std::back_inserter(singles));
+  }
+  return singles;
 }
 
 }  // namespace
@@ -252,7 +272,7 @@ bool CommitPipeline::needs_no_sync(const Entry& entry) const {
 
 // A much smaller commit behind the one that failed may fit, and a delete may be what frees the disk. So it
 // stops at a delete that has not had a wait of its own.
-void CommitPipeline::refuse(Entries& batch, const Error& why) {
+void CommitPipeline::refuse(Entries& batch, const Error& why, size_t entries) {
   size_t worth_trying =
       sync_lacks_room_ || (store_.upkeep().needs_checkpoint_first() && store_.stats().write_lacked_room)
           ? 0
@@ -279,7 +299,7 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
     }
   }
   admission_.count_sends(sends);
-  for (Entry& entry : batch) {
+  for (Entry& entry : batch | std::views::take(std::min(entries, batch.size()))) {
     for (const Commit& commit : unanswered_of(entry)) {
       std::optional<CommitResult> result = answer(commit);
       if (!result) return;
@@ -291,7 +311,34 @@ void CommitPipeline::refuse(Entries& batch, const Error& why) {
   }
 }
 
+// Each delete has a wait of its own, and those add up. So other senders' puts that have waited their longest
+// go ahead of it, and get their one try.
+void CommitPipeline::answer_overdue(Entries& batch) {
+  const auto first = std::ranges::find_if_not(batch, is_answered);
+  if (first == batch.end() || !RoomWait::only_deletes(unanswered_of(*first).front())) return;
+  const Instant due = clock_.now() - RoomWait::kLongest;
+  std::set<Sender> waiting;
+  const auto is_overdue = [&](std::span<const Commit> commits, Instant held_up) {
+    return waits_since(commits.front(), held_up) <= due && !waiting.contains(commits.front().sender()) &&
+           std::ranges::none_of(commits, RoomWait::only_deletes);
+  };
+  Entries ahead;
+  Entries behind;
+  for (Entry& entry : one_commit_each(std::move(batch))) {
+    const bool passes = is_answered(entry) || is_overdue(entry.commits, entry.held_up);
+    if (!passes) waiting.insert(entry.commits.front().sender());
+    (passes ? ahead : behind).push_back(std::move(entry));
+  }
+  std::ranges::move(admission_.take(tuning_.batch_bytes, admission_.memory(), is_overdue),
+                    std::back_inserter(ahead));
+  const size_t passing = ahead.size();
+  batch = std::move(ahead);
+  std::ranges::move(behind, std::back_inserter(batch));
+  if (passing != 0) refuse(batch, disk_is_full(), passing);
+}
+
 void CommitPipeline::wait_for_room(Lock& lock, Entries batch) {
+  answer_overdue(batch);
   const bool helped = store_.upkeep().maintain();
   helped_ |= helped;
   const Instant now = clock_.now();

@@ -56,7 +56,8 @@ class CommitPipeline {
   void prepare_memory(std::span<const Commit> batch);
   // Each adds to the results of the commits that have none yet. Some may still lack them, and wait for room.
   void write(Entries& batch);
-  void refuse(Entries& batch, const Error& why);
+  void refuse(Entries& batch, const Error& why, size_t entries = SIZE_MAX);
+  void answer_overdue(Entries& batch);
   void add_result(Entry& entry, CommitResult result);
   [[nodiscard]] Instant waits_since(const Commit& commit, Instant held_up) const;
   bool may_wait_for_room(Entries& batch);

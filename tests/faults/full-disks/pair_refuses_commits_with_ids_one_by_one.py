@@ -2,7 +2,6 @@
 small commit with an ID. A full primary answers NOSPACE within 5 s, so none may wait twice that. CONTROL=1
 sends no IDs. Needs cc.
 """
-# Known issue: slow-refusals
 from faults import CONTROL, own_mounts, sh
 
 own_mounts()

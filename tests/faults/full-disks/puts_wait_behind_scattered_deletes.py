@@ -2,7 +2,6 @@
 put, and 60 delete 100 scattered keys. A put may not wait over twice the stated 5 s for its NOSPACE.
 CONTROL=1 has all of them put. Needs cc.
 """
-# Known issue: slow-refusals
 from faults import CONTROL, own_mounts, sh
 
 own_mounts()
