@@ -127,7 +127,7 @@ No latency of the disk was recorded, so that is read from the nodes' logs, and f
 
 The last has not slowed: in 12 runs each, in turn, its three refusals took 0.5 to 0.6 s, and 0.5 s on 0.5.0. It stays on a real disk, since its bug needs an ext4 that is slow to refuse.
 
-**A switchover fails on disks that are slow enough, and that is open.** With each member's syncs delayed by `strace`, three switchovers each, the same on 0.5.0:
+**A switchover failed on disks that were slow enough,** until [a later fix](bugs/switchover_on_slow_disks_times_out.md). With each member's syncs delayed by `strace`, three switchovers each, the same on 0.5.0:
 
 | Delay of a sync | A commit | A switchover |
 |---:|---:|---|

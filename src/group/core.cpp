@@ -33,6 +33,12 @@ void Core::send(const std::string& address, Content content, Route route) {
   peers.send(address, {log.state().group, self, log.term(), std::move(content), version}, route);
 }
 
+Duration Core::allow_for_disks(Duration usual) const {
+  // A term and then a vote, each of which takes about twice the syncs of an entry.
+  constexpr int kWrites = 5;
+  return std::max(usual, std::min(kWrites * log.write_time(), 2 * context.tuning.patience));
+}
+
 void Core::send_to_seats(const Content& content) {
   for (const std::string& address : addresses_of_seats()) send(address, content);
 }

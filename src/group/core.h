@@ -45,6 +45,8 @@ class Core {
     sent_for = std::max(sent_for, asked.attempt);
     send(address, lost ? Content(piece) : Content(asked), Route::kSide);
   }
+  // The usual wait for another member, or longer if disks like this one's need that for a term or a vote.
+  [[nodiscard]] Duration allow_for_disks(Duration usual) const;
   void send_to_seats(const Content& content);
   // Where the config has the others, and where each was last heard.
   [[nodiscard]] std::set<std::string> addresses_of_seats() const;

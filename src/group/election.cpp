@@ -27,7 +27,7 @@ void Election::wait(Duration least, Duration spread) {
 }
 
 void Election::defer(Duration least) {
-  wait(least);
+  wait(core_.allow_for_disks(least));
   caretaker_from_ = next_poll_ + 2 * context_.tuning.silence;
 }
 
@@ -157,8 +157,14 @@ void Election::stand(Term term) {
   standing_in_ = term;
   polled_ = willing_;
   votes_.clear();
-  // Votes wait for disks, which may be slow.
-  const Duration patience = context_.tuning.retry * 2 * std::min(++defeats_, kLongestBackOff);
+  ++defeats_;
+  wait_for_votes();
+}
+
+// Votes wait for disks, which may be slow.
+void Election::wait_for_votes() {
+  const Duration patience =
+      core_.allow_for_disks(context_.tuning.retry * 2 * std::min(defeats_, kLongestBackOff));
   wait(patience, patience / 2);
 }
 
@@ -172,6 +178,7 @@ void Election::synced() {
   if (standing_in_ != core_.log.term() || standing_in_ == 0) return;
   if (!votes_.emplace(core_.self.id, core_.self).second) return;
   ask(0, released_);
+  wait_for_votes();
   count();
 }
 

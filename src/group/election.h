@@ -63,6 +63,7 @@ class Election {
   void claim_if_polled();
   [[nodiscard]] Term own_term_from(Term term) const;
   void stand(Term term);
+  void wait_for_votes();
   void count();
 
   Core& core_;

@@ -12,6 +12,7 @@ namespace tidemark::group {
 namespace {
 
 constexpr uint64_t kEntryOverhead = 128;
+constexpr uint64_t kSmallWrite = 256 << 10;
 // What malloc adds to an entry and to its record, and the counts of its shared pointer.
 constexpr uint64_t kAllocationOverhead = 48;
 // The last file stays, unless it is much too large.
@@ -168,8 +169,12 @@ void GroupLog::hand_to_writer(std::shared_ptr<MemberFiles::Change> change, uint6
   change->urgent = urgent_ || !promised();
   context_.fleet.offload(
       writer_, [this, change] { files_.write(*change); },
-      [this, change, promises](const std::expected<void, Error>& written) {
+      [this, change, promises, began = context_.now()](const std::expected<void, Error>& written) {
         if (written) {
+          if (bytes_between(synced_, handed_) <= kSmallWrite) {
+            std::shift_left(write_times_.begin(), write_times_.end(), 1);
+            write_times_.back() = context_.now() - began;
+          }
           trouble_.clear();
           writing_ = false;
           synced_ = handed_;

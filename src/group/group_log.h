@@ -1,6 +1,8 @@
 // A member's term, vote and entries. Changes show at once, and reach the disk in order on another thread.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <set>
 
 #include "group/context.h"
@@ -23,6 +25,8 @@ class GroupLog {
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
   // Whether that is for good, and not a full disk.
   [[nodiscard]] bool failed() const { return failed_; }
+  // About how long the disk takes for a small write. A passing stall does not count.
+  [[nodiscard]] Duration write_time() const { return std::ranges::min(write_times_); }
   void promise(const std::function<void(MemberState&)>& change);
   // For a change that the member need not wait for.
   void note(const std::function<void(MemberState&)>& change);
@@ -120,7 +124,8 @@ class GroupLog {
   uint64_t promises_ = 0;
   uint64_t promises_synced_ = 0;
   Index synced_ = 0;
-  Index handed_ = 0;  // to the writer
+  Index handed_ = 0;                       // to the writer
+  std::array<Duration, 3> write_times_{};  // of the latest small ones
   bool writing_ = false;
   bool failed_ = false;
   std::string trouble_;

@@ -110,7 +110,7 @@ void GroupMember::advance() {
       if (successor_)
         successor_->done(std::unexpected(Error(Code::kTimeout, "that standby did not take over")));
       successor_ = std::move(successor);
-      successor_due_ = context_.now() + context_.tuning.patience;
+      successor_due_ = context_.now() + context_.tuning.patience + core_.allow_for_disks({});
       step_down(context_.tuning.silence);
       election_.reclaim();
       core_.send(successor_->member.fleet_address, HandOver{successor_->term, core_.log.term()});

@@ -68,7 +68,7 @@ void Switchover::choose_successor() {
     if (wanted.expired()) return;
     if (!term) return end(term.error());
     successor_->term = *term;
-    hand_over_by_ = core_.context.now() + core_.context.tuning.silence;
+    hand_over_by_ = core_.context.now() + core_.allow_for_disks(core_.context.tuning.silence);
     core_.engine.applier().pause();
   });
 }
