@@ -19,6 +19,8 @@ const Member* find_by(const std::vector<Member>& members, const Value& value, Fi
 
 uint64_t mark_of_restore_id(const std::string& name) { return crc64("restore id of " + name); }
 
+uint64_t mark_of_forgetting() { return crc64("forgotten follower"); }
+
 // Or the end.
 auto find_restore_id(auto& removed, const std::string& name) {
   return std::ranges::next(std::ranges::find(removed, mark_of_restore_id(name)), 1, removed.end());
@@ -93,6 +95,29 @@ void Config::note_restore_id(const std::string& name, uint64_t id) {
   } else {
     removed.insert(found, {mark_of_restore_id(name), id});
   }
+}
+
+std::vector<Forgetting> Config::forgettings() const {
+  const uint64_t mark = mark_of_forgetting();
+  std::vector<Forgetting> found;
+  for (size_t i = 0; i + 2 < removed.size(); ++i) {
+    if (removed[i] != mark) continue;
+    found.push_back({removed[i + 1], removed[i + 2]});
+    i += 2;
+  }
+  return found;
+}
+
+void Config::note_forgetting(Forgetting forgetting, uint64_t edition_everywhere) {
+  const uint64_t mark = mark_of_forgetting();
+  for (auto each = removed.begin(); removed.end() - each > 2;) {
+    if (*each != mark) {
+      ++each;
+    } else {
+      each = each[2] <= edition_everywhere ? removed.erase(each, each + 3) : each + 3;
+    }
+  }
+  removed.insert(removed.end(), {mark, forgetting.follower, forgetting.edition});
 }
 
 bool Config::is_present(MemberId id) const {

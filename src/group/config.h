@@ -57,11 +57,18 @@ struct Member : Contact {
   }
 };
 
+// An operator's `forget follower`, for a member that takes over with a list from before that edition.
+struct Forgetting {
+  uint64_t follower = 0;
+  uint64_t edition = 0;
+};
+
 // It counts from the moment that it is in a log, committed or not.
 struct Config {
   std::vector<Member> members;
   // Those that may not join again. More is kept here, where release 0.5.0 keeps it: a checksum of
   // each address that a seat has left, and one of each name that has a restore id, followed by that id.
+  // So is each Forgetting, behind a constant.
   std::vector<MemberId> removed;
   std::vector<std::string> revoked;  // names of tokens
   // The last version before the latest election. Commits that the voters do not know of may have had later
@@ -90,6 +97,9 @@ struct Config {
   // The highest that a member of that name is known to have had, or 0.
   [[nodiscard]] uint64_t restore_id_of(const std::string& name) const;
   void note_restore_id(const std::string& name, uint64_t id);
+  [[nodiscard]] std::vector<Forgetting> forgettings() const;
+  // It replaces those up to the edition that every seat is known to have.
+  void note_forgetting(Forgetting forgetting, uint64_t edition_everywhere);
   // Whether it has that seat, and that is not away.
   [[nodiscard]] bool is_present(MemberId id) const;
   [[nodiscard]] size_t count(Seat seat) const;

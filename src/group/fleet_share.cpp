@@ -49,32 +49,40 @@ void FleetShare::tell(const Roster& roster) {
       send_part(to);
     }
   }
-  release_waiters(roster);
 }
 
-void FleetShare::when_told(Done<void> done) {
+void FleetShare::forget(std::string_view name_or_id, SeatKeeper& seats, Done<void> done) {
+  const auto id = root_.forget_follower(name_or_id);
+  if (!id) return done(std::unexpected(id.error()));
   next_ = {};
-  waiters_[++last_waiter_] = {core_.log.term(), root_.source().fleet_list().known().list.revision.edition,
-                              std::move(done)};
-  core_.context.fleet.loop.post_after(core_.context.tuning.patience, [this, id = last_waiter_] {
-    auto waiter = waiters_.extract(id);
-    if (!waiter) return;
-    waiter.mapped().done(std::unexpected(
-        Error(Code::kTimeout,
-              "that is done on this member, but a standby has not heard of it yet; if that one takes over "
-              "first, do it again there")));
-  });
+  seats.forget(
+      {*id, root_.source().fleet_list().known().list.revision.edition}, edition_everywhere(),
+      [done = std::move(done)](const std::expected<void, Error>& logged) mutable {
+        if (logged) return done({});
+        done(std::unexpected(Error(Code::kTimeout,
+                                   "that is done on this member, but no majority has confirmed it; if "
+                                   "the follower is listed again after a takeover, repeat it")));
+      });
 }
 
-void FleetShare::release_waiters(const Roster& roster) {
-  uint64_t told = UINT64_MAX;
-  for (const auto& [id, to] : deliveries_) {
-    if (roster.reachable(id)) told = std::min(told, to.edition);
+// Editions are times. A standby saves its copy only after a moment, so none that recent counts.
+uint64_t FleetShare::edition_everywhere() const {
+  const uint64_t now = core_.context.fleet.environment.clock.unix_micros();
+  uint64_t edition = now - std::min<uint64_t>(now, to_millis(core_.context.tuning.patience) * 1000);
+  for (const Member& member : core_.log.config().members) {
+    if (member.id == core_.self.id) continue;
+    const auto to = deliveries_.find(member.id);
+    const bool told = to != deliveries_.end() && to->second.term == core_.log.term();
+    edition = std::min(edition, told ? to->second.edition : 0);
   }
-  for (auto each = waiters_.begin(); each != waiters_.end();) {
-    const auto waiter = each++;
-    if (waiter->second.term == core_.log.term() && waiter->second.edition <= told)
-      waiters_.extract(waiter).mapped().done({});
+  return edition;
+}
+
+void FleetShare::catch_up_on_forgettings() {
+  FleetList& list = root_.source().fleet_list();
+  const uint64_t held = list.known().list.revision.edition;
+  for (const auto& [follower, edition] : core_.log.config().forgettings()) {
+    if (edition > held) list.forget(follower);
   }
 }
 

@@ -4,7 +4,7 @@
 
 #include "fleet/source/root.h"
 #include "group/parcel.h"
-#include "group/roster.h"
+#include "group/seat_keeper.h"
 
 namespace tidemark::group {
 
@@ -14,8 +14,10 @@ class FleetShare {
 
   // At each tick of a primary that serves.
   void tell(const Roster& roster);
-  // Ends once each standby in reach has the list's present edition, or fails after a command's patience.
-  void when_told(Done<void> done);
+  // As Node::forget_follower(). It goes into the log too, since a standby may take over with an older list.
+  void forget(std::string_view name_or_id, SeatKeeper& seats, Done<void> done);
+  // On becoming the primary, before its list gets a new edition.
+  void catch_up_on_forgettings();
   void take(FleetNotes notes);
   void take(const Process& from, const NotesPart& part);
   void take(const Process& from, const NotesHeld& held);
@@ -44,14 +46,8 @@ class FleetShare {
     [[nodiscard]] bool under_way() const { return copy && held < copy->packed.size(); }
   };
 
-  struct Waiter {
-    Term term = 0;
-    uint64_t edition = 0;
-    Done<void> done;
-  };
-
   void review_copy();
-  void release_waiters(const Roster& roster);
+  [[nodiscard]] uint64_t edition_everywhere() const;
   void send_part(Delivery& to);
 
   Core& core_;
@@ -59,8 +55,6 @@ class FleetShare {
   Instant next_;
   std::shared_ptr<const Copy> newest_;
   std::map<MemberId, Delivery> deliveries_;
-  std::map<uint64_t, Waiter> waiters_;
-  uint64_t last_waiter_ = 0;
   NotesHeld held_;
   std::string arriving_;
   size_t revoked_ = 0;  // how many of the config's names

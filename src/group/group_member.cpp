@@ -118,6 +118,7 @@ void GroupMember::advance() {
       spdlog::info("this member is the primary, in term {}", core_.log.term());
       serving_ = true;
       ++takeovers_;
+      fleet_.catch_up_on_forgettings();
       root_.source().fleet_list().lead();
       root_.recall_followers();
       publish_view();
@@ -368,9 +369,7 @@ void GroupMember::revoke(const std::string& name, Done<void> done) {
 
 void GroupMember::forget_follower(const std::string& name_or_id, Done<void> done) {
   if (const auto why = not_primary()) return done(std::unexpected(*why));
-  root_.forget_follower(name_or_id, [this, done = std::move(done)](std::expected<void, Error> saved) mutable {
-    saved ? fleet_.when_told(std::move(done)) : done(std::move(saved));
-  });
+  if (leader_) fleet_.forget(name_or_id, leader_->seats(), std::move(done));
 }
 
 void GroupMember::define(const SignedSlice& definition, Done<void> done) {

@@ -190,6 +190,16 @@ void SeatKeeper::revoke(const std::string& name, Done<void> done) {
   ask(step, std::move(done));
 }
 
+void SeatKeeper::forget(Forgetting forgetting, uint64_t edition_everywhere, Done<void> done) {
+  const auto step = [=, this, noted = false]() mutable -> std::optional<Config> {
+    if (std::exchange(noted, true)) return std::nullopt;
+    Config next = log_.config();
+    next.note_forgetting(forgetting, edition_everywhere);
+    return next;
+  };
+  ask(step, std::move(done));
+}
+
 void SeatKeeper::define(std::string definition, Done<void> done) {
   const auto step = [this, definition = std::move(definition)]() mutable -> std::optional<Config> {
     if (definition.empty() && logged_slice(log_.config()).empty()) return std::nullopt;

@@ -23,6 +23,8 @@ class SeatKeeper {
   // These end once the change is committed.
   void remove(const std::string& name, Done<void> done);
   void revoke(const std::string& name, Done<void> done);
+  // As Config::note_forgetting().
+  void forget(Forgetting forgetting, uint64_t edition_everywhere, Done<void> done);
   // Takes a SignedSlice's encoding.
   void define(std::string definition, Done<void> done);
   // Puts in the log those that this member alone has learnt, as from a follower.

@@ -36,8 +36,11 @@ class PrimaryNode final : public RootNode {
   }
 
   void forget_follower(const std::string& name_or_id, Done<void> done) override {
-    once_serving(std::move(done),
-                 [this, name_or_id](auto& done) { root_.forget_follower(name_or_id, std::move(done)); });
+    once_serving(std::move(done), [this, name_or_id](auto& done) {
+      const auto id = root_.forget_follower(name_or_id);
+      if (!id) return done(std::unexpected(id.error()));
+      root_.source().fleet_list().when_saved(std::move(done));
+    });
   }
 
   void forget_old_primary(Done<void> done) override {

@@ -153,5 +153,19 @@ TEST(QuorumRules, AnEarlierReleasesConfigConfirmsNoRun) {
   EXPECT_EQ(config.revoked, std::vector<std::string>{"lost"});
 }
 
+TEST(Config, KeepsAForgottenFollowerUntilEverySeatHasThatList) {
+  Config config = seats("ccc");
+  config.note_forgetting({.follower = 7, .edition = 100}, 0);
+  config.note_restore_id("1", 55);
+  config.note_forgetting({.follower = 8, .edition = 200}, 99);
+  EXPECT_EQ(config.forgettings().size(), 2);
+  config.note_forgetting({.follower = 9, .edition = 300}, 100);
+  const auto saved = decoded<Config>(encoded(config));
+  ASSERT_EQ(saved.forgettings().size(), 2);
+  EXPECT_EQ(saved.forgettings().front().follower, 8);
+  EXPECT_EQ(saved.forgettings().back().edition, 300);
+  EXPECT_EQ(saved.restore_id_of("1"), 55);
+}
+
 }  // namespace
 }  // namespace tidemark::group

@@ -37,8 +37,9 @@ class Root final : private Upstream {
   [[nodiscard]] Source& source() { return source_; }
   // Every follower that the primary has known, across restarts. From any thread.
   [[nodiscard]] std::vector<FollowerRow> rows();
+  // Returns its id. The list is yet to be saved.
+  std::expected<uint64_t, Error> forget_follower(std::string_view name_or_id);
   // As in Node.
-  void forget_follower(std::string_view name_or_id, Done<void> done);
   void forget_old_primary(Done<void> done);
   // Gives each follower in the list a row. Call it again on becoming a group's primary.
   void recall_followers();

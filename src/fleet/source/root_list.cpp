@@ -58,7 +58,7 @@ void Root::recall_followers() {
   note_revoked_tokens();
 }
 
-void Root::forget_follower(std::string_view name_or_id, Done<void> done) {
+std::expected<uint64_t, Error> Root::forget_follower(std::string_view name_or_id) {
   std::vector<uint64_t> absent;
   bool connected = false;
   for (const FollowerRow& row : rows()) {
@@ -70,17 +70,17 @@ void Root::forget_follower(std::string_view name_or_id, Done<void> done) {
   if (const auto id = parse_id(name_or_id); id && absent.empty() && !connected) absent.push_back(*id);
   if (absent.size() != 1) {
     const std::string name = printable(name_or_id);
-    return done(std::unexpected(Error(
+    return std::unexpected(Error(
         Code::kInvalid,
         !absent.empty() ? fmt::format("several absent followers are named {}; give one of the ids {:016x}",
                                       name, fmt::join(absent, ", "))
         : connected     ? fmt::format("follower {} is connected; stop it, and wait until it is absent", name)
-                        : fmt::format("no follower has the name or id {}; see 'tidemark status'", name))));
+                        : fmt::format("no follower has the name or id {}; see 'tidemark status'", name)));
   }
   spdlog::info("forgot follower {}, as an operator asked", printable(name_or_id));
   source_.fleet_list().forget(absent.front());
   source_.drop_row(absent.front());
-  source_.fleet_list().when_saved(std::move(done));
+  return absent.front();
 }
 
 void Root::forget_old_primary(Done<void> done) {

@@ -2,7 +2,6 @@
 
 CONTROL=1 leaves the standby running.
 """
-# Known issue: forgotten-returns
 import json
 import time
 
