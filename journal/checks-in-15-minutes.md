@@ -93,7 +93,7 @@ In two runs of the fault scripts and one of the timed ones, at four to seven tim
 | Script | Cause |
 |---|---|
 | `full-disks/slow_paced_step_fills_the_primarys_disk` | The product: work whose hold had ended kept its versions until it noticed. Since fixed. |
-| `tools/full_archive_never_expires_a_point`, once in seven | **The product, and open.** This is read from the log and the code, and was not reproduced. While a base is fetched, small deltas go on from the old chain. The last of them is then the newest point, which always stays, with all that it needs. If that chain and the base fill the disk, no delta fits again. |
+| `tools/full_archive_never_expires_a_point`, once in seven | **The product,** [since fixed](bugs/archive_that_a_new_base_fills_stays_full.md). While a base is fetched, small deltas go on from the old chain. The last of them is then the newest point, which always stays, with all that it needs. If that chain and the base fill the disk, no delta fits again. |
 | `transfers/paused_follower_is_denied_its_patches`, once in four | The starved follower took no blind step for 35 s while its lag grew to 21 s. **Why the source waited so long is not known.** |
 | `full-disks/slow_pipeline_gets_nospace_within_the_margin`, once in seven | It did not show its issue. The starved pipeline took 29 s, not 10, which seems to let the cleaner keep up. |
 | `surroundings/witness_wears_the_system_disk`, once in seven | A ratio of 3.02, where 3 is allowed and 2.85 is usual. Late versions give a canary's renewal a sync of its own. |

@@ -249,9 +249,11 @@ void Writer::add(const Delivery& delivery, bool planned) {
   if (delivery.kind == Delivery::Kind::kPoint) {
     points_.emplace(point.id, point);
     if (planned) head_ = point.id;
+    head_was_passed_ = points_.rbegin()->first != head_;
   } else if (delivery.kind == Delivery::Kind::kOtherHistory && planned) {
     const ArchivePoint* shared = last_whole(points_, &point.position);
     head_ = shared != nullptr && shared->id != head_ ? shared->id : 0;
+    head_was_passed_ = false;
   }
 }
 
@@ -261,6 +263,14 @@ void Writer::drop_expired(bool is_full) {
   const ArchivePoint* newest = last_readable(points_);
   const std::chrono::milliseconds promised(
       newest != nullptr && !is_full ? newest->id - newest->shift - newest->complete_from : 0);
+  // The newest point stays with all that it needs. If there is no room to build on a large file that small
+  // deltas have passed, that file must be free to expire instead.
+  if (const ArchivePoint* whole = last_whole(points_);
+      is_full && head_was_passed_ && whole != nullptr &&
+      last_id_ - whole->id > static_cast<PointId>(keep_.count())) {
+    head_ = whole->id;
+    head_was_passed_ = false;
+  }
   const auto drops = choose_drops(points_, head_, std::max(keep_, promised), is_full ? last_id_ : 0);
   for (const PointId id : drops) {
     disk_.remove(directory_ / points_.at(id).text());

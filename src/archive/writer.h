@@ -70,6 +70,7 @@ class Writer {
   std::unique_ptr<File> lock_;
   Points points_;
   PointId head_ = 0;
+  bool head_was_passed_ = false;  // by a stopgap
   PointId last_id_ = 0;
   Instant origin_;  // of ids
   mutable std::mutex turns_mutex_;

@@ -46,9 +46,12 @@ class Archiver {
     if (!planned_.running.valid() && now() >= planned_.due) {
       const archive::Order order = writer_.plan();
       stopgap_.due = order.is_large ? now() + command_.every / 5 : Instant::max();
+      // On a full disk the large file gets the room first. Only if it is the newest can the old ones expire.
+      stopgap_waits_ = failure_ == Code::kNoSpace;
       if (!stopgap_.running.valid()) stopgap_.fetcher = planned_.fetcher;
       start(planned_, order);
     }
+    if (stopgap_waits_ && planned_.running.valid()) return;
     if (!stopgap_.running.valid() && now() >= stopgap_.due) start(stopgap_, writer_.stopgap());
   }
 
@@ -149,6 +152,7 @@ class Archiver {
   Scrubber scrubber_{writer_, command_.directory, 6 * command_.every};
   Lane planned_{first_};
   Lane stopgap_{first_, Instant::max()};
+  bool stopgap_waits_ = false;
 
   std::atomic<Instant> current_at_ = now();  // when it last had every commit
   uint64_t current_at_ms_ = 0;               // likewise, by the primary's clock
