@@ -8,4 +8,5 @@
 - **Cost:** Two system calls for each 32 KiB that a dialled link receives, which was not timed.
 - **Second fix:** The smallest credit, of about 20 kB, could still come twice, and any threshold leaves such a case. Now no message is handed on before its packets are counted, and the threshold is gone.
   That costs two system calls for each batch of messages that the kernel has gathered, also not timed.
+  Credits then used up the saved count almost exactly, and pulses passed it by up to about 300 bytes. So 4 KiB of it is now kept back for those.
 - **Tests:** That script, which shows it only now and then when it runs alone, and `links/small_burst_earns_a_second_credit`.

@@ -31,6 +31,7 @@ class Allowance {
   [[nodiscard]] const MonthMeter& meter() const { return meter_; }
 
  private:
+  [[nodiscard]] std::optional<uint64_t> headroom() const;
   [[nodiscard]] bool told_credit_will_do(uint64_t received) const;
 
   const FleetContext& context_;
