@@ -5,6 +5,7 @@ forgets none of it. Up to TRIES new followers try this in turn. CONTROL=1 stops 
 slows the link, so that no burst ends within 5 ms.
 """
 # Needs idle cores
+# Takes minutes
 import glob
 import os
 import random
