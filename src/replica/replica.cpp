@@ -475,7 +475,7 @@ void Replica::look_for_abandoned_file() {
 
 void Replica::scrub(Instant now) {
   if (tuning().scrub_bytes_per_second == 0 || now <= scrubbed_until_) return;
-  if (store_->upkeep().behind() && now < scrubbed_until_ + kLongestScrubDelay) return;
+  if ((store_->upkeep().behind() || catching_up()) && now < scrubbed_until_ + kLongestScrubDelay) return;
   const std::chrono::duration<double> owed =
       std::min(now - scrubbed_until_, 2 * tuning().idle_upkeep_interval);
   const double bytes = owed.count() * static_cast<double>(tuning().scrub_bytes_per_second);

@@ -12,8 +12,12 @@ DamageFinder::DamageFinder(StoreCore& core)
 }
 
 bool DamageFinder::scrub(size_t pages) {
-  const std::lock_guard lock(mutex_);
-  const Inspection found = inspect(core_.file, *core_.tip.current(), note_.resume_at, pages);
+  std::unique_lock lock(mutex_);
+  const std::string from = note_.resume_at;
+  // A slow disk can take seconds, and a follower lists its damage whenever it asks for data.
+  lock.unlock();
+  const Inspection found = inspect(core_.file, *core_.tip.current(), from, pages);
+  lock.lock();
   for (const Damage& damage : found.damage) note_page(damage);
   update_note({found.resume_at.value_or(""), note_.damaged});
   return !found.resume_at;

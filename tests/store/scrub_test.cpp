@@ -1,3 +1,5 @@
+#include <future>
+
 #include "store/spoil.h"
 #include "store_fixture.h"
 
@@ -54,6 +56,24 @@ TEST(Scrub, ReachesTheLastKeyAlthoughTheNodeRestartsAllTheTime) {
     store.open();
   }
   EXPECT_GT(calls, 5);
+}
+
+TEST(Scrub, DamageCanBeListedWhileItWaitsForTheDisk) {
+  TestStore store;
+  store.fill(500, "value");
+  store->checkpoint();
+  std::future<std::vector<Damage>> listed;
+  std::optional<std::future_status> during_a_read;
+  store.world.disk.set_fault_hook([&](const DiskOperation& operation) {
+    if (operation.kind == DiskOperation::Kind::kRead && !listed.valid()) {
+      listed = std::async(std::launch::async, [&] { return store->damage().list(); });
+      during_a_read = listed.wait_for(std::chrono::seconds(60));
+    }
+    return DiskFault::kNone;
+  });
+  store->damage().scrub(20);
+  store.world.disk.set_fault_hook({});
+  EXPECT_EQ(during_a_read, std::future_status::ready);
 }
 
 }  // namespace

@@ -151,6 +151,20 @@ TEST_F(ListedStarts, AStartReadsNoPageAndAKeyReadsOnlyItsPath) {
   EXPECT_LE(follower.store->stats().pages_read, 2 * (height + 1));
 }
 
+TEST_F(ListedStarts, AScrubOfListedPagesKeepsToItsShareOfTheDisk) {
+  take_steps(50);
+  follower.store.crash_and_reopen();
+  size_t reads = 0;
+  follower.store.disk().set_fault_hook([&](const DiskOperation& operation) {
+    reads += operation.kind == DiskOperation::Kind::kRead ? 1 : 0;
+    return DiskFault::kNone;
+  });
+  follower.store->damage().scrub(256);
+  follower.store.disk().set_fault_hook({});
+  EXPECT_GT(reads, 0);
+  EXPECT_LT(reads, 256 / 4);
+}
+
 TEST_F(ListedStarts, PagesAreBuiltOnceStepsAreNoLongerBehindAndThenSaved) {
   take_steps(10);
   follower.store.crash_and_reopen();

@@ -46,7 +46,8 @@ class Inspector {
 
  private:
   PageHandle read(const Ref& ref) {
-    ++read_;
+    // A listed page is made from a stored one, which is read apart from the device's windows.
+    read_ += is_listed(ref) ? 2 * kPagesPerRead : 1;
     return file_.load(ref, device_);
   }
   std::vector<Damage> bad_values(const Page& leaf) {
