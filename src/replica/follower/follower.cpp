@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/read_pace.h"
 #include "replica/follower/applier.h"
 #include "replica/follower/assembler.h"
 #include "replica/follower/coldness.h"
@@ -310,7 +311,12 @@ class FollowerEngine final : public Follower, private Applier::Work {
 
   size_t compose(std::span<const PackedStep> steps) override {
     if (file_has_the_turn() || stall_.outcome()) return 0;
-    if (steps.size() >= kStepsWhenBehind || catching_up()) store().upkeep().note_behind();
+    // A backlog, like a body, would otherwise take all of the disk from readers.
+    std::optional<PatientReads> patient;
+    if (steps.size() >= kStepsWhenBehind || catching_up()) {
+      store().upkeep().note_behind();
+      patient.emplace();
+    }
     try {
       make_room();
     } catch (const Error& error) {
@@ -338,6 +344,7 @@ class FollowerEngine final : public Follower, private Applier::Work {
     if (channel == Channel::kNetwork && file_has_the_turn())
       return {Verdict::kSkipped, "a delta file is being applied"};
     if (stall_.outcome()) return *stall_.outcome();
+    const PatientReads patient;
     try {
       make_room();
       if (index == 0 && !assembler_->tip()) adopt_page_size(*offer);
