@@ -26,7 +26,9 @@ bool RecordFile::read_around(const Ref& ref, Extent record, Access access, std::
   if (read_ahead_.was_asked(record)) return false;
   const bool walks = is_once(access) || access == Access::kToAmend || access == Access::kFromFile;
   const std::optional<Extent> window = walks ? read_ahead_.note(record) : std::nullopt;
-  const Extent wide = window ? *window : uses_cache(access) ? widen(ref, record) : record;
+  // A client's key says little of what is wanted next, and after a start its reads compete with a catch-up's.
+  const bool alone = !uses_cache(access) || access == Access::kOffer;
+  const Extent wide = window ? *window : alone ? record : widen(ref, record);
   if (wide.offset >= record.end()) file_.prefetch(wide.offset, wide.size);
   if (wide.offset >= record.end() || wide.size <= record.size) return false;
   const uint64_t start = std::min(wide.offset, record.offset);
