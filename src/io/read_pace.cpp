@@ -21,6 +21,8 @@ constexpr Duration kForgetAfter = 3s;
 constexpr Duration kBurst = 30ms;
 constexpr Duration kLongestPause = 100ms;
 constexpr double kCut = 0.07;
+// Readers that a jam holds up take next to nothing, and need their share as soon as it ends.
+constexpr double kShareAfterJam = 0.85;
 // The rise each second is this times the square of the seconds since the last cut: slow near a limit that has
 // just been met, and quick once that has gone.
 constexpr double kRise = 0.06;
@@ -85,7 +87,7 @@ void ReadPace::note_wait(Duration wait, Instant now, uint64_t quick_reads) {
   if (began < last_cut_) return;
   if (!is_reached(now)) {
     if (now - jam_.since < kShortestJam || jam_.operations == 0) return;
-    rate_ = std::max(jam_.rate(now), best_rate_ * kLeastShareOfBest);
+    rate_ = std::max(jam_.rate(now) * kShareAfterJam, best_rate_ * kLeastShareOfBest);
     jam_rate_ = rate_;
   }
   jam_ = {now};

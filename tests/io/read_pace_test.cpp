@@ -117,6 +117,19 @@ TEST(ReadPace, AJamDuringALullIsNotTakenForWhatTheDiskCanDo) {
   EXPECT_LT(now - limited, 1s);
 }
 
+TEST(ReadPace, AJamLeavesAFifthOfTheDiskToThoseWhomItHeldUp) {
+  ReadPace pace;
+  Instant now(1h);
+  while (!pace.limits()) {
+    for (int i = 0; i < 100; ++i) pace.note_read(4096, now += 1ms);
+    pace.note_wait(90ms, now);
+  }
+  const Instant limited = now = pace.next_turn();
+  for (int i = 0; i < 400; ++i) pace.note_read(4096, now = std::max(now, pace.next_turn()));
+  EXPECT_GT(now - limited, 490ms);
+  EXPECT_LT(now - limited, 530ms);
+}
+
 TEST(ReadPace, TheOddWaitAmongManyReadsIsNoJam) {
   const auto limits_after = [](uint64_t quick_reads_per_wait) {
     ReadPace pace;
