@@ -402,7 +402,19 @@ void add_scenarios(CLI::App& app, std::deque<Scenario>& all) {
       .with("--job-keys", &Options::job_keys, "Keys in each of their commits")
       .with("--memory-percent", &Options::memory_percent, "The cache is twice this much of the data")
       .with("--disk-iops", &Options::disk_iops, "Each member's disk, each way; 0 for no limit")
+      .with("--spare-mb", &Options::primary_spare_mib, "Each member's memory beyond its cache")
+      .with("--free-writes", &Options::free_writes, "Limit only its reads")
       .with_group();
+  add("wide", "Commits of many scattered keys into a small cache, beside a light client", wide_commits,
+      {.trace = {.size_mb = 200},
+       .sampled_keys = 500,
+       .primary_options = {"--cache-mb=32"},
+       .seconds = 10,
+       .jobs = 6,
+       .job_keys = 12'000})
+      .with("--jobs", &Options::jobs, "Connections that insert")
+      .with("--job-keys", &Options::job_keys, "Keys in each of their commits")
+      .with_seconds();
   add("reload", "What followers pay when every record is put again, and few differ", reload,
       {.trace = {.size_mb = 300}, .link = "ship"})
       .with_link()

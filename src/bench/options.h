@@ -47,6 +47,7 @@ struct Options {
   double follower_spare_mib = 128;
   uint64_t disk_iops = 3000;
   uint64_t disk_mb_per_second = 125;
+  bool free_writes = false;
   uint64_t primary_disk_iops = 0;
   std::filesystem::path primary_directory;  // for its disk's image; empty for `directory`
   double most_primary_disk_bytes = INFINITY;

@@ -103,16 +103,18 @@ double SmallComputer::busy_core_seconds() const {
 // Version 1 charges the kernel's write-back to the root group, so the limit goes there. It binds this device
 // alone.
 std::vector<std::pair<fs::path, std::string>> SmallComputer::disk_settings(DiskSpeed speed) const {
+  const DiskSpeed writes = speed.free_writes ? DiskSpeed() : speed;
   if (!version_1_) {
     const auto limit = [](uint64_t most) { return most == 0 ? "max" : std::to_string(most); };
-    return {
-        {group_ / "io.max", fmt::format("{0} riops={1} wiops={1} rbps={2} wbps={2}", disk_.number(),
-                                        limit(speed.operations_per_second), limit(speed.bytes_per_second))}};
+    return {{group_ / "io.max",
+             fmt::format("{} riops={} rbps={} wiops={} wbps={}", disk_.number(),
+                         limit(speed.operations_per_second), limit(speed.bytes_per_second),
+                         limit(writes.operations_per_second), limit(writes.bytes_per_second))}};
   }
   std::vector<std::pair<fs::path, std::string>> settings;
-  for (const char* way : {"read", "write"}) {
+  for (const auto& [way, limits] : {std::pair{"read", speed}, {"write", writes}}) {
     for (const auto& [unit, most] :
-         {std::pair{"iops", speed.operations_per_second}, {"bps", speed.bytes_per_second}}) {
+         {std::pair{"iops", limits.operations_per_second}, {"bps", limits.bytes_per_second}}) {
       settings.emplace_back(groups() / fmt::format("blkio/blkio.throttle.{}_{}_device", way, unit),
                             fmt::format("{} {}", disk_.number(), most));
     }

@@ -13,6 +13,7 @@ namespace tidemark::bench {
 struct DiskSpeed {
   uint64_t operations_per_second = 0;
   uint64_t bytes_per_second = 0;
+  bool free_writes = false;  // only reads are limited
 };
 
 using Cores = std::vector<int>;

@@ -39,6 +39,7 @@ def test_a_follower_comes_back_by_delta(lab, away):
         (("peak", "--seconds", 1, "--hold", 1), "slowest_s"),
         (("commits", "--seconds", 0.5, "--clients", 8, "--workload", "long-keys"), "per_second"),
         (("overload", "--seconds", 0.5, "--clients", 4), "most_over_least"),
+        (("wide", "--seconds", 0.5, "--job-keys", 200), "job_keys_s"),
         (("crash", "--seconds", 0.5, "--workload", "uniform"), "after_commits_s"),
         (("forward", "--seconds", 1, "--clients", 4, "--link", "0.128/20"), "sea_max_s"),
         (("urgent", "--link", "2/20", "--pace", "1s", "--hold", 0), "rest_over_link"),

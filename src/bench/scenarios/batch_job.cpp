@@ -61,7 +61,8 @@ void batch_job(Rig& rig) {
   };
   rig.pass_time(5);
   for (const NodeUnderTest* member : rig.deployment.members())
-    member->computer->limit_disk({options.disk_iops, options.disk_mb_per_second * 1'000'000});
+    member->computer->limit_disk(
+        {options.disk_iops, options.disk_mb_per_second * 1'000'000, options.free_writes});
   rig.report.step("cached commits alone, from {} connections", options.clients);
   measure("alone");
 
@@ -81,6 +82,32 @@ void batch_job(Rig& rig) {
   for (const NodeUnderTest* member : rig.deployment.members()) member->computer->limit_disk({});
   for (CommitStream& stream : jobs) stream.stop();
   for (CommitStream& stream : ordinary) stream.stop();
+}
+
+void wide_commits(Rig& rig) {
+  constexpr double kLightRate = 100;
+  const Options& options = rig.options;
+  rig.load();
+  const std::vector<Ledger::Key> keys = rig.ledger.keys();
+  workload::SplitMix seeds{options.trace.seed};
+  rig.report.step("{} jobs, whose commits each insert {} scattered keys", options.jobs, options.job_keys);
+  const Meter before = rig.primary().meter();
+  CommitStream light(rig.primary().endpoint, rig.ledger, {kLightRate}, account_updates(seeds.next()));
+  std::deque<CommitStream> jobs;
+  for (unsigned job = 0; job < options.jobs; ++job) {
+    jobs.emplace_back(rig.primary().endpoint, rig.ledger, CommitStream::Plan{.most_in_flight = 2},
+                      scattered_inserts(keys, options.job_keys, seeds.next()));
+  }
+  rig.pass_time(options.seconds);
+  for (CommitStream& stream : jobs) stream.request_stop();
+  for (CommitStream& stream : jobs) stream.stop();
+  const Meter used = rig.primary().meter() - before;
+  light.stop();
+  rig.report.headline("job_keys_s",
+                      static_cast<double>(take_all(jobs).count() * options.job_keys) / used.time, 0);
+  rig.report.headline("cores", used.cores(), 1);
+  rig.report.headline("peak_mib", rig.primary().peak_memory() / (1 << 20), 0);
+  rig.report.headline("light_p99_ms", light.take_latencies().p99_ms(), 1);
 }
 
 }  // namespace tidemark::bench

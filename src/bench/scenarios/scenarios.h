@@ -21,6 +21,7 @@ void live_lag(Rig& rig);
 void peak(Rig& rig);
 void commit_rate(Rig& rig);
 void batch_job(Rig& rig);
+void wide_commits(Rig& rig);
 void reload(Rig& rig);
 void refill(Rig& rig);
 void restore(Rig& rig);
