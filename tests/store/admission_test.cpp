@@ -243,6 +243,21 @@ TEST_F(AdmittingWithLittleCache, LoadedLeavesOutlastTheCacheUntilTheirCommitIsMa
   EXPECT_LT(read_by_writer, 200) << "more than the pages above the leaves' parents";
 }
 
+TEST_F(AdmittingWithLittleCache, LoadedLeavesAreNotAskedOfTheDiskAgain) {
+  const int first = next_cold;
+  add({cold(1, 500)});
+  let_threads_finish();
+  flush_the_cache();
+  int hints = 0;
+  store.world.disk.set_prefetch_hook([&hints](uint64_t, uint64_t) { ++hints; });
+  // As a member does before it applies an entry.
+  for (int key = first; key < next_cold; key += 10) store->current()->prefetch(TestStore::key(key));
+  EXPECT_EQ(hints, 0);
+  store->current()->prefetch(TestStore::key(next_cold + 5000));
+  EXPECT_EQ(hints, 1);
+  store.world.disk.set_prefetch_hook({});
+}
+
 TEST_F(Admitting, APinnedParentIsDroppedOnceItsPlaceIsUsedAgain) {
   PageFile& file = store->current()->file();
   PageHandle parent = file.load(store->current()->root(), Access::kKeep);

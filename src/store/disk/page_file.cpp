@@ -283,7 +283,7 @@ std::optional<Place> PageFile::place_in_cache(const Ref& ref) {
 
 std::optional<uint64_t> PageFile::to_read(const Ref& ref) const {
   const std::optional<Place> place = place_in_cache(ref);
-  if (!place || cache_.prefetch(*place)) return std::nullopt;
+  if (!place || cache_.prefetch(*place) || pinned_->find(*place)) return std::nullopt;
   if (const ListedTree* lists = lists_of(ref))
     return lists->first_to_read(ref).and_then(std::bind_front(&PageFile::to_read, this));
   return ref.unsaved() == nullptr ? ref.where : recipe_of(*ref.unsaved()).where;
