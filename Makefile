@@ -54,7 +54,7 @@ lanes = printf '%s\n' $(1) | xargs -P $(LANES) -L 1 \
 .NOTPARALLEL:
 .PHONY: all demo install package clean test check lint format check-format tidy lint-scripts test-build test-unit \
   test-e2e test-faults test-timed test-large test-asan test-tsan build-tools test-tools check-includes programs \
-  asan-build tsan-build step-timed step-e2e step-faults
+  test-optimised asan-build tsan-build step-timed step-e2e step-faults
 
 all: build-tools
 	$(call configure,build)
@@ -79,13 +79,13 @@ test: programs $(UNPACKED)
 	tools/repeat-failures $(MAKE) --no-print-directory --keep-going JOBS=$(JOBS) step-timed step-e2e step-faults
 
 step-timed:
-	$(call lanes,test-timed 'test-build $(PREVIOUS)' check-includes 'check-format lint-scripts')
+	$(call lanes,test-timed 'test-build $(PREVIOUS)' 'check-format lint-scripts')
 
 step-e2e:
 	$(call lanes,test-e2e asan-build tsan-build tidy,test-build $(PREVIOUS))
 
 step-faults:
-	$(call lanes,test-faults test-asan 'test-tsan test-unit',test-build asan-build tsan-build $(PREVIOUS))
+	$(call lanes,test-faults test-asan 'test-tsan test-optimised check-includes',test-build asan-build tsan-build $(PREVIOUS))
 
 check: check-format lint-scripts test-unit $(UNPACKED)
 	$(PYTEST) -m sanitized
@@ -123,7 +123,9 @@ programs: test-tools
 test-build: programs
 	$(call build,build)
 
-test-unit: test-build
+# The simulated fleets run on one thread in virtual time, so test-asan makes the same runs with more checks.
+test-optimised: CTEST += --label-exclude '^(sim|fleet)$$'
+test-unit test-optimised: test-build
 	$(CTEST) --test-dir build
 
 test-e2e: test-build $(UNPACKED) $(PREVIOUS)
@@ -165,8 +167,10 @@ asan-build tsan-build: %-build: test-tools
 test-asan: export ASAN_OPTIONS = exitcode=66
 test-asan: export UBSAN_OPTIONS = exitcode=66:print_stacktrace=1
 test-tsan: export TSAN_OPTIONS = suppressions=$(CURDIR)/tests/tsan.supp
-# These start no thread, and would take two thirds of its time.
-test-tsan: CTEST += -E '^(Cleaner|Overwrites|PinsOnAShortDisk|Keys/FullDisk|KeepsTallies/WitnessOnAnyDisk)\.'
+# Noting whole stacks at each allocation, and giving memory back, take a tenth of the time and find nothing.
+# A C++ test that is run by itself shows them whole.
+test-asan: CTEST := env ASAN_OPTIONS=exitcode=66:malloc_context_size=6:allocator_release_to_os_interval_ms=-1 $(CTEST)
+test-tsan: CTEST += -E '^($(shell sed '/^\#/d; s/\./\\./' tests/one-thread.txt | paste -sd '|'))'
 test-asan test-tsan: test-%: %-build $(UNPACKED)
 	$(FIXED_ADDRESSES) $(CTEST) --test-dir build-$*
 	TIDEMARK_BINARY=build-$*/tidemark $(FIXED_ADDRESSES) $(PYTEST) -m sanitized

@@ -16,13 +16,18 @@ function(tidemark_layer name)
 endfunction()
 
 # The program <name>_test, from the sources of this folder, linked to the remaining arguments.
-function(tidemark_test name)
+function(tidemark_test_program name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
+endfunction()
+
+# The same, and ctest runs each of its tests in a process of its own.
+function(tidemark_test name)
+  tidemark_test_program(${name} ${ARGN})
   # Beside other builds, a large program can take longer than the default of 5 s just to start.
   # The simulator's tests are the longest, so they start first.
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 600
-    PROPERTIES COST $<STREQUAL:${name},sim>)
+    PROPERTIES COST $<STREQUAL:${name},sim> LABELS ${name})
 endfunction()

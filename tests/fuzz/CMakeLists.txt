@@ -9,7 +9,13 @@ target_link_libraries(tidemark_fuzz_targets PUBLIC
 target_compile_definitions(tidemark_fuzz_targets PRIVATE TIDEMARK_GOLDEN="${PROJECT_SOURCE_DIR}/tests/golden")
 target_link_options(tidemark_fuzz_targets PUBLIC LINKER:--wrap=crc32_iscsi)
 
-tidemark_test(fuzz tidemark_fuzz_targets tidemark_sim)
+# Few processes, since each begins with the simulated run that gives the samples.
+tidemark_test_program(fuzz tidemark_fuzz_targets tidemark_sim)
+foreach(part RANGE 6)
+  add_test(NAME Fuzz/Parser.Part/${part} COMMAND fuzz_test)
+  set_tests_properties(Fuzz/Parser.Part/${part} PROPERTIES COST 1
+    ENVIRONMENT "GTEST_TOTAL_SHARDS=7;GTEST_SHARD_INDEX=${part}")
+endforeach()
 
 if(TIDEMARK_SANITIZE MATCHES fuzzer-no-link)
   add_executable(fuzz libfuzzer/main.cpp)

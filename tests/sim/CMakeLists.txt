@@ -13,3 +13,4 @@ add_executable(simulate runner/main.cpp)
 target_link_libraries(simulate PRIVATE tidemark_sim)
 
 tidemark_test(sim tidemark_sim)
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${CMAKE_CURRENT_SOURCE_DIR}/longest.cmake)
