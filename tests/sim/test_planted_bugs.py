@@ -1,4 +1,7 @@
-"""The simulator must find each of these bugs in the group's code. One changed file replaces the real one."""
+"""The simulator must find each of these bugs in the group's code. One changed file replaces the real one.
+
+All of this is computing, so it is niced: other tests' servers run beside it.
+"""
 
 import json
 import shlex
@@ -138,13 +141,14 @@ def build_with(directory, program, name, right, planted):
     words = shlex.split(batch["command"])
     words[words.index("-o") + 1] = directory / "planted.o"
     words[words.index("-c") + 1] = directory / "batch.cpp"
-    run_program(*words, "-w", "-Og", "-g0", cwd=BUILD, timeout=900)
+    run_program("nice", *words, "-w", "-Og", "-g0", cwd=BUILD, timeout=900)
 
     link = run_program("ninja", "-t", "commands", "-s", program, cwd=BUILD)
     words = shlex.split(next(part for part in link.split("&&") if " -o " in part))
     at = words.index("-o")
     words[at : at + 2] = [directory / "planted.o", "-o", directory / program]
-    run_program(*words, cwd=BUILD)
+    # Debugging sections would be most of the link's time, and of what it writes.
+    run_program("nice", *words, "-Wl,--strip-debug", cwd=BUILD)
     return directory / program
 
 
@@ -152,7 +156,10 @@ def build_with(directory, program, name, right, planted):
 def test_a_planted_bug_is_found(tmp_path, bug):
     simulate = build_with(tmp_path, "simulate", *BUGS[bug])
     words = [simulate, "group", "--count", "2000", "--jobs", "4", "--max-failures", "1"]
-    report = subprocess.run(words, capture_output=True, text=True, timeout=900).stdout
+    # The first failure is enough. `timeout` passes the signal on to the workers, which are at other seeds.
+    with subprocess.Popen(["timeout", "900", "nice", *words], stdout=subprocess.PIPE, text=True) as run:
+        report = run.stdout.readline()
+        run.terminate()
     simulate.unlink()
     print(report)
     assert report.startswith("seed "), report
@@ -163,7 +170,7 @@ def test_a_rare_planted_bug_is_found(tmp_path, bug):
     scenario, *change = RARE_BUGS[bug]
     tests = build_with(tmp_path, "sim_test", *change)
     report = subprocess.run(
-        [tests, f"--gtest_filter={scenario}"], capture_output=True, text=True, timeout=900
+        ["nice", tests, f"--gtest_filter={scenario}"], capture_output=True, text=True, timeout=900
     ).stdout
     tests.unlink()
     print(report)
