@@ -1,3 +1,4 @@
+import re
 import shutil
 
 import pytest
@@ -7,6 +8,17 @@ from harness import Lab
 
 def pytest_collection_modifyitems(items):
     items.sort(key=lambda item: not item.get_closest_marker("long"))
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    """Puts a failure's place and likely cause on its FAILED line, which may be all that CI keeps."""
+    report = (yield).get_result()
+    if report.failed and (crash := getattr(report.longrepr, "reprcrash", None)):
+        lines = [" ".join(line.split())[:250] for line in crash.message.strip().splitlines()]
+        causes = [line for line in lines if re.search(r"FAILED|BROKEN|SUMMARY|\berror\b|^assert ", line)]
+        place = f"{crash.path.rpartition('/')[2]}:{crash.lineno}"
+        crash.message = " | ".join(dict.fromkeys([place, *lines[:1], *causes[:4], *lines[-1:]]))
 
 
 @pytest.fixture
