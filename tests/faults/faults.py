@@ -125,7 +125,10 @@ class Disk:
         import rig
 
         assert os.path.ismount(self.root)
-        node.proc.send_signal(signal.SIGSTOP)
+        if node.proc.poll() is None:
+            node.proc.send_signal(signal.SIGSTOP)
+            # Until then a thread could meet the dead disk, and tell of it in its witness or to its peers.
+            os.waitid(os.P_PID, node.proc.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         fd = os.open(self.root, os.O_RDONLY)
         fcntl.ioctl(fd, 0x8004587D, struct.pack("I", 2))  # FS_IOC_SHUTDOWN, without flushing the journal
         os.close(fd)

@@ -199,12 +199,21 @@ TEST_P(SmallDisk, OneThatNothingFitsSaysSoKeepsItsWorkAndSparesItsLink) {
 }
 
 TEST_P(SmallDisk, OneThatAnEstimateMayHaveStoppedSaysSoJustAsSteadily) {
-  Cluster& cluster = begin_with_little();
-  fill_up(cluster);
-  expect_to_stay_full(cluster);
-  cluster.follower().disk.set_capacity(UINT64_MAX);
-  converge(10s);
-  expect_sound(cluster.follower());
+  const auto bytes_until_in_step = [&] {
+    Cluster& cluster = begin_with_little();
+    Machine& follower = cluster.follower();
+    const uint64_t before = received(cluster, follower);
+    fill_up(cluster);
+    expect_to_stay_full(cluster);
+    follower.disk.set_capacity(UINT64_MAX);
+    converge(10s);
+    expect_sound(follower);
+    return received(cluster, follower) - before;
+  };
+  const uint64_t with_estimates = bytes_until_in_step();
+  // An early stop leaves less work to keep, and must make up for that with fewer tries.
+  settings.replica.size_trusted = {};
+  EXPECT_LE(with_estimates, 1.2 * bytes_until_in_step());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Resuming, testing::Range<uint64_t>(1, 7));

@@ -59,12 +59,16 @@ TEST_F(Seeds, Slices) {
 
 TEST_F(Seeds, Returns) {
   Tally all;
-  // A few seeds have most of the blind deltas, and any change to the code moves those.
-  for (uint64_t seed = 0; seed < 20 || (seed < 60 && all["blind deltas"] <= 20); ++seed) {
-    SCOPED_TRACE(seed);
-    for (const auto& [event, count] : run_returns_seed(seed)) all[event] += count;
+  uint64_t seeds = 0;
+  // A few seeds have most of the blind deltas, and any change to the code moves those. The floor rises with
+  // the seeds, so that more of them cannot make up for a lower yield.
+  const auto floor = [&] { return std::max<uint64_t>(20, seeds * 2 / 3); };
+  for (; seeds < 20 || (seeds < 60 && all["blind deltas"] <= floor()); ++seeds) {
+    SCOPED_TRACE(seeds);
+    for (const auto& [event, count] : run_returns_seed(seeds)) all[event] += count;
   }
-  for (const char* event : {"blind deltas", "faults during a return"}) EXPECT_GT(all[event], 20) << event;
+  EXPECT_GT(all["blind deltas"], floor());
+  EXPECT_GT(all["faults during a return"], seeds);
 }
 
 TEST_F(Seeds, Starts) {

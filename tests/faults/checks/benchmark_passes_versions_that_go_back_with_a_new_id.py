@@ -13,4 +13,7 @@ code, text, count = convoy_front.convoy(
     "ship-1", "back" if os.environ.get("CONTROL") else "back_with_another_id"
 )
 assert count > 0, text
-rig.finish(code == 1, f"the version went back {count} times: exit {code}, {convoy_front.verdict(text)}")
+rig.finish(
+    code == 1 and "ship-1 went back" in text,
+    f"the version went back {count} times: exit {code}, {convoy_front.verdict(text)}",
+)
