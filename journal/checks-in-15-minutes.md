@@ -156,3 +156,44 @@ At 78ba3f75, on an idle machine with an empty ccache, it took 18 minutes too, an
 That issue is a race between the pipeline and the cleaner, so a strict mark on a single run was wrong. A known issue's script now runs until it gives a wrong verdict, at most 12 times, and
 12 right ones fail the test. Of 16 copies side by side, only 7 showed that issue, so five runs would miss it one time in twenty. No script changed, and one that must pass still runs once.
 A second reading, model-labelled, found that a fix is still noticed, but not an issue that only becomes rarer.
+
+## Less work, but still not 15 minutes
+
+By the release of 0.6.0 a whole run took about 19 minutes and 28,000 processor seconds, in steps of 2.6, 6 and 9.7 minutes after the programs' build.
+The savings below come from that run's log, or from single trials on a busy machine. Under ASan and TSan, times are by the clock, with 16 tests at once.
+
+| Change | Saves, s | What it costs |
+|---|---:|---|
+| `tests/sim` and `tests/fleet`, 899 tests, run under ASan and no longer in the plain build too | 1,430 | Those runs at `-O2` and with the page pool, which ASan's build turns off. Every other suite has both, and `make test-unit` still runs all. |
+| ThreadSanitizer leaves out 34 more slow tests, in which a preloaded `pthread_create` saw no thread | 1,170 of 4,220 | It can see a wrong order of locks on one thread, and only quicker tests now show it that. The list is kept by hand. |
+| ASan notes 6 frames of each allocation's stack, and keeps freed memory | About 10%, or 700 | Shorter stacks for where a block was made and freed, and up to 300 MB more for each test. A planted leak and a use after free were both reported. |
+| The fuzz targets share 7 processes, not 114, and so the simulated run of 5 s that gives their samples | About 250 | |
+| A planted bug's run ends at the first failure, and its link leaves out debugging sections | Not told from the noise | |
+
+Two changes only move load away from real servers. `check-includes`, 1,450 s, ran beside the timed scripts, and now follows the C++ tests in the last step. The planted bugs, 800 s, ran at the priority of the end-to-end tests' servers, and are now niced.
+
+**What stands in the way is the fault scripts' own time, and the disk.** 453 of them, drawn at random, took 7,730 s by the clock and 1,650 s of processor time. So all of them need about 8 minutes at 32 at once,
+however idle the processors are, and the two other suites of servers need 8.5 more. More at once, or two suites side by side, is what [failed before](#the-disk-is-a-limit-too).
+242 of the 453 write under 20 MB and compute for under 2 s. Running those beside the end-to-end tests would save about 2.3 minutes, and put them on a disk that they do not have to themselves. It was not tried.
+Beside a load on half of the cores, the 24,000 s that should be left need 25 minutes.
+
+Looked at, and left:
+
+- **The twelve costliest of those scripts** take 40% of their processor time. In the five that were read, the load is the subject: 2.4 million connections, or 13.6 million conflicts.
+- **The simulator under ASan** has a flat profile. Half is instrumented code, 27 to 30% the sanitizer's runtime, and 5 to 20% page faults. No helper of the harness takes over 5%.
+- **A smaller quarantine** saved 3%, and would catch fewer uses after free. **Linking with no PIE, or a static runtime,** saves 0.09 s at each start, and nothing after it.
+- **`check-includes`** spends two thirds of its time in the project's own headers. Precompiling those would hide what it looks for.
+
+A plain build with no ccache took 16.4 processor-minutes, at a load of over 100. That misses the aim of 15.
+
+### Tests that changed with it
+
+| Test | Change |
+|---|---|
+| `Seeds.Returns` | The floor is two blind deltas for every three seeds that ran, and at least 20. By resampling 60 seeds, that notices the loss of two thirds of them 90% of the time, where a floor of 20 did 21%. The first rule, 20 in 20 seeds, did 99.7%, but failed 27% of sound builds. This one fails 0.02%. |
+| `SmallDisk.OneThatAnEstimateMayHaveStoppedSaysSoJustAsSteadily` | It now bounds the bytes too: at most 1.2 times those of the same seed with no estimate, whose own test bounds them. They are 0.57 to 1 times. |
+| `Disk.power_loss`, in 15 scripts | It waits until the node has stopped. |
+| `checks/benchmark_passes_a_ship_that_refuses_every_read`, `checks/benchmark_passes_versions_that_go_back_with_a_new_id` | Any exit with 1 was counted as right, and the benchmark had come to fail in every such run, for another reason. It must now name the planted fault. |
+| `transfers/transfer_that_outlasts_its_old_pages`, `transfers/slice_that_outlasts_its_old_pages` | The same limits, but among the timed scripts. **That is weaker.** At a load of 120 the first failed once in seven runs, most likely since a starved primary cannot note a version's edits before its disk wants the room. |
+
+`ended_steps_make_a_pace_cost_more` stays among the timed scripts for a like reason. Only a change to the product would let it pass when starved.

@@ -35,7 +35,7 @@ A merge kept these commits in the history without their content. Take a range up
 | On a disk of 120 MB a paced follower stayed in `no_space` with 66 MB used. 0.5.0 does the same. | One seed of two, not traced |
 | A primary that is restored after losing its state directory too forgets earlier promotions, until a second `restore --force`. | The manual says so |
 | The archiver of 0.5.0 adds plain files to an encrypted archive. | [Tried](second-reading-of-files-and-restores.md) |
-| `power_loss` in `tests/faults/faults.py` cuts the disk before its SIGSTOP has taken hold, as the benchmark did. | By reading |
+| From a starved primary whose disk can spare almost nothing, a follower had no version after 150 s. Its two scripts now run on idle cores, which hides that. | [Once in seven runs](checks-in-15-minutes.md#tests-that-changed-with-it), on a busy machine |
 | A ship at a relay that is far behind stays there while the primary is full: five minutes were seen, and the rule allows ten. | [Simulated](breaking-shared-bodies.md#a-wrong-guess) |
 | On a link with almost no queue that speeds up from 32 kbit/s, the short queue costs 7 to 12 s once. | [In the model](breaking-shared-bodies.md#tried-and-it-held) |
 
@@ -45,5 +45,4 @@ A merge kept these commits in the history without their content. Take a range up
 - **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0;
   [`PatchesAParentThatItHasLetGo`](breaking-page-lists.md#second-reading); four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
 - Also with no second reading: five rescaled cases of `plan_test` and one that was replaced (a7fb5764), and the shortened `docs/guarantees.md` (f4591c42).
-- **Found weaker, and not yet made as strict** (model-labelled): `SmallDisk.OneThatNothingFits`.
-  See [the follower's side](second-reading-of-the-followers-side.md).
+- With no second reading either: [the tests that changed](checks-in-15-minutes.md#tests-that-changed-with-it) when the checks were made cheaper.

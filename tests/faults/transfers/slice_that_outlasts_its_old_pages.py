@@ -1,6 +1,8 @@
 """As transfer_that_outlasts_its_old_pages, but the follower has a slice, which holds all of the keys.
 CONTROL=1 gives the primary a large disk.
 """
+# Needs idle cores
+# Takes minutes
 import os
 import runpy
 

@@ -2,6 +2,8 @@
 pages of its version. The link carries the steps with ease, so the follower must get a version within 150 s.
 CONTROL=1 gives the primary a large disk.
 """
+# Needs idle cores
+# Takes minutes
 import os
 import runpy
 
