@@ -45,7 +45,8 @@ set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
 # What the manual's commands and the examples use.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS
-  "redis-tools, python3-redis, sqlite3, nodejs, npm, curl, openssl, rsync, rclone, prometheus, cmake, g++")
+  "redis-tools, python3-redis, python3-psycopg2, sqlite3, nodejs, npm, curl, openssl, rsync, rclone, \
+prometheus, cmake, g++")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/*)

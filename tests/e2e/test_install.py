@@ -56,7 +56,8 @@ def test_the_library_and_nodes_refuse_each_other_s_directories(booking, lab, pri
 
 def test_the_package_names_its_dependencies_and_configuration(package):
     assert re.search(r"^Depends: .*libssl3", (package / "DEBIAN/control").read_text(), re.MULTILINE)
-    assert re.search(r"^Suggests: .*python3-redis", (package / "DEBIAN/control").read_text(), re.MULTILINE)
+    for tool in "python3-redis", "python3-psycopg2":
+        assert re.search(f"^Suggests: .*{tool}", (package / "DEBIAN/control").read_text(), re.MULTILINE)
     for path in (package / "DEBIAN/conffiles").read_text().split():
         assert (package / path.lstrip("/")).is_file()
 
