@@ -34,7 +34,7 @@ The link's limit counts only the largest body, 1,375 of 1,515 MB. The return too
 
 - **The link is now the limit of the long return.** It carried 45 to 47 Mbit/s from the first bytes to the end, and the follower had half a core to spare. Only fewer bytes can shorten it.
 - **A restart is bound by the disk,** which reads the missed steps' parents at nearly its full speed. Clients' cold reads wait behind those, and miss their p99 of 20 ms.
-- **The primary's memory got worse,** though its budget for transfers was cut. That is not traced. It has more workers now, and reads leaves beside the walk.
+- **The primary's memory got worse,** though its budget for transfers was cut. That figure includes the set-up, and was [later put down to the load](a-primarys-memory.md).
 
 ## The first try was killed
 
