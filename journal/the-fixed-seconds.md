@@ -1,7 +1,7 @@
 # The fixed seconds of a return
 
 In [the run of 1,000](0.5.0-full-fleet.md) a ship spent 1.0 s joining, 0.5 s before its first byte and 0.5 s after its last. All figures below are from one machine at a load average of 50 to 130, so differences of a tenth of a second are hints.
-**The convoy of 1,000 has not been run on this code.**
+[The convoy of 1,000](full-fleet.md#the-second-run-aefd60bb) later took 0.8 s to join, 0.1 to the first byte and 0.5 after the last.
 
 ## Joining
 
@@ -40,7 +40,7 @@ The signer took all requests as one batch, and then rested for up to 5 s. It now
 | Before | 3.6 | 10.6 |
 | Now, in two runs | 0.6, 0.3 | 3.5, 2.6 |
 
-So it is still out of step at times, and I did not trace those peaks. I suspect the relay, which checks the parts on two workers in the order in which they came.
+So it is still out of step at times. I suspected the relay, which checks the parts on two workers in the order in which they came, but [the peaks were the signer's](bugs/many_slices_use_up_a_small_ones_time.md).
 Smaller parts would make relays hold more than their 16 versions. Two signings at once would need a change that relays of 0.5.0 do not understand.
 
 ## Not solved
@@ -54,6 +54,20 @@ Smaller parts would make relays hold more than their 16 versions. Two signings a
 
 The traces show two gaps in `BbrWatch`. With a lasting jitter of over a quarter of the round trip it takes the link for full, and never restarts. And data once waited 1.4 s for the end of its pause of 5 s.
 Closing either would also restart BBR on links that are really narrow, so I left both until the fault can be shown.
+
+It showed later, once the sender paused as a relay does whose cores are stolen: for up to 0.7 s, about every 4 s. The delay counts from when a step is sent. These have packets of 9,000 bytes, 0.5% loss, and 0.6 or 1 MB/s of steps.
+
+| The sender; the link | Minutes, over all links | Delays of over 1 s | The longest, s |
+|---|---:|---:|---:|
+| Even | 240 | 0 | 0.55 |
+| With pauses | 320 | 4 | 2.9 |
+| With pauses; 30 ms of jitter | 195 | 9 | 4.5 |
+
+Seven of those were traced, and had the seven ships' signature: 2 to 14 packets in flight, with data waiting.
+In six, the smoothed round trip was 125 to 162 ms, so the link passed for full. One of them had no jitter, and I infer delayed acknowledgements. The seventh fell in the pause of 5 s.
+
+So both gaps are real, and **both are still open.** A looser test of the round trip would restart BBR on every narrow link. The better test is whether the link has lately carried far more than it does now, which was not built.
+At 15,000 commits a second, no follower of the 1,000 lagged by over 0.93 s in 30 s at rest.
 
 **The return among 1,200 processes,** which takes 2.2 to 4.4 s where 0.4.0 took 1.6 to 2.0. It could not be run here. With 100 followers, 0.5.0 and this code both took 1.0 s.
 In a profile of 1,200 simulated nodes, the list of followers had about a sixth of all the time. Each source encoded its changes once for each follower, and each follower rebuilt its whole map for them. Both are gone.

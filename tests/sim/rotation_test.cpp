@@ -98,6 +98,30 @@ TEST_F(Rotations, ALongTransferKeepsWhatHasArrived) {
   EXPECT_LT(bytes_to_join(true, true), undisturbed * 5 / 4);
 }
 
+// Stalls let a step of the retired key be under way when the ship asks for the rest.
+TEST_F(Rotations, ALongTransferEndsThoughItsSourceWasSlowToTakeUpTheKey) {
+  settings.keys = 3000;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Cluster& cluster = begin(seed);
+    cluster.excuses_refusals = true;
+    Machine& ship = cluster.add_machine();
+    cluster.network.set_conditions(ship.name, {.bytes_per_second = 2000});
+    cluster.start(ship);
+    ASSERT_TRUE(cluster.run_until([&] { return ship.status().transfer.permille > 200; }, 1h));
+    cluster.writer.resume();
+    cluster.scheduler.set_timing({.stall_chance = 0.03, .longest_stall = 2s, .interleaves = true});
+    cluster.run_for(1s);
+    ASSERT_TRUE(Rotator(cluster).rotate({&cluster.primary()}));
+    cluster.network.set_conditions(ship.name, {});
+    cluster.run_for(4s);
+    cluster.scheduler.end_stalls();
+    cluster.writer.pause();
+    cluster.run_until([&] { return cluster.writer.idle(); });
+    EXPECT_TRUE(cluster.converge(30s)) << cluster.describe();
+  }
+}
+
 // It gives a stopped follower false records, in a version of the primary's own epoch that is that far ahead.
 void forge_a_version(Machine& follower, Version ahead, bool in_every_leaf) {
   const PrimaryKey& stolen = follower.primary_key();

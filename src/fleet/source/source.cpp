@@ -176,7 +176,9 @@ bool Source::awaits_the_new_key() {
   if (list == fed_under_) return false;
   const SealedPtr newest = context_.replica.newest();
   if (!newest) return false;
-  if (!newest->position.authentic(keys)) return true;
+  // Bodies end at the head, which trails the newest version while a step is being encoded.
+  const SealedPtr& head = live_->head();
+  if (!newest->position.authentic(keys) || (head && !head->position.authentic(keys))) return true;
   fed_under_ = list;
   forget_forwarded();
   for (auto& [pace, chain] : paced_) chain->forget_steps();
