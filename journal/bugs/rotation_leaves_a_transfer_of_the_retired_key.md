@@ -9,5 +9,5 @@ The rest of a broken transfer may end at any later version, so the follower was 
 
 **Fix.** The source waits for the head too. And a body whose target has a retired key is never shared or sent again, since the heads of paced chains trail for longer.
 
-**Test.** `Rotations.ALongTransferEndsThoughItsSourceWasSlowToTakeUpTheKey` stalls tasks around a rotation. With only the second change it failed for 3 seeds of 400, and with both for none.
+**Test.** `Rotations.ALongTransferEndsThoughItsSourceWasSlowToTakeUpTheKey` stalls tasks around a rotation. It failed for 3 seeds of 400, and with the first change for none.
 There the follower meets the old signature sooner, and leaves its source. No test needs the second change.

@@ -229,8 +229,13 @@ Spools::Entry& Spools::add(Transfer transfer) {
   const Geometry geometry = newest ? newest->snapshot->pages().geometry() : Geometry();
   demand_.tree_bytes = transfer.target.header.most_pages * geometry.page_size;
   review_budget();
-  return entries_.emplace_back(Entry{.body = std::make_shared<Body>(context_, space_, std::move(transfer)),
-                                     .churn_bytes = churn_bytes_});
+  // A chain's head can trail a rotation. Whoever refuses such a body must not be given it again.
+  const KeyRing& keys = context_.replica.keys();
+  const bool has_a_retired_key = keys.list() && !transfer.target.authentic(keys);
+  Entry& entry = entries_.emplace_back(Entry{
+      .body = std::make_shared<Body>(context_, space_, std::move(transfer)), .churn_bytes = churn_bytes_});
+  entry.retired = has_a_retired_key;
+  return entry;
 }
 
 void Spools::retire_all() {
