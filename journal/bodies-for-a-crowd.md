@@ -167,6 +167,7 @@ So at this size 4 s is better. It only moves the inversion in bytes, though: 3 s
 On its link of 50 Mbit/s, the steps' extra bytes for 8 s take about one second. Those are one run each, and the power loss had also emptied the system's cache.
 
 The 8 s stay, since that is the main case and 4 s has not run there. **On a link that the steps half fill, 7 s away then take four times as long as 13.** The choice should weigh the link against the staging, but a new link has not shown its speed.
+The limit [became 4 s](reads-after-a-restart.md#a-short-absence) later.
 
 ## Wrong guesses
 

@@ -14,13 +14,13 @@ A merge kept these commits in the history without their content. Take a range up
 | Finding | Evidence |
 |---|---|
 | A crash just after a step with a large value replays up to 20 s of lists, and a staged body waits for a start's listed pages and their checkpoint. | [Reckoned](following-at-size.md#what-is-left) |
-| After a start from lists, cold reads wait behind a catch-up that is not paced. Pacing it about halved the worst wait in a small model, where three starts of twelve also took over 11 s to serve, for a reason not traced. | [Three runs of each](breaking-page-lists.md#why-reads-wait-after-a-power-loss) |
+| The pace of a catch-up learns from a jam, so about five reads wait 100 ms after a restart. On a busy disk the scrub's bursts may raise the reads' p99 too. A follower that crashes again and again before a checkpoint ends has an ever longer start. | [At 25 GB](reads-after-a-restart.md) |
 | `verify`, `promote` and `restore` build a crashed follower's lists with whole leaves and no checkpoint between. That reckons to about 1 GB of memory for 20 s of log at 200 GB. | By reading `ListedStart::build_at_once` |
 | At 200 GB the primary took 939 MiB beyond its cache, against a limit of 512 and 592 earlier. That is not traced. The five minutes off and a cycle of the cleaner have not run there with page lists. | [One run](page-lists-at-200-gb.md) |
 | Seeding a depot scales to 8.8 to 9.5 minutes at 200 GB, against 8, for want of the follower's cores. A member's copy scales to 36, since its stages do not overlap. | [Stored leaves](stored-leaves.md) |
 | At 20 GB, `dispatch` and `counters` have not returned with a primary that has cores enough. A model of `dispatch` gets in step, but takes about twice its link's time. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md), [A tight link](a-tight-link.md) |
 | That each ship of a crowd meets its own bound is shown only in a model, for 30 GB and a primary with eight cores. The next `crowd` at that size must also check the commits' p99. A relay that makes a lone ship's delta of a few hours takes about 1.7 times the link's time. | [Bodies for a crowd](bodies-for-a-crowd.md) |
-| For a follower that reads its disk, 7 s away takes 1.7 times the bytes of 13 s, and four times as long at 8 Mbit/s. A `longest_blind_steps` of 4 s mends the time, but may slow restarts at 200 GB, where it has not run. | [A short absence](bodies-for-a-crowd.md#a-short-absence) |
+| For a follower that reads its disk, 3 s away take 1.4 times the bytes of 7 s, in the same time. | [A short absence](reads-after-a-restart.md#a-short-absence) |
 | On ext4 with no journal, two syncs may miss a state directory that was copied by hard links just before a power loss, and put back with old data. | [By reading](breaking-syncs-restores-and-mending.md#tried-and-nothing-found); 8 tries were all fenced |
 | Equal puts still add a whole copy to the disk. In one run a paced ship took a reload nearly whole. | [Equal puts](equal-puts.md) |
 | Beside a batch job, commits miss their p99. A pair's rejoining and hurried commits have not run at 30 GB, and the load of `freight` still falls. | [Every row](batch-jobs.md) |
