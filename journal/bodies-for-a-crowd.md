@@ -107,10 +107,56 @@ A model chose between the values. It has the sizes above, the run's processor ti
 
 The last two columns are means of 200 crowds. 1.5 would keep all workers busy, and the run that did so had the commits' p99 at eight times that at rest.
 
-**None of this has run at 30 GB,** so the times are the model's, and the cost to commits is unknown. The rule does not guarantee the bound. Beside one other body, the ship at 0.25 shifts still shares the longest, and misses by 1%.
+These times are the model's. [The next run](#at-30-gb-again) made the three bodies that it foresaw, but its worst ship took 1.12 of its bound. The rule does not guarantee the bound. Beside one other body, the ship at 0.25 shifts still shares the longest, and misses by 1%.
 A primary with four cores misses by 16% in the model. At 200 GB every value misses by half or more, since the ships' two cores are slower than their links.
 
 The benchmark's bound now counts each ship's own delta. For three ships that returned alone at 150 MB, the bytes sent were 1.02 to 1.12 times what it reckoned.
+
+## At 30 GB again
+
+This is one run of the same command on fifteen machines, at c4fd9b82. None of 870,996 answers was wrong, and all 14 nodes ended with one root. Each ship's bound now goes by its own delta.
+
+**Both rows are missed:** by three ships of eight in the calm return, and by five with the losses. The slowest took 37.5 and 45.9 s, where 0.5.0's took 106 and 94.
+
+| Shifts behind | 0.5 | 0.44 | 0.38 | 0.31 | 0.25 | 0.19 | 0.13 | 0.07 |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| Its own delta, MB | 137 | 125 | 112 | 96 | 81 | 66 | 49 | 30 |
+| The body that it got | 138 | 138 | 113 | 113 | 113 | 113 | 51 | 51 |
+| Its bound, s | 42.5 | 40.0 | 37.5 | 34.3 | 31.4 | 28.3 | 24.9 | 21.0 |
+| In step, calm | 31.4 | 37.5 | 29.1 | 28.8 | **35.0** | **29.5** | 21.4 | **22.2** |
+| With losses, for a bound of 5 s more | 36.8 | **45.9** | 31.9 | **42.5** | **43.0** | **34.8** | 28.8 | **31.6** |
+
+| Phase | Half, s | 90% | Last | Computing, % | Sending | Disk | Waiting | Link busy |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| **Calm.** The limit: 3.5 round trips, and the bytes on the link | 18.6 | 22.6 | 22.6 | | | | | |
+| Joined | 0.7 | 0.8 | 0.9 | 3 | 5 | 0 | 91 | 0 |
+| First byte | 1.5 | 1.6 | 1.7 | 4 | 1 | 0 | 95 | 0 |
+| Received | 26.1 | 28.5 | 28.9 | 94 | 0 | 0 | 6 | 72 |
+| Applied | 27.6 | 32.3 | 34.6 | 100 | 0 | 0 | 0 | 65 |
+| **In step** | 29.5 | 35.0 | 37.5 | 73 | 1 | 7 | 18 | 60 |
+| The primary, with 3.8 cores against 2.2 at rest | | | | 96 | 1 | 2 | 1 | |
+| The relays | | | | 61 | 2 | 5 | 31 | |
+| **A relay and the primary freeze after 13 s.** The limit | 18.9 | 22.9 | 22.9 | | | | | |
+| Joined | 0.8 | 0.9 | 1.3 | 5 | 4 | 2 | 88 | 0 |
+| First byte | 1.5 | 1.7 | 1.8 | 6 | 0 | 1 | 94 | 0 |
+| Received | 30.1 | 32.9 | 34.7 | 90 | 0 | 4 | 6 | 62 |
+| Applied | 35.1 | 40.0 | 43.0 | 98 | 0 | 2 | 0 | 32 |
+| **In step** | 36.8 | 43.0 | 45.9 | 93 | 0 | 5 | 3 | 33 |
+| The relays that were left | | | | 60 | 2 | 7 | 31 | |
+
+| What stands in the way | Measured |
+|---|---|
+| **The primary's three bodies come slower than their links.** | They took 27.4, 24.7 and 16.0 s, where the links need 22.2, 18.2 and 8.2. All ships that shared one had it within 0.5 s of each other, so the source set the pace. A body's work goes by its pages, so the shortest is the slowest for its bytes. |
+| **Sharing gives some ships 1.4 to 1.7 times their own bytes.** | Those are the three that missed in the calm return. By the bytes that they were sent, all eight were within the bound. More bodies would slow each of them further. |
+| **The last were last by their own processors.** | A ship spent 30 to 54 core-seconds on its two cores. The two slowest had their bodies with the others, and then took 5.6 and 6.1 s to apply them, where those took 0.6 to 1.3. Hardly any of their time was stolen, so I infer slower cores. |
+| **The losses cost about 7 s, and not 5.** | The takeover took 1.0 s, and the new primary had both relays after 1.7. Bodies ended 4 to 6 s later than in the calm return. A ship spent 8 core-seconds more at the median, and applied for up to 10 s after its last byte. I did not trace those seconds. |
+
+| | Target | Calm | With the losses |
+|---|---|---|---|
+| Commits' p99 | Twice the 24.6 ms at rest | 33.9 ms | **3.3 s.** That is longer than the takeover. The quorum then needed a standby with 24% of its machine stolen, which I take for the cause. |
+| Relays' reads' p99 | 30 ms | 16.5 ms | 24.8 ms |
+| Relays out of step | None | None | **Both,** for 0.7 s |
+| Thrown away | | 0.7 MB, by [a miscount](full-fleet.md#the-other-figures-1) that has been mended | None |
 
 ## Ships that return one by one
 
