@@ -156,7 +156,7 @@ This is one run of the same command on fifteen machines, at c4fd9b82. None of 87
 | Commits' p99 | Twice the 24.6 ms at rest | 33.9 ms | **3.3 s.** That is longer than the takeover. The quorum then needed a standby with 24% of its machine stolen, which I take for the cause. |
 | Relays' reads' p99 | 30 ms | 16.5 ms | 24.8 ms |
 | Relays out of step | None | None | **Both,** for 0.7 s |
-| Thrown away | | 0.7 MB, by [a miscount](full-fleet.md#the-other-figures-1) that has been mended | None |
+| Thrown away | | 0.7 MB, by [a miscount](full-fleet.md#the-other-figures) that has been mended | None |
 
 ## Ships that return one by one
 

@@ -29,7 +29,7 @@ The machines' speed varies by half, and their hosts stole up to 65% of them.
 
 Sending and the disk took at most 6% of any phase. "Computing" includes waiting for a core.
 
-### Why the last were last
+### Its last ships
 
 The logs of 180 ships were read. Those of the other seven machines were not fetched.
 
@@ -44,7 +44,7 @@ In the second return only four of those bodies were slow, all from one machine, 
 A host now counts as crowded once a third of its relays make a delta. A finer measure would take most ships from their last relay, and cost each two round trips. It helps only where relays share an address.
 To rank relays by their spare processor time would help everywhere, but needs a new field in the reports, and was not built.
 
-### The other figures
+### Its other figures
 
 | Figure | Reading |
 |---|---|
@@ -104,7 +104,7 @@ Of the nine, four were fed by the primary, which names no relay to a ship that i
 A ship dials a relay from its list now and then, in case the primary is down, and waits only 0.2 s for the primary if that relay answers first.
 
 **A fix that failed.** A search was meant to keep twelve dials, but each turn of the last relay adds some, until it has up to 90 of the last 10 s. An old one to a relay may then open first.
-I held it to twelve (DIALS). These are 20 ships among 50 followers, on one machine at a load average of 90 to 190. The last two pairs ran side by side.
+I held it to twelve (17c4d834). These are 20 ships among 50 followers, on one machine at a load average of 90 to 190. The last two pairs ran side by side.
 
 | As it is; with twelve dials | First pair | Second | Third | Fourth |
 |---|---:|---:|---:|---:|

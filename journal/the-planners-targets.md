@@ -35,7 +35,7 @@ A takeover pauses commits for about a second, and a relay's followers wait out 1
 | | Speak to 0.5.0 | Done: `tree_of_two_releases`, `large_bodies_cross_two_releases` and `test_upgrade.py` |
 | Who encodes | First measure one large relay | [At 3 GB](who-encodes.md#one-relay), and later [at 30](crowd-with-encoding-relays.md). It made 1 to 2.5 MB/s, so the leading design's premise failed. |
 | | Build both designs, and run them on the convoy, on scattered bases and with no hot set | [Done](who-encodes.md#the-two-designs), at 150 MB and 6 GB. Neither won, so the relay's cache decides. |
-| | A short absence never costs more than a longer one | 13 s take 1.3 MB and 41 s take 3.0. **For a follower that reads its disk,** [blind steps still take more bytes](bodies-for-a-crowd.md#a-short-absence) than the blind delta of a slightly longer absence. |
+| | A short absence never costs more than a longer one | 13 s take 1.3 MB and 41 s take 3.0. **For a follower that reads its disk,** [3 s of blind steps take 1.9 MB, and 7 s take 1.3](reads-after-a-restart.md#a-short-absence), now that blind deltas begin at 4 s. |
 | Slow sources | Judge a source by what it delivers | [Done](judging-a-source.md). A thin link, a starved processor and stutters [ran on real processes](breaking-the-choice-of-sources.md#trials), and a slow disk only in the simulator. |
 | | A ship keeps its bytes when it moves | All but the unfinished chunk. Among 1,000 followers, the most that any ship received was 23.8 MB, for a delta of 20. |
 | | Never resume a body that cannot finish | [Not built](who-encodes.md#not-built). Its harm went, since a ship now keeps those chunks. |
@@ -44,12 +44,12 @@ A takeover pauses commits for about a second, and a relay's followers wait out 1
 | | Each hello rebuilds the tree | [One picture serves many callers](placing-ten-thousand.md). |
 | | Seven ships' TCP windows shrank | [Reproduced and traced](the-fixed-seconds.md#not-solved), and **not fixed** |
 | | An unpaced ship lags by 11.6 s beside 1,990 slices | [0.6 s on a quiet machine](bugs/many_slices_use_up_a_small_ones_time.md), and up to 4.1 on a busy one |
-| | A return among 1,200 processes takes 2.2 to 4.4 s | **Not run,** for want of memory. MANY |
+| | A return among 1,200 processes takes 2.2 to 4.4 s | **Not run,** for want of memory. Among 300, it took 1.03 to 1.19 s, and 0.89 to 1.26 in 0.5.0, in three runs each, alternately. |
 | Bounds | `pace-after-a-gap`, `relay-unsigned`, `value-starts-over`, `mend-starts-over` | Closed: [1](bugs/ended_steps_make_a_pace_cost_more.md), [2](bugs/nearly_full_relay_feeds_no_slice_without_the_primary.md), [3](bugs/large_value_starts_over_at_each_contact.md), [4](bugs/members_mend_starts_again.md). A starved source can still make a pace cost more. |
 | | `relay-memory` | **Open for a cache under 64 MiB.** With 32 MiB, its script passed the one run that was made last, at 111 MiB of the 128. A race decides, so that shows no fix. |
 | | `pace-forgotten` | **Open at the follower's own start.** It then cannot prove its lag, so without that update it would say `catching_up` for a whole pace. [That was tried](bugs/pace_is_forgotten_at_each_link.md). |
 | | The transfer that never finishes | **Narrowed, and open** [beyond half a million edits a version](outlasting-old-pages.md#more-edits-than-fit) |
-| | The primary's memory in a burst; no node's memory grows with its followers | **Open** for the first. For the second, the primary peaked at 1,934 MB with 1,000 followers, and its standbys, with none, at 1,889 to 1,936. |
+| | The primary's memory in a burst; no node's memory grows with its followers | **Open** for the first, though [a large cache's excess](a-primarys-memory.md) was traced. For the second, the primary peaked at 1,934 MB with 1,000 followers, and its standbys, with none, at 1,889 to 1,936. |
 | The benchmark | Scattered absences, slow relays, many machines, checked answers and the table | [Done](benchmark-on-many-machines.md), and run on 129 machines |
 | | Placement at 10,000 followers | `TenThousand` in `fleet_test`, with a real primary and models. Ten thousand whole nodes do not fit the simulator. |
 
@@ -64,19 +64,20 @@ A takeover pauses commits for about a second, and a relay's followers wait out 1
     tidemark bench convoy --size-mb 100 --rate 1500 --link 5/100,loss:0.5 --followers N+4 --returning N --absences 0.028,28 \
       --return-gap 3 --lead-in 10 --shortcuts --seed-at-once --primary-option=--max-children=4 --hold 5 --seconds 15
 
-These ran on one machine at a load average of 100 to 280. No answer was wrong.
+These ran on one busy machine. No answer was wrong.
 
 | Relays' cache | Ships | Bodies by the primary; by relays | The primary's cores: at rest, in the returns | The worst ship, over its bound |
 |---|---:|---:|---:|---:|
 | Holds the data | 4 | 0; 6 | 0.35, 0.31 | 0.50 |
 | | 12 | 0; 14 | 0.32, 0.29 | 0.52 |
-| | 36 | 0; 42 | 0.31, 0.32 | 0.62, but for two at **2.9 and 5.1** |
+| | 36, at a load average of 280 | 0; 42 | 0.31, 0.32 | 0.62, but for two at **2.9 and 5.1** |
+| | 36, again | 0; 46 | 0.45, 0.40 | 0.54 |
 | 4 MB | 4 | **4**; 0 | 0.35, 0.47 | 0.53 |
-| | 12 | **13**; 0 | 0.32, 0.40 | **3.0** |
+| | 12, beside 200 other processes | **13**; 0 | 0.32, 0.40 | **3.0** |
+| | 12, again | **13**; 0 | 0.43, 0.53 | 0.53 |
 
-The two ships had applied their deltas after 1.6 and 13.7 s. They lagged again a minute later, when their relays did too, and the benchmark counts from the last lapse. The run of twelve with small caches shared a few cores with 200 other processes.
-So I put both misses down to the machine, but did not repeat them. At this size the bound's 15 s are also most of it.
+The two ships had applied their deltas after 1.6 and 13.7 s, and lagged again a minute later. The benchmark counts from the last lapse. Neither miss came back on a quieter machine. At this size the bound's 15 s are most of it.
 
-**Where relays read their disks, the primary's work grows with the ships while their deltas are small.** Its share covers only those of over 400,000 pages, and no delta here had so many. At 200 GB that is any absence of minutes.
+**Where relays read their disks, the primary's work grows with the ships while their deltas are small.** Its share covers only those of over 400,000 pages, and no delta here had so many. At 200 GB, I reckon that an absence of ten minutes has more.
 With that limit scaled down, [its cores did not grow](bodies-for-a-crowd.md#ships-that-return-one-by-one). But a relay that reads its disk then makes the delta, at 2.5 MB/s, which misses the bound by about a third at 30 GB.
 That is what stands in the way: one such relay cannot fill a link, and several cannot yet share a body.

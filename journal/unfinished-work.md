@@ -19,7 +19,10 @@ A merge kept these commits in the history without their content. Take a range up
 | At 200 GB the primary took 939 MiB beyond its cache, against a limit of 512 and 592 earlier. That is not traced. The five minutes off and a cycle of the cleaner have not run there with page lists. | [One run](page-lists-at-200-gb.md) |
 | Seeding a depot scales to 8.8 to 9.5 minutes at 200 GB, against 8, for want of the follower's cores. A member's copy scales to 36, since its stages do not overlap. | [Stored leaves](stored-leaves.md) |
 | At 20 GB, `dispatch` and `counters` have not returned with a primary that has cores enough. A model of `dispatch` gets in step, but takes about twice its link's time. The set-up at 200 GB takes 23 minutes, against 20. | [Other returns](other-returns-at-size.md), [A tight link](a-tight-link.md) |
-| That each ship of a crowd meets its own bound is shown only in a model, for 30 GB and a primary with eight cores. The next `crowd` at that size must also check the commits' p99. A relay that makes a lone ship's delta of a few hours takes about 1.7 times the link's time. | [Bodies for a crowd](bodies-for-a-crowd.md) |
+| The slowest ships miss their targets, in the crowd at 30 GB and among 1,000 followers. A relay that reads its disk makes a lone ship's delta of a few hours in about 1.7 times the link's time. | [The planner's targets](the-planners-targets.md) |
+| After a sender has paused, BBR can hold a lossy link to a few packets for 2 to 4 s. `BbrWatch` takes that link for full. | [Traced](the-fixed-seconds.md#not-solved) |
+| A returning ship that the primary feeds, or that reaches a relay first, has no relay to fall back on. A long search keeps up to 90 dials, where twelve were meant. | [A fix that failed](full-fleet.md#why-the-last-were-last) |
+| An unpaced slice of over eight ranges can wait 5 s for its signature, beside thousands of others. | [By the trace](bugs/many_slices_use_up_a_small_ones_time.md) |
 | For a follower that reads its disk, 3 s away take 1.4 times the bytes of 7 s, in the same time. | [A short absence](reads-after-a-restart.md#a-short-absence) |
 | On ext4 with no journal, two syncs may miss a state directory that was copied by hard links just before a power loss, and put back with old data. | [By reading](breaking-syncs-restores-and-mending.md#tried-and-nothing-found); 8 tries were all fenced |
 | Equal puts still add a whole copy to the disk. In one run a paced ship took a reload nearly whole. | [Equal puts](equal-puts.md) |
