@@ -52,5 +52,5 @@ Most of the 335 is the heap. For up to 10 s after a change it keeps the old inde
 ## Wrong guesses
 
 - **The body.** The encoder, its helpers and the chunks of a body of 387 MB left nothing that grew.
-- **The records' index,** since a walk leaves many small patches in the rings. It does pass its share, but by 2% of the rings, which the free part covers.
+- **The records' index,** since a walk leaves many small patches in the rings. It does pass its share, but by 2% of the rings, which the free part covers. With [other data](other-returns-with-a-faster-primary.md#the-followers-memory) it is 8%.
 - **The lists of a checkpoint,** in a fold that leaves a third of the cache unsaved. The heap rose by 80 MiB at 55 GB.
