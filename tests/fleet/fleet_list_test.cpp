@@ -115,6 +115,7 @@ TEST_F(ListOfMembers, AnAbsentOneIsShownUntilItIsForgotten) {
   };
   run_for(1s);
   EXPECT_FALSE(forget("relay"));
+  EXPECT_FALSE(forget("0000000000000000"));
   EXPECT_TRUE(forget("ship"));
   lose_power(first);
   start_primary(first);

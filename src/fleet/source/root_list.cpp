@@ -10,10 +10,11 @@
 namespace tidemark {
 namespace {
 
+// No follower has 0, which a group's config would take for a member that is removed.
 std::optional<uint64_t> parse_id(std::string_view text) {
   uint64_t id = 0;
   std::from_chars(text.begin(), text.end(), id, 16);
-  return fmt::format("{:016x}", id) == text ? std::optional(id) : std::nullopt;
+  return id != 0 && fmt::format("{:016x}", id) == text ? std::optional(id) : std::nullopt;
 }
 
 }  // namespace
