@@ -27,7 +27,7 @@ void Election::wait(Duration least, Duration spread) {
 }
 
 void Election::defer(Duration least) {
-  wait(core_.allow_for_disks(least));
+  wait(least);
   caretaker_from_ = next_poll_ + 2 * context_.tuning.silence;
 }
 
@@ -37,12 +37,15 @@ void Election::hear_primary() {
   bound_in_ = core_.log.term();
   poll_ = standing_in_ = defeats_ = 0;
   // Another may be able to serve at once.
-  defer(context_.tuning.silence + (core_.applies_late() ? 2 * context_.tuning.retry : context_.tuning.tick));
+  const GroupTuning& tuning = context_.tuning;
+  const Duration usual = tuning.silence + (core_.applies_late() ? 2 * tuning.retry : tuning.tick);
+  // An idle member does not learn that its disk has recovered, and would put off a takeover hours later.
+  defer(context_.now() - core_.log.write_timed_at() < tuning.patience ? core_.allow_for_disks(usual) : usual);
 }
 
 void Election::release(Duration wait_for) {
   released_ = core_.log.term();
-  defer(wait_for);
+  defer(core_.allow_for_disks(wait_for));
 }
 
 bool Election::is_free(Term released) const {
@@ -206,7 +209,7 @@ void Election::take(const Process& from, const VoteRequest& request) {
   log.promise([&](MemberState& state) { state.voted_for = from.run; });
   vote_to_send_ = {from, log.term()};
   poll_ = 0;
-  defer(context_.tuning.silence);
+  defer(core_.allow_for_disks(context_.tuning.silence));
 }
 
 void Election::take_answer_to_poll(const Process& from, const Vote& vote) {

@@ -173,7 +173,8 @@ void GroupLog::hand_to_writer(std::shared_ptr<MemberFiles::Change> change, uint6
         if (written) {
           if (bytes_between(synced_, handed_) <= kSmallWrite) {
             std::shift_left(write_times_.begin(), write_times_.end(), 1);
-            write_times_.back() = context_.now() - began;
+            write_timed_at_ = context_.now();
+            write_times_.back() = write_timed_at_ - began;
           }
           trouble_.clear();
           writing_ = false;

@@ -27,6 +27,7 @@ class GroupLog {
   [[nodiscard]] bool failed() const { return failed_; }
   // About how long the disk takes for a small write. A passing stall does not count.
   [[nodiscard]] Duration write_time() const { return std::ranges::min(write_times_); }
+  [[nodiscard]] Instant write_timed_at() const { return write_timed_at_; }
   void promise(const std::function<void(MemberState&)>& change);
   // For a change that the member need not wait for.
   void note(const std::function<void(MemberState&)>& change);
@@ -126,6 +127,7 @@ class GroupLog {
   Index synced_ = 0;
   Index handed_ = 0;                       // to the writer
   std::array<Duration, 3> write_times_{};  // of the latest small ones
+  Instant write_timed_at_;
   bool writing_ = false;
   bool failed_ = false;
   std::string trouble_;

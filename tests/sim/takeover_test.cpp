@@ -44,6 +44,27 @@ class Takeover : public Group {
   }
 };
 
+TEST_F(Takeover, IsNotPutOffBySlowSyncsBeforeAnIdleTime) {
+  settings.etcd = true;
+  settings.members = 3;
+  Region& region = begin();
+  region.converge();
+  Machine& old = *region.primary();
+  for (Machine* standby : region.standbys()) {
+    standby->disk.set_fault_hook([&region](const DiskOperation& operation) {
+      if (operation.kind == DiskOperation::Kind::kSync && operation.path.contains("entries"))
+        region.scheduler.sleep(700ms);
+      return DiskFault::kNone;
+    });
+  }
+  for (int commits = 0; commits < 4; ++commits) EXPECT_FALSE(put_on(old).error);
+  region.run_for(1s);
+  for (Machine* standby : region.standbys()) standby->disk.set_fault_hook({});
+  region.run_for(10s);
+  region.stop(old, Stop::kPowerLoss);
+  EXPECT_LT(time_to_resume(old), 2s);
+}
+
 TEST_F(Takeover, ChangesNothingInASoundGroup) {
   Region& region = begin();
   Machine& primary = *region.primary();
