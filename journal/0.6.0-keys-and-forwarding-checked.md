@@ -105,7 +105,10 @@ Two runs ended with the large slice out of budget, as meant. Four things were wr
 | A forwarded read through the slice that was being held back took up to 4.4 s. | Its share was 840 bytes a second, and the reply waited until the last data was paid for. Replies may now run 6 KiB ahead. Under a shared `max-rate` the slowest of 24 then took 0.3 s, where it had been 1.1. |
 | The large slice spent a shared budget, and the urgent one stopped with it. | That is the rule for regions. With a budget in its own table it stayed in step, so the manual now advises that. |
 
-Not mended: my proxy let a handshake through at once, so the link passed for fast, and a request that came 3 s after the return once waited 18 s. With the benchmark's proxy at a round trip of 20 ms, a first request took 1.8 s against 1.04.
+**A thirteenth run missed the 60 s, with 64.** Its data was right. A rotation broke the urgent delta just before its end, and a takeover broke the next. A delta that builds on a part had no size until its first chunk ended,
+and the supervisor ranks one without a size as the largest. So the urgent slice got a sixteenth of the link for 30 s. Ranking such a delta by its follower's stored bytes should mend that, and was not built.
+
+Also not mended: my proxy let a handshake through at once, so the link passed for fast, and a request that came 3 s after the return once waited 18 s. With the benchmark's proxy at a round trip of 20 ms, a first request took 1.8 s against 1.04.
 Links of packets met the target at 20, 100 and 700 ms, from 20 s into a transfer. A smaller first window was [tried before](forwarding.md#no-window-where-the-link-paces-itself).
 
 ### Requests that miss two round trips and a second

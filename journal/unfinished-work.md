@@ -37,6 +37,7 @@ A merge kept these commits in the history without their content. Take a range up
 | A starved follower took no blind step for 35 s. Its script now runs on idle cores, which hides that. | [Once in four runs](checks-in-15-minutes.md#failures) |
 | On a disk of 120 MB a paced follower stayed in `no_space` with 66 MB used. 0.5.0 does the same. | One seed of two, not traced |
 | A primary that is restored after losing its state directory too forgets earlier promotions, until a second `restore --force`. | The manual says so |
+| After a rotation or a takeover in mid-transfer, an urgent slice's delta can lack a size, and then waits behind the large one: 64 s, against 60. | [One run of 13](0.6.0-keys-and-forwarding-checked.md#the-urgent-slice-under-faults) |
 | The archiver of 0.5.0 adds plain files to an encrypted archive. | [Tried](second-reading-of-files-and-restores.md) |
 | From a starved primary whose disk can spare almost nothing, a follower had no version after 150 s. Its two scripts now run on idle cores, which hides that. | [Once in seven runs](checks-in-15-minutes.md#tests-that-changed-with-it), on a busy machine |
 | A ship at a relay that is far behind stays there while the primary is full: five minutes were seen, and the rule allows ten. | [Simulated](breaking-shared-bodies.md#a-wrong-guess) |
