@@ -220,6 +220,7 @@ void Rig::compare_roots() {
       continue;
     }
     if (!node.endpoint.slice.empty()) {
+      node.await_serving(kSettleSeconds);  // One that has just started has its root before it answers reads.
       Client client = node.endpoint.connect();
       workload::SplitMix random{slices};
       AnswerLog(node.name(), ledger).read_some(client, kKeysPerFinalRead, random, node.endpoint.slice);

@@ -4,6 +4,7 @@ import random
 import shutil
 
 import pytest
+from harness import wait_until
 
 SECRET = b"customer-ahab"
 CHANCE = random.Random(1)
@@ -32,6 +33,8 @@ def files_with_secret(node):
 
 def identity(node):
     node.wait_state("serving", "in_step")
+    # The root is that of the newest signed version, and a primary serves before it has signed one.
+    wait_until(lambda: node.status()["sealed_version"] == node.version())
     status = node.status()
     return status["version"], status["restore_id"], status["root_hash"]
 
