@@ -14,18 +14,21 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [Twelve ways to make 300 deltas](encoding-for-a-crowd.md)
 - [How cheap a follower's page can be](page-costs.md), and [which gains survive irregular records](irregular-data.md)
 
-## Toward 0.6.0
+## The work for 0.6.0
 
 - [Making the real size routine](real-size-benchmark.md)
 - Where the time goes: [at 200 GB](page-lists-at-200-gb.md) and [before that](blind-deltas-at-200-gb.md), [in a crowd at 30 GB](crowd-with-encoding-relays.md), [among a thousand followers](full-fleet.md), and [with other workloads](other-returns-at-size.md)
 - [One command for a fleet on many machines](benchmark-on-many-machines.md)
 - [One planner, and one budget](one-planner.md), and [who encodes a returning ship's delta](who-encodes.md)
+- [The planner's targets](the-planners-targets.md), each beside its figure
 - [Judging a source](judging-a-source.md), [placing ten thousand](placing-ten-thousand.md), and [the fixed seconds of a return](the-fixed-seconds.md)
 - [Trials of slow and lost sources](breaking-the-choice-of-sources.md), and [fewer and faster bodies for a crowd](bodies-for-a-crowd.md)
 - [Blind deltas](blind-deltas.md), and [what they replaced](what-was-replaced.md)
 - [A link that barely carries blind steps](a-tight-link.md)
 - [What a follower keeps after a restore](after-a-restore.md)
 - [Following at 200 GB: rare checkpoints, and a start without a replay](following-at-size.md)
+- [Reads after a restart](reads-after-a-restart.md), and [what a primary takes beyond a large cache](a-primarys-memory.md)
+- [`dispatch` and `counters` with a primary that keeps up](other-returns-with-a-faster-primary.md)
 - [What following costs with rare checkpoints](cheap-saving.md), and [building a delta in memory on any number of cores](a-ships-processor-time.md)
 - [Short queues on narrow links, and an urgent slice](short-queues.md)
 - [Two syncs for a reply](two-syncs.md), and [where each target for batch jobs stands](batch-jobs.md)
@@ -41,7 +44,7 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [A second reading: encrypted files, restores, reads and their tests](second-reading-of-files-and-restores.md)
 - [A second reading: checkpoints and admission](second-reading-of-checkpoints-and-admission.md)
 - [A second reading: the follower's side](second-reading-of-the-followers-side.md)
-- [A second reading: rotation and forwarding](0.6.0-keys-and-forwarding-checked.md)
+- [A second reading: rotation, forwarding and the urgent slice](0.6.0-keys-and-forwarding-checked.md)
 - Trying to break [syncs, restores and mending](breaking-syncs-restores-and-mending.md), [shared bodies](breaking-shared-bodies.md), and [the start from lists](breaking-page-lists.md)
 - [Work that has not landed, and open findings](unfinished-work.md)
 
@@ -265,7 +268,7 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [Who speaks for a follower](who-speaks-for-a-follower.md)
 - [A relay's memory](a-relays-memory.md)
 - [Anchors and tags](anchors-and-tags.md)
-- [Five shapes that no run had reached (K85)](five-shapes-that-no-run-reached.md)
+- [Five shapes that no run had reached](five-shapes-that-no-run-reached.md)
 - [The large runs of 0.5.0](large-runs-of-0.5.0.md)
 - [A transfer that outlasts its old pages](outlasting-old-pages.md)
 - [Tests that the last fixes of 0.5.0 replaced, and second readings](replaced-tests-of-0.5.0-last.md)
