@@ -3,7 +3,7 @@
 ## When it is synced
 
 The witness was synced twice a second, so it trailed after a power loss, and one more fault lost acknowledged commits
-unreported (K1 to K3).
+unreported.
 
 | Option | Verdict |
 |---|---|
@@ -12,11 +12,11 @@ unreported (K1 to K3).
 | Sync a version some way ahead, now and then | No. After every power loss the node would lack versions that it may have shown. |
 
 Each write now goes to the next slot. Before, the unsynced slot was overwritten, so a failed write could tear one copy
-and a bad block take the other (K4). The model in `tests/replica/witness_test.cpp` no longer spares that mix of faults.
+and a bad block take the other. The model in `tests/replica/witness_test.cpp` no longer spares that mix of faults.
 
 ## Telling a copy
 
-A machine that is put back from a backup brings its witness along (K5 to K7).
+A machine that is put back from a backup brings its witness along.
 
 | Sign | Verdict |
 |---|---|

@@ -1,4 +1,4 @@
-# What the round of fixes cost
+# What the fixes of 0.5.0 cost
 
 **One primary makes a quarter fewer commits from 256 clients, and a lone client waits 1.5 to 1.9 times as long.** In both cases every run was worse than every run of 0.4.0.
 The likely cause is [the third sync for each batch](a-tally-in-a-name.md): f3fd1610 lacked it and [lost no rate](#earlier-at-f3fd1610), and a pair does not make it. No run left out that change alone.
@@ -63,7 +63,7 @@ The notes on the commands at the end of this page hold for these runs too.
 
 At f3fd1610, before the third sync, no cost showed above the noise in commits on one primary, commits on a pair, or the standard return. The runs are too few and too uneven to rule out a few percent.
 
-Release 0.4.0 (55fdac45) and f3fd1610 took turns, 0.4.0 first, with no warm-up. Each was built with `make` and driven by its own benchmark, whose checks changed in this round.
+Release 0.4.0 (55fdac45) and f3fd1610 took turns, 0.4.0 first, with no warm-up. Each was built with `make` and driven by its own benchmark, whose checks changed between them.
 The virtual machine had 32 AMD EPYC cores and 128 GiB, and ran nothing else, but its host was shared. Commits went to ext4, and the return's files were in memory.
 Every run passed, with no wrong answer. Runs are in order, with the median in brackets.
 

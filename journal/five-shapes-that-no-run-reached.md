@@ -1,4 +1,4 @@
-# Five shapes that no run had reached (K85)
+# Five shapes that no run had reached
 
 [The checks of 0.4.0](promises-of-0.4.0.md#what-the-runs-reached) named five cases that no counted run on the real programs met. Each now has a test on a simulated disk. None showed a bug.
 

@@ -1,6 +1,6 @@
 # Commit IDs across a promotion
 
-A promoted follower had pages and no IDs, so an ID without `SINCE` that was resent to it ran again (K14). So did one resent after a
+A promoted follower had pages and no IDs, so an ID without `SINCE` that was resent to it ran again. So did one resent after a
 restore, or after damage to `ids.*` or the log.
 
 | Option | Verdict |

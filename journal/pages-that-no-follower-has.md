@@ -24,7 +24,7 @@ So the mender does not wait for it.
 
 ## When the log has gone too
 
-The page's bytes then exist nowhere, and every later version has that page, so followers wait for `give-up` (K23).
+The page's bytes then exist nowhere, and every later version has that page, so followers wait for `give-up`.
 
 A follower that moves on must then either lack the keys or hold a hole for them. Both were built as prototypes on 068d9f4, and both pass
 `lost_page_holds_back_followers`. They were run on the real programs, with a 50 kB value that overwrote an older one. After the follower had

@@ -1,6 +1,6 @@
 # The promises of 0.4.0, checked against a record
 
-The project's own checker shares its authors' blind spots. So models that wrote none of the code listed the promises of the brief and the manual,
+The project's own checker shares its authors' blind spots. So models that wrote none of the code listed the promises of the requirements and the manual,
 recorded what clients sent and got back while nodes failed, and checked that record with a separate program. The list is model-listed.
 
 No run showed a wrong read, or lost a commit that the guarantees say is kept. The last runs are of 8df53bb4. An earlier record found one bug, which is fixed:
@@ -78,7 +78,7 @@ The ordinary faults were not enough: the steps behind a long body needed followe
 
 | Group | Promise | Result |
 |---|---|---|
-| The brief | An acknowledged commit survives any crash or restart, and has a version of its own (P1). | Held |
+| The requirements | An acknowledged commit survives any crash or restart, and has a version of its own (P1). | Held |
 | | A read is exactly one committed version, and reports it. A version has one root and one time (P2). | Held |
 | | Versions never go back under one restore id, and an id never returns (P3). | Held, but for the stated limit of a follower's rolled-back volume |
 | | A delta applies only to its base. An abandoned version costs a snapshot; a crash or an absence does not (P4). | Held |

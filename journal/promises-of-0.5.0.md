@@ -1,6 +1,6 @@
 # The promises of 0.5.0, and the result of each
 
-A model listed 256 promises from the brief and the manual of 0.4.0. Three testers, models that wrote none of the fixes, checked them on the real programs of **a7c2afe6**, and a reader merged their lists.
+A model listed 256 promises from the requirements and the manual of 0.4.0. Three testers, models that wrote none of the fixes, checked them on the real programs of **a7c2afe6**, and a reader merged their lists.
 The list and its results are model-labelled. A promise is read as the manual of 0.5.0 states it.
 
 **That is not the final code.** The fixes that followed had their own tests and testers. [Later runs](#later-runs) changed the results of twelve promises.

@@ -24,14 +24,14 @@ until `forget old-primary`.
 
 ## Histories that cannot be told apart
 
-K9, for a primary that is cut off: (1) all its followers are away; (2) one of them has been promoted. It hears the same silence, and
+For a primary that is cut off: (1) all its followers are away; (2) one of them has been promoted. It hears the same silence, and
 P7 says that it goes on. With `--sync-followers` it acknowledges nothing, since an unforced promotion has told every follower that
 counts. Without it only a lease would do, which gives up P7.
 
-K15, before anyone has heard: (1) the primary is down, and a relay has later versions; (2) the primary has been restored. The relay and
+For a relay, before anyone has heard of a restore: (1) the primary is down, and a relay has later versions; (2) the primary has been restored. The relay and
 its follower hold the same bytes and exchange the same frames. In the first, followers must get what the relay has.
 
-K11: a relay that says "these N followers hold it" sends the same bytes whether they do or not. Signed confirmations would not help
+A relay that says "these N followers hold it" sends the same bytes whether they do or not. Signed confirmations would not help
 while followers share a token, since the relay holds that token too. It would take a key for each follower, issued by the primary.
 
-K13 has its two histories in promotion-without-loss.md.
+[A promotion that loses nothing](promotion-without-loss.md) has one more such case.

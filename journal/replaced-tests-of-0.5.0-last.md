@@ -4,13 +4,13 @@
 
 - tests/sim/cluster/auditor (history_jumped), commit "Report a member's forgotten life...": a jump below a shown version still fails, unless a clock was wrong in the run, the jump is past its own clock, witness and answering peers, and the higher version is ahead of that clock. Then the run ends and is counted. That is the known issue.
 - tests/sim/cluster/auditor (check_restore), same commit: cluster seed 702995. A rolled-back follower that was also restored may change id a second time, only from below to above the highest id that it forgot (the primary's note makes it).
-- history/originals_come_back_after_any_run_in_their_place (mine, this session) lost its case of a copy at another path: that write fenced the true primary after a trial (trial_at_another_path_fences_the_true_primary). It is in the README's originals-back row.
+- history/originals_come_back_after_any_run_in_their_place (new with these fixes) lost its case of a copy at another path: that write fenced the true primary after a trial (trial_at_another_path_fences_the_true_primary). It is in the README's originals-back row.
 
 ## Replaced for the store
 
-- FullDiskIds.AreLetGoEarlyAndTheirResendsThenGetUnknown (52a25370): same disk and assertions; it now sets least_id_bytes to the two segments that were the floor before. The cluster simulator's excuse of K73 is removed; it runs with the product's floor of 2 MiB.
+- FullDiskIds.AreLetGoEarlyAndTheirResendsThenGetUnknown (52a25370): same disk and assertions; it now sets least_id_bytes to the two segments that were the floor before. The cluster simulator's excuse for IDs that a nearly full primary forgets is removed; it runs with the product's floor of 2 MiB.
 - recovery/standbys_ids_do_not_give_way_to_a_commit (b6c0d55c): my copy of the tester's script retries the large put 29 times, not 5, and needs 500,000 of its 640,000 set-up commits, so that a busy CI cannot fail it. The tester ran the original on the fix: right.
-- tools/import_ignores_a_misspelled_condition: fi_absent is no longer refused (the lead's rule: no edit distance); ifnotexists, ifversion and ordinary look-alikes were added.
+- tools/import_ignores_a_misspelled_condition: fi_absent is no longer refused (the rule: no edit distance); ifnotexists, ifversion and ordinary look-alikes were added.
 
 ## Replaced for lag, reports and links
 
@@ -111,7 +111,7 @@ My first `date` was 00:38, with a deadline of 00:42. So this is a PARTIAL readin
 #### Not read
 The other commits' src, the C++ and simulator tests, and most new Python scripts (only searched for added sleeps).
 
-## Changed by the lead
+## Changed at the release
 
 - Three scripts that judge a time were no longer expected to fail, or were new. They run on idle cores, with their limits unchanged: `returned_follower_falls_behind_again`, `slow_follower_grinds_through_old_steps` and
   `slow_standby_is_chosen_and_stops_a_group_of_three`. So does `commits_starve_on_a_link_of_9_kbit`.

@@ -8,7 +8,7 @@ This goes on from [the first list](replaced-tests-of-0.5.0.md). Each developer l
 |---|---|---|
 | tests/server/test_limits.py::test_greedy_clients_are_refused_within_the_memory_cap expects 504, not 507 | "Leave whatever may hold an ID in doubt..." | An unread POST may be a resend, so NOSPACE would be untrue (answers/unread_resend_gets_nospace). It is still refused at once. |
 | tests/server/test_redis_requests.py::test_only_the_primary_serves_plain_reads... expects READONLY of a follower, not ERR | "End needless refusals..." | phpredis takes ERR for an absent key. |
-| tests/server/test_limits.py::test_a_request_may_have_4194304_arguments sends EXISTS, not DEL | "End needless refusals..." | A commit may now have 250,000 operations (issue 52 part 4), so only a read can have that many arguments. |
+| tests/server/test_limits.py::test_a_request_may_have_4194304_arguments sends EXISTS, not DEL | "End needless refusals..." | A commit may now have 250,000 operations, so only a read can have that many arguments. |
 
 ## Replaced for a member's copy
 
@@ -16,7 +16,7 @@ This goes on from [the first list](replaced-tests-of-0.5.0.md). Each developer l
 
 ## Replaced for grants and status
 
-- tests/faults/members/intermediate_authority_is_not_trusted.py ("Close the last holes in grants..."): starts a second member. A lone founder has waited for one since session 1, so the original cannot pass by trusting the file.
+- tests/faults/members/intermediate_authority_is_not_trusted.py ("Close the last holes in grants..."): starts a second member. A lone founder has waited for one since early in the work on 0.5.0, so the original cannot pass by trusting the file.
 - tests/faults/grants/{delta_files_carry_no_revocations,old_delta_file_ends_a_relays_hold,changes_pass_through_release_0_4}.py, tests/history/stage.py, test_operations.py::test_delta_files, sim carry_delta, fuzz specimen (same commit): `delta make` gets `--for TOKEN` (the specimen: trusted), now needed after a revocation. The original delta_files_carry_no_revocations stops at that step: it is exactly the refused case (a revoked token for the same slice, no bearer named). Verdicts unchanged.
 - tests/faults/grants/timed_out_definition_takes_effect_late.py (same commit): waits until SIGSTOP has taken hold, and asserts its premise. It failed once under load, probably as the standby still synced the entry.
 - tests/faults/grants/slice_set_on_an_old_member_is_removed_for_good.py against the find: also checks that the removal worked on a slice set 8 times, and makes 0.4.0 lead by a switchover.
@@ -25,7 +25,7 @@ This goes on from [the first list](replaced-tests-of-0.5.0.md). Each developer l
 
 All in the commit "Keep a restore id only on the machine's word, and attest unsealed versions".
 
-- history/abandoned_commit_comes_back_at_a_second_restore: now tests the exact promise and what each restore says, as issue 54 allows. It absorbs second_restore_says_what_it_brings_back. The original stays WRONG.
+- history/abandoned_commit_comes_back_at_a_second_restore: now tests the exact promise and what each restore says, as the requirements allow. It absorbs second_restore_says_what_it_brings_back. The original stays WRONG.
 - history/old_follower_never_leaves_a_skipped_history -> old_follower_leaves_a_skipped_history_once_upgraded: the 0.3.0 ship must be listed as diverged, keep its data, and follow once upgraded. The original stays WRONG.
 - A reboot, another machine or an upgrade now always costs a follower one restore id, so these expect that where they expected none:
   e2e/test_upgrade.py (two tests: exactly one new id, logged, and no other change), Cloned.EachGetsItsOwnRowAndKeepsIt (each its own id, no snapshot),
@@ -46,7 +46,7 @@ All in the commit "Keep a restore id only on the machine's word, and attest unse
 
 - `Fleet.AFollowerThatLosesGroundOnStepsGetsADeltaInsteadOfTheRest` (new in 171a6beb) is replaced by `WaitingSteps.AreFewForAFollowerThatReadsItsDisk...`: it passed without the fix too; the new one fails without it.
 
-## Replaced for the lead
+## Replaced on request
 
 - 'Measure a store's space once it is idle': PendingLeaves.AreStacked… and test_a_group_that_has_lost_its_majority…; reasons in journal/replaced-tests.md
 - 'End a fault script without Python's teardown': replaces the runner's excuse for SIGSEGV.
@@ -142,12 +142,12 @@ The reader wrote none of this. All verdicts are by reading, at ae1df883. Nothing
 
 ### Promises and the manual
 
-- The month's count: WEAKER without leave. F8 said that a crash forgets nothing, and issue 58 asks that the count be true. Bytes are still forgotten. `crash_in_a_burst_forgets_the_months_bytes` passes because status now hides what is not saved. It is an open bug, which the README lacks.
+- The month's count: WEAKER without leave. F8 said that a crash forgets nothing, and the requirements ask that the count be true. Bytes are still forgotten. `crash_in_a_burst_forgets_the_months_bytes` passes because status now hides what is not saved. It is an open bug, which the README lacks.
 - "The first tenth of a second" is too little. The gap is a tick and the save, which waits for the disk. The comment on `MonthMeter::tick` still says that a crash forgets nothing.
-- A new restore id after every reboot and at the upgrade: allowed by issue 54, part 1. The cost is recorded, and the changelog has it.
+- A new restore id after every reboot and at the upgrade: allowed by the requirements. The cost is recorded, and the changelog has it.
 - The same for a member beside a full disk: allowed by the same reason, and in the changelog.
-- The limit on a commit's operations: allowed by issue 52, part 4. `TIMEOUT` for `NOSPACE`: allowed by its part 2.
-- `--for`, `waiting`, `require_primary` and the slower commits: allowed by issues 55, 57 and 52, and in the changelog.
+- The limit on a commit's operations: allowed by the requirements. `TIMEOUT` for `NOSPACE`: allowed by them too.
+- `--for`, `waiting`, `require_primary` and the slower commits: allowed by the requirements, and in the changelog.
 - The new known issues leave their promises standing, and each has an expected failure.
 - "With no commit made after the revocation" is tested for a relay that is linked to this release. I did not check one that an earlier release feeds.
 - The first four entries of "Fixed in 0.5.0" stand above their heading, "Pairs and groups:", which runs into the last of them.
@@ -161,7 +161,7 @@ The reader wrote none of this. All verdicts are by reading, at ae1df883. Nothing
 - Of the four scripts that moved to idle cores, three moved fairly. `primary_mends_one_page_in_seconds` must be traced or moved back.
 - `old_follower_leaves_a_skipped_history_once_upgraded`: the replacement is allowed, but its deadline went from 45 to 90 s, and must go back.
 
-### What the lead did about them
+### What was done about them
 
 - `old_follower_never_leaves_a_skipped_history` has its name and its 45 s again.
 - `abandoned_commits_fill_the_buffers_and_reads_fail` passes with the commit's receipt taken out, and so does its text of 0.4.0. So the second read did not weaken it. A waiting primary now ends each

@@ -10,7 +10,7 @@ Each developer listed its own, by the area that it worked on. A tester who had n
 
 ## Replaced for grants
 
-All in 0e5d2afc. Cause 1: every promotion and restore now holds the tokens until `token confirm` (issue 55, part 3).
+All in 0e5d2afc. Cause 1: every promotion and restore now holds the tokens until `token confirm`.
 - tests/faults/grants/delta_file_gives_back_a_withdrawn_range.py: adds TOKEN CONFIRM after the promotion, without repeating the change. The original asserts that the ship is fed with no confirmation, so it has no verdict.
 - tests/faults/grants/repeated_slice_set_does_not_reach_the_ship.py: confirms with PROMOTE=1 too.
 - Rigs take the manual's new step: tests/faults/rig.py (only if the script revoked nothing and changed no slice), tests/harness/node.py, tests/fleet/fleet_rig.cpp, tests/history/faults_primary.py, tests/sim/cluster/nemesis_people.cpp, tests/e2e/test_group.py (lost majority).
@@ -24,12 +24,12 @@ Cause 2: part 4, and unsigned tickets after a revocation.
 
 - old-disks/{failback_hides_a_rollback,promotion_hides_a_rollback,rollback_just_after_a_promotion}, 3aad464c: their set-up asserted the bug (older version, same id, no link). They now demand the new id from the first read.
 - StartUp.AWholeMachineRolledBackReportsARestoreIf..., RelayAtTheWitness.OldDataIsTrustedAgain..., 3aad464c: the same; the id now changes before the first read.
-- StartUp.AWholeMachineRolledBackReportsOne..., StartUp.AFollowerThatWasNotRolledBack..., 3aad464c: a kill in place of a power loss, since a reboot with no link now takes an id (issue 54, part 1). StartUp.ARebootedFollower... checks reboots.
+- StartUp.AWholeMachineRolledBackReportsOne..., StartUp.AFollowerThatWasNotRolledBack..., 3aad464c: a kill in place of a power loss, since a reboot with no link now takes an id. StartUp.ARebootedFollower... checks reboots.
 - DamageTest.AFollowerThatLostPartOfItsLog... (gets a voucher), LateSteps' lose_power (waits out the first second), Restore.AnAbandonedFollowerReportsItEvenIfItWasWiped... (id stays exactly if it had crossed), 3aad464c: same reason.
 - golden: three tests of a follower that starts alone, 3aad464c: an old release's follower takes a new id there; they check that it follows the golden id, by the reboot rule and not as a copy.
 - test_changes.py::test_a_version_that_a_restore_dropped_is_abandoned, 3aad464c: a one-leaf tree now lists one DELRANGE that changes nothing (W32).
 - history checker's earlier_jump, 3aad464c: a rival's commits below the jump are now kept too, so both variants expect `diverged`.
-- simulator, 3aad464c: LOOSER: a follower's power loss excuses one new id; settle() restores a primary that a shown, unknown jump fenced. STRICTER: a rolled-back machine may not go back under its id; K70's passed-over jumps may not displace commits.
+- simulator, 3aad464c: LOOSER: a follower's power loss excuses one new id; settle() restores a primary that a shown, unknown jump fenced. STRICTER: a rolled-back machine may not go back under its id; passed-over jumps may not displace commits.
 - fleet Forked fixture, 8fad8ba6: writes twice, so that the former primary's last version is still unsigned (it now adopts its witness's header).
 - Succession.AndOneThatComesBackDuringTheFetch, 8fad8ba6: also accepts the refusal "a primary has called"; which of the two it gets is a race.
 
@@ -115,7 +115,7 @@ All by reading; none of these tests was run again.
 - d63e42f5 LossyLink.ANarrowOne...: WEAKER on a busy machine. The 0.2 s is the sum of all delays of 15 ms or more, so a real overflow can end as a skip. As strict on a quiet one.
 - d63e42f5 test_a_pair_and_its_standby: stricter; a retry needs a shown stall.
 - d63e42f5 LateSender.*: as strict; it asserts its precondition, and repeats only the set-up.
-- d63e42f5 Space.ALongReader...: the peak's bound is looser, as chance.md (K56) warrants. "It comes back" is stricter.
+- d63e42f5 Space.ALongReader...: the peak's bound is looser, as the trace of its chance failure warrants. "It comes back" is stricter.
 - d63e42f5 PendingLeaves...: stricter than at 0.4.0 (threads, a bound on length), though the bound is 4 and was once 3.
 - 12f9db15 judging_test: stricter. The five scripts of checks/ changed only in comments.
 - 853fc619 when_test: as strict; the fixture gained a lineage.

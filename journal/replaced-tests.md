@@ -245,7 +245,7 @@ It now stages on one thread, and allows twice what is needed in allocated bytes.
 
 ## Tests that failed by chance, before 0.5.0
 
-The tester of chance failures traced each. The lead made these changes.
+The tester of chance failures traced each. Another developer made these changes.
 
 | Test | What was wrong | Now |
 |---|---|---|

@@ -25,35 +25,35 @@ The reader wrote none of this. All verdicts are by reading, at 56c32392, and not
 - The late ship: "once it has started" claims more than the proof. It should be "once it has made a commit".
 - The follower's memory: partly a choice, as above. "Nothing on its machine differs from a pause" is false where the hypervisor has a VM generation ID, as the project's own test machine does. No journal page weighs that.
 - The frozen follower: a choice, as above.
-- The damaged page that holds back every follower: a choice. `pages-that-no-follower-has.md` says that a hole "is not impossible", and issue 51 calls it a known issue. It is in the README, and must leave both lists.
+- The damaged page that holds back every follower: a choice. `pages-that-no-follower-has.md` says that a hole "is not impossible", and the requirements call it a known issue. It is in the README, and must leave both lists.
 - A pin that ends early: no written proof, but sound. Old and new data cannot both fit, so either the pin or commits must give way. Preferring commits is the stated policy.
 - A full follower: no written proof, but sound if the new data does not fit beside the old. P5 and "reads go on" make it keep the old version.
-- A relay that has not heard of a revocation: no written proof, and no row in limits.md. The proof for a jump carries over. That it lasts without bound is a choice, which issue 55 defers.
-- The group's five cases: A, B and C are sound. D is sound, but that one empty partner is enough with etcd and no `--members` is a choice against rule 2 of the design. E is sound without a VM generation ID. Issue 50 asks for a test of each, and none has the resumed member that meets only members that lag, or goes on alone.
+- A relay that has not heard of a revocation: no written proof, and no row in limits.md. The proof for a jump carries over. That it lasts without bound is a choice, which the requirements defer.
+- The group's five cases: A, B and C are sound. D is sound, but that one empty partner is enough with etcd and no `--members` is a choice against rule 2 of the design. E is sound without a VM generation ID. The requirements ask for a test of each, and none has the resumed member that meets only members that lag, or goes on alone.
 
 ## Promises that changed
 
-- P3, a new id for a rollback that cannot be ruled out, and so after a reboot: allowed by issue 54, part 1.
+- P3, a new id for a rollback that cannot be ruled out, and so after a reboot: allowed by the requirements.
 - P6: more exact. 0.4.0 stated the exception among its limits, and the rollback is now reported.
-- P8: allowed by issue 50. It has the design's words, but for "even on a machine that has left", which should come back. The table of losses still says "None" for a rolled-back or cloned member, and should point to the five cases.
-- Waiting: allowed by issue 54 and a sound proof.
+- P8: allowed by the requirements. It has the design's words, but for "even on a machine that has left", which should come back. The table of losses still says "None" for a rolled-back or cloned member, and should point to the five cases.
+- Waiting: allowed by the requirements and a sound proof.
 - Revocation, the last change of a slice, the receiver of a delta file, the library's witness, and `IFUNWRITTEN`: stronger.
-- The follower with rolled-back memory has lost the words "until it has a link". That is weaker, against issue 54, part 1, and no proof covers a follower with a link. Put them back, and keep the linked case as an open bug.
-- A pair's primary that reads stale over HTTP for up to 4 s: narrower than in 0.4.0, but a choice. Issue 50 says that P1 holds throughout. It is an open bug, and the README lacks it.
+- The follower with rolled-back memory has lost the words "until it has a link". That is weaker, against the requirements, and no proof covers a follower with a link. Put them back, and keep the linked case as an open bug.
+- A pair's primary that reads stale over HTTP for up to 4 s: narrower than in 0.4.0, but a choice. The requirements say that P1 holds throughout. It is an open bug, and the README lacks it.
 - "One known issue ... breaks P1's last sentence and the promise for waiting" is now untrue. Listed issues also break P3, Conditions, Damage, and `in_step`.
 - "A relay can lie in status reports" claims too much. limits.md names three cases in which any token's holder can.
 - "Both stop once they meet" is true only if both have committed.
 - A stolen ship's "no record that it was never meant to have", the library's "last open at its path", and `kIo`'s "may fail": more exact. Each was a stated limit of 0.4.0.
 - A former primary killed within 2 s, and a follower's false report: narrower limits.
 - New limits that the README lists as open: a slice's order after a rollback, a 0.3.0 follower that stays `diverged`, a stale voucher, and a commit of millions of operations.
-- More waiting in groups, no group of one, and the wait for an unknown listed address: allowed by issue 50, and the cost is recorded.
-- No `WATCH` with ioredis and node-redis: allowed by issue 52, and shown on Valkey.
+- More waiting in groups, no group of one, and the wait for an unknown listed address: allowed by the requirements, and the cost is recorded.
+- No `WATCH` with ioredis and node-redis: allowed by the requirements, and shown on Valkey.
 - Step 6 wants an expected failure for each open bug. These new rows have none: the three unreported rollbacks, the copied ticket and the forgotten slice, the wait for the cleaner, the refused `SCAN`, and the commit of millions of operations.
 
 ## The contradictions
 
 - Z13 is not settled. The journal says "Code. See bugs/", but no file there describes it, and clients.md still says "When it is repeated, `DEL` counts 0". Fix it, or list it as a wrong answer.
-- Z18 is not shown to be settled. The README still reports the lost relays, and I found no rerun of `crowd`, which issue 56 asks for.
+- Z18 is not shown to be settled. The README still reports the lost relays, and I found no rerun of `crowd`, which the requirements ask for.
 - Z2 is settled only in part, since three unreported rollbacks remain. Z6 rests on an inference about the two answers, as the README admits. Both rows should say so.
 - Z1, Z3 to Z5, Z7 to Z12, Z14 to Z17, and Z19 to Z21 are fairly settled.
 
@@ -74,11 +74,11 @@ The reader wrote none of this. All verdicts are by reading, at 56c32392, and not
 - 504 for 507 in `test_greedy_clients…`, and `READONLY` for `ERR` from a follower, both unlanded: as exact, for the new answers.
 - 26c08190: `mending_test.cpp` and the ticket's fuzzer have their checks back.
 - b68f97dd: `Drills::recover` now helps only where a member is awaited. That is narrower, though it does not show that the directory changed. `power_loss_lifts_a_groups_fence` no longer passes on `loading` or a standby's state.
-- `old-disks/member_machine_put_back` forces the takeover: allowed by the recorded cost of issue 50, and the verdict stays.
+- `old-disks/member_machine_put_back` forces the takeover: allowed by the recorded cost of P8, and the verdict stays.
 - `Site.mend`: still slightly WEAKER. A member that wrongly lost its vote is helped past, even with `--force`, in any script. Make it opt-in.
 - The golden member: still WEAKER, since no log of an earlier release is led from. It needs golden files of a pair.
 - `dissolve` on a removed member is still untested. It is now tried on a passed-over one.
-- The simulator: the id after a power loss is allowed by issue 54. Clearing a rolled-back follower's ids excuses `restore-id-returns`, which has its own expected failure. The restores in `settle()` stay WEAKER; I did not read them again.
+- The simulator: the id after a power loss is allowed by the requirements. Clearing a rolled-back follower's ids excuses `restore-id-returns`, which has its own expected failure. The restores in `settle()` stay WEAKER; I did not read them again.
 - The finished import's exit 2: as strict on data, as the tester of tools found.
 
 ## The ports of the testers' scripts

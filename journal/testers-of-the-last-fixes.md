@@ -1,4 +1,4 @@
-# The last session's fixes, as their testers found them
+# The last fixes of 0.5.0, as their testers found them
 
 Seven testers, models that wrote none of the changes, tried each group of fixes and read its tests, proofs and limits. Their verdicts follow as they wrote them, so many describe bugs that were then mended.
 
@@ -14,7 +14,7 @@ Seven testers, models that wrote none of the changes, tried each group of fixes 
 | A short pace with a long round trip, and a relay's lost signature | Known issues |
 | The limits on a lying relay, and on `restore --from` losing its room | True, but choices. They have no test and no row among the known issues. |
 
-## Tests that the lead changed
+## Tests that were changed at the release
 
 - `ships_miss_the_deltas_of_a_late_relay` has its first verdict again, or else the tester's sharper one. It runs on idle cores, where the program before the fix passes it too, so only a unit test guards that fix.
 - The history checker lets a member take one new restore id after its clone has run. The full run of the tests found that: since 9ef59728 a member cannot tell its clone from a run that it has forgotten. This is a weaker check, for a changed limit.
@@ -107,7 +107,7 @@ The new program was main at about e6d3a36e. "The parent" is 1bc97eae, just befor
 
 - **1bc97eae, the cleaner's noted patches: holds.** The note has the same two places that a read would give, and lasts only until the next checkpoint. A primary with a follower, a primary on a tight drive with torn writes, and a pair had 43 kills, stops and power losses, while the cleaner moved 1.2 million pages. After each, every key matched a model of the 358,000 acknowledged commits, and every `verify` passed. The limit of 200,000 notes was not reached. The script that lost its known-issue mark is otherwise unchanged; I did not run it.
 - **e4415369, large commits logged from their own bytes: holds.** Batches mixed small commits, ones near 64 KiB, ones up to 14 MB, conflicts, ADD, ranges and IDs. A primary had 41 kills and power losses, a pair 28, and the library 49. None of 71,000 acknowledged commits was lost, and resent IDs got their first answers. Its script fails on the parent with 192 MB, and passes with 131.
-- **f52405d4, leaner packing: holds.** Values of 2 to 16 MiB, edited in six rounds, reached followers of this program, of the session's first and of 0.4.0. The session's first program verified the backup.
+- **f52405d4, leaner packing: holds.** Values of 2 to 16 MiB, edited in six rounds, reached followers of this program, of the one before these fixes and of 0.4.0. The one before these fixes verified the backup.
 - **aa64debe, late TLS state: holds.** 900 silent callers took 2 MB. A follower joined behind 1,500 of them. After 3,000 resets, half-closes and bad first bytes no descriptor was left, a silent caller is closed after 10 s, and the node stops at once. The change to the burst's script only waits for roots before the same comparison, so it is as strict.
 - **7f55d8c2, entries counted by memory: read, and only partly run.** I found no flaw. 50,000 tiny entries took 15 MB, which agrees with the journal's 297 bytes each. The run reached 57,000, so it never came to the new limit or a refill.
 - **0e52b320, a slice's long transfer: holds while the primary is up.** Three overlapping slices, with no pace, 10 s and an hour, loaded from a nearly full primary or relay in 50 to 90 s, in four runs. Two of those had four changes of slices in mid-transfer. Eleven ships matched the primary key by key; the twelfth, with the hour's pace, was rightly behind and was not compared. All passed `verify`.
@@ -117,7 +117,7 @@ The new program was main at about e6d3a36e. "The parent" is 1bc97eae, just befor
 
 - **The change was needed.** With the fix and PAUSE=0.05, the old verdict failed a run in which the ships reached 14 of 15 deltas.
 - **It is as strict where the relay takes only deltas, and weaker where it also takes steps.** Any version of a ship between two deltas counts, so a ship that gets a step and misses the delta passes. One run of the parent, with 122 moves of the relay and 18 of the ships, passed it, and would have failed the old one.
-- **With its default load it passes on the old programs,** both the parent and the session's first. The parent failed 1 of 10 runs, with pauses from 20 to 70 ms. So only the unit test guards this fix.
+- **With its default load it passes on the old programs,** both the parent and the one before these fixes. The parent failed 1 of 10 runs, with pauses from 20 to 70 ms. So only the unit test guards this fix.
 - **A sharper check** is whether a ship shows the deltas' own versions. With pauses of 50 to 56 ms the parent's ships showed 5 of 14, 1 of 11, 3 of 10 and 1 of 9. With the fix they showed 14 of 15, 12 of 13, 11 of 11 and 8 of 9. Its pause of 53 ms would depend on the machine, and polling could miss a version, so I leave that as a choice.
 - **It did not fail by chance** in 8 runs with the fix. Two shared one core with six busy loops; their relay took no delta at all, so they passed without testing anything. By reading, it must fail if the relay takes three deltas or fewer and the ships move under 20 times.
 
@@ -178,7 +178,7 @@ The new program was main at about e6d3a36e. "The parent" is 1bc97eae, just befor
 - FUSE now counts as having no lasting file handles, and the page could name it beside old overlays. The other cases were only read, and I saw nothing wrong in them.
 
 ### The four later fixes
-- 497cbcc9: both scripts fail on e6d3a36e and pass now. The FUSE script passes on a7c2afe6, since that bug came in this session. The library's half of the other was not run. True copies on FUSE were still fenced, 4 of 4.
+- 497cbcc9: both scripts fail on e6d3a36e and pass now. The FUSE script passes on a7c2afe6, since that bug came with these fixes. The library's half of the other was not run. True copies on FUSE were still fenced, 4 of 4.
 - 16bdfffe came with no test. A new script, in which a follower tells the relay and the relay tells its source, feeds the thief on e6d3a36e and does not now. 150 revocations with dropped links did not slow a chain of three followers.
 - 3135a000: its script fails on a7c2afe6 and on e6d3a36e. With every member stopped, `--peers` restores such a member. A second restore, and one after `group dissolve`, need no `--peers`.
 - cf4e245e: its script fails on a7c2afe6. A pipeline of 12,000 appends, `GETSET`s and reads was answered rightly in 0.6 s.

@@ -24,7 +24,7 @@ If no member has every commit ID, the choice is between the IDs and a primary. A
 
 ## Stepping down
 
-A released lease cannot be taken back within the term, so a primary must know beforehand that a successor can claim one. Its own last call to etcd may be 3 s old (K21),
+A released lease cannot be taken back within the term, so a primary must know beforehand that a successor can claim one. Its own last call to etcd may be 3 s old,
 and its own etcd server may share the bad disk. So the standbys try etcd when asked. What is left is an etcd that fails in the few milliseconds between that read and the claim.
 
 ## The primary's own sync

@@ -43,7 +43,7 @@ any list, however old, the followers that must answer lead to every follower tha
 
 ## Histories that cannot be told apart
 
-Without `--sync-followers` (K10):
+Without `--sync-followers`:
 
 1. The primary's machine dies, and the standby runs on.
 2. The standby's links are cut. The primary feeds a newcomer, and then dies.
@@ -57,7 +57,7 @@ These two are alike as well, and here both are refused, since the first is rare 
 1. Every machine loses power at once.
 2. Every listed follower is stopped. The primary feeds a newcomer, and then dies.
 
-Two clones that have one name and are never connected together (K12) send what one follower would whose volume is rolled back now and then.
+Two clones that have one name and are never connected together send what one follower would whose volume is rolled back now and then.
 
 ## Clones with different names
 

@@ -1,6 +1,6 @@
 # A burst with ships behind killed a relay
 
-- **Found by:** the helper for large runs. It is the known issue that `bench crowd` showed once, at 12 GB.
+- **Found by:** the tester of large runs. It is the known issue that `bench crowd` showed once, at 12 GB.
 - **Showed:** A relay with a cache of 256 MiB and the 128 that the manual adds fed four ships. They went silent in a burst of overwrites, and the kernel killed it as the first came back. Without the cap, a second run peaked at 114 MiB beside the cache.
 - **Cause:** What it keeps for its followers came on top of its cache, and shared a follower's allowance with all else.
 - **Fix, in part:** A relay takes that from its cache. One with a small cache is still killed, which is the known issue `relay-memory`. See [a-relays-memory.md](../a-relays-memory.md).

@@ -1,4 +1,4 @@
-# A group's large commits take memory beyond the budget (K26's rest)
+# A group's large commits take memory beyond the budget (what was left)
 
 - **Found by:** work on the server, in measuring the fix for a single primary.
 - **How it showed:** one commit of 63 MB raises the peak of a group's primary by 360 MB, and of its standbys by 190.

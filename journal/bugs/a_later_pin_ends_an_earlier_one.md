@@ -1,4 +1,4 @@
-# A later pin ended an earlier one (K17)
+# A later pin ended an earlier one
 
 - **Found by:** the history checker.
 - **How it showed:** with default settings and a roomy disk, a pin of ten minutes answered `EXPIRED` within seconds.

@@ -1,6 +1,6 @@
 # The calls at each start pass a spent budget
 
-- **Found by:** the tester of the operator's tools, in session 4.
+- **Found by:** the tester of the operator's tools.
 - **Showed:** Ten restarts took a follower to 135 kB of a budget of 100.
 - **Cause:** An overdrawn follower calls at each start and every six hours, whatever is left.
 - **Fix:** None; it is the known issue `calls-past-budget`. Those calls are how a ship with a wrong clock learns of the new month, so to stop them could keep it silent for good.

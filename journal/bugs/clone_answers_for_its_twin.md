@@ -1,4 +1,4 @@
-# A clone answered a promotion for its twin (K12)
+# A clone answered a promotion for its twin
 
 - Found by: the manual, which admitted it.
 - Showed: exit 0, and a commit that only the twin had confirmed was lost.

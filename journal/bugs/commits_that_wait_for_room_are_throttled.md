@@ -1,6 +1,6 @@
 # Commits that wait for room are throttled
 
-**Found by** the lead, with the fresh group seed 530001069 at 61a13cab.
+**Found by** the developer, with the fresh group seed 530001069 at 61a13cab.
 
 **How it showed.** Four standbys of five had full disks, and two of those were behind. A commit got no answer within 20 s.
 

@@ -1,4 +1,4 @@
-# Commits waited for whole passes of the cleaner (K22)
+# Commits waited for whole passes of the cleaner
 
 - **Found by:** the developer of recovery, as what was left of [the stops on a tight disk](cleaner_stops_commits_on_a_tight_disk.md).
 - **Showed:** with under 6 segments of room, no commit got an answer until the cleaner had made more. In a simulated store whose cleaner takes 250 ms a step, one waited 88 s.

@@ -1,4 +1,4 @@
-# A cut-off primary acknowledges doomed commits (K9, a limit)
+# A cut-off primary acknowledges doomed commits (a limit)
 
 - Found by: the manual, which admitted it.
 - Showed: it answers a commit with a version that the new history has abandoned.

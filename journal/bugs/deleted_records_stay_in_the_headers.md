@@ -1,4 +1,4 @@
-# Deleted records stayed in the headers (K31)
+# Deleted records stayed in the headers
 
 - **Found by:** reading the documents' limits.
 - **How it showed:** with all data deleted, the headers held 57 card numbers.

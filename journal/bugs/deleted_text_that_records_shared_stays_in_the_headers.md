@@ -1,4 +1,4 @@
-# Text that many deleted records shared stays in the headers (K31)
+# Text that many deleted records shared stays in the headers
 
 - **Found by:** reading the documents' limits.
 - **How it showed:** with all data deleted, the headers hold the names of three customers whom thousands of records named.

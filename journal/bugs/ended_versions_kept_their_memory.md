@@ -1,6 +1,6 @@
 # Ended versions kept their memory
 
-- **Found by:** the lead, when `fleet/slow_crowd_with_large_values_swells_the_primary` failed in two runs of the CI.
+- **Found by:** the developer, when `fleet/slow_crowd_with_large_values_swells_the_primary` failed in two runs of the CI.
 - **Showed:** The primary peaked at up to 357 MB, where 320 are allowed. Its old versions kept up to 139 MiB of memory, against a budget of 64.
 - **Cause:** The fix for [long transfers](../outlasting-old-pages.md) keeps an ended version while it notes its edits, and holds it anew each time that the budget ends it. So the budget spent its turns on that
   version, and ended no other. It also ended one hold a turn, though a version with several frees nothing until the last.

@@ -1,4 +1,4 @@
-# A trial fleet never caught up (K20)
+# A trial fleet never caught up
 
 - Found by: a trial run, whose logs were lost.
 - Showed: once, and not in five more starts.

@@ -4,7 +4,7 @@ Found by the tester of whole followers and relays. On a link slower than the chu
 
 **Cause.** A follower asked for a repair only with no transfer under way, and its source began each body before the last was applied.
 
-**First fix.** A damaged follower declined a body that began while a delta was still being applied. The lead then saw the bug again, in one run of about fifteen.
+**First fix.** A damaged follower declined a body that began while a delta was still being applied. The developer then saw the bug again, in one run of about fifteen.
 
 **Second cause.** Where the link's buffers hold over 2 s, the source waits until a delta has been applied before it begins the next. The gap was then about 1 ms, and the follower looked only every 100 ms.
 A trace showed that in two runs of two, once the script's link had a larger buffer. As it was written, the system's own sizing of buffers presumably decided.

@@ -1,4 +1,4 @@
-# A follower whose clocks all stopped understates its lag (K16)
+# A follower whose clocks all stopped understates its lag
 
 - Found by: reading. Shown by work on the fleet, with libfaketime.
 - Showed: after 15 s frozen, and with its link down, `in_step` with 72 ms. It said `offline` 1.5 s later, and its lag stayed 15 s too low.

@@ -1,6 +1,6 @@
 # A forgotten follower returns at a switchover
 
-- **Found by:** the tester of the operator's tools, in session 4.
+- **Found by:** the tester of the operator's tools.
 - **Showed:** `forget follower`, then `switchover` at once: the row and its alerts were back, 9 times of 9.
 - **Cause:** The list of followers reaches the standbys beside the log, every few seconds, and neither command waited for it.
 - **First fix:** `forget follower` makes a new copy of the list at once, and answers when each standby in reach has acknowledged it. After 5 s it gets `TIMEOUT` and says what to do. No message changed.

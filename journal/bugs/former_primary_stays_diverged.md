@@ -1,4 +1,4 @@
-# A killed former primary stayed `diverged`, and fenced nobody (K25)
+# A killed former primary stayed `diverged`, and fenced nobody
 
 - Found by: a check of promotions and restores.
 - Showed: the primary that lacked its commit went on serving.

@@ -1,4 +1,4 @@
-# A greeting outlasted every contact (K89)
+# A greeting outlasted every contact
 
 - **Found by:** the developer of links, while listing the frames' sizes.
 - **Showed:** A ship whose definition took 55 kB compressed got nothing in ten contacts of 28 kB.

@@ -1,4 +1,4 @@
-# A large commit passes the buffers (K39)
+# A large commit passes the buffers
 
 - **Found by:** work on the server, as what was left of [large commits' memory](large_commits_take_memory_beyond_the_budget.md).
 - **Shows:** one commit of 63 MB raises the peak by about 190 MB, whatever `--max-buffer-mb` is. With the default of 512 and a cache of 128, the peak passed those two by 145 MB for 16 such commits at once (3 were refused),

@@ -1,4 +1,4 @@
-# Large commits took memory beyond the budget (K26)
+# Large commits took memory beyond the budget
 
 - **Found by:** work on the server, in [measuring](../client-memory.md).
 - **How it showed:** one commit of 63 MB raised the peak by 317 MB, whatever `--max-buffer-mb` was.

@@ -1,6 +1,6 @@
 # Large values took a primary close to its bound
 
-- **Found by:** the lead. `fleet/slow_crowd_with_large_values_swells_the_primary.py` peaked at 280 to 302 MB of its 320 under load, and once at 361.
+- **Found by:** the developer. `fleet/slow_crowd_with_large_values_swells_the_primary.py` peaked at 280 to 302 MB of its 320 under load, and once at 361.
 - **Cause:** at the heap's peak, heaptrack found three chunks of 8 MB being packed, in 92 MB, one compressor of 42 MB, and two searches for edited values, in 46. The lanes count the chunks. Nothing counts those searches, of which two may run.
   - A patch that could not succeed first copied the whole value, and then measured itself.
   - A packed chunk was shrunk, which copies it, while its text and the compressor were still there. Its raw form stayed while it was written to the spool.

@@ -1,4 +1,4 @@
-# A login outlasted a change of password (K30)
+# A login outlasted a change of password
 
 - **Found by:** the documents' own list of limits.
 - **How it showed:** a connection that had given a replaced password kept its rights for good.

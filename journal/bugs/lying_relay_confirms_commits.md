@@ -1,4 +1,4 @@
-# A holder of a token confirms what it does not hold (K11)
+# A holder of a token confirms what it does not hold
 
 - Found by: the manual, which admitted it.
 - Showed: a commit that no follower had was acknowledged.

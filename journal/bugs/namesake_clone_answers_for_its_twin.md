@@ -1,4 +1,4 @@
-# A clone with the same name answers for its twin (K12)
+# A clone with the same name answers for its twin
 
 - Found by: the manual, which admitted it.
 - Showed: exit 0, and a confirmed commit is lost.

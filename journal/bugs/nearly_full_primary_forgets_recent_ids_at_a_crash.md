@@ -1,4 +1,4 @@
-# A nearly full primary forgot recent IDs at a crash (K42, K73)
+# A nearly full primary forgot recent IDs at a crash
 
 - **Found by:** the developer of answers, as what was left of the same at a restart.
 - **How it showed:** with 20 MB free, a resend after a kill got `UNKNOWN`, 400,000 commits later. Nothing applied twice.

@@ -1,6 +1,6 @@
 # A nearly full relay feeds no slice without the primary
 
-- **Found by:** the tester of the fix to slices' long transfers, in session 4.
+- **Found by:** the tester of the fix to slices' long transfers.
 - **Showed:** The primary died just as the relay ended a transfer, and ships stayed `loading` until it returned: in 5 runs of 17, and in 1 of 14 before that fix. With it, one ship also waited 15.6 s for a signature that could not come.
 - **Cause:** The relay gave up its only signed version, and only the primary can sign another. In three logs of three that came one or two seconds after the last commit, when nothing needed the room: a checkpoint had
   only taken the version's old pages past their share. The signature was dropped even if it was for the relay's own version.

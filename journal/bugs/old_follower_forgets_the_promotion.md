@@ -1,4 +1,4 @@
-# A follower of 0.2.0 confirms for a replaced primary (K9)
+# A follower of 0.2.0 confirms for a replaced primary
 
 - Found by: work on promotions.
 - Showed: after both restart, the old primary acknowledges a commit under `--sync-followers 1`.

@@ -1,6 +1,6 @@
 # Originals come back in four more orders
 
-- **Found by:** the tester of the notes, in session 4.
+- **Found by:** the tester of the notes.
 - **Showed:** An original that was renamed back served without its copy's commit. A primary's copy came from a backup, or was restored before the rename. A library's was from before a move or a restore.
 - **Cause:** [Such a copy leaves no note that the original heeds](../originals-and-notes.md#what-the-tester-still-found).
 - **Fix:** None. [The attempt](../originals-and-notes.md#an-attempt-at-the-four-orders) hung or fenced ordinary restores. They are part of the known issue `originals-back`.

@@ -1,4 +1,4 @@
-# Overwrites filled a tight disk, and then even a delete was refused (K22)
+# Overwrites filled a tight disk, and then even a delete was refused
 
 - **Found by** a check of full disks.
 - **How it showed.** With 60 MB of data and 8 MB to spare, every commit got `NOSPACE` after 2,800 overwrites.

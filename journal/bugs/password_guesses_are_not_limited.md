@@ -1,4 +1,4 @@
-# Password guesses are not rate-limited (K30, as first recorded)
+# Password guesses are not rate-limited (as first recorded)
 
 - **Found by:** the documents' own list of limits.
 - **How it showed:** any number of guesses is checked, five to a RESP connection.

@@ -1,4 +1,4 @@
-# Password guesses were not slowed (K30)
+# Password guesses were not slowed
 
 - **Found by:** reading the documents' limits.
 - **How it showed:** 2,000 guesses on new connections were all answered as fast as they were sent.

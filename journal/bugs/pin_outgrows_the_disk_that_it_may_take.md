@@ -1,4 +1,4 @@
-# A pin outgrows the disk that it may take (K17, a limit)
+# A pin outgrows the disk that it may take (a limit)
 
 - **Found by:** the history checker.
 - **How it showed:** under `--pin-mb 8`, a pin ends once 40 MB are overwritten.

@@ -1,6 +1,6 @@
 # Pipelined transactions of many reads were refused
 
-- **Found by:** an earlier session, whose script and fix were lost. The developer for memory found it again.
+- **Found by:** an earlier tester, whose script and fix were lost. The developer for memory found it again.
 - **How it showed:** with `--max-buffer-mb 32`, 13 of 40 pipelined transactions of a `SET` and 100 `GET`s of 60 kB got `NOSPACE`, after the disk had stalled for a second.
 - **Cause:** a transaction waited for its connection's earlier commits only if one of its reads was large. Many small ones passed, and the writer made the replies of them all at once.
 - **Wrong guesses:** that the disk's room counted the reads. It counts the edits that a transaction comes to, and 5 MB of keys that were only read passed on a disk of 60 MB.

@@ -1,4 +1,4 @@
-# `promote` overlooks a follower that joined unseen (K10)
+# `promote` overlooks a follower that joined unseen
 
 - Found by: a check of promotions and restores.
 - Showed: exit 0 without `--sync-followers`, and 100 commits on a running relay were abandoned.

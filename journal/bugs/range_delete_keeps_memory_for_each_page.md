@@ -1,4 +1,4 @@
-# A range delete kept 16 bytes for each page that it dropped (K26)
+# A range delete kept 16 bytes for each page that it dropped
 
 - **Found by:** work on wide commits, by reading.
 - **Showed:** Memory outside every limit, until the next checkpoint: 800 MB for 50 million pages, on the primary and on each follower.

@@ -1,4 +1,4 @@
-# A relay that has not heard of a jump leads a follower into abandoned versions (K15)
+# A relay that has not heard of a jump leads a follower into abandoned versions
 
 - Found by: a check of promotions and restores.
 - Showed: the follower read a version that the primary called `ABANDONED`.

@@ -1,6 +1,6 @@
 # A relay that could not save a revocation fed the thief
 
-- **Found by:** the tester of the operator's tools, in session 4.
+- **Found by:** the tester of the operator's tools.
 - **Showed:** A relay with no free inodes heard of a revocation and stayed in step. Restarted without the primary, it fed that token a later commit.
 - **Cause:** The list was saved in the background, and nothing held the commits back.
 - **Fix:** A relay stops reading its link until one copy of the list is on disk. If that fails or takes a second, it reads on but takes no data, as with a spent budget, and says why.

@@ -1,4 +1,4 @@
-# A replaced primary acknowledged commits before its successor started (K9)
+# A replaced primary acknowledged commits before its successor started
 
 - Found by: a check of promotions and restores.
 - Showed: 20 of 20 confirmed commits were abandoned.

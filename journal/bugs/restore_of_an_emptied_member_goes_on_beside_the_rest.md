@@ -1,6 +1,6 @@
 # The restore of an emptied member went on beside the rest
 
-- **Found by:** the tester of the operator's tools, in session 4.
+- **Found by:** the tester of the operator's tools.
 - **Showed:** `restore --from --force` exited with 0 on a member whose disk was replaced, or whose `DIR/member` was damaged. The others went on acknowledging commits, which its jump abandoned, and were fenced once it started.
 - **Cause:** The command asks the addresses in `DIR/member`, and took a directory without that file for no member's.
 - **Fix:** The marks beside the witness show that it was one. With no address it refuses, and it asks those in `--peers` too. Keeping the addresses in the marks would spare the option, but needs a new format.

@@ -1,4 +1,4 @@
-# A returning follower held up commits (K19)
+# A returning follower held up commits
 
 - Found by: the `field` benchmark, and shown on a slow FUSE disk by a check of known bugs.
 - Showed: commits' p99 rose from 0.02 s to 3.4 s.

@@ -1,6 +1,6 @@
 # Reviews of damage held up its repair
 
-- **Found by:** the lead, tracing the one failure of `damage/refused_compact_erases_what_mends_a_page` before 0.4.0, which came back under load.
+- **Found by:** the developer, tracing the one failure of `damage/refused_compact_erases_what_mends_a_page` before 0.4.0, which came back under load.
 - **Showed:** A value was not mended in 20 s, in 1 run of 40 with eight at once. Beside a whole CI, 25 of 32 took over 9 s, where 3 is usual. All of those were mended in the end.
 - **Cause:** A debugger found the upkeep thread reading from the device. A leaf is inspected with all its large values, here 30 MB. That was done four times before the damage was noted, and then
   again without a pause, on the thread that grafts the repair.

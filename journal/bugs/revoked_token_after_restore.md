@@ -1,4 +1,4 @@
-# A restore onto a new disk forgot revocations (K29)
+# A restore onto a new disk forgot revocations
 
 - **Found by:** the documents' own list of limits.
 - **How it showed:** a follower that was revoked after the backup read new commits.

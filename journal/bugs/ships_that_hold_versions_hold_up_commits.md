@@ -1,4 +1,4 @@
-# Ships that held versions held up commits (K19)
+# Ships that held versions held up commits
 
 - Found by: work on the fleet, in trying the limit of the first fix.
 - Showed: commits' p99 rose from 0.03 s to 8 and 28 s, with four ships and only 20 to 35 MB of held pages.

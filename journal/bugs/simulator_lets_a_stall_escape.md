@@ -1,4 +1,4 @@
-# The simulator let a stall escape (K28)
+# The simulator let a stall escape
 
 - Found by: a review with planted bugs.
 - Showed: a follower that hung for 100 s failed 34 of 800 runs, against 138 under the older limit.

@@ -1,6 +1,6 @@
 # A slow source lost its follower every 4 s
 
-- **Found by:** a developer of an earlier session, whose fix was lost with its machine.
+- **Found by:** an earlier developer, whose fix was lost with its machine.
 - **Showed:** A follower came back after 8 s to a primary with slow reads. It dropped the link every 4 s with "it has newer versions and sends none", and stayed behind.
 - **Cause:** A feed sent `Waiting` only while it waited for a body. It sent nothing while it weighed kept steps against a delta, fetched steps from their file, or waited for a step to be encoded. A weighing ends with its link, so each new link began it again.
 - **Fix:** Once any of those has lasted a second plus the follower's pace, the feed sends `Waiting`. It stops when the store has read no page for 10 s, so a source whose disk hangs is still left.

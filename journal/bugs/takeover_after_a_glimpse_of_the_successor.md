@@ -1,6 +1,6 @@
 # A pair's old primary took over although it had heard from its successor
 
-- Found by: the lead developer, who repeated `pair/takeover_forgets_that_it_was_replaced` on a busy machine to trace [another failure of it](status_asked_across_a_demotion.md). 5 runs of 160 lost commits.
+- Found by: the developer, who repeated `pair/takeover_forgets_that_it_was_replaced` on a busy machine to trace [another failure of it](status_asked_across_a_demotion.md). 5 runs of 160 lost commits.
 - Showed: the standby had taken over and acknowledged 201 commits. The old primary returned and stepped down, the new one died, and a plain `takeover` on the old one exited 0 without those commits.
 - Cause: only an `Append` said that its sender commits alone. But the old primary also learns of the later term from the refusal of its own `Append`, and a successor that has restarted sends no `Append` at all.
   The manual listed this among the cases that look like the other's death, which is true only while nothing is heard.

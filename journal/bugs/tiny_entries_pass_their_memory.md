@@ -1,6 +1,6 @@
 # Tiny entries passed their memory
 
-- **Found by:** an earlier session, whose fix was lost. The developer for memory measured it again.
+- **Found by:** an earlier developer, whose fix was lost. The developer for memory measured it again.
 - **How it showed:** with one member of three off, 302,373 commits of `SET k 1`, one to an entry, left 91 MB on the primary's heap. That is 297 bytes each, and they counted as about 150.
   So the limit of 64 MiB and a quarter stood for about 160, and that of 160 for a second refill stood for about 400.
 - **Cause:** one figure, the record and 128 bytes, served for the disk, the link and the memory. An entry's structure alone has 152, and its record kept the room that was reserved for it.

@@ -1,4 +1,4 @@
-"""A sound follower takes longer than `--timeout` to apply a delta file, as it must for the brief's 40 GB with
+"""A sound follower takes longer than `--timeout` to apply a delta file, as it must for a delta of 40 GB with
 the default of a minute. Here the file has 600 MB and the limit is 1 s. The node answers throughout, so the
 command must wait and exit 0.
 CONTROL=1 keeps the default.
