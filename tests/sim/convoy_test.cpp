@@ -1,4 +1,6 @@
 // A crowd that returns, and a fleet that starts empty: the primary's work must not grow with their size.
+#include <set>
+
 #include "fleet/frames.h"
 #include "sim/scenario.h"
 
@@ -107,6 +109,7 @@ TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
     cluster.run_for(5s);
     if (cluster.follower(i).status().depth > 1) restart_cleanly(cluster.follower(i));
   }
+  const Version left_at = cluster.version(cluster.primary());
   cluster.writer.load(0.5);
   cluster.run_for(10min);
   cluster.writer.load(0.001);
@@ -118,6 +121,17 @@ TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
     if (operation.kind == DiskOperation::Kind::kRead && operation.path.ends_with("/data"))
       cluster.scheduler.sleep(Duration(10min) / pages);
     return DiskFault::kNone;
+  });
+  std::set<std::string> begun;
+  cluster.network.set_tamper([&](const auto& /*from*/, const std::string& to, const Message& message) {
+    const Frame frame = decode_frame(*message);
+    if (const auto* piece = std::get_if<Piece>(&frame); piece != nullptr && piece->ends_chunk)
+      begun.insert(to);
+    const auto* start = std::get_if<BodyStart>(&frame);
+    EXPECT_FALSE(start != nullptr && begun.contains(to) && start->offer.base.version <= left_at &&
+                 start->first_chunk == 0 && !start->offer.builds_on_partial)
+        << to << " started over";
+    return std::vector{message};
   });
   for (Machine* ship : ships) {
     cluster.start(*ship);
@@ -132,6 +146,8 @@ TEST_F(Convoy, ABodyThatTakesMinutesToEncodeIsSharedAndNoShipStartsOver) {
   const auto current = [&](Machine* ship) { return cluster.version(*ship) == cluster.version(primary); };
   ASSERT_TRUE(cluster.run_until([&] { return std::ranges::all_of(ships, current); }, 20min));
   primary.disk.set_fault_hook({});
+  cluster.network.set_tamper({});
+  EXPECT_GE(begun.size(), ships.size());
   EXPECT_EQ(primary.status().bodies_encoded - by_primary, 1);
   for (size_t i = 0; i < settings.relays; ++i) {
     if (cluster.follower(i).node() != nullptr) {
