@@ -46,7 +46,3 @@ A merge kept these commits in the history without their content. Take a range up
 ## Still to be checked by someone else
 
 - The inbox's ring, lone snapshots and the gathering of large deltas were [tried by someone else](breaking-shared-bodies.md#not-tried) only in the simulator.
-- **Changed tests with no second reading:** those in [who encodes](who-encodes.md#tests-that-were-replaced) since 5d8df4a0;
-  [`PatchesAParentThatItHasLetGo`](breaking-page-lists.md#second-reading); four tests in `small_disk_test.cpp`; and the check that `stored_leaves_test.cpp` made of the inbox.
-- Also with no second reading: five rescaled cases of `plan_test` and one that was replaced (a7fb5764), and the shortened `docs/guarantees.md` (f4591c42).
-- With no second reading either: [the tests that changed](checks-in-15-minutes.md#tests-that-changed-with-it) when the checks were made cheaper.
