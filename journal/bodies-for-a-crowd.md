@@ -158,6 +158,10 @@ This is one run of the same command on fifteen machines, at c4fd9b82. None of 87
 | Relays out of step | None | None | **Both,** for 0.7 s |
 | Thrown away | | 0.7 MB, by [a miscount](full-fleet.md#the-other-figures) that has been mended | None |
 
+## On the release's code
+
+A run of fd5ec60a took far longer than the one above, on machines that were plainly slower. But a follower's reads had also been [paced](reads-after-a-restart.md) meanwhile. Only the same code on other machines can say which it was.
+
 ## Ships that return one by one
 
 These are reckoned for 200 GB, and 300 ships a day with absences spread evenly in their logarithm from ten minutes to a week. Making all their deltas takes 2.2 cores, and nine tenths of that is for absences of over six hours.
