@@ -48,7 +48,7 @@ class Rig {
   void conclude();
 
   NodeUnderTest& primary() { return deployment.primary(); }
-  const Endpoint& leader() { return finder ? finder->endpoint() : primary().endpoint; }
+  const Endpoint& leader() { return deployment.members()[finder ? finder->latest().member : 0]->endpoint; }
   [[nodiscard]] double rate() const { return options.rate > 0 ? options.rate : feed.workload().full_rate(); }
   [[nodiscard]] double shift_commits() const { return static_cast<double>(feed.workload().shift_commits()); }
   [[nodiscard]] uint64_t commits_away() const;
