@@ -26,12 +26,12 @@ A merge kept these commits in the history without their content. Take a range up
 | For a follower that reads its disk, 3 s away take 1.4 times the bytes of 7 s, in the same time. | [A short absence](reads-after-a-restart.md#a-short-absence) |
 | On ext4 with no journal, two syncs may miss a state directory that was copied by hard links just before a power loss, and put back with old data. | [By reading](breaking-syncs-restores-and-mending.md#tried-and-nothing-found); 8 tries were all fenced |
 | Equal puts still add a whole copy to the disk. In one run a paced ship took a reload nearly whole. | [Equal puts](equal-puts.md) |
-| Beside a batch job, commits miss their p99. A pair's rejoining and hurried commits have not run at 30 GB, and the load of `freight` still falls. | [Every row](batch-jobs.md) |
+| Beside a batch job on a saturated disk, commits miss their p99. Both rates beside Valkey are missed, and the load of `freight` still falls. | [Every row](batch-jobs.md) |
 | A slow primary keeps the lead while no standby gets half a core. | [On a crowded host](a-slow-primary.md#timed-by-someone-else) |
 | Packing takes over 1.3 times as long on 11 of 28 outside sets of records, and up to 2.2 times. So does `uniform`. | [Columns by name](columns-by-name.md#a-second-round) |
 | A ship on a satellite's link can still take that for a slow source, and loses 5 to 10 s by each move. | [One of six](breaking-the-choice-of-sources.md#by-satellite) |
 | With 30 ships on a busy relay, a ship at sea waits about a second longer for its first byte than in 0.5.0. | [Only on a loaded machine](breaking-the-choice-of-sources.md#the-ships-at-sea) |
-| Since [admission](admission.md), wide commits peak at 270 MiB where 0.5.0 took 182, and load 30 to 47% more slowly. | [Single runs](second-reading-of-checkpoints-and-admission.md) |
+| Since [admission](admission.md), wide commits load 6 to 18% more slowly than in 0.5.0, and take up to 124 MiB more. Beside 200 such connections a light client waits twice as long. | [Three runs each](batch-jobs.md#wide-commits) |
 | Since admission, a closed connection's waiting write can land after a later one from a new connection. No promise breaks, but 0.5.0 kept that order in the same test. | The same entry |
 | With the [cheaper checkpoints](cheap-checkpoints.md), `churn` reads its disk almost twice as often during a catch-up. | That entry |
 | A starved follower took no blind step for 35 s. Its script now runs on idle cores, which hides that. | [Once in four runs](checks-in-15-minutes.md#failures) |
