@@ -37,7 +37,7 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [Equal puts and refilled tables](equal-puts.md), and [a slow primary](a-slow-primary.md)
 - [Forwarding writes and fresh reads](forwarding.md), and [why a follower is behind](time-left.md)
 - [Cheaper checkpoints, and what a start reads](cheap-checkpoints.md)
-- [Admission](admission.md), and [a far group's throttle](a-far-groups-throttle.md)
+- [Admission](admission.md), [what it cost a group's commit rate](a-groups-commit-rate.md), and [a far group's throttle](a-far-groups-throttle.md)
 - [Rotating the primary's key](key-rotation.md), [encrypted files](encrypted-files.md), and [going back to 0.5.0](the-way-back.md)
 - [Speaking only to the previous release](only-the-previous-release.md)
 - [All checks in 15 minutes](checks-in-15-minutes.md)
@@ -45,7 +45,8 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [A second reading: checkpoints and admission](second-reading-of-checkpoints-and-admission.md)
 - [A second reading: the follower's side](second-reading-of-the-followers-side.md)
 - [A second reading: rotation, forwarding and the urgent slice](0.6.0-keys-and-forwarding-checked.md)
-- Trying to break [syncs, restores and mending](breaking-syncs-restores-and-mending.md), [shared bodies](breaking-shared-bodies.md), and [the start from lists](breaking-page-lists.md)
+- Trying to break [syncs, restores and mending](breaking-syncs-restores-and-mending.md), [shared bodies](breaking-shared-bodies.md), [the start from lists](breaking-page-lists.md), and [the last fixes](breaking-the-last-fixes.md)
+- [The promises of 0.6.0](promises-of-0.6.0.md), checked against a record
 - [Work that has not landed, and open findings](unfinished-work.md)
 
 ## Deltas and catching up
@@ -238,6 +239,7 @@ The speed work for 0.6.0 starts from these runs and trials.
 - [The figures of 0.2.0 and 0.3.0](figures-of-0.3.0.md)
 - [The figures of 0.4.0, beside 0.3.0](figures-of-0.4.0.md)
 - [The figures that 0.5.0 shipped with](figures-of-0.5.0.md)
+- [The last timings of 0.6.0, beside 0.5.0](figures-of-0.6.0.md)
 
 ## The fixes of 0.5.0
 
