@@ -412,6 +412,8 @@ void GroupMember::publish_view() {
   engine.note_full(
       (!core_.log.trouble().empty() && !core_.log.failed()) || core_.starved() ||
       (engine.applier().room().lacks() && (!leader_ || leader_->room().short_of_room().empty())));
+  // Taken first, or the lag would leave out any stall of this thread from here on.
+  const Instant viewed_at = context_.now();
   MemberView view;
   if (leader_) view = view_of(core_, *leader_, serving_);
   if (standby_) {
@@ -433,7 +435,7 @@ void GroupMember::publish_view() {
   if (view_.primary && !view.primary) ++demotions_;
   passes_for_primary_ = view.primary;
   view_ = std::move(view);
-  viewed_at_ = context_.now();
+  viewed_at_ = viewed_at;
 }
 
 MemberView GroupMember::view() const {
