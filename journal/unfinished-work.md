@@ -31,6 +31,7 @@ A merge kept these commits in the history without their content. Take a range up
 | Packing takes over 1.3 times as long on 11 of 28 outside sets of records, and up to 2.2 times. So does `uniform`. | [Columns by name](columns-by-name.md#a-second-round) |
 | A ship on a satellite's link can still take that for a slow source, and loses 5 to 10 s by each move. | [One of six](breaking-the-choice-of-sources.md#by-satellite) |
 | With 30 ships on a busy relay, a ship at sea waits about a second longer for its first byte than in 0.5.0. | [Only on a loaded machine](breaking-the-choice-of-sources.md#the-ships-at-sea) |
+| On 32 idle cores, a group of three takes about 14% fewer commits from 256 clients than in 0.5.0. The cause is not known. | [Three runs each](figures-of-0.6.0.md#the-groups-loss) |
 | Since [admission](admission.md), wide commits load 6 to 18% more slowly than in 0.5.0, and take up to 124 MiB more. Beside 200 such connections a light client waits twice as long. | [Three runs each](batch-jobs.md#wide-commits) |
 | Since admission, a closed connection's waiting write can land after a later one from a new connection. No promise breaks, but 0.5.0 kept that order in the same test. | The same entry |
 | With the [cheaper checkpoints](cheap-checkpoints.md), `churn` reads its disk almost twice as often during a catch-up. | That entry |
