@@ -28,7 +28,7 @@ The machine was busy, so the load swung from nothing to 11,000 commits a second.
 A change to members then landed, a175f3fb. Three more runs on it had every fault, 50 MB stored and caches of 4 MB: a single primary, a pair and three with etcd.
 They had 195 faults, 353,837 commits and 391,350 reads, which the counts below leave out. The machine was overloaded, and both groups went about 30 s without a commit in a storm, which was not traced.
 A standby that said `in_step` gave a lag of 1,394 ms, where it was over 1,406. It noted the time of its view only after working the view out, and so dropped a stall between the two. 0.5.0 does the same.
-No recorded run has the fix of that.
+That is [fixed](bugs/standby_drops_a_stall_from_its_lag.md), but no recorded run has the fix.
 
 ### The followers' new paths
 
