@@ -106,9 +106,6 @@ IdReach Applier::ids() {
 
 void Applier::submit(CommitCall call) {
   admission_.add(std::move(call));
-  // The writer holds the lock while it takes a batch, and every client's thread would queue for it. It looks
-  // at the admission again after it clears this, so it cannot miss the call: journal/a-groups-commit-rate.md.
-  if (summoned_) return;
   const Lock lock(mutex_);
   summon();
 }
@@ -290,7 +287,7 @@ bool Applier::can_rehearse() const {
 }
 
 void Applier::summon() {
-  if ((can_apply() || can_rehearse()) && !summoned_.exchange(true)) writer_->post([this] { work(); });
+  if ((can_apply() || can_rehearse()) && !std::exchange(summoned_, true)) writer_->post([this] { work(); });
 }
 
 void Applier::work() {

@@ -172,7 +172,7 @@ class Applier {
   bool resting_ = false;  // after a failure to show
   Batch unacknowledged_;
   bool suspended_ = false;
-  std::atomic<bool> summoned_ = false;  // changed only under the lock
+  bool summoned_ = false;
   bool saving_ = false;
   std::optional<Error> apply_trouble_;
   std::optional<Error> show_trouble_;
