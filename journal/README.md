@@ -17,7 +17,7 @@ The speed work for 0.6.0 starts from these runs and trials.
 ## The work for 0.6.0
 
 - [Making the real size routine](real-size-benchmark.md)
-- Where the time goes: [at 200 GB](page-lists-at-200-gb.md) and [before that](blind-deltas-at-200-gb.md), [in a crowd at 30 GB](crowd-with-encoding-relays.md), [among a thousand followers](full-fleet.md), and [with other workloads](other-returns-at-size.md)
+- Where the time goes: [at 200 GB](0.6.0-at-200-gb.md), and earlier [with page lists](page-lists-at-200-gb.md) and [before them](blind-deltas-at-200-gb.md), [in a crowd at 30 GB](crowd-with-encoding-relays.md), [among a thousand followers](full-fleet.md), and [with other workloads](other-returns-at-size.md)
 - [One command for a fleet on many machines](benchmark-on-many-machines.md)
 - [One planner, and one budget](one-planner.md), and [who encodes a returning ship's delta](who-encodes.md)
 - [The planner's targets](the-planners-targets.md), each beside its figure

@@ -2,7 +2,9 @@
 
 **Problem.** On an idle machine with 32 cores, `commits --members 3` made 13% fewer commits than under 0.5.0, and 20% fewer on tmpfs ([the runs](figures-of-0.6.0.md#the-groups-loss)). A single primary had lost nothing.
 
-**Cause.** After adding a call to the [admission](admission.md), a client's thread took the applier's lock, only to summon the applying thread. That thread holds the lock while it takes a batch, which now costs about 1 µs a commit.
+**Outcome.** The change below, a175f3fb, gained on eight cores and [nothing on 32](figures-of-0.6.0.md#the-groups-loss). It was reverted, so the loss stands, and this is at most a part of its cause.
+
+**The suspect.** After adding a call to the [admission](admission.md), a client's thread took the applier's lock, only to summon the applying thread. That thread holds the lock while it takes a batch, which now costs about 1 µs a commit.
 So the clients' threads slept on the lock, mostly to find it summoned already.
 
 **Change.** `summoned_` is atomic, and `Applier::submit` returns if it is set. The caller adds and then reads the flag. The applying thread clears the flag and then looks at the admission. So one of them sees the other, and no order changes.
@@ -14,7 +16,7 @@ All runs below had 256 clients, `--no-etcd`, 30 to 200 MB on tmpfs, and 8 cores 
 One command gave 77,000 to 88,000 commits a second within four minutes. Two ways cancel that drift:
 
 - **Turns.** Two groups run, and their drivers are stopped and continued in turns of 100 ms.
-- **Switches.** A trial build changes its behaviour every 100 ms, and counts for each variant. The standard error of a difference is 1.3 to 1.9 points. The switches were a few lines each, and are not kept.
+- **Switches.** A trial build changes its behaviour every 100 ms, and counts for each variant. The standard error of a difference is 1.3 to 1.9 points. The switches are in 7d6f1738, which a merge keeps without its content.
 
 At first the loss hardly showed. On 8 cores the clients' threads wait for a core, and so bring four commits to each call.
 

@@ -41,7 +41,7 @@ No read or transfer does more work, and nothing happens while the shares stand. 
 
 Most of the 335 is the heap. For up to 10 s after a change it keeps the old indexes beside the new ones, which is about 200 MiB here.
 
-**That this made the 939 is inferred, and not shown.** It made 720 of the 1,580 with a third of the growth, and nothing else that was found grows faster than the part that is kept free.
+**That this made the 939 was inferred.** [The next run at 200 GB](0.6.0-at-200-gb.md) then stayed 140 MiB under the cache. It made 720 of the 1,580 with a third of the growth, and nothing else that was found grows faster than the part that is kept free.
 
 | Not built | Why |
 |---|---|

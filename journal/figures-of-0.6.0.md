@@ -73,6 +73,6 @@ It is not the disk. Both releases make as many syncs and writes for a commit, an
 | With no check of pages, and no charge for work | | 54.2, 52.6, 51.7 |
 
 So neither [admission](admission.md)'s checks nor its fair order costs it. A member's one applying thread spends 6.7% of its time taking batches from the queues,
-and held a lock meanwhile that every client's thread needed. Since a175f3fb they mostly do without it, which gained on eight cores.
+and held a lock meanwhile that every client's thread needed. With a175f3fb they mostly did without it, which gained on eight cores.
 
-**On the idle machine that did not show.** With the group's command above, a175f3fb made 58.5, 49.7 and 52.4 thousand, and 0.5.0 made 58.9, 64.4 and 61.1. The medians differ by **14%**, so the loss stands, and its cause is not known.
+**On the idle machine that did not show.** With the group's command above, a175f3fb made 58.5, 49.7 and 52.4 thousand, and 0.5.0 made 58.9, 64.4 and 61.1. The medians differ by **14%**, so the loss stands, and its cause is not known. That commit was reverted.

@@ -1,4 +1,4 @@
-# Open findings toward 0.6.0
+# Open findings in 0.6.0
 
 ## Work that has not landed
 
@@ -7,6 +7,7 @@ A merge kept these commits in the history without their content. Take a range up
 | Work | Range | Its entry, in that range | What bars it |
 |---|---|---|---|
 | A blind follower tries ordinary steps more rarely after a costly trial | `021d2363..c7d29beb` | `a-tight-link.md` | It [may keep `freight` blind](other-returns-with-a-faster-primary.md#rarer-trials-of-ordinary-steps-stay-out) at 200 GB, where it has not run. |
+| A client's thread skips a busy member's lock | `a175f3fb`, which landed and was reverted | `a-groups-commit-rate.md` | It gained nothing on 32 idle cores. |
 | A long transfer ends its versions while their edits still fit | `4d4b64eb..ef05707f` | `outlasting-old-pages.md` | It may hurt followers with slow disks, and has run only in simulated time. |
 
 ## Found in what has landed, and not fixed
@@ -16,7 +17,7 @@ A merge kept these commits in the history without their content. Take a range up
 | A crash just after a step with a large value replays up to 20 s of lists, and a staged body waits for a start's listed pages and their checkpoint. | [Reckoned](following-at-size.md#what-is-left) |
 | The pace of a catch-up learns from a jam, so about five reads wait 100 ms after a restart. On a busy disk the scrub's bursts may raise the reads' p99 too. A follower that crashes again and again before a checkpoint ends has an ever longer start. | [At 25 GB](reads-after-a-restart.md) |
 | `verify`, `promote` and `restore` build a crashed follower's lists with whole leaves and no checkpoint between. That reckons to about 1 GB of memory for 20 s of log at 200 GB. | By reading `ListedStart::build_at_once` |
-| The [fix of the primary's memory](a-primarys-memory.md) has not run at 200 GB, where it took 939 MiB beyond its cache. The five minutes off and a cycle of the cleaner have not run there with page lists. | [One run](page-lists-at-200-gb.md) |
+| At 200 GB, a power loss takes 12 s against 10, and following 0.66 cores against 0.6. No run there has seen a cycle of the cleaner. | [One run](0.6.0-at-200-gb.md) |
 | Seeding a depot scales to 8.8 to 9.5 minutes at 200 GB, against 8, for want of the follower's cores. A member's copy scales to 36, since its stages do not overlap. | [Stored leaves](stored-leaves.md) |
 | At 20 GB, `dispatch` does not get in step, for pauses in its blind steps that are not traced. `counters` takes 1.7 times its link's time at 10 GB. Both outgrow a follower's 128 MiB, and the index of small records grows with the cache. The set-up at 200 GB takes 23 minutes, against 20. | [With a faster primary](other-returns-with-a-faster-primary.md) |
 | The slowest ships miss their targets, in the crowd at 30 GB and among 1,000 followers. A relay that reads its disk makes a lone ship's delta of a few hours in about 1.7 times the link's time. | [The planner's targets](the-planners-targets.md) |
