@@ -5,7 +5,7 @@
 #include "replica/stored_history.h"
 #include "store/disk/read_count.h"
 #include "store/logged_commits.h"
-
+#include "store/trial.h"
 namespace tidemark::group {
 namespace {
 
@@ -105,7 +105,22 @@ IdReach Applier::ids() {
 }
 
 void Applier::submit(CommitCall call) {
+  const int t = trial(); __atomic_add_fetch(&trial_calls, 1, __ATOMIC_RELAXED);
+  if (const int kind = t & 4 ? PTHREAD_MUTEX_ADAPTIVE_NP : 0; mutex_.native_handle()->__data.__kind != kind) mutex_.native_handle()->__data.__kind = kind;
+  if ((t & 2) && call.commits.front().size() < 30 && call.commits.size() < 64) {
+    if (!(t & 1)) {
+      const SnapshotPtr current = hooks_.store().current();
+      for (const Commit& commit : call.commits)
+        for (ByteReader reader(commit.encoded()); !reader.done();) (void)current->warm(read_operation(reader).key, Access::kKeepIfPrompt);
+    }
+    auto commits = std::move(call.commits);
+    Batch batch = unpack({.commits = std::move(commits), .call = std::make_shared<CommitCall>(std::move(call))});
+    const Lock lock(mutex_);
+    std::ranges::move(batch, std::back_inserter(taken_));
+    return summon();
+  }
   admission_.add(std::move(call));
+  if ((t & 8) && std::atomic_ref(summoned_).load()) return;
   const Lock lock(mutex_);
   summon();
 }
@@ -292,6 +307,7 @@ void Applier::summon() {
 
 void Applier::work() {
   const auto again_after = [this](Duration delay) { writer_->post_after(delay, [this] { work(); }); };
+  static const int once = pthread_getcpuclockid(pthread_self(), &trial_clock); (void)once;
   Store& store = hooks_.store();
   const Admission::Memory memory = admission_.memory();
   if (memory == Admission::Memory::kForNone) {
@@ -325,7 +341,7 @@ void Applier::work() {
     for (const Proposal& proposal : proposed_)
       promised += proposal.heavy ? proposal.most_bytes / kWorstOverUsual : 0;
     const Admission::Memory left = admission_.memory(promised);
-    if (taken_.empty() && left != Admission::Memory::kForNone) take_batch(left);
+    if ((taken_.empty() || admission_.has_ready()) && left != Admission::Memory::kForNone) take_batch(left);
     if (taken_.empty() && left == Admission::Memory::kForLight && !can_apply()) return again_after(kPoll);
     if (!taken_.empty() && !rehearse(lock)) {
       lock.unlock();
@@ -333,7 +349,7 @@ void Applier::work() {
     }
   }
   room_wait_.end();
-  summoned_ = false;
+  __atomic_store_n(&summoned_, false, __ATOMIC_SEQ_CST);
   summon();
 }
 
@@ -382,6 +398,7 @@ void Applier::show() {
   std::optional<Error> failure;
   try {
     hooks_.store().make_current();
+    if (!batch.empty()) trial_count(batch.size());
     end(batch);
     hooks_.published(index);
   } catch (const Error& error) {
@@ -426,9 +443,11 @@ void Applier::put_back(Batch& batch, std::vector<Commit>& commits, size_t first)
 }
 
 void Applier::take_batch(Admission::Memory memory) {
+  const auto t0 = std::chrono::steady_clock::now();
   for (Admission::Part& part :
        admission_.take(std::min<uint64_t>(tuning_.batch_bytes, allowed_bytes_), memory))
     std::ranges::move(unpack(std::move(part)), std::back_inserter(taken_));
+  trial_take_ns += (std::chrono::steady_clock::now() - t0).count();
 }
 
 bool Applier::has_another_send(const Commit& commit) {
@@ -457,7 +476,7 @@ bool Applier::rehearse(Lock& lock) {
     if (!proposal.entry->record.empty())
       ahead.emplace_back(entries_ahead.emplace_back(proposal.entry)->record);
   }
-  rehearsing_ = true;
+  rehearsing_ = true; ++trial_batches;
   writers_reads_ = &pages_read_by_this_thread;
   lock.unlock();
 

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "store/disk/page_file.h"
-
+#include "store/trial.h"
 namespace tidemark {
 namespace {
 
@@ -84,7 +84,7 @@ void Admission::add(CommitCall call) {
     has_light |= run.work() < kHeavyWork;
   }
   if (has_light) light_until_.store(clock_.now() + kLightSendersLast, std::memory_order_relaxed);
-  if (operations < kOperationsCheckedElsewhere && !is_closed_) {
+  if (((trial() & 16) || operations < kOperationsCheckedElsewhere) && !is_closed_) {
     const SnapshotPtr current = hooks_.store().current();
     for (Run& run : cut->runs) {
       run.cold = loader_.find_cold(*current, run.commits());
@@ -188,6 +188,17 @@ Admission::Parts Admission::take(size_t most_bytes, Memory memory, const Filter&
   size_t commits = 0;
   Lock lock(mutex_);
   taken.reserve(turns_.size());
+  if (trial() & 32) {
+    struct Open : decltype(turns_) { static auto& of(decltype(turns_)& q) { return q.*&Open::c; } };
+    const auto& all = Open::of(turns_);
+    const auto some = std::span(all).first(std::min<size_t>(all.size(), 64));
+    const auto fetch = [](const void* p, int n) { for (int i = 0; i < n + 63; i += 64) __builtin_prefetch((const char*)p + i, 1); };
+    for (auto& t : some) fetch(t.line, sizeof(Line));
+    for (auto& t : some) fetch(&t.line->runs.front(), 1);
+    for (auto& t : some) fetch(t.line->runs.front().get(), sizeof(Run));
+    for (auto& t : some) fetch(t.line->runs.front()->call, sizeof(Call));
+    for (auto& t : some) fetch(t.line->runs.front()->commits().data(), sizeof(Commit));
+  }
   for (; has_ready_ && operations < batch_operations_ && bytes < most_bytes; review_first_turn()) {
     const auto [time, arrival, line] = turns_.top();
     Run& run = *line->runs.front();

@@ -6,7 +6,7 @@
 #include "store/disk/read_count.h"
 #include "store/tree/edit_trial.h"
 #include "store/tree/tree_reader.h"
-
+#include "store/trial.h"
 namespace tidemark {
 namespace {
 
@@ -84,6 +84,7 @@ CommitLoader::CommitLoader(Clock& clock, Scheduler& scheduler, StoreOptions opti
       threads_(scheduler.make_prompt_executor("load", kThreads)) {}
 
 std::vector<Operation> CommitLoader::find_cold(const Snapshot& current, std::span<const Commit> commits) {
+  if (trial() & 1) return {};
   size_t total = 0;
   for (const Commit& commit : commits) total += commit.size();
   const bool small = total <= kOperationsOfSmallJob;
