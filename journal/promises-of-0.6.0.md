@@ -26,9 +26,24 @@ The faults included 63 kills, 58 power losses, 40 pauses, 63 cuts, 56 restores, 
 The machine was busy, so the load swung from nothing to 11,000 commits a second. The first pass had 20 runs.
 
 A change to members then landed, a175f3fb. Three more runs on it had every fault, 50 MB stored and caches of 4 MB: a single primary, a pair and three with etcd.
-They had 195 faults, 353,837 commits and 391,350 reads, which the counts below leave out. The machine was overloaded, and both groups went about 30 s without a commit in a storm, which was not traced.
+They had 195 faults, 353,837 commits and 391,350 reads, which the counts below leave out. The machine was overloaded, and both groups went about 30 s without a commit in a storm: [see below](#pauses-in-a-storm).
 A standby that said `in_step` gave a lag of 1,394 ms, where it was over 1,406. It noted the time of its view only after working the view out, and so dropped a stall between the two. 0.5.0 does the same.
 That is [fixed](bugs/standby_drops_a_stall_from_its_lag.md), but no recorded run has the fix.
+
+### Pauses in a storm
+
+**The pauses of about 30 s were not traced,** since those runs' records and logs were not kept. Only each run's longest pause and its counts of faults remain.
+
+| Code | Runs of a pair or a group | Longest time without a commit in each, in seconds |
+|---|---:|---|
+| The first pass | 11 | 2.1 to 19.1, and 54.7 in a group of three |
+| fd5ec60a | 7 | 2.8 to 20.8 |
+| a175f3fb | 2 | 29.3 in a pair, and 30.7 in three with etcd |
+
+So the frozen code had no pause as long, but code from before a175f3fb had a longer one. The figures neither blame that change nor clear it. It has been reverted as a precaution.
+The faults could explain such a pause. Both runs had a takeover, forced or not, for which the recorder keeps a member away and may wait 20 s.
+The group twice lost its majority for good, and the pair's members could be stopped, frozen or out of disk. Nothing shows which faults were in force.
+After each of the five storms of each run, commits went on and every node was in step within 14 s.
 
 ### The followers' new paths
 
@@ -92,14 +107,14 @@ Each of these was reported as a breach, and traced to the recorder or the checke
 
 20,323 new seeds ran, from 930000000 in each kind: 5,000 of `cluster`, 3,500 of `group`, 3,323 of `slices`, 3,000 each of `starts` and `store`, 2,000 of `returns` and 500 of `ships`. Six failed.
 
-Four are gaps of the auditor at stated limits. It is unchanged, so they still fail.
+Four were gaps of the auditor at stated limits, as a second reader agreed. It now allows for both cases, and those seeds pass. None of the six shows a broken promise.
 
 | Seeds | Cause |
 |---|---|
-| `cluster` 930000084 and 930002786, `returns` 930000387 | A single primary is rolled back with its witness. The scenario stops the clients, since any commit would begin another history. But after a rotation each start makes an empty commit, and followers take it. So a rotated primary reaches that limit with no client. |
-| `cluster` 930003102 | A machine's clock still stood still after it was wiped, and it rightly took a new restore id. The auditor forgets the freeze at a wipe. |
+| `cluster` 930000084 and 930002786, `returns` 930000387 | A single primary is rolled back with its witness. The scenario stops the clients, since any commit would begin another history. But after a rotation each start makes an empty commit, and followers take it. So a rotated primary reaches that limit with no client, which `docs/internals/limits.md` now says. Only after such a rollback, and until the restore that follows, a new version may now have earlier content of its own history. |
+| `cluster` 930003102 | A machine's clock still stood still after it was wiped, and it rightly took a new restore id. The auditor forgot the freeze at a wipe. It now counts the part that is still to come. |
 | `returns` 930001280 | It passed the runner's limit of 120 s on the overloaded machine. Alone it passes in 42 s. |
-| `ships` 930000342 | **Not traced.** Every node was right and current, but 15 minutes later the idle primary still had 11 kB of spools. One ship was reconnecting all that time. |
+| `ships` 930000342 | **It still fails.** Every node was right and current, but the idle primary had 11 kB of spools, still there after three hours. They are one file of [kept steps](kept-steps.md), which have no limit of age and are weighed again only as more come. Two more rounds of commits removed it. So it is no leak, and the check, which wants no bytes at all, is stricter than the design. The check is unchanged. |
 
 The first pass ran 2,100 other seeds, and none failed. Seed 1302 of `starts` passes, and it does on e041facc, 28cc8cd0 and 10c3d184 too, so its failure could not be repeated.
 Seed 20331, which had the same report, fails on 10c3d184, and [was fixed](bugs/rotated_primary_fences_its_successor.md).

@@ -43,7 +43,8 @@ A merge kept these commits in the history without their content. Take a range up
 | The archiver of 0.5.0 adds plain files to an encrypted archive. | [Tried](second-reading-of-files-and-restores.md) |
 | From a starved primary whose disk can spare almost nothing, a follower had no version after 150 s. Its two scripts now run on idle cores, which hides that. | [Once in seven runs](checks-in-15-minutes.md#tests-that-changed-with-it), on a busy machine |
 | A ship at a relay that is far behind stays there while the primary is full: five minutes were seen, and the rule allows ten. | [Simulated](breaking-shared-bodies.md#a-wrong-guess) |
-| Four simulator seeds fail on gaps of the auditor. One of `ships` leaves 11 kB of spools on an idle primary, which is not traced. | [The seeds](promises-of-0.6.0.md#the-simulator) |
+| An idle primary keeps steps in `spool/` until commits resume, so one seed of `ships` fails with 11 kB there. | [The seeds](promises-of-0.6.0.md#the-simulator) |
+| In storms of faults on a busy machine, a pair or a group went 29, 31 and 55 s without a commit. The faults may explain it. | [Not traced](promises-of-0.6.0.md#pauses-in-a-storm): the logs were not kept |
 | On a link with almost no queue that speeds up from 32 kbit/s, the short queue costs 7 to 12 s once. | [In the model](breaking-shared-bodies.md#tried-and-it-held) |
 
 ## Still to be checked by someone else

@@ -60,6 +60,7 @@ void Auditor::found(Version version, StateId state) {
     branch.state = state;
   }
   const bool newer = version >= branch.version;
+  if (newer && branch.ends_in_old_content && history_.leads_to(state, branch.state)) return;
   expect(newer ? history_.leads_to(branch.state, state) : history_.leads_to(state, branch.state),
          "P1: version {} (commit {}) and version {} (commit {}) are not on one history", version, state,
          branch.version, branch.state);

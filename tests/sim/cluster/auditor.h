@@ -36,6 +36,11 @@ class Auditor {
   void history_jumped(std::optional<Version> from, const Position& jump, Version knew, uint64_t clock);
   // The primary's whole machine went back to this version, so later numbers will be used again.
   void history_rolled_back(Version version);
+  // After a rotation a primary starts with an empty commit. If it was rolled back with its witness, that
+  // gives old content a new version. A restore must follow before any other commit.
+  void rotated_primary_rolled_back() {
+    for (auto& [first, branch] : branches_) branch.ends_in_old_content = true;  // the copy can predate a jump
+  }
   // The primary may take commits back from a follower, which has no ids.
   void log_harmed() { log_harmed_ = true; }
   void node_restored(const std::string& node) {
@@ -81,6 +86,7 @@ class Auditor {
     Version version = 0;
     StateId state = 0;
     std::optional<Version> made_from;  // until its content is first seen
+    bool ends_in_old_content = false;
   };
   struct Reader {
     std::optional<Label> last;

@@ -28,6 +28,7 @@ class Nemesis {
     std::unique_ptr<SimDisk> copy;  // of its whole disk, some time ago
     bool clock_jumped = false;
     bool clock_stopped = false;
+    Instant clock_stopped_until;
     bool copy_is_of_primary = false;
     bool copy_is_damaged = false;
     bool copy_is_durable =

@@ -22,6 +22,7 @@ void Nemesis::freeze(Machine& machine) {
   if (!machine.is_primary) cluster_.auditor.follower_froze(machine.name, span, FleetTuning().least_lost_time);
   Record& record = records_[&machine];
   record.clock_stopped = true;
+  record.clock_stopped_until = std::max(record.clock_stopped_until, cluster_.clock.now() + span);
   if (random_.chance(0.3)) {
     machine.clock.wall_error -= span;
     record.clock_jumped = true;

@@ -150,6 +150,7 @@ void Nemesis::fool_the_primary(const SimDisk& copy) {
   cluster_.writer.pause();
   // It may vouch for an old version as current.
   for (const Machine& each : cluster_.machines) cluster_.auditor.forget_floor(each.name);
+  if (primary.rotated_key) cluster_.auditor.rotated_primary_rolled_back();
   cluster_.start(primary);
   cluster_.run_for(draw_span());
   if (primary.node() != nullptr && primary.status().state == NodeState::kFenced)
@@ -202,6 +203,10 @@ void Nemesis::wipe(Machine& machine) {
     machine.disk.remove_tree(kStateDirectory);
     cluster_.auditor.forget(machine.name, cluster_.auditor.newest_acknowledged());
   }
+  // The auditor has forgotten the node, but its machine's clock may still stand still.
+  if (const Duration left = records_[&machine].clock_stopped_until - cluster_.clock.now();
+      part != 0 && left > Duration())
+    cluster_.auditor.follower_froze(machine.name, left, FleetTuning().least_lost_time);
   bring_back(machine);
 }
 
