@@ -162,6 +162,34 @@ This is one run of the same command on fifteen machines, at c4fd9b82. None of 87
 
 A run of fd5ec60a took far longer than the one above, on machines that were plainly slower. But a follower's reads had also been [paced](reads-after-a-restart.md) meanwhile. Only the same code on other machines can say which it was.
 
+So it ran again. **Both runs of fd5ec60a were slower than the one of c4fd9b82, and nearly every ship missed its bound.** No answer was wrong, of 1,077,900 and 882,500.
+
+| Calm; with losses | c4fd9b82 | fd5ec60a | fd5ec60a again |
+|---|---:|---:|---:|
+| The median ship, s | 29.5; 36.8 | 64.2; 46.3 | 37.3; 43.7 |
+| The slowest, s | 37.5; 45.9 | 69.4; 47.6 | 53.5; 67.5 |
+| The worst over its bound, without the 5 s for losses | 1.12; 1.50 | 2.03; 1.79 | 1.55; 1.81 |
+| The median ship's processor time, s | 42; 50 | 61; 54 | 48; 60 |
+| Ships: computing, disk, waiting, % | 88, 1, 10; 88, 4, 8 | 66, 3, 29; 80, 3, 16 | 93, 0, 7; 89, 3, 7 |
+| Thrown away, MB | 0.7; 0 | 0; 52 | 0; 38 |
+| Before the return: seeding, s | 161 | 249 | 307 |
+| Before the return: commits' p99, ms | 25 | 1,450 | 140 |
+| Before the return: the median follower's cores | 0.55 | 0.59 | 0.62 |
+
+| Half, 90%, last, s, in the last run | Calm | With losses |
+|---|---:|---:|
+| The limit | 18.6, 22.6, 22.6 | 18.9, 22.9, 22.9 |
+| First byte | 1.4, 1.5, 1.6 | 1.6, 1.7, 1.8 |
+| Received | 29.5, 31.8, 32.1 | 34.4, 38.4, 38.7 |
+| Applied | 34.0, 40.0, 50.2 | 41.0, 49.7, 59.4 |
+| In step | 37.3, 42.9, 53.5 | 43.7, 52.4, 67.5 |
+
+- **The first run's calm return was not calm.** A standby had 47% of its machine stolen, and after 37 s the primary's disk stopped answering, so another member took over. The ships waited for their bodies.
+- **In the second, the last ship had a third of its machine stolen,** both times. It took 21 s to apply a body that had arrived with the others. The next slowest took 42.9 and 52.4 s.
+- **I put the difference down to the machines, and have not proved it.** A paced follower waits, and these computed. The stretches before any return were slower too. But the two commits never ran on the same machines.
+- **What stands in the way is the same:** a ship needs 40 to 60 seconds of its two cores, and the primary's bodies fill only about 60% of the links. So any slower machine shows in full.
+- **With losses, three ships of 16 threw away 26 to 38 MB,** by the benchmark's count. I did not trace that.
+
 ## Ships that return one by one
 
 These are reckoned for 200 GB, and 300 ships a day with absences spread evenly in their logarithm from ten minutes to a week. Making all their deltas takes 2.2 cores, and nine tenths of that is for absences of over six hours.

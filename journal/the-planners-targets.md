@@ -6,15 +6,15 @@
 
 | Case | 0.5.0 | Target | Now | Evidence |
 |---|---:|---|---|---|
-| Eight ships on scattered bases, at 30 GB with capped disks | 106 s | Each within 1.25 times its own link's time, plus 15 s | The slowest took 37.5 s. **Three ships missed their bounds, by 1.2 to 3.6 s.** | [At 30 GB again](bodies-for-a-crowd.md#at-30-gb-again) |
-| The same, with a relay and the primary lost | 94 s | 5 s more | 45.9 s. **Five missed, by 0.9 to 6.6 s.** | The same |
+| Eight ships on scattered bases, at 30 GB with capped disks | 106 s | Each within 1.25 times its own link's time, plus 15 s | The slowest took 37.5, 69.4 and 53.5 s in three runs. **Three, eight and seven ships missed their bounds.** | [The first](bodies-for-a-crowd.md#at-30-gb-again), and [two on the release's code](bodies-for-a-crowd.md#on-the-releases-code) |
+| The same, with a relay and the primary lost | 94 s | 5 s more | 45.9, 47.6 and 67.5 s. **Most ships missed in each.** | The same |
 | Ships return one by one, after ten minutes to a week | A body from the primary for each | The same bound, and the primary's work does not grow | Met at 100 MB where relays hold their data. **Not shown where they read their disks.** | [Below](#ships-that-return-one-by-one) |
 | 250 of 1,000 followers return, at 2 GB | 8.0 s | 5.5 s | **8.4 s.** The median ship took 5.1. | [A thousand followers](full-fleet.md#the-second-run-aefd60bb) |
 | The same, with the primary and a tenth of the relays lost | 12.0 s | 7 s, with no bytes thrown away | **18.3 s.** The median took 5.3, for 8.2 in 0.5.0. No ship started over, but one that moves **loses its unfinished chunk.** | The same |
 | A relay sends a tenth of the rate of change | Its ships never leave | In step elsewhere within 15 s | 5.5 s | [Judging a source](judging-a-source.md#figures) |
 | The primary's thread for the fleet, as 2,500 of 10,000 return | 19 s, extrapolated | Under 0.5 s | 0.36 to 0.38 s, with models for followers. Real ships ask for more vouchers, which **reckons to 0.6.** | [Placing ten thousand](placing-ten-thousand.md), and three runs since |
 
-| Throughout | Target | At 1,000 followers: calm; with losses | At 30 GB: calm; with losses |
+| Throughout, in the first of those runs at 30 GB | Target | At 1,000 followers: calm; with losses | At 30 GB: calm; with losses |
 |---|---|---|---|
 | Commits' p99, over that at rest | 2 | **2.05; 43** | 1.4; **133** |
 | A relay's reads' p99, ms | 30 | 26.6; **96,** which I put down to the driver | 16.5; 24.8 |

@@ -20,7 +20,7 @@ A merge kept these commits in the history without their content. Take a range up
 | At 200 GB, a power loss takes 12 s against 10, and following 0.66 cores against 0.6. No run there has seen a cycle of the cleaner. | [One run](0.6.0-at-200-gb.md) |
 | Seeding a depot scales to 8.8 to 9.5 minutes at 200 GB, against 8, for want of the follower's cores. A member's copy scales to 36, since its stages do not overlap. | [Stored leaves](stored-leaves.md) |
 | At 20 GB, `dispatch` does not get in step, for pauses in its blind steps that are not traced. `counters` takes 1.7 times its link's time at 10 GB. Both outgrow a follower's 128 MiB, and the index of small records grows with the cache. The set-up at 200 GB takes 23 minutes, against 20. | [With a faster primary](other-returns-with-a-faster-primary.md) |
-| The slowest ships miss their targets, in the crowd at 30 GB and among 1,000 followers. A relay that reads its disk makes a lone ship's delta of a few hours in about 1.7 times the link's time. | [The planner's targets](the-planners-targets.md) |
+| The slowest ships miss their targets, in the crowd at 30 GB and among 1,000 followers. The crowd's last two runs were slower than the one before, probably for their machines, and three ships threw bytes away at a takeover. A relay that reads its disk makes a lone ship's delta of a few hours in about 1.7 times the link's time. | [The planner's targets](the-planners-targets.md) |
 | After a sender has paused, BBR can hold a lossy link to a few packets for 2 to 4 s. `BbrWatch` takes that link for full. | [Traced](the-fixed-seconds.md#not-solved) |
 | A returning ship that the primary feeds, or that reaches a relay first, has no relay to fall back on. A long search keeps up to 90 dials, where twelve were meant. | [A fix that failed](full-fleet.md#why-the-last-were-last) |
 | An unpaced slice of over eight ranges can wait 5 s for its signature, beside thousands of others. | [By the trace](bugs/many_slices_use_up_a_small_ones_time.md) |
