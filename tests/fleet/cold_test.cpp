@@ -70,7 +70,6 @@ TEST_F(Cold, TheOnlyFollowerGetsBlindStepsAfterASlowRestart) {
   stop(first);
   first.options.fleet.ring_bytes = 256 << 10;
   first.options.fleet.backlog_bytes = 8 << 20;
-  first.options.fleet.costs.longest_blind_steps = 8s;
   start_primary(first);
   Host& ship = join(add_small("ship", first));
   // Once the ring overflows, the primary finds that old steps save no bytes over a delta.

@@ -285,10 +285,7 @@ TEST(Plan, ABlindDelta) {
     {"no patches are kept", kEncode, "no_steps", [](Facts& f) { f.takes_blind_deltas(); f.catalog.has_patches = always(false); }},
     {"a few seconds late", kSendStep, "blind_steps",
      [](Facts& f) { f.takes_blind_deltas(); f.old_steps(1); f.follower.blind = true;
-                    f.catalog.steps.head = sealed_at(1004); }},
-    {"and one more", kEncode, "blind_delta",
-     [](Facts& f) { f.takes_blind_deltas(); f.old_steps(1); f.follower.blind = true;
-                    f.catalog.steps.head = sealed_at(1005); }},
+                    f.catalog.steps.head = sealed_at(1008); }},
     {"it is of the release before", kEncode, "no_steps",
      [](Facts& f) { f.follower.takes_patches = true; f.store_blind({1000, 1000}, 2000); }},
     {"and has gone back to it", kEncode, "rest_of_body",

@@ -123,7 +123,6 @@ TEST_F(WaitingSteps, AreFewForAFollowerThatReadsItsDiskThoughTheyComeWithPatches
   stop(first);
   first.options.fleet.window_bytes = ship.options.fleet.window_bytes = 1 << 30;
   first.options.fleet.step_bytes = 1 << 20;
-  first.options.fleet.costs.longest_blind_steps = 8s;  // steps may wait behind a delta
   start_primary(first);
   load(12'000);
   run_for(30s);

@@ -31,7 +31,8 @@ struct CostModel {
   unsigned blind_step_pages_per_delta_page = 12;  // these read nothing, but the link carries their patches
 
   // Blind deltas: journal/blind-deltas.md
-  std::chrono::milliseconds longest_blind_steps{4000};  // a delta has a third of their bytes
+  std::chrono::milliseconds longest_blind_steps{
+      8000};                                      // a delta has fewer bytes, but may need a checkpoint first
   double most_missed_by_a_blind_delta = 1.0 / 3;  // of the follower's way, which the next one must then bring
 
   // The source's processor
